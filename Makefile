@@ -26,7 +26,13 @@ TEST_PROCESSES ?= $(shell echo $$(( ($$(nproc) + 7) / 4 )))
 KNOWN_ISSUES = $(BIN)/pytest tests/known_issues -m known_issue -rxX -n $$(( ($(TEST_PROCESSES) + 1) / 2 ))
 
 .PHONY: help audit browser fuzz test lint demo bench soak random-models planted launchers setup dependencies lock tools
+<<<<<<< HEAD
 .PHONY: quick test-arm docs wheel test-wheel licences hooks golden known-issues
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+.PHONY: quick test-arm docs wheel test-wheel licences hooks golden
+=======
+.PHONY: alerts quick test-arm docs wheel test-wheel licences hooks golden
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
 help:
 	@awk -F: '/^## /{about = substr($$0, 4)} /^[a-z-]+:/ && about {printf "%-14s %s\n", $$1, about; about = ""}' Makefile
@@ -95,6 +101,11 @@ launchers: setup
 	$(BIN)/pytest -m launchers $(ARGS)
 	STRATUS_TEST_NETWORK=192.0.2 unshare --net sh -c \
 		'ip link set lo up && ip address add 192.0.2.1/24 dev lo && "$$@"' - pytest -m launchers $(ARGS)
+
+## Fire each alert in a real Prometheus, and verify the systemd units. It installs Debian's.
+alerts: setup
+	which prometheus systemd-analyze || $(APT_INSTALL) prometheus systemd
+	$(BIN)/pytest -m alerts -n $(TEST_PROCESSES) $(ARGS)
 
 ## Test the dashboard in Chromium. If there is none, it installs Debian's.
 browser: setup

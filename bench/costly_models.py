@@ -13,7 +13,7 @@ SLOW_TURNS = 50_000_000
 spinning = stratus.Model(
     state={"t": "f8", "turns": "i8"},
     observation={"v": "f4"},
-    transition={"w": stratus.Sum()},
+    transition={"w": stratus.Sum(2**-24)},
     reach=1,
     lifetime=50,
     # Plain Python could not finish one cell.

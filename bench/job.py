@@ -25,7 +25,7 @@ OBSERVATION_BYTES = 32
 NAIVE_SHUFFLE_BYTES = 125 * OBSERVATION_BYTES
 
 SMALL_SIZES = ("tiny", "stand-in")
-SIZES = (*SMALL_SIZES, "real-load", "full")
+SIZES = (*SMALL_SIZES, "real-load", "tenfold", "full")
 _FULL_SIZE_MACHINES = 400
 _STAND_IN_MACHINES = 4
 
@@ -65,6 +65,7 @@ def workload(size: str, nodes: int, seed: int, *, even: bool = False) -> Synthet
     if size == "tiny":
         return SyntheticStorm((12, 45, 70), 6_000, seed, share, batch_rows=1_000)
     machines = {"stand-in": _STAND_IN_MACHINES, "real-load": nodes, "full": _FULL_SIZE_MACHINES}
+    machines["tenfold"] = 10 * nodes
     count = machines[size]
     ny = round(180 * math.sqrt(count))
     return SyntheticStorm((100, ny, round(180 * 280 * count / ny)), 750_000 * count, seed, share)

@@ -64,3 +64,5 @@ the one run that finished after that change passed.
 
 The quota and the cluster's reservation are still two formulas. The quota reserves a run's anchors when the run is asked
 for, and the reservation counts them one at a time, so merging them would change which runs are refused and which pause.
+
+[Journal 370](370-one-footprint.md) has since merged them, and [journal 371](371-what-forty-users-take-from-the-forecast.md) found the cause beside 40 users.

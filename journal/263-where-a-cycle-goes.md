@@ -1,6 +1,6 @@
 # 263. Where a cycle's time goes on separate machines, before and after
 
-Status: current
+Status: replaced by 342
 
 One-core AMD EPYC VMs with 4 GiB and AVX-512, whose traffic runs through tunnels on the same core. They differ by up to twice
 and drift, so compare only within a table. The command is `python -m bench --hosts ... --size real-load --limit skip`.

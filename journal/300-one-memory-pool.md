@@ -88,5 +88,5 @@ Journals [690](690-idle-workspaces.md) to [699](699-wide-halos.md) end the first
 - Admission compares sums over the cluster. A node that is much smaller than the others, or a plan that
   gives one node most of the rows, can pass its limit.
 - Admission does not know a step's workspace. One large step may always run, beside the admitted runs.
-- A step that can never fit fails at its first iteration, and is not refused at creation.
-- The processes that compile models and decode tables have their own limits.
+
+[Journal 372](372-helpers-and-the-ledger-in-the-pool.md) adds helper processes, the ledger, and the refusal of steps that can never fit.

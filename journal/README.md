@@ -3,7 +3,7 @@
 One entry for each key decision: the problem and how we knew, each option with its numbers, and the
 wrong guesses. An entry is true of the commit that it names; the [documents](../README.md#documents)
 are true of the present one. Numbers group the entries and are not dates. The line under each title says whether the
-decision is current, was replaced, or was not built.
+decision is current, was replaced, or was not built. Entries below 400 say "the archive" for what is now called the batch and commit tables.
 
 ## Start here
 
@@ -41,6 +41,12 @@ These ten entries explain today's design.
 - [211](211-a-forks-batches.md) One rule chooses a fork's batches
 - [215](215-a-change-carries-its-callers-sequence-number.md) A change carries its caller's sequence number
 - [290](290-a-recomputed-block-counts-once-it-is-verified.md) A recomputed block counts only once it is verified
+- [332](332-a-block-counts-only-if-it-was-compared.md) A computed block counts only if it was compared
+- [461](461-a-block-of-an-existing-checkpoint-is-stored-whole.md) A block of an existing checkpoint is stored whole
+- [492](492-a-block-on-a-doubtful-base-is-rewritten.md) A block on a doubtful base is rewritten before it is claimed
+- [341](341-deleting-backup-steps.md) Backup steps are deleted
+- [420](420-rescue.md) A rescue founds a new cluster from the newest surviving ledger
+- [490](490-a-rescue-can-be-interrupted.md) A rescue can be interrupted at any step
 
 ## Consensus
 
@@ -54,8 +60,11 @@ These ten entries explain today's design.
 - [205](205-epochs-for-restores.md) Epochs separate a restored cluster from the history that it abandoned
 - [291](291-the-leader-names-the-process-to-recruit.md) The leader names the process to recruit
 - [311](311-a-moved-node-shows-no-lost-disk.md) A node that has moved does not show that a voter's disk is lost
-- [320](320-what-a-declaration-of-loss-can-promise.md) What a declaration of loss can promise
-- [321](321-a-leader-is-not-replaced-on-its-own-machine.md) A leader transfers leadership before a node of its own machine replaces it
+- [320](320-what-a-declaration-of-loss-can-promise.md) What a declaration of loss can promise *(replaced by 330)*
+- [321](321-a-leader-is-not-replaced-on-its-own-machine.md) A leader transfers leadership before a node of its own machine replaces it *(replaced by 331)*
+- [330](330-a-declaration-is-sent-to-the-running-voter.md) A declaration of loss is sent to the running voter
+- [331](331-a-machine-never-gains-a-second-vote.md) A machine never gains a second vote *(replaced by 460)*
+- [460](460-the-membership-records-each-voters-machine.md) The membership records each voter's machine
 
 ## Plans and slow nodes
 
@@ -65,12 +74,19 @@ These ten entries explain today's design.
 - [31](031-noisy-measurements.md) Believe a measurement only where noise cannot explain it
 - [4](004-when-to-take-over.md) When to take over, and when to wait *(replaced by 152)*
 - [76](076-what-to-believe.md) Most of what the leader saw on shared machines was noise *(replaced by 152 and 153)*
-- [165](165-backup-steps.md) Let either holder run a block
+- [165](165-backup-steps.md) Let either holder run a block *(replaced by 341)*
 - [152](152-one-measure-of-slowness.md) One measure of slowness, in place of eight detectors
 - [153](153-learning-speeds.md) Learn each machine's speed in small steps, and keep it in the ledger
+- [462](462-a-forecasts-speeds-survive-a-change-of-leader.md) A forecast's speeds survive a change of leader
+- [493](493-short-cycles-learn-from-the-last-commit.md) Short cycles learn from the last commit
 - [261](261-moving-blocks-within-a-cycle.md) Move blocks within a cycle only if that repays the moves
 - [270](270-overhead-explains-busy-time.md) A node's overhead explains its busy time
-- [271](271-who-takes-a-backup-step.md) Only the second holder takes a backup step, and a short pause is waited out
+- [271](271-who-takes-a-backup-step.md) Only the second holder takes a backup step, and a short pause is waited out *(replaced by 341)*
+- [342](342-a-cycle-after-slack.md) A cycle on 18 machines after the slack: about 4% faster, and 0.66 of 0f04562
+- [350](350-trials-of-links-and-disks.md) Test a doubtful link with bytes that no iteration waits for
+- [351](351-a-paused-node-is-waited-for.md) Wait three iterations for a silent node; a commit still needs a paused one
+- [352](352-a-rebuild-beside-a-takeover.md) A rebuild of lost blocks competes with the takeover
+- [353](353-the-cost-of-each-fault.md) The cost of each fault, on 16 machines
 
 ## Disks and memory
 
@@ -97,6 +113,14 @@ These ten entries explain today's design.
 - [222](222-verifying-archives-after-joining.md) Verify the archive's pages after joining
 - [262](262-page-faults-and-peak-memory.md) Page faults and peak memory
 - [300](300-one-memory-pool.md) One memory pool, and admission of runs
+- [325](325-a-disk-that-fails-every-read.md) A disk that fails every read stops its node
+- [328](328-what-slowed-an-old-clusters-restart.md) What slowed an old cluster's restart
+- [360](360-why-the-disks-grew.md) Why the disks grew: the benchmark's retention, and files that kept their greatest size
+- [370](370-one-footprint.md) One footprint for the quota, the reservation and the chains
+- [371](371-what-forty-users-take-from-the-forecast.md) What forty users take from the forecast
+- [452](452-a-smaller-share-for-a-busy-leader.md) A smaller share for a busy leader did not pay *(not built)*
+- [372](372-helpers-and-the-ledger-in-the-pool.md) Helper processes and the ledger in the memory pool
+- [410](410-the-archive.md) The archive
 
 ## Models and kernels
 
@@ -130,6 +154,18 @@ These ten entries explain today's design.
 - [251](251-one-general-fold.md) The sandbox keeps one general fold
 - [252](252-the-assembler.md) The assembler is worth 8% of a cycle, so it stays
 - [253](253-trusting-a-formula.md) What makes a formula safe outside the sandbox
+- [380](380-vector-fields.md) Vector fields are scalar fields to the nodes
+- [381](381-exact-sums.md) A sum is exact unless it has a quantum
+- [382](382-linear-algebra-in-the-host.md) Linear algebra runs in the host
+- [383](383-stencils-by-formula.md) Stencils are formulas, computed along rows
+- [390](390-global-sums-come-from-the-ledger.md) Global sums come from the ledger
+- [491](491-a-stop-rules-result-comes-from-the-history.md) A stop rule's result comes from the history
+- [391](391-parameters-are-a-table.md) Float parameters are a table in the module
+- [392](392-diagnostics-on-demand.md) Diagnostics are computed on demand
+- [393](393-stages-are-ordinary-steps.md) A stage is an ordinary step on a larger region
+- [394](394-random-numbers.md) Random numbers are a function of the place
+- [395](395-the-retrieval.md) The multi-Doppler retrieval
+- [510](510-cheaper-rows-and-fewer-cuts.md) Stencils: transposing with permutations, and fewer cuts
 
 ## Clients
 
@@ -146,6 +182,11 @@ These ten entries explain today's design.
 - [191](191-pacing-ordinary-work.md) Pace ordinary work where it enters, and count all that a simulation holds
 - [216](216-run-returns-the-commit-that-it-asked-for.md) `run` returns the commit that it asked for
 - [260](260-ingest-and-the-clients-machines.md) Keep the cluster's traffic off the machines that send batches
+- [326](326-the-cycling-service.md) The cycling service keeps almost no state
+- [400](400-assignments.md) An assignment is a batch of cells
+- [401](401-real-data.md) Static fields, missing values, levels and dropped rows
+- [402](402-probes.md) Probes are part of the commit
+- [403](403-a-series-of-commits.md) A series of commits costs one replay
 
 ## Many nodes, and separate machines
 
@@ -161,10 +202,14 @@ These ten entries explain today's design.
 - [142](142-plans-as-differences.md) Log a plan as its difference from the one before
 - [185](185-one-pressing-entry-an-iteration.md) Send nodes one entry an iteration, not two
 - [187](187-270-machines.md) Forecast days on 270 machines, and what the simulator predicted
-- [263](263-where-a-cycle-goes.md) Where a cycle's time goes on separate machines, before and after
+- [263](263-where-a-cycle-goes.md) Where a cycle's time goes on separate machines, before and after *(replaced by 342)*
 - [280](280-relays.md) Relays: the leader hears from one node in every 20
 - [281](281-a-thousand-nodes-with-fewer-plans.md) A thousand nodes: raw halos, one plan, and longer rests
 - [193](193-270-machines-again.md) Forecast days on 270 machines again: 42 s at real load, and 64 s at full size
+- [340](340-slack.md) Let nodes work ahead of one that is briefly slow
+- [361](361-one-box-what-did-not-pay.md) On one machine the profile is flat, and no further change paid
+- [450](450-an-unchecked-day-on-270-machines.md) Four cycles on 270 machines, whose answers were never checked
+- [451](451-the-release-on-18-machines.md) The release on 18 machines: a calm cycle is no slower, and three faults miss their target
 
 ## Testing
 
@@ -189,9 +234,24 @@ These ten entries explain today's design.
 - [310](310-one-fault-rig.md) One fault rig on real processes
 - [312](312-review-of-changed-fault-tests.md) A review of the fault tests that changed since 0f04562
 - [315](315-last-audit-and-review.md) The last audit of 0.2, and a second review of changed fault tests
+- [470](470-a-third-review-of-changed-fault-tests.md) A third review of changed fault tests, and two tests that failed now and then
+- [530](530-a-fourth-review-of-changed-fault-tests.md) A fourth review of changed fault tests, and two planted bugs that were missed
+- [480](480-an-outside-check-of-the-archive-and-the-rescue.md) An outside check of the archive and the rescue
 - [323](323-ids-from-another-cluster.md) Six lost or forked histories came from another cluster's voter ids
+<<<<<<< HEAD
 - [324](324-known-defects.md) The last sweep, and the defects that are still open
 - [328](328-what-slowed-an-old-clusters-restart.md) What slowed an old cluster's restart
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+- [324](324-known-defects.md) The last sweep, and the defects that are still open
+=======
+- [324](324-known-defects.md) The defects that are known in 0.2
+- [540](540-what-the-long-tests-found.md) What the long tests found before the release
+- [541](541-three-seeds-in-twenty-thousand.md) Three seeds in 20,000: a voter that moved, and a drain that took the last sound copy
+- [186](186-one-box-before-and-after.md) One box, before and after: only three nodes got faster
+- [329](329-what-the-sweeps-found.md) What the sweeps found after the voters changed
+- [430](430-audit-on-separate-machines.md) The audit on separate machines, and of the features of 0.2
+- [500](500-an-audit-of-the-release.md) An outside audit of 0.2.0, where its newest features meet
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
 ## Measuring
 
@@ -200,7 +260,6 @@ These ten entries explain today's design.
 - [86](086-what-the-figures-hid.md) Three figures of balance that misled us
 - [169](169-the-limit-and-the-rival.md) New yardsticks: the arithmetic in C, and a rival in C and MPI
 - [190](190-deleting-the-performance-simulator.md) Delete the performance simulator, and the one-off tools
-- [186](186-one-box-before-and-after.md) One box, before and after: only three nodes got faster
 
 ## Installing, starting and reading it
 
@@ -215,6 +274,7 @@ These ten entries explain today's design.
 - [240](240-the-wheel.md) One wheel for glibc 2.28, linked by zig, under the name stratus-sim
 - [241](241-golden-folders.md) A golden cluster folder for each release
 - [242](242-the-site.md) The site is built from the repository's Markdown files where they lie
+<<<<<<< HEAD
 
 ## Bugs of 0.2.0
 
@@ -721,3 +781,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [1346](1346-the-planted-bugs-checked-again.md) The planted bugs, checked again
 - [1360](1360-the-last-checks.md) The last checks, and what nobody has checked
 - [1361](1361-a-founders-copy-from-before-a-restore.md) A founder's copy from before a restore reports health
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+=======
+- [327](327-what-an-operator-can-see.md) Metrics that tell the truth without a leader, and alerts that are fired in a test
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)

@@ -20,7 +20,7 @@ jobs:
     strategy:
       fail-fast: false
       matrix:
-        verb: [soak, audit, planted, fuzz, launchers]
+        verb: [soak, audit, planted, fuzz, alerts, launchers]
     steps:
       - uses: actions/checkout@v5
         with:

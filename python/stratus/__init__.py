@@ -38,10 +38,13 @@ if TYPE_CHECKING:
     from stratus.model import Max, Min, Model, Ordered, Sum
     from stratus.model.nearby import nearby
     from stratus.reference import reference
+    from stratus.stop import Below
+    from stratus.time_axis import TimeAxis
 
 __all__ = [
     "AccessError",
     "Ack",
+    "Below",
     "CancelledError",
     "CapacityError",
     "Cluster",
@@ -63,6 +66,7 @@ __all__ = [
     "Simulation",
     "SpeedWarning",
     "Sum",
+    "TimeAxis",
     "UnavailableError",
     "connect",
     "models",
@@ -77,12 +81,14 @@ __all__ = [
 _HOMES = {
     "client.cluster": ["Cluster", "connect"],
     "client.history": ["Ack"],
+    "time_axis": ["TimeAxis"],
     "client.simulation": ["Simulation"],
     "grid": ["Grid"],
     "launch.ray": ["RayCluster"],
     "local": ["LocalCluster"],
     "model": ["Max", "Min", "Model", "Ordered", "Sum", "nearby"],
     "reference": ["reference"],
+    "stop": ["Below"],
 }
 _SUBMODULES = ["models", "plot", "radar", "synthetic"]
 

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from stratus.errors import InvalidError
-from stratus.units import in_units
+from stratus.units import in_units, split_units
 
 if TYPE_CHECKING:
     import pyproj
@@ -29,12 +29,14 @@ _ROTATED = _PROJECTED | {
     "y": {"standard_name": "grid_latitude", "units": "degrees"},
     "x": {"standard_name": "grid_longitude", "units": "degrees"},
 }
+#: How far a coordinate may be from a cell's centre, in cells. Files often hold them as float32.
+TOLERANCE = 0.01
 #: A longitude beyond this is a code for a missing value, such as -999.
 _MAX_LONGITUDE = 720
 
 
 class Grid:
-    """A regular grid of 1 to 3 dimensions: (x), (y, x) or (z, y, x).
+    """A grid of 1 to 3 dimensions: (x), (y, x) or (z, y, x). Only its levels may be uneven.
 
     Args:
         shape: The number of cells along each axis.
@@ -43,10 +45,13 @@ class Grid:
         projection: Anything that `pyproj.CRS` takes. Then y and x are in its units, z is in
             metres above sea level, and observations may come by latitude, longitude and height.
         periodic: Which axes wrap round.
-        vertical: With a projection, the CF attributes of a z that is not a height, such as
-            `{"units": "hPa"}`. Observations then give `z` in cells.
+        vertical: With a projection or levels, the CF attributes of a z that is no height, as in
+            `{"units": "hPa"}`. Observations then give `level` in those units, or `z` in cells.
+        levels: The coordinate of each level, rising or falling, in place of the origin and spacing
+            of z. An observation's `height` or `level` is interpolated linearly between them.
 
-    `origin`, `spacing` and `periodic` take one value for each axis, or one for all.
+    `origin`, `spacing` and `periodic` take one value for each axis, or one for all. With
+    `levels`, `origin` and `spacing` may leave out z.
     """
 
     def __init__(
@@ -58,6 +63,7 @@ class Grid:
         projection: Any = None,
         periodic: bool | Sequence[bool] = False,
         vertical: Mapping[str, str] | None = None,
+        levels: ArrayLike | None = None,
     ) -> None:
         if np.ndim(shape) != 1 or not 1 <= len(shape) <= 3 or min(shape) < 1:
             raise InvalidError(f"A grid has 1 to 3 axes of at least one cell, not {shape}.")
@@ -65,17 +71,23 @@ class Grid:
         if self.shape != tuple(shape):
             raise InvalidError(f"A grid's shape counts whole cells, unlike {shape}.")
         self.axes = AXES[-len(shape) :]
-        self.origin = tuple(map(float, self._each("origin", origin)))
-        self.spacing = tuple(map(float, self._each("spacing", spacing)))
+        units = vertical.get("units") if vertical else "m"
+        #: The coordinate of each level, or `None` if the origin and spacing give them.
+        self.levels = None if levels is None else _checked_levels(levels, self.shape, units)
+        self.origin = self._with_z("origin", origin, self.levels and self.levels[0])
+        self.spacing = self._with_z("spacing", spacing, self.levels and _mean_step(self.levels))
         if not all(wraps in (False, True) for wraps in self._each("periodic", periodic)):
             raise InvalidError(f"`periodic` is True or False for each axis, not {periodic!r}.")
         self.periodic = tuple(map(bool, self._each("periodic", periodic)))
         if not all(self.spacing) or not np.isfinite([*self.origin, *self.spacing]).all():
             raise InvalidError("A grid's origin and spacing must be finite, and spacing not 0.")
+        if self.levels and self.periodic[0]:
+            raise InvalidError("An axis with `levels` cannot be periodic.")
         if projection is not None and len(shape) == 1:
             raise InvalidError("A projection needs a grid with both y and x.")
         self.crs: pyproj.CRS | None = None if projection is None else _crs(projection)
-        self.vertical = dict(vertical) if vertical and self.crs and len(shape) == 3 else None
+        has_vertical = (self.crs or self.levels) and len(shape) == 3
+        self.vertical = dict(vertical) if vertical and has_vertical else None
         #: Each axis's units, if they are known.
         self.units = {axis: self._meaning(axis).get("units") for axis in self.axes}
 
@@ -88,32 +100,60 @@ class Grid:
         shape: Sequence[int],
         spacing: float | Sequence[float],
         bottom: float = 0.0,
+        levels: ArrayLike | None = None,
     ) -> Self:
         """An azimuthal equidistant grid centred on a place, with its lowest level at `bottom`."""
         latitude = float(in_units("latitude", latitude, "degrees"))
         longitude = float(in_units("longitude", longitude, "degrees"))
         if not abs(latitude) <= 90:
             raise InvalidError(f"{latitude} is no latitude. The latitude comes first.")
-        plain = cls(shape, spacing=spacing)
+        plain = cls(shape, spacing=spacing, levels=levels)
         origin = [
             bottom if axis == "z" else -(cells - 1) * step / 2
             for axis, cells, step in zip(plain.axes, plain.shape, plain.spacing, strict=True)
         ]
         projection = f"+proj=aeqd +lat_0={latitude} +lon_0={longitude} +datum=WGS84"
-        return cls(shape, origin=origin, spacing=spacing, projection=projection)
+        return cls(shape, origin=origin, spacing=spacing, projection=projection, levels=levels)
+
+    @classmethod
+    def geographic(
+        cls,
+        latitudes: ArrayLike,
+        longitudes: ArrayLike,
+        *,
+        levels: ArrayLike | None = None,
+        vertical: Mapping[str, str] | None = None,
+    ) -> Self:
+        """A grid with these evenly spaced cell centres. It wraps round if it circles the Earth."""
+        given = {"latitudes": latitudes, "longitudes": longitudes}
+        north, east = (_checked_degrees(name, values) for name, values in given.items())
+        if abs(north).max() > 90:
+            raise InvalidError("A latitude lies from -90 to 90. The latitudes come first.")
+        z = [] if levels is None else [np.size(levels)]
+        wraps = abs(abs(_mean_step(east)) * len(east) - 360) < TOLERANCE * abs(_mean_step(east))
+        return cls(
+            (*z, len(north), len(east)),
+            origin=(north[0], east[0]),
+            spacing=(_mean_step(north), _mean_step(east)),
+            projection="EPSG:4326",
+            periodic=[False] * (len(z) + 1) + [wraps],
+            vertical=vertical,
+            levels=levels,
+        )
 
     def replace(self, **changes: Any) -> Self:
         """A copy of this grid with the given arguments changed."""
         kept = {key: getattr(self, key) for key in ("origin", "spacing", "periodic", "vertical")}
-        kept |= {"shape": self.shape, "projection": self.crs}
+        kept |= {"shape": self.shape, "levels": self.levels, "projection": self.crs}
         return type(self)(**kept | changes)
 
     def coordinates(self) -> dict[str, NDArray[np.float64]]:
         """The cells' centres along each axis."""
-        return {
+        regular = {
             axis: self.origin[at] + self.spacing[at] * np.arange(self.shape[at])
             for at, axis in enumerate(self.axes)
         }
+        return regular | ({"z": np.array(self.levels)} if self.levels else {})
 
     def cells(
         self, latitude: ArrayLike, longitude: ArrayLike, height: ArrayLike | None = None
@@ -125,11 +165,22 @@ class Grid:
         if "z" not in self.axes:
             return self.horizontal_cells(latitude, longitude)
         if self.vertical:
-            raise InvalidError("This grid's levels are not heights. Give `z`, in cells.")
+            raise InvalidError("This grid's levels are not heights. Give `level`, or `z` in cells.")
         if height is None:
             raise InvalidError("A grid of three dimensions needs each observation's height.")
-        z = (in_units("height", height, "m") - self.origin[0]) / self.spacing[0]
-        return {"z": z} | self.horizontal_cells(latitude, longitude)
+        return {"z": self.vertical_cells(height)} | self.horizontal_cells(latitude, longitude)
+
+    def vertical_cells(self, level: ArrayLike) -> NDArray[np.float64]:
+        """Converts heights, or values of another vertical coordinate, to z in cells."""
+        name, units = ("level", self.units["z"]) if self.vertical else ("height", "m")
+        given = in_units(name, level, units or split_units(level)[1] or "1")
+        if not self.levels:
+            return (given - self.origin[0]) / self.spacing[0]
+        sign = np.sign(self.spacing[0])
+        given, levels = sign * given, sign * np.array(self.levels)
+        # The end layers are extended, so that a position beyond them stays off the grid.
+        below = np.clip(np.searchsorted(levels, given, "right") - 1, 0, len(levels) - 2)
+        return below + (given - levels[below]) / np.diff(levels)[below]
 
     def horizontal_cells(
         self, latitude: ArrayLike, longitude: ArrayLike
@@ -172,6 +223,8 @@ class Grid:
         coordinates: dict[str, Any] = {}
         for at, (axis, values) in enumerate(self.coordinates().items()):
             attributes = {"axis": axis.upper(), "spacing": self.spacing[at], **self._meaning(axis)}
+            if axis == "z" and self.levels:
+                del attributes["spacing"]
             coordinates[axis] = {
                 "dimensions": [axis],
                 "values": values.tolist(),
@@ -191,7 +244,8 @@ class Grid:
         regular = {axis for axis in names if "spacing" in attributes[axis]}
         crs = coordinates.get("crs", {}).get("attributes", {}).get("crs_wkt")
         vertical = {k: v for k, v in attributes["z"].items() if k not in ("axis", "spacing")}
-        is_height = "z" in regular and vertical == _PROJECTED["z"]
+        has_levels = attributes["z"].get("axis") == "Z" and "z" in set(names) - regular
+        is_height = ("z" in regular or has_levels) and vertical == (_PROJECTED["z"] if crs else {})
         return cls(
             shape,
             origin=[coordinates[axis]["values"][0] if axis in regular else 0 for axis in names],
@@ -199,6 +253,7 @@ class Grid:
             projection=crs if {"y", "x"} <= regular else None,
             periodic=periodic,
             vertical=None if is_height else vertical or {"long_name": "level"},
+            levels=coordinates["z"]["values"] if has_levels else None,
         )
 
     def __eq__(self, other: object) -> bool:
@@ -214,12 +269,22 @@ class Grid:
             parts.append(f"projection=<{operation.method_name if operation else self.crs.name}>")
         if any(self.periodic):
             parts.append(f"periodic={self.periodic}")
+        if self.levels:
+            parts.append(f"levels={np.array2string(np.array(self.levels), threshold=6)}")
         if self.vertical:
             parts.append(f"vertical={self.vertical}")
         return f"Grid({', '.join(parts)})"
 
     def _identity(self) -> tuple[Any, ...]:
-        return self.shape, self.origin, self.spacing, self.periodic, self.crs, self.vertical
+        placement = self.origin, self.spacing, self.levels, self.crs, self.vertical
+        return self.shape, self.periodic, *placement
+
+    def _with_z(self, name: str, value: Any, of_levels: Any) -> tuple[float, ...]:
+        """An origin or a spacing for each axis. If there are levels, that of z is `of_levels`."""
+        if self.levels and np.shape(value) == (2,):
+            value = (of_levels, *value)
+        each = tuple(map(float, self._each(name, value)))
+        return (of_levels, *each[1:]) if self.levels else each
 
     def _each(self, name: str, value: Any) -> Sequence[Any]:
         if np.ndim(value) == 0:
@@ -229,10 +294,12 @@ class Grid:
         return value
 
     def _meaning(self, axis: str) -> dict[str, str]:
+        if axis == "z" and self.vertical:
+            return self.vertical
         if self.crs is None:
             return {}
         if axis == "z":
-            return self.vertical or _PROJECTED[axis]
+            return _PROJECTED[axis]
         if self.crs.is_geographic:
             return (_ROTATED if self.crs.is_derived else _GEOGRAPHIC)[axis]
         metres = self.crs.axis_info[0].unit_conversion_factor
@@ -257,6 +324,36 @@ def for_kernel(grid: Grid) -> dict[str, Any]:
         "shape": [1] * missing + list(grid.shape),
         "periodic": [False] * missing + list(grid.periodic),
     }
+
+
+def _mean_step(centres: Any) -> float:
+    return float(centres[-1] - centres[0]) / (len(centres) - 1)
+
+
+def _checked_levels(
+    levels: ArrayLike, shape: Sequence[int], units: str | None
+) -> tuple[float, ...]:
+    values = in_units("levels", levels, units or split_units(levels)[1] or "1")
+    if len(shape) != 3 or values.shape != (shape[0],) or shape[0] < 2:
+        raise InvalidError(
+            "`levels` needs one value for each of two or more levels of a (z, y, x) grid. Its "
+            f"shape is {values.shape}, and the grid's is {tuple(shape)}."
+        )
+    is_in_order = np.diff(values) * np.sign(values[1] - values[0]) > 0
+    if not (is_good := np.isfinite(values) & np.r_[True, is_in_order]).all():
+        at = is_good.argmin()
+        raise InvalidError(f"`levels` must only rise or only fall, but level {at} is {values[at]}.")
+    return tuple(values.tolist())
+
+
+def _checked_degrees(name: str, given: ArrayLike) -> NDArray[np.float64]:
+    values = in_units(name, given, "degrees")
+    if values.ndim == 1 and len(values) > 1:
+        values = np.unwrap(values, period=360)
+        even = np.linspace(values[0], values[-1], len(values))
+        if (abs(values - even) <= TOLERANCE * abs(_mean_step(values))).all():
+            return values
+    raise InvalidError(f"`{name}` must be two or more evenly spaced values.")
 
 
 def _crs(projection: Any) -> "pyproj.CRS":

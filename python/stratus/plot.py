@@ -34,6 +34,8 @@ def slice(
 ) -> Axes:
     """One plane of a state or of one field, with wind arrows. Only that plane is read.
 
+    A vector field is shown as the mean of its members.
+
     Args:
         field: What to colour by. The default is `dbz` if there is one, or else the first field.
         z: The index of a horizontal plane. The default is the middle level.
@@ -44,6 +46,7 @@ def slice(
         style: For `pcolormesh`: `cmap`, `vmin`, `vmax` and so on.
     """
     state = _dataset(state)
+    members = [dim for dim in state.dims if str(dim).startswith("member")]
     name = field or ("dbz" if "dbz" in state else str(next(iter(state.data_vars))))
     if name not in state.data_vars:
         raise InvalidError(f"There is no field {name!r}; choose from {list(state.data_vars)}.")
@@ -53,9 +56,10 @@ def slice(
     for axis, at in cut.items():
         if not -state.sizes[axis] <= at < state.sizes[axis]:
             raise InvalidError(f"{axis} is an index, below {state.sizes[axis]}, and not {at}.")
-    if not cut and state[name].ndim == 3:
+    if not cut and len(set(state[name].dims) - set(members)) == 3:
         cut = {"z": state.sizes["z"] // 2}
     plane = _in_kilometres(state).isel(cut)
+    plane = plane.mean(members, keep_attrs=True) if members else plane
     ax = ax or plt.subplots(figsize=(8, 6), layout="constrained")[1]
     if plane[name].ndim == 1:
         ax.plot(plane[plane[name].dims[0]], plane[name], **style)

@@ -269,7 +269,7 @@ def trusting(ca: Path | None) -> ssl.SSLContext:
 
 @cache
 def storm_model() -> Any:
-    """The compiled storm model. The checks use nothing from the `stratus` package."""
+    """The compiled storm model. Its checks use nothing from the `stratus` package."""
     return stratus.models.storm.compile(3).to_json()
 
 

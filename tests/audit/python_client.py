@@ -45,11 +45,14 @@ class PythonClient:
     def observe(self, id: str, content: int, patient: bool = False) -> Event:
         batch = workload.observations(self._client.shape, content)
         simulation = self._patient if patient else self._simulation
-        return self._record(
-            "observe",
-            lambda: dataclasses.asdict(simulation.observe(batch, id=id)),
-            **{"id": id, "content": content, "spoiled": None},
-        )
+
+        def observe() -> dict[str, Any]:
+            # The HTTP responses, with which this one is compared, omit these values.
+            omitted: list[Any] = [("lifetime", None), ("is_assignment", False), ("dropped", {})]
+            fields = dataclasses.asdict(simulation.observe(batch, id=id)).items()
+            return dict(field for field in fields if field not in omitted)
+
+        return self._record("observe", observe, **{"id": id, "content": content, "spoiled": None})
 
     def run(self, until: int) -> Event:
         def run() -> dict[str, Any]:

@@ -13,6 +13,7 @@ import pyarrow.parquet
 
 from . import arithmetic, record, runs
 from .client import Client
+from .experiments import Experiment
 from .families import Family
 from .load import Load
 from .mutations import MUTATIONS
@@ -62,7 +63,12 @@ def sound_record(folder: Path) -> list[Event]:
         Workflows(workflows.client, threading.Event()).reorder(rng)
         workflows.lease(random.Random(1), named_only=True)
         Family(workflows, hurry, random.Random(1), LEASED_SHAPE).live(cycles=1)
+<<<<<<< HEAD
         Owner(workflows, threading.Event(), random.Random(1)).live(steps=12)
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+=======
+        Experiment(workflows, threading.Event(), random.Random(1)).live(calls=25)
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     return record.load(folder / runs.RECORD)
 
 
@@ -70,7 +76,9 @@ def test_a_mutated_record_fails(tmp_path: Path) -> None:
     events = sound_record(tmp_path)
     assert check(events).violations == {}
     for mutation, (promise, complaint) in MUTATIONS.items():
-        mutated = copy.deepcopy(events)
+        # Repeating an experiment takes a second, so only its own mutations do.
+        kept = [e for e in events if e.kind != "experiment" or promise is Promise.REPEATABLE]
+        mutated = copy.deepcopy(kept)
         mutation(mutated)
         complaints = check(mutated).violations.get(promise, [])
         assert any(complaint in each.partition(": {")[0] for each in complaints), mutation.__name__

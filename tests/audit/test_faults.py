@@ -64,6 +64,14 @@ def test_the_promises_hold_on_three_machines(faults: str, tmp_path: Path) -> Non
     inject_in_turn(tmp_path, faults.split(), nodes=3)
 
 
+def test_the_promises_hold_for_experiments(tmp_path: Path) -> None:
+    with audited(tmp_path, 4, replace(SCENARIOS["experiments"], experiments=2)) as nemesis:
+        for name in ("wipe", "kill_all"):
+            nemesis.inject(name)
+            nemesis.load.await_progress()
+            nemesis.settle()
+
+
 def test_full_disks_refuse_batches_and_keep_commits_readable(tmp_path: Path) -> None:
     shape, rows = (4, 16, 16), 50_000
     with audited(tmp_path, 1, replace(SMALL, nodes=4, room="48MiB")) as nemesis:

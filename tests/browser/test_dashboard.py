@@ -183,6 +183,8 @@ def test_a_storm_with_a_paused_node_names_the_node(cluster, forecast, weather, p
     page.select_option("#field", "dbz")
     expect(page.locator("#slice-legend")).to_contain_text("dBZ")
     assert colours(page, "#slice") > 50
+    page.select_option("#statistic", "miss_squared")
+    expect(page.locator("#statistic-note")).to_contain_text(" to ")
     voters = {node["id"] for node in cluster.status()["nodes"] if node["voter"]}
     victim = next(node for node in cluster.nodes[1:] if node.id not in voters)
     label = f"node {victim.id} on {victim.machine}"

@@ -29,11 +29,10 @@ class Recorder:
     def __reduce__(self):
         return Recorder, ()
 
-    def json(self, _method, path):
-        self.seen.readers.append(path.rpartition("=")[2])
-        return {"iteration": 3, "digest": "d"}
-
     def send(self, request, _timeout_s=None):
+        if "/pin?" in request.path:
+            self.seen.readers.append(request.path.rpartition("=")[2])
+            return "", b'{"iteration": 3, "digest": "d"}'
         if request.path.endswith("/release"):
             self.seen.released.put(request.body.decode())
             return "", b"{}"

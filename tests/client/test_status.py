@@ -4,7 +4,14 @@ from stratus.status import render
 
 
 def test_a_ledger_that_has_diverged_is_an_alarm():
-    node = {"machine": "a", "url": "", "status": "up", "voter": False, "leader": False}
+    node = {
+        "version": "0.2.0",
+        "machine": "a",
+        "url": "",
+        "status": "up",
+        "voter": False,
+        "leader": False,
+    }
     nodes = [node | {"id": 0, "counters": {}}, node | {"id": 1, "counters": {}}]
     status = {"nodes": nodes, "leader": 0, "simulations": []}
     assert "ALARM" not in render(status)

@@ -18,7 +18,7 @@ def nudging(reach=2, lifetime=5):
     model = stratus.Model(
         state={"t": "f4"},
         observation={"t": "f4"},
-        transition={"pull": Sum(), "weight": Sum()},
+        transition={"pull": Sum(2**-24), "weight": Sum(2**-24)},
         reach=reach,
         lifetime=lifetime,
     )
@@ -43,7 +43,7 @@ def counting(reach=1, lifetime=4):
     model = stratus.Model(
         state={"count": "f8"},
         observation={"t": "f4"},
-        transition={"one": Sum()},
+        transition={"one": Sum(2**-24)},
         reach=reach,
         lifetime=lifetime,
     )

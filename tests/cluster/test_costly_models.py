@@ -160,6 +160,7 @@ def test_a_compiler_holds_up_nobody_else_even_if_it_never_ends(cluster, name):
         assert creating.result().error in [(429, "busy"), (400, "invalid")]
 
 
+<<<<<<< HEAD
 def test_a_revocation_ends_the_compiling_of_its_tokens_models(cluster, name):
     node = cluster.nodes[0]
     client = Client(node.url, cluster.create_token(name, "write"))
@@ -210,10 +211,15 @@ def test_a_revocation_ends_a_compiler_that_has_begun_its_answer(cluster, name):
 
 
 def test_a_step_that_would_exhaust_a_nodes_memory_fails_its_simulation(cluster, name):
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+def test_a_step_that_would_exhaust_a_nodes_memory_fails_its_simulation(cluster, name):
+=======
+def test_a_step_that_would_exhaust_a_nodes_memory_is_refused(cluster, name):
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     model = stratus.Model(
         state={f"f{n}": "f8" for n in range(32)},
         observation={"v": "f4"},
-        transition={"w": stratus.Sum()},
+        transition={"w": stratus.Sum(2**-24)},
         reach=1,
         neighbours=90,
         lifetime=1,
@@ -230,9 +236,8 @@ def test_a_step_that_would_exhaust_a_nodes_memory_fails_its_simulation(cluster, 
             cell.f0 = 3.9 * cell.f0 * (1 - cell.f0)
 
     initial = {f"f{n}": np.zeros((24, 24, 24)) for n in range(32)}
-    greedy = cluster.simulation(name, model, initial, periodic=True)
-    with pytest.raises(stratus.ModelError, match="a node has 768 MiB for all its work"):
-        greedy.run(1)
+    with pytest.raises(stratus.CapacityError, match="node has 768 MiB for all its work"):
+        cluster.simulation(name, model, initial, periodic=True)
 
 
 def test_a_simulation_that_keeps_crashing_nodes_fails_until_it_is_cleared(cluster, name):

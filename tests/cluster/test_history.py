@@ -145,6 +145,15 @@ def test_a_fork_goes_its_own_way_and_outlives_its_parent(played):
         simulation.run(9)
 
 
+def test_a_fork_is_repeated_after_the_retention_and_the_readers_have_changed(played):
+    simulation, _ = played
+    fork = simulation.fork(f"{simulation.name}-fork", 4)
+    fork.set_retention(None)
+    simulation.set_readers("ada")
+    again = simulation.fork(fork.name, 4)
+    assert (again.id, again.retention, again.status()["readers"]) == (fork.id, None, [])
+
+
 def test_a_failed_model_stops_at_its_last_commit_and_a_fork_goes_on(cluster, name, played):
     fragile = stratus.Model(
         state={"t": "f4"}, observation={"t": "f4"}, transition={"pull": Sum()}, reach=1, lifetime=9
@@ -192,6 +201,54 @@ def test_an_export_is_the_commit_and_replaces_nothing_else(cluster, name, tmp_pa
     with pytest.raises(stratus.ConflictError):
         simulation.export(tmp_path, overwrite=True)
     assert xr.open_zarr(simulation.export(path, 1, overwrite=True)).stratus_iteration == 1
+
+
+def test_an_export_of_the_same_cells_at_another_time_is_another_commit(cluster, name, tmp_path):
+    simulation = cluster.simulation(name, nudging(), CASE.initial)
+    assert simulation.run(1).stratus_digest == simulation.run(2).stratus_digest
+    simulation.export(tmp_path / "out.zarr", 1)
+    with pytest.raises(stratus.ConflictError):
+        simulation.export(tmp_path / "out.zarr", 2)
+
+
+def test_an_export_is_flushed_before_it_gets_its_name(played, tmp_path, monkeypatch):
+    """After a power cut, Zarr would read zeros for a missing chunk."""
+    path, flushed, fsync = tmp_path / "out.zarr", {}, os.fsync
+
+    def noted_fsync(descriptor):
+        fsync(descriptor)
+        flushed.setdefault(path.exists(), set()).add(os.fstat(descriptor).st_ino)
+
+    monkeypatch.setattr(os, "fsync", noted_fsync)
+    played[0].export(path)
+    assert flushed[False] >= {it.stat().st_ino for it in (path, *path.rglob("*"))}
+    assert tmp_path.stat().st_ino in flushed[True]
+
+
+def test_an_interrupted_overwrite_leaves_no_partly_deleted_export(played, tmp_path, monkeypatch):
+    (simulation, _), unlink = played, os.unlink
+    path = simulation.export(tmp_path / "out.zarr", 1)
+    old_chunk = (path / "t/c/0/0/0").stat().st_ino
+
+    def interrupted_unlink(name, *, dir_fd=None):
+        inode = os.stat(name, dir_fd=dir_fd).st_ino
+        unlink(name, dir_fd=dir_fd)
+        if inode == old_chunk:
+            raise KeyboardInterrupt
+
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "unlink", interrupted_unlink)
+        with pytest.raises(KeyboardInterrupt):
+            simulation.export(path, 2, overwrite=True)
+    left = xr.open_zarr(path)
+    assert_same_bits(left, simulation.read(left.stratus_iteration))
+
+
+def test_a_repeated_export_removes_the_draft_of_one_that_was_killed(played, tmp_path):
+    path = played[0].export(tmp_path / "out.zarr")
+    (tmp_path / "out.zarr.partial").mkdir()
+    played[0].export(path)
+    assert list(tmp_path.iterdir()) == [path]
 
 
 def test_cancelling_ends_a_waiting_run_and_the_next_carries_on(played):

@@ -1,5 +1,6 @@
 """The client, and the login that it gives to xarray, work over HTTPS."""
 
+import ssl
 import subprocess
 
 import pytest
@@ -7,34 +8,37 @@ import trustme
 import xarray as xr
 
 import stratus
-from cluster.cases import Case, assert_same_bits, nudging, observe
+from cluster.cases import Case, assert_same_bits, eventually, nudging, observe
 from stratus import binary
 from stratus.folder import ClusterFolder
 from stratus.local import ports
 
 
+def install_certificate(issued, folder):
+    issued.cert_chain_pems[0].write_to_path(folder / "chain")
+    issued.private_key_pem.write_to_path(folder / "key")
+
+
 @pytest.fixture
 def secure(tmp_path):
-    """Two nodes with a lab's certificate: the first one's URL, the token, and the lab's CA."""
+    """Two nodes with a lab's certificate: a URL, the token, the CA's file and the CA."""
     lab, folder, free = trustme.CA(), ClusterFolder(tmp_path), ports.claim(tmp_path, 4, ())
     folder.init()
-    issued = lab.issue_cert("127.0.0.1")
     lab.cert_pem.write_to_path(tmp_path / "lab.pem")
-    issued.cert_chain_pems[0].write_to_path(tmp_path / "chain")
-    issued.private_key_pem.write_to_path(tmp_path / "key")
+    install_certificate(lab.issue_cert("127.0.0.1"), tmp_path)
     nodes = []
     for n, role in enumerate(["--found", f"--join=127.0.0.1:{free[0]}"]):
         words = [binary.path(), "run", role, "--cluster=.", f"--dir={n}", f"--machine={n}"]
         words += [f"--listen=127.0.0.1:{free[n]}", f"--http=127.0.0.1:{free[2 + n]}"]
         nodes.append(subprocess.Popen([*words, "--tls-cert=chain", "--tls-key=key"], cwd=tmp_path))
-    yield f"https://127.0.0.1:{free[2]}", folder.token(), tmp_path / "lab.pem"
+    yield f"https://127.0.0.1:{free[2]}", folder.token(), tmp_path / "lab.pem", lab
     for node in nodes:
         node.kill()
         node.wait()
 
 
 def test_a_whole_job_runs_over_https_and_only_with_a_trusted_certificate(secure):
-    (url, token, ca), case = secure, Case()
+    (url, token, ca, _), case = secure, Case()
     cluster = stratus.connect(url, token, ca=ca)
     simulation = cluster.simulation("secure", nudging(), case.initial)
     sent = [observe(simulation, case.batch(0, rows=200_000), "radar")]
@@ -47,9 +51,19 @@ def test_a_whole_job_runs_over_https_and_only_with_a_trusted_certificate(secure)
         stratus.connect(url, token)
 
 
+<<<<<<< HEAD
 def test_an_address_whose_certificate_is_not_trusted_fails_no_call(secure):
     url, token, ca = secure
     # The certificate is for the address, and not for this name.
     client = stratus.connect([url.replace("127.0.0.1", "localhost"), url], token, ca=ca)
     for _ in range(10):
         assert client.simulations() == []
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+=======
+def test_a_renewed_certificate_is_served_without_a_restart(secure, tmp_path):
+    url, token, ca, lab = secure
+    stratus.connect(url, token, ca=ca).close()
+    install_certificate(renewed := lab.issue_cert("127.0.0.1"), tmp_path)
+    address, wanted = ("127.0.0.1", int(url.rpartition(":")[2])), renewed.cert_chain_pems[0].bytes()
+    eventually(lambda: ssl.get_server_certificate(address).split() == wanted.decode().split())
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)

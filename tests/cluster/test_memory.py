@@ -12,7 +12,12 @@ import socket
 import sys
 import threading
 import time
+<<<<<<< HEAD
 from concurrent.futures import ThreadPoolExecutor, wait
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+=======
+from concurrent.futures import ThreadPoolExecutor
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 from pathlib import Path
 
 import numpy as np
@@ -21,8 +26,15 @@ import pyarrow.parquet as pq
 import pytest
 
 import stratus
+<<<<<<< HEAD
 from audit.network import Network
 from stratus import binary
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+=======
+from bench import costly_models
+from http_api import bombs
+from http_api.client import Client
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="it reads /proc")
 
@@ -31,7 +43,7 @@ MEMORY_MIB = 256
 nudging = stratus.Model(
     state={"t": "f4"},
     observation={"t": "f4"},
-    transition={"pull": stratus.Sum(), "weight": stratus.Sum()},
+    transition={"pull": stratus.Sum(2**-24), "weight": stratus.Sum(2**-24)},
     reach=1,
     lifetime=50,
 )
@@ -49,6 +61,7 @@ def _(cell, total):
 
 
 def resident_mib(node) -> int:
+<<<<<<< HEAD
     """0 for a node that has been killed."""
     try:
         status = Path(f"/proc/{node.pid}/status").read_text()
@@ -62,6 +75,26 @@ def highest_mib(node) -> int:
     status = Path(f"/proc/{node.pid}/status").read_text()
     highest, files = (int(re.search(rf"{it}:\s+(\d+)", status)[1]) for it in ("VmHWM", "RssFile"))
     return (highest - files) >> 10
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+    status = Path(f"/proc/{node.pid}/status").read_text()
+    return int(re.findall(r"RssAnon:\s+(\d+)", status)[0]) >> 10
+=======
+    """The memory of a node, with the processes that compile and decode for it."""
+    tasks = Path(f"/proc/{node.pid}/task").iterdir()
+    children = [pid for task in tasks for pid in read(task / "children").split()]
+    statuses = "".join(read(Path(f"/proc/{pid}/status")) for pid in [node.pid, *children])
+    # A child shares its parent's memory until it has started its program under the name `exe`.
+    own, *others = statuses.split("Name:\t")[1:]
+    counted = own + "".join(status for status in others if status.startswith("exe\n"))
+    return sum(map(int, re.findall(r"RssAnon:\s+(\d+)", counted))) >> 10
+
+
+def read(path: Path) -> str:
+    try:
+        return path.read_text()
+    except (FileNotFoundError, ProcessLookupError):
+        return ""
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
 
 @pytest.fixture
@@ -165,6 +198,7 @@ def test_a_step_waits_for_the_memory_of_another_users_step(cluster):
     hers.run(2)
 
 
+<<<<<<< HEAD
 def test_a_large_workspace_is_freed_when_its_step_ends(cluster):
     fields = [f"f{number}" for number in range(32)]
     wide = stratus.Model(state=dict.fromkeys(fields, "f8"), neighbours=36, cross_check=False)
@@ -839,3 +873,68 @@ def test_a_new_leader_asks_for_the_samples_of_few_batches_at_once(cluster):
     grown_mib = max(highest_mib(node) - before for node, before in before_mib.items())
     print(f"the new leader grew by {grown_mib} MiB")
     assert grown_mib < 24
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+=======
+def test_a_step_that_could_never_fit_is_refused_when_its_simulation_is_made(cluster):
+    state = {f"f{number}": "f8" for number in range(32)}
+    narrow, wide = (stratus.Model(state=state, neighbours=n, cross_check=False) for n in (1, 60))
+
+    def count(cell, total):
+        cell.f0 += 1.0
+
+    narrow.aggregate(count)
+    wide.aggregate(count)
+    ada, initial = user(cluster, "ada"), {field: np.zeros((16, 16, 16)) for field in state}
+    figures = r"at least [45]\d\d MiB .* has 192 MiB"
+    with pytest.raises(stratus.CapacityError, match=figures):
+        ada.simulation("wide", wide, initial, periodic=True)
+    parent = ada.simulation("narrow", narrow, initial, periodic=True)
+    with pytest.raises(stratus.CapacityError, match=figures):
+        parent.fork("wide", model=wide)
+
+
+def test_compilers_and_decoders_take_their_memory_from_the_pool(cluster):
+    bomb, costly = bombs.gigabytes(), {"shape": [8, 8], "model": costly_models.memory_to_compile()}
+    requests = []
+    for name in "ada", "bob":
+        secret = cluster.create_token(name, "write")
+        stratus.connect(cluster.url, secret).simulation(name, nudging, zeros(8))
+        client = Client(cluster.nodes[0].url, secret)
+        requests += [(client, "POST", f"/v1/simulations/{name}/batches/a", bomb)] * 2
+        requests.append((client, "PUT", f"/v1/simulations/{name}-costly", costly))
+
+    def final_status(request):
+        while (status := Client.send(*request).status) == 429:
+            time.sleep(0.1)
+        return status
+
+    with ThreadPoolExecutor(len(requests)) as pool:
+        assert set(pool.map(final_status, requests)) == {400}
+
+
+def test_the_ledger_takes_its_memory_from_the_pool(cluster):
+    attributes = {"note": "a" * 1_000_000}
+    Client(cluster.url, cluster.token).simulation("long", metadata={"attributes": attributes})
+    while any(it.get("memory", {}).get("ledger", 0) < 1e6 for it in cluster.status()["nodes"]):
+        time.sleep(0.05)
+
+
+@pytest.mark.parametrize("rows", [220_000, 1_000_000])
+def test_ordered_transitions_take_their_memory_from_the_pool(cluster, rows):
+    model = stratus.Model({"t": "f8"}, {}, {"t": stratus.Ordered()}, reach=40, cross_check=False)
+
+    @model.trigger
+    def _(obs, state, emit):
+        for cell in stratus.nearby(obs):
+            emit(cell, t=obs.x)
+
+    @model.aggregate
+    def _(cell, total):
+        cell.t = len(total)
+
+    # The smaller crowd fits a node until it is sorted.
+    simulation = cluster.simulation("crowd", model, {"t": np.zeros(64)})
+    simulation.observe({"x": np.full(rows, 30.0)})
+    with pytest.raises(stratus.ModelError, match="ran out of memory"):
+        simulation.run(1)
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)

@@ -156,6 +156,7 @@ def test_a_window_of_a_forks_old_commit_equals_the_reference_without_a_replay(
         assert Client(cluster.url, cluster.token).send("GET", path).status == 409
 
 
+<<<<<<< HEAD
 def test_a_source_that_the_default_quantum_would_lose_is_refused_before_it_starts(cluster, name):
     model = small_sums.model_of(small_sums.scaled_by_the_state)
     simulation = cluster.simulation(name, model, small_sums.INITIAL)
@@ -345,3 +346,19 @@ def test_a_script_resumes_what_it_began_under_the_compiler_of_0_2(cluster, name,
     assert_same_bits(resumed.run(2), stratus.reference(older, {"t": np.ones(4)}, until=2))
     with pytest.raises(stratus.ConflictError, match="another model"):
         cluster.simulation(name, decaying(4))
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+=======
+@pytest.mark.parametrize("neighbours", [0, 1], ids=["fast path", "sandbox"])
+def test_forks_that_share_compiled_code_keep_their_own_parameters(cluster, name, neighbours):
+    model = stratus.Model({"t": "f8"}, neighbours=neighbours, parameters={"rate": 1.0})
+
+    @model.aggregate
+    def aggregate(cell, total, state):
+        old = state[cell.x + cell.iteration % 2].t if neighbours else cell.t
+        cell.t = old + state.parameters.rate
+
+    parent, rates = cluster.simulation(name, model, {"t": np.zeros(500)}), [0.0, 0.5, -2.0]
+    forks = [parent.fork(f"{name}-{r}", model=model.with_parameters(rate=r)) for r in rates]
+    for fork, rate in zip([*forks, parent], [*rates, 1.0], strict=True):
+        assert (fork.run(2).t == 2 * rate).all()
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)

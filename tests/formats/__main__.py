@@ -1,6 +1,6 @@
 """Writes the golden folder of the present version: `make golden`.
 
-The archive has the cluster folder, and `expected.json` with what clients saw before it stopped.
+The file has the cluster folder, its archive, and `expected.json` with what clients saw last.
 The key and the tokens in it belong to this test cluster alone.
 """
 
@@ -56,6 +56,7 @@ def fill(cluster: stratus.Cluster) -> dict:
         observe(ordered, number)
     ordered.run(until=3)
     ordered.fork("deleted").delete()
+    cluster.archive.wait()
     return {
         "token": token,
         "simulations": {sim.name: contents.facts(sim) for sim in (main, fork, ordered)},
@@ -77,6 +78,8 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as scratch:
         folder = Path(scratch, "cluster")
         with contents.local_cluster(folder) as cluster:
+            Path(scratch, "archive").mkdir()
+            cluster.archive.set(Path(scratch, "archive"))
             expected = fill(cluster)
         # The processes and paths in nodes.json mean nothing on another machine.
         record = json.loads((folder / "nodes.json").read_text())
@@ -88,6 +91,7 @@ def main() -> None:
             for path in sorted(folder.iterdir()):
                 if path.name != "logs":
                     archive.add(path, f"cluster/{path.name}")
+            archive.add(Path(scratch, "archive"), "archive")
             archive.add(Path(scratch, "expected.json"), "expected.json")
     print(f"Wrote {target}: {target.stat().st_size:,} bytes.")
 

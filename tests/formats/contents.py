@@ -29,8 +29,8 @@ NODE_PORT = 7470
 pulled = stratus.Model(
     state={"t": "f4", "hits": "i4"},
     observation={"t": "f4"},
-    transition={"pull": Sum(), "weight": Sum()},
-    statistics={"count": Sum()},
+    transition={"pull": Sum(2**-24), "weight": Sum(2**-24)},
+    statistics={"count": Sum(2**-24)},
     reach=2,
     lifetime=12,
 )

@@ -35,19 +35,37 @@ def test_a_released_folder_is_read_and_continued(archive, tmp_path):
     expected = json.loads((tmp_path / "expected.json").read_text())
 
     with contents.local_cluster(tmp_path / "cluster") as cluster:
-        sims = {each["name"]: cluster.open(each["name"]) for each in cluster.simulations()}
-        assert {name: contents.facts(sim) for name, sim in sims.items()} == expected["simulations"]
+        check_cluster(cluster, expected)
 
-        with stratus.connect(cluster.url, expected["token"]) as ada:
-            assert ada.limits()["simulations"]["limit"] == 7
-            assert ada.open("main").read().attrs["title"] == "golden"
 
-        # A fork lists only the batches that were live at its start. The reference needs them all.
-        main_acks = list(sims["main"].batches())
-        for name, sim in sims.items():
-            acks = list(sim.batches())
-            inherited = main_acks[: acks[0].sequence] if name == "fork" else []
-            check_simulation(sim, MODELS[name], inherited, acks)
+@pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name)
+def test_a_released_archive_is_restored_and_continued(archive, tmp_path):
+    with tarfile.open(archive) as file:
+        file.extractall(tmp_path, filter="tar")
+    expected = json.loads((tmp_path / "expected.json").read_text())
+
+    with stratus.LocalCluster(2, threads=1) as cluster:
+        cluster.archive.restore(tmp_path / "archive")
+        # A restored simulation begins at the newest archived state.
+        for name, facts in expected["simulations"].items():
+            facts["oldest"] = cluster.open(name).status()["oldest"]
+        check_cluster(cluster, expected)
+
+
+def check_cluster(cluster, expected):
+    sims = {each["name"]: cluster.open(each["name"]) for each in cluster.simulations()}
+    assert {name: contents.facts(sim) for name, sim in sims.items()} == expected["simulations"]
+
+    with stratus.connect(cluster.url, expected["token"]) as ada:
+        assert ada.limits()["simulations"]["limit"] == 7
+        assert ada.open("main").read().attrs["title"] == "golden"
+
+    # A fork lists only the batches that were live at its start. The reference needs them all.
+    main_acks = list(sims["main"].batches())
+    for name, sim in sims.items():
+        acks = list(sim.batches())
+        inherited = main_acks[: acks[0].sequence] if name == "fork" else []
+        check_simulation(sim, MODELS[name], inherited, acks)
 
         # The release logged checksums of its ledger, which the replay of its log must match.
         assert not any("ledger differs" in node.log.read_text() for node in cluster.nodes)

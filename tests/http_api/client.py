@@ -20,7 +20,7 @@ SHAPE = [40, 50]
 model = stratus.Model(
     state={"t": "f4", "seen": "i8"},
     observation={"t": "f4"},
-    transition={"pull": stratus.Sum(), "count": stratus.Sum()},
+    transition={"pull": stratus.Sum(2**-24), "count": stratus.Sum(2**-24)},
     reach=1,
     lifetime=3,
 )

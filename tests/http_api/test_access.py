@@ -13,6 +13,7 @@ from http_api.client import Client, arrow, definition, table
 from stratus.client.proof import Verifier
 
 SIM = "/v1/simulations/{sim}"
+PROBE = {"positions": [[0, 0]], "fields": ["t"]}
 #: Each route, with the least role that it needs and a body that would be accepted.
 ROUTES = {
     ("GET", "/metrics"): ("read", None),
@@ -24,10 +25,14 @@ ROUTES = {
     ("GET", SIM): ("read", None),
     ("GET", SIM + "/acknowledgments/{id}"): ("read", None),
     ("GET", SIM + "/blocks"): ("read", None),
+    ("GET", SIM + "/batches/{id}/diagnostics"): ("read", None),
     ("GET", SIM + "/history"): ("read", None),
     ("GET", SIM + "/pieces"): ("read", None),
+    ("GET", SIM + "/probes"): ("read", None),
+    ("GET", SIM + "/probes/{name}/readings"): ("read", None),
     ("GET", SIM + "/wait"): ("read", None),
     ("POST", SIM + "/iterations/{k}/pin"): ("read", None),
+    ("POST", SIM + "/iterations/{k}/recall"): ("read", None),
     ("POST", SIM + "/release"): ("read", lambda: {"readers": [1]}),
     ("GET", SIM + "/iterations/{k}/cells"): ("read", None),
     ("GET", SIM + "/iterations/{k}/state.zarr/{*key}"): ("read", None),
@@ -38,13 +43,32 @@ ROUTES = {
     ("POST", SIM + "/cancel"): ("write", None),
     ("POST", SIM + "/fork"): ("write", lambda: {"name": "stolen"}),
     ("PUT", SIM + "/pieces/{index}"): ("write", lambda: b""),
+    ("PUT", SIM + "/probes/{name}"): ("write", lambda: PROBE),
+    ("GET", SIM + "/assignments/{id}/pieces"): ("write", None),
+    ("PUT", SIM + "/assignments/{id}/pieces/{index}"): ("write", lambda: b""),
+    ("POST", SIM + "/assignments/{id}"): ("write", lambda: {"digests": ["0"]}),
+    ("DELETE", SIM + "/assignments/{id}"): ("write", None),
+    ("PUT", SIM + "/readers"): ("write", lambda: {"readers": ["*"]}),
     ("PUT", SIM + "/retention"): ("write", lambda: {"retention": 100}),
     ("POST", SIM + "/run"): ("write", lambda: {"until": 9}),
     ("PUT", SIM + "/tags/{tag}"): ("write", lambda: {"iteration": 1}),
     ("DELETE", SIM + "/tags/{tag}"): ("write", None),
+<<<<<<< HEAD
     ("POST", "/v1/lost-voters"): ("admin", lambda: {"code": "0", "voters": ["0:1.1"]}),
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+=======
+    ("GET", "/v1/archive"): ("admin", None),
+    ("PUT", "/v1/archive"): ("admin", lambda: {"location": "/tmp"}),
+    ("DELETE", "/v1/archive"): ("admin", None),
+    ("POST", "/v1/archive/restore"): ("admin", lambda: {"location": "/tmp"}),
+    ("POST", "/v1/archive/restore/{name}"): ("admin", None),
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     ("POST", "/v1/nodes/{id}/drain"): ("admin", None),
     ("DELETE", "/v1/nodes/{id}"): ("admin", None),
+    ("GET", "/v1/rescue"): ("admin", None),
+    ("POST", "/v1/rescue/found"): ("admin", lambda: {"code": "0", "survivors": []}),
+    ("POST", "/v1/rescue/join"): ("admin", lambda: {"code": "0", "cluster": 2, "seed": "[::1]:1"}),
+    ("POST", "/v1/lost-voters"): ("admin", lambda: {"code": "0", "voters": ["0:1.1"]}),
     ("DELETE", SIM + "/failure"): ("admin", None),
     ("PUT", "/v1/users/{user}/limits"): ("admin", lambda: {"priority": 9}),
     ("GET", "/v1/tokens"): ("admin", None),
@@ -63,6 +87,11 @@ def send(client, route, sim):
     return client.send(method, path, body and body())
 
 
+def allowed(route):
+    """The status for a reader. Only a reader is told that there is no such batch or archive."""
+    return 404 if route[1].endswith(("/diagnostics", "/recall")) else 200
+
+
 def needing(*roles, under=""):
     return [key for key, (role, _) in ROUTES.items() if role in roles and key[1].startswith(under)]
 
@@ -76,7 +105,12 @@ def ada(admin):
 def private(admin, ada):
     """Ada's simulation, which no test may change."""
     path = ada.simulation("private", until=1)
+<<<<<<< HEAD
     ada.ok("POST", f"{path}/batches/known", arrow(table()))
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+=======
+    ada.ok("PUT", f"{path}/probes/ada", PROBE)
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     before = ada.ok("GET", path), ada.ok("GET", f"{path}/history")
     yield path.rsplit("/", 1)[1]
     assert (ada.ok("GET", path), ada.ok("GET", f"{path}/history")) == before
@@ -88,7 +122,7 @@ def test_these_tests_know_every_route_of_the_server():
     source = (Path(__file__).parents[2] / "crates/http/src/routes/mod.rs").read_text()
     served = {
         (method.upper(), path)
-        for path, handlers in re.findall(r'\.route\(\s*"(.*?)",(.*)', source)
+        for path, handlers in re.findall(r'\.route\(\s*"(.*?)",\s*(.*)', source)
         for method in re.findall(r"\b(get|put|post|delete)\(", handlers)
     }
     assert served == {*ROUTES, ("GET", "/v1/health")}
@@ -167,7 +201,7 @@ def test_a_node_with_no_leader_shows_the_status_but_stops_vouching_for_a_reader(
 def test_a_role_reaches_no_higher_than_its_own_routes(admin, ada, private):
     plots = admin.grant("ada:plots", "read")
     for route in needing("read"):
-        assert send(plots, route, private).status == 200, route
+        assert send(plots, route, private).status == allowed(route), route
     for route in needing("write", "admin"):
         assert send(plots, route, private).error == FORBIDDEN, route
     for route in needing("admin"):
@@ -189,9 +223,14 @@ def test_another_users_simulation_is_refused_and_is_not_listed(admin, private):
 def test_a_reader_may_read_and_fork_but_not_change(admin, ada):
     alan = admin.grant("alan", "write")
     shared = ada.simulation("shared", until=1, readers=["alan"]).rsplit("/", 1)[1]
+<<<<<<< HEAD
     ada.ok("POST", f"/v1/simulations/{shared}/batches/known", arrow(table()))
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+=======
+    ada.ok("PUT", f"/v1/simulations/{shared}/probes/ada", PROBE)
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     for route in needing("read", under=SIM):
-        assert send(alan, route, shared).status == 200, route
+        assert send(alan, route, shared).status == allowed(route), route
     for route in set(needing("write")) - {("POST", SIM + "/fork")}:
         assert send(alan, route, "shared").error == FORBIDDEN, route
     fork = alan.ok("POST", "/v1/simulations/shared/fork", {"name": "alans"})

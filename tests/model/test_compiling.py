@@ -11,6 +11,7 @@ import pytest
 import stratus
 from model import specimens
 from stratus.model import compiled
+from stratus.model.compiler import backend
 
 SCRIPT = """
 import hashlib, math
@@ -82,3 +83,31 @@ def test_a_notebook_can_change_a_constant_and_is_shown_its_own_line():
 def test_the_halo_is_only_as_wide_as_the_code_can_read():
     assert specimens.running.compile().read == (0, 0, 0)
     assert specimens.mixed.compile().read == (2, 2, 3)
+
+
+def test_a_new_value_of_a_float_parameter_reuses_the_compiled_code(monkeypatch):
+    parameters = {"rate": 0.5, "count": 2, "shift": np.float64(0)}
+    model = stratus.Model({"t": "f8"}, parameters=parameters)
+
+    @model.aggregate
+    def aggregate(cell, total, state):
+        p = state.parameters
+        cell.t = sum(p.rate**2 for _ in range(p.count)) + p.shift
+
+    first = model.compile(1)
+    monkeypatch.setattr(backend, "to_webassembly", None)
+    for rate, shift in [(0.0, 0.0), (3.0, -1.0)]:
+        changed = model.with_parameters(rate=rate, shift=np.float64(shift))
+        assert changed.compile(1) != first
+        assert changed.fast_path(1)
+        assert stratus.reference(changed, {"t": [9.0]}).t == 2 * rate**2 + shift
+
+
+def test_a_float_parameter_is_a_constant_where_the_code_needs_one():
+    model = stratus.Model({"t": "f8"}, parameters={"order": 2.0})
+
+    @model.aggregate
+    def aggregate(cell, total, state):
+        cell.t = getattr(cell, "t" * int(state.parameters.order / 2)) + 1
+
+    assert stratus.reference(model, {"t": [9.0]}).t == 10

@@ -14,7 +14,11 @@ import stratus
 from stratus import Sum, nearby
 from stratus.crosscheck import CrossCheck
 from stratus.crosscheck.deadline import OutOfTime, time_limit
+<<<<<<< HEAD
 from stratus.crosscheck.snapshot import snapshot
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+=======
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 from stratus.crosscheck.trial import Trial
 
 pytestmark = pytest.mark.filterwarnings("error::stratus.RoundingWarning")
@@ -38,7 +42,7 @@ def nudging(gain=1.0, counted=1.0, limit=math.inf, shifted_at=-1, **options):
     model = stratus.Model(
         state={"t": "f4"},
         observation={"t": "f4"},
-        transition={"pull": Sum()},
+        transition={"pull": Sum(2**-24)},
         statistics={"count": Sum(quantum=1)},
         reach=1,
         **options,
@@ -81,7 +85,7 @@ def run(model, shape=(40, 50), rows=30, seed=0, **options):
     ("change", "where"),
     [
         ({"gain": 1.001}, r"`t` of cell \(y=\d+, x=\d+\) is .* compiled(.|\n)*cell.t \+= total"),
-        ({"counted": 2.0}, r"statistic `count` is 1 compiled, but 2"),
+        ({"counted": 2.0}, r"statistic `count` is 1.0 compiled, but 2.0"),
         ({"limit": -99.0}, r"Only Python fails(.|\n)*raise ValueError"),
     ],
 )

@@ -20,6 +20,8 @@ TABLE = np.linspace(0, 1, 8)
         "storm_without_outliers",
         "storm_with_a_max",
         "tabulated",
+        "storm_with_a_stencil",
+        "upwind",
     ],
 )
 def test_the_storm_and_its_variants_take_the_fast_path(name):
@@ -41,13 +43,17 @@ def test_an_emit_that_is_not_a_spread_is_named():
     assert cited(specimens.bell) == ["emit(k, j, i, pull=w * miss, weight=w)"]
 
 
-def test_a_read_of_another_cell_is_named():
-    (line,) = cited(specimens.storm_with_a_stencil)
-    assert "state[cell.z, cell.y, cell.x + 1]" in line
+def test_a_read_at_an_offset_that_depends_on_the_data_is_named():
+    (line,) = cited(specimens.wandering)
+    assert "cell.x + int(cell.t) % 3" in line
+
+
+def test_a_stencil_takes_the_fast_path_whatever_its_trigger():
+    assert "aggregate still takes the fast path" in specimens.acoustic.fast_path().reason
 
 
 def test_a_loop_whose_length_depends_on_the_data_is_named():
-    model = Model({"t": "f4"}, {"value": "f4"}, {"t": Sum()}, reach=1)
+    model = Model({"t": "f4"}, {"value": "f4"}, {"t": Sum(2**-24)}, reach=1)
 
     @model.trigger
     def trigger(obs, state, emit):

@@ -145,6 +145,7 @@ GROUPS = {
         NAMED["low" if m else "lower"]; {m: x, n: y}[m]; len({m, n, 2}); x in {0.5, 1}
         *{p % 3: p for p in range(n)}.values(); dict(low=x, high=y)["high"]; (m, n) in {(0, 1): 1}
         *put({0: x}, n, y).values(); len(set(range(m % 4, n))); (None, x, m)[n] is None
+        (lambda held: np.clip(y if held is None else held, -1, 2))(DICT.get(n))
         (abs, math.floor, round)[n](x); ("a", "b")[n] == "b"; isinstance(x, float)
     """,
     "objects": """
@@ -198,6 +199,9 @@ GROUPS = {
         math.hypot(x * 1e200, y, 1e-200); math.exp2(x); math.cbrt(x); np.mean(s); np.mean(h)
         np.sum(t); np.dot(a, k); np.dot(x, y); np.dot(s, s); *(g @ t[:2]); *(a[:3] @ g)
         *(g.T @ g)[n]; np.inner(a, a); np.linalg.norm(a); np.linalg.norm(g)
+        *np.linalg.solve(np.eye(2) * 2, (x, 1.0)); np.linalg.inv([[2, 1], [0, n + 9]])[0, 1]
+        np.linalg.cholesky([[4, 0], [2, n + 9]])[1, 1]; *np.linalg.eigvalsh([[2, 0], [1, n]])
+        *np.abs(np.linalg.eigh([[2, 0], [1, n]]).eigenvectors[0])
         np.polyval([2, -1, 0.5], x); *np.polyval(k, a); np.sinc(x)
         np.average(k, weights=[1, 2, 3, n]); np.std(k, ddof=1); *np.mean(g, axis=0)
         np.power(x, 0.5); *np.percentile(k, [25, 75]); np.interp(x, [0, 1, 3], [5, m, 2], left=y)

@@ -26,7 +26,7 @@ def quiet_aggregate(cell, total):
 
 def failure_of(function, compiled=True):
     """The message from a model with this function, where only a `t` of 7 is meant to hurt."""
-    model = Model({"t": "f4", "n": "i4"}, {"t": "f8"}, {"t": Sum()}, reach=1, neighbours=1)
+    model = Model({"t": "f4", "n": "i4"}, {"t": "f8"}, {"t": Sum(2**-24)}, reach=1, neighbours=1)
     is_trigger = "obs" in inspect.signature(function).parameters
     model.trigger(function if is_trigger else quiet_trigger)
     model.aggregate(quiet_aggregate if is_trigger else function)
@@ -230,7 +230,7 @@ def unpacks_too_many(obs, state, emit):
 @pytest.mark.parametrize(
     ("function", "saying"),
     [
-        (misspells, "`obs` has no `temperature`. It has: z, y, x, t."),
+        (misspells, "`obs` has no `temperature`. It has: z, y, x, t, random, normal."),
         (emits_a_stranger, "`heat` is not a field"),
         (emits_between_cells, "takes 1 integer"),
         (forgets_a_name, "'missing' is not defined"),
@@ -302,7 +302,7 @@ def test_what_would_mislead_is_refused(function, saying):
         {"state": ["t"]},
         {"observation": {"two words": "f4"}},
         {"transition": {"t": Sum}},
-        {"transition": {"a": Ordered(), "b": Sum()}},
+        {"transition": {"a": Ordered(), "b": Sum(2**-24)}},
         {"statistics": {"least": Min()}},
         {"reach": 1.5},
         {"reach": (1, -1)},

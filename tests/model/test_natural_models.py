@@ -7,7 +7,7 @@ import stratus
 from model.natural_models import ALL
 from model.test_language import random_case
 
-NOT_YET = {"optimal_interpolation": "numpy.linalg.solve", "wildfire_random": "random numbers"}
+NOT_YET = {"wildfire_random": "random numbers"}
 
 
 @pytest.mark.parametrize("name", sorted(ALL.keys() - NOT_YET.keys()))

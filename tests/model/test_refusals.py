@@ -85,11 +85,6 @@ def loops_over_a_set(x, n):
     return sum(p * x for p in {1, n})  # !
 
 
-@refused("does not fit")
-def masks_with_64_bits(x, n):
-    return (n * 6364136223846793005 & 0xFFFFFFFFFFFFFFFF) >> 33  # !
-
-
 @refused("`.astype(float)`")
 def takes_the_exponential_of_a_single(x, n):
     return np.exp(SINGLES[n])  # !

@@ -26,8 +26,14 @@ _EMITS = [
 
 
 class FastWriter(Writer):
+    HAS_ARRAYS = False
+
     def declare(self, ordered: bool) -> str:
-        return super().declare(ordered=False)
+        declaration = super().declare(ordered=False)
+        self.is_stencil, self.stage_count = self.random.random() < 0.5, 0
+        self.counts_cells &= self.is_stencil
+        self.draws = False
+        return declaration
 
     def trigger(self, doubtful: Template | None) -> str:
         return super().trigger(None)
@@ -36,9 +42,14 @@ class FastWriter(Writer):
         self, scope: Scope, count: int, doubtful: Template | None = None
     ) -> tuple[list[str], Scope]:
         if "aggregate" in scope.offers:
-            scope = replace(
-                scope, integers=tuple(n for n in scope.integers if n not in scope.centre)
-            )
+            if self.is_stencil:
+                reads = (f"state[$near].{name}" for name in self.float_fields() * 3)
+                scope = replace(
+                    scope, floats=(*scope.floats, *(self.fill(it, scope) for it in reads))
+                )
+            else:
+                own = tuple(n for n in scope.integers if n not in scope.centre)
+                scope = replace(scope, integers=own)
         elif "trigger" in scope.offers:
             fields = (f"state.interpolate(obs).{name}" for name in self.state)
             scope = replace(scope, floats=(*scope.floats, *fields))

@@ -38,7 +38,8 @@ def _environment(interpreter: Path, folder: Path) -> Path:
     python = folder / "bin" / "python"
     if not python.exists():
         subprocess.run([_uv(), "venv", "--quiet", "--python", interpreter, folder], check=True)
-    install = [_uv(), "pip", "install", "--quiet", "--python", python, "-r", "pyproject.toml"]
+    install = [_uv(), "pip", "install", "--quiet", "--compile-bytecode", "--python", python]
+    install += ["-r", "pyproject.toml"]
     # One template in `statements` uses Numba.
     subprocess.run([*install, "numba", "--constraints", "constraints.txt"], cwd=ROOT, check=True)
     return python

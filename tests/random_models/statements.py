@@ -46,6 +46,15 @@ ORDINARY = [
         "else:\n    out_ = $F",
     ),
     Template("swap", "a_, b_ = $F, $F\na_, b_ = b_, a_ - b_\nout_ = a_ * b_"),
+    *(
+        _rare(name, f"a_ = MATRIX @ MATRIX.T + np.eye(4) * $p\nout_ = coarse({code})")
+        for name, code in {
+            "solve": "np.linalg.solve(a_, TABLE[:4] * $F)[$N]",
+            "cholesky": "np.linalg.cholesky(a_)[3, $N]",
+            "eigh": "np.linalg.eigh(a_)[0][$N] + abs(np.linalg.eigh(a_)[1][$N, 3])",
+            "product": "(np.vstack([a_, a_]) @ a_)[$N + 4, 1] / 64",
+        }.items()
+    ),
     Template("walrus", "out_ = 0.5\nif (a_ := $F - $I) < 0.5:\n    out_ = a_"),
     Template("assert", "out_ = $F\nassert out_ < 1e6, 'too large'"),
     Template("helper", "out_ = f_($F, $I)", "def f_(a, b):\n    return a * b if b else a"),

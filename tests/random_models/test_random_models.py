@@ -51,7 +51,7 @@ def test_every_template_is_drawn_and_makes_valid_python(monkeypatch):
         return expand(writer, template, *rest)
 
     monkeypatch.setattr(Writer, "expand", recording)
-    scripts = [write(seed) for seed in range(400)]
+    scripts = [write(seed) for seed in range(1000)]
     scripts += [write(0, template.name) for template in statements.DOUBTFUL]
     for script in scripts:
         compile(script, "script", "exec")
@@ -61,8 +61,10 @@ def test_every_template_is_drawn_and_makes_valid_python(monkeypatch):
 def test_a_cluster_that_misses_an_observation_does_not_pass(cluster, monkeypatch, tmp_path):
     observe = stratus.Simulation.observe
 
-    def forgetful(simulation, batch):
-        return observe(simulation, {name: column[1:] for name, column in batch.items()})
+    def forgetful(simulation, batch, **options):
+        # The first row is invalid, and would be dropped anyway.
+        rest = {name: column[:-1] for name, column in batch.items()}
+        return observe(simulation, rest, **options)
 
     monkeypatch.setenv("STRATUS_CACHE", str(tmp_path))
     monkeypatch.setattr(stratus.Simulation, "observe", forgetful)

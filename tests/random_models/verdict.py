@@ -1,5 +1,7 @@
 """Runs a script's model three ways, and says whether they agree."""
 
+import math
+import os
 import re
 import runpy
 import secrets
@@ -36,6 +38,8 @@ class Verdict(NamedTuple):
 class _Answer(NamedTuple):
     fields: dict[str, np.ndarray]
     statistics: dict[str, list[float]]
+    #: Those of the last batch in the last iteration, if it takes part.
+    diagnostics: dict[str, list[Any]] | None
 
 
 def judge(script: str, cluster: stratus.Cluster) -> Verdict:
@@ -96,13 +100,21 @@ def _judge_once(script: str, cluster: stratus.Cluster) -> Verdict:
 def _by_reference(script: dict[str, Any], compiled: bool) -> _Answer:
     model = script["model"]
     model.cross_check = False
-    state = stratus.reference(
-        *(script[name] for name in ("model", "initial", "batches", "until")),
-        periodic=script["periodic"],
-        compiled=compiled,
-        progress=False,
-    )
-    return _Answer({name: state[name].values for name in model.state}, state.statistics)
+    # The reference would compute a stencil by the same formula as the cluster.
+    with mock.patch.dict(os.environ, STRATUS_VECTORS="none"):
+        state = stratus.reference(
+            *(script[name] for name in ("model", "initial", "batches", "until")),
+            **{name: script[name] for name in ("grid", "seed", "stop")},
+            assignments=script["assignments"],
+            invalid="drop",
+            probes={"gauges": _gauges(script)},
+            compiled=compiled,
+            progress=False,
+        )
+    is_diagnosed = _is_diagnosed(script, int(state.iteration))
+    diagnostics = state.diagnostics[-1].to_pydict() if is_diagnosed else None
+    fields = _fields(state, state.probes["gauges"])
+    return _Answer(fields, state.statistics, diagnostics)
 
 
 def _with_other_limits(script: dict[str, Any]) -> _Answer:
@@ -114,19 +126,48 @@ def _by_cluster(script: dict[str, Any], cluster: stratus.Cluster) -> _Answer:
     """Runs a script on `cluster`, with the cross-check on so that its false alarms are found."""
     model, name = script["model"], f"random-{secrets.token_hex(8)}"
     simulation = cluster.simulation(
-        name, model, script["initial"], periodic=script["periodic"], progress=False
+        name, model, script["initial"], grid=script["grid"], seed=script["seed"], progress=False
     )
     try:
-        for first_iteration, batch in script["batches"]:
-            assert simulation.observe(batch).first_iteration == first_iteration
-            simulation.run(first_iteration, progress=False)
-        simulation.run(script["until"], progress=False)
+        simulation.probe("gauges", _gauges(script))
+        for iteration, fields in script["assignments"]:
+            simulation.assign(fields, at=iteration, progress=False)
+        for first_iteration, batch, *own in script["batches"]:
+            lifetime = own[0] if own else None
+            # A rule may end the run at any iteration, so the batches are then booked ahead.
+            at = first_iteration if script["stop"] else None
+            ack = simulation.observe(batch, at=at, lifetime=lifetime, invalid="drop")
+            assert (ack.first_iteration, sum(ack.dropped.values())) == (first_iteration, 1)
+            if not script["stop"]:
+                simulation.run(first_iteration, progress=False)
+        last = int(simulation.run(script["until"], stop=script["stop"], progress=False).iteration)
         assert len(simulation.blocks()) > 1, "a single block would skip no iteration of any loop"
-        state, totals = simulation.read(script["until"]), simulation.statistics()
-        fields = {name: state[name].values for name in model.state}
-        return _Answer(fields, {name: totals[name].values.tolist() for name in model.statistics})
+        totals = simulation.statistics()
+        series = simulation.read(slice(1, None))
+        fields = _fields(series.sel(iteration=last), simulation.probes["gauges"])
+        sums = {name: totals[name].values.tolist() for name in model.statistics}
+        is_diagnosed = _is_diagnosed(script, last)
+        diagnostics = simulation.diagnostics(ack.id).to_pydict() if is_diagnosed else None
+        return _Answer(fields, sums, diagnostics)
     finally:
         simulation.delete()
+
+
+def _gauges(script: dict[str, Any]) -> dict[str, np.ndarray]:
+    """The positions of the last batch, which lie at cells, between them and at the edges."""
+    columns = ["height" if script["levels"] else "z", "y", "x"][-len(script["shape"]) :]
+    return {name: script["batches"][-1][1][name] for name in columns}
+
+
+def _fields(state: Any, readings: Any) -> dict[str, np.ndarray]:
+    probed = {f"{name} at the gauges": field.values for name, field in readings.items()}
+    return {name: field.values for name, field in state.items()} | probed
+
+
+def _is_diagnosed(script: dict[str, Any], iteration: int) -> bool:
+    first, _, *own = script["batches"][-1]
+    lifetime = next(iter(own), None) or script["model"].lifetime or math.inf
+    return bool(script["model"].diagnostics) and first <= iteration < first + lifetime
 
 
 def _difference(got: _Answer, wanted: _Answer, same_zeros: bool) -> str | None:
@@ -135,8 +176,12 @@ def _difference(got: _Answer, wanted: _Answer, same_zeros: bool) -> str | None:
     `same_zeros` also compares the signs of zeros. Only compiled runs must agree on those, because
     Python's integer 0 has no sign.
     """
+    if len(got.statistics["value"]) != len(wanted.statistics["value"]):
+        return "the run stops at another iteration than"
     for name, values in got.fields.items():
-        wrong = values != wanted.fields[name]
+        wrong = (values != wanted.fields[name]) & ~(
+            np.isnan(values) & np.isnan(wanted.fields[name])
+        )
         if same_zeros:
             wrong |= np.signbit(values) != np.signbit(wanted.fields[name])
         if wrong.any():
@@ -147,6 +192,8 @@ def _difference(got: _Answer, wanted: _Answer, same_zeros: bool) -> str | None:
             )
     if got.statistics != wanted.statistics:
         return f"the statistics are {got.statistics}, but {wanted.statistics}"
+    if got.diagnostics != wanted.diagnostics:
+        return f"the diagnostics are {got.diagnostics}, but {wanted.diagnostics}"
     return None
 
 

@@ -84,42 +84,72 @@ def coarse(x):
 '''
 
 TAIL = '''
-shape, periodic, until = {shape}, {periodic}, 3
-random = np.random.default_rng({seed})
+shape, periodic, until, seed, stop = {shape}, {periodic}, 3, {seed}, {stop}
+levels = {levels}
+grid = stratus.Grid(shape, periodic=periodic, levels=levels)
+random = np.random.default_rng(seed)
 
 
 def values(dtype, size):
     """Some are whole or half, so that ties and zeros occur."""
+    dtype, size = np.dtype(dtype).base, np.empty(size, dtype).shape
     drawn = random.normal(size=size) * 3
     return np.where(random.random(size) < 0.2, np.round(drawn * 2) / 2, drawn).astype(dtype)
 
 
 def batch(rows):
     columns = {{name: values(dtype, rows) for name, dtype in model.observation.items()}}
+    for name in model.missing_observation:
+        columns[name][columns[name] > 2] = np.nan
     for axis, n, wraps in zip("xyz", (*shape[::-1], 1, 1), (*periodic[::-1], False, False)):
         at = random.uniform(-0.1 * n, 1.1 * n, rows)
         at = np.where(random.random(rows) < 0.2, np.round(at * 2) / 2, at)
         columns[axis] = at.clip(0, n - 0.25 if wraps else n - 1)
+    if levels:
+        columns["height"] = np.interp(columns.pop("z"), range(shape[0]), levels)
     return columns
 
 
 initial = {{name: values(dtype, shape) for name, dtype in model.state.items()}}
+<<<<<<< HEAD
 batches = [(1, batch({rows})), (2, batch(5))]
 # Other limits of unrolling, which must not change the answer.
 limits = {{"MAX_COPIES": int(random.choice([3, 16, 16]))}}
 limits["MAX_UNROLLED_SIZE"] = int(2 ** random.uniform(4, 9))
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+batches = [(1, batch({rows})), (2, batch(5))]
+=======
+for name in model.missing_state:
+    initial[name][initial[name] > 2] = np.nan
+batches = [(1, batch({rows})), (2, batch(5), {lifetime})]
+# These rows are dropped.
+batches[0][1]["x"][0], batches[1][1]["value"][1] = -1, np.inf
+assignments = [(2, {{name: values(model.state[name], shape) for name in {assigned}}})]
+assignments = assignments if assignments[0][1] else []
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
 if __name__ == "__main__":
     from stratus.model.compiler import unrolling
 
     model.cross_check = False
+<<<<<<< HEAD
     for compiled, changes in [(True, {{}}), (False, {{}}), (True, limits)]:
         vars(unrolling).update(changes)
         options = {{"periodic": periodic, "compiled": compiled}}
         print(compiled, changes, stratus.reference(model, initial, batches, until, **options))
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+    for compiled in (True, False):
+        options = {{"periodic": periodic, "compiled": compiled}}
+        print(f"{{compiled=}}", stratus.reference(model, initial, batches, until, **options))
+=======
+    for compiled in (True, False):
+        options = {{"grid": grid, "seed": seed, "stop": stop, "compiled": compiled}}
+        options |= {{"assignments": assignments, "invalid": "drop"}}
+        print(f"{{compiled=}}", stratus.reference(model, initial, batches, until, **options))
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 '''
 
-FOLDS = ["Sum()", "Sum(2**-40)", "Sum(2**-40)", "Sum(0.001)", "Sum(1)", "Min()", "Max()"]
+FOLDS = ["Sum(2**-24)", "Sum(2**-40)", "Sum(2**-40)", "Sum(0.001)", "Sum(1)", "Min()", "Max()"]
 
 
 @dataclass(frozen=True)
@@ -144,6 +174,8 @@ class Writer:
     random: random.Random
     module: list[str] = field(default_factory=list)
     numbers: itertools.count = field(default_factory=itertools.count)
+    #: Whether models may have vector fields and exact transitions.
+    HAS_ARRAYS = True
 
     def script(self, seed: int, wanted: str | None) -> str:
         draw = self.random
@@ -152,6 +184,7 @@ class Writer:
         doubtful = {t.name: t for t in statements.DOUBTFUL}[wanted] if wanted else doubtful
         needs = doubtful and (doubtful.needs or draw.choice(["trigger", "aggregate"]))
         declaration = self.declare(ordered=needs == "ordered" or draw.random() < 0.12)
+        stages = [self.stage(number) for number in range(self.stage_count)]
         trigger = self.trigger(doubtful if needs == "trigger" else None)
         aggregate = self.aggregate(doubtful if needs != "trigger" else None)
         shape = {
@@ -161,18 +194,30 @@ class Writer:
         }[self.ndim]
         periodic = tuple(draw.random() < 0.25 for _ in shape)
         rows = 12 if self.ndim == 3 else 30
-        tail = TAIL.format(shape=tuple(shape), periodic=periodic, seed=seed, rows=rows)
+        assigned = [name for name in self.state if draw.random() < 0.2]
+        inputs = {"rows": rows, "lifetime": draw.choice([None, None, 1, 3]), "assigned": assigned}
+        inputs["stop"] = 'stratus.Below("value", 0)' if self.sums and draw.random() < 0.5 else None
+        has_levels = self.ndim == 3 and not periodic[0] and draw.random() < 0.5
+        inputs["levels"] = sorted(draw.sample(range(0, 9000, 50), shape[0])) if has_levels else None
+        tail = TAIL.format(shape=tuple(shape), periodic=periodic, seed=seed, **inputs)
         return "\n".join(
-            [HEAD.format(seed=seed), *self.module, declaration, trigger, aggregate, tail]
+            [HEAD.format(seed=seed), *self.module, declaration, *stages, trigger, aggregate, tail]
         )
 
     def declare(self, ordered: bool) -> str:
         draw = self.random
         self.ndim, self.ordered = draw.choice([1, 2, 2, 2, 3, 3]), ordered
+        #: Global sums: what the functions may read of them, and whether the aggregate adds to them.
+        self.sums = ("soft(state.statistics.value)",) * (draw.random() < 0.3)
+        self.counts_cells = draw.random() < 0.3
+        self.substeps, self.stage_count = draw.choice([(1, 0)] * 7 + [(2, 0), (1, 2), (2, 1)])
+        self.draws = draw.random() < 0.2
         self.indices = ("k", "j", "i")[-self.ndim :]
 
         def margin(least: int) -> tuple[int, ...]:
-            return tuple(draw.randint(least, 2 if self.ndim == 3 else 3) for _ in self.indices)
+            # Halos add up over sweeps, and a grid is not divided if its halo is too wide.
+            most = 1 if self.substeps + self.stage_count > 1 else 2 if self.ndim == 3 else 3
+            return tuple(draw.randint(least, most) for _ in self.indices)
 
         self.reach, self.neighbours = margin(int(draw.random() < 0.85)), margin(0)
         self.read = tuple(cells + draw.randint(cells == 0, 1) for cells in self.reach)
@@ -183,14 +228,34 @@ class Writer:
         folds = ["Ordered()"] if ordered else FOLDS[:3] if draw.random() < 0.6 else FOLDS
         names = ["a", "size"] if ordered else ["a", "b", "c", "d", "e"][: draw.randint(1, 5)]
         self.transition = {name: draw.choice(folds) for name in names}
+        self.exact = self.HAS_ARRAYS and not ordered and draw.random() < 0.4
+        for name in names if self.exact else ():
+            self.transition[name] = draw.choice([self.transition[name], "Sum()", "Sum()"])
+        #: The size of the vector `m` of the state and of the transition, if there is one.
+        self.members = draw.choice([0, 0, 0, 1, 3, 20]) if self.HAS_ARRAYS else 0
+        state, vector = self.state, ""
+        if self.members:
+            fields.insert(0, ("m", (draw.choice(["f4", "f8"]), self.members)))
+            state = dict(draw.sample([fields[0], *state.items()], len(state) + 1))
+            fold = "Ordered(" if ordered else draw.choice(["Sum(", "Sum(2**-30, ", "Max("])
+            vector = f", 'm': {fold}size={self.members})"
         observation = {"value": draw.choice(["f4", "f8"]), "kind": draw.choice(["i4", "i8"])}
         observation |= {"x": "f8"} if draw.random() < 0.3 else {}
+        #: Whether the state and an observation have a field `gap` that may be missing. The state
+        #: then also has the static field `land`.
+        self.has_gaps = draw.random() < 0.25
+        gap = {"gap": draw.choice(["f4?", "f8?"])} if self.has_gaps else {}
+        state, observation = state | gap | ({"land": "f4"} if gap else {}), observation | gap
+        scratch = {"s": "f4"} if self.stage_count else None
         transition = ", ".join(f"{name!r}: {fold}" for name, fold in self.transition.items())
         return (
-            f"model = stratus.Model(\n    state={self.state},\n    observation={observation},\n"
-            f"    transition={{{transition}}},\n"
-            "    statistics={'count': Sum(1), 'value': Sum(2**-40)},\n"
+            f"model = stratus.Model(\n    state={state},\n    observation={observation},\n"
+            f"    transition={{{transition}{vector}}},\n"
+            f"    statistics={{'count': Sum(1), 'value': Sum({draw.choice(['2**-40', ''])})}},\n"
             f"    reach={self.reach},\n    read={self.read},\n    neighbours={self.neighbours},\n"
+            f"    substeps={self.substeps},\n"
+            f"    scratch={scratch},\n"
+            "    diagnostics={'miss': 'f8', 'flag': 'i4'},\n"
             f"    lifetime={draw.choice([1, 2, None])},\n"
             "    parameters={'gain': 0.3, 'profile': np.linspace(0.5, 2, 7)},\n)\n\n"
         )
@@ -198,22 +263,45 @@ class Writer:
     def trigger(self, doubtful: Template | None) -> str:
         axes = "zyx"[-self.ndim :]
         centre = tuple(f"c{axis}" for axis in axes)
-        floats = ("obs.value", "obs.value", *(f"(obs.{axis} - c{axis})" for axis in axes))
-        integers = ("obs.kind", "state.iteration", *centre)
+        floats = (
+            "obs.value",
+            "obs.value",
+            *(f"(obs.{axis} - c{axis})" for axis in axes),
+            *self.sums,
+            *[_filled("obs.gap"), _filled("state.interpolate(obs).gap")] * self.has_gaps,
+        )
+        floats += ("obs.random()",) * self.draws
+        integers = ("obs.kind", "state.iteration", "state.substep", *centre)
         scope = Scope(frozenset(["trigger"]), floats, integers, centre, self.read)
         lines = [f"c{axis} = math.floor(obs.{axis} + 0.5)" for axis in axes]
         body, scope = self.statements(scope, self.random.randint(1, 2), doubtful)
         lines += body
         if doubtful:
             lines.append(self.fill("emit($centre, $values)", scope))
+        if self.members:
+            code = "m = state.interpolate(obs).m * $F - state.interpolate($between).m"
+            emits = ["emit($centre, m=m)", "for $cell in nearby(obs):\n    emit($cell, m=m * i)"]
+            lines.append(self.fill(f"{code}\n{self.random.choice(emits)}", scope))
         for _ in range(self.random.choice([1, 1, 2, 3])):
             lines.append(self.expand(self.choose(statements.EMITS, scope), scope)[0])
+        if self.random.random() < 0.3:
+            lines.append(self.fill("if $B:\n    emit.diagnostics(miss=$F, flag=$I)", scope))
         return _function("@model.trigger\ndef trigger(obs, state, emit):", lines)
+
+    def stage(self, number: int) -> str:
+        centre = tuple(f"cell.{axis}" for axis in "zyx"[-self.ndim :])
+        floats = ("cell.t", "cell.s", *("cell.random()",) * self.draws, *self.sums)
+        scope = Scope(frozenset(), floats, ("state.substep", *centre), centre, self.neighbours)
+        lines, scope = self.statements(scope, 1)
+        lines.append(self.fill("cell.s = soft($F + state[$near].s)", scope))
+        lines.append(f"cell.t = soft({_mixed([*scope.results, 'cell.t'])})")
+        return _function(f"@model.stage\ndef stage{number}(cell, state):", lines)
 
     def aggregate(self, doubtful: Template | None) -> str:
         centre = tuple(f"cell.{axis}" for axis in "zyx"[-self.ndim :])
         whole = [f"cell.{name}" for name, dtype in self.state.items() if dtype[0] == "i"]
-        floats = tuple(f"cell.{name}" for name in self.float_fields())
+        floats = (*(f"cell.{name}" for name in self.float_fields()), *self.sums)
+        floats += ("cell.s",) * bool(self.stage_count) + ("cell.random()",) * self.draws
         offers = frozenset(["aggregate", "ordered"] if self.ordered else ["aggregate"])
         if self.ordered:
             lines = ["got = 0.0", "for record in total:"]
@@ -221,6 +309,10 @@ class Writer:
         else:
             terms = [f"min(max(total.{name}, -999.0), 999.0)" for name in self.transition]
             lines = [f"got = soft({_mixed(terms)})"]
+        if self.members:
+            got = "sum(total.m, np.zeros(1))" if self.ordered else "total.m.clip(-999, 999)"
+            lines.append(f"cell.m = cell.m / 2 + {got} / 8")
+            floats = (*floats, "float(cell.m[-1])")
         integers = ("cell.iteration", *centre, *whole)
         scope = Scope(offers, floats, integers, centre, self.neighbours, ("got",))
         body, scope = self.statements(scope, self.random.randint(1, 3), doubtful)
@@ -228,7 +320,17 @@ class Writer:
         for name, dtype in self.state.items():
             value = f"soft({_mixed([*scope.results, 'cell.t'])})" if name == "t" else "$F"
             lines.append(self.fill(f"cell.{name} = {'$I' if dtype[0] == 'i' else value}", scope))
-        return _function("@model.aggregate\ndef aggregate(cell, total, state):", lines)
+        if self.members:
+            lines.append(self.fill("cell.m[::2] -= state[$near].m[::-2] / 4 + $F", scope))
+        if self.has_gaps:
+            lines.append(self.fill(f"cell.t += {_filled('cell.gap')} / 8 + cell.land / 16", scope))
+            lines.append(self.fill("cell.gap = $s if $B else -soft(cell.gap)", scope))
+        if self.draws:
+            lines.append("cell.t += coarse(cell.normal()) / 8")
+        if self.counts_cells:
+            lines.append(self.fill("if $B:\n    emit.statistics(count=1, value=$F)", scope))
+        arguments = "cell, total, state" + ", emit" * self.counts_cells
+        return _function(f"@model.aggregate\ndef aggregate({arguments}):", lines)
 
     def float_fields(self) -> list[str]:
         return [name for name, dtype in self.state.items() if dtype[0] == "f"]
@@ -376,6 +478,10 @@ class Writer:
                 ]
                 return f"emit({', '.join([*self.indices, *values])})"
         raise KeyError(f"${name} is no hole")
+
+
+def _filled(value: str) -> str:
+    return f"(0.5 if math.isnan({value}) else {value})"
 
 
 def _mixed(terms: list[str]) -> str:

@@ -22,7 +22,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut arguments = std::env::args().skip(1);
     let mut number = || arguments.next().and_then(|it| it.parse::<usize>().ok());
     let (planes, copies) = number().zip(number()).ok_or("usage: measure PLANES COPIES FILE...")?;
-    let schema = Schema(vec![Field { name: String::new(), dtype: Dtype::F4 }; 4]);
+    let schema = Schema(vec![Field::new("", Dtype::F4); 4]);
     let mut pasts = [vec![Vec::<Cells>::new(); copies], vec![Vec::new(); copies]];
     let (mut chain, mut times) = (Vec::new(), [Duration::ZERO; 3]);
     for path in arguments {

@@ -41,6 +41,23 @@ pub fn decode_chain(
     schema: &Schema,
     previous: &[Cells],
 ) -> Result<Vec<Cells>, DecodeError> {
+    visit_chain(chain, region, schema, previous, &mut |_, _, _| {})
+}
+
+/// Receives some decoded bytes: the position of their iteration in the chain, their offset in the
+/// block, and the bytes.
+pub type Visitor<'a> = &'a mut dyn FnMut(usize, usize, &[u8]);
+
+/// Like [`decode_chain`], and shows every byte of every iteration to `visit` once, in no fixed
+/// order. That is much faster than decoding one iteration at a time, because the bytes stay in the
+/// processor's cache.
+pub fn visit_chain(
+    chain: &[Bytes],
+    region: Region,
+    schema: &Schema,
+    previous: &[Cells],
+    visit: Visitor,
+) -> Result<Vec<Cells>, DecodeError> {
     let raw_bytes = region.volume() * schema.bytes();
     if region.is_empty() || chain.iter().any(|bytes| bytes.len() > raw_bytes) {
         return Err(DecodeError::Malformed);
@@ -50,10 +67,13 @@ pub fn decode_chain(
     let link = |(depth, bytes)| Link::new(bytes, region, schema, depth);
     let mut links = (known.len()..).zip(chain).map(link).collect::<Result<VecDeque<_>, _>>()?;
     while let Some(Link::Whole(bytes)) = links.front() {
+        visit(chain.len() - links.len(), 0, bytes);
         known.insert(0, Cells::new(region, bytes.clone()));
         links.pop_front();
     }
-    let made = follow(links.into(), schema, &known).ok_or(DecodeError::Malformed)?;
+    let skipped = chain.len() - links.len();
+    let visit = &mut |position, offset, bytes: &[u8]| visit(skipped + position, offset, bytes);
+    let made = follow(links.into(), schema, &known, visit).ok_or(DecodeError::Malformed)?;
     let made = made.into_iter().map(|bytes| Cells::new(region, bytes));
     Ok(made.chain(known).take(MAX_PAST).collect())
 }
@@ -93,7 +113,12 @@ impl<'a> Link<'a> {
 }
 
 /// Decodes `links`, and returns the last few iterations, newest first.
-fn follow(mut links: Vec<Link>, schema: &Schema, known: &[Cells]) -> Option<Vec<Vec<u8>>> {
+fn follow(
+    mut links: Vec<Link>,
+    schema: &Schema,
+    known: &[Cells],
+    visit: Visitor,
+) -> Option<Vec<Vec<u8>>> {
     if links.is_empty() {
         return Some(Vec::new());
     }
@@ -108,7 +133,7 @@ fn follow(mut links: Vec<Link>, schema: &Schema, known: &[Cells]) -> Option<Vec<
         let mut kept = made.iter_mut().rev().map(|all| &mut all[tile.clone()]);
         let mut spare = passing.iter_mut().map(Vec::as_mut_slice);
         let mut recent = VecDeque::<&mut [u8]>::with_capacity(2 * MAX_PAST + 1);
-        for (later, link) in (0..links.len()).rev().zip(&mut links) {
+        for (position, (later, link)) in (0..links.len()).rev().zip(&mut links).enumerate() {
             let next = match later < MAX_PAST {
                 true => kept.next(),
                 false => spare.next().or_else(|| recent.pop_back()),
@@ -124,6 +149,7 @@ fn follow(mut links: Vec<Link>, schema: &Schema, known: &[Cells]) -> Option<Vec<
                     tiles.decode(next, past, *order, unpacker)?;
                 }
             }
+            visit(position, tile.start, next);
             recent.push_front(next);
         }
     }

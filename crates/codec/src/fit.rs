@@ -73,7 +73,7 @@ impl<const N: usize> Sample<N> {
             let mut residual = [0; 8];
             residual[..N].copy_from_slice(&T::residual(now[n], guess));
             lengths[n] = 64 - u64::from_le_bytes(residual).leading_zeros() as i16;
-            exponents[n] = T::exponent(guess) as i16;
+            exponents[n] = T::exponent(guess.value) as i16;
         }
         let (bits, residual_width) = best_width(&lengths, &exponents);
         (bits, Predictor { weights, residual_width })

@@ -9,7 +9,11 @@ use std::ops::{Add, Mul};
 /// A type of `N` bytes. Values, weights and residuals are all passed as little-endian bytes.
 pub trait Number<const N: usize> {
     /// The type of changes and of their weights, which has the same size.
-    type Float: Copy + Add<Output = Self::Float> + Mul<Output = Self::Float> + Into<f64>;
+    type Float: Copy
+        + PartialOrd
+        + Add<Output = Self::Float>
+        + Mul<Output = Self::Float>
+        + Into<f64>;
 
     fn weight(bytes: [u8; N]) -> Self::Float;
 
@@ -22,15 +26,28 @@ pub trait Number<const N: usize> {
     /// The biased exponent of a float. It is 0 for zeros, subnormals and integers.
     fn exponent(value: [u8; N]) -> i32;
 
-    /// The difference in zigzag order: 0, -1, 1, -2, ... become 0, 1, 2, 3, ...
-    fn residual(value: [u8; N], guess: [u8; N]) -> [u8; N];
+    /// Whether a larger value has a smaller bit pattern, as a negative float does.
+    fn is_reversed(value: [u8; N]) -> bool;
+
+    /// The difference in zigzag order: 0, -1, 1, -2, ... become 0, 1, 2, 3, ... If the guess is
+    /// low, the difference is negated first.
+    fn residual(value: [u8; N], guess: Guess<N>) -> [u8; N];
 
     /// The inverse of [`Number::residual`].
-    fn corrected(guess: [u8; N], residual: [u8; N]) -> [u8; N];
+    fn corrected(guess: Guess<N>, residual: [u8; N]) -> [u8; N];
+}
+
+/// A prediction, rounded to the type of its field.
+#[derive(Clone, Copy)]
+pub struct Guess<const N: usize> {
+    pub value: [u8; N],
+    /// Whether rounding lowered the bit pattern. The next pattern up is then likelier than the next
+    /// one down, and gets the shorter code.
+    pub is_low: bool,
 }
 
 macro_rules! number {
-    ($number:ty, $bytes:literal, $float:ty, $signed:ty, $change:expr, $advance:expr, $exponent:expr) => {
+    ($number:ty, $bytes:literal, $float:ty, $signed:ty, $change:expr, $advance:expr, $exponent:expr, $has_sign_bit:literal) => {
         impl Number<$bytes> for $number {
             type Float = $float;
 
@@ -61,17 +78,24 @@ macro_rules! number {
             }
 
             #[inline(always)]
-            fn residual(value: [u8; $bytes], guess: [u8; $bytes]) -> [u8; $bytes] {
-                let guess = <$signed>::from_le_bytes(guess);
-                let miss = <$signed>::from_le_bytes(value).wrapping_sub(guess);
+            fn is_reversed(value: [u8; $bytes]) -> bool {
+                $has_sign_bit && <$signed>::from_le_bytes(value) < 0
+            }
+
+            #[inline(always)]
+            fn residual(value: [u8; $bytes], guess: Guess<$bytes>) -> [u8; $bytes] {
+                let guessed = <$signed>::from_le_bytes(guess.value);
+                let miss = <$signed>::from_le_bytes(value).wrapping_sub(guessed);
+                let miss = if guess.is_low { miss.wrapping_neg() } else { miss };
                 (miss << 1 ^ miss >> (<$signed>::BITS - 1)).to_le_bytes()
             }
 
             #[inline(always)]
-            fn corrected(guess: [u8; $bytes], residual: [u8; $bytes]) -> [u8; $bytes] {
+            fn corrected(guess: Guess<$bytes>, residual: [u8; $bytes]) -> [u8; $bytes] {
                 let residual = <$signed>::from_le_bytes(residual);
                 let miss = (residual >> 1 & <$signed>::MAX) ^ -(residual & 1);
-                <$signed>::from_le_bytes(guess).wrapping_add(miss).to_le_bytes()
+                let miss = if guess.is_low { miss.wrapping_neg() } else { miss };
+                <$signed>::from_le_bytes(guess.value).wrapping_add(miss).to_le_bytes()
             }
         }
     };
@@ -88,7 +112,8 @@ macro_rules! float {
             |value: $float, change: $float| {
                 if (value + change).is_nan() { value } else { value + change }
             },
-            |bits: $signed| ((bits & <$signed>::MAX) >> (<$float>::MANTISSA_DIGITS - 1)) as i32
+            |bits: $signed| ((bits & <$signed>::MAX) >> (<$float>::MANTISSA_DIGITS - 1)) as i32,
+            true
         );
     };
 }
@@ -104,7 +129,8 @@ macro_rules! integer {
             |value: $integer, change: $float| {
                 value.wrapping_add(change.round_ties_even() as $integer)
             },
-            |_| 0
+            |_| 0,
+            false
         );
     };
 }

@@ -11,14 +11,16 @@ use tokio::sync::mpsc;
 use crate::config::Config;
 use crate::disk::Disk;
 use crate::event::{Event, EventSender};
+use crate::file::Contents;
 use crate::host::{Host, Role};
+use crate::log::Log;
 use crate::membership_plan::WantedVoter;
 use crate::message::{Reply, encode};
-use crate::peers::{Transport, dial};
+use crate::peers::Transport;
 use crate::proposals::Proposals;
 use crate::state_machine::StateMachine;
 use crate::status::Status;
-use crate::types::lock;
+use crate::types::{Snapshot, SnapshotMeta, lock};
 
 /// A node's handle on consensus. It has no file, task or timer until a leader adds the node.
 #[derive(Clone)]
@@ -26,7 +28,7 @@ pub struct Consensus(Arc<Host>);
 
 impl Consensus {
     /// Opens the disk. The caller must keep reading the events, or the voter stalls.
-    pub async fn start<M: StateMachine>(
+    pub async fn start<M: StateMachine + Default>(
         config: Config,
         disk: impl Disk,
         transport: impl Transport,
@@ -37,7 +39,7 @@ impl Consensus {
             config,
             runtime: tokio::runtime::Handle::current(),
             disk: Arc::new(disk),
-            dial: dial(transport),
+            transport: Arc::new(transport),
             new_state: || Box::new(M::default()),
             event_sender: Arc::new(event_sender),
             role: Mutex::new(Role::Absent(Status::Abstaining)),
@@ -45,6 +47,21 @@ impl Consensus {
         });
         host.start().await?;
         Ok((Self(host), events))
+    }
+
+    /// Writes the log of a new cluster's only voter, whose state machine begins as `snapshot`.
+    pub fn found_with(disk: &dyn Disk, address: SocketAddr, snapshot: Bytes) -> io::Result<()> {
+        let mut contents = Contents::founding(address);
+        let log = Log::new(contents.clone());
+        let meta = SnapshotMeta { last_log_id: log.last(), last_membership: log.membership() };
+        (contents.snapshot, contents.entries) = (Some(Snapshot { meta, snapshot }), Vec::new());
+        contents.write(disk).map(drop)
+    }
+
+    /// This voter's snapshot, and the commands after it. The last few may not be committed.
+    pub fn log(&self) -> Option<(Option<Bytes>, Vec<Bytes>)> {
+        let Role::Voting(voter) = self.0.role() else { return None };
+        Some(voter.me.log.commands())
     }
 
     /// Responds to another node's [`Transport::call`]. Calls must be handled concurrently.
@@ -111,6 +128,7 @@ impl Consensus {
         }
     }
 
+<<<<<<< HEAD
     /// Adds the addresses of the present voters to the seeds. A voter that was replaced while it
     /// was down may know no other way to a leader, which retires it.
     pub fn voters_are_at(&self, addresses: &[SocketAddr]) {
@@ -137,6 +155,14 @@ impl Consensus {
             log.membership().voter_ids().eq([id])
                 && log.last().is_some_and(|last| last.leader_id.term > 1)
         }
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+=======
+    /// Counts `voters` as lost, until this voter next opens its disk. The names and the `code` come
+    /// from this node's [`Status::Waiting`]. A code works once, and for no later process.
+    pub async fn declare_lost(&self, code: String, voters: Vec<String>) -> io::Result<()> {
+        // Use a separate task, so that the change completes even if the caller is cancelled.
+        self.0.runtime.spawn(Arc::clone(&self.0).declare_lost(code, voters)).await?
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     }
 
     /// This node's role in consensus, and anything that prevents it from voting.
@@ -160,6 +186,8 @@ impl Consensus {
 
     /// Stops voting, and closes the file.
     pub async fn stop(&self) {
-        self.0.stop().await;
+        let life = &mut *self.0.life.lock().await;
+        life.stopped = true;
+        self.0.end(life, Status::Idle).await;
     }
 }

@@ -8,9 +8,10 @@ use std::io;
 use std::ops::RangeBounds;
 use std::sync::{Arc, Mutex};
 
+use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use openraft::storage::{IOFlushed, LogState, RaftLogStorage};
-use openraft::{EntryPayload, RaftLogReader};
+use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader};
 
 use crate::file::{Change, Contents};
 use crate::types::{Entry, LogId, Snapshot, StoredMembership, Types, Vote, VoterId, lock};
@@ -64,17 +65,19 @@ impl Memory {
     }
 
     fn membership(&self) -> Option<&StoredMembership> {
-        let after = self.covered().map_or(0, |covered| covered.index + 1);
-        let logged = self.memberships.range(after..).next_back().map(|(_, stored)| stored);
-        logged.or(self.snapshot.as_ref().map(|snapshot| &snapshot.meta.last_membership))
+        let logged = self.memberships.range(self.covered().next_index()..).next_back();
+        logged
+            .map(|(_, stored)| stored)
+            .or(self.snapshot.as_ref().map(|snapshot| &snapshot.meta.last_membership))
     }
 }
 
+fn command_of(entry: &Entry) -> Option<&Bytes> {
+    if let EntryPayload::Normal(command) = &entry.payload { Some(&command.0) } else { None }
+}
+
 pub(crate) fn weigh(entry: &Entry) -> usize {
-    match &entry.payload {
-        EntryPayload::Normal(command) => ENTRY_BYTES + command.0.len(),
-        _ => ENTRY_BYTES,
-    }
+    ENTRY_BYTES + command_of(entry).map_or(0, Bytes::len)
 }
 
 impl Log {
@@ -111,6 +114,14 @@ impl Log {
 
     pub fn snapshot(&self) -> Option<Snapshot> {
         lock(&self.memory).snapshot.clone()
+    }
+
+    /// The state in the snapshot, and the commands that follow it.
+    pub fn commands(&self) -> (Option<Bytes>, Vec<Bytes>) {
+        let memory = lock(&self.memory);
+        let entries = memory.entries.range(memory.covered().next_index()..);
+        let commands = entries.filter_map(|(_, entry)| command_of(entry).cloned());
+        (memory.snapshot.as_ref().map(|it| it.snapshot.clone()), commands.collect())
     }
 
     pub async fn save_snapshot(&self, snapshot: Snapshot) -> io::Result<()> {

@@ -15,7 +15,7 @@ pub(crate) async fn run(voter: &Voter) -> io::Error {
     tokio::select! {
         biased;
         error = tick(voter) => error,
-        error = run_role(voter) => error,
+        Err(error) = run_role(voter) => error,
     }
 }
 
@@ -33,19 +33,13 @@ async fn tick(voter: &Voter) -> io::Error {
     }
 }
 
-async fn run_role(voter: &Voter) -> io::Error {
+async fn run_role(voter: &Voter) -> io::Result<()> {
     campaign::prepare(voter);
     loop {
-        let result = if let Some(term) = voter.leading_term() {
-            leader::lead(voter, term).await
-        } else if is_due_to_stand(voter) {
-            campaign::start_election(voter).await
-        } else {
-            tokio::time::sleep(TICK).await;
-            Ok(())
-        };
-        if let Err(error) = result {
-            return error;
+        match voter.leading_term() {
+            Some(term) => leader::lead(voter, term).await?,
+            None if is_due_to_stand(voter) => campaign::start_election(voter).await?,
+            None => tokio::time::sleep(TICK).await,
         }
     }
 }

@@ -41,7 +41,7 @@ pub(crate) fn records(input: &[u8]) {
 pub(crate) fn block(input: &[u8]) {
     let Some((&[rows, columns, types, history], bytes)) = input.split_first_chunk() else { return };
     let dtype = |n: u8| [Dtype::F4, Dtype::F8, Dtype::I4, Dtype::I8][usize::from(n % 4)];
-    let field = |n: u8| Field { name: n.to_string(), dtype: dtype(types >> (2 * n + 2)) };
+    let field = |n: u8| Field::new(n.to_string(), dtype(types >> (2 * n + 2)));
     let schema = Schema((0..=types % 3).map(field).collect());
     let region =
         Region { low: [0; 3], high: [1, u32::from(rows % 32) + 1, u32::from(columns) * 2 + 1] };

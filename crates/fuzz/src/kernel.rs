@@ -58,13 +58,20 @@ fn check_step(model: &Model, kernel: &dyn Kernel, has_only_formulas: bool) {
     let row = [&Origin::new(0, 0).to_bytes()[..], &vec![0; model.observation.bytes()]].concat();
     let observations =
         &[Observations::sort(RowFormat::new(*grid, &model.observation), &[row.into()])];
+<<<<<<< HEAD
     let input = Input { grid, region, iteration: 1, state, observations, in_doubt: &[] };
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+    let input = Input { grid, region, iteration: 1, state, observations };
+=======
+    let input =
+        Input { grid, region, iteration: 1, substep: 0, state, observations, statistics: &[] };
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     let shards = if model.ordered { None } else { kernel.totals(&input).ok() };
     // Only the sandbox adds shards.
     let shards = shards.filter(|_| !has_only_formulas);
     let Ok(outcome) = kernel.step(&input, shards.as_slice()) else { return };
     assert_eq!((outcome.cells.region(), outcome.cells.cell_bytes()), (region, cell_bytes));
-    assert_eq!(outcome.statistics.len(), model.statistics.len());
+    assert_eq!(outcome.statistics.len(), model.statistic_words());
     for cell in outcome.cells.bytes().chunks(cell_bytes) {
         assert!(model.state.offsets().all(|(field, at)| field.dtype.read(&cell[at..]).is_finite()));
     }

@@ -4,7 +4,7 @@ use std::panic::{catch_unwind, set_hook, take_hook};
 
 use bytes::Bytes;
 use stratus_grid::{Dtype, Field, Grid, RowFormat, Schema};
-use stratus_http::batch::{Target, decode};
+use stratus_http::batch::{InvalidRows, Target, decode};
 
 /// Tolerates and reports panics in the Arrow and Parquet readers, because in a node they end only a
 /// decoder process. A panic in Stratus's own code still fails the run.
@@ -19,14 +19,18 @@ pub fn tolerate_library_panics() {
 /// Checks that an accepted table decodes to whole rows of finite values on the grid.
 pub(crate) fn table(input: &[u8]) {
     let fields = [("z", Dtype::F4), ("y", Dtype::F8), ("x", Dtype::F4), ("t", Dtype::F4)];
-    let schema = Schema(fields.map(|(name, dtype)| Field { name: name.into(), dtype }).into());
+    let schema = Schema(fields.map(|(name, dtype)| Field::new(name, dtype)).into());
     let grid = Grid::new([1, 40, 50], [false, false, true]).expect("the shape is small");
-    let target = Target { grid, dimensions: 2, schema };
+    let invalid = [InvalidRows::Raise, InvalidRows::Drop][input.len() / 8 % 2];
+    let target = Target { grid, dimensions: 2, schema, invalid };
     let Ok(Ok(rows)) = catch_unwind(|| decode(&target, Bytes::copy_from_slice(input))) else {
         return;
     };
     let format = RowFormat::new(grid, &target.schema);
-    for row in rows.chunks(format.field_bytes()) {
+    for row in rows
+        .chunks(format.field_bytes())
+        .filter(|row| invalid == InvalidRows::Raise || !RowFormat::is_gap(row))
+    {
         assert!(format.nearest(row).is_some());
         assert!(
             target.schema.offsets().all(|(field, at)| field.dtype.read(&row[at..]).is_finite())

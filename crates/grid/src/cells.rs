@@ -75,6 +75,12 @@ impl Cells {
     }
 }
 
+impl From<Cells> for Bytes {
+    fn from(cells: Cells) -> Bytes {
+        cells.bytes
+    }
+}
+
 impl fmt::Debug for Cells {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "cells {}", self.region)

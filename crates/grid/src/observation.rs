@@ -75,6 +75,15 @@ impl RowFormat {
         Origin::BYTES + self.field_bytes
     }
 
+    /// Every byte of a gap has this value. A position with such bytes is a NaN or -1.
+    pub const GAP_BYTE: u8 = 0xff;
+
+    /// Whether `fields` only hold the place of a dropped row, so that later rows keep their numbers.
+    #[inline]
+    pub fn is_gap(fields: &[u8]) -> bool {
+        fields.iter().all(|&byte| byte == RowFormat::GAP_BYTE)
+    }
+
     /// The cell nearest to the observation with these `fields`, or `None` if it is off the grid.
     /// An axis of `n` cells takes positions from 0 to `n - 1`, or up to `n` if it is periodic.
     #[inline]

@@ -1,4 +1,9 @@
 //! Named, typed fields, packed one after another in little-endian order.
+//!
+//! A vector `u` is stored as consecutive fields `u[0]`, `u[1]` and so on. Only readers and error
+//! messages need to know that those belong together, and they use [`Schema::variables`].
+
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +30,16 @@ impl Dtype {
         }
     }
 
+    /// The one NaN that may be stored, because processors produce different NaNs. Integers have
+    /// no missing value.
+    pub fn missing(self) -> Option<&'static [u8]> {
+        match self {
+            Dtype::F4 => Some(&[0, 0, 0xc0, 0x7f]),
+            Dtype::F8 => Some(&[0, 0, 0, 0, 0, 0, 0xf8, 0x7f]),
+            Dtype::I4 | Dtype::I8 => None,
+        }
+    }
+
     /// The value at the start of `bytes`, widened.
     #[inline]
     pub fn read(self, bytes: &[u8]) -> f64 {
@@ -47,14 +62,96 @@ pub struct Field {
     pub name: String,
     /// Its type.
     pub dtype: Dtype,
+    /// Whether a value may be missing. A missing value is stored as [`Dtype::missing`].
+    #[serde(default)]
+    pub may_be_missing: bool,
+}
+
+impl Field {
+    /// A field whose values are never missing.
+    pub fn new(name: impl Into<String>, dtype: Dtype) -> Field {
+        Field { name: name.into(), dtype, may_be_missing: false }
+    }
 }
 
 /// The fields of a cell or an observation, in the order that they are stored, with no padding.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct Schema(pub Vec<Field>);
 
+/// A field as its model declares it: one value, or all the members of a vector.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Variable<'a> {
+    /// What the model calls it.
+    pub name: &'a str,
+    /// The type of each value.
+    pub dtype: Dtype,
+    /// The number of members, if it is a vector.
+    pub size: Option<usize>,
+    /// Its place in a record.
+    pub bytes: Range<usize>,
+}
+
+/// Splits a name such as `u[3]` into the vector's name and the member's number.
+fn split_member(name: &str) -> Option<(&str, usize)> {
+    let (vector, number) = name.strip_suffix(']')?.split_once('[')?;
+    Some((vector, number.parse().ok().filter(|it: &usize| it.to_string() == number)?))
+}
+
 impl Schema {
+    /// The fields, with the members of each vector joined.
+    pub fn variables(&self) -> Vec<Variable<'_>> {
+        let mut found: Vec<Variable<'_>> = Vec::new();
+        for (&Field { ref name, dtype, .. }, offset) in self.offsets() {
+            let (member, end) = (split_member(name), offset + dtype.bytes());
+            match (found.last_mut(), member) {
+                (Some(last), Some((name, number)))
+                    if (last.name, last.size, last.dtype) == (name, Some(number), dtype) =>
+                {
+                    (last.size, last.bytes.end) = (Some(number + 1), end);
+                }
+                (_, Some((name, 0))) => {
+                    found.push(Variable { name, dtype, size: Some(1), bytes: offset..end });
+                }
+                _ => found.push(Variable { name, dtype, size: None, bytes: offset..end }),
+            }
+        }
+        found
+    }
+
+    /// The place in a record of the variable with this number, or of the whole record.
+    pub fn span(&self, variable: Option<usize>) -> Option<Range<usize>> {
+        let Some(number) = variable else { return Some(0..self.bytes()) };
+        self.variables().into_iter().nth(number).map(|variable| variable.bytes)
+    }
+
+    /// Gives each missing value in `records` its stored form. Returns the first other value that is
+    /// not finite, as the number of its record and the offset of its field.
+    pub fn normalise(&self, records: &mut [u8]) -> Option<(usize, usize)> {
+        let (record_bytes, mut first) = (self.bytes(), None);
+        for (field, offset) in self.offsets() {
+            let missing = field.dtype.missing().filter(|_| field.may_be_missing);
+            for (number, record) in records.chunks_exact_mut(record_bytes).enumerate() {
+                match (field.dtype.read(&record[offset..]), missing) {
+                    (value, _) if value.is_finite() => {}
+                    (value, Some(nan)) if value.is_nan() => {
+                        record[offset..][..nan.len()].copy_from_slice(nan)
+                    }
+                    _ => {
+                        first = Some((number, offset)).into_iter().chain(first).min();
+                        break;
+                    }
+                }
+            }
+        }
+        first
+    }
+
+    /// The field that starts at `offset`, which must be the start of a field.
+    pub fn field_at(&self, offset: usize) -> &Field {
+        self.offsets().find(|&(_, start)| start == offset).expect("a field starts there").0
+    }
+
     /// The size of all the fields.
     pub fn bytes(&self) -> usize {
         self.0.iter().map(|field| field.dtype.bytes()).sum()

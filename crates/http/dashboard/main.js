@@ -6,6 +6,7 @@ import { Maps } from "./maps.js";
 import { Refusal, json, token } from "./node.js";
 import { showNodes } from "./nodes.js";
 import { $, html, percent } from "./page.js";
+import { showStatistics } from "./statistics.js";
 
 const STATUS_EVERY_MS = 1000;
 const STATUS_TIMEOUT_MS = 6000;
@@ -66,6 +67,7 @@ function show() {
   document.title = `${sim.name}: ${sim.committed ?? 0} of ${sim.until} · Stratus`;
   showCycle(sim, cycle, latest.nodes);
   showNodes(latest, culprit);
+  showStatistics(sim);
   maps.update?.(sim, culprit);
 }
 

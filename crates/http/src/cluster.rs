@@ -21,12 +21,13 @@ pub(crate) struct Cluster {
     pub node: Handle,
     /// The ledger has everything that was logged before this moment.
     fresh_at: std::sync::Mutex<Option<Instant>>,
-    syncing: Mutex<()>,
+    /// Held during a sync. Background syncs have their own, so that they delay no other.
+    syncing: [Mutex<()>; 2],
 }
 
 impl Cluster {
     pub fn new(node: Handle) -> Cluster {
-        Cluster { node, fresh_at: Default::default(), syncing: Mutex::new(()) }
+        Cluster { node, fresh_at: Default::default(), syncing: Default::default() }
     }
 
     /// Fails until the node has caught up, since it may have restarted with an old or empty disk.
@@ -57,10 +58,17 @@ impl Cluster {
     }
 
     fn not_caught_up(&self) -> Error {
+        if self.node.is_superseded() {
+            return Kind::Unavailable.with_message(
+                "a rescue has replaced this node's cluster. Run `stratus rescue` to add this node \
+                 to the rescued cluster, or empty its folder",
+            );
+        }
         let voting = self.node.voting();
         let conflict = self.node.conflict().map(|why| format!("; {why}")).unwrap_or_default();
         let why = format!("this node has not joined and caught up yet ({voting}){conflict}");
-        Kind::Unavailable.with_message(why)
+        let remedy = "If most voters' disks are gone for good, see `stratus rescue`";
+        Kind::Unavailable.with_message(format!("{why}. {remedy}"))
     }
 
     /// Makes a request that writes nothing in a client's name.
@@ -83,9 +91,18 @@ impl Cluster {
 
     async fn call(&self, requester: Requester, request: Request) -> Result<Response> {
         let time_limit = match request {
+<<<<<<< HEAD
             Request::Load { .. } | Request::Observe { .. } => DATA_TIMEOUT,
             Request::Read { .. } | Request::TryRead { .. } | Request::Replay { .. } => DATA_TIMEOUT,
             Request::ReadInMemory { .. } => DATA_TIMEOUT,
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+            Request::Load { .. } | Request::Observe { .. } | Request::Read { .. } => DATA_TIMEOUT,
+=======
+            Request::Load { .. } | Request::Observe { .. } | Request::Read { .. } => DATA_TIMEOUT,
+            Request::ReadSeries { .. } | Request::Readings { .. } => DATA_TIMEOUT,
+            Request::StorePiece { .. } | Request::ConfirmPieces { .. } => DATA_TIMEOUT,
+            Request::Diagnose { .. } => DATA_TIMEOUT,
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
             Request::Create { .. } | Request::Fork(_) => COMPILE_TIMEOUT,
             _ => LEDGER_TIMEOUT,
         };
@@ -118,18 +135,29 @@ impl Cluster {
 
     /// Brings the ledger up to `moment`. Requests that wait together share one entry of the log.
     pub async fn sync(&self, moment: Instant) -> Result<()> {
+<<<<<<< HEAD
         self.check_not_alone()?;
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+=======
+        self.sync_as(false, moment).await
+    }
+
+    /// Like `sync`. A sync in the background yields to a running forecast.
+    pub async fn sync_as(&self, is_background: bool, moment: Instant) -> Result<()> {
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         let fresh_at = || self.fresh_at.lock().expect("a panic stops the node");
         let is_fresh = || *fresh_at() > Some(moment);
         if is_fresh() {
             return Ok(());
         }
         let sync = async {
-            let _turn = self.syncing.lock().await;
+            let _turn = self.syncing[usize::from(is_background)].lock().await;
             if !is_fresh() {
                 let started = Instant::now();
-                self.node.request(Request::Sync).await?;
-                *fresh_at() = Some(started);
+                let request = if is_background { Request::BackgroundSync } else { Request::Sync };
+                self.node.request(request).await?;
+                let mut fresh_at = fresh_at();
+                *fresh_at = fresh_at.max(Some(started));
             }
             Ok(())
         };

@@ -1,11 +1,12 @@
 //! What a simulation's owner says about it: names, coordinates and attributes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU64;
 
 use serde::de::{MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Map, Number, Value};
-use stratus_grid::{Dtype, Schema};
+use stratus_grid::{Dtype, Schema, Variable};
 
 use crate::json_size::JsonSize;
 
@@ -33,6 +34,17 @@ pub(crate) struct Metadata {
     pub fields: BTreeMap<String, Attributes>,
     pub coordinates: BTreeMap<String, Coordinate>,
     pub deadline_s: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub time: Option<TimeAxis>,
+}
+
+/// The time of iteration `k` is `start_ns + k * step_ns`.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct TimeAxis {
+    /// Counted from 1970. Without it, times are durations.
+    start_ns: Option<i64>,
+    step_ns: NonZeroU64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -143,7 +155,20 @@ impl Metadata {
         if [distinct.len(), self.dimensions.len()] != [shape.len(); 2] {
             return Err(format!("the grid needs {} distinct names of dimensions", shape.len()));
         }
-        let is_field = |name: &String| state.0.iter().any(|field| &field.name == name);
+        let variables = state.variables();
+        let is_field = |name: &String| variables.iter().any(|variable| variable.name == name);
+        for name in variables.iter().filter_map(|it| member_dimension(&variables, it)) {
+            if is_field(&name) || distinct.contains(&name) || self.coordinates.contains_key(&name) {
+                return Err(format!("'{name}' is needed for the dimension of a vector field"));
+            }
+        }
+        for name in
+            ["iteration"].into_iter().chain(self.time.as_ref().map(|_| "time")).map(String::from)
+        {
+            if is_field(&name) || distinct.contains(&name) || self.coordinates.contains_key(&name) {
+                return Err(format!("'{name}' is needed for a coordinate of every commit"));
+            }
+        }
         if let Some(name) = self.fields.keys().find(|name| !is_field(name)) {
             return Err(format!("'{name}' has attributes, but is not a field of the state"));
         }
@@ -161,11 +186,43 @@ impl Metadata {
         Ok(self)
     }
 
+    /// Adds the coordinates of one commit: its iteration, and its time if that fits in 64 bits.
+    pub fn at(mut self, iteration: u64) -> Metadata {
+        let scalar = |value: Number, attributes: &[(&str, &str)]| Coordinate {
+            dimensions: Vec::new(),
+            values: vec![value],
+            dtype: Dtype::I8,
+            attributes: attributes.iter().map(|&(key, text)| (key.into(), text.into())).collect(),
+        };
+        let time = self.time.as_ref().and_then(|&TimeAxis { start_ns, step_ns }| {
+            let ns = start_ns
+                .unwrap_or(0)
+                .checked_add_unsigned(iteration.checked_mul(step_ns.get())?)?;
+            Some(match start_ns {
+                Some(_) => scalar(ns.into(), &[("units", "nanoseconds since 1970-01-01")]),
+                None => {
+                    scalar(ns.into(), &[("units", "nanoseconds"), ("dtype", "timedelta64[ns]")])
+                }
+            })
+        });
+        self.coordinates.extend(time.map(|time| ("time".into(), time)));
+        self.coordinates.insert("iteration".into(), scalar(iteration.into(), &[]));
+        self
+    }
+
     /// The shape of `coordinate` on a grid of `shape`, if its dimensions are the grid's.
     pub fn shape_of(&self, coordinate: &Coordinate, shape: &[u32]) -> Option<Vec<u32>> {
         let length = |name| Some(shape[self.dimensions.iter().position(|known| known == name)?]);
         coordinate.dimensions.iter().map(length).collect()
     }
+}
+
+/// The name of a vector's last dimension. Vectors of one size share it, so that their members line
+/// up in arithmetic. `python/stratus/model/vectors.py` has the same rule.
+pub(crate) fn member_dimension(all: &[Variable<'_>], variable: &Variable<'_>) -> Option<String> {
+    let size = variable.size?;
+    let is_only_size = all.iter().all(|other| other.size.is_none_or(|other| other == size));
+    Some(if is_only_size { "member".into() } else { format!("member_{size}") })
 }
 
 impl Coordinate {

@@ -4,15 +4,16 @@ use std::array::from_fn;
 
 use bytes::Bytes;
 use serde_json::{Map, Value, json};
+use stratus_archive::ZarrDescription;
 use stratus_grid::{Dtype, Grid, Region, Schema};
 use stratus_protocol::ledger::Definition;
 
-use crate::metadata::{Attributes, Metadata};
+use crate::metadata::{Attributes, Metadata, member_dimension};
 use crate::path_simulation::on_three_axes;
 
-/// The most cells in a chunk. Smaller chunks waste less at a read window's edges, but need more
+/// The most values in a chunk. Smaller chunks waste less at a read window's edges, but need more
 /// requests.
-const MAX_CHUNK_CELLS: u64 = 1 << 17;
+const MAX_CHUNK_VALUES: u64 = 1 << 17;
 /// A chunk spans all levels if there are at most this many, because users often read whole columns.
 const MAX_CHUNK_LEVELS: u32 = 128;
 
@@ -26,8 +27,11 @@ pub(crate) struct Store<'a> {
 /// One field's values in one box of the chunk grid.
 #[derive(Debug, PartialEq)]
 pub(crate) struct Chunk {
-    /// The field's place in the state.
+    /// The field's place among the state's variables.
     pub field: usize,
+    /// The size of the field, and the shape of its chunks.
+    cell_bytes: usize,
+    shape: [u32; 3],
     /// The chunk's cells. At the grid's edge, the region is smaller than the chunk shape.
     pub region: Region,
 }
@@ -38,27 +42,31 @@ impl Store<'_> {
         Store { grid, dimensions: *dimensions, state: &model.state }
     }
 
-    /// The chunk at `key`, such as `u/c/0/3/4`.
+    /// The chunk at `key`, such as `u/c/0/3/4`. A vector's chunks have all its members, so their
+    /// keys end with another 0.
     pub fn chunk(&self, key: &str) -> Option<Chunk> {
         let (name, indices) = key.split_once("/c/")?;
-        let field = self.state.0.iter().position(|field| field.name == name)?;
+        let mut variables = self.state.variables().into_iter().enumerate();
+        let (field, variable) = variables.find(|(_, variable)| variable.name == name)?;
+        let indices = variable.size.map_or(Some(indices), |_| indices.strip_suffix("/0"))?;
         let indices = indices.split('/').map(str::parse).collect::<Result<Vec<u32>, _>>().ok()?;
         let indices: [u32; 3] =
             on_three_axes(&indices, 0).filter(|_| indices.len() == self.dimensions)?;
-        let size = self.chunk_shape();
+        let size = self.chunk_shape(variable.size);
         let low = from_fn(|axis| indices[axis].saturating_mul(size[axis]));
         let high = from_fn(|axis| low[axis].saturating_add(size[axis]));
-        Some(Chunk { field, region: Region { low, high }.intersect(&self.grid.whole())? })
+        let region = Region { low, high }.intersect(&self.grid.whole())?;
+        Some(Chunk { field, cell_bytes: variable.bytes.len(), shape: size, region })
     }
 
     /// Lays out a chunk's `values` in the full chunk shape, as Zarr requires at the edges too.
     pub fn pad(&self, chunk: &Chunk, values: Bytes) -> Bytes {
-        let (low, size) = (chunk.region.low, self.chunk_shape());
+        let (low, size) = (chunk.region.low, chunk.shape);
         let full = Region { low, high: from_fn(|axis| low[axis] + size[axis]) };
         if full == chunk.region {
             return values;
         }
-        let value_bytes = self.state.0[chunk.field].dtype.bytes();
+        let value_bytes = chunk.cell_bytes;
         let runs = values.chunks_exact(chunk.region.extent()[2] as usize * value_bytes);
         let mut padded = vec![0; full.volume() * value_bytes];
         for (first, run) in chunk.region.rows().zip(runs) {
@@ -69,8 +77,7 @@ impl Store<'_> {
 
     /// The size of a chunk once it is padded.
     pub fn chunk_bytes(&self, chunk: &Chunk) -> usize {
-        let full = Region { low: [0; 3], high: self.chunk_shape() };
-        full.volume() * self.state.0[chunk.field].dtype.bytes()
+        Region { low: [0; 3], high: chunk.shape }.volume() * chunk.cell_bytes
     }
 
     /// The values at `key`, if it names a coordinate's one chunk.
@@ -94,6 +101,7 @@ impl Store<'_> {
         }
     }
 
+<<<<<<< HEAD
     /// The periodic axes with their lengths, such as `y=4 x=8`, if there are any.
     pub fn periodic_axes(&self) -> Option<String> {
         let (shape, periodic) = (self.grid.shape(), self.grid.periodic());
@@ -103,11 +111,18 @@ impl Store<'_> {
     }
 
     fn chunk_shape(&self) -> [u32; 3] {
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+    fn chunk_shape(&self) -> [u32; 3] {
+=======
+    fn chunk_shape(&self, members: Option<usize>) -> [u32; 3] {
+        let max_cells =
+            (MAX_CHUNK_VALUES / members.unwrap_or(1) as u64).max(MAX_CHUNK_LEVELS.into());
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         let shape = self.grid.shape();
         let mut size = shape.map(u32::next_power_of_two);
         size[0] = shape[0].div_ceil(shape[0].div_ceil(MAX_CHUNK_LEVELS));
         let clipped = |size: [u32; 3]| from_fn(|axis| size[axis].min(shape[axis]));
-        while clipped(size).map(u64::from).iter().product::<u64>() > MAX_CHUNK_CELLS {
+        while clipped(size).map(u64::from).iter().product::<u64>() > max_cells {
             size[if size[1] >= size[2] { 1 } else { 2 }] /= 2;
         }
         clipped(size)
@@ -136,13 +151,15 @@ impl Store<'_> {
 
     fn arrays(&self, metadata: &Metadata) -> Map<String, Value> {
         let seen = |all: [u32; 3]| all[3 - self.dimensions..].to_vec();
-        let (shape, chunk) = (seen(self.grid.shape()), seen(self.chunk_shape()));
-        let fields = self.state.0.iter().map(|field| {
-            let attributes = metadata.fields.get(&field.name).cloned().unwrap_or_default();
-            (
-                field.name.clone(),
-                array(field.dtype, &metadata.dimensions, &shape, &chunk, attributes),
-            )
+        let (shape, variables) = (seen(self.grid.shape()), self.state.variables());
+        let fields = variables.iter().map(|field| {
+            let attributes = metadata.fields.get(field.name).cloned().unwrap_or_default();
+            let mut dimensions = metadata.dimensions.clone();
+            dimensions.extend(member_dimension(&variables, field));
+            let members = Vec::from_iter(field.size.map(|size| size as u32));
+            let [shape, chunk] = [self.grid.shape(), self.chunk_shape(field.size)]
+                .map(|cells| [seen(cells), members.clone()].concat());
+            (field.name.to_owned(), array(field.dtype, &dimensions, &shape, &chunk, attributes))
         });
         let coordinates = metadata.coordinates.iter().filter_map(|(name, coordinate)| {
             let (shape, attributes) =
@@ -154,6 +171,22 @@ impl Store<'_> {
         });
         fields.chain(coordinates).collect()
     }
+}
+
+/// The group's document and the coordinates, for the archive's copy of a state.
+pub(crate) fn describe(
+    definition: &Definition,
+    commit: u64,
+    provenance: Attributes,
+) -> ZarrDescription {
+    let metadata: Metadata =
+        serde_json::from_str(&definition.attributes).expect("it was read before it was logged");
+    let metadata = metadata.at(commit);
+    let coordinates = metadata.coordinates.iter().filter_map(|(name, coordinate)| {
+        Some((format!("{name}/c{}", "/0".repeat(coordinate.dimensions.len())), coordinate.bytes()?))
+    });
+    let group = Store::of(definition).group(&metadata, provenance);
+    ZarrDescription { group, coordinates: coordinates.collect() }
 }
 
 fn array(
@@ -193,7 +226,7 @@ mod tests {
     use super::*;
 
     fn state() -> Schema {
-        Schema(vec![Field { name: "n".into(), dtype: Dtype::I4 }])
+        Schema(vec![Field::new("n", Dtype::I4)])
     }
 
     #[test]
@@ -214,7 +247,7 @@ mod tests {
         ) {
             let (grid, state) = (Grid::new(shape, [false; 3]).unwrap(), state());
             let store = Store { grid: &grid, dimensions: 3, state: &state };
-            let (cell, size) = (from_fn(|axis| pick[axis] % shape[axis]), store.chunk_shape());
+            let (cell, size) = (from_fn(|axis| pick[axis] % shape[axis]), store.chunk_shape(None));
             let [k, j, i] = from_fn(|axis| cell[axis] / size[axis]);
             let chunk = store.chunk(&format!("n/c/{k}/{j}/{i}")).unwrap();
             let mut values = vec![0; chunk.region.volume() * 4];

@@ -2,10 +2,13 @@
 
 use std::array::from_fn;
 use std::fmt::Display;
+use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stratus_grid::{Margin, Schema};
+use stratus_grid::{Dtype, Field, Grid, Margin, Origin, Region, Schema};
+
+use crate::{Stages, exact};
 
 /// The longest reach along one axis, in cells.
 pub(crate) const MAX_REACH: u32 = 128;
@@ -21,6 +24,29 @@ pub struct Reach {
     pub neighbours: Margin,
 }
 
+impl Model {
+    /// The least memory that the sandbox needs for a step of `region`: a ring of planes of the old
+    /// state, and another of totals. Any step may need the sandbox.
+    pub fn min_workspace_bytes(&self, grid: &Grid, region: &Region) -> u64 {
+        let (Reach { emit, read, neighbours }, halo) = (self.reach, self.reach.halo());
+        let [planes, rows, columns] = from_fn(|axis| {
+            let (low, high) = (region.low[axis], region.high[axis]);
+            let margins = match grid.periodic()[axis] {
+                true => 2 * halo[axis],
+                false => halo[axis].min(low) + halo[axis].min(grid.shape()[axis] - high),
+            };
+            u64::from(high - low) + u64::from(margins)
+        });
+        let behind = read[0].max(emit[0] + neighbours[0]);
+        let ahead = read[0].max(neighbours[0].saturating_sub(emit[0]));
+        let state_cells = planes.min(u64::from(behind + 1 + ahead)) * rows * columns;
+        let [nz, ny, nx] = region.extent().map(u64::from);
+        let lanes = if self.ordered { 0 } else { self.transition.len() as u64 };
+        let totals = nz.min(u64::from(2 * emit[0] + 1)) * ny * nx * lanes;
+        state_cells * self.state.bytes() as u64 + totals * size_of::<i64>() as u64
+    }
+}
+
 impl Reach {
     /// How far beyond a block its step reads the old state.
     pub fn halo(&self) -> Margin {
@@ -28,13 +54,20 @@ impl Reach {
     }
 }
 
-/// An exact sum over an iteration's observations, recorded with its commit.
+/// An exact sum over an iteration's observations and cells, recorded with its commit.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Statistic {
     /// What the model calls it.
     pub name: String,
-    /// Each value is rounded to a multiple of this.
+    /// Each value is rounded to a multiple of this, unless it is zero.
     pub quantum: f64,
+}
+
+impl Statistic {
+    /// Whether values are added with no rounding, in a long accumulator.
+    pub fn is_exact(&self) -> bool {
+        self.quantum == 0.0
+    }
 }
 
 /// How the values that a cell receives for one field are combined.
@@ -49,6 +82,8 @@ pub enum Fold {
     Max,
     /// All are kept, in order of origin and then as emitted.
     Ordered,
+    /// They are added with no rounding, and the sum is rounded once.
+    Exact,
 }
 
 /// One field of a transition.
@@ -65,7 +100,7 @@ pub struct TransitionField {
 pub struct Source {
     /// Each place where the module can fail, by the number that the module gives it.
     pub sites: Vec<String>,
-    /// For each field of the state, the lines that assign to it.
+    /// For each variable of the state, the lines that assign to it.
     pub assignments: Vec<String>,
     /// How many leading axes the user's grid lacks.
     #[serde(default)]
@@ -97,7 +132,7 @@ pub struct Model {
     pub observation: Schema,
     /// A transition's fields.
     pub transition: Vec<TransitionField>,
-    /// How far it reads and emits.
+    /// How far a whole iteration reads and emits.
     pub reach: Reach,
     /// The number of iterations that a batch takes part in; `None` for all that follow.
     pub lifetime: Option<u64>,
@@ -106,6 +141,19 @@ pub struct Model {
     pub ordered: bool,
     /// The statistics that it emits, and then those of its [gauges](crate::Gauge).
     pub statistics: Vec<Statistic>,
+    /// Whether its functions read the statistics of the iteration before. If so, no step can begin
+    /// until that iteration is committed.
+    #[serde(default)]
+    pub reads_statistics: bool,
+    /// What its trigger can say of each observation.
+    #[serde(default)]
+    pub diagnostics: Schema,
+    /// How it divides an iteration, if it does.
+    #[serde(default)]
+    pub stages: Option<Stages>,
+    /// The key of its random numbers. A fork may change this without another module.
+    #[serde(default)]
+    pub seed: u64,
     /// The WebAssembly module.
     #[serde(with = "base64_in_text")]
     pub module: Bytes,
@@ -114,13 +162,62 @@ pub struct Model {
     pub source: Source,
 }
 
+impl Model {
+    /// Each statistic, with its place among the words that a step or a commit records. Words are
+    /// added one by one.
+    pub fn statistic_places(&self) -> impl Iterator<Item = (&Statistic, Range<usize>)> {
+        self.statistics.iter().scan(0, |end, statistic| {
+            let start = *end;
+            *end += if statistic.is_exact() { exact::WORDS } else { 1 };
+            Some((statistic, start..*end))
+        })
+    }
+
+    /// The number of those words.
+    pub fn statistic_words(&self) -> usize {
+        self.statistic_places().last().map_or(0, |(_, place)| place.end)
+    }
+
+    /// The value of each statistic, given what a commit records. An exact one that is too large for
+    /// a float becomes the largest float.
+    pub fn statistic_values(&self, words: &[i128]) -> Vec<f64> {
+        let value = |(statistic, place): (&Statistic, Range<usize>)| {
+            words.get(place).map(|words| match statistic.is_exact() {
+                true => exact::round(0, words).clamp(f64::MIN, f64::MAX),
+                false => words[0] as f64 * statistic.quantum,
+            })
+        };
+        self.statistic_places().map_while(value).collect()
+    }
+
+    /// The size of one observation's diagnosis: its origin, its diagnostics, and for each of those
+    /// a byte that is 1 if the trigger gave it.
+    pub fn diagnosis_bytes(&self) -> usize {
+        Origin::BYTES + self.diagnostics.bytes() + self.diagnostics.0.len()
+    }
+
+    /// The transition as a record of f64, which shows its vectors.
+    pub(crate) fn transition_schema(&self) -> Schema {
+        let field = |it: &TransitionField| Field::new(it.name.clone(), Dtype::F8);
+        Schema(self.transition.iter().map(field).collect())
+    }
+}
+
 impl PartialEq for Model {
     fn eq(&self, other: &Model) -> bool {
         let Model { state, observation, transition, reach, lifetime, ordered, .. } = self;
         (state, observation, transition) == (&other.state, &other.observation, &other.transition)
             && (*reach, *lifetime, *ordered) == (other.reach, other.lifetime, other.ordered)
+<<<<<<< HEAD
             && self.emitted_statistics() == other.emitted_statistics()
             && self.module == other.module
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+            && (&self.statistics, &self.module) == (&other.statistics, &other.module)
+=======
+            && (&self.statistics, &self.module) == (&other.statistics, &other.module)
+            && (self.reads_statistics, self.seed) == (other.reads_statistics, other.seed)
+            && (&self.diagnostics, &self.stages) == (&other.diagnostics, &other.stages)
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     }
 }
 

@@ -128,6 +128,7 @@ impl Specimen {
         let rows =
             Observations::sort(RowFormat::new(case.grid, &self.model.observation), &[rows.into()]);
         let (grid, state, observations) = (&case.grid, &[state], &[rows]);
+<<<<<<< HEAD
         let (region, in_doubt) = (grid.whole(), &LargeSums::default().in_doubt(&self.model));
         let input = Input { grid, region, iteration: 7, state, observations, in_doubt };
         self.sandbox.step(&input, &[]).map(|it| self.judged(it))
@@ -141,6 +142,23 @@ impl Specimen {
             statistics[gauge.findings()].fill(finding.map_or(-1, |it| it as i128));
         }
         outcome
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        self.sandbox
+            .step(&Input { grid, region: grid.whole(), iteration: 7, state, observations }, &[])
+=======
+        self.sandbox.step(
+            &Input {
+                grid,
+                region: grid.whole(),
+                iteration: 7,
+                substep: 0,
+                state,
+                observations,
+                statistics: &[],
+            },
+            &[],
+        )
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     }
 
     /// Gives the region no more than the contract promises, and its rows in another order.
@@ -158,15 +176,29 @@ impl Specimen {
                 shares[share].push(Observations::sort(format, &[row.into()]));
             }
         }
+<<<<<<< HEAD
         let in_doubt = &LargeSums::default().in_doubt(model);
         let input =
             |observations| Input { grid, region, iteration: 7, state, observations, in_doubt };
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        let input = |observations| Input { grid, region, iteration: 7, state, observations };
+=======
+        let input = |observations| Input {
+            grid,
+            region,
+            iteration: 7,
+            substep: 0,
+            state,
+            observations,
+            statistics: &[],
+        };
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         let totals = shares[1..].iter().map(|share| self.kernel.totals(&input(share)));
         self.kernel.step(&input(&shares[0]), &totals.collect::<Result<Vec<_>, _>>()?)
     }
 
     fn divided(&self, case: &Case) -> Result<Outcome, Failure> {
-        let (mut parts, mut statistics) = (Vec::new(), vec![0; self.model.statistics.len()]);
+        let (mut parts, mut statistics) = (Vec::new(), vec![0; self.model.statistic_words()]);
         for region in case.regions() {
             let outcome = self.block(case, region)?;
             statistics.iter_mut().zip(outcome.statistics).for_each(|(sum, part)| *sum += part);
@@ -195,6 +227,17 @@ fn sums_spread_over_a_box_do_not_depend_on_the_division() {
 fn every_fold_type_and_reach_is_independent_of_the_division() {
     assert_division_changes_nothing("mixed");
     assert_division_changes_nothing("tabulated");
+}
+
+#[test]
+fn stencils_do_not_depend_on_the_division() {
+    ["acoustic", "upwind", "wandering"].into_iter().for_each(assert_division_changes_nothing);
+}
+
+#[test]
+fn exact_sums_of_any_magnitude_do_not_depend_on_the_division() {
+    assert_division_changes_nothing("exact");
+    assert_division_changes_nothing("storm_with_exact_statistics");
 }
 
 #[test]

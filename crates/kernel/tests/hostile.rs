@@ -4,11 +4,18 @@
 use proptest::prelude::*;
 use stratus_grid::{Cells, Dtype, Field, Grid, Origin, RowFormat};
 use stratus_kernel::{
+<<<<<<< HEAD
     Compiled, Failure, Input, Kernel, Model, Observations, Outcome, Safepoint, check, compile, load,
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+    Compiled, Failure, Input, Model, Observations, Outcome, check, compile, load,
+=======
+    Compiled, Failure, Input, Model, Observations, Outcome, Reach, Stage, Stages, check, compile,
+    load,
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 };
 
 const IMPORTS: &str = r#"
-    (@custom "stratus" "\02\00\00\00")
+    (@custom "stratus" "\03\00\00\00")
     (import "env" "__linear_memory" (memory 0))
     (import "env" "interpolate" (func $interpolate (param i32 i32) (result i32)))
     (import "env" "flush" (func $flush (param i32)))
@@ -38,8 +45,23 @@ fn step_with(model: &Model, kernel: &dyn Kernel) -> Result<Outcome, Failure> {
     let state = &[Cells::new(grid.whole(), vec![0; 60 * 16])];
     let row = [&Origin::new(4, 9).to_bytes()[..], &[0; 32]].concat().into();
     let observations = &[Observations::sort(RowFormat::new(*grid, &model.observation), &[row])];
+<<<<<<< HEAD
     kernel.step(
         &Input { grid, region: grid.whole(), iteration: 3, state, observations, in_doubt: &[] },
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+    load(model)?.step(&Input { grid, region: grid.whole(), iteration: 3, state, observations }, &[])
+=======
+    load(model)?.step(
+        &Input {
+            grid,
+            region: grid.whole(),
+            iteration: 3,
+            substep: 0,
+            state,
+            observations,
+            statistics: &[],
+        },
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         &[],
     )
 }
@@ -102,8 +124,22 @@ fn a_reach_cannot_wind_round_a_grid_until_memory_runs_out() {
     model.reach.emit = [128; 3];
     let grid = &Grid::new([1; 3], [true; 3]).unwrap();
     let state = &[Cells::new(grid.whole(), vec![0; 16])];
+<<<<<<< HEAD
     let input =
         Input { grid, region: grid.whole(), iteration: 1, state, observations: &[], in_doubt: &[] };
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+    let input = Input { grid, region: grid.whole(), iteration: 1, state, observations: &[] };
+=======
+    let input = Input {
+        grid,
+        region: grid.whole(),
+        iteration: 1,
+        substep: 0,
+        state,
+        observations: &[],
+        statistics: &[],
+    };
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     assert!(load(&model).unwrap().step(&input, &[]).unwrap_err().certain);
 }
 
@@ -151,8 +187,22 @@ fn a_fold_of_wide_spreads_can_be_cancelled_between_records() {
     let state = &[Cells::new(grid.whole(), vec![0; 60 * 16])];
     let row = [&Origin::new(4, 9).to_bytes()[..], &[0; 32]].concat().into();
     let observations = &[Observations::sort(RowFormat::new(*grid, &model.observation), &[row])];
+<<<<<<< HEAD
     let input =
         Input { grid, region: grid.whole(), iteration: 1, state, observations, in_doubt: &[] };
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+    let input = Input { grid, region: grid.whole(), iteration: 1, state, observations };
+=======
+    let input = Input {
+        grid,
+        region: grid.whole(),
+        iteration: 1,
+        substep: 0,
+        state,
+        observations,
+        statistics: &[],
+    };
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     assert!(kernel.step(&input, &[]).unwrap_err().message.contains("was cancelled"));
 }
 
@@ -269,7 +319,7 @@ fn a_module_cannot_have_long_lists_that_grow_when_it_is_loaded() {
 fn a_declaration_that_makes_no_sense_is_refused() {
     let changes: [fn(&mut Model); 8] = [
         |model| model.state.0.clear(),
-        |model| model.state.0.push(Field { name: "u".into(), dtype: Dtype::F4 }),
+        |model| model.state.0.push(Field::new("u", Dtype::F4)),
         |model| model.state.0[0].name = "../u".into(),
         |model| model.observation.0.truncate(2),
         |model| model.reach.read[1] = u32::MAX,
@@ -282,6 +332,29 @@ fn a_declaration_that_makes_no_sense_is_refused() {
         change(&mut model);
         assert!(check(&model).unwrap_err().certain);
     }
+}
+
+#[test]
+fn stages_that_do_not_fit_their_model_are_refused() {
+    let staged = |change: fn(&mut Stages)| {
+        let (reach, module) = (storm().reach, storm().module);
+        let stage = Stage { neighbours: [1; 3], module_bytes: module.len() as u32, sites: 0 };
+        let mut stages =
+            Stages { scratch: <_>::default(), substeps: 2, stages: vec![stage], reach };
+        change(&mut stages);
+        let reach = Reach { emit: [6; 3], read: [0; 3], neighbours: [8; 3] };
+        check(&Model { reach, module: module.repeat(2).into(), stages: Some(stages), ..storm() })
+    };
+    assert_eq!(staged(|_| {}), Ok(()));
+    let changes: [fn(&mut Stages); 6] = [
+        |it| it.substeps = 0,
+        |it| it.substeps = 3,
+        |it| it.stages[0].neighbours[2] = u32::MAX,
+        |it| it.stages[0].module_bytes = u32::MAX,
+        |it| it.stages[0].module_bytes -= 1,
+        |it| it.scratch.0.push(Field::new("u", Dtype::F4)),
+    ];
+    changes.into_iter().for_each(|change| assert!(staged(change).unwrap_err().certain));
 }
 
 proptest! {

@@ -12,16 +12,28 @@
 //! epoch of the other. Only the node with the later epoch can check that. If that node is the
 //! caller, its first request is refused, and it resends the request with the epoch that it checked.
 //!
+<<<<<<< HEAD
 //! An epoch begins when the founder gets a second voter, and none begins while it is alone. So a
 //! founder that has gone on alone, and then meets an epoch that it does not know, was started from
 //! an old copy. Its log has forked, so it exchanges no more messages.
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+=======
+//! A rescue gives its nodes a new cluster id, and their headers also name the id that they had. A
+//! node that receives its own id as a former one is *superseded*. It records that in its folder, and
+//! then sends and accepts nothing, so voters that were thought lost cannot continue the old cluster.
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
 use std::fs::{self, File};
 use std::io;
 use std::net::SocketAddr;
 use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
+<<<<<<< HEAD
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+=======
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -34,6 +46,8 @@ use stratus_rpc::{Lane, Link, LinkError, Payload, Responder};
 use crate::epoch_file::EpochFile;
 
 const FILE_PREFIX: &str = "cluster-";
+const FORMER_PREFIX: &str = "rescued-from-";
+const SUPERSEDED_PREFIX: &str = "superseded-";
 /// How often a conflict is logged while it lasts, and for how long it is reported after it ends.
 const CONFLICT_PERIOD: Duration = Duration::from_secs(30);
 
@@ -41,6 +55,8 @@ const CONFLICT_PERIOD: Duration = Duration::from_secs(30);
 #[derive(Serialize, Deserialize)]
 struct Header {
     cluster: Option<NonZeroU64>,
+    /// The cluster that the sender was rescued from.
+    former: Option<NonZeroU64>,
     /// The sender's latest epoch.
     epoch: Option<EpochId>,
     /// In a request, an earlier epoch of the sender that the receiver last reported as its latest.
@@ -56,6 +72,8 @@ pub(crate) struct ClusterIdentity(Arc<Shared>);
 struct Shared {
     dir: PathBuf,
     id: OnceLock<NonZeroU64>,
+    former: Option<NonZeroU64>,
+    is_superseded: AtomicBool,
     epochs: Arc<EpochFile>,
     /// Held while the id is being saved.
     saving: Mutex<()>,
@@ -68,10 +86,11 @@ struct Shared {
 impl ClusterIdentity {
     pub fn load(dir: &Path, epochs: Arc<EpochFile>) -> io::Result<Self> {
         let id = OnceLock::new();
-        if cluster_ids(dir)?.into_iter().any(|found| id.set(found).is_err()) {
+        if cluster_ids(dir, FILE_PREFIX)?.into_iter().any(|found| id.set(found).is_err()) {
             let why = format!("{} holds the files of two clusters", dir.display());
             return Err(io::Error::other(why + ": give the node one folder's files, or none"));
         }
+<<<<<<< HEAD
         let (saving, conflict, has_gone_on_alone, is_old_founder) = Default::default();
         let dir = dir.to_owned();
         Ok(Self(Arc::new(Shared {
@@ -92,6 +111,60 @@ impl ClusterIdentity {
     /// Whether this node has gone on alone from an old copy of its disk.
     pub fn is_old_founder(&self) -> bool {
         self.0.is_old_founder.load(Relaxed)
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        let (saving, conflict) = Default::default();
+        Ok(Self(Arc::new(Shared { dir: dir.to_owned(), id, epochs, saving, conflict })))
+=======
+        let (saving, conflict) = Default::default();
+        let former = cluster_ids(dir, FORMER_PREFIX)?.pop();
+        let superseded = cluster_ids(dir, SUPERSEDED_PREFIX)?;
+        let is_superseded = id.get().is_some_and(|id| superseded.contains(id)).into();
+        let dir = dir.to_owned();
+        Ok(Self(Arc::new(Shared { dir, id, former, is_superseded, epochs, saving, conflict })))
+    }
+
+    pub fn id(&self) -> Option<NonZeroU64> {
+        self.0.id.get().copied()
+    }
+
+    pub fn former(&self) -> Option<NonZeroU64> {
+        self.0.former
+    }
+
+    pub fn latest_epoch(&self) -> Option<EpochId> {
+        self.0.epochs.latest()
+    }
+
+    pub fn is_superseded(&self) -> bool {
+        self.0.is_superseded.load(SeqCst)
+    }
+
+    /// Stops all messages for the rest of this process. Returns whether they were not yet stopped.
+    pub fn isolate(&self) -> bool {
+        !self.0.is_superseded.swap(true, SeqCst)
+    }
+
+    fn supersede(&self, id: NonZeroU64) {
+        if self.isolate() {
+            tracing::error!(
+                "a rescue has replaced this node's cluster; see this node's /v1/health"
+            );
+            if let Err(error) = create_flushed(&self.0.dir, SUPERSEDED_PREFIX, id) {
+                tracing::error!(%error, "cannot save that this node's cluster has been replaced");
+            }
+        }
+    }
+
+    /// Gives the folder the id of a rescued cluster, which the next `load` finds.
+    pub fn replace_id(&self, new: NonZeroU64) -> io::Result<()> {
+        let Some(old) = self.id() else { return self.bind(new) };
+        let dir = &self.0.dir;
+        for earlier in cluster_ids(dir, FORMER_PREFIX)? {
+            fs::remove_file(id_file(dir, FORMER_PREFIX, earlier))?;
+        }
+        create_flushed(dir, FORMER_PREFIX, old)?;
+        fs::rename(id_file(dir, FILE_PREFIX, old), id_file(dir, FILE_PREFIX, new))
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     }
 
     pub fn is_bound(&self) -> bool {
@@ -102,9 +175,8 @@ impl ClusterIdentity {
     pub fn bind(&self, id: NonZeroU64) -> io::Result<()> {
         let _saving = self.0.saving.lock();
         if !self.is_bound() {
-            let path = id_file(&self.0.dir, id);
-            let saved = File::create(&path).and_then(|file| file.sync_all());
-            let saved = saved.and_then(|()| File::open(&self.0.dir)?.sync_all());
+            let path = id_file(&self.0.dir, FILE_PREFIX, id);
+            let saved = create_flushed(&self.0.dir, FILE_PREFIX, id);
             // On failure remove the file, because a later attempt may be for another id.
             saved.inspect_err(|_| drop(fs::remove_file(&path)))?;
             self.0.id.get_or_init(|| id);
@@ -119,13 +191,19 @@ impl ClusterIdentity {
 
     fn header(&self) -> Header {
         let (cluster, epoch) = (self.0.id.get().copied(), self.0.epochs.latest());
-        Header { cluster, epoch, ancestor: None, is_refusal: false }
+        Header { cluster, former: self.0.former, epoch, ancestor: None, is_refusal: false }
     }
 
     /// The header and the rest of a message, unless it comes from another cluster.
     fn unwrap(&self, message: &Bytes) -> Result<(Header, Bytes), LinkError> {
         let (header, rest) =
             postcard::take_from_bytes::<Header>(message).map_err(|_| LinkError::Gone)?;
+        if let Some(id) = self.id().filter(|&id| header.former == Some(id)) {
+            self.supersede(id);
+        }
+        if self.is_superseded() {
+            return Err(LinkError::Unanswered);
+        }
         if let Some(id) = header.cluster {
             if !self.is_bound() {
                 self.bind(id).map_err(|error| {
@@ -172,8 +250,10 @@ impl ClusterIdentity {
         parts: Parts,
     ) -> impl Future<Output = Result<Bytes, LinkError>> + Send + use<Parts> {
         let (cluster_identity, link, parts) = (self.clone(), link.clone(), Vec::from_iter(parts));
-        let mut call = link.call(to, lane, self.wrap(parts.iter().cloned()));
+        let send = || link.call(to, lane, self.wrap(parts.iter().cloned()));
+        let call = (!self.is_superseded()).then(send);
         async move {
+            let Some(mut call) = call else { return std::future::pending().await };
             let mut ancestor = None;
             loop {
                 ancestor = match cluster_identity.unwrap(&call.await?) {
@@ -210,19 +290,84 @@ impl ClusterIdentity {
     }
 }
 
+<<<<<<< HEAD
 pub(crate) fn cluster_ids(dir: &Path) -> io::Result<Vec<NonZeroU64>> {
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+/// Gives a folder that was put back from a backup the cluster id that belongs to `name`.
+///
+/// Epochs separate two histories only once the restored cluster has elected a leader. Until then
+/// its folders look like old disks, which a newer node would bring up to date. With a new cluster
+/// id they ignore every folder that was not restored under the same name, from their first message.
+pub fn mark_restored(dir: &Path, name: &str) -> Result<(), StartError> {
+    let old_ids = cluster_ids(dir)?;
+    if old_ids.is_empty() {
+        let why = format!("{} is not the folder of a node that has joined", dir.display());
+        return Err(io::Error::other(why).into());
+    }
+    // The store's lock shows that no node is using the folder.
+    let _lock = FileDisk::open(&dir.join("records"))
+        .map_err(|error| StartError::Folder(dir.to_owned(), error))?;
+    let new_id = NonZeroU64::MIN | XxHash3_64::oneshot(name.as_bytes());
+    // In this order, a crash leaves a folder with two ids, which no node opens.
+    File::create(id_file(dir, new_id))?.sync_all()?;
+    for id in old_ids.into_iter().filter(|&id| id != new_id) {
+        fs::remove_file(id_file(dir, id))?;
+    }
+    Ok(File::open(dir)?.sync_all()?)
+}
+
+fn cluster_ids(dir: &Path) -> io::Result<Vec<NonZeroU64>> {
+=======
+/// Gives a folder that was put back from a backup the cluster id that belongs to `name`.
+///
+/// Epochs separate two histories only once the restored cluster has elected a leader. Until then
+/// its folders look like old disks, which a newer node would bring up to date. With a new cluster
+/// id they ignore every folder that was not restored under the same name, from their first message.
+pub fn mark_restored(dir: &Path, name: &str) -> Result<(), StartError> {
+    let old_ids = cluster_ids(dir, FILE_PREFIX)?;
+    if old_ids.is_empty() {
+        let why = format!("{} is not the folder of a node that has joined", dir.display());
+        return Err(io::Error::other(why).into());
+    }
+    // The store's lock shows that no node is using the folder.
+    let _lock = FileDisk::open(&dir.join("records"))
+        .map_err(|error| StartError::Folder(dir.to_owned(), error))?;
+    let new_id = NonZeroU64::MIN | XxHash3_64::oneshot(name.as_bytes());
+    // In this order, a crash leaves a folder with two ids, which no node opens.
+    File::create(id_file(dir, FILE_PREFIX, new_id))?.sync_all()?;
+    for id in old_ids.into_iter().filter(|&id| id != new_id) {
+        fs::remove_file(id_file(dir, FILE_PREFIX, id))?;
+    }
+    Ok(File::open(dir)?.sync_all()?)
+}
+
+pub(crate) fn cluster_ids(dir: &Path, prefix: &str) -> io::Result<Vec<NonZeroU64>> {
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     let mut ids = Vec::new();
     // Ignore errors: a new folder does not exist yet, and the store reports other problems.
     for entry in fs::read_dir(dir).into_iter().flatten() {
         let name = entry?.file_name();
-        let digits = name.to_str().and_then(|name| name.strip_prefix(FILE_PREFIX));
+        let digits = name.to_str().and_then(|name| name.strip_prefix(prefix));
         ids.extend(digits.filter(|it| it.len() == 16).and_then(parse_id));
     }
     Ok(ids)
 }
 
+<<<<<<< HEAD
 pub(crate) fn id_file(dir: &Path, id: NonZeroU64) -> PathBuf {
     dir.join(format!("{FILE_PREFIX}{id:016x}"))
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+fn id_file(dir: &Path, id: NonZeroU64) -> PathBuf {
+    dir.join(format!("{FILE_PREFIX}{id:016x}"))
+=======
+pub(crate) fn id_file(dir: &Path, prefix: &str, id: NonZeroU64) -> PathBuf {
+    dir.join(format!("{prefix}{id:016x}"))
+}
+
+fn create_flushed(dir: &Path, prefix: &str, id: NonZeroU64) -> io::Result<()> {
+    File::create(id_file(dir, prefix, id))?.sync_all()?;
+    File::open(dir)?.sync_all()
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 }
 
 fn parse_id(digits: &str) -> Option<NonZeroU64> {

@@ -3,13 +3,23 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
+<<<<<<< HEAD
 use stratus_consensus::{Consensus, Status};
 use stratus_protocol::{Error, Event, MemoryPool, Request, Requester, Response, Ticket};
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+use stratus_consensus::{Consensus, Status};
+use stratus_protocol::ledger::Call;
+use stratus_protocol::{Error, Event, MemoryPool, Request, Response, Ticket};
+=======
+use stratus_consensus::Status;
+use stratus_protocol::ledger::Call;
+use stratus_protocol::{Error, Event, MemoryPool, Request, Response, Ticket};
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 use stratus_rpc::{Link, Traffic};
 use tokio::sync::{Semaphore, oneshot};
 
-use crate::cluster_identity::ClusterIdentity;
 use crate::inbox::{Client, DriverMessage, Inbox, View};
+use crate::rescue::Rescuer;
 
 /// The most requests that may be open at once, those that wait for a commit included.
 const MAX_REQUESTS: usize = 16_384;
@@ -24,8 +34,7 @@ pub struct Handle(Arc<Shared>);
 struct Shared {
     inbox: Inbox,
     link: Link,
-    cluster_identity: ClusterIdentity,
-    consensus: Consensus,
+    rescuer: Rescuer,
     memory: Arc<MemoryPool>,
     room: Arc<Semaphore>,
     tickets: AtomicU64,
@@ -45,18 +54,11 @@ impl Drop for Waiting<'_> {
 }
 
 impl Handle {
-    pub(crate) fn new(
-        inbox: Inbox,
-        link: Link,
-        cluster_identity: ClusterIdentity,
-        consensus: Consensus,
-        memory: Arc<MemoryPool>,
-    ) -> Self {
+    pub(crate) fn new(inbox: Inbox, link: Link, rescuer: Rescuer, memory: Arc<MemoryPool>) -> Self {
         Self(Arc::new(Shared {
             inbox,
             link,
-            cluster_identity,
-            consensus,
+            rescuer,
             memory,
             room: Arc::new(Semaphore::new(MAX_REQUESTS)),
             tickets: AtomicU64::new(FIRST_TICKET),
@@ -106,7 +108,16 @@ impl Handle {
 
     /// Whether the node has joined and caught up.
     pub fn ready(&self) -> bool {
-        self.0.ready.load(Relaxed)
+        self.0.ready.load(Relaxed) && !self.is_superseded()
+    }
+
+    /// Whether a rescued cluster has taken the place of this node's cluster.
+    pub fn is_superseded(&self) -> bool {
+        self.0.rescuer.identity.is_superseded()
+    }
+
+    pub(crate) fn rescuer(&self) -> &Rescuer {
+        &self.0.rescuer
     }
 
     pub(crate) fn set_ready(&self) {
@@ -130,7 +141,13 @@ impl Handle {
 
     /// The node's consensus status. Its `Display` tells an operator what is wrong, if anything.
     pub fn voting(&self) -> Status {
-        self.0.consensus.status()
+        self.0.rescuer.consensus.status()
+    }
+
+    /// Tells this node's waiting voter that the disks of `voters` are gone. It needs no leader.
+    pub async fn declare_lost(&self, code: String, voters: Vec<String>) -> Result<(), Error> {
+        let declared = self.0.rescuer.consensus.declare_lost(code, voters).await;
+        declared.map_err(|why| Error::Conflict(format!("{why}; read this node's /v1/health again")))
     }
 
     /// Tells this node's waiting voter that the disks of `voters` are gone. It needs no leader.
@@ -141,7 +158,7 @@ impl Handle {
 
     /// A message for the operator, if a node of another cluster has responded recently.
     pub fn conflict(&self) -> Option<String> {
-        self.0.cluster_identity.conflict()
+        self.0.rescuer.identity.conflict()
     }
 
     /// Whether the node is a voter whose vote does not count yet, as just after a restart.

@@ -7,10 +7,17 @@
 use std::fs::File;
 use std::io::{self, BufWriter, Read, Write};
 use std::os::fd::AsFd;
+use std::os::unix::fs::FileExt;
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Command, ExitStatus, Stdio};
+use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, Signal, setrlimit};
+
+/// How often a child's memory is measured, to be charged to the node's pool.
+pub const MEASURE_PERIOD: Duration = Duration::from_millis(10);
+/// The least limit on a child's heap. It also counts address space that is never touched.
+const MIN_MEMORY_BYTES: u64 = 128 << 20;
 
 /// What a child may use.
 #[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
@@ -22,6 +29,11 @@ pub struct Limits {
 }
 
 impl Limits {
+    /// These limits, lowered so that the child fits in a memory pool of `capacity_bytes`.
+    pub fn within(self, capacity_bytes: u64) -> Limits {
+        Limits { memory_bytes: self.memory_bytes.min(capacity_bytes.max(MIN_MEMORY_BYTES)), ..self }
+    }
+
     /// Applies the limits to this process, and makes it the out-of-memory killer's first choice.
     pub fn apply(self) {
         // Errors are ignored: a call fails only if the limit is already lower, or does not exist.
@@ -54,6 +66,32 @@ pub fn command(subcommand: &str) -> io::Result<Command> {
     command.envs(std::env::vars_os().filter(|(name, _)| name == "LD_LIBRARY_PATH"));
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
     Ok(command)
+}
+
+/// The resident memory of a process, without the program's own file, which the system can read
+/// again. `process` is an id, or `self`.
+pub fn resident_bytes(process: impl std::fmt::Display) -> Option<u64> {
+    ResidentMemory::of(process)?.bytes()
+}
+
+/// Measures [`resident_bytes`] repeatedly, with one system call each time.
+pub struct ResidentMemory(File);
+
+impl ResidentMemory {
+    /// `None` on a system without `/proc`.
+    pub fn of(process: impl std::fmt::Display) -> Option<ResidentMemory> {
+        File::open(format!("/proc/{process}/statm")).ok().map(ResidentMemory)
+    }
+
+    /// `None` once the process is gone.
+    pub fn bytes(&self) -> Option<u64> {
+        let mut line = [0; 128];
+        let length = self.0.read_at(&mut line, 0).ok()?;
+        let fields = str::from_utf8(&line[..length]).ok()?.split_whitespace();
+        let mut pages = fields.skip(1).map(|field| field.parse::<u64>().ok());
+        let (resident, of_files) = (pages.next()??, pages.next()??);
+        Some(resident.saturating_sub(of_files) * rustix::param::page_size() as u64)
+    }
 }
 
 /// Whether a child that gave no answer was stopped from outside, and not by its input.

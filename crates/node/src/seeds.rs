@@ -53,6 +53,12 @@ impl Seeds {
     }
 }
 
+/// Puts `address` first in the file, for the node's next start.
+pub(crate) fn add(dir: &Path, address: SocketAddr) -> io::Result<()> {
+    let path = dir.join("seeds");
+    replace(&path, &format!("{address}\n{}", fs::read_to_string(&path).unwrap_or_default()))
+}
+
 fn replace(path: &Path, text: &str) -> io::Result<()> {
     let draft = path.with_extension("new");
     let mut file = File::create(&draft)?;

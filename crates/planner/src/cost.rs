@@ -12,6 +12,8 @@ use crate::{Measurement, Plan, Problem};
 // The cost of one observation, fitted to the storm model. Only the ratios of the costs matter.
 const OBSERVATION_NS: f64 = 45.0;
 const TRANSITION_NS: f64 = 0.5;
+/// An ordered transition is stored, sorted and passed to the aggregate (journal 146).
+const ORDERED_TRANSITION_NS: f64 = 17.0;
 /// The relative cost of an observation just outside a block, which emits to few of its cells.
 const BORDER_SHARE: f64 = 0.6;
 /// The cost of one cell: aggregating, hashing and encoding it.
@@ -33,7 +35,7 @@ pub struct Cost {
     pub observations_ns: f64,
     /// The time for the block's own cells.
     pub cells_ns: f64,
-    /// The time for the block's halo, plus a fixed cost for each block.
+    /// The time for reading the block's halo and computing its overlap, plus a fixed cost for each block.
     pub overhead_ns: f64,
 }
 
@@ -53,16 +55,18 @@ impl Cost {
     }
 }
 
-fn observation_ns(grid: &Grid, reach: Margin) -> f64 {
-    let span = |axis: usize| f64::from((2 * reach[axis] + 1).min(grid.shape()[axis]));
-    OBSERVATION_NS + (0..3).map(span).product::<f64>() * TRANSITION_NS
-}
-
 impl Problem<'_> {
+    /// The cost of one observation, before any is measured.
+    fn observation_ns(&self) -> f64 {
+        let span = |axis: usize| f64::from((2 * self.reach[axis] + 1).min(self.grid.shape()[axis]));
+        let transition_ns = if self.ordered { ORDERED_TRANSITION_NS } else { TRANSITION_NS };
+        OBSERVATION_NS + (0..3).map(span).product::<f64>() * transition_ns
+    }
+
     /// How many cells cost as much as one observation, by what `plan` had measured.
     pub fn observation_cells(&self, plan: &Plan) -> f64 {
         let measured = f64::from(plan.observation_percent) / 100.0;
-        measured * observation_ns(&self.grid, self.reach) / CELL_NS
+        measured * self.observation_ns() / CELL_NS
     }
 }
 
@@ -82,6 +86,8 @@ pub struct Costs {
     grid: Grid,
     reach: Margin,
     halo: Margin,
+    overlap: Margin,
+    observation_ns: f64,
     density: Density,
     /// A cache of modelled costs, since the same blocks are split and merged repeatedly.
     modelled: RefCell<HashMap<Block, Cost>>,
@@ -92,12 +98,23 @@ pub struct Costs {
 
 impl Costs {
     pub fn new(problem: &Problem<'_>) -> Costs {
-        let &Problem { grid, reach, halo, samples, nodes, .. } = problem;
+        let &Problem { grid, reach, halo, overlap, samples, nodes, .. } = problem;
         let density = Density::new(&grid, samples, DENSITY_LEAVES_PER_NODE * nodes.len());
         let (modelled, correction) = Default::default();
         let percent = problem.previous.map_or(100, |plan| plan.observation_percent);
         let scales = [f64::from(percent) / 100.0, 1.0];
-        let mut costs = Costs { grid, reach, halo, density, modelled, scales, correction };
+        let observation_ns = problem.observation_ns();
+        let mut costs = Costs {
+            grid,
+            reach,
+            halo,
+            overlap,
+            observation_ns,
+            density,
+            modelled,
+            scales,
+            correction,
+        };
         costs.learn(problem.measurements, problem.previous);
         costs
     }
@@ -134,9 +151,19 @@ impl Costs {
         let cells = region.volume() as f64;
         Cost {
             observations_ns: (inside + BORDER_SHARE * (seen - inside).max(0.0))
-                * observation_ns(&self.grid, self.reach),
+                * self.observation_ns,
             cells_ns: cells * CELL_NS,
-            overhead_ns: (read - cells) * HALO_CELL_NS + BLOCK_NS,
+            overhead_ns: (read - cells) * HALO_CELL_NS
+                + (self.computed_cells(&region) - cells) * CELL_NS
+                + BLOCK_NS,
+        }
+    }
+
+    /// The cells that the step of `region` computes in an average sweep.
+    pub fn computed_cells(&self, region: &Region) -> f64 {
+        match self.overlap {
+            [0, 0, 0] => region.volume() as f64,
+            overlap => self.sum_around(region, overlap, |part| part.volume() as f64),
         }
     }
 

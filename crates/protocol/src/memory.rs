@@ -54,8 +54,12 @@ pub enum MemoryUse {
     Halos,
     /// Earlier iterations of blocks for the codec, and recently used blocks and parcels.
     Cache,
-    /// Resident memory that has no reservation: the ledger, and messages in transit. It is
-    /// measured when the node comes close to its limit.
+    /// The child processes that compile models and decode tables.
+    Helpers,
+    /// The simulations' metadata in this node's replica of the ledger.
+    Ledger,
+    /// Resident memory that has no reservation, such as messages in transit. It is measured when
+    /// the node comes close to its limit.
     Other,
 }
 
@@ -75,6 +79,8 @@ impl MemoryUse {
         (MemoryUse::Forwarded, "forwarded"),
         (MemoryUse::Halos, "halos"),
         (MemoryUse::Cache, "cache"),
+        (MemoryUse::Helpers, "helpers"),
+        (MemoryUse::Ledger, "ledger"),
         (MemoryUse::Other, "other"),
     ];
 }
@@ -116,7 +122,8 @@ pub struct Reservation {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MemoryUsage {
     used: [u64; MemoryUse::NAMES.len()],
-    /// The process's resident memory. It includes freed pages that the allocator keeps for reuse.
+    /// The resident memory of the node and its helper processes. It includes freed pages that the
+    /// allocator keeps for reuse.
     pub resident_bytes: u64,
 }
 
@@ -267,18 +274,13 @@ impl MemoryPool {
         Reservation { pool: self.clone(), memory_use, bytes: 0 }
     }
 
-    /// Reserves `bytes` if they fit both the pool and the use's share of it. A use's only
-    /// reservation is always granted, so that no use can stop another for good.
+    /// A reservation of `bytes`, if [`Reservation::try_resize`] allows it.
     pub fn try_reserve(self: &Arc<Self>, memory_use: MemoryUse, bytes: u64) -> Option<Reservation> {
-        let used = self.used_bytes(memory_use);
-        let fits = used + bytes <= self.max_bytes(memory_use)
-            && (memory_use == MemoryUse::PriorityInput || bytes <= self.available_bytes());
-        let mut reservation = (used == 0 || fits).then(|| self.reservation(memory_use))?;
-        reservation.resize(bytes);
-        Some(reservation)
+        let mut reservation = self.reservation(memory_use);
+        reservation.try_resize(bytes).then_some(reservation)
     }
 
-    /// Records the process's resident memory. Whatever has no reservation is charged to
+    /// Records the node's resident memory. Whatever has no reservation is charged to
     /// [`MemoryUse::Other`], so that the caches make room for it. Unless the allocator has just
     /// released its free pages, the figure is only an upper bound for that charge.
     pub fn set_resident(&self, bytes: u64, includes_free_pages: bool) {
@@ -304,6 +306,7 @@ impl Reservation {
         self.bytes
     }
 
+<<<<<<< HEAD
     /// Counts `bytes` for as long as anything holds them: a cache, a write or a response.
     pub fn attach(mut self, bytes: Bytes) -> Bytes {
         struct Counted(Bytes, #[expect(dead_code, reason = "held for its drop")] Reservation);
@@ -314,6 +317,21 @@ impl Reservation {
         }
         self.resize(bytes.len() as u64);
         Bytes::from_owner(Counted(bytes, self))
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+=======
+    /// Sets the size if the growth fits both the pool and the use's share of it. A use's only
+    /// reservation may always grow, so that no use can stop another for good.
+    pub fn try_resize(&mut self, bytes: u64) -> bool {
+        let (pool, memory_use) = (&self.pool, self.memory_use);
+        let (used, more) = (pool.used_bytes(memory_use), bytes.saturating_sub(self.bytes));
+        let fits = used + more <= pool.max_bytes(memory_use)
+            && (memory_use == MemoryUse::PriorityInput || more <= pool.available_bytes());
+        let is_granted = used == self.bytes || more == 0 || fits;
+        if is_granted {
+            self.resize(bytes);
+        }
+        is_granted
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     }
 
     /// Sets the size, whether or not it fits.

@@ -5,11 +5,22 @@ use std::net::IpAddr;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stratus_grid::Region;
+use stratus_grid::{Block, Digest, Region};
 use stratus_planner::NodeId;
 
+<<<<<<< HEAD
 use crate::ledger::{Ack, Applied, Call, CommitRecord, Definition, Fork, Resource, Rivals, Token};
 use crate::{Error, Iteration, Reader, SimId, Status};
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+use crate::ledger::{Ack, Applied, CommitRecord, Definition, Fork, Resource, Token};
+use crate::{Error, Iteration, Reader, SimId, Status};
+=======
+use crate::ledger::{
+    Ack, Applied, ArchiveConfig, ArchiveStep, Booking, CommitRecord, Confirmation, Contents,
+    Definition, DraftId, Fork, Probe, Resource, Restore, StopRule, Token,
+};
+use crate::{Error, Iteration, ParcelId, Reader, SimId, Status};
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
 /// Who makes a request. The default is the cluster itself, or the holder of its folder's token.
 #[derive(Clone, Debug, Default)]
@@ -28,6 +39,8 @@ pub struct Requester {
 pub enum Request {
     /// Bring this node's ledger up to everything that was logged before now.
     Sync,
+    /// The same, but while a forecast runs it waits to share an entry of the log.
+    BackgroundSync,
     /// Create a simulation, or find an identical existing one: [`Response::Simulation`].
     Create { name: String, definition: Definition },
     /// Complete a call to create a simulation that already exists: [`Response::Simulation`].
@@ -35,20 +48,41 @@ pub enum Request {
     /// Store one of [`Ledger::pieces`](crate::Ledger::pieces) of the initial state.
     Load { sim: SimId, piece: usize, cells: Bytes },
     /// Take in a batch, as packed records of the model's observation fields: [`Response::Ack`].
+<<<<<<< HEAD
     /// `sender` is the client's address, if it is known. A new batch is a conflict if the simulation
     /// has one of `rivals`.
     Observe { sim: SimId, id: String, rows: Bytes, sender: Option<IpAddr>, rivals: Option<Rivals> },
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+    /// `sender` is the client's address, if it is known.
+    Observe { sim: SimId, id: String, rows: Bytes, sender: Option<IpAddr> },
+=======
+    /// A [gap](stratus_grid::RowFormat::is_gap) stands for a dropped row. `sender` is the client's address, if it is known.
+    Observe { sim: SimId, id: String, rows: Bytes, booking: Booking, sender: Option<IpAddr> },
+    /// Store a piece of an assignment, as packed records of its fields: [`Response::Digest`].
+    StorePiece { to: DraftId, block: Block, cells: Bytes },
+    /// Confirm the pieces that were sent: [`Response::Ack`] once the assignment is complete.
+    ConfirmPieces { of: DraftId, sent: Confirmation },
+    /// Drop the pieces of an assignment that is not complete.
+    DiscardDraft { sim: SimId, id: String },
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     /// Start to run up to this iteration.
     Run { sim: SimId, until: Iteration },
+    /// As `Run`, but stop at the first commit that meets the rule.
+    RunWithStop { sim: SimId, until: Iteration, rule: StopRule },
     /// Stop at the newest commit, and give up the iterations that are being computed.
     Cancel { sim: SimId },
     /// Let a simulation that failed try again.
     ClearFailure { sim: SimId },
     /// Change how many iterations before the newest stay readable.
     SetRetention { sim: SimId, retention: u64 },
+    /// Replace the users who may read a simulation, besides its owner.
+    SetReaders { sim: SimId, readers: Vec<String> },
     /// Wait, for as long as it takes, until this iteration is committed: [`Response::Iteration`]
     /// with the newest commit that this node knows.
     Wait { sim: SimId, iteration: Iteration },
+    /// Wait, for as long as it takes, until a commit has met the most recent stop rule:
+    /// [`Response::Iteration`] with that commit.
+    WaitForStop { sim: SimId },
     /// Take a lease on a commit, or on the newest: [`Response::Iteration`].
     /// It counts against the quota of `user`, if one is named.
     TakeLease {
@@ -61,19 +95,40 @@ pub enum Request {
     Release { sim: SimId, readers: BTreeSet<Reader> },
     /// Read a part of a commit, all fields or one: [`Response::Cells`]. Renews the lease, and waits
     /// for as long as it takes to recompute the commit; with `if_stored` it does neither.
+    /// `field` counts [variables](stratus_grid::Schema::variables), so it gives a whole vector.
     Read { sim: SimId, iteration: Iteration, region: Region, field: Option<usize>, if_stored: bool },
+<<<<<<< HEAD
     /// As `Read`, but gives [`Response::Done`] in place of waiting for a replay.
     TryRead { sim: SimId, iteration: Iteration, region: Region, field: Option<usize> },
     /// Wait, for as long as it takes, until a part of a commit is on disk.
     Replay { sim: SimId, iteration: Iteration, region: Region },
     /// As `TryRead`, after a `Replay` has failed. If disks are full, computes the cells in memory.
     ReadInMemory { sim: SimId, iteration: Iteration, region: Region, field: Option<usize> },
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+=======
+    /// Look up a batch by its id: [`Response::Ack`].
+    FindBatch { sim: SimId, id: String },
+    /// Compute a batch's diagnostics in an iteration: [`Response::Cells`], with each row's
+    /// diagnosis in turn, less its origin. The acknowledgment must be one that the simulation gave.
+    Diagnose { sim: SimId, batch: Ack, iteration: Iteration },
+    /// Read a part of several commits, in ascending order, from one dependency cone:
+    /// [`Response::Cells`]. It is a conflict if a replay would be cheaper.
+    ReadSeries { sim: SimId, iterations: Vec<Iteration>, region: Region, field: Option<usize> },
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     /// List up to `limit` commits, from this iteration on: [`Response::Commits`].
     Commits { sim: SimId, from: Iteration, limit: u64 },
     /// List up to `limit` batches, from this sequence on: [`Response::Batches`].
     Batches { sim: SimId, from: u64, limit: u64 },
+<<<<<<< HEAD
     /// Find the batch with this id, if this node's ledger has it: [`Response::Ack`].
     FindBatch { sim: SimId, id: String },
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+=======
+    /// Record fields at some positions, in every commit from the first that has not started.
+    AddProbe { sim: SimId, probe: Probe },
+    /// List a probe's readings in up to `limit` commits: [`Response::Readings`].
+    Readings { sim: SimId, probe: String, from: Iteration, limit: u64 },
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     /// Keep a commit until it is untagged.
     Tag { sim: SimId, tag: String, iteration: Iteration },
     /// Remove a tag.
@@ -92,10 +147,33 @@ pub enum Request {
     Revoke { name: String },
     /// Set some of a user's limits. `None` restores the default.
     SetLimits { user: String, changes: BTreeMap<Resource, Option<u64>> },
+    /// Set the cluster's archive, or stop using one.
+    SetArchive(Option<ArchiveConfig>),
+    /// Create a simulation that the nodes then restore from the archive: [`Response::Simulation`].
+    Restore { name: String, definition: Definition, restore: Box<Restore> },
+    /// Do a part of the work of archiving or restoring.
+    Archive(ArchiveRequest),
     /// What the coordinator sees: [`Response::Status`].
     Status,
     /// As `Status`, and includes the blocks of this simulation even if it is idle.
     Blocks { sim: SimId },
+}
+
+/// What the `archive` crate asks of its node.
+#[derive(Clone, Debug)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum ArchiveRequest {
+    /// Log progress.
+    Log(ArchiveStep),
+    /// Read the file for [`Definition::model_with`]: [`Response::Cells`].
+    ReadModule(SimId),
+    /// Read a parcel's rows, whose origins have their batches' positions in the parcel:
+    /// [`Response::Cells`].
+    ReadParcel(ParcelId),
+    /// Read a part of the assignment with this iteration and sequence: [`Response::Cells`].
+    ReadAssignment { sim: SimId, key: (Iteration, u64), region: Region },
+    /// Store an input of a simulation that is being restored, packed as a client would send it.
+    StoreParcel(SimId, Contents, Bytes),
 }
 
 impl Request {
@@ -105,13 +183,23 @@ impl Request {
         use Request::*;
         match self {
             Create { .. } | Resume { .. } | Fork(_) | Delete { .. } => true,
-            Run { .. } | Cancel { .. } | ClearFailure { .. } => true,
-            SetRetention { .. } | Tag { .. } | Untag { .. } => true,
+            Run { .. } | RunWithStop { .. } | Cancel { .. } | ClearFailure { .. } => true,
+            SetRetention { .. } | SetReaders { .. } | Tag { .. } | Untag { .. } => true,
             Drain { .. } | Remove { .. } | Grant { .. } | Revoke { .. } | SetLimits { .. } => true,
             Load { .. } | Observe { .. } | TakeLease { .. } | Release { .. } => false,
             Sync | Wait { .. } | Read { .. } | Commits { .. } | Batches { .. } => false,
+<<<<<<< HEAD
             TryRead { .. } | Replay { .. } | ReadInMemory { .. } => false,
             FindBatch { .. } | Status | Blocks { .. } => false,
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+            Status | Blocks { .. } => false,
+=======
+            StorePiece { .. } | ConfirmPieces { .. } | DiscardDraft { .. } => false,
+            AddProbe { .. } | Readings { .. } | ReadSeries { .. } => false,
+            BackgroundSync | Status | Blocks { .. } | WaitForStop { .. } => false,
+            SetArchive(_) | Restore { .. } => true,
+            FindBatch { .. } | Diagnose { .. } | Archive(_) => false,
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         }
     }
 }
@@ -127,12 +215,16 @@ pub enum Response {
     Iteration(Iteration),
     /// A batch is durable.
     Ack(Ack),
+    /// A piece of an assignment is stored, and has this digest.
+    Digest(Digest),
     /// Cells in C order.
     Cells(Bytes),
     /// The coordinator's view.
     Status(Box<Status>),
     /// Commits, with their iterations.
     Commits(Page<(Iteration, CommitRecord)>),
+    /// A probe's readings, with their iterations.
+    Readings(Page<(Iteration, Bytes)>),
     /// Batches, with their ids.
     Batches(Page<(String, Ack)>),
 }

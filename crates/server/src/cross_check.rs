@@ -2,7 +2,7 @@
 //!
 //! Standard input has a [`Job`] as one line of JSON. Then, for each trial, come the packed cells of
 //! each part of its state, and its rows. Standard output gets a line for each trial: its statistics
-//! in quanta, followed by the region's packed cells; or `null` if the model failed.
+//! in quanta and its diagnoses, followed by the region's packed cells; or `null` if the model failed.
 
 use std::io::{self, BufRead, Write};
 
@@ -16,6 +16,8 @@ use crate::reference::take;
 struct Job {
     model: Model,
     grid: Grid,
+    /// The statistics that every trial reads.
+    statistics: Vec<f64>,
     trials: Vec<Trial>,
 }
 
@@ -32,7 +34,7 @@ pub fn run() -> anyhow::Result<()> {
     let (mut input, mut output) = (io::stdin().lock(), io::stdout().lock());
     let mut line = String::new();
     input.read_line(&mut line)?;
-    let Job { model, grid, trials } = serde_json::from_str(&line)?;
+    let Job { model, grid, statistics, trials } = serde_json::from_str(&line)?;
     let format = RowFormat::new(grid, &model.observation);
     let kernel = stratus_kernel::load(&model);
     for Trial { iteration, region, state, rows } in trials {
@@ -42,10 +44,28 @@ pub fn run() -> anyhow::Result<()> {
         let state = &state.collect::<anyhow::Result<Vec<_>>>()?;
         let rows = take(&mut input, rows * format.row_bytes())?;
         let observations = &[Observations::sort(format, &[rows])];
+<<<<<<< HEAD
         let step = Input { grid: &grid, region, iteration, state, observations, in_doubt: &[] };
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        let step = Input { grid: &grid, region, iteration, state, observations };
+=======
+        let step = Input {
+            grid: &grid,
+            region,
+            iteration,
+            substep: 0,
+            state,
+            observations,
+            statistics: &statistics,
+        };
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         match kernel.as_ref().ok().and_then(|kernel| kernel.step(&step, &[]).ok()) {
             Some(outcome) => {
-                writeln!(output, "{}", serde_json::to_string(&outcome.statistics)?)?;
+                let diagnoser = kernel.as_ref().ok().filter(|_| !model.diagnostics.0.is_empty());
+                let diagnoses = diagnoser.map(|it| it.diagnose(&step)).transpose()?;
+                let line =
+                    (model.statistic_values(&outcome.statistics), diagnoses.unwrap_or_default());
+                writeln!(output, "{}", serde_json::to_string(&line)?)?;
                 output.write_all(outcome.cells.bytes())?;
             }
             None => writeln!(output, "null")?,

@@ -1,7 +1,7 @@
 //! Where and how a node listens for clients.
 
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use stratus_http::batch::Decoder;
@@ -27,7 +27,7 @@ pub struct Options {
     /// the host of --advertise, or else the host name].
     #[arg(long, value_name = "HOST")]
     http_host: Option<String>,
-    /// Your own certificate chain for HTTPS [default: one issued by the cluster's ca.pem].
+    /// Your own certificate chain for HTTPS. A renewal needs no restart [default: one issued by the cluster's ca.pem].
     #[arg(long, value_name = "PEM_FILE", requires = "tls_key")]
     tls_cert: Option<PathBuf>,
     /// The private key of --tls-cert.
@@ -55,7 +55,7 @@ impl Options {
             bind(self.http).with_context(|| format!("cannot listen on {}", self.http))?;
         let host = self.host(advertise);
         let tls = match self.tls_cert.as_ref().zip(self.tls_key.as_ref()) {
-            Some((chain, key)) => Some(Tls::from_pem(&read(chain)?, &read(key)?)?),
+            Some((chain, key)) => Some(Tls::from_files(chain, key)?),
             None if self.http.ip().is_loopback() => None,
             None => {
                 // The loopback names are for tunnels.
@@ -91,8 +91,4 @@ fn bind(address: SocketAddr) -> std::io::Result<TcpListener> {
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(BACKLOG)
-}
-
-fn read(path: &Path) -> Result<Vec<u8>> {
-    std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
 }

@@ -1,8 +1,9 @@
 //! The run that every cluster must equal: one process, the whole grid, no blocks and no halos. It
-//! always uses the sandbox, so it also checks the fast path that nodes take.
+//! uses the sandbox for all but stencils, so it also checks the fast path that nodes take.
 //!
 //! Standard input has a [`Job`] as one line of JSON, then the packed cells, then each batch's
-//! rows. Standard output gets a [`Report`] line for each iteration, then the packed cells.
+//! rows, then each assignment's cells. Standard output gets a [`Report`] line for each iteration,
+//! then the packed cells, then the watched cells of each iteration.
 
 use std::collections::BTreeSet;
 use std::io::{self, BufRead, Read, Write};
@@ -20,20 +21,50 @@ struct Job {
     /// The iteration of the input cells.
     start: u64,
     until: u64,
+    /// The statistics of the iteration `start`.
+    statistics: Vec<f64>,
+    /// A statistic's position, and the value below which it ends the run.
+    stop: Option<(usize, f64)>,
     batches: Vec<Batch>,
+    assignments: Vec<Assignment>,
+    /// Whether to end with the diagnoses of the last iteration.
+    diagnoses: bool,
+    /// The cells that probes need, by their positions in C order.
+    watched: Vec<usize>,
 }
 
 #[derive(Deserialize)]
 struct Batch {
     first_iteration: u64,
+    /// The batch's own lifetime, if it has one.
+    lifetime: Option<u64>,
     rows: usize,
+}
+
+/// New values for some bytes of every cell, which one iteration reads.
+#[derive(Deserialize)]
+struct Assignment {
+    iteration: u64,
+    /// The offset in a cell of each assigned byte.
+    offsets: Vec<usize>,
+}
+
+impl Assignment {
+    fn apply(&self, values: &[u8], cells: &Cells) -> Cells {
+        let mut bytes = cells.bytes().to_vec();
+        let records = values.chunks_exact(self.offsets.len());
+        for (cell, record) in bytes.chunks_exact_mut(cells.cell_bytes()).zip(records) {
+            self.offsets.iter().zip(record).for_each(|(&offset, &byte)| cell[offset] = byte);
+        }
+        Cells::new(cells.region(), bytes)
+    }
 }
 
 #[derive(Serialize)]
 #[serde(rename_all = "snake_case")]
 enum Report {
-    /// The state's digest, and the statistics in quanta.
-    Step { digest: String, statistics: Vec<i128> },
+    /// The state's digest, and the statistics.
+    Step { digest: String, statistics: Vec<f64>, is_last: bool },
     /// The model failed. This is the last output.
     Failure(String),
 }
@@ -42,7 +73,18 @@ pub fn run() -> anyhow::Result<()> {
     let (mut input, mut output) = (io::stdin().lock(), io::stdout().lock());
     let mut line = String::new();
     input.read_line(&mut line)?;
-    let Job { model, grid, start, until, batches } = serde_json::from_str(&line)?;
+    let Job {
+        model,
+        grid,
+        start,
+        until,
+        mut statistics,
+        stop,
+        batches,
+        assignments,
+        diagnoses,
+        watched,
+    } = serde_json::from_str(&line)?;
     let region = grid.whole();
     let mut cells = Cells::new(region, take(&mut input, region.volume() * model.state.bytes())?);
     let format = RowFormat::new(grid, &model.observation);
@@ -50,17 +92,36 @@ pub fn run() -> anyhow::Result<()> {
         Ok(Observations::sort(format, &[take(&mut input, batch.rows * format.row_bytes())?]))
     });
     let rows = rows.collect::<anyhow::Result<Vec<_>>>()?;
+    let assigned =
+        assignments.iter().map(|it| take(&mut input, region.volume() * it.offsets.len()));
+    let assigned = assigned.collect::<anyhow::Result<Vec<_>>>()?;
 
-    let kernel = match stratus_kernel::load_sandbox(&model) {
+    let kernel = match stratus_kernel::load_reference(&model) {
         Ok(kernel) => kernel,
         Err(failure) => return report(&mut output, &Report::Failure(failure.message)),
     };
+<<<<<<< HEAD
     let step = |iteration: u64, cells: &Cells, large_sums: &LargeSums| {
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+    for iteration in start + 1..=until {
+=======
+    let mut diagnosed = Ok(Vec::new());
+    let (cell_bytes, mut samples) = (model.state.bytes(), Vec::new());
+    for iteration in start + 1..=until {
+        for (assignment, values) in assignments.iter().zip(&assigned) {
+            if assignment.iteration == iteration {
+                cells = assignment.apply(values, &cells);
+            }
+        }
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         let live = batches.iter().zip(&rows).filter(|(batch, _)| {
             let age = iteration.checked_sub(batch.first_iteration);
-            age.is_some_and(|age| model.lifetime.is_none_or(|lifetime| age < lifetime))
+            age.is_some_and(|age| {
+                batch.lifetime.or(model.lifetime).is_none_or(|lifetime| age < lifetime)
+            })
         });
         let observations = &Vec::from_iter(live.map(|(_, rows)| rows.clone()));
+<<<<<<< HEAD
         let (state, in_doubt) = (std::slice::from_ref(cells), &large_sums.in_doubt(&model));
         kernel.step(&Input { grid: &grid, region, iteration, state, observations, in_doubt }, &[])
     };
@@ -69,6 +130,22 @@ pub fn run() -> anyhow::Result<()> {
     let mut large_sums = LargeSums::default();
     for iteration in start + 1..=until {
         let outcome = match step(iteration, &cells, &large_sums) {
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        let step = Input { grid: &grid, region, iteration, state: &[cells], observations };
+        let outcome = match kernel.step(&step, &[]) {
+=======
+        let state = &[cells];
+        let step = Input {
+            grid: &grid,
+            region,
+            iteration,
+            substep: 0,
+            state,
+            observations,
+            statistics: &statistics,
+        };
+        let outcome = match kernel.step(&step, &[]) {
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
             Ok(outcome) => outcome,
             Err(failure) => return report(&mut output, &Report::Failure(failure.message)),
         };
@@ -85,10 +162,22 @@ pub fn run() -> anyhow::Result<()> {
         }
         large_sums.note(&model, iteration, &outcome.statistics);
         let digest = Digest::of(&grid, &outcome.cells).to_string();
-        report(&mut output, &Report::Step { digest, statistics: outcome.statistics })?;
-        cells = outcome.cells;
+        let values = model.statistic_values(&outcome.statistics);
+        let is_last = iteration == until || stop.is_some_and(|(at, below)| values[at] < below);
+        if is_last && diagnoses {
+            diagnosed = kernel.diagnose(&step);
+        }
+        (cells, statistics) = (outcome.cells, values);
+        samples
+            .extend(watched.iter().flat_map(|it| &cells.bytes()[it * cell_bytes..][..cell_bytes]));
+        report(&mut output, &Report::Step { digest, statistics: statistics.clone(), is_last })?;
+        if is_last {
+            break;
+        }
     }
     output.write_all(cells.bytes())?;
+    output.write_all(&samples)?;
+    output.write_all(&diagnosed?)?;
     Ok(output.flush()?)
 }
 

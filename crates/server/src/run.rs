@@ -1,8 +1,9 @@
 //! `stratus-node run`.
 
 use std::net::SocketAddr;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::process::ExitCode;
+use std::process::{Command, ExitCode};
 
 use anyhow::Result;
 use stratus_node::{Handle, Quit};
@@ -59,6 +60,9 @@ fn bytes(text: &str) -> Result<u64, parse_size::Error> {
     parse_size::parse_size(text)
 }
 
+/// A node that has drained leaves this file in its folder, so that a supervisor need not start it.
+const DRAINED_FILE: &str = "drained";
+
 /// The exit status of a node that could not drain. It lets a supervisor tell this from a crash.
 const NOT_DRAINED: u8 = 3;
 
@@ -74,9 +78,17 @@ pub fn exit_code(error: &anyhow::Error) -> ExitCode {
 
 /// Runs a node until it is drained, is interrupted, or cannot go on.
 pub fn run(options: Options) -> Result<()> {
+<<<<<<< HEAD
     logs::init(options.log_format)?;
     private::create_only_private_files();
     private::close_folder(&options.dir);
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+    logs::init(options.log_format);
+=======
+    logs::init(options.log_format);
+    // A node's files hold every user's models and data.
+    rustix::process::umask(rustix::fs::Mode::from_raw_mode(0o077));
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     let runtime = stratus_node::runtime(options.threads)?;
     let outcome = runtime.block_on(serve(options));
     // Do not wait for other threads: no guarantee depends on their unfinished work.
@@ -89,9 +101,16 @@ async fn serve(options: Options) -> Result<()> {
     let signals = Signals::listen()?;
     let authority = cluster_folder::authority(&options.cluster)?;
     let token = cluster_folder::token(&options.cluster)?;
+<<<<<<< HEAD
     let (_open_folder, folder) = cluster_folder::open(&options.cluster)?;
     let advertise = options.advertise.as_deref();
     let http_listener = options.clients.open(&authority, token, folder, advertise)?;
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+    let http_listener = options.clients.open(&authority, token, options.advertise.as_deref())?;
+=======
+    let http_listener = options.clients.open(&authority, token, options.advertise.as_deref())?;
+    let drained = options.dir.join(DRAINED_FILE);
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     let (driver, handle) = stratus_node::start(stratus_node::Config {
         dir: options.dir,
         authority,
@@ -108,9 +127,19 @@ async fn serve(options: Options) -> Result<()> {
     })
     .await?;
     crate::allocator::monitor(handle.memory().clone())?;
+    if std::fs::remove_file(&drained).is_ok() {
+        tracing::warn!("this node had drained, and is joining again");
+    }
     tokio::select! {
-        outcome = driver.run() => outcome?,
+        outcome = driver.run() => {
+            outcome?;
+            std::fs::File::create(&drained)?.sync_all()?;
+        }
         never = stratus_http::serve(http_listener.listener, handle.clone(), http_listener.config) => match never {},
+        () = handle.must_restart() => {
+            let program = std::env::current_exe()?;
+            return Err(Command::new(program).args(std::env::args_os().skip(1)).exec().into());
+        }
         outcome = signals.obey(&handle) => outcome?,
     }
     tracing::info!("stopped");

@@ -23,6 +23,7 @@ impl World {
             let (model, other) =
                 (&mut definition.model, model::random_definition(&mut self.rng).model);
             (model.module, definition.stored_module) = (other.module, None);
+            model.reads_statistics ^= self.one_in(4);
             if self.rng.bool() {
                 model.lifetime = other.lifetime;
             }
@@ -49,7 +50,7 @@ impl World {
     }
 
     /// Calls `then` once `condition` holds, unless the stage times out or the faults end first.
-    fn when(
+    pub(crate) fn when(
         &mut self,
         condition: impl Fn(&Ledger) -> bool + 'static,
         then: impl FnOnce(&mut World) + 'static,

@@ -194,10 +194,6 @@ impl World {
         let id = ProcessId { host, start: self[host].starts };
         self.trace(format_args!("{id} starts with {} records", entries.len()));
         self.oracle.disks.reopened(host);
-        // A blank disk has nothing to read at the start, so the damage shows only later.
-        if self[host].disk.failure() == Some(Failure::Reads) {
-            self.leave_ghost(host);
-        }
         let processor = Processor::new(self.rng.usize(1..4));
         let number = self.rng.u64(..);
         let config = Config {
@@ -223,6 +219,7 @@ impl World {
             },
             relays: self.relays,
             min_prefetch_bytes: 2,
+            trial_bytes: 1024,
             last_crash: self[host].last_crash.clone(),
             checker: |_| Ok(0),
             loader: kernel::loader(processor.gauge.clone()),
@@ -365,7 +362,14 @@ impl World {
                 self.cancel_job(id, op);
             }
             Effect::Write { op, record } => self.queue_write(id, op, record),
+<<<<<<< HEAD
             Effect::Read { op, name, range } => self.read_record(id, op, name, range),
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+            Effect::Read { op, name } => self.read_record(id, op, name),
+=======
+            Effect::Read { op, name } => self.read_record(id, op, name),
+            Effect::Release(_) if self.undoes_releases => {}
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
             Effect::Release(name) => self.release_record(id, name),
             Effect::Propose { term, entry } => self.propose(term, entry),
             Effect::SetVoters { term, voters } => self.want_voters(id, term, &voters),
@@ -420,7 +424,15 @@ impl World {
             self.marks.insert("a draining node was stranded");
             return self.after(Duration::from_secs(1), move |world| world.start(id.host));
         }
+<<<<<<< HEAD
         Promise::Progress.require(!has_vote, format_args!("{id} left with its vote"));
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        let is_spared = !self.consensus.counts(id.host);
+        Promise::Progress.require(is_spared, format_args!("{id} left with its vote"));
+=======
+        let is_spared = !self.consensus.has_voter_on(id.host, self[id.host].address);
+        Promise::Progress.require(is_spared, format_args!("{id} left with its vote"));
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         self.marks.insert("a node drained and left");
         self[id.host].retired = true;
         self.consensus.lose_disk(id.host);

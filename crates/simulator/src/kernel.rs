@@ -58,6 +58,7 @@ impl Hashing {
             return Err(Failure::postponed());
         }
         let Input { grid, region, .. } = *input;
+        let rule = self.rule.reading(input.statistics.first());
         let mut rows = Vec::from_iter(input.observations.iter().flat_map(Observations::rows));
         rows.sort_by_key(|row| Origin::of(row));
         let mut totals = vec![0; region.volume() + 1];
@@ -74,7 +75,7 @@ impl Hashing {
                 _ => self.gauge.cells.fetch_add(20 + targets.len() as u32, Relaxed),
             };
             let origin = Origin::of(row).sequence() << 32 | u64::from(Origin::of(row).row());
-            let triggered = self.rule.trigger(grid, &|cell| old(input, cell), observation, origin);
+            let triggered = rule.trigger(grid, &|cell| old(input, cell), observation, origin);
             for (index, offset) in targets {
                 totals[index] = self.rule.fold(totals[index], triggered, offset);
             }
@@ -108,10 +109,11 @@ impl Kernel for Hashing {
         }
         let statistics = Vec::from_iter(totals.pop().map(i128::from));
         let (region, mut bytes) = (input.region, Vec::new());
+        let rule = self.rule.reading(input.statistics.first());
         let row = |[z, y, _]: Cell| (region.low[2]..region.high[2]).map(move |x| [z, y, x]);
         for (cell, total) in region.rows().flat_map(row).zip(totals) {
             let state = |cell| old(input, cell);
-            self.rule.aggregate(input.grid, &state, cell, (input.iteration, total), &mut bytes);
+            rule.aggregate(input.grid, &state, cell, (input.iteration, total), &mut bytes);
         }
         self.gauge.cells.fetch_add(region.volume() as u32, Relaxed);
         if let Some(fault) = &*self.gauge.fault.lock().expect("unpoisoned") {
@@ -119,6 +121,17 @@ impl Kernel for Hashing {
         }
         made(region, &bytes);
         Ok(Outcome { cells: Cells::new(region, bytes), statistics })
+    }
+
+    fn diagnose(&self, input: &Input<'_>) -> Result<Vec<u8>, Failure> {
+        let (rule, mut diagnoses) = (self.rule.reading(input.statistics.first()), Vec::new());
+        for row in input.observations.iter().flat_map(Observations::rows) {
+            let (origin, observation) = (Origin::of(row), parse(input.grid, &row[Origin::BYTES..]));
+            let number = origin.sequence() << 32 | u64::from(origin.row());
+            let hash = rule.trigger(input.grid, &|cell| old(input, cell), observation, number);
+            diagnoses.extend(origin.to_bytes().into_iter().chain(hash.to_le_bytes()).chain([1]));
+        }
+        Ok(diagnoses)
     }
 
     fn totals(&self, input: &Input<'_>) -> Result<Totals, Failure> {

@@ -89,11 +89,14 @@ impl World {
                     false => Request::Tag { sim, tag, iteration },
                 }
             }
-            // Skip while a create call is open: its retry would conflict with the new retention.
+            // Skip while a create call is open: its retry would conflict with the new definition.
             (5..8, Some(sim))
                 if !self.oracle.calls.creates(&self.ledger().simulations[&sim].name) =>
             {
-                Request::SetRetention { sim, retention: [0, 5, 60][self.rng.usize(..3)] }
+                match self.rng.usize(..4) {
+                    3 => Request::SetReaders { sim, readers: vec![self.rng.u8(..).to_string()] },
+                    choice => Request::SetRetention { sim, retention: [0, 5, 60][choice] },
+                }
             }
             (8, _) if self.ledger().tokens.contains_key(GUEST) => {
                 Request::Revoke { name: GUEST.into() }

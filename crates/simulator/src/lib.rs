@@ -13,7 +13,13 @@
 //! A [`World`] can also be driven by hand, under the same checkers: see `tests/scenarios`. Set
 //! `STRATUS_TRACE` to have one print all that happens.
 
+<<<<<<< HEAD
 mod broken_chains;
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+=======
+mod archive;
+mod assignments;
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 mod check;
 mod client;
 mod clock;
@@ -30,6 +36,7 @@ mod nemesis;
 mod network;
 mod old_chains;
 mod processor;
+mod rescue;
 mod restore;
 mod run;
 mod sweep;
@@ -37,6 +44,7 @@ mod workload;
 mod world;
 mod wrong_bits;
 
+pub use assignments::Assigned;
 pub use client::Reply;
 pub use host::Slowness;
 pub use ids::HostId;

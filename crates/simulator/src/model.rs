@@ -43,7 +43,12 @@ pub fn random_definition(rng: &mut Rng) -> Definition {
     let reach = Reach { emit: margin(2), read: margin(1), neighbours: margin(2) };
     let dtypes = [Dtype::F4, Dtype::F8, Dtype::I4, Dtype::I8];
     let state = (0..rng.u32(1..4)).map(|n| field(&format!("f{n}"), dtypes[rng.usize(..4)]));
-    let state = Schema(state.collect());
+    let mut state = Schema(state.collect());
+    if let [first, second, ..] = &mut state.0[..]
+        && first.dtype == second.dtype
+    {
+        (first.name, second.name) = ("vector[0]".into(), "vector[1]".into());
+    }
     let position = ["z", "y", "x"].map(|name| field(name, Dtype::F4));
     let ordered = rng.u32(..3) == 0;
     let fold = if ordered { Fold::Ordered } else { Fold::Sum(1.0) };
@@ -55,12 +60,17 @@ pub fn random_definition(rng: &mut Rng) -> Definition {
         lifetime: [Some(1), Some(3), Some(10), Some(50), None][rng.usize(..5)],
         ordered,
         statistics: vec![Statistic { name: "hash".into(), quantum: 1.0 }],
+        reads_statistics: false,
+        diagnostics: Schema(vec![field("hash", Dtype::I8)]),
+        stages: None,
+        seed: 0,
         module: rng.u64(..).to_le_bytes().to_vec().into(),
         source: Default::default(),
     };
     let (retention, priority) = ([0, 5, 60][rng.usize(..3)], rng.i32(0..2));
     Definition {
         stored_module: None,
+        keep_every: None,
         grid,
         model,
         retention,
@@ -73,7 +83,7 @@ pub fn random_definition(rng: &mut Rng) -> Definition {
 }
 
 fn field(name: &str, dtype: Dtype) -> Field {
-    Field { name: name.into(), dtype }
+    Field::new(name, dtype)
 }
 
 /// `count` observations: everywhere, in a small cluster, or all at one point.
@@ -130,6 +140,11 @@ pub(crate) fn around(grid: &Grid, centre: Cell, margin: Margin, mut visit: impl 
 }
 
 impl Rule {
+    /// The rule for one iteration. If the model reads statistics, every hash depends on them.
+    pub fn reading(self, statistic: Option<&f64>) -> Rule {
+        Rule { salt: self.salt ^ statistic.map_or(0, |value| value.to_bits() << 1), ..self }
+    }
+
     pub fn of(model: &Model) -> Rule {
         let salt = u64::from_le_bytes(*model.module.first_chunk().expect("the module is a salt"));
         Rule { reach: model.reach, ordered: model.ordered, salt }

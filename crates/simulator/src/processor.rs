@@ -78,7 +78,7 @@ impl World {
     pub(crate) fn cancel_job(&mut self, id: ProcessId, op: Op) {
         if let Some(process) = self.process(id) {
             process.processor.queue.retain(|&(_, queued), _| queued != op);
-            process.processor.running.retain(|&it, kind| it != op || *kind == Priority::Urgent);
+            process.processor.running.retain(|&it, kind| it != op || kind.is_urgent());
         }
     }
 

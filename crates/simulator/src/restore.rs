@@ -112,13 +112,13 @@ impl World {
     }
 
     /// Waits until every node has joined. A node whose folder was refused gets an empty folder.
-    fn await_every_node(&mut self) {
+    pub(crate) fn await_every_node(&mut self) {
         self.until("every node has joined the restored cluster", |world| {
             world.hosts().into_iter().all(|host| world.is_ready(host))
         });
     }
 
-    fn stop_every_node(&mut self) {
+    pub(crate) fn stop_every_node(&mut self) {
         self.hosts().into_iter().for_each(|host| self.kill(host));
     }
 

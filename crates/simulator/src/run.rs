@@ -48,7 +48,8 @@ enum Operator {
 pub fn simulate(seed: u64, tracing: bool) -> Result<Report, Violation> {
     let mut world = World::new(seed);
     world.tracing = tracing;
-    let Err(panic) = catch_unwind(AssertUnwindSafe(|| world.live_through_faults())) else {
+    let Err(panic) = catch_unwind(AssertUnwindSafe(|| world.live_through_faults(seed % 8 == 3)))
+    else {
         return Ok(Report {
             marks: std::mem::take(&mut world.marks),
             fingerprint: world.fingerprint,
@@ -63,7 +64,7 @@ pub fn simulate(seed: u64, tracing: bool) -> Result<Report, Violation> {
 }
 
 impl World {
-    fn live_through_faults(&mut self) {
+    fn live_through_faults(&mut self, is_rescued: bool) {
         let usual = [2, 3, 3, 4, 5, 5, 6, 7][self.rng.usize(..8)];
         let machines = if self.one_in(40) { self.rng.usize(9..20) } else { usual };
         let extra: Vec<_> = (0..self.rng.u32(..3)).map(|_| self.rng.usize(..machines)).collect();
@@ -77,6 +78,11 @@ impl World {
         self.pass(calm);
         if self.one_in(6) {
             self.abandon_a_history();
+        } else if is_rescued {
+            self.rescue_from_an_earlier_ledger();
+        }
+        if self.one_in(4) {
+            self.start_archiving();
         }
         self.race_forks();
         Nemesis::new(self).rage(self, storm);
@@ -261,7 +267,7 @@ impl World {
     }
 
     /// Whether there are five voters, or three or two in a smaller cluster, on distinct machines.
-    fn has_all_its_voters(&self) -> bool {
+    pub(crate) fn has_all_its_voters(&self) -> bool {
         let machines: BTreeSet<_> = self.hosts().into_iter().map(|it| self[it].machine).collect();
         let expected = if machines.len() >= 5 { 5 } else { machines.len().min(3) };
         let voting: BTreeSet<_> =
@@ -330,7 +336,12 @@ impl World {
         self.finish_loading(id);
         let sim = self.ledger().simulation(id)?.clone();
         let batch = self.new_batch(&sim, 10);
-        match self.call(batch).and_then(|_| self.run(id, sim.until + 3)) {
+        let assigned = self.one_in(3).then(|| self.new_assignment(&sim, 2, None));
+        let assigning = assigned.map_or(Ok(()), |it| self.assign(id, &it).map(drop));
+        if let Err(Error::NotFound(why)) = &assigning {
+            Promise::Progress.require(self.ledger().simulation(id).is_err(), format_args!("{why}"));
+        }
+        match assigning.and_then(|()| self.call(batch)).and_then(|_| self.run(id, sim.until + 3)) {
             Ok(()) | Err(Error::Failed(_)) => {}
             Err(error) => return Err(error),
         }
@@ -342,10 +353,21 @@ impl World {
         }
         self.call(Request::Commits { sim: id, from: 0, limit: u64::MAX })?;
         self.call(Request::Batches { sim: id, from: 0, limit: u64::MAX })?;
+        for probe in sim.recorders.iter().map(|it| it.probe.name.clone()) {
+            self.call(Request::Readings { sim: id, probe, from: 0, limit: u64::MAX })?;
+        }
         // The simulation's first batch is the most likely to have been sealed.
         let first = self.oracle.batches(id).iter().min_by_key(|(_, ack)| ack.sequence);
         if let Some(batch) = first.map(|(batch, _)| batch.clone()) {
-            self.observe(id, &batch, self.oracle.rows[&batch].to_vec())?;
+            match self.oracle.assignments.get(&batch).cloned() {
+                Some(assigned) => self.assign(id, &assigned)?,
+                None => self.book(
+                    id,
+                    &batch,
+                    self.oracle.rows[&batch].to_vec(),
+                    self.oracle.bookings[&batch],
+                )?,
+            };
         }
         Ok(())
     }

@@ -1,10 +1,10 @@
 //! What clients ask for. They look at the true ledger only to choose requests that make sense.
 
-use stratus_grid::{Cells, Region};
-use stratus_protocol::ledger::{Ack, CallerId, Definition, Simulation};
+use stratus_grid::{Cells, Region, RowFormat};
+use stratus_protocol::ledger::{Ack, Booking, CallerId, Definition, Probe, Simulation, StopRule};
 use stratus_protocol::{Error, Iteration, Reader, Request, Response, SimId};
 
-use crate::check::Promise;
+use crate::check::{Promise, newest_statistic};
 use crate::{HostId, World, model};
 
 const MAX_SIMULATIONS: usize = 3;
@@ -31,12 +31,34 @@ impl World {
 
     /// Sends a batch, and waits for its acknowledgment.
     pub fn observe(&mut self, sim: SimId, id: &str, rows: Vec<u8>) -> Result<Ack, Error> {
+<<<<<<< HEAD
         match self.call(Request::Observe {
             sim,
             id: id.into(),
             rows: rows.into(),
             sender: None,
             rivals: None,
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        match self.call(Request::Observe { sim, id: id.into(), rows: rows.into(), sender: None })? {
+=======
+        self.book(sim, id, rows, Booking::default())
+    }
+
+    /// Likewise, for some chosen iterations.
+    pub fn book(
+        &mut self,
+        sim: SimId,
+        id: &str,
+        rows: Vec<u8>,
+        booking: Booking,
+    ) -> Result<Ack, Error> {
+        match self.call(Request::Observe {
+            sim,
+            id: id.into(),
+            rows: rows.into(),
+            booking,
+            sender: None,
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         })? {
             Response::Ack(ack) => Ok(ack),
             other => unreachable!("the checker has refused {other:?}"),
@@ -126,7 +148,10 @@ impl World {
         let ids: Vec<SimId> = self.ledger().simulations.keys().copied().collect();
         let has_room = ids.len() < MAX_SIMULATIONS;
         let Some(id) = self.pick(ids).filter(|_| !has_room || !self.one_in(60)) else {
-            let definition = model::random_definition(&mut self.rng);
+            let keep_every = self.one_in(4).then(|| self.rng.u64(5..70));
+            let mut definition =
+                Definition { keep_every, ..model::random_definition(&mut self.rng) };
+            definition.model.reads_statistics = self.one_in(4);
             return Request::Create { name: self.new_name("sim"), definition };
         };
         let sim = self.ledger().simulations[&id].clone();
@@ -140,7 +165,20 @@ impl World {
         }
         let (newest, iteration) = (sim.committed.unwrap_or(0), self.random_iteration(&sim));
         let is_spent = sim.failure.is_some() || newest >= MAX_ITERATIONS;
-        match self.rng.u32(..100) {
+        match self.rng.u32(..118) {
+            115.. => self.random_series(&sim, iteration),
+            105..110 => self.random_diagnosis(&sim),
+            110.. => match self.pick(sim.recorders.iter().map(|it| it.probe.name.clone())) {
+                Some(probe) if sim.recorders.len() > 2 || !self.one_in(4) => {
+                    Request::Readings { sim: id, probe, from: self.rng.u64(..=newest), limit: 40 }
+                }
+                _ => self.new_probe(&sim),
+            },
+            100.. if self.oracle.batches(id).len() < MAX_BATCHES => {
+                let (pieces, at) = (self.rng.usize(1..7), self.random_booking(&sim).at);
+                let assigned = self.new_assignment(&sim, pieces, at);
+                self.start_assigning(id, assigned)
+            }
             0..20 if self.oracle.batches(id).len() < MAX_BATCHES => self.new_batch(&sim, 40),
             20..24 => self.repeated_batch(&sim),
             24..44 => {
@@ -165,7 +203,8 @@ impl World {
             },
             64..67 if has_room => self.random_fork(&sim, iteration),
             67..73 if is_spent || self.one_in(12) => Request::Delete { sim: id },
-            73..75 => Request::Sync,
+            73 => Request::Sync,
+            74 => Request::BackgroundSync,
             75..77 => Request::Release { sim: id, readers: [1, 3, newest % 8].map(Reader).into() },
             77..79 => Request::Status,
             79..81 => self.repeated_batch(&sim),
@@ -173,8 +212,29 @@ impl World {
             83..85 => {
                 Request::Batches { sim: id, from: self.rng.u64(..=sim.next_sequence), limit: 9 }
             }
+            85..88 => self.run_with_stop(&sim),
             _ => self.random_read(&sim, iteration),
         }
+    }
+
+    /// The diagnostics of some batch, in a committed iteration that it took part in.
+    fn random_diagnosis(&mut self, sim: &Simulation) -> Request {
+        let iterations = |ack: &Ack| {
+            let last = sim.definition.last_iteration(ack.cohort()).min(sim.committed.unwrap_or(0));
+            ack.first_iteration.max(sim.base.iteration + 1)..=last
+        };
+        let acks = self.oracle.batches(sim.id).values().copied();
+        let acks =
+            Vec::from_iter(acks.filter(|it| !it.is_assignment && !iterations(it).is_empty()));
+        let Some(batch) = self.pick(acks) else { return Request::Sync };
+        Request::Diagnose { sim: sim.id, batch, iteration: self.rng.u64(iterations(&batch)) }
+    }
+
+    /// A run whose rule is near the newest statistic, so that some later commit is likely to meet it.
+    fn run_with_stop(&mut self, sim: &Simulation) -> Request {
+        let until = MAX_ITERATIONS.min(sim.committed.unwrap_or(0) + (1 << self.rng.u32(..6)));
+        let below = (1.0 + newest_statistic(sim).unwrap_or(0.0)) * (0.9 + 0.15 * self.rng.f64());
+        Request::RunWithStop { sim: sim.id, until, rule: StopRule { statistic: 0, below } }
     }
 
     /// Mostly the newest commit, and otherwise one that is tagged, old, expired or yet to come.
@@ -198,15 +258,51 @@ impl World {
             rows =
                 model::with_last_value(rows, [model::POISON, model::ENDLESS][self.rng.usize(..2)]);
         }
+        if self.one_in(8) {
+            let dropped = self.rng.usize(..count) * model::FIELD_BYTES;
+            rows.splice(dropped..dropped, [RowFormat::GAP_BYTE; model::FIELD_BYTES]);
+        }
+        let booking = if is_huge { Booking::default() } else { self.random_booking(sim) };
         // Every other batch comes from a client on one of the first two hosts.
         let sender = [HostId(0), HostId(1)].get(count % 4).map(|host| host.address().ip());
         Request::Observe {
             sim: sim.id,
             id: self.new_name("batch"),
             rows: rows.into(),
+<<<<<<< HEAD
             sender,
             rivals: None,
         }
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        Request::Observe { sim: sim.id, id: self.new_name("batch"), rows: rows.into(), sender }
+=======
+            booking,
+            sender,
+        }
+    }
+
+    /// A request for a probe with a few positions: at cells, between them and at the grid's ends.
+    pub fn new_probe(&mut self, sim: &Simulation) -> Request {
+        let (grid, count) = (sim.definition.grid, self.rng.usize(1..6));
+        let mut place = |axis: usize| {
+            let end = f64::from(grid.shape()[axis] - u32::from(!grid.periodic()[axis]));
+            let any = end * self.rng.f64();
+            [any, any, any.floor(), end][self.rng.usize(..4)]
+        };
+        let positions = Vec::from_iter((0..count).map(|_| [0, 1, 2].map(&mut place)));
+        let (name, fields) = (self.new_name("probe"), self.random_fields(sim));
+        Request::AddProbe {
+            sim: sim.id,
+            probe: Probe { name, positions, fields, attributes: String::new() },
+        }
+    }
+
+    /// Mostly no booking. A booked iteration may have started by the time that the batch arrives.
+    fn random_booking(&mut self, sim: &Simulation) -> Booking {
+        let is_ahead = self.clients.active && self.one_in(4);
+        let at = is_ahead.then(|| sim.started + (1 << self.rng.u32(..5)));
+        Booking { at, lifetime: self.one_in(4).then(|| 1 << self.rng.u32(..7)) }
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     }
 
     /// Resends a batch. With the same id it is a duplicate. With a new id, or in a fork that left
@@ -215,9 +311,26 @@ impl World {
         let left_out = self.oracle.forks.get(&sim.name).into_iter().flat_map(|fork| &fork.without);
         let ids = Vec::from_iter(self.oracle.batches(sim.id).keys().chain(left_out).cloned());
         let Some(id) = self.pick(ids) else { return Request::Sync };
-        let rows = self.oracle.rows[&id].clone();
+        if let Some(assigned) = self.oracle.assignments.get(&id).cloned() {
+            return self.start_assigning(sim.id, assigned);
+        }
+        let (rows, booking) = (self.oracle.rows[&id].clone(), self.oracle.bookings[&id]);
         let id = if self.one_in(4) { self.new_name("batch") } else { id };
+<<<<<<< HEAD
         Request::Observe { sim: sim.id, id, rows, sender: None, rivals: None }
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        Request::Observe { sim: sim.id, id, rows, sender: None }
+=======
+        Request::Observe { sim: sim.id, id, rows, booking, sender: None }
+    }
+
+    /// One cell's values in a few commits up to `last`.
+    fn random_series(&mut self, sim: &Simulation, last: Iteration) -> Request {
+        let low = sim.definition.grid.shape().map(|length| self.rng.u32(..length));
+        let (region, step) = (Region { low, high: low.map(|it| it + 1) }, self.rng.usize(1..4));
+        let iterations = (last.saturating_sub(self.rng.u64(..8))..=last).step_by(step).collect();
+        Request::ReadSeries { sim: sim.id, iterations, region, field: self.rng.bool().then_some(0) }
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     }
 
     fn random_read(&mut self, sim: &Simulation, iteration: Iteration) -> Request {
@@ -225,7 +338,8 @@ impl World {
         let low = shape.map(|length| self.rng.u32(..length) * self.rng.u32(..2));
         let high = [0, 1, 2]
             .map(|axis| shape[axis] - self.rng.u32(..shape[axis] - low[axis]) * self.rng.u32(..2));
-        let field = self.rng.bool().then(|| self.rng.usize(..sim.definition.model.state.0.len()));
+        let field =
+            self.rng.bool().then(|| self.rng.usize(..sim.definition.model.state.variables().len()));
         Request::Read {
             sim: sim.id,
             iteration,

@@ -42,6 +42,8 @@ pub struct World {
     /// The host whose node ran last, and so probably has work in progress.
     pub(crate) busy: HostId,
     pub(crate) tracing: bool,
+    /// Whether released records stay on the disks, as they may after a crash.
+    pub(crate) undoes_releases: bool,
     /// If it is set, the lines of the trace are kept here and are not printed.
     captured: RefCell<Option<Vec<String>>>,
     /// A hash of when each node ran and how much it did.
@@ -88,6 +90,7 @@ impl World {
             clients: Clients::default(),
             oracle: Oracle::default(),
             busy: HostId(0),
+            undoes_releases: false,
             tracing: std::env::var_os("STRATUS_TRACE").is_some(),
             captured: RefCell::default(),
             fingerprint: 0,

@@ -1,22 +1,29 @@
 //! A machine whose processor computes wrong bits.
 //!
-//! The first computation of an iteration is trusted, so nothing is promised if it is wrong. The
-//! random faults corrupt only what is compared afterwards, and no reader may get a wrong cell.
+//! The steps that make a commit are trusted, so nothing is promised if they are wrong. The random
+//! faults corrupt only what is computed after its commit, and no reader may get a wrong cell.
 //! Wrong cones, rebuilds and replays overlap with every other fault. Wrong replays also have a
 //! phase of their own, in which they are frequent.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use stratus_grid::Region;
 use stratus_protocol::ledger::Simulation;
 use stratus_protocol::{Iteration, Request, SimId, working_for};
 
 use crate::World;
+use crate::host::Process;
 use crate::ids::HostId;
 
 /// The end of the message with which a simulation stops when two results differ.
 const DIAGNOSIS: &str = "a machine's processor or memory is faulty";
+
+/// How long [`World::delay_steps`] waits for a step.
+const MAX_EVENTS_BEFORE_A_STEP: usize = 20_000;
+/// How long that step stays paused, if its iteration cannot commit without it.
+const MAX_PAUSE: Duration = Duration::from_secs(16);
 
 /// The simulations for which some kernel has given a wrong result.
 type Affected = Arc<Mutex<BTreeSet<SimId>>>;
@@ -75,10 +82,75 @@ impl World {
         if self.rng.bool() {
             hosts.iter().for_each(|&host| self.corrupt_cones(host));
         }
+        if self.rng.bool() {
+            hosts.iter().for_each(|&host| self.delay_steps(host));
+        }
         self.corrupt_replays(&hosts);
         let duration = self.between(20..20_480);
         self.after(duration, |world| {
             hosts.into_iter().for_each(|it| world.set_wrong_bits(it, &[]))
+        });
+    }
+
+    /// Runs an idle simulation for one iteration, and pauses `host` with steps still to take.
+    fn delay_steps(&mut self, host: HostId) {
+        let idle = self.ledger().simulations.values().filter(|it| it.committed >= Some(it.until));
+        let idle = Vec::from_iter(idle.filter_map(|it| Some((it.id, it.committed? + 1))));
+        let Some((sim, until)) = self.pick(idle) else { return };
+        self.persist(Request::Run { sim, until }, 3, Box::new(|_, _| {}));
+        let has_steps_waiting = |it: &Process| it.processor.steps() > it.processor.threads;
+        for _ in 0..MAX_EVENTS_BEFORE_A_STEP {
+            if self[host].process.as_ref().is_none_or(has_steps_waiting) {
+                break;
+            }
+            self.step();
+        }
+        self.set_paused(host, true);
+        self.when(
+            move |ledger| {
+                ledger.simulations.get(&sim).is_some_and(|it| it.committed >= Some(until))
+            },
+            move |world| world.finish_steps_wrongly(host),
+        );
+        self.after(MAX_PAUSE, move |world| world.set_paused(host, false));
+    }
+
+    /// Resumes `host`, which takes its steps wrongly before it hears that other nodes have
+    /// committed their iterations. It then restarts, and claims what it has.
+    fn finish_steps_wrongly(&mut self, host: HostId) {
+        let Some(process) = self[host].process.as_ref().filter(|it| it.paused) else { return };
+        // A wrong block must not be the input of an iteration that is still to be committed.
+        let committed = |sim| self.ledger().simulations.get(&sim)?.committed;
+        let (id, seen) = (process.id, process.node.ledger());
+        let heads = seen.runs.values().filter(|run| run.replay_to.is_none());
+        let late = heads.filter(|run| Some(run.opened()) <= committed(run.sim));
+        let late = Vec::from_iter(late.map(|run| (run.sim, run.opened())));
+        drop(seen);
+        let others = Vec::from_iter(self.hosts().into_iter().filter(|&it| it != host));
+        self.set_wrong_bits(host, &late);
+        self.cut(&others, &[host]);
+        // Requests for the inputs of later iterations may already be waiting at `host`.
+        let has_gone_on = |&(sim, last): &(SimId, Iteration)| {
+            self.ledger().head(sim).is_some_and(|(_, head)| head.opened() > last)
+        };
+        let is_isolated = late.iter().any(has_gone_on);
+        if is_isolated {
+            self.cut(&[host], &others);
+        }
+        self.set_paused(host, false);
+        let delay = self.between(20..640);
+        self.after(delay, move |world| {
+            world.mend(&others, &[host]);
+            let is_running = world.process(id).is_some();
+            if is_running {
+                world.kill(host);
+            }
+            if is_isolated {
+                world.mend(&[host], &others);
+            }
+            if is_running {
+                world.start(host);
+            }
         });
     }
 

@@ -14,13 +14,20 @@ fn every_promise_is_kept_and_the_rare_paths_are_reached() {
     let sweep = sweep(0..260, cores(), 1);
     assert_eq!(sweep.violations, []);
     let rare = [
+<<<<<<< HEAD
         "a backup step won",
         "a broken chain was read",
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        "a backup step won",
+=======
+        "a batch was booked ahead",
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         "a client was held back",
         "a deposed leader proposed",
         "a folder of an abandoned history was refused",
         "a model failed",
         "a node drained and left",
+        "a node found its disk unreadable",
         "a node found its folder emptied",
         "a node that was cut off lost its share",
         "a node was cut off",
@@ -35,18 +42,28 @@ fn every_promise_is_kept_and_the_rare_paths_are_reached() {
         "a replay had to pass a fork's first commit",
         "a report was relayed",
         "a request was duplicated late",
+        "a rescue abandoned commits",
+        "a rule stopped a run",
         "a simulation was forked",
         "a write failed",
         "a wrong result stopped a simulation",
         "an anchor expired",
+        "an archived anchor expired",
         "batch ids were sealed",
         "commits were sealed",
+        "fields were assigned",
+        "diagnostics were computed",
         "inputs were prefetched",
         "more was damaged than is survived",
         "new work was refused for lack of space",
         "observations were divided",
         "pages were verified after joining",
+<<<<<<< HEAD
         "scrubbing could not read",
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+=======
+        "readings were sealed",
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         "scrubbing found rot",
         "the newest commit was recomputed",
         "two lasting faults overlapped",

@@ -6,7 +6,7 @@ use bytes::Bytes;
 pub const MAX_NAME_BYTES: usize = 255;
 
 /// The longest label.
-pub const MAX_LABEL_BYTES: usize = 8192;
+pub const MAX_LABEL_BYTES: usize = 48 << 10;
 
 /// A value to keep.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -10,8 +10,15 @@ use bytes::Bytes;
 
 use crate::disk::Buffer;
 use crate::fragment::{Fragment, Place, Stamp};
+<<<<<<< HEAD
 use crate::generations::Generations;
 use crate::recovery::{THREAD_BUFFER_BYTES, recover};
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+use crate::recovery::recover;
+=======
+use crate::read_guard::ReadGuard;
+use crate::recovery::recover;
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 use crate::scan_map::{FIRST_RECORD_PAGE, ScanMap};
 use crate::space::{Extent, Space};
 use crate::superblock::Superblock;
@@ -19,7 +26,9 @@ use crate::writer::Layout;
 use crate::{Disk, Entry, Error, MAX_LABEL_BYTES, MAX_NAME_BYTES, PAGE_BYTES, Record};
 
 /// Free pages that are never worth returning to the file system.
-const KEPT_PAGES: u64 = 4096;
+const KEPT_PAGES: u64 = 256;
+
+const MAX_OPENING_THREADS: u64 = 8;
 
 const MAX_OPENING_THREADS: u64 = 8;
 /// The sequence numbers that an opening skips after bad sectors, which may hide the newest records.
@@ -79,8 +88,10 @@ struct Index {
     suspect: BTreeSet<u64>,
     /// The last name that this round of scrubbing has reached.
     scrubbed: Option<Vec<u8>>,
-    /// The most pages in use since `tidy` last looked.
+    /// The most pages in use since the last call of `end_period`.
     peak_pages: u64,
+    /// The period ends when this many more pages have been released.
+    pages_to_release: u64,
 }
 
 /// How full the store is. A record takes its size plus a header, rounded up to a page.
@@ -118,7 +129,13 @@ impl Store {
         cluster: u64,
         budget_bytes: u64,
     ) -> Result<(Store, Vec<Entry>), Error> {
+<<<<<<< HEAD
         Store::open_with(Box::new(disk), cluster, budget_bytes, None, u64::MAX)
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        Store::open_with(Box::new(disk), cluster, budget_bytes, None)
+=======
+        Store::open_with(Box::new(ReadGuard::new(disk)), cluster, budget_bytes, None)
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     }
 
     /// As [`Store::open`], but neither reads nor lists the records whose labels satisfy
@@ -130,6 +147,7 @@ impl Store {
         budget_bytes: u64,
         is_deferred: LabelTest,
     ) -> Result<(Store, Vec<Entry>), Error> {
+<<<<<<< HEAD
         Store::open_within(disk, cluster, budget_bytes, is_deferred, u64::MAX)
     }
 
@@ -143,6 +161,11 @@ impl Store {
         buffer_bytes: u64,
     ) -> Result<(Store, Vec<Entry>), Error> {
         Store::open_with(Box::new(disk), cluster, budget_bytes, Some(is_deferred), buffer_bytes)
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        Store::open_with(Box::new(disk), cluster, budget_bytes, Some(is_deferred))
+=======
+        Store::open_with(Box::new(ReadGuard::new(disk)), cluster, budget_bytes, Some(is_deferred))
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     }
 
     fn open_with(
@@ -164,9 +187,16 @@ impl Store {
             None => (vec![Extent { first: FIRST_RECORD_PAGE, pages: end - FIRST_RECORD_PAGE }], 0),
         };
         let is_deferred = deferring.unwrap_or(|_| false);
+<<<<<<< HEAD
         let reads = AtomicU64::new(0);
         let threads = (buffer_bytes / THREAD_BUFFER_BYTES).clamp(1, MAX_OPENING_THREADS);
         let recovered = recover(&*disk, superblock.secret, &extents, threads, &reads)?;
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        let recovered = recover(&*disk, superblock.secret, &extents);
+=======
+        let recovered = recover(&*disk, superblock.secret, &extents, MAX_OPENING_THREADS);
+        disk.check()?;
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         let (entries, places): (Vec<_>, BTreeMap<_, _>) = (recovered.records.into_iter())
             .filter(|(_, (entry, _))| !is_deferred(&entry.label))
             .map(|(name, (entry, place))| (entry, (name, place)))
@@ -185,6 +215,7 @@ impl Store {
             superblock,
             budget_pages: budget_bytes / PAGE_BYTES as u64,
             is_deferred,
+<<<<<<< HEAD
             writer: Mutex::new(Writer {
                 next,
                 generations,
@@ -203,6 +234,22 @@ impl Store {
                 peak_pages: end,
             }),
             background_reads: reads,
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+            writer: Mutex::new(Writer { next, buffer: Buffer::reused(), map: None }),
+            deferred: Mutex::new(Deferred { unread, found: Vec::new() }),
+            index: Mutex::new(Index { places, covered, space, scrubbed: None, peak_pages: end }),
+=======
+            writer: Mutex::new(Writer { next, buffer: Buffer::reused(), map: None }),
+            deferred: Mutex::new(Deferred { unread, found: Vec::new() }),
+            index: Mutex::new(Index {
+                places,
+                covered,
+                space,
+                scrubbed: None,
+                peak_pages: end,
+                pages_to_release: 0,
+            }),
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         };
         Ok((store, entries))
     }
@@ -220,7 +267,13 @@ impl Store {
         lock(&self.deferred).unread.iter().map(|extent| extent.pages * PAGE_BYTES as u64).sum()
     }
 
+<<<<<<< HEAD
     fn read_the_rest(&self) -> Result<MutexGuard<'_, Deferred>, Error> {
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+    fn read_the_rest(&self) -> MutexGuard<'_, Deferred> {
+=======
+    fn read_the_rest(&self) -> MutexGuard<'_, Deferred> {
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         let mut deferred = lock(&self.deferred);
         // The node is at work by now, and a deep queue of reads would delay its flushes.
         let recovered = recover(
@@ -231,6 +284,13 @@ impl Store {
             &self.background_reads,
         )?;
         let unread = std::mem::take(&mut deferred.unread);
+<<<<<<< HEAD
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        let recovered = recover(&*self.disk, self.superblock.secret, &unread);
+=======
+        // The node is at work by now, and a deep queue of reads would delay its flushes.
+        let recovered = recover(&*self.disk, self.superblock.secret, &unread, 1);
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         let (mut index, mut taken) = (lock(&self.index), Vec::new());
         for (name, (entry, place)) in recovered.records {
             // Any other record here was released or was never confirmed.
@@ -350,6 +410,14 @@ impl Store {
             index.remove(&record.name);
             index.places.insert(record.name.clone(), place);
         }
+        // Each time the contents have been replaced, the space that they did not need is returned.
+        // Otherwise each file would keep its greatest size, and a cluster's total would rise for as
+        // long as large records reach nodes that have not had one.
+        if index.pages_to_release == 0 {
+            let peak_pages = index.end_period();
+            drop(index);
+            self.shrink_towards(peak_pages + peak_pages / 8 + KEPT_PAGES, &writer);
+        }
         Ok(())
     }
 
@@ -374,9 +442,10 @@ impl Store {
         Ok(())
     }
 
-    /// Gives [`Error::Lost`] if the file has been deleted, replaced, truncated or overwritten.
-    /// Every write checks this; call it now and then, so that an idle node notices too.
+    /// Gives [`Error::Lost`] if the file has been deleted, replaced, truncated, overwritten or
+    /// unreadable. Every write checks this; call it now and then, so that an idle node notices too.
     pub fn check(&self) -> Result<(), Error> {
+<<<<<<< HEAD
         self.disk.check()?;
         let mut writer = lock(&self.writer);
         writer.generations.check(&*self.disk)?;
@@ -386,6 +455,14 @@ impl Store {
             writer.generations.end_group(&*self.disk)?;
         }
         Ok(())
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        self.disk.check()?;
+        self.flushed_superblock().check(&*self.disk)
+=======
+        self.flushed_superblock().check(&*self.disk)?;
+        // This comes second, because reading the superblock may have found the disk unreadable.
+        Ok(self.disk.check()?)
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     }
 
     /// A number that rises while [`Store::scrub`] or [`Store::verify_deferred`] makes progress, and
@@ -499,11 +576,8 @@ impl Store {
         if is_damaged && writer.generations.check(&*self.disk).is_ok() {
             writer.generations.repair(&*self.disk);
         }
-        let mut index = lock(&self.index);
-        let used_pages = index.space.used_pages();
-        let goal = 2 * std::mem::replace(&mut index.peak_pages, used_pages) + KEPT_PAGES;
-        drop(index);
-        self.shrink_towards(goal, &writer);
+        let peak_pages = lock(&self.index).end_period();
+        self.shrink_towards(2 * peak_pages + KEPT_PAGES, &writer);
     }
 
     fn shrink_towards(&self, goal: u64, _exclusive: &Writer) {
@@ -557,6 +631,7 @@ impl Store {
 }
 
 impl Index {
+<<<<<<< HEAD
     /// The pages that the next start has to read.
     fn to_scan(&self) -> impl Iterator<Item = Extent> {
         let doubtful = self.doubtful.iter().filter_map(|extent| {
@@ -565,6 +640,13 @@ impl Index {
             (pages > 0).then_some(Extent { first, pages })
         });
         self.covered.values().copied().chain(doubtful)
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+=======
+    /// Starts a new period of measurement, and returns the most pages that the last one used.
+    fn end_period(&mut self) -> u64 {
+        self.pages_to_release = self.space.used_pages();
+        std::mem::replace(&mut self.peak_pages, self.space.used_pages())
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     }
 
     fn is_current(&self, name: &[u8], place: &Place) -> bool {
@@ -574,10 +656,17 @@ impl Index {
     fn remove(&mut self, name: &[u8]) {
         for extent in self.places.remove(name).into_iter().flat_map(|place| place.extents) {
             self.covered.remove(&extent.first);
+<<<<<<< HEAD
             match self.suspect.remove(&extent.first) {
                 true => self.space.set_aside(extent),
                 false => self.space.give_back(extent),
             }
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+            self.space.give_back(extent);
+=======
+            self.pages_to_release = self.pages_to_release.saturating_sub(extent.pages);
+            self.space.give_back(extent);
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         }
     }
 

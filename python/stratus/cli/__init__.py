@@ -6,7 +6,7 @@ from pathlib import Path
 
 import click
 
-from stratus.cli import nodes, run, simulations, slurm, tokens
+from stratus.cli import archive, cycle, nodes, rescue, run, simulations, slurm, tokens
 from stratus.cli.paths import Picture
 from stratus.errors import Error
 
@@ -25,13 +25,15 @@ def stratus() -> None:
 @click.option("--seed", type=click.IntRange(min=0), default=7, help="Another gives another storm.")
 @click.option("--picture", type=Picture(), default="storm.png", show_default=True)
 def demo(nodes: int, seed: int, picture: Path) -> None:
-    """Analyse a storm on a small local cluster, check it and draw it."""
+    """Analyse, check and draw a storm on a small local cluster."""
     from stratus import demo
 
     demo.run(nodes, seed, picture)
 
 
-for command in (*nodes.COMMANDS, run.run, *simulations.COMMANDS, tokens.token, slurm.slurm):
+_JOBS = (run.run, cycle.cycle)
+_OTHERS = (archive.archive, archive.restore, rescue.rescue, tokens.token, slurm.slurm)
+for command in (*nodes.COMMANDS, *_JOBS, *simulations.COMMANDS, *_OTHERS):
     stratus.add_command(command)
 
 

@@ -70,14 +70,6 @@ def node(arguments: tuple[str, ...]) -> None:
     os.execv(program, [program, "run", *arguments])
 
 
-@click.command(add_help_option=False, context_settings={"ignore_unknown_options": True})
-@click.argument("arguments", nargs=-1, type=click.UNPROCESSED)
-def restore(arguments: tuple[str, ...]) -> None:
-    """Mark node folders that were put back from a backup."""
-    program = str(binary.path())
-    os.execv(program, [program, "restore", *arguments])
-
-
 @click.command()
 @click.argument("folder")
 @click.option("--url", "urls", multiple=True, help="A node's URL, for clients of this folder.")
@@ -97,7 +89,7 @@ def init(folder: str, urls: tuple[str, ...]) -> None:
 @click.option("--all", "every_node", is_flag=True, help="List every node of a large cluster.")
 @login.connected()
 def status(cluster: Cluster, as_json: bool, every_node: bool) -> None:
-    """Show the nodes, the simulations, and who is holding up each commit."""
+    """Show nodes, simulations, and what holds up each commit."""
     now = cluster.status()
     click.echo(json.dumps(now, indent=2) if as_json else render(now, every_node=every_node))
 
@@ -106,7 +98,7 @@ def status(cluster: Cluster, as_json: bool, every_node: bool) -> None:
 @click.argument("which", metavar="NODE_OR_MACHINE")
 @login.connected()
 def drain(cluster: Cluster, which: str) -> None:
-    """Move the work and data of a node, or of a machine's nodes, to the others."""
+    """Move a node's or a machine's work and data to the others."""
     for node_id in _named(cluster, which):
         cluster.drain(node_id)
         click.echo(f"Node {node_id} is draining.")
@@ -122,7 +114,12 @@ def remove(cluster: Cluster, which: str) -> None:
         click.echo(f"Node {node_id} is removed.")
 
 
+<<<<<<< HEAD
 @click.command("declare-lost")
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+=======
+@click.command()
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 @click.argument("url")
 @click.argument("code")
 @click.argument("voters", metavar="VOTER...", nargs=-1, required=True)
@@ -154,4 +151,10 @@ def _named(cluster: Cluster, which: str) -> list[int]:
     raise NotFoundError(f"There is no node or machine {which!r}. See `stratus status --all`.")
 
 
+<<<<<<< HEAD
 COMMANDS = (up, down, node, init, status, drain, remove, declare_lost, restore)
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+COMMANDS = (up, down, node, init, status, drain, remove, restore)
+=======
+COMMANDS = (up, down, node, init, status, drain, remove, declare_lost)
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)

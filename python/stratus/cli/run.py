@@ -16,8 +16,15 @@ from stratus.cli import login
 from stratus.cli.login import DEFAULT_FOLDER
 from stratus.cli.paths import Export, Picture
 from stratus.client.cluster import Cluster
+<<<<<<< HEAD
 from stratus.errors import ConflictError, InvalidError
 from stratus.progress import bar
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+from stratus.errors import InvalidError
+=======
+from stratus.errors import InvalidError
+from stratus.stop import Below
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
 if TYPE_CHECKING:
     from stratus.client.history import Ack
@@ -78,6 +85,14 @@ class Job:
 @click.option(
     "--nodes", type=click.IntRange(min=2), help="Start that many for this job alone.  [default: 4]"
 )
+@click.option("--seed", type=int, help="The key of the model's random numbers.  [default: 0]")
+@click.option(
+    "--stop-below",
+    type=(str, float),
+    metavar="STATISTIC VALUE",
+    help="Stop at the first iteration in which this statistic is below this value.",
+)
+@click.option("--drop-invalid", is_flag=True, help="Leave out bad rows, and count them by reason.")
 @login.credentials
 def run(
     model_file: str,
@@ -90,15 +105,25 @@ def run(
     priority: int | None,
     where: str | None,
     nodes: int | None,
+    seed: int | None,
+    stop_below: tuple[str, float] | None,
+    drop_invalid: bool,
     **credentials: Any,
 ) -> None:
     """Run a model on Parquet or radar files, or folders of them.
 
     MODEL_FILE is Python that defines `model`, and may define `grid` and `initial`; or the name of
     a stock model, such as `storm`. Each file is a batch named after it, so on a cluster that
+<<<<<<< HEAD
     stays up, the same command again sends only what is new and carries on from the last commit.
     A simulation that has already run goes on without a file that is refused. The command names
     each such file, and its exit status is 1.
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+    stays up, the same command again sends only what is new and carries on from the last commit.
+=======
+    stays up, the same command again counts no file twice and carries on from the last commit. To
+    run a forecast on a schedule, use `stratus cycle`.
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     """
     job = Job.load(model_file)
     if until is None and (not observations or job.model.lifetime is None):
@@ -106,12 +131,24 @@ def run(
     paths = [path for source in observations for path in _files(source)]
     with _cluster(where, nodes, credentials) as cluster:
         simulation = cluster.simulation(
-            name or job.name, job.model, initial or job.initial, grid=job.grid, priority=priority
+            name or job.name,
+            job.model,
+            initial or job.initial,
+            grid=job.grid,
+            priority=priority,
+            seed=seed,
         )
+<<<<<<< HEAD
         acks, refusals = _ingest(simulation, paths)
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        acks = _ingest(simulation, paths)
+=======
+        acks = _ingest(simulation, paths, drop_invalid)
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         if until is None:
             until = max(ack.first_iteration for ack in acks) + (job.model.lifetime or 0) - 1
-        simulation.run(until)
+        stop = Below(*stop_below) if stop_below else None
+        until = int(simulation.run(until, stop=stop).stratus_iteration)
         state = simulation.read(until)
         click.echo(f"{simulation.name}: iteration {until} has digest {state.stratus_digest}.")
         if output:
@@ -141,8 +178,14 @@ def _cluster(
         yield cluster
 
 
+<<<<<<< HEAD
 def _ingest(simulation: "Simulation", paths: Sequence[Path]) -> tuple[list["Ack"], list[str]]:
     """Sends the files. Returns their acknowledgments, and the reason for each that is refused."""
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+def _ingest(simulation: "Simulation", paths: Sequence[Path]) -> list["Ack"]:
+=======
+def _ingest(simulation: "Simulation", paths: Sequence[Path], drop_invalid: bool) -> list["Ack"]:
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     from stratus.client.batches import SUFFIXES
     from stratus.client.bounded_map import bounded_map
 
@@ -152,6 +195,7 @@ def _ingest(simulation: "Simulation", paths: Sequence[Path]) -> tuple[list["Ack"
     tables = [path for path in paths if path.suffix in SUFFIXES]
     scans = [path for path in paths if path.suffix not in SUFFIXES]
     dropped: Counter[str] = Counter()
+<<<<<<< HEAD
     acks: list[Ack] = []
     refusals: list[str] = []
 
@@ -175,13 +219,30 @@ def _ingest(simulation: "Simulation", paths: Sequence[Path]) -> tuple[list["Ack"
                 shown.update()
     if refusals and not acks:
         raise InvalidError("\n".join(sorted(refusals)))
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+    acks = simulation.ingest(tables) if tables else []
+    if scans:
+        acks += simulation.ingest(_gates(scans, simulation.grid, dropped))
+=======
+    acks = simulation.ingest(tables, invalid="drop" if drop_invalid else "raise") if tables else []
+    if scans:
+        acks += simulation.ingest(_gates(scans, simulation.grid, dropped))
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     if paths:
         rows = sum(ack.rows for ack in acks)
         batches = "1 batch" if len(acks) == 1 else f"{len(acks)} batches"
         click.echo(f"{simulation.name}: {rows:,} observations in {batches}.")
     for reason, count in dropped.most_common():
         click.echo(f"  dropped {count:,} gates: {reason}")
+<<<<<<< HEAD
     return acks, sorted(refusals)
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+    return acks
+=======
+    for reason, count in sum((Counter(ack.dropped) for ack in acks), Counter[str]()).most_common():
+        click.echo(f"  dropped {count:,} rows: {reason}")
+    return acks
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
 
 def _files(source: Path) -> list[Path]:

@@ -28,7 +28,7 @@ def list_(cluster: Cluster, as_json: bool) -> None:
 @click.option("--stop", type=click.IntRange(0), help="The iteration after the last.")
 @login.connected()
 def history(cluster: Cluster, name: str, start: int | None, stop: int | None) -> None:
-    """List a simulation's commits, with their digests and statistics."""
+    """List a simulation's commits, digests and statistics."""
     click.echo(cluster.open(name).history(start, stop).to_pandas().to_string())
 
 
@@ -52,7 +52,7 @@ def tag(cluster: Cluster, name: str, label: str, iteration: int | None, remove: 
 @click.option("--for-ever", is_flag=True, help="Let no commit expire.")
 @login.connected()
 def retention(cluster: Cluster, name: str, iterations: int | None, for_ever: bool) -> None:
-    """Show or change how many iterations behind the newest stay readable."""
+    """Show or change for how many iterations commits are kept."""
     if for_ever and iterations is not None:
         raise click.UsageError("Give a number of iterations or --for-ever, not both.")
     simulation = cluster.open(name)
@@ -64,11 +64,28 @@ def retention(cluster: Cluster, name: str, iterations: int | None, for_ever: boo
 
 @click.command()
 @click.argument("name")
+@click.argument("users", nargs=-1)
+@click.option("--none", "nobody", is_flag=True, help="Let only its owner read it.")
+@login.connected()
+def readers(cluster: Cluster, name: str, users: tuple[str, ...], nobody: bool) -> None:
+    """Show or replace the users who may read a simulation. '*' is everyone."""
+    if nobody and users:
+        raise click.UsageError("Give users or --none, not both.")
+    simulation = cluster.open(name)
+    if nobody or users:
+        simulation.set_readers(users)
+    status = simulation.status()
+    click.echo(f"{name} can be read by {', '.join([status['owner'], *status['readers']])}.")
+
+
+@click.command()
+@click.argument("name")
 @click.argument("new_name")
 @_iteration
 @click.option("--without", metavar="BATCH", multiple=True, help="A batch id to leave behind.")
 @click.option("--model", metavar="FILE", help="Another model, named as for `stratus run`.")
 @click.option("--later-batches", is_flag=True, help="Also take the batches after that commit.")
+@click.option("--seed", type=int, help="Another key for the model's random numbers.")
 @login.patient
 def fork(
     cluster: Cluster,
@@ -78,13 +95,14 @@ def fork(
     without: tuple[str, ...],
     model: str | None,
     later_batches: bool,
+    seed: int | None,
 ) -> None:
     """Start a new simulation from a commit of another."""
     from stratus.cli.run import Job
 
     mended = None if model is None else Job.load(model).model
     forked = cluster.open(name).fork(
-        new_name, iteration, without=without, model=mended, later_batches=later_batches
+        new_name, iteration, without=without, model=mended, later_batches=later_batches, seed=seed
     )
     click.echo(f"{new_name} goes on from iteration {forked.committed}.")
 
@@ -131,4 +149,4 @@ def delete(cluster: Cluster, name: str, yes: bool) -> None:
     click.echo(f"{name} is deleted.")
 
 
-COMMANDS = (list_, history, tag, retention, fork, export, cancel, clear_failure, delete)
+COMMANDS = (list_, history, tag, retention, readers, fork, export, cancel, clear_failure, delete)

@@ -51,10 +51,11 @@ def start(
     drain_s: int,
     command: tuple[str, ...],
 ) -> None:
-    """Inside an allocation, run the nodes until COMMAND ends or the wall time nearly has.
+    """Run the nodes, inside an allocation.
 
-    COMMAND finds the cluster folder in $STRATUS_CLUSTER. An allocation on the folder of a running
-    cluster joins it, and drains into the rest when it leaves.
+    They run until COMMAND ends or the wall time nearly has. COMMAND finds the cluster folder in
+    $STRATUS_CLUSTER. An allocation on the folder of a running cluster joins it, and drains into
+    the rest when it leaves.
     """
     from stratus.launch.slurm import serve
 

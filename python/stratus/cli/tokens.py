@@ -11,7 +11,7 @@ from stratus.status import table
 
 @click.group()
 def token() -> None:
-    """Create, list and revoke tokens, and set their users' limits."""
+    """Create, list and revoke tokens, and set users' limits."""
 
 
 @token.command()
@@ -55,7 +55,9 @@ def revoke(cluster: Cluster, name: str) -> None:
 @click.argument("changes", nargs=-1, metavar="[LIMIT=VALUE]...")
 @login.connected()
 def limits(cluster: Cluster, user: str | None, changes: tuple[str, ...]) -> None:
-    """Show or set the limits that all of USER's tokens share; by default, show your own.
+    """Show or set the limits that all of USER's tokens share.
+
+    With no USER, it shows your own.
 
     For example: `limits ada simulations=500 disk_bytes=2TB priority=default`. The user '*'
     holds the defaults.

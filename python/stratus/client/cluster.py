@@ -5,12 +5,18 @@ import json
 import os
 from collections import Counter
 from collections.abc import Mapping, Sequence
+from dataclasses import asdict
 from pathlib import Path
 from types import EllipsisType
 from typing import TYPE_CHECKING, Any, Self
 
 from stratus import errors
+<<<<<<< HEAD
 from stratus.client.proof import verifier_for
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+=======
+from stratus.client.archive import Archive
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 from stratus.client.transport import DEFAULT_TIMEOUT_S, Request, Transport, segment
 from stratus.folder import ClusterFolder, StrPath, read_token
 
@@ -125,6 +131,10 @@ class Cluster:
         shape: Sequence[int] | None = None,
         periodic: bool | Sequence[bool] | None = None,
         retention: int | EllipsisType | None = ...,
+        seed: int | None = None,
+        start: Any = None,
+        step: Any = None,
+        keep_every: int | None = None,
         priority: int | None = None,
         readers: Sequence[str] | None = None,
         attributes: Mapping[str, Any] | None = None,
@@ -149,6 +159,10 @@ class Cluster:
             periodic: Which axes wrap round, if `grid` does not say.
             retention: How many iterations behind the newest stay readable, or `None` to keep
                 every commit for ever. The default is 100, or what the simulation already has.
+            seed: The key of the model's random numbers. The default is 0.
+            start: The date of iteration 0, such as "2026-05-01". Without it, times are durations.
+            step: The time from one commit to the next, such as "2s".
+            keep_every: Every commit that is a multiple of this is kept past the retention.
             priority: Higher goes first. Going above 0 needs an administrator's permission.
             readers: Other users who may read it; "*" is everyone.
             attributes: Global attributes for its Datasets.
@@ -167,7 +181,10 @@ class Cluster:
             stated_shape,
         )
         from stratus.client.initial import Initial
+        from stratus.client.iterations import positive
         from stratus.client.simulation import Simulation
+        from stratus.model.random_numbers import checked_seed
+        from stratus.time_axis import TimeAxis
 
         if part is not None and not 0 <= part[0] < part[1]:
             raise errors.InvalidError(f"`part` is (i, n) with 0 <= i < n, not {part}.")
@@ -185,8 +202,15 @@ class Cluster:
             source = Initial(initial, checked(model), grid, shape, existing, is_shared)
         shape = source.shape if source else shape or (existing or {})["shape"]
         readers = [readers] if isinstance(readers, str) else readers
-        options = {"priority": priority, "readers": readers}
-        notes = {"attributes": attributes, "deadline_s": deadline_s}
+        options = {
+            "priority": priority,
+            "readers": readers,
+            "seed": None if seed is None else checked_seed(seed),
+        }
+        notes: dict[str, Any] = {"attributes": attributes, "deadline_s": deadline_s}
+        if start is not None or step is not None:
+            notes["time"] = asdict(TimeAxis.of(start, step))
+        options["keep_every"] = None if keep_every is None else positive("keep_every", keep_every)
         definition = define(model, source, existing, grid, shape, periodic, options, notes)
         definition = retained(definition, existing, retention)
         definition = fingerprinted(definition, existing, source, is_shared)
@@ -241,6 +265,11 @@ class Cluster:
     def set_limits(self, user: str, **limits: int | None) -> None:
         """Sets limits for all of a user's tokens, or the defaults with "*". `None` unsets one."""
         self._transport.change("PUT", _limits_path(user), limits)
+
+    @property
+    def archive(self) -> Archive:
+        """The cluster's archive. Only an administrator may use it."""
+        return Archive(self._transport)
 
     def drain(self, node_id: int) -> None:
         """Starts moving a node's work and data to the others."""

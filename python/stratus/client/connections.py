@@ -11,8 +11,10 @@ import os
 import select
 import socket
 import ssl
+import sys
 import threading
 from collections import deque
+from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any
 from urllib.parse import urlsplit
@@ -32,6 +34,18 @@ Body = bytes | memoryview | tuple[memoryview, ...]
 def body_bytes(body: Body | None) -> int:
     """A body's length."""
     return sum(map(len, body)) if isinstance(body, tuple) else len(body or b"")
+
+
+@contextlib.contextmanager
+def _full_packets(sock: socket.socket) -> Iterator[None]:
+    """Sends no partial packet until the block ends. TLS would send one for each record."""
+    if sys.platform == "linux":
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+    try:
+        yield
+    finally:
+        if sys.platform == "linux":
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
 
 
 @dataclass(frozen=True)
@@ -244,9 +258,26 @@ class Attempt:
         if isinstance(body, tuple):
             headers = headers | {"Content-Length": str(body_bytes(body))}
         try:
+<<<<<<< HEAD
             self._use(connection)
             self.sent, self.is_cut_short = True, False
             try:
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+            with self._lock:
+                if self._abandoned:
+                    raise ConnectionAbortedError("abandoned")
+                self._socket, self.sent = connection.sock, True
+            # A node may refuse a request and hang up before it has read the body.
+            with contextlib.suppress(BrokenPipeError, ConnectionResetError, ssl.SSLEOFError):
+=======
+            with self._lock:
+                if self._abandoned:
+                    raise ConnectionAbortedError("abandoned")
+                self._socket, self.sent = connection.sock, True
+            # A node may refuse a request and hang up before it has read the body.
+            hang_ups = BrokenPipeError, ConnectionResetError, ssl.SSLEOFError
+            with contextlib.suppress(*hang_ups), _full_packets(connection.sock):
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
                 connection.request(method, urlsplit(self.url).path + path, body, headers)
             except (BrokenPipeError, ConnectionResetError, ssl.SSLEOFError):
                 # A node may refuse a request and hang up before it has read the body.

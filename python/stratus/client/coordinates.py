@@ -6,11 +6,9 @@ from typing import Any
 import numpy as np
 
 from stratus.errors import InvalidError
-from stratus.grid import AXES, Grid
+from stratus.grid import AXES, TOLERANCE, Grid
 from stratus.units import conversion, in_units, split_units
 
-#: How far a coordinate may be from a cell's centre, in cells. Files often hold them as float32.
-TOLERANCE = 0.01
 _HEIGHTS = {"z", "height", "altitude", "alt"}
 _LATITUDES = {"lat", "latitude", "xlat", "degrees_north", "degree_north"}
 _LONGITUDES = {"lon", "longitude", "xlong", "degrees_east", "degree_east"}
@@ -32,7 +30,7 @@ def with_grid_axes(fields: Mapping[str, Any]) -> dict[str, Any]:
 
 
 def described_grid(fields: Mapping[str, Any], shape: Sequence[int], crs: Any) -> Grid | None:
-    """The regular grid that the fields' coordinates describe. An axis with none counts in cells."""
+    """The grid that the fields' coordinates describe. An axis with none counts in cells."""
     axes = AXES[-len(shape) :]
     found = {a: v[a] for v in reversed(list(fields.values())) for a in axes if _has(v, a)}
     if not found:
@@ -44,32 +42,46 @@ def described_grid(fields: Mapping[str, Any], shape: Sequence[int], crs: Any) ->
     vertical = _vertical(found.get("z")) if len(shape) == 3 and crs is not None else None
     units = Grid(shape, projection=crs, vertical=vertical).units
     centres = [_centres(found[a], units[a]) if a in found else np.arange(2.0) for a in axes]
+<<<<<<< HEAD
     steps = [_step(found.get(a), centre) for a, centre in zip(axes, centres, strict=True)]
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+    steps = [(c[-1] - c[0]) / (len(c) - 1) if len(c) > 1 else 1.0 for c in centres]
+=======
+    steps = [(c[-1] - c[0]) / (len(c) - 1) if len(c) > 1 else 1.0 for c in centres]
+    levels = None
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     for axis, centre, step in zip(axes, centres, steps, strict=True):
-        if not _close(centre, centre[0] + step * np.arange(len(centre)), step):
+        if _close(centre, centre[0] + step * np.arange(len(centre)), step):
+            continue
+        if axis == "z":
+            levels = centre
+        else:
             raise InvalidError(
                 f"The initial state's `{axis}` is unevenly spaced. Interpolate it to a "
                 "regular grid, or drop that coordinate to count in cells."
             )
     origin = [centre[0] for centre in centres]
-    return Grid(shape, origin=origin, spacing=steps, projection=crs, vertical=vertical)
+    return Grid(
+        shape, origin=origin, spacing=steps, projection=crs, vertical=vertical, levels=levels
+    )
 
 
 def fitted(name: str, field: Any, grid: Grid, box: Sequence[slice], crs: Any) -> Any:
     """Reorders a DataArray to match a box of the grid. Its coordinates must be the box's."""
     centres = {a: c[side] for (a, c), side in zip(grid.coordinates().items(), box, strict=True)}
-    for axis, step in zip(grid.axes, grid.spacing, strict=True):
+    for axis, spacing in zip(grid.axes, grid.spacing, strict=True):
         if not _has(field, axis):
             continue
         if axis == "z":
             _check_direction(name, field[axis], grid)
         own, wanted = _centres(field[axis], grid.units[axis]), centres[axis]
+        step = abs(np.diff(grid.levels)).min() if axis == "z" and grid.levels else spacing
         period = 360 if axis == "x" and grid.units[axis] == "degrees_east" else None
         if _close(own, wanted, step, period):
             continue
         if not _close(own[::-1], wanted, step, period):
             raise InvalidError(
-                f"Initial `{name}` has {axis} at {_listed(own)}, but the grid has it at "
+                f"Field `{name}` has {axis} at {_listed(own)}, but the grid has it at "
                 f"{_listed(wanted)}. Interpolate it to `grid.coordinates()`, or drop that "
                 "coordinate to take the cells as they come."
             )
@@ -152,17 +164,17 @@ def _check_direction(name: str, z: Any, grid: Grid) -> None:
 
 def _renamed(name: str, field: Any, known: dict[Any, str]) -> Any:
     """Renames a field's dimensions. `known` maps the dimensions seen so far to their axes."""
-    single = [d for d, n in field.sizes.items() if n == 1 and _axis(field, d) is None]
+    single = [d for d, n in field.sizes.items() if n == 1 and axis_of(field, d) is None]
     field = field.squeeze([d for d in single if d in field.coords or str(d).lower() == "time"])
     # A dimension with neither a known name nor coordinates goes by its position, as in NumPy.
     axes = {
-        dim: _axis(field, dim) or (AXES[at] if at >= -3 and dim not in field.coords else "")
+        dim: axis_of(field, dim) or (AXES[at] if at >= -3 and dim not in field.coords else "")
         for at, dim in enumerate(field.dims, -field.ndim)
     }
     distinct = len(set(axes.values()) - {""}) == field.ndim
     if not distinct or any(known.setdefault(dim, axis) != axis for dim, axis in axes.items()):
         raise InvalidError(
-            f"Initial `{name}` has the dimensions {field.dims}. Rename them to z, y and x, "
+            f"Field `{name}` has the dimensions {field.dims}. Rename them to z, y and x, "
             "and select one value of any other."
         )
     field = field.drop_vars([a for a in AXES if a in field.coords and a not in axes])
@@ -173,7 +185,8 @@ def _renamed(name: str, field: Any, known: dict[Any, str]) -> Any:
     return field.rename({dim: axis for dim, axis in axes.items() if dim != axis})
 
 
-def _axis(field: Any, dim: Any) -> str | None:
+def axis_of(field: Any, dim: Any) -> str | None:
+    """The axis of the grid that a dimension's name or attributes identify, if any."""
     if dim in AXES:
         return dim
     coordinate = field[dim]
@@ -247,7 +260,7 @@ def _check_corners(name: str, field: Any, grid: Grid, box: Sequence[slice], crs:
         apart_x = (apart_x + period / 2) % period - period / 2
     if not (np.hypot(cells["y"] - rows[:, None], apart_x) < 0.5).all():
         raise InvalidError(
-            f"Initial `{name}` lies elsewhere than the grid: its projection or its latitudes and "
+            f"Field `{name}` lies elsewhere than the grid: its projection or its latitudes and "
             "longitudes differ. Interpolate it to the grid, or leave out `grid=` to use its own."
         )
 

@@ -1,9 +1,9 @@
 """A simulation's commits, and the batches that took part in them."""
 
-from bisect import bisect_left, bisect_right
+import math
+from collections import Counter
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
-from functools import cache
+from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any, Self
 
 if TYPE_CHECKING:
@@ -30,18 +30,30 @@ def listed(
 
 @dataclass(frozen=True)
 class Ack:
-    """The acknowledgment that a batch is durable."""
+    """The acknowledgment that a batch or an assignment is durable."""
 
     id: str
     #: The batch's position among the simulation's batches. Give them to `reference` in this order.
     sequence: int
-    #: The first iteration that the batch takes part in. It stays for the model's lifetime.
+    #: The first iteration that the batch takes part in.
     first_iteration: int
+    #: The number of observations that were kept.
     rows: int
+    #: How many iterations the batch takes part in, or `None` for the model's lifetime.
+    lifetime: int | None = None
+    is_assignment: bool = False
+    #: How many rows were dropped for each reason: "null", "not_finite", "out_of_range", "off_grid"
+    #: or "imprecise". A history has only their sum, under "any".
+    dropped: dict[str, int] = field(default_factory=dict, compare=False)
 
     @classmethod
     def from_json(cls, answer: dict[str, Any]) -> Self:
-        return cls(answer["id"], answer["sequence"], answer["first_iteration"], answer["rows"])
+        dropped: Counter[str] = Counter()
+        for reason in answer.get("reasons", [{"reason": "any", "rows": answer.get("dropped", 0)}]):
+            dropped[reason["reason"]] += reason["rows"]
+        known = {key: answer[key] for key in cls.__annotations__ if key in answer}
+        known["dropped"] = dict(+dropped)
+        return cls(**known)
 
 
 @dataclass(frozen=True)
@@ -53,7 +65,7 @@ class Commit:
     digest: str
     #: The exact sums that the model declares, over this iteration's observations.
     statistics: dict[str, float]
-    #: The ids of the batches that took part.
+    #: The ids of the batches and assignments that took part.
     inputs: tuple[str, ...]
     tags: tuple[str, ...]
 
@@ -73,24 +85,30 @@ class History:
         lifetime: int | None,
         tags: dict[str, int],
     ) -> Self:
-        in_order = sorted(batches, key=lambda ack: ack.first_iteration)
-        firsts = [ack.first_iteration for ack in in_order]
+        waiting = sorted(batches, key=lambda ack: -ack.first_iteration)
+        live: list[Ack] = []
+        ids: tuple[str, ...] = ()
 
-        # Commits with the same batches share one tuple, to save memory.
-        @cache
-        def ids(start: int, stop: int) -> tuple[str, ...]:
-            return tuple(ack.id for ack in sorted(in_order[start:stop], key=lambda a: a.sequence))
+        def end(ack: Ack) -> float:
+            return ack.first_iteration + (ack.lifetime or lifetime or math.inf)
 
-        def inputs(iteration: int) -> tuple[str, ...]:
-            oldest = 0 if lifetime is None else iteration - lifetime + 1
-            return ids(bisect_left(firsts, oldest), bisect_right(firsts, iteration))
+        # Commits with the same batches share one tuple, to save memory and time.
+        inputs, next_end = {}, math.inf
+        for iteration in (commit["iteration"] for commit in listed):
+            count = len(live)
+            while waiting and waiting[-1].first_iteration <= iteration:
+                live.append(waiting.pop())
+            if len(live) > count or next_end <= iteration:
+                live = sorted((it for it in live if iteration < end(it)), key=lambda a: a.sequence)
+                ids, next_end = tuple(it.id for it in live), min(map(end, live), default=math.inf)
+            inputs[iteration] = ids
 
         commits = [
             Commit(
                 commit["iteration"],
                 commit["digest"],
                 commit["statistics"],
-                inputs(commit["iteration"]),
+                inputs[commit["iteration"]],
                 tuple(tag for tag, at in tags.items() if at == commit["iteration"]),
             )
             for commit in listed

@@ -1,4 +1,4 @@
-"""A simulation's iteration 0, produced one piece at a time so that no process holds it all."""
+"""Initial or assigned cells, produced one piece at a time so that no process holds them all."""
 
 import hashlib
 import itertools
@@ -8,23 +8,36 @@ import secrets
 import threading
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import Any, Protocol
 
 import numpy as np
 
+<<<<<<< HEAD
 from stratus.client import coordinates, exports
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+from stratus.client import coordinates
+=======
+from stratus.client import coordinates, members
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 from stratus.client.bounded_map import bounded_map
 from stratus.client.checked_exports import CheckedExports
 from stratus.client.rechunk import unchunked
+<<<<<<< HEAD
 from stratus.client.sources import local_path, paths_behind
 from stratus.client.spool import Box, corner, spooled
 from stratus.decoding import PACKING, coding_of, decoded, is_labelled, without_stale_range
 from stratus.errors import ConflictError, InvalidError
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+from stratus.errors import InvalidError
+=======
+from stratus.client.transport import Request, Transport
+from stratus.errors import InvalidError
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 from stratus.grid import AXES, Grid
+from stratus.model import vectors
+from stratus.model.resolved import record_dtype
+from stratus.progress import bar
 from stratus.units import conversion, split_units
-
-if TYPE_CHECKING:
-    from stratus.model import Model
 
 #: Fields by name; an xarray Dataset; a Zarr, NetCDF or .npz path; or a function of slices.
 InitialLike = Mapping[Any, Any] | Callable[..., Mapping[str, Any]] | str | os.PathLike[str]
@@ -33,28 +46,58 @@ MAX_HASHED_FUNCTION_BYTES = 64 << 20
 SLAB_BYTES = 16 << 20
 SAMPLES, SAMPLE_SIDE = 32, 4
 THREADS = 4
+<<<<<<< HEAD
 #: Sparse noise soon gives a slab's hashed cells again. A source that has changed never does.
 MAX_READS = 64
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+_PACKING = {"scale_factor", "add_offset", "_FillValue", "missing_value"}
+=======
+#: Sending a piece waits for the log, and a large cluster has thousands of small pieces. So the
+#: client sends as many at once as fit in `LOADING_BYTES`, within these bounds.
+LOADING_THREADS = (8, 128)
+LOADING_BYTES = 32 << 20
+_PACKING = {"scale_factor", "add_offset", "_FillValue", "missing_value"}
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+
+
+class Declaration(Protocol):
+    """What a model says of the fields of its state."""
+
+    @property
+    def state(self) -> dict[str, str]: ...
+    @property
+    def missing_state(self) -> tuple[str, ...]: ...
+    @property
+    def attributes(self) -> Mapping[str, Any]: ...
 
 
 class Initial:
-    """A simulation's first cells, and the grid that they lie on.
+    """Some or all fields of a simulation's cells, and the grid that they lie on.
 
     Args:
         grid, shape: What the caller says. Without either, the source must show the shape.
         resumed: The description of the simulation that is being resumed.
+<<<<<<< HEAD
         is_shared: Whether other processes load most of the cells, so that no copy is made.
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        is_shared: Whether other processes load most of the cells, so that this one reads few.
+=======
+        is_shared: Whether other processes load most of the cells, so that this one reads few.
+        finds_grid: Whether the source's coordinates describe the grid, if none is given.
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     """
 
     def __init__(
         self,
         source: InitialLike,
-        model: "Model",
+        model: Declaration,
         grid: Grid | None,
         shape: Sequence[int] | None,
         resumed: dict[str, Any] | None = None,
         is_shared: bool = False,
+        finds_grid: bool = True,
     ) -> None:
+<<<<<<< HEAD
         paths = paths_behind(source, list(model.state))
         self._versions = {path: found for path in paths if (found := exports.version(path))}
         #: Each slab with its digest, once all the cells have been hashed.
@@ -65,21 +108,33 @@ class Initial:
         self._exports = CheckedExports(list(model.state))
         self._exports.check(source)
         opened = _opened(source, model)
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        opened = _open(source) if isinstance(source, str | os.PathLike) else source
+=======
+        opened = open_fields(source) if isinstance(source, str | os.PathLike) else source
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         if not isinstance(opened, Mapping) and not callable(opened):
             raise InvalidError(
                 "`initial` is a dict of fields, an xarray Dataset, the path of a Zarr or NetCDF "
                 f"store, or a function of slices; not a {type(source).__name__}."
             )
-        self._model = model
-        self._dtype = np.dtype([(name, "<" + kind) for name, kind in model.state.items()])
+        self._model, self.names = model, list(model.state)
+        self._dtype = record_dtype(vectors.flattened(model.state))
         self._function = None if isinstance(opened, Mapping) else opened
+<<<<<<< HEAD
         is_whole_path = isinstance(source, str | os.PathLike) and self._exports.is_whole(source)
         self._doubted = set() if is_whole_path else self._exports.doubted(opened)
         self._plain = self._exports.plain(opened)
         if not self._exports.is_whole(source):
             exports.check_zeros(opened, list(model.state))
         given = opened
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        given = opened
+=======
+        given, known = opened, shape or (resumed or {}).get("shape")
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         if isinstance(opened, Mapping) and not is_shared:
+<<<<<<< HEAD
             given = {
                 name: unchunked(_supported(name, opened[name]))
                 for name in _names(self._dtype, opened)
@@ -89,6 +144,13 @@ class Initial:
         #: Whether two reads may differ though nothing has changed, as with unseeded random numbers.
         self._may_be_noise = is_computed and not isinstance(source, str | os.PathLike)
         self._may_load_noise = self._may_be_noise and resumed is None and not is_shared
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+            given = {name: unchunked(opened[name]) for name in _names(self._dtype, opened)}
+        self._fields = {} if self._function else self._prepared(given)
+=======
+            given = {name: unchunked(opened[name]) for name in _names(model.state, opened)}
+        self._fields = {} if self._function else self._prepared(given, known)
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         shape = shape or _implied_shape(self._fields) or (resumed or {}).get("shape")
         if shape is None:
             raise InvalidError(
@@ -102,7 +164,9 @@ class Initial:
             placed = resumed["metadata"].get("coordinates")
             grid = Grid.from_metadata(self.shape, resumed["periodic"], placed) if placed else None
         #: The grid, if the caller or the source's coordinates give one.
-        self.grid = grid or coordinates.described_grid(self._fields, self.shape, self._crs)
+        self.grid = grid
+        if grid is None and finds_grid:
+            self.grid = coordinates.described_grid(self._fields, self.shape, self._crs)
         self._fields = self._fitted(self._fields, self.whole)
         #: The axes that wrap round, by the caller's grid or else by the source's label.
         self.periodic = tuple(
@@ -116,7 +180,8 @@ class Initial:
 
     def attributes(self, field: str) -> dict[str, Any]:
         """A field's attributes in the source Dataset, such as its units."""
-        known = getattr(self._fields.get(field), "attrs", {})
+        first = vectors.member_names(field, self._model.state[field])[0]
+        known = getattr(self._fields.get(first), "attrs", {})
         return {key: known[key] for key in ("units", "standard_name", "long_name") if key in known}
 
     def check(self) -> None:
@@ -125,7 +190,13 @@ class Initial:
             self.cells(tuple(slice(0, 1) for _ in self.shape))
         for name, given in self._fields.items():
             if isinstance(given, np.ndarray) or np.ndim(given) == 0:
+<<<<<<< HEAD
                 _check_values(name, decoded(name, given, exact=True), self._dtype[name])
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+                _check_values(name, np.asanyarray(given), self._dtype[name])
+=======
+                self._checked(name, np.asanyarray(given))
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
     def fingerprint(self, *, in_full: bool = False) -> str:
         """Hashes of the state, as "SAMPLE-ALL". A large function gives ALL only `in_full`."""
@@ -179,14 +250,21 @@ class Initial:
         fields, shape, window = self._fields, self.shape, box
         doubted, plain = self._doubted, self._plain
         if self._function:
+<<<<<<< HEAD
             self._exports.check(given := self._function(*box))
             fields = self._prepared(given, _is_commit(given))
             doubted, plain = self._exports.doubted(given), self._exports.plain(given)
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+            fields = self._prepared(self._function(*box))
+=======
+            fields = self._prepared(self._function(*box), extent)
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
             _check_shapes(fields, extent)
             fields, shape = self._fitted(fields, box), extent
             window = tuple(slice(0, length) for length in extent)
         cells = np.zeros(extent, self._dtype)
         for name, field in fields.items():
+<<<<<<< HEAD
             values = _read(name, field, shape, window, self._dtype[name])
             _check_values(name, values, self._dtype[name])
             if name in doubted:
@@ -198,7 +276,17 @@ class Initial:
             if exports.version(path) != version:
                 raise _replaced(path)
         return cells
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+            values = _read(field, shape, window)
+            _check_values(name, values, self._dtype[name])
+            cells[name] = values
+        return cells
+=======
+            cells[name] = self._checked(name, _read(field, shape, window))
+        return cells.view(record_dtype(self._model.state))
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
+<<<<<<< HEAD
     def _unhashed_reader(self, count: int) -> Callable[[Box], np.ndarray]:
         """Reads `count` boxes. The last, without which no load ends, checks the exports again."""
         finished = itertools.count(1)
@@ -224,11 +312,44 @@ class Initial:
             declared = self._model.attributes.get(name, {})
             _check_packing(name, fields[name], declared, self._dtype[name], is_commit)
             wanted = declared.get("units")
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+    def _prepared(self, source: Any) -> dict[str, Any]:
+        """The model's fields, unpacked, in the model's units and with the grid's axes."""
+        fields = {}
+        for name in _names(self._dtype, source):
+            fields[name], units = split_units(_unpacked(source[name]))
+            wanted = self._model.attributes.get(name, {}).get("units")
+=======
+    def _checked(self, name: str, values: np.ndarray) -> np.ndarray:
+        """The values of a field, with the same NaN for each that is missing."""
+        if (
+            name.partition("[")[0] not in self._model.missing_state
+            or values.dtype.kind not in "iuf"
+        ):
+            _check_values(name, values, self._dtype[name])
+            return values
+        is_missing = np.ma.getmaskarray(values) | np.isnan(np.ma.getdata(values))
+        _check_values(name, np.where(is_missing, 0, values), self._dtype[name])
+        return np.where(is_missing, np.nan, values)
+
+    def _prepared(self, source: Any, shape: Sequence[int] | None) -> dict[str, Any]:
+        """The model's fields, unpacked, in the model's units and with the grid's axes.
+
+        Each member of a vector is a field of its own.
+        """
+        fields: dict[str, Any] = {}
+        for name in _names(self._model.state, source):
+            field, units = split_units(_unpacked(source[name]))
+            wanted = self._model.attributes.get(name, {}).get("units")
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
             if units and wanted and conversion(units, wanted) != 1:
                 raise InvalidError(
-                    f"Initial `{name}` is in {units}, but the model declares {wanted}. "
+                    f"Field `{name}` is in {units}, but the model declares {wanted}. "
                     "Convert it, or correct its units."
                 )
+            size = vectors.size_of(declared := self._model.state[name])
+            parts = members.split(name, field, size, shape) if size else [field]
+            fields |= dict(zip(vectors.member_names(name, declared), parts, strict=True))
         return coordinates.with_grid_axes(fields)
 
     def _fitted(self, fields: dict[str, Any], box: Box) -> dict[str, Any]:
@@ -341,6 +462,40 @@ def _overlap(one: Box, other: Box) -> bool:
     return all(a.start < b.stop and b.start < a.stop for a, b in zip(one, other, strict=True))
 
 
+def share_of(pieces: list[Any], part: tuple[int, int] | None) -> list[Any]:
+    """Share `i` of `n`. Adjacent pieces go to the same nodes, so clients load different nodes."""
+    index, count = part or (0, 1)
+    if not 0 <= index < count:
+        raise InvalidError(f"`part` is (i, n) with 0 <= i < n, not {part}.")
+    return pieces[index * len(pieces) // count : (index + 1) * len(pieces) // count]
+
+
+def send_pieces(
+    transport: Transport,
+    source: Initial,
+    pieces: Sequence[dict[str, Any]],
+    paths: Sequence[str],
+    label: str,
+    progress: bool | None,
+) -> list[bytes]:
+    """Sends the cells of each piece to its path, many at once. Returns the answers in order."""
+    boxes = [tuple(map(slice, piece["low"], piece["high"])) for piece in pieces]
+    largest = max((math.prod(it.stop - it.start for it in box) for box in boxes), default=1)
+    fitting = LOADING_BYTES * math.prod(source.shape) // (largest * source.size_bytes)
+    threads = min(max(fitting, LOADING_THREADS[0]), LOADING_THREADS[1])
+
+    def send(job: tuple[Box, str]) -> bytes:
+        body = source.cells(job[0]).reshape(-1).view("u1").data
+        return transport.send(Request("PUT", job[1], body, kind="piece"))[1]
+
+    answers = []
+    with bar(progress, label, len(pieces), " pieces") as shown:
+        for answer in bounded_map(send, zip(boxes, paths, strict=True), threads):
+            answers.append(answer)
+            shown.update()
+    return answers
+
+
 def _samples(shape: Sequence[int]) -> list[Box]:
     """Small boxes spread evenly over the grid, by a low-discrepancy sequence."""
     axes = list(zip(np.sqrt([2, 3, 5]), shape, strict=False))
@@ -370,11 +525,11 @@ def _implied_shape(fields: Mapping[str, Any]) -> tuple[int, ...] | None:
         return np.broadcast_shapes(*shapes) or None
     except ValueError:
         listed = ", ".join(f"{name} is {np.shape(value)}" for name, value in fields.items())
-        raise InvalidError(f"The initial fields differ in shape: {listed}.") from None
+        raise InvalidError(f"The fields differ in shape: {listed}.") from None
 
 
-def _names(dtype: np.dtype, source: Any) -> Sequence[str]:
-    names = dtype.names or ()
+def _names(state: Mapping[str, str], source: Any) -> Sequence[str]:
+    names = list(state)
     if not isinstance(source, Mapping):
         raise InvalidError(f"The `initial` function must return a dict of {', '.join(names)}.")
     if missing := [name for name in names if name not in source]:
@@ -439,7 +594,7 @@ def _check_shapes(fields: Mapping[str, Any], shape: tuple[int, ...]) -> None:
             pairs = zip(own[::-1], shape[::-1], strict=False)
             fits = len(own) <= len(shape) and all(n in (1, length) for n, length in pairs)
         if not fits:
-            raise InvalidError(f"Initial `{name}` has shape {own}, which does not fit {lengths}.")
+            raise InvalidError(f"Field `{name}` has shape {own}, which does not fit {lengths}.")
 
 
 def _read(name: str, field: Any, shape: Sequence[int], box: Box, dtype: np.dtype) -> np.ndarray:
@@ -458,21 +613,30 @@ def _read(name: str, field: Any, shape: Sequence[int], box: Box, dtype: np.dtype
 
 def _check_values(name: str, values: np.ndarray, dtype: np.dtype) -> None:
     if values.dtype.kind not in "biuf":
-        raise InvalidError(f"Initial `{name}` holds {values.dtype}, which is not numbers.")
+        raise InvalidError(f"Field `{name}` holds {values.dtype}, which is not numbers.")
     highest = float(np.finfo(dtype).max) if dtype.kind == "f" else np.iinfo(dtype).max
     lowest = -highest if dtype.kind == "f" else -highest - 1
     # Python compares integers with floats exactly, and NaN fails both comparisons.
     in_range = lowest <= values.min().item() and values.max().item() <= highest
     if np.ma.is_masked(values) or not in_range:
         raise InvalidError(
+<<<<<<< HEAD
             f"Initial `{name}` has values that are missing, not finite or beyond {dtype}. "
             "Fill them first, for example with `fillna`. Values beyond a `valid_range` count as "
             "missing, so drop that attribute if it no longer applies."
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+            f"Initial `{name}` has values that are missing, not finite or beyond {dtype}. "
+            "Fill them first, for example with `fillna`."
+=======
+            f"Field `{name}` has values that are missing, not finite or beyond {dtype}. "
+            'Fill them first, for example with `fillna`, or declare a type such as "f4?".'
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         )
     if dtype.kind == "i" and values.dtype.kind == "f" and (values != np.rint(values)).any():
-        raise InvalidError(f"Initial `{name}` has fractions, but the model declares it {dtype}.")
+        raise InvalidError(f"Field `{name}` has fractions, but the model declares it {dtype}.")
 
 
+<<<<<<< HEAD
 def _opened(source: Any, model: "Model") -> Any:
     """The source, opened if it is a path. A state that Stratus gave is taken bit for bit."""
     is_path = isinstance(source, str | os.PathLike)
@@ -498,6 +662,11 @@ def _opened(source: Any, model: "Model") -> Any:
 
 
 def _open(path: str | os.PathLike[str], fields: Sequence[str]) -> Mapping[Any, Any]:
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+def _open(path: str | os.PathLike[str]) -> Mapping[Any, Any]:
+=======
+def open_fields(path: str | os.PathLike[str]) -> Mapping[Any, Any]:
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     import xarray as xr
 
     try:
@@ -514,6 +683,6 @@ def _open(path: str | os.PathLike[str], fields: Sequence[str]) -> Mapping[Any, A
         )
     except (OSError, TypeError, ValueError) as error:
         raise InvalidError(
-            f"Cannot open the initial state {path}: {error} (NetCDF needs `pip install netcdf4`.)"
+            f"Cannot open {path}: {error} (NetCDF needs `pip install netcdf4`.)"
         ) from error
     return dataset.squeeze([d for d, n in dataset.sizes.items() if n == 1 and d not in AXES])

@@ -7,9 +7,17 @@ import time
 from typing import Any
 
 from stratus import errors
+<<<<<<< HEAD
 from stratus.client.transport import LONG_TIMEOUT_FACTOR, Request, Transport
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+from stratus.client.transport import Request, Transport
+=======
+from stratus.client.history import listed
+from stratus.client.transport import Request, Transport
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 from stratus.progress import bar
 from stratus.status import describe_wait
+from stratus.stop import Below
 
 #: Each long poll lasts this long, which limits the delay if its node is paused.
 POLL_S = 1
@@ -40,22 +48,36 @@ class Wait:
     """One wait for iteration `until` of the simulation that `status` describes.
 
     If the caller `asked` for that iteration and the simulation's target falls below it, then the
-    run was cancelled.
+    run was cancelled. With `stop`, the first commit from the status's `stop_from` on that meets
+    the rule also ends the wait. It is found in the history, which no other caller can change.
     """
 
     def __init__(
-        self, transport: Transport, status: dict[str, Any], until: int, *, asked: bool
+        self,
+        transport: Transport,
+        status: dict[str, Any],
+        until: int,
+        *,
+        asked: bool,
+        stop: Below | None = None,
     ) -> None:
         self._transport, self.status, self._until, self._asked = transport, status, until, asked
         self._id, self._name = status["id"], status["name"]
+<<<<<<< HEAD
         self._is_silent = False
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+=======
+        self._stop, self._unchecked = stop, status["stop_from"] if stop else until
+        #: The commit that ends the wait, as far as is known now.
+        self.goal = until
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
     def finish(self, limit: Limit, progress: bool | None) -> int:
         """Returns the newest commit, once the iteration is committed."""
         moved = time.monotonic()
         seen, until = committed(self.status), self._until
         with bar(progress if seen < until else False, self._name, until - seen, "it") as shown:
-            while seen < until:
+            while not self._has_ended():
                 self._check_can_reach()
                 if limit.left_s <= 0:
                     raise self._timed_out(limit.timeout_s, seen)
@@ -68,13 +90,39 @@ class Wait:
                     shown.set_postfix_str(self._held_up_by().removeprefix(", "))
         return seen
 
+<<<<<<< HEAD
     def _poll(self, iteration: int, limit: Limit) -> None:
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+    def _poll(self, iteration: int) -> None:
+=======
+    def _has_ended(self) -> bool:
+        def page(query: str) -> Any:
+            return self._transport.json("GET", f"/v1/simulations/~{self._id}/history?{query}")
+
+        newest = committed(self.status)
+        for commit in listed(page, "commits", self._unchecked, min(newest + 1, self.goal)):
+            if self._stop and commit["statistics"][self._stop.statistic] < self._stop.threshold:
+                self.goal = commit["iteration"]
+                break
+            self._unchecked = commit["iteration"] + 1
+        return newest >= self.goal
+
+    def _poll(self, iteration: int) -> None:
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         if self.status["until"] < iteration:
             # Nobody has asked for that iteration yet, so the node answers at once.
             time.sleep(0.02)
+<<<<<<< HEAD
         held_s = round(min(POLL_S, max(limit.left_s, 0.01)), 3)
         timeout_s = limit.cut(self._transport.timeout_s * LONG_TIMEOUT_FACTOR)
         path = f"/v1/simulations/~{self._id}/wait?until={iteration}&timeout_s={held_s}"
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        path = f"/v1/simulations/~{self._id}/wait?until={iteration}&timeout_s={POLL_S}"
+=======
+        path = f"/v1/simulations/~{self._id}/wait?until={iteration}&timeout_s={POLL_S}"
+        if self._stop and self.status["stopped_at"] is None:
+            path += "&or_stopped=true"
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         try:
             self.status = self._transport.json("GET", path, timeout_s=timeout_s, held_s=held_s)
         except errors.UnavailableError:

@@ -12,11 +12,20 @@ from typing import Any
 import numpy as np
 
 from stratus import binary
+<<<<<<< HEAD
 from stratus.crosscheck.sample import MAX_WINDOW_CELLS, Sample, describe
 from stratus.crosscheck.trial import Box, Trial, within
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+from stratus.crosscheck.sample import Sample, describe
+from stratus.crosscheck.trial import Box, Trial, within
+=======
+from stratus.client.diagnostics import diagnosis_dtype
+from stratus.crosscheck.sample import Sample, describe
+from stratus.crosscheck.trial import Box, Trial, made_up_statistics, within
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 from stratus.errors import Error, ModelError
 from stratus.grid import for_kernel
-from stratus.model import plain
+from stratus.model import plain, vectors
 from stratus.model.resolved import ROW_BITS, record_dtype
 from stratus.model.site import Site
 
@@ -24,6 +33,8 @@ from stratus.model.site import Site
 #: values agree within this share of their size, or within `NOISE` of the cell's largest float.
 TOLERANCE = {"f4": 1e-6, "f8": 1e-9}
 NOISE = 1e-12
+#: How much each term of an exact statistic may differ.
+EXACT_SLACK = 2**-24
 
 ADVICE = (
     "Nothing was run. Unless docs/models.md lists the cause as a known difference, this is a bug "
@@ -67,18 +78,30 @@ def _compare(sample: Sample, trials: list[Trial]) -> tuple[list[Trial], list[Tri
 
 
 def _disagreements(
-    sample: Sample, trial: Trial, cells: np.ndarray, statistics: list[int]
+    sample: Sample, trial: Trial, cells: np.ndarray, statistics: list[float], diagnoses: bytes
 ) -> Iterator[str]:
     model = sample.model
-    for index, wanted in trial.new.items():
-        got, old = cells[within(trial.region, index)], trial.cells[index]
-        floats = [name for name, dtype in model.state.items() if dtype in TOLERANCE]
-        noise = NOISE * max((abs(float(c[n])) for c in (old, wanted) for n in floats), default=0)
-        for number, (name, dtype) in enumerate(model.state.items()):
-            a, b = got[name].item(), wanted[name].item()
-            if a != b and not (
-                name in floats and math.isclose(a, b, rel_tol=TOLERANCE[dtype], abs_tol=noise)
+    types = vectors.flattened(model.state)
+    flat, floats = (
+        record_dtype(types),
+        [n for n, it in enumerate(types.values()) if it in TOLERANCE],
+    )
+    for index, new in trial.new.items():
+        records = cells[within(trial.region, index)], trial.cells[index], new
+        got, old, wanted = (np.frombuffer(it.tobytes(), flat)[0].item() for it in records)
+        noise = NOISE * max(
+            (abs(c[n]) for c in (old, wanted) for n in floats if not math.isnan(c[n])), default=0
+        )
+        for (name, dtype), a, b in zip(types.items(), got, wanted, strict=True):
+            if (
+                a != b
+                and not (math.isnan(a) and math.isnan(b))
+                and not (
+                    dtype in TOLERANCE
+                    and math.isclose(a, b, rel_tol=TOLERANCE[dtype], abs_tol=noise)
+                )
             ):
+                number = list(model.state).index(name.partition("[")[0])
                 lines = sample.compiled.source["assignments"][number]
                 yield (
                     f"`{name}` of {describe(sample.grid, index)} is {a} compiled, but {b} in "
@@ -89,6 +112,7 @@ def _disagreements(
         if not type(trial.failure.__context__).__module__.startswith("numba"):
             yield f"Only Python fails. {trial.failure}\n{_users_line(trial.failure)}"
         return
+<<<<<<< HEAD
     if not trial.has_statistics:
         return
     # The statistics of the gauges come last.
@@ -97,11 +121,45 @@ def _disagreements(
         slack = len(trial.rows) * (fold.quantum < 1)
         if not math.isclose(quanta, wanted_quanta, rel_tol=TOLERANCE["f8"], abs_tol=slack):
             code = model.trigger_function.__code__  # type: ignore[union-attr]
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+    for (name, fold), quanta in zip(model.statistics.items(), statistics, strict=True):
+        wanted_quanta = trial.statistics[name]
+        slack = len(trial.rows) * (fold.quantum < 1)
+        if not math.isclose(quanta, wanted_quanta, rel_tol=TOLERANCE["f8"], abs_tol=slack):
+            code = model.trigger_function.__code__  # type: ignore[union-attr]
+=======
+    yield from _diagnostics_that_differ(sample, trial, diagnoses)
+    counted = len(trial.new) * sample.counts_cells
+    if sample.counts_cells and counted < cells.size:
+        return
+    pairs = zip(model.statistics.items(), statistics, trial.statistic_values(), strict=True)
+    for (name, fold), a, b in pairs:
+        # The last bits of an exact sum's terms may differ too, and its terms may cancel.
+        quantum = fold.quantum or EXACT_SLACK
+        slack = (len(trial.rows) + counted) * (1.5 * quantum if quantum < 1 else 0)
+        if not math.isclose(a, b, rel_tol=TOLERANCE["f8"], abs_tol=slack):
+            functions = [model.trigger_function, sample.counts_cells and model.aggregate_function]
+            codes = [function.__code__ for function in functions if function]
+            sites = [Site(code.co_filename, code.co_firstlineno, code.co_name) for code in codes]
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
             yield (
-                f"The statistic `{name}` is {quanta * fold.quantum} compiled, but "
-                f"{wanted_quanta * fold.quantum} in Python. It is emitted in\n"
-                f"{Site(code.co_filename, code.co_firstlineno, code.co_name)}"
+                f"The statistic `{name}` is {a} compiled, but "
+                f"{b} in Python. It is emitted in\n" + "\n".join(map(str, sites))
             )
+
+
+def _diagnostics_that_differ(sample: Sample, trial: Trial, diagnoses: bytes) -> Iterator[str]:
+    for record in np.frombuffer(diagnoses, diagnosis_dtype(sample.model.diagnostics)):
+        values, wanted = record["values"], trial.diagnostics[int(record["origin"])]
+        for name, is_given in zip(values.dtype.names, record["given"], strict=True):
+            a, b = values[name] if is_given else None, wanted.get(name)
+            tolerance = TOLERANCE.get(values.dtype[name].str[1:], 0)
+            if (a is None) != (b is None) or (
+                a is not None
+                and b is not None
+                and not np.isclose(a, b, tolerance, tolerance, equal_nan=True)
+            ):
+                yield f"The diagnostic `{name}` is {a} compiled, but {b} in Python."
 
 
 def _users_line(failure: ModelError) -> str:
@@ -114,13 +172,14 @@ def _users_line(failure: ModelError) -> str:
 
 def _run_compiled(
     sample: Sample, trials: list[Trial]
-) -> Iterator[tuple[np.ndarray, list[int]] | None]:
-    """Each trial's region and statistics, or `None` if the model failed."""
+) -> Iterator[tuple[np.ndarray, list[float], bytes] | None]:
+    """Each trial's region, statistics and diagnoses, or `None` if the model failed."""
     if not trials:
         return
     job = {
         "model": sample.compiled.to_json(),
         "grid": for_kernel(sample.grid),
+        "statistics": made_up_statistics(sample.model),
         "trials": [
             {
                 "iteration": trial.iteration,
@@ -141,12 +200,12 @@ def _run_compiled(
         )
     output, dtype = io.BytesIO(done.stdout), record_dtype(sample.model.state)
     for trial in trials:
-        if (statistics := json.loads(output.readline())) is None:
+        if (line := json.loads(output.readline())) is None:
             yield None
             continue
         extent = [side.stop - side.start for side in trial.region]
         cells = np.frombuffer(output.read(math.prod(extent) * dtype.itemsize), dtype)
-        yield cells.reshape(extent), statistics
+        yield cells.reshape(extent), line[0], bytes(line[1])
 
 
 def _region(box: Box) -> dict[str, Any]:

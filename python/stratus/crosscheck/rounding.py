@@ -72,7 +72,11 @@ def find_loss(sample: Sample, trials: list[Trial], limit_s: float) -> str | None
 
 
 def _losses(sample: Sample, trial: Trial) -> Iterator[_Loss]:
-    sums = {name: fold for name, fold in sample.model.transition.items() if isinstance(fold, Sum)}
+    sums = {
+        name: fold.quantum
+        for name, fold in trial.resolved.lanes.items()
+        if isinstance(fold, Sum) and fold.quantum
+    }
     everything = [values for received in trial.unrounded.values() for values in received]
     largest = max((abs(v.get(name, 0)) for v in everything for name in sums), default=0)
     suspects = []
@@ -82,7 +86,7 @@ def _losses(sample: Sample, trial: Trial) -> Iterator[_Loss]:
             exact = math.fsum(values.get(name, 0) for values in received)
             quanta = sum(values.get(name, 0) for values in trial.received[index])
             if abs(exact) > NOISE * largest:
-                errors.append((abs(quanta * sums[name].quantum / exact - 1), name, exact))
+                errors.append((abs(quanta * sums[name] / exact - 1), name, exact))
         if errors and max(errors)[0] > MIN_TOTAL_ERROR:
             suspects.append((max(errors), index))
     # A model may ignore the cells with the least weight, so errors of every size are tried.
@@ -94,11 +98,11 @@ def _losses(sample: Sample, trial: Trial) -> Iterator[_Loss]:
 
 
 def _unrounded(trial: Trial, index: Index, sums: list[str]) -> np.void:
-    total = trial.total(index)
+    totals = trial.fold(index)
     for name in sums:
-        setattr(total, name, math.fsum(values.get(name, 0) for values in trial.unrounded[index]))
+        totals[name] = math.fsum(values.get(name, 0) for values in trial.unrounded[index])
     exact: Any = copy.copy(trial)
-    exact.total = lambda _: total
+    exact.fold = lambda _: totals
     return exact.aggregated(index)
 
 
@@ -108,7 +112,7 @@ def _least_difference(sample: Sample, trials: list[Trial], losses: list[_Loss]) 
     pairs += [(loss.rounded, loss.exact) for loss in losses]
     least = {}
     for name in sample.model.state if losses else ():
-        before, after = np.array([(a[name], b[name]) for a, b in pairs], "f8").T
+        before, after = np.array([(a[name], b[name]) for a, b in pairs], "f8").swapaxes(0, 1)
         change, value = np.abs(after - before).max(), np.abs(after).max()
         least[name] = max(SHARE_OF_CHANGE * change, SHARE_OF_VALUE * value)
     return least
@@ -116,13 +120,15 @@ def _least_difference(sample: Sample, trials: list[Trial], losses: list[_Loss]) 
 
 def _describe(sample: Sample, loss: _Loss, least: dict[str, float]) -> str | None:
     for field, bound in least.items():
-        rounded, exact = float(loss.rounded[field]), float(loss.exact[field])
+        members = np.array([loss.rounded[field], loss.exact[field]], "f8").reshape(2, -1)
+        rounded, exact = members[:, np.ptp(members, axis=0).argmax()].tolist()
         if abs(rounded - exact) > bound:
-            fold: Any = sample.model.transition[loss.name]
+            fold: Any = sample.compiled.resolved.lanes[loss.name]
             advice = f"Ignore cells whose total is below {1e6 * fold.quantum:.0e}"
             finer = math.floor(math.log2(min(abs(loss.exact_total), fold.quantum))) - 16
             if 2.0 ** (finer + 63) > MIN_HEADROOM * loss.largest_value:
                 advice += f", or choose a finer quantum, such as Sum(quantum=2**{finer})"
+            advice += ", or use the exact Sum()"
             return (
                 f"Rounding to the quantum of the Sum `{loss.name}`, {fold.quantum:.2g}, changes "
                 f"the result. In a sample of the input, {describe(sample.grid, loss.cell)} "

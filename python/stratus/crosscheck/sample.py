@@ -17,7 +17,13 @@ Reader = Callable[[Box], np.ndarray]
 PLACES = 3
 ROWS_PER_TRIAL = 3
 CELLS_PER_TRIAL = 32
+<<<<<<< HEAD
 COMPLETE_TRIALS = 8
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+=======
+#: The same, if the aggregate adds to the statistics. They are compared only for a whole region.
+MAX_COUNTED_CELLS = 128
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 #: A model whose reaches need a larger window than this is not checked.
 MAX_WINDOW_CELLS = 1 << 20
 
@@ -35,6 +41,8 @@ class Sample:
         batches: Batches,
     ) -> None:
         self.model, self.grid, self.compiled, self._read = model, grid, compiled, read
+        #: Whether the aggregate adds to the statistics, which then need every cell of a region.
+        self.counts_cells = model.aggregate_function.__code__.co_argcount == 4  # type: ignore[union-attr]
         self.random = np.random.default_rng(0)
         resolved, ndim, lifetime = compiled.resolved, len(grid.shape), model.lifetime or math.inf
         self.reach = np.array(resolved.emit[-ndim:])
@@ -151,7 +159,8 @@ class Sample:
     def _cells(self, region: Box, centre: Index) -> list[Index]:
         extent = [side.stop - side.start for side in region]
         volume = math.prod(extent)
-        drawn = self.random.choice(volume, min(volume, CELLS_PER_TRIAL), replace=False)
+        most = MAX_COUNTED_CELLS if self.counts_cells else CELLS_PER_TRIAL
+        drawn = self.random.choice(volume, min(volume, most), replace=False)
         cells = np.transpose(np.unravel_index(drawn, extent)) + np.array([s.start for s in region])
         return list(dict.fromkeys([centre, *map(tuple, cells.tolist())]))
 

@@ -64,6 +64,11 @@ def _spans(start: int, stop: int, length: int, wraps: bool) -> list[slice]:
     return [slice(start % length, length), slice(0, stop % length)]
 
 
+def made_up_statistics(model: Model) -> list[float]:
+    """What trials read as `state.statistics`. Real ones start as zeros, which would hide errors."""
+    return [1 + number / 8 for number in range(len(model.statistics))]
+
+
 class Trial(plain.Step):
     """Triggers `rows`, and aggregates the `chosen` cells of `region`."""
 
@@ -78,7 +83,7 @@ class Trial(plain.Step):
         rows: np.ndarray,
         chosen: list[Index],
     ) -> None:
-        super().__init__(model, grid, window, iteration)
+        super().__init__(model, grid, window, plain.Moment(iteration, made_up_statistics(model)))
         self.region, self.rows, self.chosen = region, rows, chosen
         #: Whether the observation was moved from its real position to a corner of the grid.
         self.moved = False

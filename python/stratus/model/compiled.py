@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from stratus.errors import ModelError, SpeedWarning
+from stratus.model import vectors
 from stratus.model.compiler.errors import UserCodeError
 from stratus.model.folds import DefaultQuantum, Fold, Sum
 from stratus.model.resolved import Margin, ResolvedModel
@@ -46,15 +47,19 @@ class CompiledModel:
 
     resolved: ResolvedModel
     lifetime: int | None
-    #: How far the trigger's code can read, which may be less than was declared.
-    read: Margin
+    #: How far an iteration emits and reads. The trigger's code may read less than was declared.
+    reach: dict[str, Margin]
+    #: How far the aggregate's code can read.
+    neighbours: Margin
     module: bytes = field(repr=False)
     #: The lines that failures cite. They are not part of the model's identity.
     source: dict[str, Any] = field(repr=False, compare=False)
-    #: A hash of the Python that it came from, and of the compiler.
+    #: A hash of the Python that it came from, and of the compiler. It leaves out the values of
+    #: parameters that are floats.
     key: str = field(repr=False, compare=False)
     #: For the trigger and the aggregate, the lines that can keep it off the fast path.
     obstacles: dict[str, list[Site]] = field(repr=False, compare=False)
+<<<<<<< HEAD
     #: The sums for which nodes check that the default quantum does not lose all the values,
     #: each with the statistics that they keep for that.
     gauges: dict[str, tuple[str, ...]] = field(repr=False, compare=False)
@@ -63,38 +68,71 @@ class CompiledModel:
     def gauged(self) -> list[str]:
         """The sums that a gauge alone can judge, since their values depend on no state or time."""
         return [name for name, parts in self.gauges.items() if parts == GAUGE_PARTS]
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+=======
+    #: Whether the code reads `state.statistics`, so that each iteration waits for the one before.
+    reads_statistics: bool
+    #: Whether it uses `np.linalg.eigh`, whose eigenvectors differ from NumPy's.
+    uses_eigh: bool = field(repr=False, compare=False)
+    #: How nodes divide an iteration, if it has several sweeps.
+    stages: dict[str, Any] | None = None
+
+    @property
+    def read(self) -> Margin:
+        """How far the trigger's code can read."""
+        return self.reach["read"]
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
     def to_json(self) -> dict[str, Any]:
         """The form that nodes take, ready for `json.dumps`."""
         model = self.resolved
+<<<<<<< HEAD
         reach = {"emit": model.emit, "read": self.read, "neighbours": model.neighbours}
         quanta = {name: float(fold.quantum) for name, fold in model.statistics.items()}
         quanta |= {f"{name}:{part}": 1.0 for name, parts in self.gauges.items() for part in parts}
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        reach = {"emit": model.emit, "read": self.read, "neighbours": model.neighbours}
+=======
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         return {
-            "state": _schema(model.state),
-            "observation": _schema(model.observation),
-            "transition": [{"name": k, "fold": _fold(v)} for k, v in model.transition.items()],
-            "reach": {name: list(cells) for name, cells in reach.items()},
+            "state": vectors.described(model.state, model.missing_state),
+            "observation": vectors.described(model.observation, model.missing_observation),
+            "transition": [{"name": k, "fold": _fold(v)} for k, v in model.lanes.items()],
+            "reach": {name: list(cells) for name, cells in self.reach.items()},
             "lifetime": None if self.lifetime is None else int(self.lifetime),
             "ordered": model.ordered,
+<<<<<<< HEAD
             "statistics": [{"name": name, "quantum": it} for name, it in quanta.items()],
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+            "statistics": [
+                {"name": name, "quantum": float(fold.quantum)}
+                for name, fold in model.statistics.items()
+            ],
+=======
+            "statistics": [
+                {"name": name, "quantum": float(fold.quantum or 0)}
+                for name, fold in model.statistics.items()
+            ],
+            "reads_statistics": self.reads_statistics,
+            "diagnostics": vectors.described(model.diagnostics, ()),
+            "stages": self.stages,
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
             "module": base64.b64encode(self.module).decode(),
             "source": self.source,
         }
 
 
-def _schema(fields: dict[str, str]) -> list[dict[str, str]]:
-    return [{"name": name, "dtype": dtype} for name, dtype in fields.items()]
-
-
 def _fold(fold: Fold) -> Any:
-    return {"sum": float(fold.quantum)} if isinstance(fold, Sum) else type(fold).__name__.lower()
+    if isinstance(fold, Sum):
+        return {"sum": float(fold.quantum)} if fold.quantum else "exact"
+    return type(fold).__name__.lower()
 
 
 def compile_model(model: ResolvedModel, lifetime: int | None, **code: Any) -> CompiledModel:
     """Compiles a model's `code`, or raises a `ModelError` that cites the line at fault."""
     # LLVM is slow to import, and most users of this package never compile anything.
     from stratus.model.compiler.backend import to_webassembly
+    from stratus.model.compiler.parameters import fill
 
     with _explaining():
         translation = _translate(model, code)
@@ -106,6 +144,7 @@ def compile_model(model: ResolvedModel, lifetime: int | None, **code: Any) -> Co
     for site, advice in translation.advice.items():
         shown = _WARNED.setdefault(site.file, {})
         warnings.warn_explicit(advice, SpeedWarning, site.file, site.line, registry=shown)
+    module = fill(module, translation.variable_parameters)
     source = {
         "sites": [str(site) for site in translation.sites],
         "assignments": ["\n".join(map(str, sites)) for sites in translation.assignments],
@@ -113,7 +152,22 @@ def compile_model(model: ResolvedModel, lifetime: int | None, **code: Any) -> Co
     }
     gauges = _gauges(model, translation)
     return CompiledModel(
+<<<<<<< HEAD
         model, lifetime, translation.read, module, source, key, translation.obstacles, gauges
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        model, lifetime, translation.read, module, source, key, translation.obstacles
+=======
+        model,
+        lifetime,
+        {"emit": model.emit, "read": translation.read, "neighbours": model.neighbours},
+        translation.neighbours,
+        module,
+        source,
+        key,
+        translation.obstacles,
+        translation.reads_statistics,
+        translation.uses_eigh,
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     )
 
 

@@ -1,6 +1,7 @@
 """`Model`: what a user declares."""
 
 import copy
+import functools
 import inspect
 import keyword
 from collections.abc import Callable, Mapping, Sequence
@@ -12,13 +13,14 @@ import numpy as np
 
 from stratus.errors import ModelError
 from stratus.grid import AXES
+from stratus.model import stages, vectors
 from stratus.model.compiled import CompiledModel, cache_key, compile_model
 from stratus.model.fast_path import FastPath, examine
 from stratus.model.folds import Fold, Ordered, Sum
-from stratus.model.resolved import Margin, ResolvedModel
+from stratus.model.resolved import MAX_REACH, Margin, ResolvedModel
 
 DTYPES = ("f4", "f8", "i4", "i8")
-MAX_REACH = 128
+MAX_STATISTICS, MAX_EXACT_STATISTICS = 256, 64
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 Reach = int | Sequence[int]
@@ -32,16 +34,22 @@ class Model:
     it from what it received. Both see only the state of the iteration before.
 
     Args:
-        state: A cell's fields, each "f4", "f8", "i4" or "i8".
+        state: A cell's fields, each "f4", "f8", "i4" or "i8"; or a vector, as in `("f4", 40)`.
+            A float field whose type ends in "?", as in "f4?", may be missing, which is NaN.
         observation: An observation's fields. `z`, `y` and `x` are implied, as "f4" unless given.
-        transition: What a trigger emits, each field a `Sum`, `Min`, `Max` or `Ordered`.
+        transition: What a trigger emits, each field a `Sum`, `Min`, `Max` or `Ordered`. With
+            `size=40`, the field is a vector.
         reach: How far from an observation's nearest cell its trigger emits, in cells: one number,
             or one for each axis.
         lifetime: How many iterations a batch takes part in; `None` for all that follow.
         read: How far from that cell a trigger reads `state[...]`. The default is `reach`, or 1.
         neighbours: How far from its own cell `aggregate(cell, total, state)` reads `state`.
-        statistics: Exact sums over each iteration's observations, which `emit.statistics` adds to.
+        statistics: Exact sums over each iteration, which `emit.statistics` adds to in either
+            function. The next iteration reads them as `state.statistics.name`.
         parameters: Numbers and arrays that the functions read as `state.parameters.name`.
+        diagnostics: What `emit.diagnostics` can say of each observation, with types as in `state`.
+        scratch: Fields that cells have within a substep, and that are never stored.
+        substeps: How many times an iteration runs the stages, the trigger and the aggregate.
         attributes: For each field of the state, what output says of it, such as its `units`.
         cross_check: Whether to compare the compiled model with plain Python before its first run.
     """
@@ -58,13 +66,26 @@ class Model:
         neighbours: Reach = 0,
         statistics: Mapping[str, Sum] | None = None,
         parameters: Mapping[str, Any] | None = None,
+        diagnostics: Mapping[str, Any] | None = None,
+        scratch: Mapping[str, Any] | None = None,
+        substeps: int = 1,
         attributes: Mapping[str, Mapping[str, Any]] | None = None,
         cross_check: bool = True,
     ) -> None:
         self.state = _fields("state", state, reserved=(*AXES, "iteration"))
         self.observation = dict.fromkeys(AXES, "f4") | _fields("observation", observation or {})
+        #: The fields of the state and of an observation that may be missing.
+        self.missing_state = _may_be_missing(state, self.state)
+        self.missing_observation = _may_be_missing(observation or {}, self.observation, AXES)
         self.transition = _folds("transition", transition or {}, Fold, "Sum, Min, Max or Ordered")
         self.statistics = _folds("statistics", statistics or {}, Sum, "Sum")
+        self.diagnostics = _fields("diagnostics", diagnostics or {})
+        self.scratch = _fields("scratch", scratch or {}, reserved=(*AXES, "iteration", *self.state))
+        self.missing_state += _may_be_missing(scratch or {}, self.scratch)
+        self.substeps = stages.checked_substeps(substeps)
+        self.stages: tuple[stages.Stage, ...] = ()
+        #: Set in the models that `sweeps` makes: 0 for the aggregate's, and from 1 for the stages'.
+        self._sweep: int | None = None
         self.reach = _reach("reach", reach)
         self.read = None if read is None else _reach("read", read)
         self.neighbours = _reach("neighbours", neighbours)
@@ -74,6 +95,8 @@ class Model:
         self.cross_check = cross_check
         self.trigger_function: Callable[..., Any] | None = None
         self.aggregate_function: Callable[..., Any] | None = None
+        _check_vectors(self)
+        _check_statistics(self.statistics)
         if not self.state:
             raise ModelError("A model's state needs a field, such as state={'t': 'f4'}.")
         if not (lifetime is None or (isinstance(lifetime, Integral) and 1 <= lifetime <= 2**48)):
@@ -87,12 +110,42 @@ class Model:
         return function
 
     def aggregate(self, function: Function) -> Function:
-        """Decorates `aggregate(cell, total)` or `aggregate(cell, total, state)`."""
-        self.aggregate_function = _function(function, "aggregate(cell, total)", counts=(2, 3))
+        """Decorates `aggregate(cell, total, state, emit)`. The last two are optional."""
+        self.aggregate_function = _function(function, "aggregate(cell, total)", counts=(2, 3, 4))
         return function
 
+    def stage(self, function: Any = None, *, neighbours: Reach | None = None) -> Any:
+        """Decorates `stage(cell, state)`, a sweep that comes before the trigger and the aggregate.
+
+        Stages run in the order in which they are added. Each reads what the one before wrote.
+
+        Args:
+            neighbours: How far the stage reads `state`. The default is the model's `neighbours`.
+        """
+        if function is None:
+            return functools.partial(self.stage, neighbours=neighbours)
+        if len(self.stages) == stages.MAX_STAGES:
+            raise ModelError(f"A model may have {stages.MAX_STAGES} stages. Use `substeps`.")
+        reach = None if neighbours is None else _reach("neighbours", neighbours)
+        stage = stages.Stage(_function(function, "stage(cell, state)", (1, 2)), reach)
+        stages.warn_if_redefined(stage, self.stages)
+        self.stages += (stage,)
+        return function
+
+    @property
+    def is_staged(self) -> bool:
+        """Whether an iteration has stages, scratch fields or substeps."""
+        return self._sweep is None and bool(self.stages or self.scratch or self.substeps > 1)
+
+    def sweeps(self) -> list["Model"]:
+        """A model for each sweep of a substep: the stages, and then the trigger and aggregate."""
+        return stages.sweeps(self) if self.is_staged else [self]
+
     def with_parameters(self, **values: Any) -> "Model":
-        """A copy of this model in which some parameters have other values."""
+        """A copy of this model in which some parameters have other values.
+
+        Another value for a float reuses the compiled code, here and on the nodes.
+        """
         if unknown := sorted(values.keys() - vars(self.parameters).keys()):
             known = ", ".join(vars(self.parameters)) or "none"
             raise ModelError(f"This model has no parameter {unknown[0]!r}. It has: {known}.")
@@ -104,9 +157,9 @@ class Model:
         """The declaration, for a grid of `ndim` dimensions. Raises if the model is incomplete."""
         if ndim not in (1, 2, 3):
             raise ModelError(f"A grid has 1, 2 or 3 dimensions, not {ndim}.")
-        if self.aggregate_function is None:
+        if self.aggregate_function is None and not self.stages:
             raise ModelError("The model has no aggregate. Decorate one with @model.aggregate.")
-        if self.trigger_function is None and (self.transition or self.statistics):
+        if self.trigger_function is None and (self.transition or self.diagnostics):
             raise ModelError("The model has no trigger. Decorate one with @model.trigger.")
         emit = _margin("reach", self.reach, ndim)
         read = [max(cells, 1) for cells in emit[-ndim:]] if self.read is None else self.read
@@ -119,6 +172,11 @@ class Model:
             emit=emit,
             read=_margin("read", read, ndim),
             neighbours=_margin("neighbours", self.neighbours, ndim),
+            diagnostics=self.diagnostics,
+            substeps=self.substeps,
+            stage=self._sweep or 0,
+            missing_state=self.missing_state,
+            missing_observation=self.missing_observation,
         )
 
     def compile(self, ndim: int = 3) -> CompiledModel:
@@ -127,6 +185,8 @@ class Model:
         Whatever the functions take from outside, such as constants, tables and helper functions,
         is frozen as it is now.
         """
+        if self.is_staged:
+            return stages.join(self.resolve(ndim), [it.compile(ndim) for it in self.sweeps()])
         return compile_model(self.resolve(ndim), self.lifetime, **self._code())
 
     def _compile_as_in_0_2(self, ndim: int) -> CompiledModel:
@@ -142,6 +202,8 @@ class Model:
 
     def cache_key(self, ndim: int = 3) -> str:
         """The `key` that `compile` would give now. It changes with anything that the code uses."""
+        if self.is_staged:
+            return stages.joined_key([it.cache_key(ndim) for it in self.sweeps()])
         return cache_key(self.resolve(ndim), **self._code())
 
     def _code(self) -> dict[str, Any]:
@@ -155,9 +217,12 @@ class Model:
         own = {k: v for k, v in self.observation.items() if k not in AXES or v != "f4"}
         shown: dict[str, Any] = {"state": self.state, "observation": own}
         shown |= {"transition": self.transition, "reach": self.reach, "lifetime": self.lifetime}
-        for name in ("read", "neighbours", "statistics"):
+        optional = ("read", "neighbours", "statistics", "diagnostics", "scratch")
+        for name in ("missing_state", "missing_observation", *optional):
             if value := getattr(self, name):
                 shown[name] = value
+        if self.substeps > 1:
+            shown["substeps"] = self.substeps
         if parameters := vars(self.parameters):
             shown["parameters"] = parameters
         return "Model(\n" + "".join(f"    {k}={v!r},\n" for k, v in shown.items()) + ")"
@@ -177,12 +242,56 @@ def _fields(what: str, given: Mapping[str, Any], reserved: Sequence[str] = ()) -
     fields = {}
     for name, dtype in given.items():
         try:
-            fields[name] = np.dtype(dtype).str[1:]
+            plain = np.dtype(_without_mark(dtype))
+            item, shape = plain.base.str[1:], plain.shape
         except (TypeError, ValueError):
-            fields[name] = ""
-        if fields[name] not in DTYPES:
-            raise ModelError(f"{what} field {name!r} is {dtype!r}. Use one of {', '.join(DTYPES)}.")
+            item, shape = "", ()
+        if item not in DTYPES or len(shape) > 1 or 0 in shape:
+            raise ModelError(
+                f"{what} field {name!r} is {dtype!r}. Use one of {', '.join(DTYPES)}, or a vector "
+                "such as ('f4', 40)."
+            )
+        fields[name] = vectors.vector_type(item, shape[0] if shape else None)
     return fields
+
+
+def _without_mark(dtype: Any) -> Any:
+    """A declared type, without the "?" that allows missing values."""
+    if isinstance(dtype, tuple) and dtype:
+        return (_without_mark(dtype[0]), *dtype[1:])
+    return dtype.removesuffix("?") if isinstance(dtype, str) else dtype
+
+
+def _may_be_missing(
+    given: Mapping[str, Any], types: Mapping[str, str], positions: Sequence[str] = ()
+) -> tuple[str, ...]:
+    marked = tuple(name for name, dtype in given.items() if "?" in str(dtype))
+    for name in marked:
+        if name in positions or vectors.item_of(types[name]).startswith("i"):
+            raise ModelError(f"{name!r} cannot be missing, because it is an integer or a position.")
+    return marked
+
+
+def _check_vectors(model: Model) -> None:
+    for what in ("state", "observation", "transition", "diagnostics", "scratch"):
+        count = sum(vectors.size_of(it) or 1 for it in getattr(model, what).values())
+        if count > vectors.MAX_VALUES:
+            raise ModelError(f"{what} has {count} values, and may have {vectors.MAX_VALUES}.")
+    scalars = {axis: model.observation[axis] for axis in AXES} | model.statistics
+    for name in (name for name, declared in scalars.items() if vectors.size_of(declared)):
+        raise ModelError(f"{name!r} cannot be a vector, because it is a position or a statistic.")
+    for dimensions in vectors.member_dimensions(model.state).values():
+        for name in model.state.keys() & dimensions:
+            raise ModelError(f"{name!r} names the dimension of a vector. Rename that field.")
+
+
+def _check_statistics(statistics: Mapping[str, Sum]) -> None:
+    exact = sum(fold.quantum is None for fold in statistics.values())
+    if len(statistics) > MAX_STATISTICS or exact > MAX_EXACT_STATISTICS:
+        raise ModelError(
+            f"A model may have {MAX_STATISTICS} statistics, and {MAX_EXACT_STATISTICS} of them may "
+            "be exact. Give the others a quantum, such as Sum(quantum=2**-40)."
+        )
 
 
 def _folds(what: str, given: Mapping[str, Any], kind: Any, choices: str) -> dict[str, Any]:

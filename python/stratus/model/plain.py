@@ -6,23 +6,39 @@ It shares no code with the compiler or with the nodes, so it is also a check on 
 import itertools
 import math
 import operator
+import sys
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from types import SimpleNamespace
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from stratus.errors import ModelError
 from stratus.grid import AXES, Grid
+from stratus.model import vectors
 from stratus.model.definition import Model
 from stratus.model.folds import Max, Min, Sum
-from stratus.model.resolved import ROW_BITS
+from stratus.model.random_numbers import Stream
+from stratus.model.resolved import ROW_BITS, record_dtype
+
+#: Every float is a whole multiple of one over this, which is thus the quantum of an exact sum.
+EXACT_QUANTA = 2**1074
 
 Index = tuple[int, ...]
 #: Each batch's first iteration, and its packed rows.
 Batches = Sequence[tuple[int, np.ndarray]]
+
+
+class Moment(NamedTuple):
+    """What every function sees of the sweep that it runs in."""
+
+    iteration: int
+    #: The values of the iteration before.
+    statistics: Sequence[float]
+    seed: int = 0
+    substep: int = 0
 
 
 class _Surroundings:
@@ -59,18 +75,30 @@ class _Surroundings:
 
 class _Cell(SimpleNamespace):
     def __setattr__(self, name: str, value: Any) -> None:
-        """A field stays a Python float or integer, whatever kind of number it is given."""
-        super().__setattr__(name, type(getattr(self, name))(value))
+        """A field keeps its type, whatever it is given. A vector gets a copy."""
+        old = getattr(self, name)
+        if isinstance(old, np.ndarray):
+            value = np.broadcast_to(value, old.shape).astype(old.dtype, casting="same_kind")
+        super().__setattr__(name, value if isinstance(old, np.ndarray) else type(old)(value))
+
+
+class _Input(SimpleNamespace):
+    """An observation or an old cell. It cannot change, so each use of a vector gives a copy."""
+
+    def __getattribute__(self, name: str) -> Any:
+        value = super().__getattribute__(name)
+        return value.copy() if isinstance(value, np.ndarray) else value
 
 
 class _State:
     def __init__(self, step: "Step", near: _Surroundings) -> None:
         self._cells, self._near = step.cells, near
         self.iteration, self.shape = step.iteration, step.cells.shape
-        self.parameters = step.model.parameters
+        self.substep = step.substep
+        self.parameters, self.statistics = step.model.parameters, step.statistics_before
 
     def __getitem__(self, index: Any) -> SimpleNamespace:
-        return SimpleNamespace(**self._fields(self._near.clamp(self._near.require(index, "read"))))
+        return _Input(**self._fields(self._near.clamp(self._near.require(index, "read"))))
 
     def _fields(self, cell: Index) -> dict[str, Any]:
         return _as_python(self._cells[self._near.wrap(cell)])
@@ -87,23 +115,23 @@ class _State:
 
         def along(outer: Index) -> dict[str, float]:
             if len(outer) == len(position):
-                return {name: float(value) for name, value in self._fields(outer).items()}
+                return {name: 1.0 * value for name, value in self._fields(outer).items()}
             p, (first, last, *farthest) = position[len(outer)], edges[len(outer)]
             low = int(max(min(math.floor(p), last - 1), first))
             a, b = along((*outer, low)), along((*outer, int(min(low + 1, last, *farthest))))
             return {name: a[name] + (p - low) * (b[name] - a[name]) for name in a}
 
-        return SimpleNamespace(**along(()))
+        return _Input(**along(()))
 
 
 class _Emit:
-    def __init__(self, step: "Step", near: _Surroundings) -> None:
-        self._step, self._near = step, near
+    def __init__(self, step: "Step", near: _Surroundings, origin: int) -> None:
+        self._step, self._near, self._origin = step, near, origin
 
     def __call__(self, *index: Any, **values: float) -> None:
         cell = self._near.require(index, "emitted to")
         if self._near.clamp(cell) == cell:
-            self._step.receive(self._near.wrap(cell), values)
+            self._step.receive(self._near.wrap(cell), _members(values, self._step.model.transition))
 
     def spread(self, obs: Any, *windows: Callable[[float], float], **values: float) -> None:
         if self._step.resolved.ordered:
@@ -112,57 +140,107 @@ class _Emit:
         for cell in self._near.cells():
             along = zip(itertools.cycle(windows), cell, obs._position)
             weight = math.prod(float(window(abs(index - p))) for window, index, p in along)
-            self(*cell, **{name: weight * value for name, value in values.items()})
+            self(
+                *cell,
+                **{name: np.multiply(weight, value, dtype=float) for name, value in values.items()},
+            )
 
     def statistics(self, **values: float) -> None:
-        for name, quanta in _checked(values, self._step.model.statistics).items():
-            self._step.statistics[name] += quanta
+        self._step.count(**values)
+
+    def diagnostics(self, **values: Any) -> None:
+        declared = self._step.model.diagnostics
+        fields, given = vectors.flattened(declared), self._step.diagnostics[self._origin]
+        for name, value in _members(values, declared).items():
+            number = float(value) if fields[name].startswith("f") else operator.index(value)
+            with np.errstate(over="ignore"):
+                given[name] = np.dtype(fields[name]).type(number)
 
 
 class Step:
-    """One iteration. `cells` needs only `shape`, `ndim`, and indexing of single cells."""
+    """One sweep. `cells` needs only `shape`, `ndim`, and indexing of single cells."""
 
-    def __init__(self, model: Model, grid: Grid, cells: Any, iteration: int) -> None:
+    def __init__(self, model: Model, grid: Grid, cells: Any, moment: Moment) -> None:
         self.model, self.grid, self.cells = model, grid, cells
-        self.resolved, self.iteration = self.model.resolve(cells.ndim), iteration
+        self.resolved, self.iteration = self.model.resolve(cells.ndim), moment.iteration
+        self.substep = moment.substep
+        self._key = moment.seed, (moment.iteration - 1) * model.substeps + moment.substep
+        #: What the trigger gave, by the observation's origin.
+        self.diagnostics: dict[int, dict[str, Any]] = defaultdict(dict)
         self.received: dict[Index, list[dict[str, Any]]] = defaultdict(list)
         self.statistics = dict.fromkeys(self.model.statistics, 0)
+        self.statistics_before = SimpleNamespace(
+            **dict(zip(model.statistics, moment.statistics, strict=True))
+        )
 
     def trigger(self, row: np.void) -> None:
-        obs = SimpleNamespace(**_as_python(row))
+        sequence, number = divmod(int(row["_origin"]), 1 << ROW_BITS)
+        stream = Stream.of_observation(self._key, row.tobytes()[row.dtype[0].itemsize :], number)
+        obs = _Input(**_drawing(stream) | _as_python(row))
         obs._position = tuple(float(getattr(obs, axis)) for axis in AXES[-self.cells.ndim :])
         centre = tuple(math.floor(p + 0.5) for p in obs._position)
         obs._surroundings = _Surroundings(self.grid, centre, self.resolved.emit)
         state = _State(self, _Surroundings(self.grid, centre, self.resolved.read))
-        sequence, number = divmod(obs._origin, 1 << ROW_BITS)
         with self._blaming(f"the trigger of the observation in row {number} of batch {sequence}"):
             if self.model.trigger_function:
-                self.model.trigger_function(obs, state, _Emit(self, obs._surroundings))
+                self.model.trigger_function(obs, state, _Emit(self, obs._surroundings, obs._origin))
 
     def receive(self, index: Index, values: dict[str, Any]) -> None:
-        self.received[index].append(_checked(values, self.model.transition))
+        self.received[index].append(_checked(values, self.resolved.lanes))
+
+    def count(self, /, **values: float) -> None:
+        for name, quanta in _checked(values, self.model.statistics).items():
+            self.statistics[name] += quanta
 
     def aggregate(self, index: Index, new: Any) -> None:
         place = dict(zip(AXES, (0, 0, *index)[-3:], strict=True))
-        cell = _Cell(**_as_python(self.cells[index]), **place, iteration=self.iteration)
+        stage, number = self.resolved.stage, int(np.ravel_multi_index(index, self.cells.shape))
+        fields = _drawing(Stream.of_cell(self._key, number, stage)) | _as_python(self.cells[index])
+        cell = _Cell(**fields, **place, iteration=self.iteration)
         state = _State(self, _Surroundings(self.grid, index, self.resolved.neighbours))
         function: Any = self.model.aggregate_function
         where = ", ".join(f"{axis}={place[axis]}" for axis in AXES[-len(index) :])
-        with self._blaming(f"the aggregate of cell ({where})"):
-            function(*[cell, self.total(index), state][: function.__code__.co_argcount])
+        with self._blaming(f"{f'stage {stage}' if stage else 'the aggregate'} of cell ({where})"):
+            emit = SimpleNamespace(statistics=self.count)
+            arguments = [cell, state] if stage else [cell, self.total(index), state, emit]
+            function(*arguments[: function.__code__.co_argcount])
             with np.errstate(over="ignore"):
                 new[index] = tuple(getattr(cell, name) for name in self.model.state)
-            _checked(_as_python(new[index]), dict.fromkeys(self.model.state))
+            stored = _members(_as_python(new[index]), self.model.state)
+            for name in self.model.missing_state:
+                for member in vectors.member_names(name, self.model.state[name]):
+                    stored[member] = 0 if math.isnan(stored[member]) else stored[member]
+            _checked(stored, dict.fromkeys(stored))
+
+    def statistic_values(self) -> list[float]:
+        """Each statistic so far. An exact one that is too large becomes the largest float."""
+        most = int(sys.float_info.max) * EXACT_QUANTA
+        sums = zip(self.statistics.values(), self.model.statistics.values(), strict=True)
+        return [
+            1.0 * quanta * fold.quantum
+            if fold.quantum
+            else max(min(quanta, most), -most) / EXACT_QUANTA
+            for quanta, fold in sums
+        ]
 
     def total(self, index: Index) -> Any:
-        received, folds = self.received[index], self.model.transition
+        received, lanes = self.received[index], self.resolved.lanes
         if self.resolved.ordered:
-            records = [tuple(values.get(name, 0) for name in folds) for values in received]
-            return np.array(records, [(name, "f8") for name in folds]).view(np.recarray)
+            rows = np.array([[values.get(name, 0) for name in lanes] for values in received], "f8")
+            return rows.reshape(-1).view(self.resolved.transition_dtype).view(np.recarray)
+        totals = self.fold(index)
         total = SimpleNamespace()
-        for name, fold in folds.items():
-            setattr(total, name, _fold(name, fold, [got[name] for got in received if name in got]))
+        for name, fold in self.model.transition.items():
+            members = [totals[member] for member in vectors.member_names(name, fold)]
+            setattr(total, name, np.array(members) if fold.size else members[0])
         return total
+
+    def fold(self, index: Index) -> dict[str, float]:
+        """A cell's total for each scalar field, and for each member of a vector."""
+        return {
+            name: _fold(name, fold, [got[name] for got in self.received[index] if name in got])
+            for name, fold in self.resolved.lanes.items()
+        }
 
     @contextmanager
     def _blaming(self, culprit: str) -> Iterator[None]:
@@ -174,8 +252,26 @@ class Step:
             raise ModelError(message).with_traceback(error.__traceback__) from None
 
 
+def _drawing(stream: Stream) -> dict[str, Any]:
+    return {"random": stream.random, "normal": stream.normal}
+
+
 def _as_python(record: Any) -> dict[str, Any]:
-    return dict(zip(record.dtype.names, record.item(), strict=True))
+    fields = dict(zip(record.dtype.names, record.item(), strict=True))
+    for name, value in fields.items():
+        if isinstance(value, np.ndarray):
+            fields[name] = value.astype(value.dtype.kind + "8")
+    return fields
+
+
+def _members(values: dict[str, Any], declared: dict[str, Any]) -> dict[str, Any]:
+    """The values, with an entry for each member of a vector. One number stands for them all."""
+    members: dict[str, Any] = {}
+    for name, value in values.items():
+        size = vectors.size_of(declared[name])
+        items = [value] if size is None else np.broadcast_to(value, size).tolist()
+        members.update(zip(vectors.member_names(name, declared[name]), items, strict=True))
+    return members
 
 
 def _checked(values: dict[str, Any], folds: dict[str, Any]) -> dict[str, Any]:
@@ -185,7 +281,10 @@ def _checked(values: dict[str, Any], folds: dict[str, Any]) -> dict[str, Any]:
         fold, checked[name] = folds[name], float(value)
         if not math.isfinite(value):
             raise ValueError(f"`{name}` is {value}, which is not finite")
-        if isinstance(fold, Sum):
+        if isinstance(fold, Sum) and fold.quantum is None:
+            numerator, denominator = float(value).as_integer_ratio()
+            checked[name] = numerator * (EXACT_QUANTA // denominator)
+        elif isinstance(fold, Sum) and fold.quantum:
             checked[name] = round(float(value) / fold.quantum)
             if abs(checked[name]) >= 2**63:
                 raise OverflowError(f"`{name}` is {value}, which overflows its sum")
@@ -200,22 +299,42 @@ def _fold(name: str, fold: Any, values: list[Any]) -> float:
         return min(values, default=math.inf, key=signed_zeros_differ)
     if isinstance(fold, Max):
         return max(values, default=-math.inf, key=signed_zeros_differ)
+    if fold.quantum is None:
+        return sum(values) / EXACT_QUANTA
     if not -(2**63) <= sum(values) < 2**63:
         raise OverflowError(f"the total of `{name}` overflowed")
     return float(sum(values)) * fold.quantum
 
 
-def run(
-    model: Model, grid: Grid, cells: np.ndarray, batches: Batches, start: int, until: int
-) -> tuple[np.ndarray, list[list[int]]]:
-    """The cells of iteration `until`, and each iteration's statistics in quanta."""
-    statistics, lifetime = [], model.lifetime or math.inf
-    for iteration in range(start + 1, until + 1):
-        step, cells = Step(model, grid, cells, iteration), np.empty_like(cells)
-        for first_iteration, rows in batches:
-            for row in rows if 0 <= iteration - first_iteration < lifetime else ():
+class Result(NamedTuple):
+    """One iteration's outcome."""
+
+    cells: np.ndarray
+    statistics: list[float]
+    diagnostics: dict[int, dict[str, Any]]
+
+
+def iterate(
+    model: Model, grid: Grid, cells: np.ndarray, live: Sequence[np.ndarray], at: Moment
+) -> Result:
+    """One iteration, with the statistics of its last substep and the diagnostics of its first."""
+    substeps = []
+    for substep in range(model.substeps):
+        cells = with_fields(cells, model.state | model.scratch)
+        for sweep in model.sweeps():
+            step, cells = Step(sweep, grid, cells, at._replace(substep=substep)), cells.copy()
+            for row in itertools.chain(*live) if sweep.trigger_function else ():
                 step.trigger(row)
-        for index in np.ndindex(cells.shape):
-            step.aggregate(index, cells)
-        statistics.append(list(step.statistics.values()))
-    return cells, statistics
+            for index in np.ndindex(cells.shape):
+                step.aggregate(index, cells)
+        cells = with_fields(cells, model.state)
+        substeps.append(step.diagnostics)
+    return Result(cells, step.statistic_values(), substeps[0])
+
+
+def with_fields(cells: np.ndarray, fields: dict[str, str], fill: int = 0) -> np.ndarray:
+    """A copy of `cells` that has exactly these fields. New ones have the value `fill`."""
+    changed = np.empty(cells.shape, record_dtype(fields))
+    for name in fields:
+        changed[name] = cells[name] if name in (cells.dtype.names or ()) else fill
+    return changed

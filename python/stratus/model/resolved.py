@@ -1,13 +1,17 @@
 """A model's declaration, resolved for a grid of a given number of dimensions."""
 
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 
 from stratus.model.folds import Fold, Ordered, Sum
+from stratus.model.vectors import flattened, numpy_type, vector_type
 
 #: An observation's origin is its batch's number, followed by this many bits of row number.
 ROW_BITS = 24
+
+MAX_REACH = 128
 
 #: A distance in cells along z, y and x.
 Margin = tuple[int, ...]
@@ -25,11 +29,27 @@ class ResolvedModel:
     emit: Margin
     read: Margin
     neighbours: Margin
+    diagnostics: dict[str, str]
+    substeps: int
+    #: The stage that takes the place of the aggregate, counted from 1; or 0.
+    stage: int
+    missing_state: tuple[str, ...] = ()
+    missing_observation: tuple[str, ...] = ()
 
     @property
     def axes(self) -> range:
         """The numbers of the axes that the model's indices stand for."""
         return range(3 - self.ndim, 3)
+
+    @cached_property
+    def lanes(self) -> dict[str, Fold]:
+        """The transition as nodes fold it, with a field for each member of a vector."""
+        return flattened(self.transition)
+
+    @cached_property
+    def transition_dtype(self) -> np.dtype:
+        """The record in which `aggregate` is given one ordered transition."""
+        return record_dtype({k: vector_type("f8", v.size) for k, v in self.transition.items()})
 
     @property
     def ordered(self) -> bool:
@@ -39,4 +59,4 @@ class ResolvedModel:
 
 def record_dtype(fields: dict[str, str]) -> np.dtype:
     """The packed little-endian record in which nodes hold these fields."""
-    return np.dtype([(name, f"<{dtype}") for name, dtype in fields.items()])
+    return np.dtype([(name, numpy_type(dtype)) for name, dtype in fields.items()])

@@ -45,12 +45,11 @@ def _weighted_mean(
     if not (radius > 0 and np.shape(spacing) in ((), (3,)) and np.all(spacing)):
         raise ModelError("Give a positive radius, and one spacing or one for each of z, y and x.")
     dz, dy, dx = (abs(float(step)) / radius for step in np.broadcast_to(spacing, 3))
-    # A cell near the edge of one gate's radius has a tiny weight, so it needs a fine quantum.
-    fine = Sum(quantum=2**-36)
     model = Model(
         state={"dbz": "f4", "dbz_weight": "f4", "vr": "f4", "vr_weight": "f4"},
         observation={"ez": "f4", "ey": "f4", "ex": "f4", "vr": "f4", "dbz": "f4"},
-        transition={"dbz": fine, "dbz_weight": fine, "vr": fine, "vr_weight": fine},
+        # A cell at the edge of one gate's radius has a tiny weight, which a quantum would spoil.
+        transition=dict.fromkeys(["dbz", "dbz_weight", "vr", "vr_weight"], Sum()),
         reach=[math.floor(1 / step + 0.5) for step in (dz, dy, dx)],
         lifetime=1,
         attributes={

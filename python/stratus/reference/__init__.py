@@ -2,34 +2,58 @@
 
 import contextlib
 import json
+import math
 import subprocess
-from collections.abc import Iterable, Sequence
-from typing import IO, Any
+from collections.abc import Iterable, Mapping, Sequence
+from typing import IO, Any, NamedTuple
 
 import numpy as np
 import xarray as xr
 
 from stratus import binary
+from stratus.client import diagnostics
 from stratus.client.initial import InitialLike
 from stratus.crosscheck import CrossCheck
 from stratus.crosscheck.small_sums import SmallSums
 from stratus.errors import Error, InvalidError, ModelError
 from stratus.grid import Grid, for_kernel
 from stratus.model import Model, plain
+from stratus.model.random_numbers import checked_seed
 from stratus.progress import bar
+from stratus.reference.probes import Watch
 from stratus.reference.problem import Problem
+from stratus.stop import Below, position
+from stratus.time_axis import TimeAxis
+
+
+class _Span(NamedTuple):
+    """Where a run starts and ends."""
+
+    start: int
+    until: int
+    #: The values of iteration `start`.
+    statistics: list[float]
+    #: A statistic's position, and the value below which it ends the run.
+    stop: tuple[int, float] | None
 
 
 def reference(
     model: Model,
     initial: InitialLike,
-    batches: Iterable[tuple[int, Any]] = (),
+    batches: Iterable[tuple[Any, ...]] = (),
     until: int = 1,
     *,
+    stop: Below | None = None,
+    assignments: Iterable[tuple[Any, Any]] = (),
+    invalid: str = "raise",
+    probes: Mapping[str, Any] | None = None,
     start: int = 0,
+    statistics: Mapping[str, float] | None = None,
+    seed: int = 0,
     shape: Sequence[int] | None = None,
     periodic: bool | Sequence[bool] | None = None,
     grid: Grid | None = None,
+    time_axis: TimeAxis | None = None,
     compiled: bool = True,
     progress: bool | None = None,
 ) -> xr.Dataset:
@@ -39,27 +63,39 @@ def reference(
         model: The model.
         initial: The state of iteration `start`, in any form that `cluster.simulation` takes.
         batches: `(ack.first_iteration, table)` for each batch, in the order of `ack.sequence`.
+            A third item is the batch's own lifetime. Or give `(ack, table)`, which says all that
+            was asked of `observe`; and `(ack, fields)` for what was given to `assign`.
+        assignments: `(iteration, fields)` for fields that are replaced before that iteration.
+        invalid: "drop" leaves out the rows that a cluster would refuse.
+        probes: For each name, `(table, fields)` as `Simulation.probe` takes them. Their Datasets
+            are in `attrs["probes"]`.
         until: The iteration to stop at.
+        stop: A rule that may end the run earlier. `attrs["iteration"]` says where it ended.
+        statistics: Those of iteration `start`, for a model that reads them. The default is zeros.
+        seed: The simulation's seed, for a model that draws random numbers.
+        time_axis: The simulation's `time_axis`, which gives the result its `time`.
         compiled: If false, Python itself runs the functions, so that you can step through them.
             That is slow, and the last bits of `math` functions may then differ from a node's.
 
     Returns:
         That iteration's state. `attrs["statistics"]` maps each declared statistic to a list of its
         value in each iteration. If compiled, `attrs["digests"]` lists each iteration's digest.
+        If the model has diagnostics, `attrs["diagnostics"]` lists each batch's for that iteration.
     """
     if not 0 <= start <= until:
         raise InvalidError(f"`until` is {until}, which is before the start, {start}.")
-    problem = Problem.gather(model, initial, batches, shape, periodic, grid)
+    problem = Problem.gather(model, initial, batches, assignments, invalid, shape, periodic, grid)
+    rule = None if stop is None else (position(stop, model.statistics), float(stop.threshold))
+    span = _Span(int(start), int(until), problem.statistic_values(statistics or {}), rule)
+    seed, watch = checked_seed(seed), Watch(probes or {}, model, problem.grid)
     if not compiled:
-        cells, statistics = plain.run(
-            model, problem.grid, problem.cells, problem.batches, start, until
-        )
-        return problem.dataset(cells, until, statistics)
+        return watch.attached(_run_plainly(problem, span, seed, watch), start, time_axis)
     if start < until and (check := CrossCheck.pending(model, problem.grid)):
-        for sequence, (first_iteration, rows) in enumerate(problem.batches):
+        for sequence, (first_iteration, _, rows) in enumerate(problem.batches):
             if first_iteration <= until:
                 check.keep(sequence, first_iteration, rows)
         check.run(int(start), problem.cells.__getitem__)
+<<<<<<< HEAD
     small_sums = SmallSums(model, problem.grid)
     for sequence, (first_iteration, rows) in enumerate(problem.batches):
         small_sums.keep(sequence, first_iteration, rows)
@@ -67,13 +103,48 @@ def reference(
     cells, steps = _run(problem, int(start), int(until), progress)
     dataset = problem.dataset(cells, until, [step["statistics"] for step in steps])
     return dataset.assign_attrs(digests=[step["digest"] for step in steps])
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+    cells, steps = _run(problem, int(start), int(until), progress)
+    dataset = problem.dataset(cells, until, [step["statistics"] for step in steps])
+    return dataset.assign_attrs(digests=[step["digest"] for step in steps])
+=======
+    cells, steps, diagnoses = _run(problem, span, seed, watch, progress)
+    dataset = problem.dataset(
+        cells, start + len(steps), [step["statistics"] for step in steps], diagnoses
+    )
+    return watch.attached(
+        dataset.assign_attrs(digests=[step["digest"] for step in steps]), start, time_axis
+    )
+
+
+def _run_plainly(problem: Problem, span: _Span, seed: int, watch: Watch) -> xr.Dataset:
+    model, values, statistics = problem.model, span.statistics, []
+    result = plain.Result(problem.cells, [], {})
+    for iteration in range(span.start + 1, span.until + 1):
+        moment = plain.Moment(iteration, values, seed)
+        cells = result.cells.copy()
+        for assigned in (values for at, values in problem.assignments if at == iteration):
+            cells[list(assigned.dtype.names or ())] = assigned
+        live = [
+            rows
+            for first, lifetime, rows in problem.batches
+            if 0 <= iteration - first < (lifetime or model.lifetime or math.inf)
+        ]
+        result = plain.iterate(model, problem.grid, cells, live, moment)
+        watch.samples.append(result.cells.reshape(-1)[watch.cells])
+        statistics.append(values := result.statistics)
+        if span.stop and values[span.stop[0]] < span.stop[1]:
+            break
+    diagnoses = diagnostics.packed(model.diagnostics, result.diagnostics)
+    return problem.dataset(result.cells, span.start + len(statistics), statistics, diagnoses)
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
 
 def _run(
-    problem: Problem, start: int, until: int, progress: bool | None
-) -> tuple[np.ndarray, list[dict[str, Any]]]:
+    problem: Problem, span: _Span, seed: int, watch: Watch, progress: bool | None
+) -> tuple[np.ndarray, list[dict[str, Any]], np.ndarray]:
     """Runs `stratus-node reference`, whose math functions give the same bits on every machine."""
-    job, pipe = _job(problem, start, until), subprocess.PIPE
+    job, pipe = _job(problem, span, seed) | {"watched": watch.cells.tolist()}, subprocess.PIPE
     with subprocess.Popen([binary.path(), "reference"], stdin=pipe, stdout=pipe) as process:
         assert process.stdin is not None
         assert process.stdout is not None
@@ -81,26 +152,44 @@ def _run(
             # If the process has died, report its exit status and not the broken pipe.
             with contextlib.suppress(BrokenPipeError), process.stdin:
                 process.stdin.write(json.dumps(job).encode() + b"\n")
-                for array in [problem.cells, *(rows for _, rows in problem.batches)]:
+                inputs = [it[2] for it in problem.batches] + [it[1] for it in problem.assignments]
+                for array in [problem.cells, *inputs]:
                     process.stdin.write(array.reshape(-1).view("u1").data)
-            steps = _follow(process.stdout, until - start, progress)
+            steps = _follow(process.stdout, span.until - span.start, progress)
             packed = process.stdout.read()
         except BaseException:
             process.kill()
             raise
     if process.returncode != 0:
         raise Error(f"The reference ended with status {process.returncode}. Is memory short?")
-    return np.frombuffer(packed, problem.cells.dtype).reshape(problem.cells.shape), steps
+    count = problem.cells.size + len(steps) * len(watch.cells)
+    records = np.frombuffer(packed, problem.cells.dtype, count)
+    cells, samples = np.split(records, [problem.cells.size])
+    watch.samples.append(samples)
+    dtype = diagnostics.diagnosis_dtype(problem.model.diagnostics)
+    return cells.reshape(problem.cells.shape), steps, np.frombuffer(packed[records.nbytes :], dtype)
 
 
-def _job(problem: Problem, start: int, until: int) -> dict[str, Any]:
+def _job(problem: Problem, span: _Span, seed: int) -> dict[str, Any]:
     return {
-        "model": problem.model.compile(problem.cells.ndim).to_json(),
+        "model": problem.model.compile(problem.cells.ndim).to_json() | {"seed": seed},
+        "diagnoses": bool(problem.model.diagnostics),
         "grid": for_kernel(problem.grid),
-        "start": start,
-        "until": until,
-        "batches": [{"first_iteration": k, "rows": len(rows)} for k, rows in problem.batches],
+        **span._asdict(),
+        "batches": [
+            {"first_iteration": k, "lifetime": lifetime, "rows": len(rows)}
+            for k, lifetime, rows in problem.batches
+        ],
+        "assignments": [
+            {"iteration": k, "offsets": _offsets(problem.cells.dtype, values.dtype)}
+            for k, values in problem.assignments
+        ],
     }
+
+
+def _offsets(cell: Any, assigned: Any) -> list[int]:
+    """The offset in a cell of each byte of the assigned fields."""
+    return [cell.fields[name][1] + n for name in assigned.names for n in range(cell[name].itemsize)]
 
 
 def _follow(reports: IO[bytes], iterations: int, progress: bool | None) -> list[dict[str, Any]]:
@@ -114,4 +203,6 @@ def _follow(reports: IO[bytes], iterations: int, progress: bool | None) -> list[
                 raise ModelError(f"{lead} {failure}")
             steps.append(report["step"])
             shown.update()
+            if steps[-1]["is_last"]:
+                break
     return steps

@@ -1,7 +1,7 @@
 """The inputs of a run in one process, checked and packed as a cluster would."""
 
-from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
 from numbers import Real
 from typing import Any
 
@@ -11,40 +11,50 @@ import pyarrow.parquet as pq
 import xarray as xr
 
 from stratus.client import batches as tables
+from stratus.client import diagnostics
+from stratus.client.assignment import assigned_cells
 from stratus.client.definition import checked, stated_shape
+from stratus.client.history import Ack
 from stratus.client.initial import Initial, InitialLike
 from stratus.client.state import as_coordinates
 from stratus.errors import InvalidError
 from stratus.grid import AXES, Grid
+from stratus.model import vectors
 from stratus.model.definition import Model
-from stratus.model.resolved import ROW_BITS, record_dtype
-
-#: How far rounding to the model's type may move a position, in cells. Nodes have the same limit.
-MAX_POSITION_ERROR = 1 / 16
+from stratus.model.rows import packed
 
 
 @dataclass(frozen=True)
 class Problem:
-    """A model, its grid, its initial cells, and its batches as (first iteration, rows)."""
+    """A model, its grid, its initial cells, and its inputs."""
 
     model: Model
     grid: Grid
     cells: np.ndarray
-    batches: list[tuple[int, np.ndarray]]
+    #: Each batch's first iteration, its own lifetime if it has one, and its rows.
+    batches: list[tuple[int, int | None, np.ndarray]]
+    #: Each assignment's iteration, and the assigned fields of every cell.
+    assignments: list[tuple[int, np.ndarray]]
     #: Whether the grid has coordinates. If not, the result has none, as on a cluster.
     placed: bool
+    #: Each batch's sequence, and its number of rows with any that were dropped.
+    sizes: list[tuple[int, int]] = field(default_factory=list)
 
     @staticmethod
     def gather(
         model: Model,
         initial: InitialLike,
-        batches: Iterable[tuple[int, Any]],
+        batches: Iterable[tuple[Any, ...]],
+        assignments: Iterable[tuple[Any, Any]],
+        invalid: str,
         shape: Sequence[int] | None,
         periodic: bool | Sequence[bool] | None,
         grid: Grid | None,
     ) -> "Problem":
+        tables.check_invalid(invalid)
         source = Initial(initial, checked(model), grid, stated_shape(grid, shape))
         grid = source.grid or Grid(source.shape)
+<<<<<<< HEAD
         grid = grid.replace(periodic=source.periodic if periodic is None else periodic)
         cells = source.all_cells()
         packed: list[tuple[int, np.ndarray]] = []
@@ -54,13 +64,62 @@ class Problem:
                 raise InvalidError("Give each batch as (first_iteration, table), counting from 1.")
             packed.append((int(batch[0]), _rows(model, grid, sequence, batch[1])))
         return Problem(model, grid, cells, packed, placed=source.grid is not None)
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        grid = grid if periodic is None else grid.replace(periodic=periodic)
+        cells = source.cells(source.whole)
+        packed: list[tuple[int, np.ndarray]] = []
+        for sequence, batch in enumerate(batches):
+            is_pair = isinstance(batch, tuple | list) and len(batch) == 2
+            if not (is_pair and isinstance(batch[0], Real) and 1 <= int(batch[0]) == batch[0]):
+                raise InvalidError("Give each batch as (first_iteration, table), counting from 1.")
+            packed.append((int(batch[0]), _rows(model, grid, sequence, batch[1])))
+        return Problem(model, grid, cells, packed, placed=source.grid is not None)
+=======
+        grid = grid if periodic is None else grid.replace(periodic=periodic)
+        cells = source.cells(source.whole)
+        problem = Problem(model, grid, cells, [], [], placed=source.grid is not None)
+        state = vectors.described(model.state, model.missing_state)
+        given = [(_timing(it, number, invalid), it[1]) for number, it in enumerate(batches)]
+        assigned = [(_timing(it, 0, invalid)[0], it[1]) for it in assignments]
+        for (ack, on_invalid), values in sorted(given, key=lambda it: it[0][0].sequence):
+            if ack.is_assignment:
+                assigned.append((ack, values))
+                continue
+            table = _table(model, grid, values)
+            rows = packed(model, grid, ack.sequence, table, on_invalid)
+            problem.sizes.append((ack.sequence, table.num_rows))
+            problem.batches.append((ack.first_iteration, ack.lifetime, rows))
+        for ack, values in sorted(assigned, key=lambda it: it[0].sequence):
+            new = assigned_cells(values, state, model.attributes, source.shape, source.grid)
+            problem.assignments.append((ack.first_iteration, new.cells(new.whole)))
+        return problem
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
-    def dataset(self, cells: np.ndarray, iteration: int, statistics: list[list[int]]) -> xr.Dataset:
-        """The result as a Dataset. `statistics` has each iteration's sums, in quanta."""
+    def statistic_values(self, given: Mapping[str, float]) -> list[float]:
+        """A value for each of the model's statistics, from those that a user gave by name."""
+        for name, value in given.items():
+            if name not in self.model.statistics or not isinstance(value, Real):
+                known = ", ".join(self.model.statistics) or "none"
+                raise InvalidError(
+                    f"`statistics` takes a number for each of the model's statistics ({known}), "
+                    f"not {name}={value!r}."
+                )
+        return [float(given.get(name, 0)) for name in self.model.statistics]
+
+    def dataset(
+        self,
+        cells: np.ndarray,
+        iteration: int,
+        statistics: list[list[float]],
+        diagnoses: np.ndarray,
+    ) -> xr.Dataset:
+        """The result as a Dataset. `statistics` has each iteration's sums."""
         axes, model = AXES[-cells.ndim :], self.model
         fields = {
-            name: (axes, cells[name].copy(), model.attributes.get(name)) for name in model.state
+            name: (axes + members, cells[name].copy(), model.attributes.get(name))
+            for name, members in vectors.member_dimensions(model.state).items()
         }
+<<<<<<< HEAD
         totals = {
             name: [float(row[column]) * float(fold.quantum) for row in statistics]
             for column, (name, fold) in enumerate(model.statistics.items())
@@ -68,8 +127,28 @@ class Problem:
         sizes = dict(zip(axes, cells.shape, strict=True))
         coordinates = as_coordinates(self.grid.to_metadata(), sizes) if self.placed else {}
         return xr.Dataset(fields, coordinates, {"iteration": iteration, "statistics": totals})
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        totals = {
+            name: [row[column] * fold.quantum for row in statistics]
+            for column, (name, fold) in enumerate(model.statistics.items())
+        }
+        coordinates = as_coordinates(self.grid.to_metadata()) if self.placed else {}
+        return xr.Dataset(fields, coordinates, {"iteration": iteration, "statistics": totals})
+=======
+        totals = {name: [row[at] for row in statistics] for at, name in enumerate(model.statistics)}
+        sizes = dict(zip(self.grid.axes, self.grid.shape, strict=True))
+        coordinates = as_coordinates(self.grid.to_metadata(), sizes) if self.placed else {}
+        coordinates["iteration"] = iteration
+        attributes = {"iteration": iteration, "statistics": totals}
+        if model.diagnostics:
+            attributes["diagnostics"] = [
+                diagnostics.of_batch(model.diagnostics, diagnoses, *size) for size in self.sizes
+            ]
+        return xr.Dataset(fields, coordinates, attributes)
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
 
+<<<<<<< HEAD
 def _rows(model: Model, grid: Grid, sequence: int, observations: Any) -> np.ndarray:
     body = tables.joined(tables.encode(observations, model.observation, grid))
     is_parquet = body[:4] == b"PAR1"
@@ -82,32 +161,37 @@ def _rows(model: Model, grid: Grid, sequence: int, observations: Any) -> np.ndar
         raise InvalidError(f"Batch {sequence} is damaged: {error}") from error
     rows = np.zeros(table.num_rows, record_dtype({"_origin": "u8"} | model.observation))
     rows["_origin"] = (sequence << ROW_BITS) + np.arange(len(rows))
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+def _rows(model: Model, grid: Grid, sequence: int, observations: Any) -> np.ndarray:
+    body = tables.joined(tables.encode(observations, list(model.observation), grid))
+    is_parquet = body[:4] == b"PAR1"
+    table = (
+        pq.read_table(pa.BufferReader(body)) if is_parquet else pa.ipc.open_stream(body).read_all()
+    )
+    rows = np.zeros(table.num_rows, record_dtype({"_origin": "u8"} | model.observation))
+    rows["_origin"] = (sequence << ROW_BITS) + np.arange(len(rows))
+=======
+def _timing(batch: Any, position: int, invalid: str) -> tuple[Ack, str]:
+    """The acknowledgment that a cluster gave or would give a batch, and its rule for bad rows."""
+    first, _, *rest = batch if isinstance(batch, tuple | list) and len(batch) > 1 else (None, None)
+    if isinstance(first, Ack) and not rest:
+        return first, "drop" if first.dropped else invalid
+    counts = [first, *(it for it in rest if it is not None)]
+    if len(rest) > 1 or not all(
+        isinstance(it, Real) and not it < 1 and it % 1 == 0 for it in counts
+    ):
+        raise InvalidError(
+            "Give each batch as (first_iteration, table), counting from 1; as (first_iteration, "
+            "table, lifetime); or as (ack, table)."
+        )
+    numbers = [int(it) for it in counts]
+    return Ack("", position, numbers[0], 0, numbers[1] if numbers[1:] else None), invalid
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
-    def require(good: np.ndarray, column: str, complaint: str) -> None:
-        if not good.all():
-            raise InvalidError(
-                f"In row {good.argmin()} of batch {sequence}, `{column}` {complaint}."
-            )
 
-    for name, dtype in model.observation.items():
-        if name not in table.column_names:
-            if name in AXES[: -len(grid.shape)]:
-                continue
-            raise InvalidError(f"Batch {sequence} has no column `{name}`.")
-        if table.column_names.count(name) > 1:
-            raise InvalidError(f"Batch {sequence} has two columns named `{name}`.")
-        values = table[name].to_numpy()
-        if values.dtype.kind not in ("iuf" if dtype.startswith("f") else "iu"):
-            raise InvalidError(f"`{name}` in batch {sequence} is {values.dtype}, not {dtype}.")
-        with np.errstate(over="ignore"):
-            rows[name] = values
-        fits = np.isfinite(rows[name]) if dtype.startswith("f") else rows[name] == values
-        require(fits, name, f"is missing, not finite or beyond {dtype}")
-        if name in AXES:
-            precise = np.abs(rows[name].astype("f8") - values) <= MAX_POSITION_ERROR
-            require(precise, name, f'is too far out for {dtype}; declare it "f8" in the model')
-    missing = 3 - len(grid.shape)
-    ends = [n if wraps else n - 1 for n, wraps in zip(grid.shape, grid.periodic, strict=True)]
-    for axis, end in zip(AXES, [0] * missing + ends, strict=True):
-        require((rows[axis] >= 0) & (rows[axis] <= np.float64(end)), axis, "is off the grid")
-    return rows
+def _table(model: Model, grid: Grid, observations: Any) -> pa.Table:
+    fields = vectors.flattened(model.observation)
+    body = tables.joined(tables.encode(observations, list(fields), grid))
+    if body[:4] == b"PAR1":
+        return pq.read_table(pa.BufferReader(body))
+    return pa.ipc.open_stream(body).read_all()

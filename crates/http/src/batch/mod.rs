@@ -5,6 +5,7 @@ mod isolation;
 mod packer;
 #[cfg(test)]
 mod tests;
+mod times;
 
 use std::fmt;
 
@@ -29,6 +30,20 @@ pub struct Target {
     pub dimensions: usize,
     /// The model's observation fields.
     pub schema: Schema,
+    /// What to do with a row that has an unusable value.
+    pub invalid: InvalidRows,
+}
+
+/// What happens to a table that has rows with unusable values.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum InvalidRows {
+    /// The whole table is refused.
+    #[default]
+    Raise,
+    /// Each such row becomes a [gap](stratus_grid::RowFormat::is_gap), and is counted under its
+    /// first defect.
+    Drop,
 }
 
 /// Why a table was refused.
@@ -41,7 +56,7 @@ pub enum Refusal {
     #[error("{0}; send it as several smaller batches")]
     TooLarge(String),
     /// Some of the table's values are unusable.
-    #[error("the batch was refused whole: {}; mend or drop those rows", list(.0))]
+    #[error("the batch was refused whole: {}; mend those rows, or send it with invalid=\"drop\"", list(.0))]
     BadRows(Vec<BadRows>),
 }
 
@@ -69,7 +84,7 @@ enum Defect {
 /// A hostile `body` can make the readers panic or exhaust memory, so a node uses a [`Decoder`].
 pub fn decode(target: &Target, body: Bytes) -> Result<Vec<u8>, Refusal> {
     let mut packed = Vec::new();
-    decode_in_stripes(target, body, |rows| packed.extend_from_slice(rows)).map(|()| packed)
+    decode_in_stripes(target, body, |rows| packed.extend_from_slice(rows)).map(|_| packed)
 }
 
 /// The fingerprint that a node gives the table's rows. It is decoded in this process.
@@ -78,11 +93,12 @@ pub fn fingerprint(target: &Target, body: Bytes) -> Result<u64, Refusal> {
 }
 
 /// Passes rows to `emit`, a few at a time. Discard them if this function returns an error.
+/// Returns why rows were dropped.
 fn decode_in_stripes(
     target: &Target,
     body: Bytes,
     mut emit: impl FnMut(&[u8]),
-) -> Result<(), Refusal> {
+) -> Result<Vec<BadRows>, Refusal> {
     let mut table = formats::open(target, body)?;
     let mut packer = packer::Packer::new(target, &table.schema)?;
     table.parts.try_for_each(|part| packer.push(&part?, &mut emit))?;

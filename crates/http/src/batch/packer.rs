@@ -1,15 +1,16 @@
 //! Casts columns to the model's types and interleaves them into rows, counting what is wrong.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use arrow_array::cast::AsArray;
 use arrow_array::types::*;
 use arrow_array::{Array, RecordBatch};
 use arrow_schema::{DataType, Schema};
 use num_traits::AsPrimitive;
-use stratus_grid::{Dtype, Field};
+use stratus_grid::{Dtype, Field, RowFormat};
 
-use super::{BadRows, Defect, Refusal, Target};
+use super::times::{in_seconds, is_date};
+use super::{BadRows, Defect, InvalidRows, Refusal, Target};
 
 /// The rows packed at a time. Each column is a pass over them, so they should fit in the CPU cache.
 const STRIPE_ROWS: usize = 4096;
@@ -32,6 +33,8 @@ struct Slots<'a> {
     row_bytes: usize,
     offset: usize,
     dtype: Dtype,
+    /// What a null or a NaN is stored as, if the field may be missing.
+    missing: Option<&'static [u8]>,
     /// For a position, the end of its axis.
     end: Option<f64>,
 }
@@ -60,38 +63,53 @@ impl<'a> Packer<'a> {
         Ok(())
     }
 
-    pub fn finish(self) -> Result<(), Refusal> {
-        if self.defects.is_empty() {
-            return Ok(());
-        }
+    /// Returns why rows were dropped.
+    pub fn finish(self) -> Result<Vec<BadRows>, Refusal> {
+        let is_accepted = self.defects.is_empty() || self.target.invalid == InvalidRows::Drop;
         let bad_rows = self.defects.into_iter().map(|((field, reason), (rows, first_row))| {
             BadRows { reason, column: self.target.schema.0[field].name.clone(), rows, first_row }
         });
-        Err(Refusal::BadRows(bad_rows.collect()))
+        if is_accepted { Ok(bad_rows.collect()) } else { Err(Refusal::BadRows(bad_rows.collect())) }
     }
 
     fn push_stripe(&mut self, stripe: &RecordBatch) {
-        let Target { grid, schema, .. } = self.target;
-        let row_bytes = schema.bytes();
+        let Target { grid, schema, invalid, .. } = self.target;
+        let (row_bytes, mut dropped) = (schema.bytes(), BTreeSet::new());
         // A column that the table leaves out is never written, so it stays zero.
+        if *invalid == InvalidRows::Drop {
+            self.stripe.clear();
+        }
         self.stripe.resize(stripe.num_rows() * row_bytes, 0);
         for (index, (field, offset)) in schema.offsets().enumerate() {
             let Some(column) = stripe.column_by_name(&field.name) else { continue };
             let end = (index < 3).then(|| grid.shape()[index] - u32::from(!grid.periodic()[index]));
             let rows = &mut self.stripe;
-            let slots =
-                Slots { rows, row_bytes, offset, dtype: field.dtype, end: end.map(f64::from) };
-            slots.fill(column, &mut |row, defect| {
+            let missing = field.dtype.missing().filter(|_| field.may_be_missing);
+            let slots = Slots {
+                rows,
+                row_bytes,
+                offset,
+                dtype: field.dtype,
+                missing,
+                end: end.map(f64::from),
+            };
+            slots.fill(&in_seconds(column, field.dtype), &mut |row, defect| {
+                if *invalid == InvalidRows::Drop && !dropped.insert(row) {
+                    return;
+                }
                 let row = (self.rows_before + row) as u64;
                 self.defects.entry((index, defect)).or_insert((0, row)).0 += 1;
             });
+        }
+        for row in dropped {
+            self.stripe[row * row_bytes..][..row_bytes].fill(RowFormat::GAP_BYTE);
         }
         self.rows_before += stripe.num_rows();
     }
 }
 
 fn check_column(field: &Field, implied: bool, columns: &Schema) -> Result<(), Refusal> {
-    let Field { name, dtype } = field;
+    let Field { name, dtype, .. } = field;
     let mut named = columns.fields().iter().filter(|column| column.name() == name);
     let floating = matches!(dtype, Dtype::F4 | Dtype::F8);
     let problem = match (named.next().map(|column| column.data_type()), named.next()) {
@@ -102,6 +120,11 @@ fn check_column(field: &Field, implied: bool, columns: &Schema) -> Result<(), Re
         }
         (_, Some(_)) => format!("the table has two columns named '{name}'"),
         (Some(found), _) if found.is_integer() || found.is_floating() && floating => return Ok(()),
+        (Some(DataType::Duration(_)), _) => return Ok(()),
+        (Some(found), _) if is_date(found) && dtype.bytes() == 8 => return Ok(()),
+        (Some(found), _) if is_date(found) => format!(
+            "the column '{name}' has dates, which become seconds since 1970; declare it f8 or i8"
+        ),
         (Some(found), _) => {
             let needed = if floating { "numbers" } else { "integers" };
             format!("the column '{name}' has type {:.100}, and needs {needed}", found.to_string())
@@ -168,6 +191,12 @@ impl Slots<'_> {
         let max_error = self.end.map_or(f64::INFINITY, |_| MAX_POSITION_ERROR);
         let rows = self.rows.chunks_exact_mut(self.row_bytes);
         for (index, (row, &value)) in rows.zip(column.values()).enumerate() {
+            if let Some(nan) =
+                self.missing.filter(|_| column.is_null(index) || value.as_().is_nan())
+            {
+                row[self.offset..][..BYTES].copy_from_slice(nan);
+                continue;
+            }
             match convert(value) {
                 _ if column.is_null(index) => note(index, Defect::Null),
                 Some((_, stored)) if !allowed.contains(&stored) => note(index, Defect::OffGrid),

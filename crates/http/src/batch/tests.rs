@@ -17,7 +17,8 @@ fn target(dtype: Dtype) -> Target {
     Target {
         grid: Grid::new([1, 10, 20], [false, false, true]).unwrap(),
         dimensions: 2,
-        schema: Schema(fields.map(|(name, dtype)| Field { name: name.into(), dtype }).into()),
+        invalid: InvalidRows::Raise,
+        schema: Schema(fields.map(|(name, dtype)| Field::new(name, dtype)).into()),
     }
 }
 
@@ -92,7 +93,7 @@ fn bad_rows_are_counted_by_column_and_reason() {
         "the batch was refused whole: 'y' is off the grid in row 3 and 1 more; \
          'x' is not finite (NaN or infinite) in row 4; 't' is null in row 1 and 1 more; \
          't' is not finite (NaN or infinite) in row 2; \
-         't' is too large for the model's type in row 3; mend or drop those rows"
+         't' is too large for the model's type in row 3; mend those rows, or send it with invalid=\"drop\""
     );
 }
 

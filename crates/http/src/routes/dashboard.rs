@@ -34,6 +34,7 @@ const FILES: &[(&str, &str, &str)] = &[
     asset!("nodes.js", "text/javascript"),
     asset!("page.js", "text/javascript"),
     asset!("slice.js", "text/javascript"),
+    asset!("statistics.js", "text/javascript"),
     asset!("style.css", "text/css"),
 ];
 

@@ -8,17 +8,26 @@
 //!   y and x (two i32) at which this region sees its nearest cell. It appends [records](record)
 //!   to the log at `OUTPUT`, calls `flush(end)` and starts again whenever it has passed
 //!   `LOG_LIMIT`, and returns the log's end.
-//! - `aggregate` runs the cells from `FIRST` to `END` and packs them at `OUTPUT`. `ITEMS` holds
+//! - `aggregate` runs the cells from `FIRST` on, over `EXTENT`, and packs them at `OUTPUT`. Its
+//!   window repeats the grid's edges beyond them, so it clamps no index.
+//!   `ITEMS` holds
 //!   each cell's totals as f64; for an ordered model, the address where each cell's transitions
-//!   start, and where the last end, as i64.
+//!   start, and where the last end, as i64. To add to the statistics, it appends records to the log
+//!   at `LOG`, and calls `flush(end)` for all of them.
+//!
+//! A model with diagnostics also exports `diagnose`. It takes items as `trigger` does, and writes each
+//! one's diagnostics at `OUTPUT`, followed by a 1 for each that it gave. It returns `OUTPUT`.
+//!
+//! `trigger` and `diagnose` may call `row(item)`, which gives the item's row number in its batch.
 //!
 //! Its custom section `stratus` holds the [`VERSION`] that it was compiled for, as a u32.
 //!
 //! `trigger` may call `interpolate(first, count)`, for 1, 2 or 4 consecutive fields of the state
-//! that have one type and take at most 16 bytes (integers go singly). It returns the address of
+//! that have one type and take at most 16 bytes (integers go singly), or for a whole vector. It returns the address of
 //! those fields at each item's position, as f64.
 //!
-//! Either function may call `fail(fault, site, z, y, x)`, which does not return.
+//! Either function may call `fail(fault, site, z, y, x)`, which does not return, and
+//! [`linear_algebra`](super::linear_algebra).
 
 use crate::model::MAX_REACH;
 
@@ -26,7 +35,7 @@ use crate::model::MAX_REACH;
 pub(super) type Word = [u8; 8];
 
 /// Must be raised at every change to this contract. A module of another version is refused.
-pub(super) const VERSION: u32 = 2;
+pub(super) const VERSION: u32 = 3;
 
 /// The most items in one call of `trigger`.
 pub(super) const MAX_ITEMS: usize = 64;
@@ -44,7 +53,7 @@ pub(super) mod slot {
     pub const REGION_HIGH: usize = 14;
     /// A trigger uses only the z of this.
     pub const FIRST: usize = 17;
-    pub const END: usize = 20;
+    pub const EXTENT: usize = 20;
     pub const COUNT: usize = 23;
     pub const ITEMS: usize = 24;
     pub const OUTPUT: usize = 25;
@@ -53,9 +62,15 @@ pub(super) mod slot {
     pub const ARENA: usize = 27;
     pub const WINDOW_ROW_BYTES: usize = 29;
     /// The middle of a table that gives, for each plane near the current one, the address that
-    /// its cell at y = x = 0 would have, modulo 2^32.
+    /// its cell at y = x = 0 would have, modulo 2^32. For an aggregate, it is the address of the
+    /// cell at the y and x of `FIRST`.
     pub const PLANES: usize = 30 + super::MAX_REACH as usize;
-    pub const SLOTS: usize = PLANES + super::MAX_REACH as usize + 1;
+    /// Where the log starts.
+    pub const LOG: usize = PLANES + super::MAX_REACH as usize + 1;
+    pub const SUBSTEP: usize = LOG + 1;
+    pub const SEED: usize = LOG + 2;
+    /// The frame ends with each statistic of the iteration before, as an f64.
+    pub const STATISTICS: usize = LOG + 8;
 }
 
 /// A record is some 64-bit words. The first is `kind | site << 8 | item << 32`.

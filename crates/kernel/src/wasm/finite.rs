@@ -1,5 +1,5 @@
-//! Checks that new cells are finite. The bits of a NaN differ between processors, so no NaN may
-//! reach the state.
+//! Checks that new cells are finite. The bits of a NaN differ between processors, so a NaN may reach
+//! only a field that declares missing values, and is given fixed bits there.
 
 use stratus_grid::{Dtype, Schema};
 
@@ -9,21 +9,33 @@ const CHUNK_CELLS: usize = 256;
 pub(super) struct FiniteCheck {
     /// For each 32-bit word of a chunk, the exponent bits that it holds.
     exponents: Vec<u32>,
+    state: Schema,
+}
+
+/// The exponent bits in eight bytes of values. A value is finite unless it has all of its own.
+pub(super) fn exponent_bits(dtype: Dtype) -> u64 {
+    match dtype {
+        Dtype::F4 => 0x7f80_0000_7f80_0000,
+        Dtype::F8 => 0x7ff0_0000_0000_0000,
+        Dtype::I4 | Dtype::I8 => 0,
+    }
 }
 
 impl FiniteCheck {
     pub fn new(state: &Schema) -> FiniteCheck {
-        let cell = state.0.iter().flat_map(|field| match field.dtype {
-            Dtype::F4 => &[0x7f80_0000][..],
-            Dtype::F8 => &[0, 0x7ff0_0000],
-            Dtype::I4 => &[0],
-            Dtype::I8 => &[0, 0],
+        let cell = state.0.iter().flat_map(|field| {
+            let bits = exponent_bits(field.dtype);
+            [bits as u32, (bits >> 32) as u32].into_iter().take(field.dtype.bytes() / 4)
         });
-        FiniteCheck { exponents: Vec::from_iter(cell.copied()).repeat(CHUNK_CELLS) }
+        FiniteCheck { exponents: Vec::from_iter(cell).repeat(CHUNK_CELLS), state: state.clone() }
     }
 
-    pub fn passes(&self, cells: &[u8]) -> bool {
-        cells.chunks(4 * self.exponents.len()).all(|chunk| all_finite(chunk, &self.exponents))
+    /// Whether every value is finite or missing. Missing values are normalised.
+    pub fn passes(&self, cells: &mut [u8]) -> bool {
+        let mut chunks = cells.chunks_mut(4 * self.exponents.len());
+        chunks.all(|chunk| {
+            all_finite(chunk, &self.exponents) || self.state.normalise(chunk).is_none()
+        })
     }
 }
 

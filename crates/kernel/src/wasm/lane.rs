@@ -26,6 +26,20 @@ pub(super) fn round(value: f64) -> Option<i64> {
     (value.abs() < i64::MAX as f64).then(|| value.round_ties_even() as i64)
 }
 
+/// Adds up to 2,048 floats to a count of quanta, unless one does not fit an i64.
+#[multiversion::multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
+pub(super) fn add_rounded(count: &mut i128, quantum: f64, values: &[u64]) -> Option<()> {
+    let mut quanta = values.iter().map(|&bits| f64::from_bits(bits) / quantum);
+    let add = |(sum, are_small): (i64, bool), it: f64| {
+        (sum.wrapping_add(round_small(it)), are_small & (it.abs() < SMALL))
+    };
+    *count += match quanta.clone().fold((0, true), add) {
+        (sum, true) => sum.into(),
+        _ => quanta.try_fold(0, |sum, it| Some(sum + i128::from(round(it)?)))?,
+    };
+    Some(())
+}
+
 /// If so, multiplying by the inverse gives the same bits as dividing by the quantum.
 pub(super) fn is_power_of_two(quantum: f64) -> bool {
     quantum.to_bits() << 12 == 0

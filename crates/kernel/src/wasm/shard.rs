@@ -1,5 +1,6 @@
 //! The encoding of a shard's totals: the region's [lanes](super::lane) in C order, then the
-//! statistics, then any carries. All are little-endian.
+//! statistics, then any carries. All are little-endian. The lane and the carries of an exact
+//! sum are floats, which add up to it.
 
 use stratus_grid::{Cell, Region};
 
@@ -23,7 +24,7 @@ impl<'a> Shard<'a> {
         let (lanes, rest) =
             totals.0.split_at_checked(lane_bytes(model, region)?).ok_or_else(mismatch)?;
         let (statistics, rest) =
-            rest.split_at_checked(16 * model.statistics.len()).ok_or_else(mismatch)?;
+            rest.split_at_checked(16 * model.statistic_words()).ok_or_else(mismatch)?;
         let (carries, []) = rest.as_chunks() else { return Err(mismatch()) };
         Ok(Shard {
             region: *region,
@@ -67,7 +68,7 @@ pub(super) struct ShardWriter {
 
 impl ShardWriter {
     pub fn new(model: &Model, region: &Region) -> Result<ShardWriter, Failure> {
-        let bytes = Vec::with_capacity(lane_bytes(model, region)? + 16 * model.statistics.len());
+        let bytes = Vec::with_capacity(lane_bytes(model, region)? + 16 * model.statistic_words());
         Ok(ShardWriter { bytes, carries: Vec::new() })
     }
 

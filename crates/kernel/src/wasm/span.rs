@@ -24,6 +24,33 @@ pub(super) fn around(grid: &Grid, region: &Region, margin: Margin) -> [Range<i64
     })
 }
 
+/// Some of the input's cells, and what to add to their indices to get those that the region sees.
+pub(super) struct Piece<'a> {
+    pub cells: &'a Cells,
+    pub region: Region,
+    pub offset: [i64; 3],
+}
+
+impl Piece<'_> {
+    /// The indices at which the region sees this piece.
+    pub fn span(&self) -> [Range<i64>; 3] {
+        let Piece { region: Region { low, high }, offset, .. } = *self;
+        [0, 1, 2].map(|n| i64::from(low[n]) + offset[n]..i64::from(high[n]) + offset[n])
+    }
+}
+
+/// The parts of the input's state that lie within `margin` of its region. They may overlap.
+pub(super) fn pieces<'a>(input: &Input<'a>, margin: Margin) -> Vec<Piece<'a>> {
+    let mut pieces = Vec::new();
+    for image in input.grid.images(&input.region, margin) {
+        pieces.extend(input.state.iter().filter_map(|cells| {
+            let region = cells.region().intersect(&image.region)?;
+            Some(Piece { cells, region, offset: image.offset })
+        }));
+    }
+    pieces
+}
+
 /// Fails if a cell would have too many images, which does not depend on the region. Panics if the
 /// input's state has a gap, which is the caller's bug and must never be filled.
 pub(super) fn check_input(model: &Model, input: &Input<'_>) -> Result<(), Failure> {

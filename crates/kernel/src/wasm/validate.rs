@@ -86,7 +86,7 @@ fn is_offered(name: &str, kind: TypeRef) -> bool {
         ("__linear_memory", TypeRef::Memory(memory)) => memory.initial <= MAX_DATA_PAGES,
         ("__indirect_function_table", TypeRef::Table(table)) => table.initial <= MAX_TABLE_ENTRIES,
         ("__stack_pointer", TypeRef::Global(_)) => true,
-        ("flush" | "fail" | "interpolate", TypeRef::Func(_)) => true,
+        ("flush" | "fail" | "interpolate" | "linear_algebra" | "row", TypeRef::Func(_)) => true,
         (name, TypeRef::Func(_)) => math::NAMES.contains(&name),
         _ => false,
     }

@@ -1,7 +1,7 @@
 //! A simulation's batch and commit tables: the records of its batches and expired commits, kept on
 //! disk.
 //!
-//! They are three log-structured merge trees. New records are in the ledger. Those records are
+//! They are four log-structured merge trees. New records are in the ledger. Those records are
 //! *sealed* into a segment, which is sorted by key, and segments are merged so that the ledger
 //! lists only a few. A fork lists the same segments as its parent.
 //!
@@ -23,12 +23,14 @@ pub enum Table {
     Batches,
     /// A commit's record, by its iteration.
     Commits,
+    /// The readings of the probes, by iteration.
+    Readings,
 }
 
 /// The sealed records of one simulation.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LsmTables {
-    tables: [Segments; 3],
+    tables: [Segments; 4],
     /// Batches with lower sequences are sealed, and are no longer in the ledger.
     pub batches_end: u64,
     /// Commits before this one are sealed.
@@ -74,6 +76,8 @@ pub enum LsmChange {
     SealBatches { sequences: Range<u64>, ids: NewSegment, batches: NewSegment },
     /// Takes these expired commits out of the ledger.
     SealCommits { iterations: Range<Iteration>, commits: NewSegment },
+    /// Takes the readings of these commits out of the ledger.
+    SealReadings { iterations: Range<Iteration>, readings: NewSegment },
     /// Replaces two adjacent segments.
     Merge { table: Table, inputs: [FileId; 2], output: NewSegment },
 }
@@ -83,7 +87,7 @@ pub type NewSegment = (Segment, Vec<NewFile>);
 
 impl Table {
     /// Every table.
-    pub const ALL: [Table; 3] = [Table::Ids, Table::Batches, Table::Commits];
+    pub const ALL: [Table; 4] = [Table::Ids, Table::Batches, Table::Commits, Table::Readings];
 }
 
 impl Index<Table> for LsmTables {
@@ -179,12 +183,19 @@ impl Segments {
     ///
     /// Merging an inherited segment would copy it, so `limit` applies separately to inherited
     /// segments, which only a fork of a fork can exceed.
-    pub(crate) fn next_merge(&self, limit: usize) -> Option<[&Segment; 2]> {
+    pub(crate) fn next_merge(&self, table: Table, limit: usize) -> Option<[&Segment; 2]> {
         let (inherited, own) = self.all.split_at(self.inherited);
         let candidates = [own, inherited].into_iter().find(|it| it.len() > limit)?;
         let ratio =
             |pair: &&[Segment]| pair[0].visible_bytes() as f64 / pair[1].visible_bytes() as f64;
-        let pair = candidates.windows(2).min_by(|a, b| ratio(a).total_cmp(&ratio(b)))?;
+        // A new probe makes the rows larger. Pages have equal ranges of keys, so a segment with rows
+        // of very different sizes could have huge pages.
+        let row_bytes = |segment: &Segment| u128::from(segment.bytes) / width(&segment.keys);
+        let is_alike = |pair: &&[Segment]| {
+            table != Table::Readings || row_bytes(&pair[0]) == row_bytes(&pair[1])
+        };
+        let pair =
+            candidates.windows(2).filter(is_alike).min_by(|a, b| ratio(a).total_cmp(&ratio(b)))?;
         Some([&pair[0], &pair[1]])
     }
 
@@ -218,9 +229,10 @@ impl Simulation {
 
     /// Drops the records of sealed commits, except those that can still be read.
     pub(crate) fn drop_sealed_commits(&mut self) {
-        let Simulation { history, lsm, tags, leases, .. } = self;
-        let is_kept = |k: &Iteration| leases.contains_key(k) || tags.values().any(|it| it == k);
-        history.retain(|k, _| *k >= lsm.commits_end || is_kept(k));
+        let mut history = std::mem::take(&mut self.history);
+        let is_kept = |k: &Iteration| self.leases.contains_key(k) || self.is_pinned(*k);
+        history.retain(|k, _| *k >= self.lsm.commits_end || is_kept(k));
+        self.history = history;
     }
 }
 
@@ -251,9 +263,14 @@ impl Ledger {
                     sim.lsm[Table::Batches].all.push(batches.0);
                     sim.lsm.batches_end = sequences.end;
                     sim.recent_batches.retain(|_, ack| ack.sequence >= sequences.end);
+<<<<<<< HEAD
                     if sim.is_counted_in_full() {
                         sim.recount();
                     }
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+=======
+                    sim.count_batches();
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
                 }
             }
             LsmChange::SealCommits { iterations, commits } => {
@@ -268,6 +285,14 @@ impl Ledger {
                         sim.recount();
                     }
                     sim.drop_sealed_commits();
+                }
+            }
+            LsmChange::SealReadings { iterations, readings } => {
+                if self.simulations[&id].readings.keys().next() == Some(&iterations.start) {
+                    self.add_files(&Vec::from_iter(&readings.1))?;
+                    let sim = self.simulation_mut(id)?;
+                    sim.lsm[Table::Readings].all.push(readings.0);
+                    sim.readings = sim.readings.split_off(&iterations.end);
                 }
             }
             LsmChange::Merge { table, inputs, output } => {

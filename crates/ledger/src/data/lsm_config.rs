@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::settings::MAX_SEALED_COMMITS;
+use super::settings::{MAX_SEALED_COMMITS, SEAL_READING_BYTES};
 use crate::{Iteration, Segment, Simulation, Table};
 
 /// When records are sealed and merged. Nodes need not agree on these.
@@ -13,7 +13,7 @@ pub struct LsmConfig {
     /// Batches are also sealed when this many have begun to take part, which leaves few in an idle
     /// simulation, and few for a fork to copy.
     pub seal_begun_batches: usize,
-    /// Expired commits are sealed when the ledger has this many.
+    /// Expired commits are sealed when the ledger has this many, and so are commits' readings.
     pub seal_commits: u64,
     /// The size of a page of ids, which is read to check one id. Other pages are larger.
     pub page_bytes: u64,
@@ -50,13 +50,23 @@ impl LsmConfig {
     /// The commits to seal.
     pub fn due_commits(&self, sim: &Simulation) -> Option<Range<Iteration>> {
         let start = sim.lsm.commits_end;
-        let end = sim.oldest().min(start + MAX_SEALED_COMMITS);
+        let restored = sim.restoring.as_ref().filter(|it| !it.is_loaded).map(|it| it.commits_end);
+        let end = sim.oldest().min(start + MAX_SEALED_COMMITS).min(restored.unwrap_or(u64::MAX));
         (end - start >= self.seal_commits).then_some(start..end)
+    }
+
+    /// The commits whose readings to seal. They have the same probes.
+    pub fn due_readings(&self, sim: &Simulation) -> Option<Range<Iteration>> {
+        let is_due = sim.readings.len() as u64 >= self.seal_commits
+            || sim.unsealed_reading_bytes() >= SEAL_READING_BYTES;
+        let (&start, first) = sim.readings.first_key_value().filter(|_| is_due)?;
+        let alike = sim.readings.values().take_while(|it| it.len() == first.len());
+        Some(start..start + alike.count() as u64)
     }
 
     /// The segments to merge.
     pub fn due_merge(&self, sim: &Simulation) -> Option<(Table, [Segment; 2])> {
-        let of = |table| Some((table, sim.lsm[table].next_merge(self.max_segments)?));
+        let of = |table| Some((table, sim.lsm[table].next_merge(table, self.max_segments)?));
         Table::ALL.into_iter().find_map(of).map(|(table, inputs)| (table, inputs.map(Clone::clone)))
     }
 }

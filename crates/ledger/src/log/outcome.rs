@@ -18,7 +18,7 @@ pub enum Applied {
     Done,
     /// A simulation.
     Simulation(SimId),
-    /// A committed iteration.
+    /// An iteration.
     Iteration(Iteration),
     /// A batch is durable.
     Ack(Ack),

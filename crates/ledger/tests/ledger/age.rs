@@ -42,7 +42,8 @@ impl Forecast {
         });
         let plan = stratus_planner::plan(&definition.problem("a", &Vec::from_iter(nodes))).unwrap();
         let (pieces, module) = (plan.assignments.len(), forecast.file());
-        let create = Command::Create { name: "forecast".into(), definition, module, plan };
+        let create =
+            Command::Create { name: "forecast".into(), definition, module, plan, restore: None };
         let Ok(Applied::Simulation(sim)) = forecast.cluster.command(create) else { panic!() };
         for piece in 0..pieces {
             let (digest, acked_by) = (<_>::default(), forecast.acked_by());
@@ -60,7 +61,7 @@ impl Forecast {
         self.cluster.ledger().members.iter().map(|it| it.node_incarnation()).collect()
     }
 
-    fn upload_id(&mut self) -> ParcelId {
+    pub fn upload_id(&mut self) -> ParcelId {
         self.uploads += 1;
         ParcelId { origin: self.acked_by()[0].incarnation, serial: self.uploads }
     }
@@ -76,12 +77,19 @@ impl Forecast {
 
     pub fn record(&mut self, id: String, checked_below: u64) -> Command {
         let batch =
+<<<<<<< HEAD
             NewBatch { id, rows: 250_000, fingerprint: u64::MAX, is_resent: false, rivals: None };
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        let batch = NewBatch { id, rows: 250_000, fingerprint: u64::MAX, is_resent: false };
+=======
+            NewBatch { id, rows: 250_000, dropped: 0, fingerprint: u64::MAX, is_resent: false };
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         let (sim, parcel, acked_by) = (self.sim, self.upload_id(), self.acked_by());
         Command::AddParcel(Manifest {
             sim,
             parcel,
             batches: vec![batch],
+            booking: Default::default(),
             checked_below,
             acked_by,
             sender: None,
@@ -110,15 +118,45 @@ impl Forecast {
         let outcomes = self.cluster.append(&self.cluster.entry(Vec::new(), commands));
         assert!(outcomes.iter().all(Result::is_ok));
 
+<<<<<<< HEAD
         let (run, commit) = (self.cluster.ledger().head(sim).unwrap().0, self.commit_everywhere());
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        let (run, head) = self.cluster.ledger().head(sim).unwrap();
+        let everywhere = || self.acked_by().iter().map(|it| it.node).collect();
+        let blocks = 0..self.cluster.ledger().plan_of(head).unwrap().assignments.len();
+        let summary = Summary { statistics: vec![1 << 60; 3], ..Summary::default() };
+        let commit = Commit {
+            summary,
+            busiest_ms: 2000,
+            exceptions: blocks.map(|at| (at, everywhere())).collect(),
+            block_digests: Vec::new(),
+        };
+=======
+        let (run, head) = self.cluster.ledger().head(sim).unwrap();
+        let everywhere = || self.acked_by().iter().map(|it| it.node).collect();
+        let blocks = 0..self.cluster.ledger().plan_of(head).unwrap().assignments.len();
+        let summary = Summary { statistics: vec![1 << 60; 3], ..Summary::default() };
+        let commit = Commit {
+            summary,
+            busiest_ms: 2000,
+            exceptions: blocks.map(|at| (at, everywhere())).collect(),
+            block_digests: Vec::new(),
+            readings: vec![0; self.simulation().reading_bytes()].into(),
+        };
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         let iteration = |k| {
             let open = Decision::Open { run, chain_blocks: 0 };
             [open, Decision::StartIterations(run, k), Decision::Commit(run, commit.clone())]
         };
         let decisions = (until - ITERATIONS + 1..=until).flat_map(iteration).collect();
         self.cluster.append(&self.cluster.entry(decisions, Vec::new()));
+        self.update_tables();
+    }
+
+    /// Seals and merges all that is due.
+    pub fn update_tables(&mut self) {
         while let Some(change) = self.due_change() {
-            self.cluster.command(Command::UpdateLsm(sim, Box::new(change))).unwrap();
+            self.cluster.command(Command::UpdateLsm(self.sim, Box::new(change))).unwrap();
         }
     }
 
@@ -170,10 +208,9 @@ impl Forecast {
     }
 }
 
-fn definition(module_bytes: usize) -> Definition {
-    let fields = |names: &[&str]| {
-        Schema(names.iter().map(|&name| Field { name: name.into(), dtype: Dtype::F4 }).collect())
-    };
+pub fn definition(module_bytes: usize) -> Definition {
+    let fields =
+        |names: &[&str]| Schema(names.iter().map(|&name| Field::new(name, Dtype::F4)).collect());
     let model = Model {
         state: fields(&["t"]),
         observation: fields(&["z", "y", "x"]),
@@ -182,6 +219,10 @@ fn definition(module_bytes: usize) -> Definition {
         lifetime: Some(ITERATIONS),
         ordered: false,
         statistics: Vec::new(),
+        reads_statistics: false,
+        diagnostics: Schema::default(),
+        stages: None,
+        seed: 0,
         module: vec![1; module_bytes].into(),
         source: <_>::default(),
     };
@@ -189,6 +230,7 @@ fn definition(module_bytes: usize) -> Definition {
         grid: Grid::new([1, 1, 8], [false; 3]).unwrap(),
         model,
         stored_module: None,
+        keep_every: None,
         retention: 100,
         dimensions: 1,
         readers: Vec::new(),
@@ -211,9 +253,16 @@ fn assert_the_size_is_the_same_after_thirty_days(batches: u64) {
     );
     assert_eq!(forecast.simulation().next_sequence, 30 * CYCLES_IN_A_DAY * batches);
     assert_eq!(last_values, first_values);
+<<<<<<< HEAD
     assert!(last < first * 11 / 10, "{first} B grew to {last} B");
     // Two numbers gain a byte for each of two cycles' batches, and a few others do.
     assert!(last < first + 4 * batches as usize + 500, "{first} B grew to {last} B");
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+    assert!(last < first * 11 / 10, "{first} B grew to {last} B");
+=======
+    // Three numbers gain a byte for each of two cycles' batches, and a few others do.
+    assert!(last < first + 6 * batches as usize + 500, "{first} B grew to {last} B");
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     assert!(rewrites < 30.0, "merges write each record {rewrites} times");
 }
 
@@ -238,7 +287,8 @@ fn a_file_is_recorded_only_with_all_its_copies() {
         let mut module = forecast.file();
         module.acked_by.truncate(copies);
         let file = module.id;
-        let create = Command::Create { name, definition, module, plan: plan.clone() };
+        let create =
+            Command::Create { name, definition, module, plan: plan.clone(), restore: None };
         let outcome = forecast.cluster.command(create);
         assert_eq!(outcome.is_ok(), copies == 3, "{copies} copies gave {outcome:?}");
         assert_eq!(forecast.cluster.ledger().files.contains_key(&file), copies == 3);

@@ -75,6 +75,7 @@ impl Cluster {
             threads: 1,
             memory_bytes: 1 << 40,
             disk_bytes: 1 << 40,
+            version: String::new(),
             disk_works: true,
             holdings: Holdings { as_of: self.ledger().index, ..Holdings::default() },
         }))

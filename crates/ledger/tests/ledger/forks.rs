@@ -54,7 +54,7 @@ fn the_batches_in_a_forks_history_are_those_that_its_steps_take_whatever_its_lif
         for iteration in 51..260 {
             let takes_part = |ack: &&Ack| {
                 let first = ack.first_iteration;
-                (first..=child.definition.last_iteration(first)).contains(&iteration)
+                (first..=child.definition.last_iteration(ack.cohort())).contains(&iteration)
             };
             let listed = child.recent_batches.values().filter(takes_part).map(|it| it.sequence);
             let parcel_refs = child.live(iteration).flat_map(|(_, parcel_refs)| parcel_refs);

@@ -3,12 +3,20 @@
 #![allow(clippy::unwrap_used)]
 
 mod age;
+mod archive;
+mod assignments;
 mod calls;
 mod checkpoints;
 mod cluster;
 mod disk_space;
 mod feeds;
+mod footprints;
 mod forks;
 mod leases;
 mod members;
+<<<<<<< HEAD
 mod quotas;
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+=======
+mod probes;
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)

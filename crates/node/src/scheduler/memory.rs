@@ -1,4 +1,4 @@
-//! Reserves the workspaces of steps in the node's memory pool.
+//! Reserves the workspaces of steps in the node's memory pool. A compiler's process counts as one.
 //!
 //! A step learns its size only as it runs. Two steps that each waited for the other's memory would
 //! deadlock, so a step that does not fit is postponed instead: it frees all that it has, and the
@@ -30,7 +30,7 @@ const CLAIM_TIMEOUT: Duration = Duration::from_secs(3);
 const EVICTION_TIMEOUT: Duration = Duration::from_secs(2);
 const EVICTION_POLL_PERIOD: Duration = Duration::from_millis(1);
 
-pub(super) struct StepMemory {
+pub(crate) struct JobMemory {
     pool: Arc<MemoryPool>,
     cores: usize,
     steps: Mutex<Steps>,
@@ -56,20 +56,39 @@ struct Claim {
 
 /// The memory of one step. It is given back when this is dropped.
 pub(super) struct Workspace {
-    memory: Arc<StepMemory>,
+    memory: Arc<JobMemory>,
     owner: (i64, Account),
     reservation: Reservation,
     is_exempt: bool,
 }
 
+<<<<<<< HEAD
 impl StepMemory {
     pub fn new(pool: Arc<MemoryPool>, cores: usize) -> Arc<StepMemory> {
         Arc::new(StepMemory { pool, cores, steps: Mutex::default() })
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+impl StepMemory {
+    pub fn new(pool: Arc<MemoryPool>) -> Arc<StepMemory> {
+        Arc::new(StepMemory { pool, large_steps: Mutex::default() })
+=======
+impl JobMemory {
+    pub fn new(pool: Arc<MemoryPool>) -> Arc<JobMemory> {
+        Arc::new(JobMemory { pool, large_steps: Mutex::default() })
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     }
 
+<<<<<<< HEAD
     pub fn workspace(self: &Arc<Self>, class: i64, account: Account) -> Workspace {
         let reservation = self.pool.reservation(MemoryUse::Steps);
         Workspace { memory: self.clone(), owner: (class, account), reservation, is_exempt: true }
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+    pub fn workspace(self: &Arc<Self>, class: i64, account: Account) -> Workspace {
+        let reservation = self.pool.reservation(MemoryUse::Steps);
+        Workspace { memory: self.clone(), owner: (class, account), reservation }
+=======
+    pub(super) fn workspace(self: &Arc<Self>, owner: (i64, Account), of: MemoryUse) -> Workspace {
+        Workspace { memory: self.clone(), owner, reservation: self.pool.reservation(of) }
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     }
 
     /// Gives the caches time to free the memory that a step has just reserved. The node's thread
@@ -85,6 +104,10 @@ impl StepMemory {
 }
 
 impl Workspace {
+    pub fn capacity_bytes(&self) -> u64 {
+        self.memory.pool.capacity_bytes()
+    }
+
     /// Grows to at least `bytes`, or says why the step must end.
     pub fn grow_to(&mut self, bytes: u64) -> Result<(), Failure> {
         let held = self.reservation.bytes();
@@ -191,15 +214,13 @@ impl Drop for Workspace {
 
 #[cfg(test)]
 mod tests {
-    use stratus_protocol::Priority;
-
+    use super::super::fair_share::key;
     use super::super::fair_share::tests::step;
     use super::*;
 
     /// A step of `user` in a pool with a capacity of 3,000 bytes.
-    fn start(memory: &Arc<StepMemory>, class: i64, user: u64) -> Workspace {
-        let Priority::Step { account, .. } = step(class, user, user) else { unreachable!() };
-        memory.workspace(class, account)
+    fn start(memory: &Arc<JobMemory>, class: i64, user: u64) -> Workspace {
+        memory.workspace(key(step(class, user, user)), MemoryUse::Steps)
     }
 
     fn is_postponed(outcome: Result<(), Failure>) -> bool {
@@ -208,7 +229,13 @@ mod tests {
 
     #[test]
     fn a_step_fails_only_if_it_could_never_fit() {
+<<<<<<< HEAD
         let memory = StepMemory::new(MemoryPool::new(4000), 1);
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        let memory = StepMemory::new(MemoryPool::new(4000));
+=======
+        let memory = JobMemory::new(MemoryPool::new(4000));
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         let (mut first, mut second) = (start(&memory, 0, 1), start(&memory, 0, 2));
         first.grow_to(3000).unwrap();
         second.grow_to(90).unwrap();
@@ -218,7 +245,13 @@ mod tests {
 
     #[test]
     fn a_postponed_step_goes_before_another_users_next_step() {
+<<<<<<< HEAD
         let memory = StepMemory::new(MemoryPool::new(4000), 1);
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        let memory = StepMemory::new(MemoryPool::new(4000));
+=======
+        let memory = JobMemory::new(MemoryPool::new(4000));
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         let mut running = start(&memory, 0, 1);
         running.grow_to(2000).unwrap();
         assert!(is_postponed(start(&memory, 0, 2).grow_to(2000)));
@@ -231,7 +264,13 @@ mod tests {
 
     #[test]
     fn a_step_of_higher_priority_takes_the_memory_of_a_running_step() {
+<<<<<<< HEAD
         let memory = StepMemory::new(MemoryPool::new(4000), 1);
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        let memory = StepMemory::new(MemoryPool::new(4000));
+=======
+        let memory = JobMemory::new(MemoryPool::new(4000));
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         let mut running = start(&memory, 0, 1);
         running.grow_to(2000).unwrap();
         assert!(is_postponed(start(&memory, -1, 2).grow_to(2000)));

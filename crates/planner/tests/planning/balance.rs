@@ -56,6 +56,15 @@ fn at_real_load_the_busiest_partner_inherits_about_a_quarter_of_a_failed_node() 
 }
 
 #[test]
+fn two_nodes_hold_both_copies_of_little_work() {
+    for count in [16, 40, 400] {
+        let (weather, nodes) = (Weather::real_load(count, Shape::Storm(0), 3), nodes(count));
+        let figures = Figures::of(&first(&weather.problem(&nodes)), &weather, &nodes);
+        assert!(figures.shared < 0.5, "{figures:?}");
+    }
+}
+
+#[test]
 fn shares_follow_speeds() {
     let (weather, mut nodes) = (Weather::stand_in(Shape::Storm(0), 4), nodes(24));
     for (node, speed) in nodes.iter_mut().zip([0.1, 4.0, 0.5, 2.0, 2.0, 0.5]) {
@@ -88,6 +97,25 @@ fn observations_are_divided_only_where_space_cannot_be_and_the_model_allows_it()
     assert!(has_shards(Shape::Point, true));
     assert!(!has_shards(Shape::Point, false));
     assert!(!has_shards(Shape::Storm(0), true));
+}
+
+#[test]
+fn ordered_observations_are_spread_out_before_their_cost_has_been_measured() {
+    // These observations would cost little beside the cells if they were summed.
+    let (weather, nodes) = (Weather::new([100, 360, 560], 3e5, Shape::Storm(0), 1), nodes(16));
+    let most_on_one_node = |ordered| {
+        let plan = first(&Problem { ordered, divisible: false, ..weather.problem(&nodes) });
+        let mut counts = [0; 16];
+        for assignment in &plan.assignments {
+            let region = weather.grid.region(assignment.block);
+            let inside = weather.cells.iter().filter(|&&cell| region.contains(cell));
+            counts[assignment.nodes[0].0 as usize] += inside.count();
+        }
+        counts.into_iter().max().unwrap_or(0)
+    };
+    let [summed, ordered] = [false, true].map(most_on_one_node);
+    let limit = weather.cells.len() / 16 * 11 / 10;
+    assert!(ordered < limit && summed > limit, "{ordered} and {summed}");
 }
 
 #[test]
@@ -143,5 +171,29 @@ fn plans_are_even_while_shares_turn_from_large_to_small() {
         let nodes = nodes(count);
         let figures = Figures::of(&first(&weather.problem(&nodes)), &weather, &nodes);
         assert!(figures.work.max(figures.flushed) < 1.15, "{count}: {figures:?}");
+    }
+}
+
+#[test]
+fn blocks_that_compute_a_wide_overlap_are_as_large_as_the_threads_allow() {
+    let weather = Weather::new([160; 3], 0.0, Shape::Storm(0), 0);
+    for (count, threads, blocks) in [(4, 1, 4), (3, 2, 4), (4, 2, 8), (4, 4, 16)] {
+        let nodes = Vec::from_iter(nodes(count).into_iter().map(|it| Capacity { threads, ..it }));
+        let problem = Problem { halo: [40; 3], overlap: [18; 3], ..weather.problem(&nodes) };
+        assert_eq!(first(&problem).assignments.len(), blocks, "{count} nodes of {threads} threads");
+    }
+}
+
+#[test]
+fn a_hot_block_is_cut_for_its_threads_despite_a_wide_overlap() {
+    let weather = Weather::new([160; 3], 4e6, Shape::Storm(0), 0);
+    for count in 3..9 {
+        let nodes =
+            Vec::from_iter(nodes(count).into_iter().map(|it| Capacity { threads: 2, ..it }));
+        let problem = Problem { halo: [40; 3], overlap: [18; 3], ..weather.problem(&nodes) };
+        let costs_s = block_costs_s(&first(&problem), &weather);
+        let share_s = costs_s.iter().sum::<f64>() / (2 * count) as f64;
+        let longest = costs_s.iter().fold(0.0, |most: f64, cost_s| most.max(cost_s / share_s));
+        assert!(longest < 1.25, "on {count} nodes, a block takes {longest} times a thread's share");
     }
 }

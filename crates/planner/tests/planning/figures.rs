@@ -24,6 +24,8 @@ pub struct Figures {
     pub blocks: f64,
     pub neighbours: f64,
     pub partners: f64,
+    /// The most work that two nodes hold both copies of, as a part of the mean node's work.
+    pub shared: f64,
     /// The largest part of a node's work that one partner would inherit.
     pub takeover: f64,
 }
@@ -91,6 +93,9 @@ impl Figures {
             *most = most.max(part_s / work[&runner]);
         }
         let count = nodes.len() as f64;
+        let shared_s = |&(a, b): &(NodeId, NodeId)| -> f64 {
+            [(a, b), (b, a)].iter().filter_map(|pair| inherited.get(pair)).sum()
+        };
         Figures {
             work: levels(&work, nodes).fold(0.0, f64::max),
             min_work: levels(&work, nodes).fold(1.0, f64::min),
@@ -100,6 +105,8 @@ impl Figures {
             blocks: plan.assignments.len() as f64 / count,
             neighbours: neighbours.len() as f64 / count,
             partners: partners.len() as f64 / count,
+            shared: partners.iter().map(shared_s).fold(0.0, f64::max) * count
+                / work.values().sum::<f64>(),
             takeover: takeover.values().sum::<f64>() / takeover.len() as f64,
         }
     }

@@ -78,13 +78,19 @@ async fn attempt(cx: &Rc<Gateway>, call: Attempt, request: Request) -> ClientRes
     lookup_or_sync(cx, check_machines).await?;
     let command = match request {
         Request::Create { name, definition } => {
-            return create::create(cx, call, name, definition).await;
+            return create::create(cx, call, name, definition, None).await;
         }
+        Request::Restore { name, definition, restore } => {
+            return create::create(cx, call, name, definition, Some(restore)).await;
+        }
+        Request::SetArchive(config) => Command::SetArchive(config),
         Request::Fork(request) => return fork(cx, call, request).await,
         Request::Resume { sim } => Command::Resume(sim),
         Request::Run { sim, until } => Command::Run { sim, until },
+        Request::RunWithStop { sim, until, rule } => Command::RunWithStop { sim, until, rule },
         Request::Cancel { sim } => Command::Cancel(sim),
         Request::SetRetention { sim, retention } => Command::SetRetention { sim, retention },
+        Request::SetReaders { sim, readers } => Command::SetReaders { sim, readers },
         Request::Tag { sim, tag, iteration } => {
             check_name("tag", &tag)?;
             Command::Tag { sim, tag, iteration }

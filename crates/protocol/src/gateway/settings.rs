@@ -8,6 +8,8 @@ use std::time::Duration;
 pub const MAX_PAGE_ITEMS: u64 = 10_000;
 /// The most values of statistics in a page of commits, because a model may have many statistics.
 pub const MAX_PAGE_STATISTICS: u64 = 50_000;
+/// The most bytes of readings that are read for one page.
+pub const MAX_PAGE_READING_BYTES: usize = 4 << 20;
 
 // Used by `ingest.rs`.
 
@@ -39,6 +41,20 @@ pub const WAIT_FOR_FORWARDING: Duration = Duration::from_secs(5);
 pub const RECOMPUTATION_SLOWDOWN: u32 = 8;
 /// A node renews a lease at most this often, because each renewal is a command in the log.
 pub const LEASE_RENEWAL_PERIOD: Duration = Duration::from_secs(5);
+<<<<<<< HEAD
 /// A window that is computed in memory is not divided below this many cells. Smaller pieces would
 /// have cones of about the same size.
 pub const MIN_PIECE_CELLS: usize = 1024;
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+=======
+
+// Used by `diagnostics.rs`.
+
+/// A tile of observations lies within a box of at most this much state.
+pub const MAX_DIAGNOSED_TILE_BYTES: usize = 4 << 20;
+/// A tile with more cells than this for each observation is divided, because reading the cells
+/// between sparse observations costs more than another request.
+pub const MAX_CELLS_PER_DIAGNOSED_ROW: usize = 1 << 14;
+/// How many tiles are read and computed at once, which hides the latency of reading.
+pub const DIAGNOSED_TILES_AT_ONCE: usize = 4;
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)

@@ -34,6 +34,12 @@ pub const ROW_COPIES: u64 = 3;
 /// gives up before it has asked for them all.
 pub const MAX_PARCELS_PER_ROUND: usize = 256;
 
+// Used by `stored.rs`.
+
+/// How much longer a node's work on a cone takes, for each share of the grid that it is taking over.
+/// A node that inherited about half a share took three times as long as the others (journal 352).
+pub const SLOWDOWN_PER_INHERITED_SHARE: f64 = 4.0;
+
 // Used by `window.rs`.
 
 /// A commit's budget for cones is the cost of a replay divided by the number of nodes, or by this

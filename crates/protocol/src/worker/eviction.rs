@@ -1,10 +1,12 @@
-//! Counts the observations, totals and kernels in the memory pool, and evicts those of idle
-//! simulations. All of them can be fetched or computed again.
+//! Counts the ledger, observations, totals and kernels in the memory pool. The last three can be
+//! fetched or computed again, so those of idle simulations are evicted.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Worker;
-use super::settings::{EVICTION_SLACK_DIVISOR, IDLE_SIMULATION_TIMEOUT, MIN_EVICTION_PERIOD};
+use super::settings::{
+    EVICTION_SLACK_DIVISOR, IDLE_SIMULATION_TIMEOUT, MAX_EVICTION_PERIOD, MIN_EVICTION_PERIOD,
+};
 use crate::{Ledger, MemoryUse, Reservation, SimId, Time};
 
 /// The memory that one simulation holds on this node, apart from its blocks.
@@ -19,6 +21,7 @@ pub(super) struct Evictor {
     /// When each simulation that holds anything last had an iteration open or prefetched.
     busy_at: BTreeMap<SimId, Time>,
     next_review: Time,
+    ledger: Reservation,
     rows: Reservation,
     totals: Reservation,
     kernels: Reservation,
@@ -29,6 +32,7 @@ impl Evictor {
         Evictor {
             busy_at: BTreeMap::new(),
             next_review: Time::ZERO,
+            ledger: cx.pool.reservation(MemoryUse::Ledger),
             rows: cx.pool.reservation(MemoryUse::Observations),
             totals: cx.pool.reservation(MemoryUse::Totals),
             kernels: cx.pool.reservation(MemoryUse::Kernels),
@@ -44,6 +48,7 @@ impl Evictor {
             self.next_review = cx.rt.now() + MIN_EVICTION_PERIOD;
             self.evict(cx, ledger);
         }
+<<<<<<< HEAD
         if is_urgent || cx.pool.needs_eviction() {
             cx.store.shrink_cache();
             cx.cache_shrunk.notify();
@@ -52,6 +57,16 @@ impl Evictor {
 
     fn evict(&mut self, cx: &Worker, ledger: &Ledger) {
         let now = cx.rt.now();
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        self.next_review = now + MIN_EVICTION_PERIOD;
+=======
+        // A review visits every simulation's rows. While memory is plentiful, its share of the
+        // processor does not grow with their number.
+        let is_plentiful = cx.pool.available_bytes() > cx.pool.capacity_bytes() / 2;
+        let periods = if is_plentiful { self.busy_at.len().max(1) as u32 } else { 1 };
+        self.next_review = now + (MIN_EVICTION_PERIOD * periods).min(MAX_EVICTION_PERIOD);
+        self.ledger.resize(ledger.memory_bytes());
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         let mut held = cx.observations.held(ledger);
         for (sim, bytes) in cx.kernels.workspace_bytes() {
             held.entry(sim).or_default().workspace_bytes = bytes;

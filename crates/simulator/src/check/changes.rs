@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use stratus_protocol::ledger::{Call, CallerId, Resource, Token};
+use stratus_protocol::ledger::{Call, CallerId, Resource, Simulation, StopRule, Token};
 use stratus_protocol::{Iteration, Ledger, Request, SimId};
 
 use super::{Circumstances, Promise};
@@ -28,8 +28,17 @@ pub(crate) struct Settings {
 struct SimulationSettings {
     name: String,
     retention: u64,
+    readers: Vec<String>,
     until: Iteration,
+    stop_rule: Option<StopRule>,
+    committed: Option<Iteration>,
+    newest_statistic: Option<f64>,
     tags: BTreeMap<String, Iteration>,
+}
+
+/// The statistic of a simulation's newest commit, if the simulation computed that commit itself.
+pub(crate) fn newest_statistic(sim: &Simulation) -> Option<f64> {
+    Some(*sim.history[&sim.committed?].summary.statistics.first()? as f64)
 }
 
 impl Settings {
@@ -37,7 +46,21 @@ impl Settings {
         let simulations = ledger.simulations.values().map(|sim| {
             let (name, tags) = (sim.name.clone(), sim.tags.clone());
             let (retention, until) = (sim.definition.retention, sim.until);
-            (sim.id, SimulationSettings { name, retention, until, tags })
+            let (stop_rule, committed) = (sim.stop_rule, sim.committed);
+            let newest_statistic = newest_statistic(sim);
+            (
+                sim.id,
+                SimulationSettings {
+                    name,
+                    retention,
+                    readers: sim.definition.readers.clone(),
+                    until,
+                    stop_rule,
+                    committed,
+                    newest_statistic,
+                    tags,
+                },
+            )
         });
         Settings {
             simulations: simulations.collect(),
@@ -108,11 +131,25 @@ impl OpenCalls {
             };
             self.require(asks, format_args!("the retention of {name} became {}", new.retention));
         }
-        if old.until != new.until {
+        if old.readers != new.readers {
+            let asks = |it: &Request| {
+                matches!(it, Request::SetReaders { sim, readers }
+                    if (*sim, readers) == (id, &new.readers))
+            };
+            self.require(asks, format_args!("the readers of {name} became {:?}", new.readers));
+        }
+        let meets = |rule: StopRule| new.newest_statistic.is_some_and(|value| value < rule.below);
+        // A new commit that meets the stop rule lowers the goal, before the entry's commands apply.
+        let has_stopped = new.committed > old.committed && old.stop_rule.is_some_and(meets);
+        let goal = new.committed.filter(|_| has_stopped).unwrap_or(old.until);
+        if goal != new.until {
+            let is_raised_to = |until| until == new.until && until > goal;
             let asks = |it: &Request| match *it {
-                Request::Run { sim, until } => (sim, until) == (id, new.until) && until > old.until,
-                Request::Cancel { sim } => sim == id && new.until < old.until,
-                Request::Revoke { ref name } => name != GUEST && new.until < old.until,
+                Request::Run { sim, until } | Request::RunWithStop { sim, until, .. } => {
+                    sim == id && is_raised_to(until)
+                }
+                Request::Cancel { sim } => sim == id && new.until < goal,
+                Request::Revoke { ref name } => name != GUEST && new.until < goal,
                 _ => false,
             };
             let how = format_args!("the goal of {name} went from {} to {}", old.until, new.until);

@@ -183,19 +183,27 @@ impl World {
 
     /// How many machines have a parcel with all of `rows` in it.
     pub(super) fn machines_holding_rows(&mut self, rows: &[u8]) -> usize {
-        self.survey_all();
         let wanted: BTreeSet<_> = rows.chunks(FIELD_BYTES).collect();
-        let has_all = |((name, _), payload): (&(Name, u8), &Bytes)| {
+        self.machines_holding_parcel(|payload| {
             let stored =
-                payload.chunks(Origin::BYTES + FIELD_BYTES).map(|row| &row[Origin::BYTES..]);
-            matches!(name, Name::Parcel(_))
-                && payload.len() >= rows.len()
-                && wanted.is_subset(&stored.collect())
+                payload.chunks_exact(Origin::BYTES + FIELD_BYTES).map(|row| &row[Origin::BYTES..]);
+            payload.len() >= rows.len() && wanted.is_subset(&stored.collect())
+        })
+    }
+
+    /// How many machines have a parcel whose payload `matches`.
+    pub(super) fn machines_holding_parcel(&mut self, matches: impl Fn(&Bytes) -> bool) -> usize {
+        self.survey_all();
+        let has_all = |((name, _), payload): (&(Name, u8), &Bytes)| {
+            matches!(name, Name::Parcel(_)) && matches(payload)
         };
         let holds =
             |member: &&Member| self.oracle.disks.of(member).into_iter().flatten().any(has_all);
-        let holders = self.oracle.members.iter().filter(|member| member.is_alive()).filter(holds);
-        holders.map(|member| &member.machine).collect::<BTreeSet<_>>().len()
+        // A node that joins in this entry can bring the copy that completes a draft.
+        let members = self.oracle.joined.iter().chain(&self.oracle.members);
+        let holders = members.filter(|member| member.is_alive()).filter(holds);
+        let machines: BTreeMap<_, _> = holders.map(|it| (it.disk, &it.machine)).collect();
+        machines.into_values().collect::<BTreeSet<_>>().len()
     }
 
     /// Whether `records` alone decode to the reference's cells for `id`.

@@ -9,7 +9,7 @@ use stratus_grid::Block;
 use stratus_protocol::ledger::{Ack, Fork, Incarnation, Simulation};
 use stratus_protocol::{Ledger, Name, NodeId};
 
-use super::{Oracle, Promise};
+use super::{Oracle, Promise, last_iteration};
 
 /// The copies of a commit's blocks, each with the incarnation of the node that acknowledged it.
 pub(super) type Copies = BTreeSet<(Block, NodeId, Incarnation)>;
@@ -18,8 +18,8 @@ impl Oracle {
     /// Whether the history of a fork must list this batch of its parent.
     pub(super) fn inherits(&self, fork: &Fork, id: &String, ack: &Ack) -> bool {
         let (from, first) = (fork.iteration, ack.first_iteration);
-        let last_in_parent = self.origins[&fork.parent].definition.last_iteration(first);
-        let last_in_fork = fork.definition.last_iteration(first);
+        let last_in_parent = last_iteration(&self.origins[&fork.parent].definition, ack);
+        let last_in_fork = last_iteration(&fork.definition, ack);
         let would_be_revived =
             last_in_parent <= from && from <= last_in_fork && last_in_parent < last_in_fork;
         (fork.later_batches || first <= from) && !fork.without.contains(id) && !would_be_revived

@@ -38,7 +38,7 @@ impl World {
             let cells = &self.oracle.states[&sim.state(expected)];
             let takes_part = |ack: &&Ack| {
                 let first = ack.first_iteration;
-                (first..=sim.definition.last_iteration(first)).contains(&expected)
+                (first..=super::last_iteration(&sim.definition, ack)).contains(&expected)
             };
             let mut inputs = self.oracle.batches(sim.id).values().filter(takes_part);
             *iteration == expected

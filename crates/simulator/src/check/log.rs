@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use stratus_grid::{Cells, Digest};
-use stratus_protocol::ledger::{Ack, Cause, Member, NodeHealth, Run, Simulation, Table};
+use stratus_protocol::ledger::{Ack, Booking, Cause, Member, NodeHealth, Run, Simulation, Table};
 use stratus_protocol::{Iteration, Log, SimId};
 
 use super::{Batches, Promise, Seen, reference};
@@ -37,13 +37,27 @@ impl World {
             let due = sim.committed.unwrap_or(0).saturating_sub(sim.definition.retention);
             seen.retained_from = seen.retained_from.max(due);
             let batches = self.check_batches(sim, &seen, owed);
+            if let Some(config) = ledger.archive.writable()
+                && self.oracle.archive.check(sim, &batches, config.state_every)
+            {
+                self.marks.insert("an archived anchor expired");
+            }
+            self.check_probes(sim, seen.started);
             self.check_commits(sim, &seen, &batches, owed);
             ledger.runs_of(sim.id).for_each(|(_, run)| self.check_opened(sim, run));
             let (committed, started) = (sim.committed, sim.started);
             let (has_failed, next_sequence) = (sim.failure.is_some(), sim.next_sequence);
             self.oracle.simulations.insert(
                 sim.id,
-                Seen { committed, started, has_failed, batches, next_sequence, ..seen },
+                Seen {
+                    committed,
+                    started,
+                    has_failed,
+                    batches,
+                    next_sequence,
+                    stop_rule: sim.stop_rule,
+                    ..seen
+                },
             );
         }
         let is_gone = |id: &SimId, _: &mut _| !ledger.simulations.contains_key(id);
@@ -106,16 +120,36 @@ impl World {
         for (id, ack) in &new {
             let is_new = !seen.batches.contains_key(id);
             Promise::ExactlyOnce.require(is_new, format_args!("{id} was taken twice"));
-            let is_next = (seen.started + 1..=sim.started + 1).contains(&ack.first_iteration);
+            let Booking { at, lifetime } = self.oracle.bookings[id];
+            let first = ack.first_iteration;
+            let is_next = first > seen.started
+                && at.map_or(first <= sim.started + 1, |at| at == first)
+                && ack.lifetime == lifetime;
+            self.marks.extend((first > sim.started + 1).then_some("a batch was booked ahead"));
             Promise::Acknowledged.require(is_next, format_args!("{id} is not next: {ack:?}"));
-            let rows = self.oracle.rows[id].clone();
-            let is_whole = ack.rows as usize * model::FIELD_BYTES == rows.len();
-            Promise::Acknowledged.require(is_whole, format_args!("{id} is not whole: {ack:?}"));
-            let machines = self.machines_holding_rows(&rows);
+            let machines = self.machines_holding_batch(id, ack);
             let how = format_args!("{id} was recorded while flushed on {machines} machines");
             Promise::Acknowledged.require(machines >= owed, how);
         }
         seen.batches.clone().into_iter().chain(new).collect()
+    }
+
+    /// Checks that a new batch is whole, and returns the fewest machines that hold any part of it.
+    fn machines_holding_batch(&mut self, id: &String, ack: &Ack) -> usize {
+        let assigned = self.oracle.assignments.get(id).cloned();
+        let how = format_args!("{id} is not whole: {ack:?}");
+        Promise::Acknowledged.require(ack.is_assignment == assigned.is_some(), how);
+        if let Some(assigned) = assigned {
+            self.marks.insert("fields were assigned");
+            let pieces = assigned.blocks.iter().map(|&block| assigned.piece(block));
+            let holding = |piece: Cells| self.machines_holding_parcel(|it| it == piece.bytes());
+            return pieces.map(holding).min().unwrap_or(0);
+        }
+        let sent = self.oracle.rows[id].chunks(model::FIELD_BYTES);
+        let (gaps, rows): (Vec<_>, Vec<_>) = sent.partition(|row| row.iter().all(|&it| it == 0xff));
+        let is_whole = (ack.rows as usize, ack.dropped as usize) == (rows.len(), gaps.len());
+        Promise::Acknowledged.require(is_whole, how);
+        self.machines_holding_rows(&rows.concat())
     }
 
     fn check_commits(&mut self, sim: &Simulation, seen: &Seen, batches: &Batches, owed: usize) {
@@ -130,6 +164,7 @@ impl World {
         for iteration in seen.committed.map_or(0, |done| done + 1)..=newest {
             if iteration > 0 {
                 self.check_result(sim, batches, iteration);
+                self.check_stop(sim, seen, iteration);
             }
             let machines = self.machines_holding_state(sim, iteration);
             let how =
@@ -145,6 +180,19 @@ impl World {
                 || failure.iteration == newest + 1
                     && self.reference(sim, batches, newest + 1).is_none();
             Promise::Progress.require(is_right, format_args!("{name} failed wrongly: {failure:?}"));
+        }
+    }
+
+    /// Checks that a commit which meets a stop rule is the last. A request in the same entry may
+    /// have raised the goal again, but no later iteration can have been opened.
+    fn check_stop(&mut self, sim: &Simulation, seen: &Seen, iteration: Iteration) {
+        let statistic = self.oracle.statistics[&sim.state(iteration)] as f64;
+        if seen.stop_rule.is_some_and(|rule| statistic < rule.below) {
+            self.marks.insert("a rule stopped a run");
+            let has_stopped =
+                sim.committed == Some(iteration) && sim.started <= seen.started.max(iteration);
+            let how = format_args!("{} went past {iteration}, which met its rule", sim.name);
+            Promise::Acknowledged.require(has_stopped, how);
         }
     }
 
@@ -165,6 +213,7 @@ impl World {
         let how = format_args!("{iteration} of {name} differs from the reference");
         Promise::ExactlyOnce.require(agrees, how);
         self.oracle.states.insert(sim.state(iteration), cells);
+        self.oracle.statistics.insert(sim.state(iteration), statistic);
     }
 
     fn reference(
@@ -174,9 +223,26 @@ impl World {
         iteration: Iteration,
     ) -> Option<(Cells, i128)> {
         let with_rows = |(id, &ack): (&String, &Ack)| (ack, self.oracle.rows[id].clone());
-        let before = &self.oracle.states[&sim.state(iteration - 1)];
-        let batches = batches.iter().map(with_rows).collect();
-        reference::iterate(&self.oracle.as_sent(&sim.definition), before, iteration, batches)
+        let (before, statistic) = self.read_by(sim, batches, iteration);
+        let batches = batches.iter().filter(|(_, ack)| !ack.is_assignment).map(with_rows).collect();
+        let definition = self.oracle.as_sent(&sim.definition);
+        reference::iterate(&definition, (&before, statistic), iteration, batches)
+    }
+
+    /// The state that `iteration` reads, with its assignments, and the statistic that it may read.
+    pub(super) fn read_by(
+        &self,
+        sim: &Simulation,
+        batches: &Batches,
+        iteration: Iteration,
+    ) -> (Cells, i128) {
+        let is_due = |(_, ack): &(_, &Ack)| ack.is_assignment && ack.first_iteration == iteration;
+        let mut assignments = Vec::from_iter(batches.iter().filter(is_due));
+        assignments.sort_by_key(|(_, ack)| ack.sequence);
+        let committed = self.oracle.states[&sim.state(iteration - 1)].clone();
+        let assign = |state, (id, _)| reference::assign(&state, &self.oracle.assignments[id]);
+        let statistic = self.oracle.statistics.get(&sim.state(iteration - 1)).copied().unwrap_or(0);
+        (assignments.into_iter().fold(committed, assign), statistic)
     }
 
     fn mark_ledger(&mut self) {
@@ -202,6 +268,7 @@ impl World {
                 ledger.simulations.values().any(|it| it.oldest() > it.base.iteration),
             ),
             ("batch ids were sealed", is_sealed(Table::Ids)),
+            ("readings were sealed", is_sealed(Table::Readings)),
             ("commits were sealed", is_sealed(Table::Commits)),
             ("a node was given up for dead", has(NodeHealth::Down)),
             ("a node was slow", has(NodeHealth::Degraded(Cause::Slow))),

@@ -10,10 +10,17 @@
 //! | `replies.rs` | every reply to a client, against what was true when it asked |
 //! | `changes.rs` | every change of a tag, retention, goal, token or limit, against the open calls |
 //! | `history.rs` | pages of commits and batches, against all that the log has recorded |
+//! | `probes.rs` | when each probe begins, and pages of its readings against the reference |
 //! | `forks.rs` | which batches a fork takes, and the copies of its first commit |
+//! | `archive.rs` | what has expired, against what the archive holds |
 //! | `bounds.rs` | queues as they run, and what is left at the end |
 
+<<<<<<< HEAD
 mod accounts;
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+=======
+mod archive;
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 mod bounds;
 mod changes;
 mod disks;
@@ -22,6 +29,7 @@ mod forks;
 mod history;
 mod leaderless;
 mod log;
+mod probes;
 mod reference;
 mod replies;
 mod surplus;
@@ -31,11 +39,19 @@ use std::fmt;
 
 use bytes::Bytes;
 use stratus_grid::Cells;
-use stratus_protocol::ledger::{Ack, Definition, Fork, Member, Simulation, StoredModule};
+use stratus_protocol::ledger::{
+    Ack, Booking, Definition, Fork, Member, Probe, Simulation, StopRule, StoredModule,
+};
 use stratus_protocol::{Iteration, SimId, StateId};
 
+<<<<<<< HEAD
 pub(crate) use changes::{GUEST, Settings};
 pub(crate) use leaderless::Contact;
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+pub(crate) use changes::{GUEST, Settings};
+=======
+pub(crate) use changes::{GUEST, Settings, newest_statistic};
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 pub(crate) use replies::Circumstances;
 
 /// A guarantee that a checker can find violated.
@@ -47,7 +63,7 @@ pub(crate) enum Promise {
     WholeReads,
     /// Each observation counts exactly once an iteration.
     ExactlyOnce,
-    /// An acknowledged batch is durable, and is in the next iteration to start.
+    /// An acknowledged batch is durable, and is in the next iteration to start, or the booked one.
     Acknowledged,
     /// Work resumes once faults end.
     Progress,
@@ -62,15 +78,26 @@ pub(crate) enum Promise {
 /// The ground truth against which the checkers compare the cluster.
 #[derive(Clone, Default)]
 pub(crate) struct Oracle {
+    pub archive: archive::Archive,
     pub disks: disks::Disks,
     pub drains: drains::Drains,
     pub calls: changes::OpenCalls,
     /// Every state that was ever committed, as the reference computes it.
     states: BTreeMap<StateId, Cells>,
+    /// The statistic of each of those states but the initial ones.
+    statistics: BTreeMap<StateId, i128>,
     /// Every simulation ever created, in its initial state.
     origins: BTreeMap<SimId, Simulation>,
     /// The rows that clients have sent under each batch id.
     pub rows: BTreeMap<String, Bytes>,
+    /// The iterations that clients have asked for under each batch id.
+    pub bookings: BTreeMap<String, Booking>,
+    /// The assignments that clients have made, by id.
+    pub assignments: BTreeMap<String, crate::assignments::Assigned>,
+    /// The probes that clients have sent, by name.
+    probes: BTreeMap<String, Probe>,
+    /// The first iteration of each probe of each simulation.
+    probe_starts: BTreeMap<SimId, BTreeMap<String, Iteration>>,
     /// The modules that clients have sent.
     modules: Vec<(StoredModule, Bytes)>,
     /// The furthest that clients have asked each simulation to run.
@@ -103,6 +130,7 @@ struct Seen {
     retained_from: Iteration,
     batches: Batches,
     next_sequence: u64,
+    stop_rule: Option<StopRule>,
 }
 
 /// All of a simulation's batches, by id.
@@ -134,6 +162,12 @@ impl Oracle {
     pub fn batches(&self, sim: SimId) -> &Batches {
         &self.simulations[&sim].batches
     }
+}
+
+/// The last iteration of a batch in a simulation with this definition.
+fn last_iteration(definition: &Definition, ack: &Ack) -> Iteration {
+    let lifetime = ack.lifetime.or(definition.model.lifetime);
+    lifetime.map_or(Iteration::MAX, |lifetime| ack.first_iteration + lifetime - 1)
 }
 
 impl Promise {

@@ -5,27 +5,44 @@ use stratus_grid::Cells;
 use stratus_protocol::Iteration;
 use stratus_protocol::ledger::{Ack, Definition};
 
+use super::last_iteration;
+use crate::assignments::Assigned;
 use crate::model::{ENDLESS, FIELD_BYTES, POISON, Rule, around, parse};
+
+/// `state`, with the fields that `assigned` has replaced.
+pub fn assign(state: &Cells, assigned: &Assigned) -> Cells {
+    let (mut bytes, mut values) = (state.bytes().to_vec(), assigned.values.bytes().iter());
+    for (offset, byte) in bytes.iter_mut().enumerate() {
+        if assigned.fields.0.iter().any(|span| span.contains(&(offset % state.cell_bytes()))) {
+            *byte = *values.next().expect("every cell is assigned");
+        }
+    }
+    Cells::new(state.region(), bytes)
+}
 
 /// The state after `iteration` and its statistic, or `None` if the model fails in it.
 pub fn iterate(
     definition: &Definition,
-    before: &Cells,
+    (before, statistic_before): (&Cells, i128),
     iteration: Iteration,
     mut batches: Vec<(Ack, Bytes)>,
 ) -> Option<(Cells, i128)> {
     let (grid, whole, rule) = (&definition.grid, before.region(), Rule::of(&definition.model));
+    let read = definition.model.reads_statistics.then_some(statistic_before as f64);
+    let rule = rule.reading(read.as_ref());
     let size = before.cell_bytes();
     let state = |cell| &before.bytes()[whole.index_of(cell) * size..][..size];
-    let lifetime = definition.model.lifetime.unwrap_or(u64::MAX);
     batches.retain(|(ack, _)| {
-        iteration.checked_sub(ack.first_iteration).is_some_and(|age| age < lifetime)
+        (ack.first_iteration..=last_iteration(definition, ack)).contains(&iteration)
     });
     batches.sort_by_key(|(ack, _)| ack.sequence);
 
     let (mut totals, mut statistic) = (vec![0; whole.volume()], 0);
     for (ack, rows) in &batches {
         for (row, fields) in (0..).zip(rows.chunks(FIELD_BYTES)) {
+            if *fields == [0xff; FIELD_BYTES] {
+                continue;
+            }
             let observation @ (nearest, value) = parse(grid, fields);
             if value == POISON || value == ENDLESS {
                 return None;
@@ -44,4 +61,23 @@ pub fn iterate(
         rule.aggregate(grid, &state, cell, (iteration, total), &mut bytes);
     }
     Some((Cells::new(whole, bytes), statistic))
+}
+
+/// A batch's diagnostics, given what its iteration reads.
+pub fn diagnose(
+    definition: &Definition,
+    (before, statistic_before): (&Cells, i128),
+    (ack, rows): (&Ack, &Bytes),
+) -> Vec<u8> {
+    let read = definition.model.reads_statistics.then_some(statistic_before as f64);
+    let (grid, rule) = (&definition.grid, Rule::of(&definition.model).reading(read.as_ref()));
+    let size = before.cell_bytes();
+    let state = |cell| &before.bytes()[before.region().index_of(cell) * size..][..size];
+    let diagnose = |(row, fields): (u64, &[u8])| {
+        let is_kept = *fields != [0xff; FIELD_BYTES];
+        let trigger = || rule.trigger(grid, &state, parse(grid, fields), ack.sequence << 32 | row);
+        let hash = if is_kept { trigger() } else { 0 };
+        hash.to_le_bytes().into_iter().chain([is_kept.into()])
+    };
+    (0..).zip(rows.chunks(FIELD_BYTES)).flat_map(diagnose).collect()
 }

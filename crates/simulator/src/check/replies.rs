@@ -1,10 +1,10 @@
 //! Checks each reply to a client against the ledger's state at the request and at the reply.
 
 use stratus_grid::Cells;
-use stratus_protocol::ledger::Simulation;
-use stratus_protocol::{Error, Index, Iteration, Request, Response, SimId};
+use stratus_protocol::ledger::{Ack, ArchiveStep, Booking, DraftId, Simulation};
+use stratus_protocol::{ArchiveRequest, Error, Index, Iteration, Request, Response, SimId};
 
-use super::Promise;
+use super::{Promise, reference};
 use crate::World;
 use crate::ids::ProcessId;
 
@@ -13,6 +13,7 @@ use crate::ids::ProcessId;
 pub(crate) struct Circumstances {
     index: Index,
     committed: Option<Iteration>,
+    next_sequence: u64,
     tags: Vec<(String, Iteration)>,
     /// The next sequence and the next commit, by the ledger of the node that was asked.
     known_ends: (u64, Iteration),
@@ -24,17 +25,30 @@ fn subject(request: &Request) -> (Option<SimId>, Option<Iteration>) {
         Request::Read { sim, iteration, .. } | Request::Tag { sim, iteration, .. } => {
             (Some(sim), Some(iteration))
         }
+        Request::Diagnose { sim, iteration, .. } => (Some(sim), Some(iteration - 1)),
         Request::TakeLease { sim, iteration, .. } => (Some(sim), iteration),
+        Request::ReadSeries { sim, ref iterations, .. } => (Some(sim), iterations.first().copied()),
         Request::Fork(ref fork) => (Some(fork.parent), Some(fork.iteration)),
+        Request::StorePiece { to: ref draft, .. }
+        | Request::ConfirmPieces { of: ref draft, .. } => (Some(draft.sim), None),
         Request::Load { sim, .. }
+        | Request::DiscardDraft { sim, .. }
+        | Request::AddProbe { sim, .. }
+        | Request::Readings { sim, .. }
         | Request::Observe { sim, .. }
         | Request::Run { sim, .. }
+        | Request::RunWithStop { sim, .. }
         | Request::Cancel { sim }
         | Request::Release { sim, .. }
         | Request::Wait { sim, .. }
         | Request::Commits { sim, .. }
         | Request::Batches { sim, .. }
         | Request::Untag { sim, .. }
+        | Request::Archive(ArchiveRequest::Log(
+            ArchiveStep::Begin { sim, .. }
+            | ArchiveStep::PartWritten { sim, .. }
+            | ArchiveStep::Finish { sim, .. },
+        ))
         | Request::Delete { sim } => (Some(sim), None),
         _ => (None, None),
     }
@@ -45,10 +59,19 @@ impl World {
     pub(crate) fn note_request(&mut self, node: ProcessId, request: &Request) -> Circumstances {
         let oracle = &mut self.oracle;
         match request {
-            Request::Observe { id, rows, .. } => _ = oracle.rows.insert(id.clone(), rows.clone()),
-            Request::Run { sim, until } => {
+            Request::Observe { id, rows, booking, .. } => {
+                oracle.rows.insert(id.clone(), rows.clone());
+                oracle.bookings.insert(id.clone(), *booking);
+            }
+            Request::ConfirmPieces { of, sent } => {
+                oracle.bookings.insert(of.id.clone(), Booking { at: sent.at, lifetime: Some(1) });
+            }
+            Request::Run { sim, until } | Request::RunWithStop { sim, until, .. } => {
                 let asked = oracle.asked_until.entry(*sim).or_default();
                 *asked = *until.max(asked);
+            }
+            Request::AddProbe { probe, .. } => {
+                _ = oracle.probes.insert(probe.name.clone(), probe.clone())
             }
             Request::Delete { sim } => oracle.doomed.push(*sim),
             Request::Create { definition, .. } => oracle.note_module(definition),
@@ -69,6 +92,7 @@ impl World {
             known_ends: known_ends.unwrap_or_default(),
             index: self.ledger().index,
             committed: sim.and_then(|sim| sim.committed),
+            next_sequence: sim.map_or(0, |sim| sim.next_sequence),
             tags: sim.map_or(Vec::new(), |sim| sim.tags.clone().into_iter().collect()),
         }
     }
@@ -89,11 +113,23 @@ impl World {
             {
                 return;
             }
-            Err(Error::Conflict(_)) if matches!(request, Request::Remove { .. }) => return,
+            Err(Error::Conflict(_))
+                if matches!(request, Request::Remove { .. } | Request::RunWithStop { .. }) =>
+            {
+                return;
+            }
             Err(Error::Conflict(_)) if matches!(request, Request::Read { if_stored: true, .. }) => {
                 return;
             }
+            Err(Error::Conflict(_)) if matches!(request, Request::ReadSeries { .. }) => return,
+            Err(error) if self.is_due_to_batch(error, request, then) => return,
             // A tag keeps a commit, but not the batches that follow it.
+            Err(Error::Expired(_))
+                if matches!(request, Request::Diagnose { .. })
+                    && now.is_some_and(|sim| iteration < Some(sim.oldest())) =>
+            {
+                return;
+            }
             Err(Error::Expired(_))
                 if matches!(request, Request::Fork(fork) if fork.later_batches)
                     && now.is_some_and(|sim| iteration < Some(sim.oldest())) =>
@@ -108,14 +144,31 @@ impl World {
         };
         let newest = now.map_or(Some(Iteration::MAX), |sim| sim.committed);
         let (promise, kept) = match (request, response) {
-            (Request::Sync, _) => (Promise::CaughtUp, known >= Some(then.index)),
-            (Request::Observe { id, .. }, Response::Ack(ack)) => (
+            (Request::Sync | Request::BackgroundSync, _) => {
+                (Promise::CaughtUp, known >= Some(then.index))
+            }
+            (Request::ConfirmPieces { of, sent }, Response::Done) => {
+                let blocks = &self.oracle.assignments[&of.id].blocks;
+                (Promise::Acknowledged, !blocks.iter().all(|block| sent.blocks.contains(block)))
+            }
+            (
+                Request::Observe { id, .. } | Request::ConfirmPieces { of: DraftId { id, .. }, .. },
+                Response::Ack(ack),
+            ) => (
                 Promise::Acknowledged,
                 now.is_none_or(|sim| self.oracle.batches(sim.id).get(id) == Some(ack)),
             ),
             (&Request::Batches { from, .. }, Response::Batches(page)) => {
                 let keys = from..then.known_ends.0;
                 (Promise::Acknowledged, now.is_none_or(|sim| self.lists_batches(sim, keys, page)))
+            }
+            (Request::AddProbe { probe, .. }, _) => {
+                let has_it = |sim: &Simulation| sim.recorders.iter().any(|it| *it.probe == *probe);
+                (Promise::Durable, now.is_none_or(has_it))
+            }
+            (&Request::Readings { ref probe, from, .. }, Response::Readings(page)) => {
+                let wanted = (probe, from..then.known_ends.1);
+                (Promise::Durable, now.is_none_or(|sim| self.lists_readings(sim, wanted, page)))
             }
             (&Request::Commits { from, .. }, Response::Commits(page)) => {
                 let keys = from..then.known_ends.1;
@@ -128,8 +181,30 @@ impl World {
                 let is_wanted = iteration.map_or(Some(got) >= then.committed, |it| it == got);
                 (Promise::CaughtUp, is_wanted && Some(got) <= newest)
             }
+            (
+                &Request::ReadSeries { sim, ref iterations, region, field },
+                Response::Cells(bytes),
+            ) => {
+                self.marks.insert("a series was read from one cone");
+                let read = |&iteration: &_| {
+                    self.expected_read(&Request::Read {
+                        sim,
+                        iteration,
+                        region,
+                        field,
+                        if_stored: false,
+                    })
+                };
+                let expected = iterations.iter().map(read).collect::<Option<Vec<_>>>();
+                (Promise::WholeReads, expected.is_some_and(|it| it.concat() == *bytes))
+            }
             (Request::Read { .. }, Response::Cells(bytes)) => {
                 (Promise::WholeReads, self.expected_read(request).is_some_and(|it| it == *bytes))
+            }
+            (Request::Diagnose { batch, iteration, .. }, Response::Cells(bytes)) => {
+                let expected = now.map(|sim| self.expected_diagnostics(sim, batch, *iteration));
+                self.marks.insert("diagnostics were computed");
+                (Promise::WholeReads, expected.is_none_or(|it| it == *bytes))
             }
             (Request::Create { name, .. }, Response::Simulation(id)) => {
                 let made = self.ledger().simulations.get(id);
@@ -150,6 +225,35 @@ impl World {
         };
         let request = stratus_protocol::inspect::describe_request(request);
         promise.require(kept, format_args!("{node} gave a wrong answer to {request}"));
+    }
+
+    /// Whether a batch or an assignment may be refused with this error.
+    fn is_due_to_batch(&self, error: &Error, request: &Request, then: &Circumstances) -> bool {
+        let (sim, id) = match request {
+            Request::Observe { sim, id, .. } => (sim, id),
+            Request::ConfirmPieces { of, .. } => (&of.sim, &of.id),
+            Request::StorePiece { to, block, cells } => {
+                // Only an attempt with other values can conflict with confirmed pieces.
+                let right = self.oracle.assignments[&to.id].piece(*block);
+                return matches!(error, Error::Conflict(_)) && right.bytes() != cells;
+            }
+            _ => return false,
+        };
+        let Some(sim) = self.ledger().simulations.get(sim) else {
+            return matches!(error, Error::Conflict(_)) && self.oracle.bookings[id].at.is_some();
+        };
+        let ack = self.oracle.batches(sim.id).get(id);
+        match error {
+            Error::Conflict(_) => {
+                ack.is_none() && self.oracle.bookings[id].at.is_some_and(|at| at <= sim.started)
+            }
+            // A piece may have been lost, discarded or replaced.
+            Error::NotFound(_) => {
+                matches!(request, Request::ConfirmPieces { .. })
+                    && ack.is_none_or(|ack| ack.sequence >= then.next_sequence)
+            }
+            _ => false,
+        }
     }
 
     fn made_a_deleted_fork(&self, request: &Request) -> bool {
@@ -181,9 +285,19 @@ impl World {
             Error::Expired(_) => iteration.is_some_and(|k| {
                 let kept_its_tag = |(tag, at): &(String, _)| *at == k && sim.tags.contains_key(tag);
                 let is_old = k < self.oracle.simulations[&sim.id].retained_from;
-                (is_old || k < sim.base.iteration) && !then.tags.iter().any(kept_its_tag)
+                let is_multiple = sim.definition.keep_every.is_some_and(|every| k % every == 0);
+                (is_old && !is_multiple || k < sim.base.iteration)
+                    && !then.tags.iter().any(kept_its_tag)
             }),
         }
+    }
+
+    fn expected_diagnostics(&self, sim: &Simulation, ack: &Ack, iteration: Iteration) -> Vec<u8> {
+        let batches = self.oracle.batches(sim.id);
+        let (id, _) = batches.iter().find(|(_, it)| *it == ack).expect("the client knew the batch");
+        let (before, statistic) = self.read_by(sim, batches, iteration);
+        let definition = self.oracle.as_sent(&sim.definition);
+        reference::diagnose(&definition, (&before, statistic), (ack, &self.oracle.rows[id]))
     }
 
     /// The bytes that a read must return, or `None` if the iteration has not been committed.
@@ -194,8 +308,15 @@ impl World {
         let whole =
             self.oracle.states.get(if iteration == base.iteration { base } else { &state })?;
         let cells = Cells::assemble(region, whole.cell_bytes(), std::slice::from_ref(whole));
-        let span = field.and_then(|field| definition.model.state.offsets().nth(field));
-        let span = span.map_or(0..whole.cell_bytes(), |(field, at)| at..at + field.dtype.bytes());
+        // The engine's `Schema::span` is not used here, so that an error in it shows.
+        let fields = Vec::from_iter(definition.model.state.offsets());
+        let mut variables =
+            fields.chunk_by(|a, b| a.0.name.split('[').next() == b.0.name.split('[').next());
+        let span =
+            field.and_then(|it| variables.nth(it)).map_or(0..whole.cell_bytes(), |members| {
+                let (first, at) = members[0];
+                at..at + members.len() * first.dtype.bytes()
+            });
         Some(
             cells
                 .bytes()

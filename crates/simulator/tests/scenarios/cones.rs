@@ -4,12 +4,27 @@
 use std::time::Duration;
 
 use stratus_grid::{Grid, Region};
+<<<<<<< HEAD
 use stratus_protocol::ledger::Definition;
 use stratus_protocol::{Iteration, Request, Response, SimId};
 use stratus_simulator::{HostId, World, model};
 use stratus_store::Failure;
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+use stratus_protocol::{Iteration, Request};
+use stratus_simulator::model;
+=======
+use stratus_protocol::ledger::Member;
+use stratus_protocol::{Iteration, NodeId, Request};
+use stratus_simulator::{HostId, model};
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
+<<<<<<< HEAD
 use crate::scene::{SECOND, Scene, each_seed};
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+use crate::scene::{Scene, each_seed};
+=======
+use crate::scene::{Scene, each_seed, receivers};
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
 /// A scene whose batches begin and end between the anchor and the commits that are recomputed.
 fn scene_at(seed: u64, machines: usize, newest: Iteration) -> Scene {
@@ -101,6 +116,21 @@ fn blocks_that_lose_both_copies_are_rebuilt_and_the_run_does_not_go_back() {
 }
 
 #[test]
+fn a_rebuild_begins_without_waiting_for_the_lost_holders() {
+    each_seed(|seed| {
+        let mut scene = scene_at(seed, 8, 3);
+        scene.world.set_times(Duration::from_millis(1), Duration::from_micros(10));
+        let state = scene.simulation().state(3);
+        let holders = scene.world.ledger().checkpoints[&state].holders(0);
+        holders.into_iter().for_each(|node| scene.world.destroy(scene.host_of(node)));
+        scene.world.until("it is lost", |it| !it.ledger().is_readable(state));
+        // A replay waits longer than this for the holders.
+        scene.world.pass(Duration::from_millis(900));
+        assert!(scene.world.ledger().is_readable(state));
+    });
+}
+
+#[test]
 fn crowded_observations_do_not_prevent_a_small_read_or_a_rebuild() {
     each_seed(|seed| {
         let mut scene = scene_with(seed, 8, 3, |scene| scene.rows(200));
@@ -134,6 +164,7 @@ fn rebuilt_blocks_that_do_not_match_the_digest_are_discarded() {
     });
 }
 
+<<<<<<< HEAD
 fn read_in_memory(sim: SimId, iteration: Iteration, side: u32) -> Request {
     let region = Region { low: [0; 3], high: [1, side, side] };
     Request::ReadInMemory { sim, iteration, region, field: None }
@@ -173,4 +204,117 @@ fn one_large_read_on_full_disks_keeps_no_other_waiting() {
 #[test]
 fn a_forecasts_read_on_full_disks_does_not_wait_for_those_of_an_experiment() {
     each_seed(|seed| assert!(is_served_beside(seed, 4, 1)));
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+=======
+#[test]
+fn one_cone_gives_a_cell_in_many_commits() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 4, |it| {
+            (it.retention, it.grid) = (60, Grid::new([1, 60, 60], [false, true, false]).unwrap());
+        });
+        let (sim, region) = (scene.sim, Region { low: [0, 0, 30], high: [1, 1, 31] });
+        scene.observe("batch");
+        scene.world.run(sim, 10).unwrap();
+        // A stored commit among them must not cut the cone short.
+        scene.world.call(Request::Tag { sim, tag: "middle".into(), iteration: 4 }).unwrap();
+        let iterations = vec![1, 2, 5, 7];
+        scene.world.call(Request::ReadSeries { sim, iterations, region, field: None }).unwrap();
+    });
+}
+
+/// The trace of a rebuild of commit 12, from the rows of 40 parcels, while no iteration is open.
+fn traced_rebuild(seed: u64, machines: usize) -> (Scene, Vec<String>) {
+    let mut scene = Scene::new(seed, machines, |it| {
+        it.grid = Grid::new([1, 64, 64], [false, true, false]).unwrap()
+    });
+    scene.world.set_times(Duration::from_millis(1), Duration::from_micros(10));
+    for batch in 0..40 {
+        let rows = (0..10).flat_map(|_| scene.rows(1)).collect();
+        scene.world.observe(scene.sim, &batch.to_string(), rows).unwrap();
+    }
+    scene.world.run(scene.sim, 12).unwrap();
+    let state = scene.simulation().state(12);
+    let holders = scene.world.ledger().checkpoints[&state].holders(0);
+    scene.world.capture_trace();
+    holders.into_iter().for_each(|node| scene.world.destroy(scene.host_of(node)));
+    scene.world.until("it is lost", |it| !it.ledger().is_readable(state));
+    scene.world.until("it is rebuilt", |it| it.ledger().is_readable(state));
+    let trace = scene.world.captured_trace();
+    (scene, trace)
+}
+
+#[test]
+fn edges_are_decoded_before_the_blocks_that_a_node_takes_over() {
+    each_seed(|seed| {
+        let (mut scene, trace) = traced_rebuild(seed, 8);
+        let mut holders = receivers(&trace, "Boxes {");
+        holders.retain(|url| !receivers(&trace, "Recompute(").contains(url));
+        let jobs = |url| trace.iter().filter(move |it| it.starts_with(&format!("{url} > Compute")));
+        assert!(!holders.is_empty());
+        assert!(holders.into_iter().flat_map(jobs).all(|job| !job.contains("priority: Step")));
+
+        // Only a read follows the restarts, so every job that is not urgent decodes a chain.
+        scene.world.await_repair();
+        for host in scene.world.hosts() {
+            scene.world.kill(host);
+            scene.world.start(host);
+            scene.world.until("it is back", |world| world.is_ready(host));
+        }
+        scene.world.await_repair();
+        scene.world.capture_trace();
+        scene.world.read(scene.sim, 12).unwrap();
+        assert!(scene.world.captured_trace().iter().any(|it| it.contains("priority: Coding")));
+    });
+}
+
+#[test]
+fn a_rebuild_goes_to_the_nodes_that_inherit_least() {
+    each_seed(|seed| {
+        // With fewer machines, all inherit the same.
+        let (scene, trace) = traced_rebuild(seed, 13);
+        let (ledger, grid) = (scene.world.ledger(), scene.simulation().definition.grid);
+        let plan = ledger.checkpoints[&scene.simulation().state(12)].plan();
+        let works = |node: &&NodeId| ledger.member(**node).is_schedulable();
+        let inherited_cells = |member: &Member| -> usize {
+            let blocks = plan.assignments.iter().filter(|it| {
+                !it.nodes.iter().take(2).all(|node| works(&node))
+                    && it.nodes.iter().filter(works).take(2).any(|&node| node == member.id)
+            });
+            blocks.map(|it| grid.region(it.block).volume()).sum()
+        };
+        let working = || ledger.members.iter().filter(|it| it.is_schedulable());
+        let inherited_by = |request| {
+            let urls = receivers(&trace, request);
+            working().filter(|it| urls.contains(&&*it.url)).map(inherited_cells).min().unwrap()
+        };
+        assert!(working().map(inherited_cells).min() < working().map(inherited_cells).max());
+        let followers = working().filter(|it| Some(HostId::of(it)) != scene.world.leader());
+        assert_eq!(Some(inherited_by("Rebuild(")), followers.map(inherited_cells).min());
+        assert_eq!(Some(inherited_by("Recompute(")), working().map(inherited_cells).min());
+    });
+}
+
+#[test]
+fn a_rebuild_asks_each_holder_once_for_rows_that_are_sure_to_fit() {
+    each_seed(|seed| {
+        let (scene, trace) = traced_rebuild(seed, 8);
+        let most = receivers(&trace, "Recompute(").len() * scene.world.hosts().len();
+        assert!((1..=most).contains(&receivers(&trace, "Rows {").len()));
+    });
+}
+
+#[test]
+fn the_records_of_an_edge_are_read_together() {
+    each_seed(|seed| {
+        let (_, trace) = traced_rebuild(seed, 8);
+        // The lines of one node's effects are adjacent unless an event lies between them.
+        let reads = trace.chunk_by(|one, next| [one, next].iter().all(|it| it.contains(" Read (")));
+        // A chain that is read for a copy ends at the commit, and an edge ends before it.
+        let is_edge = |reads: &[String]| {
+            let has = |k| reads.iter().any(|it| it.contains(&format!("iteration: {k} ")));
+            has(10) && has(11) && !has(12)
+        };
+        assert!(reads.into_iter().any(is_edge));
+    });
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 }

@@ -12,7 +12,7 @@ const ITERATIONS: u64 = 12;
 fn scene(seed: u64, machines: usize, compresses: bool) -> Scene {
     Scene::new(seed, machines, |definition| {
         definition.grid = Grid::new([1, 96, 96], [false, true, true]).unwrap();
-        definition.model.state = Schema(vec![Field { name: "value".into(), dtype: Dtype::I4 }]);
+        definition.model.state = Schema(vec![Field::new("value", Dtype::I4)]);
         definition.model.reach.emit = [0, 7, 7];
         definition.model.module = u64::from(compresses).to_le_bytes().to_vec().into();
     })

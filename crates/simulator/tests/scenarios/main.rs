@@ -4,9 +4,16 @@
 #![allow(clippy::unwrap_used)]
 
 mod age;
+<<<<<<< HEAD
 mod backups;
 mod broken_chains;
 mod chains;
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+mod backups;
+=======
+mod archive;
+mod assignments;
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 mod cones;
 mod copies;
 mod differences;
@@ -20,12 +27,15 @@ mod lsm;
 mod memory;
 mod partitions;
 mod prefetching;
+mod probes;
 mod relays;
 mod restarts;
 mod room;
 mod scene;
 mod sharing;
+mod slack;
 mod starting;
+mod statistics;
 mod stopping;
 mod stragglers;
 mod takeovers;

@@ -144,7 +144,19 @@ fn an_endless_retention_refuses_new_work_while_every_commit_can_still_be_read() 
         let rows = scene.rows(1).into();
         for request in [
             Request::Run { sim, until: 200_000 },
+<<<<<<< HEAD
             Request::Observe { sim, id: "a".into(), rows, sender: None, rivals: None },
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+            Request::Observe { sim, id: "a".into(), rows, sender: None },
+=======
+            Request::Observe {
+                sim,
+                id: "a".into(),
+                rows,
+                booking: Default::default(),
+                sender: None,
+            },
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
             Request::Tag { sim, tag: "a".into(), iteration: 3 },
         ] {
             assert!(is_refused_for_space(&mut scene, request));
@@ -205,6 +217,7 @@ fn batches_are_refused_before_they_take_the_space_of_a_replay() {
             sim,
             id: number.to_string(),
             rows: scene.rows(1000).into(),
+            booking: Default::default(),
             sender: None,
             rivals: None,
         };

@@ -31,6 +31,12 @@ pub fn each_seed(scenario: impl Fn(u64)) {
     assert!(failed.is_empty(), "these seeds failed: {failed:?}");
 }
 
+/// The hosts that received a request whose description contains `request`, once for each request.
+pub fn receivers<'a>(trace: &'a [String], request: &str) -> Vec<&'a str> {
+    let lines = trace.iter().filter(|line| line.contains(request));
+    lines.filter_map(|line| Some(line.split_once(" < Ticket")?.0)).collect()
+}
+
 impl Scene {
     pub const STATE_BYTES: u64 = 24 * 24 * 8;
     /// What the ledger counts for a copy of the module: its file, and a page of the disk.
@@ -68,7 +74,7 @@ impl Scene {
         (definition.grid, definition.retention) =
             (Grid::new([1, 24, 24], [false, true, false]).unwrap(), 0);
         let model = &mut definition.model;
-        model.state = Schema(vec![Field { name: "value".into(), dtype: Dtype::I8 }]);
+        model.state = Schema(vec![Field::new("value", Dtype::I8)]);
         model.reach = Reach { emit: [0, 1, 1], read: [0, 1, 1], neighbours: [0, 1, 1] };
         (model.ordered, model.transition[0].fold, model.lifetime) = (false, Fold::Sum(1.0), None);
         adjust(&mut definition);

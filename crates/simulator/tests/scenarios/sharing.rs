@@ -1,10 +1,23 @@
 //! Simulations of different priorities on one cluster.
 
 use crate::scene::{SECOND, Scene, each_seed};
+<<<<<<< HEAD
 use stratus_grid::{Grid, Region};
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+=======
+use stratus_grid::Grid;
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 use stratus_protocol::ledger::Definition;
+<<<<<<< HEAD
 use stratus_protocol::{Error, Request, Requester, SimId};
 use stratus_simulator::World;
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+use stratus_protocol::{Error, Request, SimId};
+use stratus_simulator::World;
+=======
+use stratus_protocol::{Error, Request, SimId};
+use stratus_simulator::{Slowness, World};
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
 #[test]
 fn experiments_make_way_for_the_forecast_and_never_stop() {
@@ -69,8 +82,16 @@ fn a_node_that_is_full_of_reads_still_takes_the_forecasts_batches() {
                 sim,
                 id: "a".into(),
                 rows: scene.rows(3).into(),
+<<<<<<< HEAD
                 sender: None,
                 rivals: None,
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+            let batch =
+                Request::Observe { sim, id: "a".into(), rows: scene.rows(3).into(), sender: None };
+=======
+                booking: Default::default(),
+                sender: None,
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
             };
             match scene.world.call_once(host, batch, 30 * SECOND) {
                 Some(Ok(_)) => assert_eq!(priority, 1),
@@ -200,6 +221,7 @@ fn idle_simulations_do_not_shorten_the_forecasts_chains() {
 }
 
 #[test]
+<<<<<<< HEAD
 fn a_reader_of_many_old_commits_cannot_fill_the_disks_with_the_forecasts_anchors() {
     const DISK_BYTES: u64 = 2 << 20;
     each_seed(|seed| {
@@ -218,5 +240,83 @@ fn a_reader_of_many_old_commits_cannot_fill_the_disks_with_the_forecasts_anchors
             scene.world.run(sim, until).unwrap();
             assert!(scene.simulation().anchors.len() as u64 <= most);
         }
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+=======
+fn a_refusal_is_logged_only_if_its_request_has_a_call() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        scene.world.pass(5 * SECOND);
+        let grid = Grid::new([1, 50_000, 50_000], [false; 3]).unwrap();
+        let definition = Definition { grid, ..scene.world.definition(scene.sim) };
+        let huge = Request::Create { name: "huge".into(), definition };
+        // The node syncs its ledger once, and then finds that the simulation cannot fit.
+        let before = scene.world.ledger().index.0;
+        let reply = scene.world.call_once(scene.follower(), huge.clone(), 30 * SECOND);
+        assert!(matches!(reply, Some(Err(Error::TooLarge(_)))), "{reply:?}");
+        assert_eq!(scene.world.ledger().index.0, before + 1);
+        assert!(matches!(scene.world.call(huge), Err(Error::TooLarge(_))));
+        assert!(scene.world.ledger().index.0 >= before + 3);
+    });
+}
+
+#[test]
+fn ordinary_users_get_few_entries_of_their_own_while_the_forecast_runs() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |it| it.priority = 1);
+        let (forecast, definition) = (scene.sim, scene.world.definition(scene.sim));
+        let experiment = scene.world.create(Definition { priority: 0, ..definition });
+        let entries_in_a_second = |scene: &mut Scene, request: &Request| {
+            let before = scene.world.ledger().index.0;
+            for _ in 0..50 {
+                scene.world.call_and_forget(scene.follower(), request.clone(), 30 * SECOND);
+                scene.world.pass(SECOND / 50);
+            }
+            scene.world.ledger().index.0 - before
+        };
+        let change = |sim| Request::SetRetention { sim, retention: 100 };
+        // With slow steps, the forecast logs few entries itself.
+        scene.world.set_times(SECOND / 1000, SECOND / 100);
+        let alone = entries_in_a_second(&mut scene, &change(experiment));
+        scene.start_running(1_000_000);
+        scene.world.pass(SECOND);
+        for request in [change(experiment), Request::BackgroundSync] {
+            let entries = entries_in_a_second(&mut scene, &request);
+            assert!((3..10).contains(&entries), "{entries}");
+        }
+        for request in [change(forecast), Request::Sync] {
+            let entries = entries_in_a_second(&mut scene, &request);
+            assert!(entries.min(alone) > 10, "{entries} and {alone}");
+        }
+        // The forecast's readers wait too, but for less time.
+        let lease = Request::TakeLease { sim: forecast, iteration: None, reader: None, user: None };
+        let entries = entries_in_a_second(&mut scene, &lease);
+        assert!((8..20).contains(&entries), "{entries}");
+    });
+}
+
+#[test]
+fn experiments_between_a_forecasts_cycles_restore_the_speed_of_a_mended_node() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 4, |it| it.priority = 1);
+        let experiment = Definition { priority: 0, ..scene.world.definition(scene.sim) };
+        let sims = [(); 2].map(|()| scene.world.create(experiment.clone()));
+        scene.world.set_times(SECOND / 10, SECOND / 1000);
+        scene.world.run(scene.sim, 1).unwrap();
+        let speeds = |world: &World| {
+            Vec::from_iter(world.ledger().members.iter().map(|member| member.speed_percent))
+        };
+        let measured = speeds(&scene.world);
+        assert_eq!(scene.world.ledger().forecast_speeds.len(), measured.len());
+        for sim in sims {
+            scene.world.call(Request::Run { sim, until: 1_000_000 }).unwrap();
+        }
+        let host = scene.follower();
+        let node = scene.member(host).id;
+        scene.world.set_slowness(host, Slowness { disk: 200, ..Slowness::NONE });
+        scene.world.until("it is found", |it| !it.ledger().member(node).is_schedulable());
+        assert_ne!(speeds(&scene.world), measured);
+        scene.world.set_slowness(host, Slowness::NONE);
+        scene.world.until("the forecast's speeds are back", |world| speeds(world) == measured);
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     });
 }

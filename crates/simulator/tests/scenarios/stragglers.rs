@@ -120,7 +120,13 @@ fn a_slow_link_is_found_by_its_late_uploads_before_any_iteration_waits_for_it() 
             let (id, rows) = (format!("batch {batch}"), scene.rows(2000).into());
             scene.world.call_once(
                 host,
+<<<<<<< HEAD
                 Request::Observe { sim, id, rows, sender: None, rivals: None },
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+                Request::Observe { sim, id, rows, sender: None },
+=======
+                Request::Observe { sim, id, rows, booking: Default::default(), sender: None },
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
                 10 * SECOND,
             );
             if scene.member(host).health == NodeHealth::Degraded(Cause::Slow) {
@@ -213,5 +219,24 @@ fn a_mended_disk_gets_its_share_back_where_speeds_cannot_be_compared() {
             world.pass(SECOND);
             speed(world) == 1.0
         });
+    });
+}
+
+#[test]
+fn a_node_whose_link_stays_slow_is_not_tried_with_work_and_returns_once_it_is_mended() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 7, |_| {});
+        let host = scene.non_voter();
+        scene.world.set_times(SECOND / 1000, SECOND / 1000);
+        scene.world.set_slowness(host, Slowness { link_byte: SECOND / 2000, ..Slowness::NONE });
+        stutter_until_slow(&mut scene, host);
+        // This is many times the first quarantine.
+        for _ in 0..120 {
+            scene.world.pass(SECOND / 2);
+            assert!(!scene.member(host).is_schedulable());
+        }
+        scene.world.set_slowness(host, Slowness::NONE);
+        scene.world.pass(10 * SECOND);
+        assert!(scene.member(host).is_schedulable());
     });
 }

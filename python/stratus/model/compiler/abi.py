@@ -3,7 +3,7 @@
 from enum import IntEnum
 
 #: A module says in a custom section which version of this contract it was compiled for.
-VERSION = 2
+VERSION = 3
 VERSION_SECTION = b"stratus"
 
 
@@ -18,7 +18,7 @@ class Slot(IntEnum):
     REGION_LOW = 11
     REGION_HIGH = 14
     FIRST = 17
-    END = 20
+    EXTENT = 20
     COUNT = 23
     ITEMS = 24
     OUTPUT = 25
@@ -27,6 +27,10 @@ class Slot(IntEnum):
     ARENA_END = 28
     WINDOW_ROW_BYTES = 29
     PLANES = 30 + 128
+    LOG = PLANES + 129
+    SUBSTEP = LOG + 1
+    SEED = LOG + 2
+    STATISTICS = LOG + 8
 
 
 class Record(IntEnum):
@@ -45,6 +49,18 @@ class Fault(IntEnum):
     EMITTED_TOO_FAR = 1
     READ_TOO_FAR = 2
 
+
+class Matrices(IntEnum):
+    """What `linear_algebra` computes."""
+
+    MULTIPLY = 0
+    SOLVE = 1
+    CHOLESKY = 2
+    EIGH = 3
+
+
+#: What it returns if a matrix is singular or the like, and if a matrix is too large.
+NO_SOLUTION, TOO_LARGE = 1, 2
 
 #: The bits of a `Min` or `Max` field that was left out. A sum uses zero.
 ABSENT = 0x7FF8_5354_5241_5455

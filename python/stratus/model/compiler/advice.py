@@ -26,9 +26,12 @@ NOT_NEARBY = _SINGLY + "Loop over `nearby(obs)`, or use `emit.spread`."
 
 # What keeps a model off the fast path.
 ONLY_SPREADS = "The fast path takes only `emit.spread`, or a loop that is equivalent to it."
-ONLY_INTERPOLATE = "The fast path reads only `state.interpolate(obs)` and the aggregated cell."
-NO_INDICES = "The fast path does not have the index of the aggregated cell."
+ONLY_INTERPOLATE = (
+    "On the fast path, only `state.interpolate(obs)` interpolates or reads for a trigger."
+)
+FIXED_OFFSETS = "The fast path reads a neighbour only at a constant offset, or at one of a few."
 FIXED_LOOPS = "The fast path takes a loop only if its length is constant."
+NO_MATRICES = "The fast path takes no decomposition, and only the smallest matrix products."
 NO_ARRAYS = "The fast path takes a list or an array only if its length and indices are constant."
 
 
@@ -42,6 +45,9 @@ def single_emits(functions: list[Function]) -> Iterator[Site]:
 def slow_emits(model: ResolvedModel, functions: list[Function]) -> Iterator[tuple[Site, str]]:
     """The emits that send transitions to many cells one at a time, each with advice."""
     if math.prod(2 * cells + 1 for cells in model.emit) < MIN_CELLS:
+        return
+    # An ordered vector is kept one transition at a time, whatever the loop's form.
+    if model.ordered and len(model.lanes) > len(model.transition):
         return
     for function in functions:
         for emit in (it.detail for it in instructions(function.blocks) if it.op == "emit"):

@@ -8,6 +8,7 @@ from typing import Any
 
 import numpy as np
 
+from stratus.model.compiler import unsigned
 from stratus.model.compiler.errors import UserCodeError
 from stratus.model.compiler.flow import Flow
 from stratus.model.compiler.folding import MAX_MULTIPLIED_EXPONENT, multiplied, small_exponent
@@ -63,7 +64,11 @@ def as_integer(flow: Flow, value: Any) -> Any:
     if (type := number_type(value)) is None or type.dtype[0] == "f":
         advice = " Use `round` or `int`." if type else ""
         flow.refuse(f"it needs an integer here, not {describe(value)}.{advice}", value)
-    return convert(value, I64)
+    return (
+        cast(flow, value, "i8")
+        if type.dtype == "u8" and not is_constant(value)
+        else convert(value, I64)
+    )
 
 
 def to_integer(flow: Flow, value: Value) -> Value:
@@ -86,6 +91,11 @@ def cast(flow: Flow, value: Any, dtype: str) -> Value:
         exact = as_float(flow, value)
         return exact if dtype in ("f8", source) else exact.to(F32).to(F64)
     whole = to_integer(flow, as_float(flow, value)) if source[0] == "f" else convert(value, I64)
+    if source == "u8" != dtype:
+        flow.require(
+            flow.value(whole, I64) >= 0,
+            f"OverflowError: a number does not fit in {np.dtype(dtype)}",
+        )
     if dtype not in ("i8", source):
         low, high = np.iinfo(dtype).min, min(np.iinfo(dtype).max, 2**63 - 1)
         note = f"OverflowError: a number does not fit in {np.dtype(dtype)}"
@@ -112,6 +122,8 @@ def narrow_refusal(dtype: str) -> UserCodeError:
 
 def common_dtype(*types: NumberType) -> str:
     """NumPy's rule, under which a Python number takes the width of the other operand."""
+    # Python's own unsigned integers are integers like any other, to a float.
+    types = tuple(NumberType("i8") if it == NumberType("u8") else it for it in types)
     narrow_ones = [type.dtype for type in types if type.is_narrow]
     if not narrow_ones:
         return max((type.dtype for type in types), key=lambda dtype: "bif".find(dtype[0]))
@@ -148,6 +160,8 @@ def binary(flow: Flow, symbol: str, a: Any, b: Any, is_ufunc: bool = False) -> A
     types = type_of(flow, a), type_of(flow, b)
     origin = Origin.NUMPY if is_ufunc else _common_origin(*types)
     whole = all(type.dtype[0] != "f" for type in types)
+    if whole and unsigned.applies(symbol, a, b):
+        return unsigned.binary(flow, symbol, a, b, origin)
     if symbol in COMPARISONS:
         dtype = "i8" if whole else common_dtype(*types)
         result = cast(flow, a, dtype).compare(symbol, cast(flow, b, dtype))

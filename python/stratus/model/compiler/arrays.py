@@ -53,7 +53,7 @@ def check_dtype(given: Any) -> np.dtype:
         dtype = None
     if dtype is None:
         raise UserCodeError(f"{describe(given)} is not a dtype.")
-    for part in [dtype[name] for name in dtype.names] if dtype.names else [dtype]:
+    for part in [dtype[name].base for name in dtype.names] if dtype.names else [dtype]:
         if part.str[1:] not in NUMPY_DTYPES:
             raise UserCodeError(f"an array may hold booleans, integers and floats, not {part}.")
     return dtype.newbyteorder("<")
@@ -355,10 +355,23 @@ def field(flow: Flow, of: Array | Record, name: str) -> Any:
         known = ", ".join(of.dtype.names or ()) or "none"
         raise UserCodeError(f"there is no field `{name}`. The fields are: {known}.")
     dtype, offset = of.dtype.fields[name][:2]  # type: ignore[index]
+    pointer, shape, strides = (
+        of.pointer.offset(offset),
+        dtype.shape,
+        _c_strides(dtype.base, dtype.shape),
+    )
     if isinstance(of, Record):
+<<<<<<< HEAD
         item = Array(dtype, 0, False, False, Mark.NONE, of.pointer.offset(offset), (), ())
         return load(flow, item)
     return view(of, of.pointer.offset(offset), of.shape, of.strides, dtype=dtype)
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        return load(flow, Array(dtype, 0, False, False, of.pointer.offset(offset), (), ()))
+    return view(of, of.pointer.offset(offset), of.shape, of.strides, dtype=dtype)
+=======
+        return load(flow, Array(dtype.base, len(shape), False, False, pointer, shape, strides))
+    return view(of, pointer, of.shape + shape, of.strides + strides, dtype=dtype.base)
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
 
 def slice_bounds(flow: Flow, part: slice, length: Any) -> tuple[Any, Any, Any]:
@@ -507,12 +520,18 @@ def transpose(flow: Flow, source: Any, axes: Any = None) -> Array:
     return view(of, of.pointer, shape, strides, permuted=permuted)
 
 
+<<<<<<< HEAD
 def _are_axes(flow: Flow, order: Any) -> bool:
     kinds = int | np.integer
     return all(isinstance(it, kinds) and (flow.as_in_0_2 or type(it) is not bool) for it in order)
 
 
 def _is_contiguous(flow: Flow, of: Array) -> Any:
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+def _is_contiguous(flow: Flow, of: Array) -> Any:
+=======
+def is_contiguous(flow: Flow, of: Array) -> Any:
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     packed: Any = True
     for length, stride, wanted in zip(
         of.shape, of.strides, _c_strides(of.dtype, of.shape), strict=True
@@ -545,7 +564,7 @@ def _reshape(flow: Flow, source: Any, shape: Any, may_copy: bool) -> Any:
         flow.require(may_copy or not _may_change(of), note)
         return reshaped(array(flow, of))
 
-    return flow.choose(_is_contiguous(flow, of), lambda: reshaped(of), copied)
+    return flow.choose(is_contiguous(flow, of), lambda: reshaped(of), copied)
 
 
 @intrinsic(np.reshape, fold=False)

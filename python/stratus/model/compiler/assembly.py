@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from stratus.model.compiler.abi import MAX_FRAME_BYTES, MAX_MODULE_BYTES
 from stratus.model.compiler.errors import TOO_LARGE, UserCodeError
 from stratus.model.compiler.ir import VOID, Block, Builder, Function, Value, instructions
+from stratus.model.compiler.parameters import MARK
 from stratus.model.site import Site
 
 #: A larger array always goes in the arena.
@@ -60,7 +61,9 @@ class Writer:
             raise UserCodeError(TOO_LARGE)
         for content, name in self._tables.items():
             escaped = "\\" + content.hex("\\") if content else ""
-            kind = f"private unnamed_addr constant [{len(content)} x i8]"
+            # LLVM must not fold a load from the placeholder for the parameters.
+            attribute = "externally_initialized" if content.startswith(MARK) else ""
+            kind = f"private unnamed_addr {attribute} constant [{len(content)} x i8]"
             self._lines.append(f'{name} = {kind} c"{escaped}", align 8')
         self.text = "\n".join(self._lines + self._metadata)
 

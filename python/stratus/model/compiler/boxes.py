@@ -26,7 +26,7 @@ class Box:
 
     def fill(self, scope: Scope, offsets: dict[int, Value], values: dict[str, Value]) -> None:
         """Sets the cell at `offsets` from the centre."""
-        reach, cell_bytes = scope.model.emit, 8 * len(scope.model.transition)
+        reach, cell_bytes = scope.model.emit, 8 * len(scope.model.lanes)
         z, y, x = (offsets.get(axis, 0) + reach[axis] for axis in range(3))
         row = scope["log"] + (z * (2 * reach[1] + 1) + y) * ((2 * reach[2] + 1) * cell_bytes)
         cell = row.offset(x * cell_bytes)
@@ -53,4 +53,4 @@ def close_boxes(scope: Scope, boxes: list[Box]) -> None:
 def record_bytes(model: ResolvedModel) -> int:
     """The size of one box in the log."""
     cells = math.prod(2 * reach + 1 for reach in model.emit)
-    return 8 * (1 + 2 * BOX_PADDING_WORDS + cells * len(model.transition))
+    return 8 * (1 + 2 * BOX_PADDING_WORDS + cells * len(model.lanes))

@@ -46,7 +46,7 @@ MAX_SIZE = 300_000
 
 RANDOM = (
     "it draws random numbers, which would differ between machines. "
-    "Hash the cell's position and the iteration instead."
+    "Use `cell.random()`, `cell.normal()` or `obs.random()` instead."
 )
 PRINT = "nodes cannot print. `stratus.reference(..., compiled=False)` can."
 #: Given numbers, these make an array of no dimensions.

@@ -164,8 +164,14 @@ def _fail_for_an_array(flow: Flow, value: Any) -> None:
 
 def _rounding(name: str) -> Callable[..., Any]:
     def apply(flow: Flow, value: Any = 0, /) -> Any:
+<<<<<<< HEAD
         if name in ("rint", "trunc"):
             _fail_for_an_array(flow, value)
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+=======
+        if type_of(flow, value).dtype == "u8" and not is_constant(value):
+            return typed(value.value, NumberType("u8"))
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         if type_of(flow, value).dtype[0] != "f":
             return as_index(flow, value) if name == "trunc" else as_integer(flow, value)
         x = as_float(flow, value)

@@ -103,6 +103,8 @@ def type_of(flow: "Flow", value: Any) -> Type:
 def generalise(type: Type, shapes: bool = False) -> Type:
     """Forgets the values of constant numbers. Arrays keep their shapes, unless `shapes` is set."""
     if isinstance(type, Known):
+        if type.value.__class__ is int and 2**63 <= type.value < 2**64:
+            return NumberType("u8")
         # A member of an enum, or any other subclass of a number, must keep its class.
         is_plain = type.value.__class__ in (bool, int, float) or isinstance(type.value, np.generic)
         return (is_plain and number_type(type.value)) or type
@@ -239,7 +241,7 @@ def flatten(flow: "Flow", value: Any, type: Type) -> list[Any]:
     if isinstance(type, Known):
         return []
     if isinstance(type, NumberType):
-        return [convert(value, type.ir_type)]
+        return [unsigned_bits(value) if type.dtype == "u8" else convert(value, type.ir_type)]
     if isinstance(type, Parts):
         parts = zip(_split(flow.stand_in(value))[1], type.parts, strict=True)  # type: ignore[index]
         return [leaf for part, inner in parts for leaf in flatten(flow, part, inner)]
@@ -257,6 +259,8 @@ def flatten(flow: "Flow", value: Any, type: Type) -> list[Any]:
 
 def convert(number: Any, ir_type: str) -> Any:
     """A number as an `ir.Value` or a Python number of an equal or wider type."""
+    if isinstance(number, Scalar) and (number.type.dtype, ir_type) == ("u8", F64):
+        return number.value.cast("uitofp", F64)
     number = number.value if isinstance(number, Scalar) else number
     if isinstance(number, Value):
         return number.to(ir_type)
@@ -265,6 +269,12 @@ def convert(number: Any, ir_type: str) -> Any:
     if not -(2**63) <= int(number) < 2**63:
         raise UserCodeError(f"integers have 64 bits and a sign, so {int(number)} does not fit.")
     return int(number)
+
+
+def unsigned_bits(number: Any) -> Any:
+    """The 64 bits of an integer that may be unsigned, as a signed one."""
+    is_large = isinstance(number, int | np.uint64) and 2**63 <= number < 2**64
+    return convert(int(number) - 2**64 if is_large else number, I64)
 
 
 def build(type: Type, leaves: Iterator[Value]) -> Any:

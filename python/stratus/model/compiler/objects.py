@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from stratus.model.compiler import arrays, registry
+from stratus.model.compiler import arrays, parameters, registry
 from stratus.model.compiler.errors import UserCodeError
 from stratus.model.compiler.ir import Value
 from stratus.model.compiler.registry import Intrinsic, intrinsic
@@ -61,6 +61,12 @@ class View(Symbolic):
 
 class StateCell:
     """The class of `state[k, j, i]`."""
+
+
+def widened_copy(flow: "ModelFlow", field: Any) -> Any:
+    """What the model gets for a field that it cannot change. A vector is copied at each use."""
+    is_vector = isinstance(field, Array)
+    return arrays.array(flow, field, np.dtype(field.dtype.kind + "8")) if is_vector else field
 
 
 def _read_only(name: str) -> str:
@@ -219,8 +225,14 @@ def _is_in_python(flow: "ModelFlow", value: Any, name: str, found: Any) -> bool:
 
 
 def _of_constant(flow: "ModelFlow", value: Any, name: str) -> Any:
+<<<<<<< HEAD
     if isinstance(value, tuple) and name == "_replace" and hasattr(value, "_fields"):
         return _of_symbolic(flow, value, name)
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+=======
+    if value is flow.parameters and name in flow.variable_parameters:
+        return parameters.load(flow, flow.variable_parameters, name)
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     if type(value) is dict and name == "get":
         return Method(Intrinsic(_get_from_dict), value)
     stand_in = flow.stand_in(value) if isinstance(value, dict | set | frozenset | range) else value
@@ -246,11 +258,22 @@ def _get_from_dict(flow: "ModelFlow", mapping: Any, key: Any, default: Any = Non
 
 def _of_symbolic(flow: "ModelFlow", value: Any, name: str) -> Any:
     if isinstance(value, Instance) and name in value.names:
+<<<<<<< HEAD
         return value.values[value.names.index(name)]
     if isinstance(value, tuple) and inspect.isfunction(type(value).__getattribute__):
         raise UserCodeError(f"it cannot use {describe(value)}, which has a `__getattribute__`.")
     if isinstance(value, tuple) and isinstance(_class_attribute(value, name), _TUPLE_FIELD):
         return _class_attribute(value, name).__get__(value)
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        return value.values[value.names.index(name)]
+    if isinstance(value, tuple) and name in getattr(value, "_fields", ()):
+        return tuple.__getitem__(value, value._fields.index(name))  # type: ignore[attr-defined]
+=======
+        found = value.values[value.names.index(name)]
+        return widened_copy(flow, found) if value.cls is StateCell else found
+    if isinstance(value, tuple) and name in getattr(value, "_fields", ()):
+        return tuple.__getitem__(value, value._fields.index(name))  # type: ignore[attr-defined]
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     if isinstance(value, Array | Record) and name in (value.dtype.names or ()):
         if hasattr(np.recarray if isinstance(value, Array) else np.record, name):
             raise UserCodeError(f'NumPy has a `{name}` of its own. Write `["{name}"]`.')

@@ -2,7 +2,11 @@
 
 from dataclasses import dataclass
 
-from stratus.model.compiler.ir import F32, F64, I32, I64, Value, vector_of
+import numpy as np
+
+from stratus.model.compiler.ir import F32, F64, I32, I64, POINTER, Value, vector_of
+from stratus.model.compiler.values import Array
+from stratus.model.vectors import numpy_type, size_of
 
 STORED = {"f4": F32, "f8": F64, "i4": I32, "i8": I64}
 #: How many fields of each type can share an instruction.
@@ -10,8 +14,23 @@ WIDTHS = {"f4": (4, 2, 1), "f8": (2, 1), "i4": (1,), "i8": (1,)}
 
 
 def wide(dtype: str) -> str:
-    """The type in which a field's arithmetic is done."""
+    """The type in which a field's arithmetic is done. A vector is held by its address."""
+    if size_of(dtype):
+        return POINTER
     return F64 if dtype.startswith("f") else I64
+
+
+def vector_at(address: Value, dtype: str | np.dtype, writable: bool = False) -> Array:
+    """The vector of type `dtype` that is stored at an address."""
+    whole = numpy_type(dtype) if isinstance(dtype, str) else dtype
+    item, shape = whole.base, whole.shape
+    return Array(item, 1, writable, False, address.offset(0), shape, (item.itemsize,))
+
+
+def widened(dtype: str) -> np.dtype:
+    """The type that a vector has in a model's functions."""
+    stored = numpy_type(dtype)
+    return np.dtype((stored.base.kind + "8", stored.shape))
 
 
 @dataclass(frozen=True)
@@ -21,6 +40,11 @@ class FloatGroup:
     names: list[str]
     dtype: str
     offset: int
+
+    @property
+    def size(self) -> int | None:
+        """The number of members, if this is a vector. It is then used through `vector_at`."""
+        return size_of(self.dtype)
 
     def load(self, record: Value) -> list[Value]:
         """The fields, widened, as vectors of two. A single field is a plain number."""
@@ -52,8 +76,10 @@ def groups(fields: dict[str, str]) -> list[FloatGroup]:
     while names:
         dtype = fields[names[0]]
         width = next(
-            n for n in WIDTHS[dtype] if [fields[name] for name in names[:n]] == [dtype] * n
+            n
+            for n in WIDTHS.get(dtype, (1,))
+            if [fields[name] for name in names[:n]] == [dtype] * n
         )
         found.append(FloatGroup(names[:width], dtype, offset))
-        names, offset = names[width:], offset + width * int(dtype[1])
+        names, offset = names[width:], offset + width * numpy_type(dtype).itemsize
     return found

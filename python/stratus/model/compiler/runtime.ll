@@ -7,6 +7,8 @@ declare void @fail(i32, i32, i64, i64, i64) noreturn cold nounwind
 declare void @flush(i32) nounwind
 ; It is declared to have no effect, so that a call is dropped if the trigger never uses its fields.
 declare i32 @interpolate(i32, i32) nounwind willreturn memory(none)
+declare i32 @linear_algebra(ptr, i32, ptr, ptr, i32, i32, i32) nounwind memory(argmem: readwrite)
+declare i32 @row(i32) nounwind willreturn memory(none)
 declare <4 x float> @narrow_pair(<2 x double>) nounwind willreturn memory(none)
 
 @arena_start = internal global i32 0

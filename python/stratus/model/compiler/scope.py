@@ -6,15 +6,21 @@ The variables are in one structure on the stack, which LLVM turns into registers
 import copy
 import functools
 import operator
+from collections.abc import Sequence
 from typing import Any
 
+import numpy as np
+
 from stratus.grid import AXES
+from stratus.model.compiler import arrays
 from stratus.model.compiler.abi import ABSENT, Fault, Record, Slot
 from stratus.model.compiler.flow import Flow
 from stratus.model.compiler.ir import F64, I32, I64, POINTER, VOID, Value
-from stratus.model.compiler.records import groups, wide
+from stratus.model.compiler.records import groups, vector_at, wide
+from stratus.model.compiler.values import Array
 from stratus.model.folds import Max, Min
 from stratus.model.resolved import Margin, ResolvedModel, record_dtype
+from stratus.model.vectors import flattened, member_names, vector_type
 
 
 class Scope:
@@ -23,12 +29,18 @@ class Scope:
 
     def __init__(self, model: ResolvedModel, builder: Flow) -> None:
         self.model, self.builder = model, builder
-        types: dict[str, str] = dict.fromkeys(["frame", "item", "log"], I64)
-        types |= {f"{name}.{axis}": I64 for name in ("centre", "shift") for axis in range(3)}
+        #: The slot that says where this function's log starts.
+        self.log_start = Slot.OUTPUT
+        #: Whether the window repeats the grid's edges. `local` is then `centre + shift`.
+        self.is_padded = False
+        types: dict[str, str] = dict.fromkeys(["frame", "item", "log", "draws", "obs"], I64)
+        types |= {
+            f"{name}.{axis}": I64 for name in ("centre", "shift", "local") for axis in range(3)
+        }
         types |= {f"obs.{name}": wide(dtype) for name, dtype in model.observation.items()}
         types |= {f"cell.{name}": wide(dtype) for name, dtype in model.state.items()}
         types |= {f"interpolated.{group.names[0]}": I64 for group in groups(model.state)}
-        types |= {f"total.{name}": F64 for name in model.transition}
+        types |= {f"total.{k}": POINTER if v.size else F64 for k, v in model.transition.items()}
         self._fields = {name: (type, 8 * n) for n, (name, type) in enumerate(types.items())}
         self.pointer = builder.slot(8 * len(types))
 
@@ -92,35 +104,47 @@ class Scope:
         if axis == 0:
             table = self["frame"] + (index - self["centre.0"] + Slot.PLANES) * 8
             return table.load(I64)
+        return (index + self[f"shift.{axis}"]) * self._stride(axis)
+
+    def _stride(self, axis: int) -> Any:
         cell_bytes = record_dtype(self.model.state).itemsize
-        stride = self.frame(Slot.WINDOW_ROW_BYTES) if axis == 1 else cell_bytes
-        return (index + self[f"shift.{axis}"]) * stride
+        return self.frame(Slot.WINDOW_ROW_BYTES) if axis == 1 else cell_bytes
 
     def plane(self) -> Value:
         """The address part of the axes that a grid of fewer dimensions lacks."""
         return self.frame(Slot.PLANES) if self.model.ndim < 3 else self.word(0)
 
-    def load_record(self, address: Value, fields: dict[str, str]) -> dict[str, Value]:
-        """Each field of a packed record, widened."""
-        values: list[Value] = []
+    def load_record(self, address: Value, fields: dict[str, str]) -> dict[str, Any]:
+        """Each field of a packed record: a widened number, or a read-only view of a vector."""
+        values: list[Any] = []
         for group in groups(fields):
+            if group.size:
+                values.append(vector_at(address.offset(group.offset), group.dtype))
+                continue
             for pair in group.load(address):
                 values += pair.lanes()
         return dict(zip(fields, values, strict=True))
 
     def read(self, index: list[Value], reach: Margin, site: Value) -> list[Value]:
         """`state[index]`. Beyond an edge, the edge's own cell stands in."""
-        self._require_within(self._offsets(index), reach, Fault.READ_TOO_FAR, site)
-        address = self.plane()
-        for axis, along in zip(self.model.axes, index, strict=True):
-            first, last = self.edges(axis)
-            address += self.address_part(axis, along.at_least(first).at_most(last))
+        offsets, address = self._offsets(index), self.plane()
+        self._require_within(offsets, reach, Fault.READ_TOO_FAR, site)
+        for axis, along, offset in zip(self.model.axes, index, offsets, strict=True):
+            if not self.is_padded:
+                first, last = self.edges(axis)
+                address += self.address_part(axis, along.at_least(first).at_most(last))
+            elif axis == 0:
+                address += (self["frame"] + (offset + Slot.PLANES) * 8).load(I64)
+            else:
+                address += (self[f"local.{axis}"] + offset) * self._stride(axis)
         return list(self.load_record(address, self.model.state).values())
 
     def interpolate_items(self) -> None:
         """Has the host interpolate the state at every item of this call."""
+        stored = list(flattened(self.model.state))
         for group in groups(self.model.state):
-            fields = list(self.model.state).index(group.names[0]), len(group.names)
+            first = member_names(group.names[0], group.dtype)[0]
+            fields = stored.index(first), group.size or len(group.names)
             numbers = [self.builder.value(number, I32) for number in fields]
             results = self.builder.call("interpolate", *numbers, result=I32)
             self[f"interpolated.{group.names[0]}"] = results.to(I64)
@@ -128,8 +152,10 @@ class Scope:
     def interpolate_at_observation(self) -> list[Value]:
         values: list[Value] = []
         for group in groups(self.model.state):
-            results = self[f"interpolated.{group.names[0]}"] + self["item"] * (8 * len(group.names))
-            values += self.load_record(results, dict.fromkeys(group.names, "f8")).values()
+            fields = dict.fromkeys(group.names, vector_type("f8", group.size))
+            skipped = self["item"] * record_dtype(fields).itemsize
+            results = self[f"interpolated.{group.names[0]}"] + skipped
+            values += self.load_record(results, fields).values()
         return values
 
     def interpolate_at(self, place: list[Value], reach: Margin, site: Value) -> list[Value]:
@@ -150,15 +176,26 @@ class Scope:
             parts = [self.address_part(axis, low), self.address_part(axis, high)]
             corners = [corner + part for corner in corners for part in parts]
             fractions.append(position - low.to(F64))
-        results = []
+
+        def blend(column: Sequence[Value]) -> Value:
+            values = [value.to(F64) if value.is_integer else value for value in column]
+            for fraction in reversed(fractions):
+                f = Value.vector([fraction] * values[0].width)
+                values = [a + f * (b - a) for a, b in zip(values[::2], values[1::2], strict=True)]
+            return values[0]
+
+        def blend_member(target: Array, *at: Array) -> None:
+            target.pointer.store(blend([arrays.load(self.builder, it).value for it in at]))
+
+        results: list[Any] = []
         for group in groups(self.model.state):
+            if group.size:
+                results.append(arrays.allocate(self.builder, (group.size,), np.dtype(float)))
+                stored = [vector_at(it.offset(group.offset), group.dtype) for it in corners]
+                arrays.for_each(self.builder, [results[-1], *stored], blend_member)
+                continue
             for column in zip(*(group.load(corner) for corner in corners), strict=True):
-                values = [value.to(F64) if value.is_integer else value for value in column]
-                for fraction in reversed(fractions):
-                    f = Value.vector([fraction] * values[0].width)
-                    pairs = zip(values[::2], values[1::2], strict=True)
-                    values = [a + f * (b - a) for a, b in pairs]
-                results += values[0].lanes()
+                results += blend(column).lanes()
         return results
 
     def emit_offsets(self, index: list[Value], site: Value) -> list[Value]:
@@ -169,7 +206,7 @@ class Scope:
 
     def define_emit(self) -> None:
         """Adds the function that logs one transition. As a single call, an emit is easy to find."""
-        ndim, fields = self.model.ndim, len(self.model.transition)
+        ndim, fields = self.model.ndim, len(self.model.lanes)
         types = [POINTER, I32, *[I64] * (ndim + fields)]
         with self.builder.define("emit", types, VOID, "alwaysinline") as function:
             pointer, site, *words = function.parameters
@@ -192,7 +229,7 @@ class Scope:
     def transition(self, values: dict[str, Value]) -> list[Value]:
         return [
             values.get(name, self.word(ABSENT if isinstance(fold, Min | Max) else 0))
-            for name, fold in self.model.transition.items()
+            for name, fold in self.model.lanes.items()
         ]
 
     def write_values(self, values: dict[str, Value]) -> None:
@@ -202,7 +239,7 @@ class Scope:
 
     def weight_address(self, axis: int, offset: Any) -> Value:
         """Where that spread's weight goes, for an index at some offset from the centre."""
-        before = 1 + len(self.model.transition) + sum(2 * it + 1 for it in self.model.emit[:axis])
+        before = 1 + len(self.model.lanes) + sum(2 * it + 1 for it in self.model.emit[:axis])
         return self["log"].offset(8 * (before + self.model.emit[axis] + offset))
 
     def finish_spread(self, site: Value) -> None:
@@ -210,7 +247,7 @@ class Scope:
         for axis in range(3 - self.model.ndim):
             self.weight_address(axis, 0).store(self.builder.value(1, F64))
         weights = sum(2 * reach + 1 for reach in self.model.emit)
-        self.extend_log(8 * (1 + len(self.model.transition) + weights))
+        self.extend_log(8 * (1 + len(self.model.lanes) + weights))
 
     def header(self, kind: Record, site: Value) -> Value:
         return (self["item"] << 32) | (site.to(I64) << 8 | kind)
@@ -225,4 +262,4 @@ class Scope:
         end = self["log"] = self["log"] + record_bytes
         with self.builder.if_then(end > self.frame(Slot.LOG_LIMIT), "unlikely"):
             self.builder.call("flush", end.to(I32), op="flush")
-            self["log"] = self.frame(Slot.OUTPUT)
+            self["log"] = self.frame(self.log_start)

@@ -1,17 +1,31 @@
 """The objects that a model's functions are given: `obs`, `state`, `emit`, `cell` and `total`."""
 
+<<<<<<< HEAD
 from collections.abc import Iterable
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+=======
+import math
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 from typing import TYPE_CHECKING, Any
 
+import numpy as np
+
 from stratus.grid import AXES
-from stratus.model.compiler import advice, lists
+from stratus.model.compiler import advice, arrays, lists, random_numbers
 from stratus.model.compiler.abi import Slot
+<<<<<<< HEAD
 from stratus.model.compiler.arithmetic import as_float, as_index, as_integer
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+from stratus.model.compiler.arithmetic import as_float, as_index
+=======
+from stratus.model.compiler.arithmetic import as_float, as_index, cast
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 from stratus.model.compiler.errors import UserCodeError
 from stratus.model.compiler.ir import F64, I64, Value
 from stratus.model.compiler.loop_analysis import LoopAnalysis
 from stratus.model.compiler.nearby_loops import Nearby
-from stratus.model.compiler.objects import StateCell, View
+from stratus.model.compiler.objects import StateCell, View, widened_copy
+from stratus.model.compiler.records import STORED, vector_at, widened
 from stratus.model.compiler.registry import Intrinsic, intrinsic
 from stratus.model.compiler.spreads import MAX_UNROLLED_WEIGHTS, count_weights
 from stratus.model.compiler.values import (
@@ -23,51 +37,126 @@ from stratus.model.compiler.values import (
     python_type,
 )
 from stratus.model.nearby import nearby
-from stratus.model.resolved import Margin, ResolvedModel
+from stratus.model.resolved import Margin, ResolvedModel, record_dtype
+from stratus.model.vectors import flattened, item_of, member_names, size_of
 
 if TYPE_CHECKING:
     from stratus.model.compiler.translate import ModelFlow
 
 KEYWORDS = "write each value as a keyword, as in `emit(k, j, i, t=1)`, and not in a dict."
+DISTRIBUTIONS: dict[str, Any] = {"random": random_numbers.uniform, "normal": random_numbers.normal}
 
 
 class Fields(View):
     """`obs` or `total`, whose attributes are variables of the scope."""
 
-    def __init__(self, label: str, names: Any) -> None:
-        self.label, self._names = label, list(names)
+    def __init__(self, label: str, types: dict[str, str]) -> None:
+        self.label, self._types = label, types
 
     def names(self) -> list[str]:
-        return self._names
+        return list(self._types)
 
     def get(self, flow: "ModelFlow", name: str) -> Any:
-        return flow.scope[f"{self.label}.{name}"]
+        held, dtype = flow.scope[f"{self.label}.{name}"], self._types[name]
+        if not size_of(dtype):
+            return held
+        if _is_observation(self):
+            return widened_copy(flow, vector_at(held, dtype))
+        return vector_at(held, widened(dtype), writable=True)
+
+
+class Drawer(Fields):
+    """`obs` or `cell`, which can draw random numbers. A field of the same name comes first."""
+
+    def __init__(self, label: str, types: dict[str, str], place: random_numbers.Place) -> None:
+        super().__init__(label, types)
+        self._place = place
+
+    def names(self) -> list[str]:
+        return list(self._types | DISTRIBUTIONS)
+
+    def get(self, flow: "ModelFlow", name: str) -> Any:
+        if name in self._types:
+            return super().get(flow, name)
+        return Intrinsic(lambda flow: DISTRIBUTIONS[name](flow, self._place))
+
+
+class Observation(Drawer):
+    def __init__(self, model: ResolvedModel) -> None:
+        super().__init__("obs", model.observation, random_numbers.of_observation)
 
 
 def _is_observation(value: Any) -> bool:
     return isinstance(value, Fields) and value.label == "obs"
 
 
-class Cell(Fields):
+class Cell(Drawer):
     def __init__(self, model: ResolvedModel) -> None:
-        super().__init__("cell", [*model.state, *AXES, "iteration"])
+        types = model.state | dict.fromkeys([*AXES, "iteration"], "i8")
+        super().__init__("cell", types, random_numbers.of_cell)
 
     def get(self, flow: "ModelFlow", name: str) -> Any:
         if name == "iteration":
             return flow.scope.frame(Slot.ITERATION)
         if name in AXES:
-            flow.note_obstacle(advice.NO_INDICES)
-        return flow.scope[f"centre.{AXES.index(name)}" if name in AXES else f"cell.{name}"]
+            return flow.scope[f"centre.{AXES.index(name)}"]
+        if size_of(self._types.get(name)):
+            # The model may change the members in place.
+            flow.assigned_at.setdefault(name, {})[flow.site().detail] = None
+        return super().get(flow, name)
 
     def set(self, flow: "ModelFlow", name: str, value: Any) -> None:
         if name not in flow.model.state:
             if name not in self.names():
                 raise UserCodeError(f"`cell` has no `{name}`. It has: {', '.join(self.names())}.")
             super().set(flow, name, value)
+<<<<<<< HEAD
         is_float = flow.model.state[name].startswith("f")
         stored = as_float(flow, value) if is_float else flow.value(as_integer(flow, value), I64)
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        is_float = flow.model.state[name].startswith("f")
+        stored = as_float(flow, value) if is_float else flow.value(as_index(flow, value), I64)
+=======
+        dtype = flow.model.state[name]
+        if size_of(dtype):
+            stored = _as_vector(flow, name, value, widened(dtype)).pointer
+        elif dtype.startswith("f"):
+            stored = as_float(flow, value)
+        else:
+            stored = flow.value(as_index(flow, value), I64)
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         flow.scope[f"cell.{name}"] = stored
         flow.assigned_at.setdefault(name, {})[flow.site().detail] = None
+
+
+def _broadcast(flow: "ModelFlow", name: str, value: Any, dtype: np.dtype) -> Array:
+    """A value for the vector `name`, as an array of its length. One number fills every member."""
+    if value is None:
+        flow.refuse(f"`{name}` must be an array or a number, not None.", value)
+    given = arrays.as_array(flow, (value,) if number_type(value) else value)
+    length, size = given.shape[0], dtype.shape[0]
+    if given.ndim != 1 or (isinstance(length, int) and length not in (1, size)):
+        got = f"{length} of them" if given.ndim == 1 else f"{given.ndim} dimensions"
+        flow.refuse(f"`{name}` has {size} members, but is given {got}.", value)
+    if not np.can_cast(given.dtype, dtype.base, "same_kind"):
+        flow.refuse(f"`{name}` holds integers. Convert its value with `.astype(int)`.", value)
+    return arrays.broadcast_to(flow, given, (size,))
+
+
+def _as_vector(flow: "ModelFlow", name: str, value: Any, dtype: np.dtype) -> Array:
+    """A new array of `dtype` that holds the value."""
+    if isinstance(value, Choice):
+        return flow.cases(value, lambda option: _as_vector(flow, name, option, dtype))
+    return arrays.array(flow, _broadcast(flow, name, value, dtype), dtype.base)
+
+
+def _members(flow: "ModelFlow", name: str, value: Any, size: int) -> tuple[Value, ...]:
+    if isinstance(value, Choice):
+        return flow.cases(value, lambda option: _members(flow, name, option, size))
+    if number_type(value):
+        return (as_float(flow, value),) * size
+    given = _broadcast(flow, name, value, np.dtype((float, (size,))))
+    return tuple(as_float(flow, arrays.load(flow, arrays.row(given, n))) for n in range(size))
 
 
 def _place(flow: "ModelFlow", what: str, given: Any, whole: bool) -> list[Value]:
@@ -98,14 +187,24 @@ class State(View):
         self.read: Margin = (0, 0, 0)
 
     def names(self) -> list[str]:
-        return ["interpolate", "iteration", "shape", "parameters"]
+        return ["interpolate", "iteration", "shape", "parameters", "statistics", "substep"]
 
     def get(self, flow: "ModelFlow", name: str) -> Any:
         if name == "shape":
             return tuple(flow.scope.frame(Slot.SHAPE + axis) for axis in flow.model.axes)
         if name == "iteration":
+<<<<<<< HEAD
             flow.sources.iteration.add(iteration := flow.scope.frame(Slot.ITERATION))
             return iteration
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+            return flow.scope.frame(Slot.ITERATION)
+=======
+            return flow.scope.frame(Slot.ITERATION)
+        if name == "substep":
+            return flow.scope.frame(Slot.SUBSTEP) if flow.model.substeps > 1 else 0
+        if name == "statistics":
+            return Statistics(flow.model)
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         return flow.parameters if name == "parameters" else Intrinsic(self.interpolate)
 
     def _note_read(self, reach: Any) -> None:
@@ -115,7 +214,10 @@ class State(View):
         if isinstance(index, str):
             raise UserCodeError("a field is an attribute of a cell, as in `state[k, j, i].t`.")
         self._note_read(self.reach)
-        flow.note_obstacle(advice.ONLY_INTERPOLATE)
+        if flow.scope.is_padded:
+            flow.note_obstacle(advice.FIXED_OFFSETS, certain=False)
+        else:
+            flow.note_obstacle(advice.ONLY_INTERPOLATE)
         place = _place(flow, "state[...]", [index], whole=True)
         return _state_cell(flow, flow.scope.read(place, self.reach, flow.site()))
 
@@ -129,38 +231,72 @@ class State(View):
         return _state_cell(flow, flow.scope.interpolate_at(place, self.reach, flow.site()))
 
 
+class Statistics(Fields):
+    """`state.statistics`: the sums of the iteration before."""
+
+    def __init__(self, model: ResolvedModel) -> None:
+        super().__init__("state.statistics", dict.fromkeys(model.statistics, "f8"))
+
+    def get(self, flow: "ModelFlow", name: str) -> Any:
+        flow.reads_statistics = True
+        return flow.scope["frame"].load(F64, 8 * (Slot.STATISTICS + self.names().index(name)))
+
+
 def _state_cell(flow: "ModelFlow", values: list[Value]) -> Instance:
     flow.sources.state.update(values)
     return Instance(StateCell, tuple(flow.model.state), tuple(values))
 
 
+def _require_declared(what: str, name: str, declared: Any) -> None:
+    if name not in declared:
+        known = ", ".join(declared) or "nothing"
+        raise UserCodeError(f"`{name}` is not a field of the model's {what}, which has: {known}.")
+
+
 def _values(flow: "ModelFlow", what: str, given: dict[str, Any], declared: Any) -> dict[str, Value]:
+    """The emitted numbers, with an entry for each member of a vector."""
+    values: dict[str, Value] = {}
     for name, value in given.items():
-        if name not in declared:
-            known = ", ".join(declared) or "nothing"
-            raise UserCodeError(
-                f"`{name}` is not a field of the model's {what}, which has: {known}."
-            )
+        _require_declared(what, name, declared)
+        if size := declared[name].size:
+            members = (as_float(flow, it) for it in _members(flow, name, value, size))
+            values |= dict(zip(member_names(name, declared[name]), members, strict=True))
+            continue
         if not isinstance(value, Choice) and not number_type(value):
             flow.refuse(f"`{name}` must be a number, not {describe(value)}.", value)
-    return {name: as_float(flow, value) for name, value in given.items()}
+        values[name] = as_float(flow, value)
+    return values
 
 
-class Emitter(View):
+class CellEmitter(View):
+    """The `emit` of an aggregate."""
+
     label = "emit"
 
     def names(self) -> list[str]:
-        return ["spread", "statistics"]
+        return ["statistics"]
 
     def get(self, flow: "ModelFlow", name: str) -> Any:
         return Intrinsic(getattr(self, name))
 
     def call(self, flow: "ModelFlow", /, *index: Any, **given: Any) -> None:
-        place = _place(flow, "emit", index, whole=True)
-        flow.emit(place, _values(flow, "transition", given, flow.model.transition))
+        raise UserCodeError("only a trigger emits transitions. An aggregate has `emit.statistics`.")
 
     def statistics(self, flow: "ModelFlow", /, **given: Any) -> None:
         flow.scope.count(_values(flow, "statistics", given, flow.model.statistics), flow.site())
+
+    statistics.takes_choices = True  # type: ignore[attr-defined]
+
+
+class Emitter(CellEmitter):
+    """The `emit` of a trigger."""
+
+    def names(self) -> list[str]:
+        return ["spread", "statistics", "diagnostics"]
+
+    def call(self, flow: "ModelFlow", /, *index: Any, **given: Any) -> None:
+        place = _place(flow, "emit", index, whole=True)
+        flow.emit(place, _values(flow, "transition", given, flow.model.transition))
 
     def spread(self, flow: "ModelFlow", obs: Any, /, *windows: Any, **given: Any) -> None:
         model, scope = flow.model, flow.scope
@@ -177,7 +313,56 @@ class Emitter(View):
                 scope.weight_address(axis, offset).store(weight)
         scope.finish_spread(flow.site())
 
-    call.takes_choices = statistics.takes_choices = True  # type: ignore[attr-defined]
+    def diagnostics(self, flow: "ModelFlow", /, **given: Any) -> None:
+        _diagnostics(flow, given)
+
+    call.takes_choices = diagnostics.takes_choices = True  # type: ignore[attr-defined]
+
+
+class Diagnoser(Emitter):
+    """The `emit` of the trigger's copy that writes diagnostics. Its other methods do nothing."""
+
+    def __init__(self, flow: "ModelFlow") -> None:
+        """Clears the record of the present item."""
+        self._fields = flattened(flow.model.diagnostics)
+        self._layout = record_dtype(self._fields)
+        self._bytes = self._layout.itemsize + len(self._fields)
+        flow.clear(self._record(flow), self._bytes)
+
+    def _record(self, flow: "ModelFlow") -> Value:
+        return flow.scope.frame(Slot.OUTPUT).offset(flow.scope["item"] * self._bytes)
+
+    def call(self, flow: "ModelFlow", /, *arguments: Any, **given: Any) -> None:
+        pass
+
+    spread = statistics = call
+
+    def diagnostics(self, flow: "ModelFlow", /, **given: Any) -> None:
+        values, record = _diagnostics(flow, given), self._record(flow)
+        for number, (name, dtype) in enumerate(self._fields.items()):
+            if name in values:
+                record.store(values[name].to(STORED[dtype]), self._layout.fields[name][1])  # type: ignore[index]
+                record.store(flow.value(1, "i8"), self._layout.itemsize + number)
+
+    call.takes_choices = diagnostics.takes_choices = True  # type: ignore[attr-defined]
+
+
+def _diagnostics(flow: "ModelFlow", given: dict[str, Any]) -> dict[str, Value]:
+    """The values, with an entry for each member of a vector. Every NaN gets the same bits."""
+    declared, values = flow.model.diagnostics, {}
+    for name, value in given.items():
+        _require_declared("diagnostics", name, declared)
+        dtype, items = item_of(declared[name]), [value]
+        if size := size_of(declared[name]):
+            vector = _as_vector(flow, name, value, widened(declared[name]))
+            items = [arrays.load(flow, arrays.row(vector, n)) for n in range(size)]
+        for member, item in zip(member_names(name, declared[name]), items, strict=True):
+            if dtype.startswith("f"):
+                number = as_float(flow, item)
+                values[member] = number.where(number.equals(number), math.nan)
+            else:
+                values[member] = cast(flow, as_index(flow, item), dtype)
+    return values
 
 
 def _weigh_in_a_loop(flow: "ModelFlow", axis: int, window: Any, fields: Iterable[str]) -> None:

@@ -20,18 +20,29 @@ pub(super) enum Source {
     Observation(usize),
     Interpolated(usize),
     Cell(usize),
-    Sum(usize),
-    Extreme(usize),
+    /// A field of the cell at this offset from the aggregated cell.
+    Neighbour(usize, [i16; 3]),
+    /// The aggregated cell's index along an axis.
+    Index(usize),
+    Total(usize),
     Slot(usize),
+}
+
+impl Source {
+    /// The field of the state that an aggregate's input reads, and the offset of its cell.
+    pub fn field(self) -> Option<(usize, [i64; 3])> {
+        match self {
+            Source::Cell(field) => Some((field, [0; 3])),
+            Source::Neighbour(field, offset) => Some((field, offset.map(i64::from))),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Node {
     Constant(u64),
     Input(Source),
-    /// `[c, a, b, d]` stands for `c + a * z + b * y + d * x`, at the aggregated cell's indices.
-    /// Loop counters and addresses have this form. No result may depend on one.
-    Place([i64; 4]),
     Unknown,
     Apply(Operation, [Id; 3]),
 }
@@ -106,7 +117,7 @@ impl Graph {
             [Node::Constant(a), Node::Constant(b), Node::Constant(c)] => {
                 self.constant(operation.apply([&[a], &[b], &[c]], &self.tables)[0])
             }
-            nodes if nodes.iter().any(|it| matches!(it, Node::Unknown | Node::Place(_))) => UNKNOWN,
+            nodes if nodes.contains(&Node::Unknown) => UNKNOWN,
             _ => self.add(Node::Apply(operation, operands)),
         }
     }
@@ -121,6 +132,11 @@ impl Graph {
             }
         }
         needed
+    }
+
+    /// For each node, whether it can differ between the items of a column, or the cells of a row.
+    pub fn varying(&self) -> Vec<bool> {
+        self.depending_on(|source| !matches!(source, Source::Slot(_) | Source::Index(0 | 1)))
     }
 
     /// For each node, whether it depends on an input that `is_chosen` accepts.

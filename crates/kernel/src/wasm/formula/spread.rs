@@ -87,7 +87,7 @@ impl Clipped<'_> {
         // SAFETY: the caller's guarantee.
         unsafe {
             match count {
-                1 => self.add_one::<N, SPAN, _>(s),
+                1 => self.add_several::<N, SPAN, 1, _>(s),
                 2 => self.add_several::<N, SPAN, 2, _>(s),
                 3 => self.add_several::<N, SPAN, 3, _>(s),
                 4 => self.add_several::<N, SPAN, 4, _>(s),
@@ -97,28 +97,6 @@ impl Clipped<'_> {
                 _ => self.add_several::<N, SPAN, 6, _>(s),
             }
         }
-    }
-
-    #[inline(always)]
-    unsafe fn add_one<const N: usize, const SPAN: usize, S: Simd<N>>(self, s: S) -> usize {
-        // SAFETY: the caller's guarantee.
-        unsafe {
-            let (value, mut along_x) = (s.load(self.values), [s.splat(0.0); SPAN]);
-            for (n, weights) in along_x.iter_mut().enumerate() {
-                *weights = s.for_each_field(self.along_x.add(n * S::CELLS));
-            }
-            for (z, plane) in self.planes.iter().enumerate() {
-                for y in 0..self.rows {
-                    let row = self.totals.add(plane + y * self.row_lanes);
-                    let face = s.splat(*self.face(z, y).cast());
-                    for (n, &weights) in along_x.iter().enumerate() {
-                        let addend = s.multiply(s.multiply(face, weights), value);
-                        s.store(row.add(n * N), s.accumulate(s.load(row.add(n * N)), addend));
-                    }
-                }
-            }
-        }
-        1
     }
 
     /// `kind` is a constant at each call, so inlining removes the branches on it.

@@ -16,8 +16,6 @@ use crate::{Input, Model};
 /// With more than one observation in this many cells, the region and its halo are copied into one
 /// box. That costs less than finding the parts that the observations near the border read.
 const CELLS_WORTH_A_ROW: usize = 6;
-/// A cell of up to this size is copied with one instruction.
-const SMALL_CELL_BYTES: usize = 16;
 
 pub(super) struct OldState<'a> {
     /// Encloses the region.
@@ -54,7 +52,7 @@ pub(super) struct Cubes {
 
 impl Cubes {
     pub fn new(model: &Model) -> Cubes {
-        let copies = vec![0; LANES * 8 * model.state.bytes() + SMALL_CELL_BYTES];
+        let copies = vec![0; LANES * 8 * model.state.bytes()];
         let zeros = Column::ZEROS;
         Cubes { lows: [zeros; 3], first: zeros, next: [zeros; 2], fractions: [zeros; 3], copies }
     }
@@ -192,13 +190,8 @@ impl<'a> OldState<'a> {
                 cubes.next[axis].0[lane] = strides[axis] as u64 * u64::from(next[axis]);
             }
         }
-        // A copy of a constant size needs no call. The next copy overwrites any excess bytes.
-        for (number, found) in scattered.into_iter().enumerate() {
-            let copy = &mut cubes.copies[number * self.cell_bytes..];
-            match (found.first_chunk::<SMALL_CELL_BYTES>(), self.cell_bytes) {
-                (Some(cell), ..=SMALL_CELL_BYTES) => copy[..SMALL_CELL_BYTES].copy_from_slice(cell),
-                (_, bytes) => copy[..bytes].copy_from_slice(&found[..bytes]),
-            }
+        for (copy, found) in cubes.copies.chunks_mut(self.cell_bytes).zip(scattered) {
+            copy.copy_from_slice(&found[..self.cell_bytes]);
         }
         Some(())
     }

@@ -10,7 +10,10 @@ use super::graph::{Graph, Id, Node, Source};
 use super::operation::Operation;
 use super::program::{LANES, Program};
 use super::*;
+use crate::wasm::compiled::compile_here;
 use crate::{Observations, load, load_formulas, load_sandbox};
+
+const STENCILS: [&str; 5] = ["heat", "acoustic", "upwind", "hashed", "storm_with_a_stencil"];
 
 const FAST_SPECIMENS: [&str; 9] = [
     "storm",
@@ -52,16 +55,24 @@ fn number() -> impl Strategy<Value = f64> {
 fn assert_same_as_sandbox(name: &str) {
     let model = specimen(name);
     let sandbox = load_sandbox(&model).unwrap();
-    let forms = Vec::from_iter(Instructions::supported().into_iter().map(|(_, instructions)| {
-        Formulas { instructions, ..Formulas::new(&model, |_, _| Ok(())).unwrap() }
-    }));
+    let (mut forms, mut stencils) = (Vec::new(), Vec::new());
+    for (_, instructions) in Instructions::supported() {
+        if STENCILS.contains(&name) {
+            let mut stencil = Stencil::new(&model, |_, _| Ok(())).unwrap();
+            stencil.instructions = instructions;
+            stencils.push(compile_here(&model).unwrap().sandbox(&model, Some(stencil)).unwrap());
+        } else {
+            forms.push(Formulas { instructions, ..Formulas::new(&model, |_, _| Ok(())).unwrap() });
+        }
+    }
     let along = || prop_oneof![8 => 0.0..1.0, 1 => Just(0.0), 1 => Just(0.5), 1 => Just(1.0)];
     let places = prop::collection::vec(([along(), along(), along()], 1..20_usize), 0..40);
     // Along each axis: the cells before the region, in it, and after it.
-    let cuts = [(0..4_u32, 1..5_u32, 0..4_u32), (0..4, 1..9, 0..4), (0..4, 1..21, 0..4)];
+    let widest = if name == "heat" { 1200 } else { 21 };
+    let cuts = [(0..4_u32, 1..5_u32, 0..4_u32), (0..4, 1..9, 0..4), (0..4, 1..widest, 0..4)];
     let numbers = prop::collection::vec(number(), 37);
     proptest!(|(mut cuts in cuts, wraps: [bool; 3], places in places, numbers in numbers)| {
-        if model.reach.read[0] == 0 {
+        if model.reach.halo()[0] == 0 {
             cuts[0] = (0, 1, 0);
         }
         let shape = cuts.map(|(a, b, c)| a + b + c);
@@ -87,12 +98,28 @@ fn assert_same_as_sandbox(name: &str) {
         let (first, second) = rows.split_at(rows.len() / 3);
         let observations = [first, second].map(|rows| Observations::sort(format, rows));
         let input = |(iteration, runs)| {
+<<<<<<< HEAD
             Input { grid, region, iteration, state, observations: &observations[..runs], in_doubt: &[] }
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+            Input { grid, region, iteration, state, observations: &observations[..runs] }
+=======
+            Input { grid, region, iteration, substep: 0, state, observations: &observations[..runs], statistics: &[] }
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         };
         // The second step reuses the first's fixed totals, and the third must not.
         let inputs = [(1, 2), (2, 2), (3, 1)].map(input);
         let expected = inputs.map(|input| sandbox.step(&input, &[]).ok());
         let totals = sandbox.totals(&inputs[0]).ok();
+        for sandbox in &stencils {
+            // The module must not have to take over.
+            let found = inputs.map(|input| {
+                let (stencil, mut cells) = (sandbox.stencil.as_ref(), Vec::new());
+                let statistics = sandbox.fill(&input, &[], stencil, &mut cells, &mut |_, _| ());
+                let statistics = statistics.ok().flatten()?;
+                Some(Outcome { cells: Cells::new(region, cells), statistics })
+            });
+            prop_assert_eq!(&found, &expected);
+        }
         for formulas in &forms {
             let found = inputs.map(|input| formulas.step(&input, &mut |_, _| ()).ok());
             prop_assert_eq!(&found, &expected);
@@ -127,11 +154,28 @@ fn extremes_decimal_quanta_and_tables_have_the_bits_of_the_sandbox() {
 }
 
 #[test]
+fn stencils_have_the_bits_of_the_sandbox() {
+    STENCILS.into_iter().for_each(assert_same_as_sandbox);
+}
+
+#[test]
+fn a_stencil_that_fails_gives_the_sink_each_plane_once_and_is_explained_by_the_module() {
+    let model = specimen("hashed");
+    with_input(&model, 1.0, 0, |input| {
+        let (input, mut shown) = (&Input { iteration: 107, ..*input }, Vec::new());
+        let outcome = load(&model).unwrap().step_in_parts(input, &[], &mut |it, _| shown.push(it));
+        assert_eq!(shown, Vec::from_iter((0..7).map(|z| input.region.plane(z))));
+        assert_eq!(outcome, load_sandbox(&model).unwrap().step(input, &[]));
+        assert!(outcome.unwrap_err().message.contains("cell (z=7, y=0, x=0) raised"));
+    });
+}
+
+#[test]
 fn a_model_without_formulas_is_told_why() {
     for (name, part, reason) in [
         ("ordered", Part::Declaration, "`Ordered`"),
         ("wide", Part::Declaration, "reach"),
-        ("storm_with_a_stencil", Part::Aggregate, "reads"),
+        ("wandering", Part::Aggregate, "reads"),
         ("bell", Part::Trigger, "not a spread"),
     ] {
         let obstacle = load_formulas(&specimen(name)).err().unwrap();
@@ -147,18 +191,36 @@ fn with_input<T>(model: &Model, dbz: f64, count: usize, work: impl FnOnce(&Input
     let format = RowFormat::new(*grid, &model.observation);
     let observations = &[Observations::sort(format, &[row.repeat(count).into()])];
     let state = &[Cells::new(grid.whole(), vec![0; 12 * 16 * model.state.bytes()])];
+<<<<<<< HEAD
     work(&Input { grid, region: grid.whole(), iteration: 1, state, observations, in_doubt: &[] })
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+    work(&Input { grid, region: grid.whole(), iteration: 1, state, observations })
+=======
+    work(&Input {
+        grid,
+        region: grid.whole(),
+        iteration: 1,
+        substep: 0,
+        state,
+        observations,
+        statistics: &[],
+    })
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 }
 
 #[test]
 fn no_valid_module_makes_the_fast_path_panic() {
-    for model in FAST_SPECIMENS.map(specimen) {
+    for model in FAST_SPECIMENS.into_iter().chain(["upwind"]).map(specimen) {
         let changes = prop::collection::vec((0..model.module.len(), any::<u8>()), 1..3);
-        proptest!(ProptestConfig::with_cases(600), |(changes in changes)| {
+        proptest!(ProptestConfig::with_cases(900), |(changes in changes)| {
             let mut module = model.module.to_vec();
             changes.into_iter().for_each(|(at, byte)| module[at] = byte);
             let mutant = Model { module: module.into(), ..Model::clone(&model) };
             if let Ok(kernel) = load_formulas(&mutant) {
+                _ = with_input(&model, 1.0, 0, |input| {
+                    let stencil = Stencil::new(&Arc::new(mutant.clone()), |_, _| Ok(())).unwrap();
+                    stencil.begin(input).unwrap().aggregate((0, &[true; 4]), &mut |_, _| (), &mut vec![], 0)
+                });
                 _ = with_input(&model, 1.0, 3, |input| kernel.step(input, &[]));
             }
         });
@@ -266,13 +328,13 @@ proptest! {
     /// Up to 80 values are live at once, so the assembler has to spill registers.
     #[test]
     fn assembled_programs_give_the_bits_of_the_interpreter(
-        steps in prop::collection::vec((0..16_usize, any::<[prop::sample::Index; 3]>()), 1..80),
+        steps in prop::collection::vec((0..25_usize, any::<[prop::sample::Index; 3]>()), 1..80),
         totals in prop::array::uniform2(prop::array::uniform32(-1_i64 << 50..1 << 50)),
         cells in prop::array::uniform32(prop_oneof![200 => 0.1..40.0, 20 => number(), 1 => Just(1e300)]),
     ) {
         use Operation::*;
         let [first, second] = totals.map(|sums| sums.map(|quanta| quanta as f64 / 1024.0));
-        let inputs = [(Source::Sum(0), first), (Source::Sum(1), second), (Source::Cell(0), cells)];
+        let inputs = [(Source::Total(0), first), (Source::Total(1), second), (Source::Cell(0), cells)];
         let mut graph = Graph::new([].into());
         let mut ids = Vec::from(inputs.map(|(source, _)| graph.add(Node::Input(source))));
         ids.extend([0, 1].map(|sum| graph.binary(Divide, ids[sum], ids[2])));
@@ -285,6 +347,16 @@ proptest! {
                 10..13 => {
                     let holds = graph.binary([Less, AtMost, Equal][choice - 10], a, b);
                     graph.select(holds, c, b)
+                }
+                16.. => {
+                    // The bits of a NaN differ between the two, so these work on the inputs.
+                    let [a, b] = [ids[operands[0].index(3)], ids[operands[1].index(3)]];
+                    let (a, b) = (graph.binary(Xor, a, ids[0]), graph.with_constant(ShiftRight, b, 45));
+                    let operations = [
+                        LessUnsigned, Widen, ShiftLeft, ShiftRight, ShiftRightSigned, MultiplyIntegers,
+                        CopySign, UnsignedToFloat, ToFloat,
+                    ];
+                    graph.binary(operations[choice - 16], a, b)
                 }
                 _ => {
                     let [a, b] = [ids[2], ids[choice % 2]].map(|id| graph.unary(ToInteger, id));

@@ -4,6 +4,8 @@
 //! totals. A step sweeps along z. Triggering the observations of plane z completes the totals of the
 //! plane that is one reach behind, so that plane is aggregated and its space is reused. Only a few
 //! planes of state and of totals exist at once, and they stay in the processor's cache.
+//!
+//! If the aggregate has a formula, a [`Stencil`] computes each plane in place of the module.
 
 mod arena;
 mod fold;
@@ -22,18 +24,25 @@ use wasmtime::Module;
 use super::Pool;
 use super::abi::{MAX_ITEMS, slot};
 use super::finite::FiniteCheck;
-use super::prefetch::prefetch;
+use super::formula::{self, Stencil, StencilStep};
 use super::shard::{Shard, ShardWriter};
 use super::span::{around, check_input};
 use super::watchdog::{Safepoint, watch};
+<<<<<<< HEAD
 use crate::{Failure, Input, Model, Outcome, PartSink, PhaseTimes, Reach, Totals};
 use arena::ArenaSize;
 use fold::{MAX_PATCH_CELLS, name_observation};
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+use crate::{Failure, Input, Model, Outcome, PartSink, PhaseTimes, Totals};
+use fold::{MAX_PATCH_CELLS, name_observation};
+=======
+use crate::{Failure, Input, Model, Observations, Outcome, PartSink, PhaseTimes, Totals};
+pub(super) use fold::MAX_PATCH_CELLS;
+use fold::{name_aggregate, name_observation};
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 use instance::{Instance, Stop};
 use plane_ring::PlaneRing;
 
-/// How far ahead rows are prefetched. That is more than one call's rows, so they arrive in time.
-const LEAD_BYTES: usize = 4096;
 /// An instance that a step has made larger than this is dropped afterwards.
 const MAX_IDLE_BYTES: usize = 256 << 20;
 
@@ -44,7 +53,12 @@ pub(super) struct Sandbox {
     safepoint: Safepoint,
     finite: FiniteCheck,
     idle: Pool<Instance>,
+<<<<<<< HEAD
     arena: Arc<ArenaSize>,
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+=======
+    pub stencil: Option<Stencil>,
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 }
 
 impl Sandbox {
@@ -54,6 +68,7 @@ impl Sandbox {
         module: Module,
         safepoint: Safepoint,
     ) -> Result<Sandbox, Failure> {
+<<<<<<< HEAD
         let (finite, idle) = (FiniteCheck::new(&model.state), Pool::default());
         let arena = Arc::default();
         let instance = Instance::new(&model, &module, safepoint, &arena)?;
@@ -63,14 +78,31 @@ impl Sandbox {
 
     pub fn model(&self) -> &Model {
         &self.model
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        let (finite, idle) = (FiniteCheck::new(&model.state), Pool(<_>::default()));
+        idle.put(0, Instance::new(&model, &module, safepoint)?);
+        Ok(Sandbox { model, module, safepoint, finite, idle })
+=======
+        let (finite, idle) = (FiniteCheck::new(&model.state), Pool(<_>::default()));
+        idle.put(0, Instance::new(&model, &module, safepoint)?);
+        Ok(Sandbox { model, module, safepoint, finite, idle, stencil: None })
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     }
 
     pub fn memory_bytes(&self) -> usize {
+<<<<<<< HEAD
         self.idle.bytes()
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        2 * self.model.module.len() + self.idle.bytes()
+=======
+        let stencil = self.stencil.as_ref().map_or(0, |stencil| stencil.idle.bytes());
+        2 * self.model.module.len() + self.idle.bytes() + stencil
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     }
 
     pub fn release_workspaces(&self) {
         self.idle.clear();
+        self.stencil.iter().for_each(|stencil| stencil.idle.clear());
     }
 
     /// `finished` holds the first planes of the new state, which `sink` has already been given.
@@ -85,13 +117,69 @@ impl Sandbox {
     ) -> Result<Outcome, Failure> {
         let shards = shards.iter().map(|totals| Shard::parse(&self.model, &input.region, totals));
         let shards = shards.collect::<Result<Vec<_>, _>>()?;
+<<<<<<< HEAD
         let (mut cells, mut finished) = (Vec::new(), Cow::Borrowed(finished));
         let mut given_bytes = 0;
         let statistics = self.arena.retry(|arena_bytes| {
             if given_bytes > finished.len() {
                 cells.truncate(given_bytes);
                 finished = std::mem::take(&mut cells).into();
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        let mut cells = Vec::with_capacity(input.region.volume() * self.model.state.bytes());
+        let statistics = self.sweep(input, &shards, |sweep, z| {
+            let start = cells.len();
+            let aggregate = || {
+                sweep.instance.parts().1.complete(z, &shards)?;
+                sweep.aggregate_plane(z, &mut cells)
+            };
+            PhaseTimes::on(|spent| &mut spent.aggregate, aggregate)?;
+            match finished.get(start..cells.len()) {
+                Some(plane) => cells[start..].copy_from_slice(plane),
+                None => sink(input.region.plane(z), &cells),
+=======
+        let mut cells = Vec::with_capacity(input.region.volume() * self.model.state.bytes());
+        cells.extend_from_slice(finished);
+        let by_formula =
+            self.stencil.as_ref().map(|it| self.fill(input, &shards, Some(it), &mut cells, sink));
+        let statistics = match by_formula.transpose()?.flatten() {
+            Some(statistics) => statistics,
+            None => {
+                self.fill(input, &shards, None, &mut cells, sink)?.expect("no formula was used")
             }
+        };
+        Ok(Outcome { cells: Cells::new(input.region, cells), statistics })
+    }
+
+    /// Appends the planes that `cells` lacks, and returns the statistics. Returns `None` if the
+    /// formula met a cell that fails, which only the module can explain.
+    pub fn fill(
+        &self,
+        input: &Input<'_>,
+        shards: &[Shard<'_>],
+        stencil: Option<&Stencil>,
+        cells: &mut Vec<u8>,
+        sink: PartSink<'_>,
+    ) -> Result<Option<Vec<i128>>, Failure> {
+        let plane_bytes =
+            input.region.plane(input.region.low[0]).volume() * self.model.state.bytes();
+        let (mut rows, mut needs_module) = (stencil.map(|it| it.begin(input)).transpose()?, false);
+        let swept = self.sweep(input, shards, None, |sweep, z| {
+            let start = cells.len();
+            let aggregate = || {
+                sweep.instance.parts().1.complete(z, shards)?;
+                let Some(rows) = &mut rows else { return sweep.aggregate_plane(z, cells) };
+                sweep.aggregate_rows(z, !shards.is_empty(), rows, cells).or_else(|stop| {
+                    needs_module = stop.into_cells().map(|_| true)?;
+                    Err(Failure::uncertain("this step needs the module"))
+                })
+            };
+            let aggregated = PhaseTimes::on(|spent| &mut spent.aggregate, aggregate);
+            match aggregated.is_ok() && start == (z - input.region.low[0]) as usize * plane_bytes {
+                true => sink(input.region.plane(z), cells),
+                false => cells.truncate(start),
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+            }
+<<<<<<< HEAD
             cells = Vec::with_capacity(input.region.volume() * self.model.state.bytes());
             self.sweep(input, &shards, arena_bytes, |sweep, z| {
                 let start = cells.len();
@@ -109,9 +197,25 @@ impl Sandbox {
             })
         })?;
         Ok(Outcome { cells: Cells::new(input.region, cells), statistics })
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+            Ok(())
+        })?;
+        Ok(Outcome { cells: Cells::new(input.region, cells), statistics })
+=======
+            aggregated
+        });
+        if needs_module {
+            return Ok(None);
+        }
+        let mut statistics = swept?;
+        let of_cells = rows.map(StencilStep::finish).unwrap_or_default();
+        statistics.iter_mut().zip(of_cells).for_each(|(word, more)| *word += more);
+        Ok(Some(statistics))
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     }
 
     pub fn totals(&self, input: &Input<'_>) -> Result<Totals, Failure> {
+<<<<<<< HEAD
         self.arena.retry(|arena_bytes| {
             let mut writer = ShardWriter::new(&self.model, &input.region)?;
             let statistics = self.sweep(input, &[], arena_bytes, |sweep, z| {
@@ -120,28 +224,68 @@ impl Sandbox {
             })?;
             Ok(writer.finish(&statistics))
         })
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        let mut writer = ShardWriter::new(&self.model, &input.region)?;
+        let statistics = self.sweep(input, &[], |sweep, z| {
+            sweep.instance.parts().1.export(z, &mut writer);
+            Ok(())
+        })?;
+        Ok(writer.finish(&statistics))
+=======
+        let mut writer = ShardWriter::new(&self.model, &input.region)?;
+        let statistics = self.sweep(input, &[], None, |sweep, z| {
+            sweep.instance.parts().1.export(z, &mut writer);
+            Ok(())
+        })?;
+        Ok(writer.finish(&statistics))
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+    }
+
+    pub fn diagnose(&self, input: &Input<'_>) -> Result<Vec<u8>, Failure> {
+        assert!(!self.model.diagnostics.0.is_empty(), "the model has no diagnostics");
+        let mut diagnoses = Vec::new();
+        self.sweep(input, &[], Some(&mut diagnoses), |_, _| Ok(()))?;
+        Ok(diagnoses)
     }
 
     /// Calls `finish` for each plane of the region, in order, once all its transitions are in.
-    /// Returns the statistics, including those of `shards`.
+    /// Returns the statistics, including those of `shards`. With `diagnoses`, it calls the module's
+    /// `diagnose` in place of its `trigger`.
     fn sweep(
         &self,
         input: &Input<'_>,
         shards: &[Shard<'_>],
+<<<<<<< HEAD
         arena_bytes: usize,
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+=======
+        diagnoses: Option<&mut Vec<u8>>,
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         mut finish: impl FnMut(&mut Sweep<'_>, u32) -> Result<(), Failure>,
     ) -> Result<Vec<i128>, Failure> {
+<<<<<<< HEAD
         let Sandbox { model, finite, .. } = self;
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        let Sandbox { model, module, safepoint, finite, idle } = self;
+=======
+        let Sandbox { model, module, safepoint, finite, idle, .. } = self;
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         check_input(model, input)?;
         let mut instance = self.take_instance()?;
         instance.allow_arena(arena_bytes);
         let _watched = watch();
+<<<<<<< HEAD
         let mut sweep = Sweep::start(model, model.reach, &mut instance, finite, input)?;
         sweep.instance.parts().1.begin(input.region)?;
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        let mut sweep = Sweep::start(model, &mut instance, finite, input)?;
+=======
+        let mut sweep = Sweep::start(model, &mut instance, finite, input)?;
+        sweep.diagnoses = diagnoses;
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         let lag = i64::from(model.reach.emit[0]);
         let planes = i64::from(input.region.low[0])..i64::from(input.region.high[0]);
         for z in planes.start - lag..planes.end + lag {
-            sweep.window.advance(z, sweep.instance.parts().0);
             PhaseTimes::on(|spent| &mut spent.trigger, || sweep.trigger_plane(z))?;
             if planes.contains(&(z - lag)) {
                 finish(&mut sweep, (z - lag) as u32)?;
@@ -182,6 +326,11 @@ struct Sweep<'a> {
     row_bytes: usize,
     /// How many items have been written for the next call of `trigger`.
     staged: usize,
+    diagnoses: Option<&'a mut Vec<u8>>,
+    /// For each row of the region, whether an observation has reached it; and the z and y of the
+    /// observation that was marked last.
+    reached: Vec<bool>,
+    marked: Option<[i64; 2]>,
 }
 
 impl<'a> Sweep<'a> {
@@ -197,10 +346,21 @@ impl<'a> Sweep<'a> {
         let totals_bytes = (MAX_PATCH_CELLS + 1) * model.transition.len() * 8;
         let items = instance.free;
         let output = (items + totals_bytes.max(MAX_ITEMS * row_bytes)).next_multiple_of(64);
+<<<<<<< HEAD
         let ring = output + MAX_PATCH_CELLS * model.state.bytes();
         let window = PlaneRing::new(model, reach, input, ring);
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        let window = PlaneRing::new(model, input, output + MAX_PATCH_CELLS * model.state.bytes());
+=======
+        let output_bytes =
+            (MAX_PATCH_CELLS * model.state.bytes()).max(MAX_ITEMS * model.diagnosis_bytes());
+        let window = PlaneRing::new(model, input, output + output_bytes);
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         instance.reserve(window.end())?;
         instance.set(slot::ITERATION, [input.iteration as i64]);
+        instance.set(slot::SUBSTEP, [input.substep.into()]);
+        let statistics = (0..model.statistics.len()).map(|index| input.statistic_bits(index));
+        instance.set(slot::STATISTICS, statistics);
         instance.set(slot::SHAPE, input.grid.shape().map(i64::from));
         let edges = around(input.grid, &input.grid.whole(), [u32::MAX; 3]);
         instance.set(slot::FIRST_INDEX, edges.iter().map(|axis| axis.start));
@@ -209,12 +369,27 @@ impl<'a> Sweep<'a> {
         instance.set(slot::REGION_HIGH, input.region.high.map(i64::from));
         instance.set(slot::ITEMS, [items as i64]);
         instance.set(slot::WINDOW_ROW_BYTES, [window.row_bytes() as i64]);
-        Ok(Sweep { model, instance, finite, input, window, items, output, row_bytes, staged: 0 })
+        Ok(Sweep {
+            model,
+            instance,
+            finite,
+            input,
+            window,
+            items,
+            output,
+            row_bytes,
+            staged: 0,
+            diagnoses: None,
+            reached: vec![false; input.region.extent()[..2].iter().map(|&n| n as usize).product()],
+            marked: None,
+        })
     }
 
-    fn set_plane_table(&mut self, z: i64, reach: u32) {
-        let planes =
-            (z - i64::from(reach)..=z + i64::from(reach)).map(|z| self.window.origin_of(z));
+    /// Gives the module the address of the cell at `y` and `x` in each plane near `z`.
+    fn set_plane_table(&mut self, [z, y, x]: [i64; 3], reach: u32) {
+        let (planes, offset) =
+            (z - i64::from(reach)..=z + i64::from(reach), self.window.offset_of([y, x]));
+        let planes = planes.map(|z| self.window.origin_of(z) + offset);
         self.instance.set(slot::PLANES - reach as usize, planes);
     }
 
@@ -225,11 +400,17 @@ impl<'a> Sweep<'a> {
         if !span[0].contains(&z) {
             return Ok(());
         }
-        self.set_plane_table(z, self.model.reach.read[0]);
+        let has_rows =
+            |it: &Observations| !it.rows_in_plane(z.rem_euclid(shape[0].into()) as u32).is_empty();
+        if self.model.reach.read != [0; 3] && observations.iter().any(has_rows) {
+            self.window.advance(z, self.instance.parts().0);
+        }
+        self.set_plane_table([z, 0, 0], self.model.reach.read[0]);
         self.instance.set(slot::FIRST, [z]);
         for run in observations {
             for (cell, rows) in run.in_plane(z.rem_euclid(shape[0].into()) as u32) {
                 for y in images(cell[1], &span[1], shape[1]) {
+                    self.mark_reached([z, y]);
                     for x in images(cell[2], &span[2], shape[2]) {
                         self.stage([z, y, x], run.bytes_of(rows.clone()))?;
                     }
@@ -239,11 +420,25 @@ impl<'a> Sweep<'a> {
         self.trigger_staged()
     }
 
+    /// Notes the rows that an observation at this z and y can emit to.
+    #[inline(always)]
+    fn mark_reached(&mut self, at: [i64; 2]) {
+        if self.marked.replace(at) == Some(at) {
+            return;
+        }
+        let (low, extent) = (self.input.region.low, self.input.region.extent());
+        let [planes, rows] = [0, 1].map(|axis| {
+            let (centre, reach) =
+                (at[axis] - i64::from(low[axis]), i64::from(self.model.reach.emit[axis]));
+            (centre - reach).max(0) as usize..(centre + reach + 1).min(extent[axis].into()) as usize
+        });
+        planes.for_each(|z| self.reached[z * extent[1] as usize..][rows.clone()].fill(true));
+    }
+
     /// Makes items of rows that share a nearest cell, and triggers them whenever there are enough.
     #[inline(always)]
     fn stage(&mut self, cell @ [_, y, x]: [i64; 3], mut rows: &[u8]) -> Result<(), Failure> {
         let (size, header) = (self.row_bytes, (x << 32 | y & 0xffff_ffff).to_le_bytes());
-        prefetch(rows.as_ptr().wrapping_add(LEAD_BYTES), rows.len());
         while !rows.is_empty() {
             let taken;
             (taken, rows) = rows.split_at(rows.len().min((MAX_ITEMS - self.staged) * size));
@@ -267,7 +462,26 @@ impl<'a> Sweep<'a> {
         if self.staged == 0 {
             return Ok(());
         }
+<<<<<<< HEAD
         let triggered = self.instance.trigger(std::mem::take(&mut self.staged));
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        self.instance.set(slot::COUNT, [std::mem::take(&mut self.staged) as i64]);
+        let triggered = self.instance.trigger();
+=======
+        let count = std::mem::take(&mut self.staged);
+        self.instance.set(slot::COUNT, [count as i64]);
+        let triggered = match &mut self.diagnoses {
+            Some(diagnoses) => self.instance.diagnose(self.output).map(|()| {
+                let (memory, collector) = self.instance.parts();
+                let records =
+                    memory[self.output..].chunks(self.model.diagnosis_bytes() - Origin::BYTES);
+                for (item, record) in records.take(count).enumerate() {
+                    diagnoses.extend(collector.origin(item).to_bytes().iter().chain(record));
+                }
+            }),
+            None => self.instance.trigger(),
+        };
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         let collector = self.instance.parts().1;
         let name = |item| format!("the trigger of {}", name_observation(collector.origin(item)));
         triggered.map_err(|stop| blame(stop, name))?;
@@ -275,8 +489,27 @@ impl<'a> Sweep<'a> {
         Ok(())
     }
 
+    /// Aggregates a plane with the formula. A shard may have totals for any row.
+    fn aggregate_rows(
+        &mut self,
+        z: u32,
+        has_shards: bool,
+        rows: &mut StencilStep<'_>,
+        cells: &mut Vec<u8>,
+    ) -> Result<(), formula::Stop> {
+        let (region, bytes) = (self.input.region, self.instance.bytes());
+        let height = region.extent()[1] as usize;
+        let reached = &mut self.reached[(z - region.low[0]) as usize * height..][..height];
+        reached.iter_mut().for_each(|is_reached| *is_reached |= has_shards);
+        let collector = self.instance.parts().1;
+        let mut deliver =
+            |patch: &Region, out: &mut [_]| collector.deliver(patch, out.as_flattened_mut(), 0, 0);
+        rows.aggregate((z, reached), &mut deliver, cells, bytes)
+    }
+
     fn aggregate_plane(&mut self, z: u32, cells: &mut Vec<u8>) -> Result<(), Failure> {
-        self.set_plane_table(z.into(), self.model.reach.neighbours[0]);
+        let triggered = i64::from(z) + i64::from(self.model.reach.emit[0]);
+        self.window.advance(triggered, self.instance.parts().0);
         self.instance.set(slot::OUTPUT, [self.output as i64]);
         let Region { low, high } = self.input.region;
         let width = MAX_PATCH_CELLS.min((high[2] - low[2]) as usize);
@@ -292,11 +525,13 @@ impl<'a> Sweep<'a> {
 
     fn aggregate_patch(&mut self, patch: Region, cells: &mut Vec<u8>) -> Result<(), Failure> {
         let lists = self.window.end().next_multiple_of(8);
+        let patch_bytes = patch.volume() * self.model.state.bytes();
         let list_bytes = self.instance.parts().1.list_bytes(&patch);
         self.instance.reserve(lists + list_bytes)?;
         let (memory, collector) = self.instance.parts();
         collector.deliver(&patch, memory, self.items, lists);
         self.instance.set(slot::FIRST, patch.low.map(i64::from));
+<<<<<<< HEAD
         self.instance.set(slot::END, patch.high.map(i64::from));
         let name = |index: usize| {
             let (index, width) = (index.min(patch.volume() - 1) as u32, patch.extent()[2]);
@@ -310,14 +545,34 @@ impl<'a> Sweep<'a> {
         let patch_bytes = patch.volume() * self.model.state.bytes();
         prefetch(cells.as_ptr_range().end, patch_bytes);
         self.instance.aggregate(patch.volume()).map_err(|stop| blame(stop, name))?;
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        self.instance.set(slot::END, patch.high.map(i64::from));
+        let name = |index: usize| {
+            let (index, width) = (index.min(patch.volume() - 1) as u32, patch.extent()[2]);
+            let [z, y, x] = patch.low;
+            format!(
+                "the aggregate of cell {}",
+                self.model.source.place([z, y + index / width, x + index % width])
+            )
+        };
+        // The memory for the new cells is not in the cache, and is fetched while the module runs.
+        let patch_bytes = patch.volume() * self.model.state.bytes();
+        prefetch(cells.as_ptr_range().end, patch_bytes);
+        self.instance.aggregate().map_err(|stop| blame(stop, name))?;
+=======
+        self.instance.set(slot::EXTENT, patch.extent().map(i64::from));
+        self.set_plane_table(patch.low.map(i64::from), self.model.reach.neighbours[0]);
+        let name = |index| name_aggregate(self.model, &patch, index);
+        self.instance.aggregate(patch).map_err(|stop| blame(stop, name))?;
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
-        let made = &self.instance.parts().0[self.output..];
-        let made = &made[..patch_bytes];
+        let start = cells.len();
+        cells.extend_from_slice(&self.instance.parts().0[self.output..][..patch_bytes]);
+        let made = &mut cells[start..];
         if !self.finite.passes(made) {
             let (index, what) = first_not_finite(self.model, made);
             return Err(Failure::certain(format!("{} {what}", name(index))));
         }
-        cells.extend_from_slice(made);
         Ok(())
     }
 }
@@ -326,14 +581,8 @@ impl<'a> Sweep<'a> {
 /// more than one.
 #[inline(always)]
 fn images(index: u32, span: &Range<i64>, length: u32) -> impl Iterator<Item = i64> {
-    let (mut next, length, end) = (i64::from(index), i64::from(length), span.end);
-    if !(span.start..span.start + length).contains(&next) {
-        next = span.start + (next - span.start).rem_euclid(length);
-    }
-    std::iter::from_fn(move || {
-        next += length;
-        Some(next - length).filter(|&image| image < end)
-    })
+    let first = span.start + (i64::from(index) - span.start).rem_euclid(length.into());
+    (first..span.end).step_by(length as usize)
 }
 
 fn blame(stop: Stop, name: impl FnOnce(usize) -> String) -> Failure {
@@ -345,14 +594,12 @@ fn blame(stop: Stop, name: impl FnOnce(usize) -> String) -> Failure {
     }
 }
 
-fn first_not_finite(model: &Model, cells: &[u8]) -> (usize, String) {
-    let mut found = cells.chunks(model.state.bytes()).enumerate().flat_map(|(index, cell)| {
-        model.state.offsets().enumerate().filter_map(move |(number, (field, offset))| {
-            let value = Some(field.dtype.read(&cell[offset..])).filter(|v| !v.is_finite())?;
-            let lines = model.source.assignments.get(number).map_or("", String::as_str);
-            let what = format!("left `{}` as {value}, which is not finite\n{lines}", field.name);
-            Some((index, what.trim_end().to_owned()))
-        })
-    });
-    found.next().expect("a value is not finite")
+fn first_not_finite(model: &Model, cells: &mut [u8]) -> (usize, String) {
+    let (index, offset) = model.state.normalise(cells).expect("a value is not finite");
+    let field = model.state.field_at(offset);
+    let value = field.dtype.read(&cells[index * model.state.bytes() + offset..]);
+    let number = model.state.variables().partition_point(|it| it.bytes.end <= offset);
+    let lines = model.source.assignments.get(number).map_or("", String::as_str);
+    let what = format!("left `{}` as {value}, which is not finite\n{lines}", field.name);
+    (index, what.trim_end().to_owned())
 }

@@ -1,33 +1,34 @@
 //! The old state as a module sees it: a ring of the planes near the one that is being worked on.
 //!
 //! A plane is copied in just before its first use, so it is still in the cache when it is read.
+//! Where an aggregate can read beyond an edge of the grid, a plane repeats the cells of that edge.
 
 use std::ops::Range;
 
-use stratus_grid::{Cells, Region};
+use stratus_grid::Region;
 
+<<<<<<< HEAD
 use crate::wasm::prefetch::prefetch;
 use crate::wasm::span::around;
 use crate::{Input, Model, Reach};
-
-/// How far ahead the old state is prefetched. The processor's own prefetcher stops at each page,
-/// and does not follow the short rows that are cut from a neighbouring block.
-const PREFETCH_ROWS: usize = 4;
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+use crate::wasm::prefetch::prefetch;
+use crate::wasm::span::around;
+use crate::{Input, Model};
+=======
+use crate::wasm::span::{Piece, around, pieces};
+use crate::{Input, Model};
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
 fn length(range: &Range<i64>) -> usize {
     (range.end - range.start).max(0) as usize
 }
 
-/// Some of the input's cells, and what to add to their indices to place them in the window.
-struct Piece<'a> {
-    cells: &'a Cells,
-    region: Region,
-    offset: [i64; 3],
-}
-
 pub(super) struct PlaneRing<'a> {
     pieces: Vec<Piece<'a>>,
+    /// The indices that the ring has room for, and those of them that are on the grid.
     span: [Range<i64>; 3],
+    known: [Range<i64>; 3],
     address: usize,
     cell_bytes: usize,
     depth: usize,
@@ -39,6 +40,7 @@ pub(super) struct PlaneRing<'a> {
 impl<'a> PlaneRing<'a> {
     /// The input must have passed `check_input`. A gap in its state would be read as whatever the
     /// previous step left in the memory.
+<<<<<<< HEAD
     pub fn new(model: &Model, reach: Reach, input: &Input<'a>, address: usize) -> PlaneRing<'a> {
         let mut pieces = Vec::new();
         for image in input.grid.images(&input.region, reach.halo()) {
@@ -46,15 +48,44 @@ impl<'a> PlaneRing<'a> {
                 let region = cells.region().intersect(&image.region)?;
                 Some(Piece { cells, region, offset: image.offset })
             }));
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+    pub fn new(model: &Model, input: &Input<'a>, address: usize) -> PlaneRing<'a> {
+        let reach = model.reach;
+        let mut pieces = Vec::new();
+        for image in input.grid.images(&input.region, reach.halo()) {
+            pieces.extend(input.state.iter().filter_map(|cells| {
+                let region = cells.region().intersect(&image.region)?;
+                Some(Piece { cells, region, offset: image.offset })
+            }));
+=======
+    pub fn new(model: &Model, input: &Input<'a>, address: usize) -> PlaneRing<'a> {
+        let reach = model.reach;
+        let (pieces, known) =
+            (pieces(input, reach.halo()), around(input.grid, &input.region, reach.halo()));
+        let mut span = known.clone();
+        for axis in 1..3 {
+            let (Region { low, high }, margin) = (input.region, i64::from(reach.neighbours[axis]));
+            let Range { start, end } = known[axis];
+            span[axis] =
+                start.min(i64::from(low[axis]) - margin)..end.max(i64::from(high[axis]) + margin);
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         }
-        let span = around(input.grid, &input.region, reach.halo());
         // Aggregating runs `emit` planes behind triggering.
         let [emit, read, neighbours] = [reach.emit, reach.read, reach.neighbours].map(|m| m[0]);
         let (behind, ahead) =
             (read.max(emit + neighbours), read.max(neighbours.saturating_sub(emit)));
         let depth = length(&span[0]).min((behind + 1 + ahead) as usize);
         let (cell_bytes, next_plane) = (model.state.bytes(), span[0].start);
-        PlaneRing { pieces, span, address, cell_bytes, depth, ahead: ahead.into(), next_plane }
+        PlaneRing {
+            pieces,
+            span,
+            known,
+            address,
+            cell_bytes,
+            depth,
+            ahead: ahead.into(),
+            next_plane,
+        }
     }
 
     pub fn row_bytes(&self) -> usize {
@@ -77,17 +108,45 @@ impl<'a> PlaneRing<'a> {
 
     /// The address that plane `z`'s cell at y = x = 0 would have.
     pub fn origin_of(&self, z: i64) -> i64 {
+        let z = z.clamp(self.span[0].start, self.span[0].end - 1);
         let plane = self.address + z.rem_euclid(self.depth as i64) as usize * self.plane_bytes();
         plane as i64
             - self.span[1].start * self.row_bytes() as i64
             - self.span[2].start * self.cell_bytes as i64
     }
 
+    /// What to add to a plane's origin for the cell at `y` and `x`.
+    pub fn offset_of(&self, [y, x]: [i64; 2]) -> i64 {
+        y * self.row_bytes() as i64 + x * self.cell_bytes as i64
+    }
+
     /// Copies in what is needed once the sweep has come to plane `z`.
     pub fn advance(&mut self, z: i64, memory: &mut [u8]) {
-        while self.next_plane <= z + self.ahead && self.next_plane < self.span[0].end {
+        let end = self.span[0].end.min(z + self.ahead + 1);
+        self.next_plane = self.next_plane.max(end - self.depth as i64);
+        while self.next_plane < end {
             self.copy_plane(self.next_plane, memory);
+            self.repeat_edges(self.next_plane, memory);
             self.next_plane += 1;
+        }
+    }
+
+    fn repeat_edges(&self, z: i64, memory: &mut [u8]) {
+        let at = |y, x| (self.origin_of(z) + self.offset_of([y, x])) as usize;
+        let beyond = |axis: usize| {
+            let (Range { start, end }, span) = (self.known[axis].clone(), &self.span[axis]);
+            (span.start..start)
+                .map(move |it| (it, start))
+                .chain((end..span.end).map(move |it| (it, end - 1)))
+        };
+        for (x, edge) in beyond(2) {
+            for y in self.known[1].clone() {
+                memory.copy_within(at(y, edge)..at(y, edge + 1), at(y, x));
+            }
+        }
+        let Range { start, end } = self.span[2];
+        for (y, edge) in beyond(1) {
+            memory.copy_within(at(edge, start)..at(edge, end), at(y, start));
         }
     }
 
@@ -101,9 +160,7 @@ impl<'a> PlaneRing<'a> {
             (region.low[0], region.high[0]) = (source as u32, source as u32 + 1);
             let [y, x] = [1, 2].map(|axis| i64::from(region.low[axis]) + offset[axis]);
             let first = (origin + y * row_bytes as i64 + x * self.cell_bytes as i64) as usize;
-            let ahead_bytes = PREFETCH_ROWS * cells.region().extent()[2] as usize * self.cell_bytes;
             for (row, (_, run)) in cells.runs(region).enumerate() {
-                prefetch(run.as_ptr().wrapping_add(ahead_bytes), run.len());
                 memory[first + row * row_bytes..][..run.len()].copy_from_slice(run);
             }
         }

@@ -64,9 +64,9 @@ impl FailureDetector {
         self.shared_delay = nth_longest(self.nodes.values().map(|it| it.longest_delay.0), 2);
     }
 
-    /// By how much a report may be overdue, when an iteration takes this long.
-    pub fn timeout(&self, iteration: Duration) -> Duration {
-        (self.shared_delay + self.shared_delay.max(iteration).max(MIN_TIMEOUT)).min(MAX_TIMEOUT)
+    /// By how much a report may be overdue, when a takeover would cost this much time.
+    pub fn timeout(&self, takeover: Duration) -> Duration {
+        (self.shared_delay + self.shared_delay.max(takeover).max(MIN_TIMEOUT)).min(MAX_TIMEOUT)
     }
 
     pub fn overdue(&self, node: NodeId, now: Time) -> Duration {

@@ -1,12 +1,62 @@
-"""Products and norms of small vectors and matrices. Every sum adds from left to right."""
+"""Products, norms and decompositions of small matrices. Every sum adds from left to right.
+
+All but the smallest are computed by the host, in `crates/kernel/src/wasm/linear_algebra.rs`.
+"""
+
+from typing import Any, NamedTuple
 
 import math
 
 import numpy as np
 
+<<<<<<< HEAD
 from stratus.model.compiler.library.primitives import as_in_0_2, is_known, is_number, refuse
 from stratus.model.compiler.library.reductions import along, items_of
 from stratus.model.compiler.registry import implements
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+from stratus.model.compiler.library.primitives import is_number, refuse
+from stratus.model.compiler.library.reductions import items_of
+from stratus.model.compiler.registry import implements
+=======
+from stratus.model.compiler import advice, arrays
+from stratus.model.compiler.abi import NO_SOLUTION, TOO_LARGE, Matrices
+from stratus.model.compiler.ir import I32, I64
+from stratus.model.compiler.library.primitives import is_known, is_number, refuse
+from stratus.model.compiler.library.reductions import items_of
+from stratus.model.compiler.registry import implements, primitive
+
+#: A product of at most this many multiplications is faster in the module, and has a formula.
+MAX_INLINE_PRODUCTS = 64
+
+
+class EighResult(NamedTuple):
+    eigenvalues: Any
+    eigenvectors: Any
+
+
+@primitive
+def _by_host(flow, operation, out, a, b):
+    """Fills `out` from two matrices. Returns false if there is no solution."""
+
+    def packed(matrix):
+        if matrix.dtype != np.float64:
+            return arrays.array(flow, matrix, float).pointer
+        is_packed = arrays.is_contiguous(flow, matrix)
+        return flow.choose(
+            is_packed, lambda: matrix.pointer, lambda: arrays.array(flow, matrix).pointer
+        )
+
+    a, b = arrays.as_array(flow, a), arrays.as_array(flow, b)
+    flow.note_obstacle(advice.NO_MATRICES)
+    flow.uses_eigh |= operation == Matrices.EIGH
+    first = packed(a)
+    lengths = [flow.value(length, I64).to(I32) for length in (*a.shape, b.shape[1])]
+    arguments = [out.pointer, flow.value(operation, I32), first, first if b is a else packed(b)]
+    status = flow.call("linear_algebra", *arguments, *lengths, result=I32, op="write").to(I64)
+    limits = "A decomposition takes 512 rows, and a product 2**30 multiplications"
+    flow.require(~status.equals(TOO_LARGE), f"ValueError: the matrices are too large. {limits}")
+    return ~status.equals(NO_SOLUTION)
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
 
 def _inner(a, b):
@@ -30,6 +80,11 @@ def matmul(a, b, /):
     if a.ndim == b.ndim == 1:
         return _inner(a, b)
     made = np.zeros(a.shape[:-1] + b.shape[1:], (a.dtype.type(0) * b.dtype.type(0)).dtype)
+    rows, columns = a if a.ndim == 2 else a[None], b if b.ndim == 2 else b[:, None]
+    products = rows.shape[0] * rows.shape[1] * columns.shape[1]
+    if made.dtype == np.float64 and not (is_known(products) and products <= MAX_INLINE_PRODUCTS):
+        _by_host(Matrices.MULTIPLY, made, rows, columns)
+        return made
     for index in range(len(made)):
         made[index] = matmul(a[index], b) if a.ndim == 2 else _inner(a, b[:, index])
     return made
@@ -114,6 +169,60 @@ def _length(x):
     for item in items_of(x):
         total += np.float64(item) * np.float64(item)
     return np.sqrt(total)
+
+
+def _square(a):
+    a = np.asarray(a)
+    if a.ndim != 2:
+        refuse("it takes one matrix here, not a vector or a stack of matrices.")
+    if a.dtype == np.float32:
+        refuse("NumPy would compute in float32. Convert the array with `.astype(float)`.")
+    if a.shape[0] != a.shape[1]:
+        raise np.linalg.LinAlgError("the matrix must be square")
+    return a
+
+
+@implements(np.linalg.solve, fold=False)
+def solve(a, b):
+    a, b = _square(a), np.asarray(b)
+    if b.ndim not in (1, 2):
+        refuse("`solve` takes a vector or a matrix of right-hand sides.")
+    if len(b) != len(a):
+        raise ValueError("the shapes of the arrays do not match")
+    made = np.zeros(b.shape)
+    if not _by_host(Matrices.SOLVE, made, a, b if b.ndim == 2 else b[:, None]):
+        raise np.linalg.LinAlgError("the matrix is singular")
+    return made
+
+
+@implements(np.linalg.inv, fold=False)
+def inv(a):
+    return solve(a, np.eye(len(_square(a))))
+
+
+@implements(np.linalg.cholesky, fold=False)
+def cholesky(a, /, *, upper=False):
+    a = _square(a).T if upper else _square(a)
+    made = np.zeros(a.shape)
+    if not _by_host(Matrices.CHOLESKY, made, a, a):
+        raise np.linalg.LinAlgError("the matrix is not positive definite")
+    return made.T.copy() if upper else made
+
+
+@implements(np.linalg.eigh, fold=False)
+def eigh(a, UPLO="L"):
+    if UPLO not in ("L", "U"):
+        raise ValueError("UPLO must be 'L' or 'U'")
+    a = _square(a).T if UPLO == "U" else _square(a)
+    made = np.zeros((len(a) + 1, len(a)))
+    if not _by_host(Matrices.EIGH, made, a, a):
+        raise np.linalg.LinAlgError("the matrix is not finite")
+    return EighResult(made[-1], made[:-1])
+
+
+@implements(np.linalg.eigvalsh, fold=False)
+def eigvalsh(a, UPLO="L"):
+    return eigh(a, UPLO).eigenvalues
 
 
 @implements(np.polyval)

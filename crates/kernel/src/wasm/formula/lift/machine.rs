@@ -41,7 +41,9 @@ struct Label {
 }
 
 pub(super) struct Machine<'a> {
-    model: &'a Model,
+    pub model: &'a Model,
+    /// Whether the function is an aggregate, which may read the cells around its own.
+    pub has_window: bool,
     pub module: &'a Module<'a>,
     pub values: Values,
     labels: Vec<Label>,
@@ -84,7 +86,16 @@ impl State {
 impl<'a> Machine<'a> {
     pub fn new(model: &'a Model, module: &'a Module<'a>, values: Values) -> Machine<'a> {
         let (labels, flushed) = Default::default();
-        Machine { model, module, values, labels, flushed, failed: NONE, trapped: ZERO }
+        Machine {
+            model,
+            has_window: false,
+            module,
+            values,
+            labels,
+            flushed,
+            failed: NONE,
+            trapped: ZERO,
+        }
     }
 
     /// A formula that is nonzero for the items that fail in any way.
@@ -153,13 +164,13 @@ impl<'a> Machine<'a> {
             _ if self.values.fuel.0 == 0 => TOO_LONG.into(),
             Operator::End | Operator::Br { .. } => TOO_LONG.into(),
             Operator::BrIf { .. } | Operator::BrTable { .. } => {
-                format!("emits transitions that are not a spread, {NO_FORMULA}")
+                format!("emits transitions that are not a spread, or {NO_FORMULA}")
             }
             Operator::Call { .. } => {
                 "makes a list or an array, is recursive, or calls a float32 function".into()
             }
             _ if Access::of(operator).is_some() => {
-                "reads the state at an index, or indexes a list or an array of its own".into()
+                "reads the state at an index that has no formula, or indexes a list or an array of its own".into()
             }
             _ => format!("needs the instruction {operator:?}"),
         }

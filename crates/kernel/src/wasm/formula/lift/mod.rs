@@ -15,10 +15,10 @@ mod memory;
 mod module;
 mod paths;
 
-use stratus_grid::{Field, Origin, Schema};
+use stratus_grid::{Dtype, Field, Origin};
 
-use super::graph::{Graph, Id, Node, Source};
-use super::obstacle::{Obstacle, Part};
+use super::graph::{Graph, Id, Node, ONE, Source, ZERO};
+use super::operation::Operation;
 use crate::wasm::abi::{record, slot};
 use crate::{Fold, Model};
 use bytes::{Byte, Form, Values};
@@ -32,10 +32,13 @@ mod address {
     pub const STACK_TOP: u64 = 0x111_0000;
     pub const FRAME: u64 = 0x112_0000;
     pub const ITEMS: u64 = 0x113_0000;
+    /// An aggregate's new cell. A log starts at `OUTPUT`.
     pub const CELL: u64 = 0x114_0000;
     pub const INTERPOLATED: u64 = 0x115_0000;
     pub const OUTPUT: u64 = 0x116_0000;
     pub const END: u64 = 0x117_0000;
+    /// An aggregate's cell and its neighbours, which are symbols and take no space.
+    pub const WINDOW: std::ops::Range<u64> = 0x2000_0000..0x7000_0000;
 }
 
 /// The work that may still be done, in units of about one instruction.
@@ -43,6 +46,9 @@ struct Fuel(usize);
 
 /// The fuel for one function. Using all of it takes some tens of milliseconds.
 const MAX_FUEL: usize = 400_000;
+
+/// How many choices may lie between a new field and a rounding that is removed.
+const MAX_CHOICES: usize = 6;
 
 impl Fuel {
     fn burn(&mut self, amount: usize) -> Option<()> {
@@ -68,12 +74,14 @@ pub(super) struct Spread {
     pub weights: [Vec<Id>; 3],
 }
 
-/// An aggregate that reads only its own cell and totals.
+/// An aggregate that reads cells only at constant offsets from its own.
 pub(super) struct Aggregate {
     pub graph: Graph,
     pub fields: Vec<Id>,
-    /// Nonzero for a cell that fails.
-    pub fails: Id,
+    /// Each set of statistics that it emits.
+    pub statistics: Vec<Vec<Id>>,
+    /// Nonzero for a cell that fails, if any can.
+    pub fails: Option<Id>,
 }
 
 /// The value that leaves a total unchanged.
@@ -81,30 +89,32 @@ pub(super) fn neutral_bits(fold: Fold) -> u64 {
     if matches!(fold, Fold::Sum(_)) { 0 } else { record::ABSENT }
 }
 
-/// The input that is the total of a field.
-pub(super) fn total(model: &Model, field: usize) -> Source {
-    let is_sum = matches!(model.transition[field].fold, Fold::Sum(_));
-    if is_sum { Source::Sum(field) } else { Source::Extreme(field) }
+/// A formula that is nonzero exactly where `path` is, or `None` if `path` is always zero.
+pub(super) fn condition(graph: &Graph, path: Id) -> Option<Id> {
+    match graph.node(path) {
+        Node::Apply(Operation::Select, [condition, ONE, ZERO]) => Some(condition),
+        _ => (path != ZERO).then_some(path),
+    }
 }
 
-/// Derives the formulas of the trigger and the aggregate from the model's module, which must be
-/// valid. The inner error is the reason why the aggregate has no formula.
-pub(super) fn lift(model: &Model) -> Result<(Trigger, Result<Aggregate, String>), Obstacle> {
-    let module = Module::parse(&model.module);
-    let module = module.ok_or_else(|| Part::Declaration.obstacle("has an unusual module"))?;
-    let trigger = lift_trigger(model, &module).map_err(|it| Part::Trigger.obstacle(it))?;
-    Ok((trigger, lift_aggregate(model, &module)))
+fn parse(model: &Model) -> Result<Module<'_>, String> {
+    Module::parse(&model.module).ok_or_else(|| "is in an unusual module".into())
 }
 
 /// The frame that both functions are given. The slots that depend on the region stay unknown.
-fn start(module: &Module<'_>) -> (Values, State) {
+fn start(model: &Model, module: &Module<'_>) -> (Values, State) {
     let mut values = Values::new(Graph::new(module.tables.clone()), Fuel(MAX_FUEL));
     let mut state = State::new();
-    for slot in slot::ITERATION..slot::REGION_LOW {
+    let statistics = (slot::STATISTICS..).take(model.statistics.len());
+    let statistics = statistics.filter(|_| model.reads_statistics);
+    for slot in (slot::ITERATION..slot::REGION_LOW).chain([slot::SUBSTEP]).chain(statistics) {
         set_slot(&mut values, &mut state, slot, Node::Input(Source::Slot(slot)));
     }
+    set_slot(&mut values, &mut state, slot::SEED, Node::Constant(model.seed));
     set_slot(&mut values, &mut state, slot::ITEMS, Node::Constant(address::ITEMS));
     set_slot(&mut values, &mut state, slot::OUTPUT, Node::Constant(address::OUTPUT));
+    // With this limit every record is flushed at once, so the log's end is the same on every path.
+    set_slot(&mut values, &mut state, slot::LOG_LIMIT, Node::Constant(address::OUTPUT));
     (values, state)
 }
 
@@ -113,26 +123,16 @@ fn set_slot(values: &mut Values, state: &mut State, slot: usize, node: Node) {
     state.store(address::FRAME + 8 * slot as u64, &values.write(id, Form::Wide)[..8]);
 }
 
-fn put_record(
-    values: &mut Values,
-    state: &mut State,
-    at: u64,
-    schema: &Schema,
-    source: fn(usize) -> Source,
-) {
-    for (number, (field, offset)) in schema.offsets().enumerate() {
-        let (id, form) = (values.graph.add(Node::Input(source(number))), Form::of(field.dtype));
-        state.store(at + offset as u64, &values.write(id, form)[..form.bytes()]);
-    }
-}
-
-fn lift_trigger(model: &Model, module: &Module<'_>) -> Result<Trigger, String> {
-    let (mut values, mut state) = start(module);
+/// Derives the trigger's formula from the model's module, which must be valid, or says why not.
+pub(super) fn lift_trigger(model: &Model) -> Result<Trigger, String> {
+    let module = &parse(model)?;
+    let (mut values, mut state) = start(model, module);
     set_slot(&mut values, &mut state, slot::COUNT, Node::Constant(1));
-    // With this limit every record is flushed at once, so the log's end is the same on every path.
-    set_slot(&mut values, &mut state, slot::LOG_LIMIT, Node::Constant(address::OUTPUT));
-    let row = address::ITEMS + Origin::BYTES as u64;
-    put_record(&mut values, &mut state, row, &model.observation, Source::Observation);
+    for (number, (field, offset)) in model.observation.offsets().enumerate() {
+        let id = values.graph.add(Node::Input(Source::Observation(number)));
+        let (form, at) = (Form::of(field.dtype), address::ITEMS + (Origin::BYTES + offset) as u64);
+        state.store(at, &values.write(id, form)[..form.bytes()]);
+    }
 
     let mut machine = Machine::new(model, module, values);
     let mut state = machine.run(&module.trigger, 1, state)?;
@@ -179,32 +179,62 @@ fn read_logs(model: &Model, machine: &mut Machine<'_>) -> Option<(Vec<Spread>, V
     Some((spreads, statistics))
 }
 
-fn lift_aggregate(model: &Model, module: &Module<'_>) -> Result<Aggregate, String> {
-    let (mut values, mut state) = start(module);
+/// The same for the aggregate.
+pub(super) fn lift_aggregate(model: &Model) -> Result<Aggregate, String> {
+    let module = &parse(model)?;
+    let (mut values, mut state) = start(model, module);
+    let mut set = |slot, node| set_slot(&mut values, &mut state, slot, node);
     for axis in 0..3 {
-        for (slot, offset) in [(slot::FIRST, 0), (slot::END, 1)] {
-            let mut terms = [offset, 0, 0, 0];
-            terms[1 + axis] = 1;
-            set_slot(&mut values, &mut state, slot + axis, Node::Place(terms));
-        }
+        set(slot::FIRST + axis, Node::Input(Source::Index(axis)));
+        set(slot::EXTENT + axis, Node::Constant(1));
     }
-    // With this plane address and row size, the cell's indices cancel out of its address.
-    let origin = Node::Place([address::CELL as i64, 0, 0, -(model.state.bytes() as i64)]);
-    set_slot(&mut values, &mut state, slot::PLANES, origin);
-    put_record(&mut values, &mut state, address::CELL, &model.state, Source::Cell);
-    set_slot(&mut values, &mut state, slot::WINDOW_ROW_BYTES, Node::Constant(0));
+    set(slot::OUTPUT, Node::Constant(address::CELL));
+    set(slot::LOG, Node::Constant(address::OUTPUT));
+    let ([nz, ny, nx], cell_bytes) = (model.reach.neighbours.map(u64::from), model.state.bytes());
+    let row_bytes = (2 * nx + 1) * cell_bytes as u64;
+    set(slot::WINDOW_ROW_BYTES, Node::Constant(row_bytes));
+    for z in 0..=2 * nz {
+        let at =
+            address::WINDOW.start + (z * (2 * ny + 1) + ny) * row_bytes + nx * cell_bytes as u64;
+        set(slot::PLANES + z as usize - nz as usize, Node::Constant(at));
+    }
+    let window_end = address::WINDOW.start + (2 * nz + 1) * (2 * ny + 1) * row_bytes;
+    if model.ordered || window_end > address::WINDOW.end {
+        return Err("has `Ordered` fields, or too many neighbours".into());
+    }
     for field in 0..model.transition.len() {
-        let total = values.graph.add(Node::Input(total(model, field)));
+        let total = values.graph.add(Node::Input(Source::Total(field)));
         state.store(address::ITEMS + 8 * field as u64, &values.write(total, Form::Wide)[..8]);
     }
 
     let mut machine = Machine::new(model, module, values);
-    let cell = machine.run(&module.aggregate, 0, state)?.load(address::OUTPUT, model.state.bytes());
+    machine.has_window = true;
+    let cell = machine.run(&module.aggregate, 0, state)?.load(address::CELL, cell_bytes);
     let field = |(field, offset): (&Field, usize)| {
-        machine.values.read(&cell[offset..], Form::of(field.dtype))
+        let id = machine.values.read(&cell[offset..], Form::of(field.dtype))?;
+        Some(if field.dtype == Dtype::F4 {
+            unrounded(&mut machine.values.graph, id, MAX_CHOICES)
+        } else {
+            id
+        })
     };
-    let fields = model.state.offsets().map(field).collect::<Option<_>>();
-    let fields = fields.filter(|_| machine.flushed.is_empty()).ok_or(machine::TOO_LONG)?;
-    let fails = machine.fails();
-    Ok(Aggregate { graph: machine.values.graph, fields, fails })
+    let fields =
+        model.state.offsets().map(field).collect::<Option<_>>().ok_or(machine::TOO_LONG)?;
+    let records = read_logs(model, &mut machine).filter(|(spreads, _)| spreads.is_empty());
+    let ((_, statistics), fails) = (records.ok_or(machine::TOO_LONG)?, machine.fails());
+    let graph = machine.values.graph;
+    Ok(Aggregate { fails: condition(&graph, fails), graph, fields, statistics })
+}
+
+/// Storing a field as float32 rounds it, so a final rounding in its formula is redundant. That
+/// holds on both sides of a choice too.
+fn unrounded(graph: &mut Graph, id: Id, choices: usize) -> Id {
+    match graph.node(id) {
+        Node::Apply(Operation::Narrow, [wide, ..]) => wide,
+        Node::Apply(Operation::Select, [condition, a, b]) if choices > 0 => {
+            let [a, b] = [a, b].map(|side| unrounded(graph, side, choices - 1));
+            graph.select(condition, a, b)
+        }
+        _ => id,
+    }
 }

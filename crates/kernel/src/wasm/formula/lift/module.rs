@@ -3,9 +3,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use wasmtime::wasmparser::{DataKind, FunctionBody, Operator, Parser, Payload, TypeRef};
+use wasmtime::wasmparser::{DataKind, FunctionBody, Parser, Payload, TypeRef};
 
 use super::address;
+use crate::wasm::tables;
 
 /// An imported function's name, and how many values it takes.
 pub(super) type Import<'a> = (&'a str, usize);
@@ -72,11 +73,6 @@ impl<'a> Module<'a> {
 }
 
 fn segment_range(kind: DataKind<'_>, bytes: usize) -> Option<Range<u64>> {
-    let DataKind::Active { offset_expr, .. } = kind else { return None };
-    let mut code = offset_expr.get_operators_reader();
-    let (Ok(Operator::I32Const { value }), Ok(Operator::End)) = (code.read(), code.read()) else {
-        return None;
-    };
-    let start = u64::from(value as u32);
+    let start = u64::from(tables::address(&kind)?);
     Some(start..start + bytes as u64).filter(|range| range.end <= address::START)
 }

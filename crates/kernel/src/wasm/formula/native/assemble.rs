@@ -1,6 +1,6 @@
 //! Allocates registers, and encodes instructions for AVX2 or AVX-512.
 
-use super::super::program::{Column, LANES};
+use super::super::program::{Column, LANES, Row, Rows};
 
 /// The number of a value. Each is computed once.
 pub(super) type Value = usize;
@@ -15,7 +15,7 @@ pub(super) struct Opcode {
     compares: bool,
 }
 
-/// All but `WIDEN` work on float64 or int64 lanes.
+/// All but `WIDEN` and `ZERO_EXTEND` work on float64 or int64 lanes.
 pub(super) mod opcode {
     use super::Opcode;
 
@@ -36,6 +36,10 @@ pub(super) mod opcode {
     pub(super) const TEST: Opcode = plain(2, 0x17);
     pub(super) const TEST_TO_MASK: Opcode = plain(2, 0x27);
     pub(super) const MASK_TO_LANES: Opcode = plain(2, 0x38);
+    /// Takes the third operand's bits where the first's are set, and the second's elsewhere.
+    pub(super) const BLEND_BITS: Opcode = Opcode { immediate: Some(0xac), ..plain(3, 0x25) };
+    /// The same for AVX2. The next byte names the mask's register.
+    pub(super) const BLEND_LANES: Opcode = plain(3, 0x4b);
     pub const ROOT: Opcode = plain(1, 0x51);
     pub const AND: Opcode = plain(1, 0x54);
     pub const OR: Opcode = plain(1, 0x56);
@@ -45,12 +49,14 @@ pub(super) mod opcode {
     pub const NARROW: Opcode = plain(1, 0x5a);
     /// The same byte as `NARROW`, with other prefixes.
     pub const WIDEN: Opcode = plain(0, 0x5a);
+    pub const ZERO_EXTEND: Opcode = plain(2, 0x35);
     pub const SUBTRACT: Opcode = plain(1, 0x5c);
     pub const DIVIDE: Opcode = plain(1, 0x5e);
     pub const ADD_INTEGERS: Opcode = plain(1, 0xd4);
     pub const SUBTRACT_INTEGERS: Opcode = plain(1, 0xfb);
-    pub const ADD_PRODUCT: Opcode = plain(2, 0xb8);
-    pub const SUBTRACT_PRODUCT: Opcode = plain(2, 0xbc);
+    pub const MULTIPLY_LOW_HALVES: Opcode = plain(1, 0xf4);
+    pub const SHIFT_LEFT: Opcode = plain(2, 0x47);
+    pub const SHIFT_RIGHT: Opcode = plain(2, 0x45);
     pub const NEAREST: Opcode = round(0);
     pub const FLOOR: Opcode = round(1);
     pub const CEILING: Opcode = round(2);
@@ -63,8 +69,10 @@ pub(super) mod opcode {
 }
 
 pub(super) enum Step {
-    /// A fused multiply-add adds to `start`. An operation on one value has only `b`.
-    Compute { opcode: Opcode, result: Value, start: Option<Value>, a: Option<Value>, b: Value },
+    /// An operation on one value has only `b`.
+    Compute { opcode: Opcode, result: Value, a: Option<Value>, b: Value },
+    /// Chooses between two values by a mask, whose lanes are all ones or all zeros.
+    Blend { result: Value, mask: Value, ones: Value, zeros: Value },
     /// Writes a value to a column.
     Store(Value, usize),
     /// Ends the function if two values have any bit in common.
@@ -74,7 +82,8 @@ pub(super) enum Step {
 impl Step {
     fn operands(&self) -> impl Iterator<Item = Value> {
         let operands = match *self {
-            Step::Compute { start, a, b, .. } => [start, a, Some(b)],
+            Step::Compute { a, b, .. } => [a, Some(b), None],
+            Step::Blend { mask, ones, zeros, .. } => [mask, ones, zeros].map(Some),
             Step::Store(value, _) => [Some(value), None, None],
             Step::StopIfAny(a, b) => [Some(a), Some(b), None],
         };
@@ -82,12 +91,14 @@ impl Step {
     }
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum Operand {
     Register(usize),
     /// The current vector of a column.
     Column(usize),
 }
+
+const MAX_PREFETCHED_BYTES: usize = 1024;
 
 /// The mask register that comparisons pass through.
 const MASK: usize = 1;
@@ -98,34 +109,55 @@ struct Assembler<'a> {
     registers: Vec<Option<Value>>,
     homes: Vec<Option<usize>>,
     columns: &'a mut Vec<u64>,
+    rows: &'a [Row],
     /// For each value, the steps that will still read it, the last one first.
     uses: Vec<Vec<usize>>,
 }
 
 /// Returns the code of a function that takes the first column's address, and returns whether it ran
 /// to its end. `homes` has the column that each value is in from the start, if any.
+///
+/// The columns in `rows` stand for rows. If there are any, the function also takes a table of their
+/// addresses, the first lane and the end, and the addresses of the cells to prefetch. It uses only
+/// the first vector of other columns.
 pub(super) fn assemble(
     lanes: usize,
     steps: &[Step],
     homes: Vec<Option<usize>>,
     columns: &mut Vec<u64>,
+    Rows { list: rows, cell_bytes }: &Rows,
 ) -> Vec<u8> {
     let mut uses = vec![Vec::new(); homes.len()];
+    let mut live = Vec::new();
     for (index, step) in steps.iter().enumerate().rev() {
-        step.operands().for_each(|value| uses[value].push(index));
+        if !matches!(*step, Step::Compute { result, .. } if uses[result].is_empty()) {
+            step.operands().for_each(|value| uses[value].push(index));
+            live.push(step);
+        }
     }
     let registers = vec![None; 4 * lanes];
     let mut it =
-        Assembler { is_wide: lanes == 8, code: Vec::new(), registers, homes, columns, uses };
+        Assembler { is_wide: lanes == 8, code: Vec::new(), registers, homes, columns, rows, uses };
     it.code.extend([0xeb, 0x03]); // jmp past the next line
     let stop = it.code.len();
     it.code.extend([0x31, 0xc0, 0xc3]); // xor eax, eax; ret
-    it.code.extend([0xb9, (LANES / lanes) as u8, 0, 0, 0]); // mov ecx, vectors
+    if rows.is_empty() {
+        it.code.extend([0xb9, (LANES / lanes) as u8, 0, 0, 0]); // mov ecx, vectors
+    } else {
+        for n in (0..3).rev() {
+            it.code.extend([0x4d, 0x8b, 0x40 | n << 3, 8 * n]); // mov r(8 + n), [r8 + 8 * n]
+        }
+    }
     let again = it.code.len();
-    for step in steps {
+    for step in live.into_iter().rev() {
         it.add(step, stop);
     }
-    it.code.extend([0x48, 0x83, 0xc7, 8 * lanes as u8, 0xff, 0xc9]); // add rdi, bytes; dec ecx
+    if rows.is_empty() {
+        it.code.extend([0x48, 0x83, 0xc7, 8 * lanes as u8, 0xff, 0xc9]); // add rdi, bytes; dec ecx
+    } else {
+        it.prefetch(lanes * cell_bytes);
+        it.code.extend([0x48, 0x83, 0xc2, lanes as u8, 0x48, 0x39, 0xca]); // add rdx; cmp rdx, rcx
+    }
     it.jump_unless_zero(again);
     it.code.extend([0xb8, 1, 0, 0, 0, 0xc3]); // mov eax, 1; ret
     it.code
@@ -134,15 +166,10 @@ pub(super) fn assemble(
 impl Assembler<'_> {
     fn add(&mut self, step: &Step, stop: usize) {
         match *step {
-            Step::Compute { opcode, result, start, a, b } => {
+            Step::Compute { opcode, result, a, b } => {
                 let a = a.map_or(0, |a| self.in_register(a, step));
-                let target = match start {
-                    Some(start) => self.copy_of(start, step),
-                    None => {
-                        let free = step.operands().find_map(|value| self.last_use_of(value, step));
-                        free.unwrap_or_else(|| self.vacate(step))
-                    }
-                };
+                let free = step.operands().find_map(|value| self.last_use_of(value, step));
+                let target = free.unwrap_or_else(|| self.vacate(step));
                 let b = self.operand(b);
                 if opcode.compares && self.is_wide {
                     self.encode(opcode, MASK, a, b);
@@ -150,6 +177,18 @@ impl Assembler<'_> {
                 } else {
                     self.encode(opcode, target, a, b);
                 }
+                self.registers[target] = Some(result);
+            }
+            Step::Blend { result, mask, ones, zeros } => {
+                let zeros = self.in_register(zeros, step);
+                let target = self.last_use_of(mask, step).unwrap_or_else(|| {
+                    let copy = self.vacate(step);
+                    self.encode(opcode::LOAD, copy, 0, self.operand(mask));
+                    copy
+                });
+                let opcode = if self.is_wide { opcode::BLEND_BITS } else { opcode::BLEND_LANES };
+                self.encode(opcode, target, zeros, self.operand(ones));
+                self.code.extend((!self.is_wide).then_some((target as u8) << 4));
                 self.registers[target] = Some(result);
             }
             Step::Store(value, column) => {
@@ -194,15 +233,6 @@ impl Assembler<'_> {
         self.registers.iter().position(|&it| is_last && it == Some(value))
     }
 
-    /// A register that holds `value`, and may be overwritten.
-    fn copy_of(&mut self, value: Value, step: &Step) -> usize {
-        self.last_use_of(value, step).unwrap_or_else(|| {
-            let register = self.vacate(step);
-            self.encode(opcode::LOAD, register, 0, self.operand(value));
-            register
-        })
-    }
-
     /// Frees the register whose value is needed latest, and is not an operand of `step`.
     fn vacate(&mut self, step: &Step) -> usize {
         let next_use = |register: usize| match self.registers[register] {
@@ -223,6 +253,19 @@ impl Assembler<'_> {
         register
     }
 
+    /// Prefetches the next `bytes` at each of r8, r9 and r10. Within the loop, the memory's latency
+    /// overlaps with the arithmetic.
+    fn prefetch(&mut self, bytes: usize) {
+        for register in 0..3 {
+            for offset in (0..bytes.min(MAX_PREFETCHED_BYTES) as u32).step_by(64) {
+                self.code.extend([0x41, 0x0f, 0x18, 0x88 | register]); // prefetcht0 [r8 + offset]
+                self.code.extend(offset.to_le_bytes());
+            }
+            self.code.extend([0x49, 0x81, 0xc0 | register]); // add r8, bytes
+            self.code.extend((bytes as u32).to_le_bytes());
+        }
+    }
+
     fn jump_unless_zero(&mut self, target: usize) {
         let distance = target as i32 - (self.code.len() as i32 + 6);
         self.code.extend([0x0f, 0x85].into_iter().chain(distance.to_le_bytes()));
@@ -232,12 +275,21 @@ impl Assembler<'_> {
     /// operand.
     fn encode(&mut self, opcode: Opcode, first: usize, second: usize, third: Operand) {
         const RDI: usize = 7;
-        let (mode, base) = match third {
-            Operand::Register(register) => (0b11, register),
-            Operand::Column(_) => (0b10, RDI),
+        const WITH_INDEX: usize = 4;
+        let row = self.rows.iter().position(|it| third == Operand::Column(it.column));
+        let (mode, base) = match (third, row) {
+            (Operand::Register(register), _) => (0b11, register),
+            (Operand::Column(_), None) => (0b10, RDI),
+            (_, Some(row)) => {
+                self.code.extend([0x48, 0x8b, 0x86]); // mov rax, [rsi + 8 * row]
+                self.code.extend((8 * row as u32).to_le_bytes());
+                (0b00, WITH_INDEX)
+            }
         };
         let (map, wide_lanes, prefix) = match opcode {
             opcode::WIDEN => (1, 0, 0b00),
+            opcode::ZERO_EXTEND => (2, 0, 0b01),
+            opcode::BLEND_LANES => (3, 0, 0b01),
             opcode::MASK_TO_LANES => (2, 1, 0b10),
             _ => (opcode.map, 1, 0b01),
         };
@@ -252,7 +304,11 @@ impl Assembler<'_> {
             self.code.extend([0xc4, high_bits, middle]);
         }
         self.code.extend([opcode.byte, mode << 6 | (first as u8 & 7) << 3 | base as u8 & 7]);
-        if let Operand::Column(column) = third {
+        if let Some(is_narrow) = row.map(|row| self.rows[row].dtype.bytes() == 4) {
+            let widens = matches!(opcode, opcode::WIDEN | opcode::ZERO_EXTEND);
+            assert!(is_narrow == widens, "only widening reads half a vector");
+            self.code.push(if is_narrow { 0x90 } else { 0xd0 }); // [rax + 4 * rdx], or 8 * rdx
+        } else if let Operand::Column(column) = third {
             assert!(column < self.columns.len(), "the code may address only its own columns");
             self.code.extend(((column * size_of::<Column>()) as u32).to_le_bytes());
         }

@@ -2,11 +2,16 @@
 
 use std::collections::HashMap;
 
+use stratus_grid::Dtype;
+
 use super::super::graph::Id;
 use super::super::operation::Operation;
+use super::super::program::Rows;
 use super::Code;
 use super::assemble::{Opcode, Step, Value, assemble, opcode::*};
 use crate::wasm::lane::ROUNDER;
+
+const SIGN: u64 = 1 << 63;
 
 pub struct Lowering<'a> {
     /// The initial bits of each column. Constants and spilled values add columns.
@@ -14,39 +19,45 @@ pub struct Lowering<'a> {
     /// For each value, the column that holds it from the start, if any.
     homes: Vec<Option<usize>>,
     values: HashMap<Id, Value>,
+    /// The inputs that are rows of 32-bit lanes. Each is widened when it is first used.
+    narrow: HashMap<Id, (Opcode, Value)>,
     constants: HashMap<u64, Value>,
-    /// For each shared divisor, the two parts of its inverse.
-    inverses: HashMap<Value, [Value; 2]>,
+    /// For a condition, a value that is all ones or all zeros, and whether ones mean true.
+    masks: HashMap<Value, (Value, bool)>,
     steps: Vec<Step>,
 }
 
 impl<'a> Lowering<'a> {
     pub fn new(columns: &'a mut Vec<u64>) -> Lowering<'a> {
-        let (homes, values, constants, inverses, steps) = Default::default();
-        Lowering { columns, homes, values, constants, inverses, steps }
+        let (homes, values, narrow, constants, masks, steps) = Default::default();
+        Lowering { columns, homes, values, narrow, constants, masks, steps }
     }
 
     /// Declares an input or a constant.
-    pub fn given(&mut self, id: Id, column: usize) {
-        self.values.insert(id, self.homes.len());
+    pub fn given(&mut self, id: Id, column: usize, dtype: Dtype) {
+        match dtype {
+            Dtype::F4 => _ = self.narrow.insert(id, (WIDEN, self.homes.len())),
+            Dtype::I4 => _ = self.narrow.insert(id, (ZERO_EXTEND, self.homes.len())),
+            Dtype::F8 | Dtype::I8 => _ = self.values.insert(id, self.homes.len()),
+        }
         self.homes.push(Some(column));
     }
 
-    /// `is_shared` marks a division of a sum by a divisor of other sums too. Returns `None` if the
-    /// operation is not supported.
-    pub fn apply(
-        &mut self,
-        id: Id,
-        it: Operation,
-        operands: [Id; 3],
-        is_shared: bool,
-    ) -> Option<()> {
-        let ([a, b, c], rounder) = (operands.map(|id| self.values[&id]), ROUNDER.to_bits());
+    fn value(&mut self, id: Id) -> Value {
+        if let Some((opcode, narrow)) = self.narrow.remove(&id) {
+            let wide = self.unary(opcode, narrow);
+            self.values.insert(id, wide);
+        }
+        self.values[&id]
+    }
+
+    /// Returns `None` if the operation is not supported.
+    pub fn apply(&mut self, id: Id, it: Operation, operands: [Id; 3]) -> Option<()> {
+        let ([a, b, c], rounder) = (operands.map(|id| self.value(id)), ROUNDER.to_bits());
         let result = match it {
             Operation::Add => self.binary(ADD, a, b),
             Operation::Subtract => self.binary(SUBTRACT, a, b),
             Operation::Multiply => self.binary(MULTIPLY, a, b),
-            Operation::Divide if is_shared => self.divide_sum(a, b),
             Operation::Divide => self.binary(DIVIDE, a, b),
             Operation::And => self.binary(AND, a, b),
             Operation::Or => self.binary(OR, a, b),
@@ -67,49 +78,78 @@ impl<'a> Lowering<'a> {
                 let narrow = self.unary(NARROW, a);
                 self.unary(WIDEN, narrow)
             }
-            // AVX2 has no conversions of 64-bit integers, so these two go through `ROUNDER`.
+            // AVX2 has no conversions of 64-bit integers, so this goes through `ROUNDER`.
             Operation::ToInteger => {
                 let whole = self.unary(TRUNCATE, a);
                 let biased = self.with_constant(ADD, whole, rounder);
                 self.stop_unless_within(biased, rounder - (1 << 50), 51);
                 self.with_constant(SUBTRACT_INTEGERS, biased, rounder)
             }
-            Operation::ToFloat => {
-                self.stop_unless_within(a, (-1_i64 << 50) as u64, 51);
-                let biased = self.with_constant(ADD_INTEGERS, a, rounder);
-                self.with_constant(SUBTRACT, biased, rounder)
-            }
             Operation::Select => {
-                let (is_zero, different) =
-                    (self.with_constant(SAME_BITS, a, 0), self.binary(XOR, b, c));
-                let changed = self.binary(AND, is_zero, different);
-                self.binary(XOR, changed, b)
+                let known = self.masks.get(&a).copied();
+                let (mask, is_true) =
+                    known.unwrap_or_else(|| (self.with_constant(SAME_BITS, a, 0), false));
+                self.masks.insert(a, (mask, is_true));
+                let [ones, zeros] = if is_true { [b, c] } else { [c, b] };
+                self.define(|result| Step::Blend { result, mask, ones, zeros })
             }
-            _ => return None,
+            _ => self.in_steps(it, a, b)?,
         };
         self.values.insert(id, result);
         Some(())
     }
 
-    /// A correctly rounded quotient, with only one division for each divisor.
-    ///
-    /// The inverse is computed in two parts, and the product with both is within one unit in the
-    /// last place. By Markstein's theorem, one correction with the exact remainder then rounds it
-    /// correctly. The theorem excludes overflow and underflow. A sum's total is far from both, and
-    /// the code stops unless the divisor is between 2^-128 and 2^128.
-    fn divide_sum(&mut self, total: Value, by: Value) -> Value {
-        let [inverse, rest] = self.inverses.get(&by).copied().unwrap_or_else(|| {
-            self.stop_unless_within(by, (1023 - 128) << 52, 60);
-            let one = self.constant(1_f64.to_bits());
-            let inverse = self.binary(DIVIDE, one, by);
-            let error = self.compute(SUBTRACT_PRODUCT, Some(one), Some(inverse), by);
-            [inverse, self.binary(MULTIPLY, error, inverse)]
-        });
-        self.inverses.insert(by, [inverse, rest]);
-        let small = self.binary(MULTIPLY, total, rest);
-        let near = self.compute(ADD_PRODUCT, Some(small), Some(total), inverse);
-        let remainder = self.compute(SUBTRACT_PRODUCT, Some(total), Some(near), by);
-        self.compute(ADD_PRODUCT, Some(near), Some(remainder), inverse)
+    /// The operations that AVX2 has no single instruction for.
+    fn in_steps(&mut self, operation: Operation, a: Value, b: Value) -> Option<Value> {
+        Some(match operation {
+            Operation::LessUnsigned => {
+                let [a, b] = [a, b].map(|value| self.with_constant(XOR, value, SIGN));
+                self.compare(GREATER_SIGNED, b, a)
+            }
+            Operation::Widen => {
+                let low = self.with_constant(AND, a, u32::MAX.into());
+                let flipped = self.with_constant(XOR, low, 1 << 31);
+                self.with_constant(SUBTRACT_INTEGERS, flipped, 1 << 31)
+            }
+            Operation::ShiftLeft | Operation::ShiftRight => {
+                let count = self.with_constant(AND, b, 63);
+                let is_left = operation == Operation::ShiftLeft;
+                self.binary(if is_left { SHIFT_LEFT } else { SHIFT_RIGHT }, a, count)
+            }
+            Operation::ShiftRightSigned => {
+                let (count, zero) = (self.with_constant(AND, b, 63), self.constant(0));
+                let signs = self.binary(GREATER_SIGNED, zero, a);
+                let positive = self.binary(XOR, a, signs);
+                let shifted = self.binary(SHIFT_RIGHT, positive, count);
+                self.binary(XOR, shifted, signs)
+            }
+            Operation::MultiplyIntegers => {
+                let [high_a, high_b] = [a, b].map(|it| self.with_constant(SHIFT_RIGHT, it, 32));
+                let [low, first, second] = [(a, b), (high_a, b), (a, high_b)]
+                    .map(|(a, b)| self.binary(MULTIPLY_LOW_HALVES, a, b));
+                let cross = self.binary(ADD_INTEGERS, first, second);
+                let high = self.with_constant(SHIFT_LEFT, cross, 32);
+                self.binary(ADD_INTEGERS, low, high)
+            }
+            // Each half is put exactly into the low bits of a float, and only their sum rounds.
+            Operation::UnsignedToFloat | Operation::ToFloat => {
+                let sign = if operation == Operation::ToFloat { SIGN } else { 0 };
+                let (low_bias, high_bias) = ((1_u64 << 52) as f64, (1_u128 << 84) as f64);
+                let low = self.with_constant(AND, a, u32::MAX.into());
+                let low = self.with_constant(OR, low, low_bias.to_bits());
+                let high = self.with_constant(SHIFT_RIGHT, a, 32);
+                let high = self.with_constant(XOR, high, high_bias.to_bits() | sign >> 32);
+                let biases = high_bias + sign as f64 + low_bias;
+                let high = self.with_constant(SUBTRACT, high, biases.to_bits());
+                self.binary(ADD, high, low)
+            }
+            Operation::CopySign => {
+                let different = self.binary(XOR, a, b);
+                let sign = self.with_constant(AND, different, SIGN);
+                self.binary(XOR, a, sign)
+            }
+            _ => return None,
+        })
     }
 
     pub fn store(&mut self, id: Id, column: usize) {
@@ -117,9 +157,10 @@ impl<'a> Lowering<'a> {
     }
 
     /// Assembles for vectors of `lanes`. The code stops if `fails` is nonzero in any lane.
-    pub fn finish(mut self, lanes: usize, fails: Option<Id>) -> Option<Code> {
-        self.steps.extend(fails.map(|id| Step::StopIfAny(self.values[&id], self.values[&id])));
-        Code::new(&assemble(lanes, &self.steps, self.homes, self.columns))
+    pub fn finish(mut self, lanes: usize, fails: Option<Id>, rows: &Rows) -> Option<Code> {
+        let fails = fails.map(|id| self.value(id));
+        self.steps.extend(fails.map(|value| Step::StopIfAny(value, value)));
+        Code::new(&assemble(lanes, &self.steps, self.homes, self.columns, rows))
     }
 
     /// Stops unless the bits of `value` are among the `2^bits` integers from `first` on.
@@ -137,18 +178,18 @@ impl<'a> Lowering<'a> {
         })
     }
 
-    fn compute(&mut self, op: Opcode, start: Option<Value>, a: Option<Value>, b: Value) -> Value {
-        self.steps.push(Step::Compute { opcode: op, result: self.homes.len(), start, a, b });
+    fn define(&mut self, step: impl FnOnce(Value) -> Step) -> Value {
+        self.steps.push(step(self.homes.len()));
         self.homes.push(None);
         self.homes.len() - 1
     }
 
     fn unary(&mut self, opcode: Opcode, a: Value) -> Value {
-        self.compute(opcode, None, None, a)
+        self.define(|result| Step::Compute { opcode, result, a: None, b: a })
     }
 
     fn binary(&mut self, opcode: Opcode, a: Value, b: Value) -> Value {
-        self.compute(opcode, None, Some(a), b)
+        self.define(|result| Step::Compute { opcode, result, a: Some(a), b })
     }
 
     fn with_constant(&mut self, opcode: Opcode, a: Value, bits: u64) -> Value {
@@ -159,6 +200,8 @@ impl<'a> Lowering<'a> {
     /// The instruction gives all ones for true, where a formula needs 1.
     fn compare(&mut self, opcode: Opcode, a: Value, b: Value) -> Value {
         let mask = self.binary(opcode, a, b);
-        self.with_constant(AND, mask, 1)
+        let truth = self.with_constant(AND, mask, 1);
+        self.masks.insert(truth, (mask, true));
+        truth
     }
 }

@@ -1,17 +1,19 @@
 //! A program as x86-64 code, which keeps its values in registers.
 //!
-//! For any formula, the code is one loop over the vectors of a column. Its only other branch leaves
-//! the loop, and it addresses only the program's own columns. The opcodes come from a fixed table,
+//! For any formula, the code is one loop over the vectors of a column or of some rows. Its only other
+//! branch leaves the loop, and it addresses only the program's own columns and rows.
+//! The opcodes come from a fixed table,
 //! and the formula's constants are data in those columns, so a module cannot choose any code bytes.
 
 mod assemble;
 mod lower;
 
 use std::ffi::c_void;
+use std::ops::Range;
 
 use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect, munmap};
 
-use super::program::Column;
+use super::program::{Column, Upcoming};
 pub(super) use lower::Lowering;
 
 /// Executable memory: its address and its length.
@@ -45,6 +47,27 @@ impl Code {
         type Function = extern "sysv64" fn(*mut Column) -> bool;
         // SAFETY: `assemble` wrote such a function there.
         unsafe { std::mem::transmute::<*mut c_void, Function>(self.0)(columns) }
+    }
+
+    /// The same for a program with rows, on some `lanes` of them. It prefetches as many cells
+    /// from each of `upcoming` on, which need not be valid.
+    ///
+    /// # Safety
+    ///
+    /// Also, `lanes` must be one or more whole vectors, and every row must have them.
+    #[inline(always)]
+    pub unsafe fn run_rows(
+        &self,
+        columns: *mut Column,
+        rows: &[*mut u8],
+        lanes: Range<usize>,
+        upcoming: &Upcoming,
+    ) -> bool {
+        type Function =
+            extern "sysv64" fn(*mut Column, *const *mut u8, usize, usize, &Upcoming) -> bool;
+        // SAFETY: `assemble` wrote such a function there.
+        let function = unsafe { std::mem::transmute::<*mut c_void, Function>(self.0) };
+        function(columns, rows.as_ptr(), lanes.start, lanes.end, upcoming)
     }
 }
 

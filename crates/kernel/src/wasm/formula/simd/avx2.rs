@@ -34,6 +34,7 @@ impl Simd<4> for Avx2 {
         and(a, b) => _mm256_and_pd(a, b);
         xor(a, b) => _mm256_xor_pd(a, b);
         greater_halves(a, b) => floats(_mm256_max_epu32(bits(a), bits(b)));
+        narrow(a, b) => _mm256_castps_pd(_mm256_set_m128(_mm256_cvtpd_ps(b), _mm256_cvtpd_ps(a)));
         choose(choice, a, b) => _mm256_blendv_pd(b, a, choice);
         // Of two equal numbers this keeps the bits that both have, which prefers 0.0 to -0.0.
         greater(a, b) => _mm256_and_pd(
@@ -84,6 +85,20 @@ impl Simd<4> for Avx2 {
             let odd = _mm256_shuffle_ps::<0b11_01_11_01>(front, back);
             _mm256_storeu2_m128(first.add(2 * stride).cast(), first.cast(), even);
             _mm256_storeu2_m128(first.add(3 * stride).cast(), first.add(stride).cast(), odd);
+        }
+    }
+
+    #[inline(always)]
+    fn permute(self, vectors: &[__m256d], numbers: __m256d) -> __m256d {
+        // SAFETY: `self` exists only if the processor has the instructions.
+        unsafe {
+            let mut words = _mm256_setzero_si256();
+            for (index, &vector) in (0..).zip(vectors) {
+                let is_here = _mm256_cmpgt_epi32(bits(numbers), _mm256_set1_epi32(8 * index - 1));
+                let here = _mm256_permutevar8x32_epi32(bits(vector), bits(numbers));
+                words = if index == 0 { here } else { _mm256_blendv_epi8(words, here, is_here) };
+            }
+            floats(words)
         }
     }
 

@@ -60,6 +60,10 @@ impl Simd<8> for Avx512 {
         and(a, b) => _mm512_and_pd(a, b);
         xor(a, b) => _mm512_xor_pd(a, b);
         greater_halves(a, b) => floats(_mm512_max_epu32(bits(a), bits(b)));
+        narrow(a, b) => _mm512_castps_pd(_mm512_insertf32x8::<1>(
+            _mm512_castps256_ps512(_mm512_cvtpd_ps(a)),
+            _mm512_cvtpd_ps(b),
+        ));
         choose(choice, a, b) => _mm512_mask_blend_pd(_mm512_movepi64_mask(bits(choice)), b, a);
         // The constant selects the maximum, with its own sign.
         greater(a, b) => _mm512_range_pd::<0b01_01>(a, b);
@@ -122,6 +126,19 @@ impl Simd<8> for Avx512 {
     }
 
     /// Three rounds of separating the even words of two rows from the odd ones.
+    #[inline(always)]
+    fn permute(self, vectors: &[__m512d], numbers: __m512d) -> __m512d {
+        // SAFETY: `self` exists only if the processor has the instructions.
+        unsafe {
+            let mut words = _mm512_permutexvar_epi32(bits(numbers), bits(vectors[0]));
+            for (index, &vector) in (1..).zip(&vectors[1..]) {
+                let is_here = _mm512_cmpge_epu32_mask(bits(numbers), _mm512_set1_epi32(16 * index));
+                words = _mm512_mask_permutexvar_epi32(words, is_here, bits(numbers), bits(vector));
+            }
+            floats(words)
+        }
+    }
+
     #[inline(always)]
     fn transpose(self, mut rows: [__m512d; 8]) -> [__m512d; 8] {
         // SAFETY: `self` exists only if the processor has the instructions.

@@ -114,6 +114,17 @@ pub(super) trait Simd<const N: usize>: Copy {
         unsafe { self.load([value.to_bits(); N].as_ptr()) }
     }
 
+    /// A vector of 32-bit words.
+    #[inline(always)]
+    fn words(self, word: impl Fn(usize) -> usize) -> Self::Vector {
+        let mut lanes = [0; N];
+        for (n, lane) in lanes.iter_mut().enumerate() {
+            *lane = word(2 * n) as u64 | (word(2 * n + 1) as u64) << 32;
+        }
+        // SAFETY: the array is a whole vector.
+        unsafe { self.load(lanes.as_ptr()) }
+    }
+
     /// Reads `N` words.
     #[inline(always)]
     unsafe fn load(self, words: *const u64) -> Self::Vector {
@@ -154,12 +165,18 @@ pub(super) trait Simd<const N: usize>: Copy {
     /// The greater of two numbers, where -0.0 is less than 0.0; or `a`, if `b` is a quiet NaN.
     fn greater(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
 
-    /// In the upper half of each lane, the greater of the two as unsigned integers.
+    /// In each half of each lane, the greater of the two as unsigned integers.
     fn greater_halves(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
 
     /// Rounds `values` to integers, and adds them to the low 51 bits of `totals`. The high bits of
     /// the result are arbitrary.
     fn accumulate(self, totals: Self::Vector, values: Self::Vector) -> Self::Vector;
+
+    /// Rounds the lanes of `a` and then of `b` to float32.
+    fn narrow(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
+
+    /// For each 32-bit word of `numbers`, the word of `vectors` with that number.
+    fn permute(self, vectors: &[Self::Vector], numbers: Self::Vector) -> Self::Vector;
 
     fn transpose(self, rows: [Self::Vector; N]) -> [Self::Vector; N];
 

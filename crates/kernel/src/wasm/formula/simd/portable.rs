@@ -31,6 +31,16 @@ pub unsafe fn load_narrow(bytes: *const u8) -> Vector {
     [a.into(), b.into(), c.into(), d.into()]
 }
 
+#[inline(always)]
+fn half(lane: f64, number: usize) -> u32 {
+    (lane.to_bits() >> (32 * number)) as u32
+}
+
+#[inline(always)]
+fn joined([low, high]: [u32; 2]) -> f64 {
+    f64::from_bits(u64::from(low) | u64::from(high) << 32)
+}
+
 impl Simd<4> for Portable {
     type Vector = Vector;
 
@@ -43,7 +53,7 @@ impl Simd<4> for Portable {
         divide(a, b) => a / b;
         and(a, b) => f64::from_bits(a.to_bits() & b.to_bits());
         xor(a, b) => f64::from_bits(a.to_bits() ^ b.to_bits());
-        greater_halves(a, b) => f64::from_bits(a.to_bits().max(b.to_bits()));
+        greater_halves(a, b) => joined(from_fn(|n| half(a, n).max(half(b, n))));
         choose(choice, a, b) => if choice.is_sign_negative() { a } else { b };
         greater(a, b) => if b >= a && b.total_cmp(&a).is_gt() { b } else { a };
         accumulate(a, b) => f64::from_bits(a.to_bits().wrapping_add((b + ROUNDER).to_bits()));
@@ -66,6 +76,17 @@ impl Simd<4> for Portable {
             // SAFETY: the caller guarantees that the memory is valid.
             unsafe { *first.add(n * stride).cast() = record.map(|it| (it as f32).to_le_bytes()) }
         }
+    }
+
+    #[inline(always)]
+    fn narrow(self, a: Vector, b: Vector) -> Vector {
+        self.words(|n| ([a, b][n / 4][n % 4] as f32).to_bits() as usize)
+    }
+
+    #[inline(always)]
+    fn permute(self, vectors: &[Vector], numbers: Vector) -> Vector {
+        let word = |lanes: &[f64], n: usize| half(lanes[n / 2], n % 2) as usize;
+        self.words(|n| word(vectors.as_flattened(), word(&numbers, n)))
     }
 
     #[inline(always)]

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use stratus_grid::{Origin, Region};
 
-use super::error::{FoldError, malformed};
+use super::error::{FoldError, malformed, name_aggregate, name_observation};
 use super::footprint::Footprint;
 use super::lanes::Lanes;
 use super::lists::Lists;
@@ -19,7 +19,13 @@ use crate::wasm::excuses::Emitted;
 use crate::wasm::lane::{LINE_LANES, round};
 use crate::wasm::shard::{Shard, ShardWriter};
 use crate::wasm::watchdog::{Pacer, Safepoint};
+<<<<<<< HEAD
 use crate::{Failure, Fold, Gauge, Model};
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+use crate::{Failure, Model};
+=======
+use crate::{Failure, Fold, Model, TransitionField, exact};
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
 /// Spreads of at most this many lanes are folded without safepoints, because a whole log of them
 /// takes a fraction of a second.
@@ -51,7 +57,7 @@ pub(in crate::wasm) struct Collector {
     /// Items that share a nearest cell share a footprint.
     footprints: Vec<Footprint>,
     store: Store,
-    /// In quanta, over the observations whose nearest cell is in the region.
+    /// In quanta, over the region's cells and the observations that are nearest to them.
     statistics: Vec<i128>,
     gauges: Vec<Gauge>,
     /// Set during a probe, whose records are measured and not folded.
@@ -77,10 +83,16 @@ impl Collector {
                 true => Store::Ordered(Lists::new(model, safepoint)),
                 false => Store::Combined(Lanes::new(model)),
             },
+<<<<<<< HEAD
             statistics: vec![0; model.statistics.len()],
             gauges: model.gauges().collect(),
             probed: None,
             sizes: record_words(model),
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+            statistics: vec![0; model.statistics.len()],
+=======
+            statistics: vec![0; model.statistic_words()],
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
             row: from_fn(|_| vec![[0; 8]; widths[2] * model.transition.len() + LINE_LANES]),
         }
     }
@@ -144,7 +156,7 @@ impl Collector {
 
     /// The origin of an item of this call. A module may report any number, so it is clamped.
     pub fn origin(&self, item: usize) -> Origin {
-        self.items[item.min(self.items.len() - 1)].origin
+        self.items.get(item).or(self.items.last()).map_or(Origin::new(0, 0), |item| item.origin)
     }
 
     /// Ends a call.
@@ -190,12 +202,39 @@ impl Collector {
                 record::POINT => self.add_point::<PLAIN>(item, words[0], &log[2..]),
                 record::SPREAD => self.add_spread::<PLAIN>(item, words),
                 record::BOX => self.add_box::<PLAIN>(item, &words[record::BOX_PADDING_WORDS..]),
-                _ => self.add_statistics(item, words),
+                _ if self.inside(item, [0; 3]).is_none() => Ok(()),
+                _ => self.add_statistics(words),
             };
+<<<<<<< HEAD
             folded.map_err(|error| error.explain(&self.model, self.origin(item), site))?;
             if !self.gauges.is_empty() {
                 self.measure::<false>(kind, item, words);
             }
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+            folded.map_err(|error| error.explain(&self.model, self.origin(item), site))?;
+=======
+            let culprit = || format!("the trigger of {}", name_observation(self.origin(item)));
+            folded.map_err(|error| error.explain(&self.model, &culprit(), site))?;
+            log = rest;
+        }
+        Ok(())
+    }
+
+    /// Folds a log that the aggregate of `patch` wrote. It may hold only statistics.
+    pub fn read_cell_statistics(
+        &mut self,
+        log: Option<&[u8]>,
+        patch: &Region,
+    ) -> Result<(), Failure> {
+        let (mut log, sizes) =
+            (log.ok_or_else(malformed)?.as_chunks().0, record_words(&self.model));
+        while !log.is_empty() {
+            let next = Record::first(log, &sizes).filter(|next| next.kind == record::STATISTICS);
+            let Record { site, item, words, rest, .. } = next.ok_or_else(malformed)?;
+            self.add_statistics(words).map_err(|error| {
+                error.explain(&self.model, &name_aggregate(&self.model, patch, item), site)
+            })?;
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
             log = rest;
         }
         Ok(())
@@ -218,12 +257,11 @@ impl Collector {
             (Some(cell), Store::Combined(lanes)) if values.len() >= fields + LINE_LANES => {
                 lanes.add_box::<PLAIN>(cell, [1, 1, fields], |_, _, lane| *vector_at(values, lane))
             }
-            (Some(cell), Store::Combined(lanes)) => lanes.add_singly(cell, 0, &values[..fields]),
+            (Some(cell), Store::Combined(lanes)) => lanes.add_singly(cell, &values[..fields]),
             (cell, Store::Ordered(lists)) => {
-                let values = values[..fields].iter().map(|&word| f64::from_le_bytes(word));
                 let Item { origin, emitted, .. } = &mut self.items[item];
                 *emitted += 1;
-                cell.map_or(Ok(()), |cell| lists.add(cell, (*origin, *emitted), values))
+                cell.map_or(Ok(()), |cell| lists.add(cell, (*origin, *emitted), &values[..fields]))
             }
         }
     }
@@ -249,10 +287,10 @@ impl Collector {
         let (along_z, along_y) = (&along_z[planes.clone()], &along_y[rows.clone()]);
         let face =
             |z: usize, y: usize| f64::from_le_bytes(along_z[z]) * f64::from_le_bytes(along_y[y]);
-        let (lane_weights, lane_values) = (&lane_weights[..], &lane_values[..]);
         let lists = match &mut self.store {
             Store::Ordered(lists) => lists,
             Store::Combined(lanes) => {
+                let (lane_weights, lane_values) = (&lane_weights[..], &lane_values[..]);
                 return lanes.add_box::<PLAIN>(
                     *first,
                     [planes.len(), rows.len(), cells.len() * values.len()],
@@ -266,13 +304,16 @@ impl Collector {
                 );
             }
         };
+        let products = &mut lane_values[..values.len()];
         for (z, y) in (0..planes.len()).flat_map(|z| (0..rows.len()).map(move |y| (z, y))) {
             let row = (planes.start + z) * self.widths[1] + rows.start + y;
             for (x, column) in cells.clone().enumerate() {
                 let order = (*origin, *emitted + (row * self.widths[2] + column + 1) as u64);
                 let weight = face(z, y) * f64::from_le_bytes(along_x[column]);
-                let values = values.iter().map(|&word| weight * f64::from_le_bytes(word));
-                lists.add([first[0] + z, first[1] + y, first[2] + x], order, values)?;
+                for (product, &word) in products.iter_mut().zip(values) {
+                    *product = (weight * f64::from_le_bytes(word)).to_le_bytes();
+                }
+                lists.add([first[0] + z, first[1] + y, first[2] + x], order, products)?;
             }
         }
         *emitted += self.widths.iter().product::<usize>() as u64;
@@ -302,14 +343,15 @@ impl Collector {
     }
 
     #[inline(always)]
-    fn add_statistics(&mut self, item: usize, values: &[Word]) -> Result<(), FoldError> {
-        if self.inside(item, [0; 3]).is_none() {
-            return Ok(());
-        }
-        for (index, (&word, declared)) in values.iter().zip(&self.model.statistics).enumerate() {
-            let value = f64::from_le_bytes(word);
-            let quanta = round(value / declared.quantum).ok_or(FoldError::Statistic(index, value));
-            self.statistics[index] += i128::from(quanta?);
+    fn add_statistics(&mut self, values: &[Word]) -> Result<(), FoldError> {
+        let places = self.model.statistic_places().zip(values).enumerate();
+        for (index, ((declared, place), &word)) in places {
+            let (value, words) = (f64::from_le_bytes(word), &mut self.statistics[place]);
+            let added = match declared.is_exact() {
+                true => value.is_finite().then(|| exact::add(words, value)),
+                false => round(value / declared.quantum).map(|it| words[0] += i128::from(it)),
+            };
+            added.ok_or(FoldError::Statistic(index, value))?;
         }
         Ok(())
     }
@@ -384,10 +426,12 @@ impl Collector {
         match &mut self.store {
             Store::Combined(lanes) => {
                 shards.iter().for_each(|shard| lanes.import(z, shard));
-                let Some((cell, field)) = lanes.first_overflow(z) else { return Ok(()) };
+                let Err((cell, field)) = lanes.complete(z) else { return Ok(()) };
+                let TransitionField { name, fold } = &self.model.transition[field];
+                let advice =
+                    if *fold == Fold::Exact { "" } else { ". Give that `Sum` a larger quantum" };
                 Err(Failure::certain(format!(
-                    "the total of `{}` at cell {} overflowed. Give that `Sum` a larger quantum",
-                    self.model.transition[field].name,
+                    "the total of `{name}` at cell {} overflowed{advice}",
                     self.model.source.place(cell)
                 )))
             }

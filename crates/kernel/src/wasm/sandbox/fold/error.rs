@@ -1,6 +1,6 @@
 //! Why transitions were not folded, and how to tell the user.
 
-use stratus_grid::Origin;
+use stratus_grid::{Origin, Region};
 
 use crate::{Failure, Model};
 
@@ -21,8 +21,9 @@ pub(super) enum FoldError {
 }
 
 impl FoldError {
+    /// `culprit` names the call that made the record.
     #[cold]
-    pub fn explain(self, model: &Model, origin: Origin, site: u32) -> Failure {
+    pub fn explain(self, model: &Model, culprit: &str, site: u32) -> Failure {
         let (name, value) = match self {
             FoldError::Value(field, value) => (&model.transition[field].name, value),
             FoldError::Statistic(index, value) => (&model.statistics[index].name, value),
@@ -35,8 +36,7 @@ impl FoldError {
             false => "is not finite",
         };
         Failure::certain(format!(
-            "the trigger of {} emitted {name}={value:e}, which {why}{}",
-            name_observation(origin),
+            "{culprit} emitted {name}={value:e}, which {why}{}",
             model.source.cite(site)
         ))
     }
@@ -44,6 +44,14 @@ impl FoldError {
 
 pub(in crate::wasm) fn name_observation(origin: Origin) -> String {
     format!("the observation in row {} of batch {}", origin.row(), origin.sequence())
+}
+
+/// A module may report any `index` within the patch, so it is clamped.
+pub(in crate::wasm) fn name_aggregate(model: &Model, patch: &Region, index: usize) -> String {
+    let (index, width) = (index.min(patch.volume() - 1) as u32, patch.extent()[2]);
+    let [z, y, x] = patch.low;
+    let place = model.source.place([z, y + index / width, x + index % width]);
+    format!("the aggregate of cell {place}")
 }
 
 pub(super) fn malformed() -> Failure {

@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use stratus_grid::{Cell, Region};
 
 use super::error::{FoldError, MAX_TOTALS_BYTES, too_many_totals};
+use super::exact_lanes::ExactLanes;
 use super::vector::{Vector, VectorFolds, is_large};
 use crate::wasm::abi::{Word, record::ABSENT};
 use crate::wasm::lane::{LINE_LANES, is_power_of_two, rank, round, unrank};
@@ -31,6 +32,7 @@ pub(super) struct Lanes {
     patch_factors: Vec<f64>,
     /// For each lane of a patch, whether it is a `Min` or a `Max`.
     patch_extremes: Vec<bool>,
+    patch_exact: Vec<bool>,
     region: Region,
     /// Up to `depth` open planes. Every lane is zero between steps.
     ring: Vec<i64>,
@@ -41,6 +43,9 @@ pub(super) struct Lanes {
     /// Whether any sum of this step has been large. Values are then added one at a time.
     has_large_sum: bool,
     carries: BTreeMap<(Cell, usize), i64>,
+    /// How many fields are exact sums. Their totals are in `exact`, and not in the ring.
+    exact_fields: usize,
+    exact: ExactLanes,
 }
 
 impl Lanes {
@@ -52,11 +57,15 @@ impl Lanes {
             _ => 1.0,
         });
         let extremes = folds.iter().map(|fold| !matches!(fold, Fold::Sum(_)));
+        let exact = folds.iter().map(|&fold| fold == Fold::Exact);
         Lanes {
             pattern: VectorFolds::pattern(&folds),
             is_plain: folds.iter().all(|fold| matches!(*fold, Fold::Sum(q) if is_power_of_two(q))),
             patch_factors: Vec::from_iter(factors).repeat(MAX_PATCH_CELLS),
             patch_extremes: Vec::from_iter(extremes).repeat(MAX_PATCH_CELLS),
+            patch_exact: Vec::from_iter(exact).repeat(MAX_PATCH_CELLS),
+            exact_fields: folds.iter().filter(|&&fold| fold == Fold::Exact).count(),
+            exact: ExactLanes::default(),
             folds,
             region: Region { low: [0; 3], high: [0; 3] },
             ring: Vec::new(),
@@ -69,7 +78,7 @@ impl Lanes {
     }
 
     pub fn bytes(&self) -> usize {
-        size_of_val(&*self.ring)
+        size_of_val(&*self.ring) + self.exact.bytes()
     }
 
     pub fn begin(&mut self, region: Region) -> Result<(), Failure> {
@@ -82,7 +91,10 @@ impl Lanes {
         if lanes > MAX_TOTALS_BYTES / 8 {
             return Err(too_many_totals());
         }
-        if self.ring.len() < lanes {
+        if self.exact_fields > 0 {
+            self.exact.reserve(lanes);
+        }
+        if self.ring.len() < lanes && self.exact_fields < self.folds.len() {
             self.ring = vec![0; lanes];
         }
         self.planes.clear();
@@ -99,8 +111,12 @@ impl Lanes {
         self.planes[z] + y * self.row_lanes + x * self.folds.len()
     }
 
+    fn offset_of(&self, cell: Cell) -> [usize; 3] {
+        from_fn(|axis| (cell[axis] - self.region.low[axis]) as usize)
+    }
+
     fn first_lane(&self, cell: Cell) -> usize {
-        self.lane_at(from_fn(|axis| (cell[axis] - self.region.low[axis]) as usize))
+        self.lane_at(self.offset_of(cell))
     }
 
     /// Folds a box of transitions that starts at cell `first`. It has `planes` times `rows` rows of
@@ -113,6 +129,12 @@ impl Lanes {
         [planes, rows, count]: [usize; 3],
         vector: impl Fn(usize, usize, usize) -> Vector,
     ) -> Result<(), FoldError> {
+        if !PLAIN && self.exact_fields > 0 {
+            self.add_exact_box(first, [planes, rows, count], &vector)?;
+            if self.exact_fields == self.folds.len() {
+                return Ok(());
+            }
+        }
         let strips = || (0..count).step_by(LINE_LANES).zip(self.pattern.iter().cycle());
         let (mut faults, mut large) = ([0; LINE_LANES], [0; LINE_LANES]);
         for (lane, folds) in strips() {
@@ -127,7 +149,7 @@ impl Lanes {
             for (z, y) in (0..planes).flat_map(|z| (0..rows).map(move |y| (z, y))) {
                 for lane in (0..count).step_by(LINE_LANES) {
                     let values = &vector(z, y, lane)[..LINE_LANES.min(count - lane)];
-                    self.add_singly([first[0] + z, first[1] + y, first[2]], lane, values)?;
+                    self.add_to_ring([first[0] + z, first[1] + y, first[2]], lane, values)?;
                 }
             }
             return Ok(());
@@ -151,9 +173,42 @@ impl Lanes {
         Ok(())
     }
 
-    /// Folds values one at a time, starting `skipped` lanes after the first lane of cell `first`.
+    #[inline(always)]
+    fn add_exact_box(
+        &mut self,
+        first: [usize; 3],
+        [planes, rows, count]: [usize; 3],
+        vector: &impl Fn(usize, usize, usize) -> Vector,
+    ) -> Result<(), FoldError> {
+        let (fields, row_lanes) = (self.folds.len(), self.row_lanes);
+        let corner = first[1] * row_lanes + first[2] * fields;
+        for (lane, folds) in (0..count).step_by(LINE_LANES).zip(self.pattern.iter().cycle()) {
+            let mask = folds.first(count - lane).exact;
+            for (z, plane) in self.planes[first[0]..][..planes].iter().enumerate() {
+                for y in 0..rows {
+                    let start = plane + corner + y * row_lanes + lane;
+                    let added = self.exact.add_vector(start, &mask, vector(z, y, lane));
+                    added.map_err(|(n, value)| FoldError::Value((lane + n) % fields, value))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Folds one transition, a value at a time.
+    pub fn add_singly(&mut self, cell: [usize; 3], values: &[Word]) -> Result<(), FoldError> {
+        let first = self.lane_at(cell);
+        for field in (0..self.folds.len()).filter(|&field| self.folds[field] == Fold::Exact) {
+            let value = f64::from_le_bytes(values[field]);
+            self.exact.add(first + field, value).ok_or(FoldError::Value(field, value))?;
+        }
+        self.add_to_ring(cell, 0, values)
+    }
+
+    /// Folds all but exact sums, a value at a time, starting `skipped` lanes after the first lane
+    /// of cell `first`.
     #[inline(never)]
-    pub fn add_singly(
+    fn add_to_ring(
         &mut self,
         first: [usize; 3],
         skipped: usize,
@@ -163,6 +218,7 @@ impl Lanes {
             let (field, value) = (index % self.folds.len(), f64::from_le_bytes(word));
             let addend = match self.folds[field] {
                 Fold::Sum(quantum) => round(value / quantum),
+                Fold::Exact => continue,
                 _ if value.to_bits() == ABSENT => continue,
                 Fold::Min => value.is_finite().then(|| rank(-value)),
                 _ => value.is_finite().then(|| rank(value)),
@@ -172,10 +228,14 @@ impl Lanes {
         Ok(())
     }
 
-    /// Folds `addend` into the lane that is `index` after the first lane of cell `first`.
+    /// Folds `addend` into the lane that is `index` after the first lane of cell `first`. For
+    /// an exact sum, it has the bits of a finite float.
     #[inline(always)]
     fn combine(&mut self, first: [usize; 3], index: usize, addend: i64) {
         let (fields, lane) = (self.folds.len(), self.lane_at(first) + index);
+        if self.folds[index % fields] == Fold::Exact {
+            return self.exact.add(lane, f64::from_bits(addend as u64)).unwrap_or_default();
+        }
         let lane = &mut self.ring[lane];
         let Fold::Sum(_) = self.folds[index % fields] else {
             return *lane = (*lane as u64).max(addend as u64) as i64;
@@ -197,24 +257,46 @@ impl Lanes {
                 self.combine([(z - self.region.low[0]) as usize, y, 0], index, addend);
             }
         }
-        for (place, carry) in shard.carries().filter(|((cell, _), _)| cell[0] == z) {
-            *self.carries.entry(place).or_default() += carry;
+        for (place @ (cell, field), carry) in shard.carries().filter(|((at, _), _)| at[0] == z) {
+            match self.folds[field] {
+                Fold::Exact => self.combine(self.offset_of(cell), field, carry),
+                _ => *self.carries.entry(place).or_default() += carry,
+            }
         }
     }
 
-    /// The first cell and field of plane `z` whose total does not fit.
-    pub fn first_overflow(&self, z: u32) -> Option<(Cell, usize)> {
+    /// Closes plane `z`. Fails with the first cell and field whose total does not fit.
+    pub fn complete(&mut self, z: u32) -> Result<(), (Cell, usize)> {
+        let fields = self.folds.len();
+        for row @ [_, y, x] in self.region.plane(z).rows().take_while(|_| self.exact_fields > 0) {
+            let first = self.first_lane(row);
+            let place =
+                |at: usize| ([z, y, x + ((at - first) / fields) as u32], (at - first) % fields);
+            let lanes = first..first + self.region.extent()[2] as usize * fields;
+            self.exact.complete(lanes).map_err(place)?;
+        }
         let mut carries = self.carries.range(([z, 0, 0], 0)..([z + 1, 0, 0], 0));
-        carries.find(|(_, carry)| **carry != 0).map(|(&place, _)| place)
+        carries.find(|(_, carry)| **carry != 0).map_or(Ok(()), |(&place, _)| Err(place))
     }
 
     /// Moves plane `z` into a shard's totals.
     pub fn export(&mut self, z: u32, writer: &mut ShardWriter) {
-        let used = self.region.extent()[2] as usize * self.folds.len();
-        for row in self.region.plane(z).rows() {
+        let fields = self.folds.len();
+        let mut lanes = vec![0; self.region.extent()[2] as usize * fields];
+        for row @ [_, y, x] in self.region.plane(z).rows() {
             let first = self.first_lane(row);
-            writer.add_row(&self.ring[first..][..used]);
-            self.ring[first..][..used].fill(0);
+            for (index, (lane, fold)) in lanes.iter_mut().zip(self.folds.iter().cycle()).enumerate()
+            {
+                if *fold != Fold::Exact {
+                    *lane = std::mem::take(&mut self.ring[first + index]);
+                    continue;
+                }
+                let (leading, others) = self.exact.take_terms(first + index);
+                let place = || ([z, y, x + (index / fields) as u32], index % fields);
+                others.for_each(|term| writer.add_carry(place(), term.to_bits() as i64));
+                *lane = leading.to_bits() as i64;
+            }
+            writer.add_row(&lanes);
         }
         let carries = self.carries.range(([z, 0, 0], 0)..([z + 1, 0, 0], 0));
         carries.for_each(|(&place, &carry)| writer.add_carry(place, carry));
@@ -224,23 +306,19 @@ impl Lanes {
     pub fn deliver(&mut self, patch: &Region, out: &mut [Word]) {
         let used = patch.extent()[2] as usize * self.folds.len();
         let (first, rows) = (self.first_lane(patch.low), patch.extent()[1] as usize);
-        if used > 0 {
+        let out = &mut out[..rows * used];
+        if self.exact_fields < self.folds.len() {
             let (factors, extremes) = (&self.patch_factors[..used], &self.patch_extremes[..used]);
-            let out = &mut out[..rows * used];
             deliver_rows(&mut self.ring[first..], self.row_lanes, factors, extremes, out);
         }
+        for y in 0..if self.exact_fields > 0 { rows } else { 0 } {
+            let start = first + y * self.row_lanes;
+            let words = out[y * used..][..used].iter_mut().zip(&self.patch_exact);
+            for ((word, &is_exact), total) in words.zip(self.exact.take(start..start + used)) {
+                *word = if is_exact { total.to_le_bytes() } else { *word };
+            }
+        }
     }
-}
-
-/// Equals `lane as f64`, but vectorises without AVX-512. Each half is put exactly into the low bits
-/// of a float, and only the last addition rounds.
-#[inline(always)]
-fn to_float(lane: i64) -> f64 {
-    const LOW: u64 = ((1_u64 << 52) as f64).to_bits();
-    const HIGH: u64 = ((1_u128 << 84) as f64).to_bits();
-    const BIASES: f64 = ((1_u128 << 84) + (1 << 63) + (1 << 52)) as f64;
-    let unsigned = (lane ^ i64::MIN) as u64;
-    (f64::from_bits(HIGH | unsigned >> 32) - BIASES) + f64::from_bits(LOW | unsigned & 0xffff_ffff)
 }
 
 #[multiversion::multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
@@ -255,7 +333,7 @@ fn deliver_rows(
         let meanings = factors.iter().zip(extremes);
         for ((word, lane), (factor, &is_extreme)) in out.iter_mut().zip(lanes).zip(meanings) {
             let lane = std::mem::take(lane);
-            *word = (if is_extreme { unrank(lane) } else { to_float(lane) } * factor).to_le_bytes();
+            *word = (if is_extreme { unrank(lane) } else { lane as f64 } * factor).to_le_bytes();
         }
     }
 }

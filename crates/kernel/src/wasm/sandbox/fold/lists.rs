@@ -4,7 +4,13 @@
 //! already in order. So closing a plane sorts only the segments, and then distributes their
 //! transitions to the cells with a counting sort.
 //!
+<<<<<<< HEAD
 //! A plane grows by *chunks*, so a step reserves little more than it fills, and copies nothing.
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+=======
+//! An observation often sends one vector to many cells. So a transition keeps only the place of
+//! each of its vectors, and a vector that repeats the one before it is not stored again.
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
 use std::ops::Range;
 
@@ -54,15 +60,25 @@ struct Plane {
 struct Chunk {
     /// Each transition's cell, counted along the plane.
     cells: Vec<u32>,
+    /// A word for each variable of each transition: a scalar, or a place in `vectors`.
     values: Vec<Word>,
+    vectors: Vec<Word>,
 }
 
 pub(super) struct Lists {
+<<<<<<< HEAD
     /// It is told of the memory that the lists need, before they take it.
     safepoint: Safepoint,
     /// The rest of the step's memory.
     pub other_bytes: usize,
     fields: usize,
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+    fields: usize,
+=======
+    /// The values in a transition, and which of them each variable has.
+    lanes: usize,
+    variables: Vec<Range<usize>>,
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     /// The cells within reach along each axis.
     widths: [usize; 3],
     region: Region,
@@ -74,15 +90,25 @@ pub(super) struct Lists {
     /// end.
     sorted: Vec<Word>,
     ends: Vec<u32>,
+    vectors: Vec<Word>,
 }
 
 impl Lists {
     pub fn new(model: &Model, safepoint: Safepoint) -> Lists {
         let widths = model.reach.emit.map(|cells| 2 * cells as usize + 1);
+        let schema = model.transition_schema();
+        let variables = schema.variables();
         Lists {
+<<<<<<< HEAD
             safepoint,
             other_bytes: 0,
             fields: model.transition.len(),
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+            fields: model.transition.len(),
+=======
+            lanes: model.transition.len(),
+            variables: variables.iter().map(|it| it.bytes.start / 8..it.bytes.end / 8).collect(),
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
             widths,
             region: Region { low: [0; 3], high: [0; 3] },
             ring: (0..widths[0]).map(|_| Plane::default()).collect(),
@@ -90,14 +116,17 @@ impl Lists {
             chunk_bytes: 0,
             sorted: Vec::new(),
             ends: Vec::new(),
+            vectors: Vec::new(),
         }
     }
 
     fn bytes_of(&self, segments: usize, transitions: usize) -> usize {
-        segments * size_of::<Segment>() + transitions * (4 + 8 * self.fields)
+        segments * size_of::<Segment>() + transitions * (4 + 8 * self.variables.len())
     }
 
+    /// Includes what sorting the fullest plane will take, so that the memory is reserved in time.
     pub fn bytes(&self) -> usize {
+<<<<<<< HEAD
         let of_plane = |it: &Plane| self.bytes_of(it.segments.capacity(), 0);
         let sorted = 8 * self.sorted.capacity() + 4 * self.ends.capacity();
         sorted + self.chunk_bytes + self.ring.iter().map(of_plane).sum::<usize>()
@@ -142,6 +171,19 @@ impl Lists {
             self.sorted = vec![[0; 8]; values];
         }
         Ok(())
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        let of_plane = |it: &Plane| self.bytes_of(it.segments.capacity(), it.cells.capacity());
+        let sorted = 8 * self.sorted.capacity() + 4 * self.ends.capacity();
+        sorted + self.ring.iter().map(of_plane).sum::<usize>()
+=======
+        let of_plane = |it: &Plane| {
+            self.bytes_of(it.segments.capacity(), it.cells.capacity()) + 8 * it.vectors.capacity()
+        };
+        let to_sort =
+            self.ring.iter().map(|it| it.values.len()).fold(self.sorted.capacity(), usize::max);
+        let sorted = 8 * (to_sort + self.vectors.capacity()) + 4 * self.ends.capacity();
+        sorted + self.ring.iter().map(of_plane).sum::<usize>()
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     }
 
     pub fn begin(&mut self, region: Region) {
@@ -196,16 +238,62 @@ impl Lists {
         &mut self,
         [z, y, x]: [usize; 3],
         order: (Origin, u64),
-        values: impl Iterator<Item = f64>,
+        values: &[Word],
     ) -> Result<(), FoldError> {
         let index = (y * self.region.extent()[2] as usize + x) as u32;
+<<<<<<< HEAD
         let chunk = self.extend(self.region.low[0] + z as u32, order, 1, true)?;
         chunk.cells.push(index);
         for (field, value) in values.enumerate() {
             if !value.is_finite() {
                 return Err(FoldError::Value(field, value));
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        let plane = self.extend(self.region.low[0] + z as u32, order, 1, true)?;
+        plane.cells.push(index);
+        for (field, value) in values.enumerate() {
+            if !value.is_finite() {
+                return Err(FoldError::Value(field, value));
+=======
+        let z = self.region.low[0] + z as u32;
+        self.extend(z, order, 1, true)?.cells.push(index);
+        self.append(z, values)
+    }
+
+    /// Appends the values of some transitions to plane `z`.
+    #[inline(always)]
+    fn append(&mut self, z: u32, values: &[Word]) -> Result<(), FoldError> {
+        let floats = values.iter().map(|&word| f64::from_le_bytes(word));
+        if !floats.clone().fold(true, |all, value| all & value.is_finite())
+            && let Some((index, value)) = floats.enumerate().find(|(_, it)| !it.is_finite())
+        {
+            return Err(FoldError::Value(index % self.lanes, value));
+        }
+        let (slot, count) = (z as usize % self.ring.len(), self.variables.len());
+        let Plane { values: kept, vectors, .. } = &mut self.ring[slot];
+        if count == self.lanes {
+            kept.extend_from_slice(values);
+            return Ok(());
+        }
+        for transition in values.chunks(self.lanes) {
+            for members in self.variables.iter().map(|lanes| &transition[lanes.clone()]) {
+                let before = kept.len().checked_sub(count).map(|index| kept[index]);
+                kept.push(match before {
+                    _ if members.len() == 1 => members[0],
+                    Some(place) if vector_at(vectors, place, members.len()) == members => place,
+                    _ => {
+                        self.open_bytes += 8 * members.len();
+                        vectors.extend_from_slice(members);
+                        ((vectors.len() - members.len()) as u64).to_le_bytes()
+                    }
+                });
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
             }
+<<<<<<< HEAD
             chunk.values.push(value.to_le_bytes());
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+            plane.values.push(value.to_le_bytes());
+=======
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         }
         Ok(())
     }
@@ -218,17 +306,23 @@ impl Lists {
         (origin, number): (Origin, u64),
         values: &[Word],
     ) -> Result<(), FoldError> {
-        let (fields, [_, height, width]) = (self.fields, self.widths);
+        let (fields, [_, height, width]) = (self.lanes, self.widths);
         let region_width = self.region.extent()[2] as usize;
         for (z, plane) in (self.region.low[0] + first[0] as u32..).zip(planes.clone()) {
             let corner = (plane * height + rows.start) * width + cells.start;
             let chunk =
                 self.extend(z, (origin, number + corner as u64), rows.len() * cells.len(), false)?;
+<<<<<<< HEAD
             let before = chunk.values.len();
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+            let before = plane.values.len();
+=======
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
             for y in first[1]..first[1] + rows.len() {
                 let index = (y * region_width + first[2]) as u32;
                 chunk.cells.extend(index..index + cells.len() as u32);
             }
+<<<<<<< HEAD
             for start in (corner..).step_by(width).take(rows.len()) {
                 chunk.values.extend_from_slice(&values[start * fields..][..cells.len() * fields]);
             }
@@ -237,6 +331,21 @@ impl Lists {
                 && let Some((index, value)) = added.enumerate().find(|(_, it)| !it.is_finite())
             {
                 return Err(FoldError::Value(index % fields, value));
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+            for start in (corner..).step_by(width).take(rows.len()) {
+                plane.values.extend_from_slice(&values[start * fields..][..cells.len() * fields]);
+            }
+            let added = plane.values[before..].iter().map(|&word| f64::from_le_bytes(word));
+            if !added.clone().fold(true, |all, value| all & value.is_finite())
+                && let Some((index, value)) = added.enumerate().find(|(_, it)| !it.is_finite())
+            {
+                return Err(FoldError::Value(index % fields, value));
+=======
+            // Whole rows are consecutive in the box.
+            let run = if cells.len() == width { rows.len() } else { 1 };
+            for start in (corner..).step_by(width).take(rows.len() / run) {
+                self.append(z, &values[start * fields..][..run * cells.len() * fields])?;
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
             }
         }
         Ok(())
@@ -248,6 +357,8 @@ impl Lists {
         self.grow_sorted(transitions * self.fields)?;
         self.open_bytes -= self.bytes_of(self.ring[slot].segments.len(), transitions);
         let plane = &mut self.ring[slot];
+        self.open_bytes -= 8 * plane.vectors.len();
+        std::mem::swap(&mut self.vectors, &mut plane.vectors);
         plane.segments.sort_unstable_by_key(Segment::order);
 
         // Each cell's entry first holds its count, then its start, and after distributing, its end.
@@ -259,8 +370,19 @@ impl Lists {
         for entry in &mut self.ends {
             start += std::mem::replace(entry, start);
         }
+<<<<<<< HEAD
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        if self.sorted.len() < plane.values.len() {
+            self.sorted.resize(plane.values.len(), [0; 8]);
+        }
+=======
+        if self.sorted.len() < plane.values.len() {
+            self.sorted.reserve_exact(plane.values.len() - self.sorted.len());
+            self.sorted.resize(plane.values.len(), [0; 8]);
+        }
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         // A copy of a constant length needs no call.
-        match self.fields {
+        match self.variables.len() {
             1 => plane.distribute(1, &mut self.ends, &mut self.sorted),
             2 => plane.distribute(2, &mut self.ends, &mut self.sorted),
             3 => plane.distribute(3, &mut self.ends, &mut self.sorted),
@@ -268,40 +390,63 @@ impl Lists {
             fields => plane.distribute(fields, &mut self.ends, &mut self.sorted),
         }
         plane.segments.clear();
+<<<<<<< HEAD
         plane.current = 0;
         for chunk in &mut plane.chunks {
             chunk.cells.clear();
             chunk.values.clear();
         }
         Ok(())
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+        plane.cells.clear();
+        plane.values.clear();
+=======
+        plane.cells.clear();
+        plane.values.clear();
+        plane.vectors.clear();
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     }
 
-    /// Where the transitions of each cell of `patch` end, and the range of all their words. A patch
+    /// Where the transitions of each cell of `patch` end, and the range of all those transitions. A patch
     /// is whole rows or part of one row, so its cells are consecutive in the plane.
     fn span(&self, patch: &Region) -> (&[u32], Range<usize>) {
         let first = self.region.plane(patch.low[0]).index_of(patch.low);
         let before = &self.ends[..first];
         let [start, end] = [before, &self.ends[..first + patch.volume()]]
-            .map(|ends| ends.last().map_or(0, |&end| end as usize * self.fields));
+            .map(|ends| ends.last().map_or(0, |&end| end as usize));
         (&self.ends[first..][..patch.volume()], start..end)
     }
 
     pub fn patch_bytes(&self, patch: &Region) -> usize {
-        8 * self.span(patch).1.len()
+        8 * self.lanes * self.span(patch).1.len()
     }
 
     /// Writes the transitions of `patch` at `address`, and where each cell's start at `starts`.
     pub fn deliver(&self, patch: &Region, memory: &mut [u8], starts: usize, address: usize) {
-        let (ends, words) = self.span(patch);
-        let ends = ends.iter().map(|&end| address + 8 * (end as usize * self.fields - words.start));
+        let (ends, range) = self.span(patch);
+        let ends = ends.iter().map(|&end| address + 8 * self.lanes * (end as usize - range.start));
         let table = memory[starts..].as_chunks_mut().0.iter_mut();
         for (word, address) in table.zip([address].into_iter().chain(ends)) {
             *word = (address as u64).to_le_bytes();
         }
-        memory[address..][..8 * words.len()].copy_from_slice(self.sorted[words].as_flattened());
+        let count = self.variables.len();
+        let kept = &self.sorted[range.start * count..range.end * count];
+        let out = &mut memory[address..].as_chunks_mut().0[..range.len() * self.lanes];
+        if count == self.lanes {
+            return out.copy_from_slice(kept);
+        }
+        for (transition, kept) in out.chunks_mut(self.lanes).zip(kept.chunks(count)) {
+            for (lanes, &word) in self.variables.iter().zip(kept) {
+                match &mut transition[lanes.clone()] {
+                    [scalar] => *scalar = word,
+                    vector => vector.copy_from_slice(vector_at(&self.vectors, word, vector.len())),
+                }
+            }
+        }
     }
 }
 
+<<<<<<< HEAD
 impl Chunk {
     /// A chunk that was made for a large box takes no segment that would start beyond 16 bits.
     #[inline(always)]
@@ -309,6 +454,12 @@ impl Chunk {
         let filled = self.cells.len();
         filled + length <= self.cells.capacity() && filled <= usize::from(u16::MAX)
     }
+||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
+=======
+#[inline(always)]
+fn vector_at(vectors: &[Word], place: Word, size: usize) -> &[Word] {
+    &vectors[u64::from_le_bytes(place) as usize..][..size]
+>>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 }
 
 impl Plane {

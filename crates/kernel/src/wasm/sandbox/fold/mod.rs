@@ -1,10 +1,11 @@
 //! Combines the records of a trigger's log into totals, for the planes that the sweep has open.
 //!
 //! `collector` reads the log and turns each record into rows of transitions. `lanes` adds those to
-//! the totals. For an ordered model, `lists` keeps them instead.
+//! the totals, with `exact_lanes` for exact sums. For an ordered model, `lists` keeps them instead.
 
 mod collector;
 mod error;
+mod exact_lanes;
 mod footprint;
 mod lanes;
 mod lists;
@@ -12,5 +13,5 @@ mod log;
 mod vector;
 
 pub(super) use collector::Collector;
-pub(super) use error::name_observation;
-pub(super) use lanes::MAX_PATCH_CELLS;
+pub(super) use error::{name_aggregate, name_observation};
+pub(in crate::wasm) use lanes::MAX_PATCH_CELLS;

@@ -15,6 +15,8 @@ pub(super) struct VectorFolds {
     /// All ones for a sum, and all ones for a `Min` or a `Max`.
     sums: [u64; LINE_LANES],
     extremes: [u64; LINE_LANES],
+    /// All ones for an exact sum, which is not folded here.
+    pub exact: [u64; LINE_LANES],
     /// The sign bit for a `Min`.
     signs: [u64; LINE_LANES],
     quanta: [f64; LINE_LANES],
@@ -32,7 +34,8 @@ impl VectorFolds {
             let quanta = folds.map(|fold| quantum(fold).unwrap_or(1.0));
             VectorFolds {
                 sums: folds.map(|fold| quantum(fold).map_or(0, |_| u64::MAX)),
-                extremes: folds.map(|fold| quantum(fold).map_or(u64::MAX, |_| 0)),
+                extremes: folds.map(|fold| all_ones_if(matches!(fold, Fold::Min | Fold::Max))),
+                exact: folds.map(|fold| all_ones_if(fold == Fold::Exact)),
                 signs: folds.map(|fold| u64::from(fold == Fold::Min) << 63),
                 quanta,
                 inverses: quanta.map(f64::recip),
@@ -47,6 +50,7 @@ impl VectorFolds {
         for n in 0..LINE_LANES {
             self.sums[n] &= all_ones_if(n < count);
             self.extremes[n] &= all_ones_if(n < count);
+            self.exact[n] &= all_ones_if(n < count);
         }
         self
     }

@@ -38,15 +38,10 @@ fn many_small_values_carry_like_one_large_value() {
     for _ in 0..10_000 {
         lanes.add_box::<true>([0; 3], [1; 3], |_, _, _| [1e15_f64.to_le_bytes(); _]).unwrap();
     }
-    assert_eq!(lanes.first_overflow(0), Some(([0; 3], 0)));
+    assert_eq!(lanes.complete(0), Err(([0; 3], 0)));
 }
 
 proptest! {
-    #[test]
-    fn a_lane_becomes_the_nearest_float(lane: i64, shift in 0..64) {
-        assert_eq!(to_float(lane >> shift).to_bits(), ((lane >> shift) as f64).to_bits());
-    }
-
     #[test]
     fn rows_give_the_same_totals_and_failures_as_single_values(
         folds in prop_oneof![Just(vec![Fold::Sum(1.0)]), prop::collection::vec(fold(), 1..7)],
@@ -60,7 +55,7 @@ proptest! {
                 true => by_rows.add_box::<true>([0, 0, x], [1, 1, count], vector),
                 false => by_rows.add_box::<false>([0, 0, x], [1, 1, count], vector),
             };
-            let expected = singly.add_singly([0, 0, x], 0, &words[..count]);
+            let expected = singly.add_to_ring([0, 0, x], 0, &words[..count]);
             prop_assert_eq!(format!("{found:?}"), format!("{expected:?}"));
             prop_assert_eq!((&by_rows.ring, &by_rows.carries), (&singly.ring, &singly.carries));
         }

@@ -1,0 +1,62 @@
+"""What archiving every cycle costs the main job.
+
+    python -m bench.archive --nodes 16 --cycles 6 [--archive FOLDER_OR_S3_URL]
+
+The cycles follow each other with no pause, so each one runs while the last is being archived.
+Compare `cycle_s` with and without `--archive`.
+"""
+
+import argparse
+import json
+import tempfile
+import time
+
+import pyarrow as pa
+
+import stratus
+from bench import job
+
+
+def run(args: argparse.Namespace, folder: str) -> dict:
+    storm = job.workload(args.size, args.nodes, args.seed)
+    cycles = [
+        [
+            (f"{cycle}-{index}", pa.table(storm.batch(cycle, index)))
+            for index in range(storm.batches)
+        ]
+        for cycle in range(args.cycles + 1)
+    ]
+    with stratus.LocalCluster(args.nodes, folder) as cluster:
+        if args.archive:
+            cluster.archive.set(args.archive)
+        model, options = stratus.models.storm, {"shape": storm.shape, "priority": 1}
+        sim = cluster.simulation("storm", model, storm.initial, progress=False, **options)
+        ends = []
+        for cycle, batches in enumerate(cycles, 1):
+            sim.ingest(batches, progress=False)
+            sim.run(cycle * job.ITERATIONS, wait=False)
+            sim.wait(cycle * job.ITERATIONS)
+            ends.append(time.monotonic())
+        if args.archive:
+            cluster.archive.wait()
+        return {
+            "digest": sim.status()["digest"],
+            "archived_after_s": round(time.monotonic() - ends[-1], 2),
+            # The first cycle has no earlier one to archive, so it is not counted.
+            "cycle_s": round((ends[-1] - ends[0]) / args.cycles, 3),
+        }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser("python -m bench.archive", description=__doc__)
+    parser.add_argument("--nodes", type=int, default=16)
+    parser.add_argument("--size", choices=job.SIZES, default="stand-in")
+    parser.add_argument("--cycles", type=int, default=6)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--archive", help="an empty folder, or s3://BUCKET/PREFIX")
+    with tempfile.TemporaryDirectory(prefix="stratus-bench-") as folder:
+        print(json.dumps(run(parser.parse_args(), folder)))
+
+
+if __name__ == "__main__":
+    main()

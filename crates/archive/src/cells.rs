@@ -1,0 +1,245 @@
+//! States and assignments as Zarr v3 stores, whose chunks end with a CRC-32C.
+
+use std::array::from_fn;
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures_util::future::try_join_all;
+use serde_json::{Map, Value, json};
+use stratus_grid::{Cells, Region};
+use stratus_protocol::Iteration;
+use stratus_protocol::ledger::{Definition, Fields};
+
+use crate::Result;
+use crate::node::offload;
+use crate::store::Store;
+
+/// The most bytes in the chunks of all fields that have one position.
+const MAX_CHUNK_BYTES: usize = 8 << 20;
+/// Neighbouring pieces overlap the same chunks, so a reader keeps this many.
+const CACHED_CHUNKS: usize = 4;
+/// The most memory that a [`ZarrReader`] keeps.
+pub(crate) const READER_BYTES: usize = CACHED_CHUNKS * MAX_CHUNK_BYTES;
+
+/// A simulation's state as a Zarr group.
+pub struct ZarrDescription {
+    /// The group's document, with consolidated metadata.
+    pub group: Value,
+    /// The key and the contents of each coordinate's chunk.
+    pub coordinates: Vec<(String, Vec<u8>)>,
+}
+
+/// Describes a simulation's commit, with these additional attributes.
+pub type DescribeZarr = fn(&Definition, Iteration, Map<String, Value>) -> ZarrDescription;
+
+/// The store of some or all fields of a simulation.
+pub(crate) struct Zarr {
+    store: Store,
+    path: String,
+    definition: Arc<Definition>,
+    chunk_shape: [u32; 3],
+    arrays: Vec<Array>,
+}
+
+struct Array {
+    name: String,
+    is_vector: bool,
+    /// The array's place in a record of the store's fields.
+    span: Range<usize>,
+}
+
+impl Zarr {
+    /// With no `fields`, the store has the whole state.
+    pub fn new(
+        store: &Store,
+        path: String,
+        definition: &Arc<Definition>,
+        fields: Option<&Fields>,
+    ) -> Arc<Zarr> {
+        let mut arrays: Vec<Array> = Vec::new();
+        for variable in definition.model.state.variables() {
+            if fields.is_none_or(|it| it.0.iter().any(|it| it.contains(&variable.bytes.start))) {
+                let start = arrays.last().map_or(0, |last| last.span.end);
+                let (name, span) = (variable.name.into(), start..start + variable.bytes.len());
+                arrays.push(Array { name, is_vector: variable.size.is_some(), span });
+            }
+        }
+        let mut chunk_shape = definition.grid.shape();
+        let max_cells = (MAX_CHUNK_BYTES / definition.cell_bytes()).max(1);
+        while (Region { low: [0; 3], high: chunk_shape }).volume() > max_cells {
+            let longest = chunk_shape.iter_mut().max().expect("there are axes");
+            *longest = longest.div_ceil(2);
+        }
+        let (store, definition) = (store.clone(), definition.clone());
+        Arc::new(Zarr { store, path, definition, chunk_shape, arrays })
+    }
+
+    pub fn cell_bytes(&self) -> usize {
+        self.arrays.last().map_or(0, |last| last.span.end)
+    }
+
+    /// The cells of each chunk that overlaps `region`.
+    pub fn chunks(&self, region: Region) -> Vec<Region> {
+        let (size, shape) = (self.chunk_shape, self.definition.grid.shape());
+        let low = from_fn(|axis| region.low[axis] / size[axis]);
+        let high: [u32; 3] = from_fn(|axis| region.high[axis].div_ceil(size[axis]));
+        let rows = Region { low, high }.rows();
+        let indices = rows.flat_map(|[z, y, first]| (first..high[2]).map(move |x| [z, y, x]));
+        let cells = |index: [u32; 3]| Region {
+            low: from_fn(|axis| index[axis] * size[axis]),
+            high: from_fn(|axis| shape[axis].min((index[axis] + 1) * size[axis])),
+        };
+        indices.map(cells).collect()
+    }
+
+    /// A chunk in its full shape, which Zarr requires at the grid's edges too.
+    fn padded(&self, chunk: Region) -> Region {
+        Region { low: chunk.low, high: from_fn(|axis| chunk.low[axis] + self.chunk_shape[axis]) }
+    }
+
+    fn file(&self, array: &Array, chunk: Region) -> String {
+        let axes = 3 - self.definition.dimensions..3;
+        let indices = axes.map(|axis| format!("/{}", chunk.low[axis] / self.chunk_shape[axis]));
+        let member = if array.is_vector { "/0" } else { "" };
+        format!("{}/{}/c{}{member}", self.path, array.name, String::from_iter(indices))
+    }
+
+    /// Writes one chunk of each array, given the chunk's packed `records`.
+    pub async fn write_chunk(self: &Arc<Self>, chunk: Region, records: Bytes) -> Result<()> {
+        let this = self.clone();
+        let encode = move || {
+            Ok(Vec::from_iter(this.arrays.iter().map(|it| this.encode(it, chunk, &records))))
+        };
+        let files = self.arrays.iter().zip(offload(encode).await?);
+        let put =
+            |(array, values)| async move { self.store.put(&self.file(array, chunk), values).await };
+        try_join_all(Vec::from_iter(files.map(put))).await.map(drop)
+    }
+
+    fn encode(&self, array: &Array, chunk: Region, records: &[u8]) -> Vec<u8> {
+        let (padded, size, stride) = (self.padded(chunk), array.span.len(), self.cell_bytes());
+        let mut values = vec![0; padded.volume() * size + size_of::<u32>()];
+        let runs = records.chunks_exact(chunk.extent()[2] as usize * stride);
+        for (first, run) in chunk.rows().zip(runs) {
+            let to = &mut values[padded.index_of(first) * size..];
+            copy_strided((&run[array.span.start..], stride), (to, size), size);
+        }
+        let (data, checksum) = values.split_at_mut(padded.volume() * size);
+        checksum.copy_from_slice(&crc32c(data));
+        values
+    }
+
+    async fn read_chunk(self: &Arc<Self>, chunk: Region) -> Result<Cells> {
+        let files = Vec::from_iter(self.arrays.iter().map(|array| self.file(array, chunk)));
+        let contents = try_join_all(files.iter().map(|file| self.store.get(file))).await?;
+        let this = self.clone();
+        offload(move || {
+            let (padded, stride) = (this.padded(chunk), this.cell_bytes());
+            let mut records = vec![0; chunk.volume() * stride];
+            for ((array, file), values) in this.arrays.iter().zip(&files).zip(&contents) {
+                let size = array.span.len();
+                let parts = values.split_at_checked(padded.volume() * size);
+                if parts.is_none_or(|(data, checksum)| crc32c(data) != checksum) {
+                    return Err(this.store.damaged(file, "fails its checksum"));
+                }
+                let runs = records.chunks_exact_mut(chunk.extent()[2] as usize * stride);
+                for (first, run) in chunk.rows().zip(runs) {
+                    let from = &values[padded.index_of(first) * size..];
+                    copy_strided((from, size), (&mut run[array.span.start..], stride), size);
+                }
+            }
+            Ok(Cells::new(chunk, records))
+        })
+        .await
+    }
+
+    /// Writes the documents and the coordinates. Only other readers use them.
+    pub async fn write_metadata(
+        self: &Arc<Self>,
+        describe: DescribeZarr,
+        commit: Iteration,
+        about: Value,
+    ) -> Result<()> {
+        let this = self.clone();
+        let files = offload(move || Ok(this.metadata(describe, commit, about))).await?;
+        let put = |(key, contents)| async move {
+            self.store.put(&format!("{}/{key}", self.path), contents).await
+        };
+        try_join_all(Vec::from_iter(files.into_iter().map(put))).await.map(drop)
+    }
+
+    fn metadata(
+        &self,
+        describe: DescribeZarr,
+        commit: Iteration,
+        about: Value,
+    ) -> Vec<(String, Vec<u8>)> {
+        let attributes = about.as_object().cloned().unwrap_or_default();
+        let ZarrDescription { mut group, coordinates } =
+            describe(&self.definition, commit, attributes);
+        let documents = group["consolidated_metadata"]["metadata"].as_object_mut();
+        let documents = documents.expect("the metadata is consolidated");
+        for variable in self.definition.model.state.variables() {
+            let Some(mut document) = documents.remove(variable.name) else { continue };
+            let cells = self.chunk_shape[3 - self.definition.dimensions..].iter().copied();
+            let shape = Vec::from_iter(cells.chain(variable.size.map(|size| size as u32)));
+            document["chunk_grid"]["configuration"]["chunk_shape"] = json!(shape);
+            document["codecs"] = json!([document["codecs"][0], {"name": "crc32c"}]);
+            if self.arrays.iter().any(|array| array.name == variable.name) {
+                documents.insert(variable.name.into(), document);
+            }
+        }
+        let arrays =
+            documents.iter().map(|(name, it)| (format!("{name}/zarr.json"), it.to_string().into()));
+        let mut files = Vec::from_iter(arrays.chain(coordinates));
+        files.push(("zarr.json".into(), group.to_string().into()));
+        files
+    }
+}
+
+/// Reads regions of one store.
+pub(crate) struct ZarrReader {
+    zarr: Arc<Zarr>,
+    /// The most recently used chunks, newest first.
+    cache: VecDeque<Cells>,
+}
+
+impl ZarrReader {
+    pub fn new(zarr: Arc<Zarr>) -> ZarrReader {
+        ZarrReader { zarr, cache: VecDeque::new() }
+    }
+
+    /// The packed records of `region`.
+    pub async fn read(&mut self, region: Region) -> Result<Bytes> {
+        let mut parts = Vec::new();
+        for chunk in self.zarr.chunks(region) {
+            let cached = self.cache.iter().position(|cells| cells.region() == chunk);
+            let cells = match cached.and_then(|position| self.cache.remove(position)) {
+                Some(cells) => cells,
+                None => self.zarr.read_chunk(chunk).await?,
+            };
+            self.cache.push_front(cells.clone());
+            self.cache.truncate(CACHED_CHUNKS);
+            parts.push(cells);
+        }
+        let cell_bytes = self.zarr.cell_bytes();
+        offload(move || Ok(Cells::assemble(region, cell_bytes, &parts).into())).await
+    }
+}
+
+fn crc32c(data: &[u8]) -> [u8; 4] {
+    (crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, data) as u32).to_le_bytes()
+}
+
+/// Copies values of `size` bytes until either side ends. Each side has its own stride.
+pub(crate) fn copy_strided(from: (&[u8], usize), to: (&mut [u8], usize), size: usize) {
+    let pairs = from.0.chunks(from.1).zip(to.0.chunks_mut(to.1));
+    // With a constant size, a copy is one instruction and not a call.
+    match size {
+        4 => pairs.for_each(|(from, to)| to[..4].copy_from_slice(&from[..4])),
+        8 => pairs.for_each(|(from, to)| to[..8].copy_from_slice(&from[..8])),
+        _ => pairs.for_each(|(from, to)| to[..size].copy_from_slice(&from[..size])),
+    }
+}

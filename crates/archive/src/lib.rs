@@ -1,0 +1,74 @@
+//! Copies simulations and users to a shared folder or an S3 bucket, and restores them.
+//!
+//! `docs/archive.md` describes the files. The ledger says what is to be written or restored, and
+//! `service` does this node's share of that with ordinary requests. A node keeps no state of its
+//! own, so any node can take over from another, and two nodes may do the same task.
+
+mod catalog;
+mod cells;
+mod format;
+mod load;
+mod node;
+mod restore;
+mod service;
+mod store;
+mod table;
+mod tasks;
+mod write;
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use stratus_node::Handle;
+use stratus_protocol::Error;
+
+pub use cells::{DescribeZarr, ZarrDescription};
+pub use format::Catalog;
+pub use restore::{Purpose, copy_name};
+
+use crate::node::Node;
+use crate::store::Store;
+
+/// A damaged archive gives [`Error::Invalid`], and an unreachable one [`Error::Unavailable`].
+type Result<T> = std::result::Result<T, Error>;
+
+/// A node's access to the cluster's archive.
+pub struct Archiver {
+    node: Node,
+    describe_zarr: DescribeZarr,
+    /// The location that was last opened, whose connections are reused.
+    store: Mutex<Option<Store>>,
+    health: Mutex<Health>,
+}
+
+/// How archiving is going, as one node sees it.
+#[derive(Clone, Debug, Default)]
+pub struct Health {
+    /// How long the oldest work has waited.
+    pub lag: Duration,
+    /// Why this node's last task failed, while there is work.
+    pub error: Option<String>,
+}
+
+impl Archiver {
+    /// An archiver that does nothing until it is [served](Self::serve).
+    pub fn new(node: Handle, describe_zarr: DescribeZarr) -> Arc<Archiver> {
+        let (store, health) = Default::default();
+        Arc::new(Archiver { node: Node(node), describe_zarr, store, health })
+    }
+
+    /// How archiving is going.
+    pub fn health(&self) -> Health {
+        self.health.lock().expect("a panic stops the node").clone()
+    }
+
+    async fn open(&self, location: &str) -> Result<Store> {
+        let cached = || self.store.lock().expect("a panic stops the node");
+        if let Some(store) = cached().clone().filter(|store| store.location() == location) {
+            return Ok(store);
+        }
+        let location = location.to_owned();
+        let store = node::offload(move || Store::open(location)).await?;
+        Ok(cached().insert(store).clone())
+    }
+}

@@ -1,0 +1,127 @@
+//! Requests to this node, and the limits on the memory and time that archiving takes from it.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use stratus_node::Handle;
+use stratus_protocol::ledger::{ArchiveStep, CommitRecord, RestoreStep, Simulation};
+use stratus_protocol::{
+    ArchiveRequest, Error, Iteration, Ledger, MemoryUse, Page, Request, Reservation, Response,
+    SimId,
+};
+use tokio::time::{sleep, timeout};
+
+use crate::Result;
+
+/// A request may have to wait for a model to compile, or for a lost anchor to be recomputed.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(280);
+const BUSY_PAUSE: Duration = Duration::from_millis(50);
+/// After this long, a task takes its memory from a pool that is full. Otherwise a busy cluster
+/// would never archive, and so never free its disks.
+const MEMORY_TIMEOUT: Duration = Duration::from_secs(10);
+/// The rate of one task of an ordinary simulation, while a forecast runs.
+const BACKGROUND_BYTES_PER_S: f64 = 2e6;
+const FORECAST_POLL_PERIOD: Duration = Duration::from_millis(200);
+
+pub(crate) struct Node(pub Handle);
+
+impl Node {
+    /// Makes a request, and repeats it while the node is busy.
+    pub async fn ask(&self, request: Request) -> Result<Response> {
+        let attempts = async {
+            loop {
+                match self.0.request(request.clone()).await {
+                    Err(Error::Busy(_)) => sleep(BUSY_PAUSE).await,
+                    outcome => return outcome,
+                }
+            }
+        };
+        let late = |_| Error::Unavailable("the cluster did not answer in time".into());
+        timeout(REQUEST_TIMEOUT, attempts).await.map_err(late)?
+    }
+
+    pub async fn bytes(&self, request: Request) -> Result<Bytes> {
+        let Response::Cells(bytes) = self.ask(request).await? else {
+            unreachable!("bytes were asked for")
+        };
+        Ok(bytes)
+    }
+
+    pub async fn log(&self, step: ArchiveStep) -> Result<()> {
+        self.ask(Request::Archive(ArchiveRequest::Log(step))).await.map(drop)
+    }
+
+    pub async fn log_restore(&self, sim: SimId, step: RestoreStep) -> Result<()> {
+        self.log(ArchiveStep::Restore(sim, Box::new(step))).await
+    }
+
+    /// Runs `look` on the protocol's thread, so it must be quick.
+    pub async fn look<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&Ledger) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        self.0.inspect(|view| look(view.ledger)).await?
+    }
+
+    pub async fn look_at<T: Send + 'static>(
+        &self,
+        sim: SimId,
+        look: impl FnOnce(&Simulation) -> T + Send + 'static,
+    ) -> Result<T> {
+        self.look(move |ledger| ledger.simulation(sim).map(look)).await
+    }
+
+    /// The items of a paged list that have these `keys`.
+    pub async fn list<T>(
+        &self,
+        keys: std::ops::Range<u64>,
+        request: impl Fn(u64, u64) -> Request,
+        page_of: fn(Response) -> Option<Page<T>>,
+    ) -> Result<Vec<T>> {
+        let (mut items, mut next) = (Vec::new(), Some(keys.start));
+        while let Some(from) = next.filter(|&from| from < keys.end) {
+            let response = self.ask(request(from, keys.end - from)).await?;
+            let page = page_of(response).expect("a page was asked for");
+            items.extend(page.items);
+            next = page.next;
+        }
+        Ok(items)
+    }
+
+    pub async fn commits(
+        &self,
+        sim: SimId,
+        iterations: std::ops::Range<Iteration>,
+    ) -> Result<Vec<(Iteration, CommitRecord)>> {
+        let page_of = |it| if let Response::Commits(page) = it { Some(page) } else { None };
+        self.list(iterations, |from, limit| Request::Commits { sim, from, limit }, page_of).await
+    }
+
+    /// Waits until a simulation of this `priority` may move `bytes`, and reserves memory for them:
+    /// as they are fetched, rearranged and encoded.
+    pub async fn admit(&self, priority: i32, bytes: usize) -> Result<Reservation> {
+        let end = Instant::now() + Duration::from_secs_f64(bytes as f64 / BACKGROUND_BYTES_PER_S);
+        while priority <= 0
+            && Instant::now() < end
+            && self.look(|ledger| Ok(ledger.is_forecast_running())).await?
+        {
+            sleep(FORECAST_POLL_PERIOD.min(end - Instant::now())).await;
+        }
+        let (mut memory, started) =
+            (self.0.memory().reservation(MemoryUse::Writes), Instant::now());
+        let bytes = 3 * bytes as u64;
+        while !memory.try_resize(bytes) && started.elapsed() < MEMORY_TIMEOUT {
+            sleep(BUSY_PAUSE).await;
+        }
+        memory.resize(bytes);
+        Ok(memory)
+    }
+}
+
+/// Runs work that grows with the data on another thread.
+pub(crate) async fn offload<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let stopping = |_| Error::Unavailable("this node is stopping; try another".into());
+    tokio::task::spawn_blocking(work).await.map_err(stopping)?
+}

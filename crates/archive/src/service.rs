@@ -1,0 +1,186 @@
+//! Chooses this node's tasks, and runs them.
+//!
+//! Tasks are dealt to the working nodes in turn. While a job makes no progress, its tasks pass to
+//! the next nodes, so a node that cannot reach the archive only causes a delay.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use stratus_node::View;
+use stratus_protocol::ledger::{ArchiveStep, RestoreStep};
+use stratus_protocol::{Request, SimId};
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::sleep;
+
+use crate::load::Loader;
+use crate::tasks::{Job, Task, jobs};
+use crate::write::Writer;
+use crate::{Archiver, Result};
+
+const POLL_PERIOD: Duration = Duration::from_millis(200);
+/// How often a cluster with no archive checks whether it has been given one.
+const IDLE_POLL_PERIOD: Duration = Duration::from_secs(1);
+const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(20);
+const RETRY_PAUSE: Duration = Duration::from_secs(2);
+/// The most parts that run at once, for the forecast and again for ordinary simulations.
+const MAX_RUNNING_PARTS: usize = 2;
+const MAX_RUNNING_OTHERS: usize = 8;
+
+/// Tasks of one class compete for the same slots.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Class {
+    is_part: bool,
+    is_forecast: bool,
+}
+
+/// A job as this node last saw it.
+struct Seen {
+    tasks: Vec<Task>,
+    tasks_since: Instant,
+    lagging_at: Option<u64>,
+    lagging_since: Instant,
+}
+
+/// The cluster's jobs, and this node's position among the working nodes.
+struct Survey {
+    jobs: Vec<Job>,
+    position: Option<usize>,
+    nodes: usize,
+}
+
+#[derive(Default)]
+struct Service {
+    seen: BTreeMap<Option<SimId>, Seen>,
+    running: BTreeMap<Task, (Class, AbortHandle)>,
+    failed_at: BTreeMap<Task, Instant>,
+    outcomes: JoinSet<(Task, Result<()>)>,
+}
+
+impl Survey {
+    fn of(view: &View<'_>) -> Option<Survey> {
+        let jobs = jobs(view.ledger)?;
+        let working = || view.ledger.members.iter().filter(|member| member.is_schedulable());
+        let position = working().position(|member| Some(member.id) == view.id);
+        Some(Survey { jobs, position, nodes: working().count() })
+    }
+}
+
+impl Archiver {
+    /// Does this node's share of archiving and restoring, until it is dropped.
+    pub async fn serve(self: Arc<Self>) -> Infallible {
+        let mut service = Service::default();
+        loop {
+            let survey = self.node.0.inspect(Survey::of).await.ok().flatten();
+            let Some(survey) = survey.filter(|_| self.node.0.ready()) else {
+                service = Service::default();
+                *self.health.lock().expect("a panic stops the node") = Default::default();
+                sleep(IDLE_POLL_PERIOD).await;
+                continue;
+            };
+            service.update(&self, &survey);
+            service.start_tasks(&self, &survey);
+            tokio::select! {
+                Some(Ok((task, outcome))) = service.outcomes.join_next() => {
+                    service.record(&self, task, outcome);
+                }
+                () = sleep(POLL_PERIOD) => {}
+            }
+        }
+    }
+
+    async fn perform(&self, task: Task) -> Result<()> {
+        match task {
+            Task::WriteCatalog => self.write_catalog().await,
+            Task::Begin(sim, number) => self.node.log(ArchiveStep::Begin { sim, number }).await,
+            Task::WritePart(sim, begun_at, _) | Task::WriteManifest(sim, begun_at) => {
+                let Some(writer) = Writer::new(self, sim, begun_at).await? else { return Ok(()) };
+                match task.part() {
+                    Some(part) => writer.write_part(part).await,
+                    None => writer.write_manifest().await,
+                }
+            }
+            Task::LoadPart(sim, _) | Task::LogHistory(sim) | Task::Run(sim) | Task::Verify(sim) => {
+                match self.continue_restore(sim, task).await {
+                    Err(error) if !error.is_transient() => {
+                        self.node.log_restore(sim, RestoreStep::Fail(error.to_string())).await
+                    }
+                    outcome => outcome,
+                }
+            }
+            Task::DeleteCopy(sim) => self.node.ask(Request::Delete { sim }).await.map(drop),
+        }
+    }
+
+    async fn continue_restore(&self, sim: SimId, task: Task) -> Result<()> {
+        let Some(loader) = Loader::new(self, sim).await? else { return Ok(()) };
+        match task {
+            Task::LoadPart(_, part) => loader.load_part(part).await,
+            Task::LogHistory(_) => loader.log_history().await,
+            Task::Run(_) => loader.run().await,
+            _ => loader.verify().await,
+        }
+    }
+}
+
+impl Service {
+    /// Notes which jobs have made progress, and stops the tasks that another node has finished.
+    fn update(&mut self, archiver: &Archiver, survey: &Survey) {
+        let (now, mut before) = (Instant::now(), std::mem::take(&mut self.seen));
+        for Job { sim, tasks, lagging_at, .. } in &survey.jobs {
+            let old = before.remove(sim);
+            let tasks_since =
+                old.as_ref().filter(|it| it.tasks == *tasks).map_or(now, |it| it.tasks_since);
+            let lagging_since =
+                old.filter(|it| it.lagging_at == *lagging_at).map_or(now, |it| it.lagging_since);
+            let (tasks, lagging_at) = (tasks.clone(), *lagging_at);
+            self.seen.insert(*sim, Seen { tasks, tasks_since, lagging_at, lagging_since });
+        }
+        let is_wanted = |task: &Task| survey.jobs.iter().any(|job| job.tasks.contains(task));
+        self.running.extract_if(.., |task, _| !is_wanted(task)).for_each(|(_, it)| it.1.abort());
+        self.failed_at.retain(|_, failed_at| failed_at.elapsed() < RETRY_PAUSE);
+        let lagging = self.seen.values().filter(|seen| seen.lagging_at.is_some());
+        let mut health = archiver.health.lock().expect("a panic stops the node");
+        health.lag = lagging.map(|seen| seen.lagging_since.elapsed()).max().unwrap_or_default();
+        health.error.take_if(|_| survey.jobs.is_empty());
+    }
+
+    fn start_tasks(&mut self, archiver: &Arc<Archiver>, survey: &Survey) {
+        for job in &survey.jobs {
+            let Some(waited) = self.seen[&job.sim].tasks_since.elapsed().checked_sub(job.delay)
+            else {
+                continue;
+            };
+            let takeovers = waited.as_secs() / TAKEOVER_TIMEOUT.as_secs();
+            let first = job.sim.map_or(0, |sim| sim.0) + job.lagging_at.unwrap_or(0) + takeovers;
+            for &task in &job.tasks {
+                let turn = first as usize + task.part().map_or(0, |part| part as usize + 1);
+                let class = Class { is_part: task.part().is_some(), is_forecast: job.priority > 0 };
+                let slots = if class.is_part { MAX_RUNNING_PARTS } else { MAX_RUNNING_OTHERS };
+                if survey.position.is_some_and(|position| turn % survey.nodes == position)
+                    && !self.running.contains_key(&task)
+                    && !self.failed_at.contains_key(&task)
+                    && self.running.values().filter(|it| it.0 == class).count() < slots
+                {
+                    let archiver = archiver.clone();
+                    let work = async move { (task, archiver.perform(task).await) };
+                    self.running.insert(task, (class, self.outcomes.spawn(work)));
+                }
+            }
+        }
+    }
+
+    fn record(&mut self, archiver: &Archiver, task: Task, outcome: Result<()>) {
+        self.running.remove(&task);
+        let error = outcome.err().map(|error| error.to_string());
+        let mut health = archiver.health.lock().expect("a panic stops the node");
+        if let Some(error) = &error {
+            self.failed_at.insert(task, Instant::now());
+            if health.error.is_none() {
+                tracing::warn!(?task, error, "archiving failed, and will be tried again");
+            }
+        }
+        health.error = error;
+    }
+}

@@ -1,0 +1,287 @@
+//! Writes the parts of a stretch, and then its manifest.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use serde_json::{Value, json};
+use stratus_grid::{Digest, Region};
+use stratus_protocol::ledger::{
+    Ack, ArchiveStep, Definition, Fields, Lineage, ParcelRef, Recorder, Stretch,
+};
+use stratus_protocol::{ArchiveRequest, Error, Index, Iteration, Ledger, Request, Response, SimId};
+
+use crate::cells::Zarr;
+use crate::format::{
+    Batch, Commit, DEFINITION_FILE, Folder, Manifest, ProbeFile, State, batch_file, state_file,
+};
+use crate::node::offload;
+use crate::{Archiver, Result, table};
+
+/// How many of the small batches of one parcel are written at once.
+const FILES_AT_ONCE: usize = 16;
+
+/// All that writing a stretch needs from the ledger, copied at one moment.
+struct Snapshot {
+    sim: SimId,
+    name: String,
+    definition: Arc<Definition>,
+    stretch: Stretch,
+    /// Each commit whose cells are to be written, with its digest and statistics.
+    states: Vec<(Iteration, Digest, Vec<f64>)>,
+    parcels: Vec<ParcelRef>,
+    /// The assigned fields, by sequence.
+    assignments: BTreeMap<u64, Fields>,
+    tags: BTreeMap<String, Iteration>,
+    recorders: Vec<Recorder>,
+}
+
+/// A stretch that this node is working on.
+pub(crate) struct Writer<'a> {
+    archiver: &'a Archiver,
+    folder: Folder,
+    of: Snapshot,
+    /// The stretch's batches and their ids, by sequence.
+    batches: BTreeMap<u64, (String, Ack)>,
+}
+
+/// What a Zarr store is a copy of.
+#[derive(Clone, Copy)]
+enum Source {
+    State(Iteration),
+    Assignment(Ack),
+}
+
+impl Snapshot {
+    fn of(ledger: &Ledger, id: SimId, begun_at: Index) -> Option<(String, Lineage, Snapshot)> {
+        let sim = ledger.simulations.get(&id)?;
+        let watermark = sim.watermark.as_ref()?;
+        let stretch = watermark.pending.clone().filter(|it| it.begun_at == begun_at)?;
+        let state = |k| (k, sim.history[&k].summary.digest, sim.statistics_at(k));
+        let assignments =
+            sim.assignments.iter().filter(|(it, _)| stretch.sequences.contains(&it.1));
+        let snapshot = Snapshot {
+            sim: id,
+            name: sim.name.clone(),
+            definition: sim.definition.clone(),
+            states: sim.states_of(&stretch).map(state).collect(),
+            parcels: sim.parcels_with(&stretch.sequences).cloned().collect(),
+            assignments: assignments.map(|(key, it)| (key.1, it.fields.clone())).collect(),
+            tags: sim.all_tags(),
+            recorders: sim.recorders[..stretch.probes.end].to_vec(),
+            stretch,
+        };
+        Some((ledger.archive.writable()?.location.clone(), watermark.lineage.clone(), snapshot))
+    }
+}
+
+impl<'a> Writer<'a> {
+    /// `None` if the stretch that began at that entry is no longer pending.
+    pub async fn new(archiver: &'a Archiver, sim: SimId, begun_at: Index) -> Result<Option<Self>> {
+        let found = archiver.node.look(move |ledger| Ok(Snapshot::of(ledger, sim, begun_at)));
+        let Some((location, lineage, of)) = found.await? else { return Ok(None) };
+        let store = archiver.open(&location).await?;
+        store.check_marker().await?;
+        let sequences = of.stretch.sequences.clone();
+        let request = |from, limit| Request::Batches { sim, from, limit };
+        let page_of = |it| if let Response::Batches(page) = it { Some(page) } else { None };
+        let listed = archiver.node.list(sequences.clone(), request, page_of).await?;
+        let own = listed.into_iter().filter(|(_, ack)| sequences.contains(&ack.sequence));
+        let batches = own.map(|batch| (batch.1.sequence, batch)).collect();
+        Ok(Some(Writer { archiver, folder: Folder { store, lineage }, of, batches }))
+    }
+
+    /// Logs `step`, unless the files may have gone elsewhere because the folder was unmounted.
+    async fn report(&self, step: ArchiveStep) -> Result<()> {
+        self.folder.store.check_marker().await?;
+        self.archiver.node.log(step).await
+    }
+
+    /// The stretch's Zarr stores, each with the attributes that say what it holds.
+    fn stores(&self) -> Vec<(Source, Arc<Zarr>, Value)> {
+        let Snapshot { name, definition, states, assignments, .. } = &self.of;
+        let zarr = |file: String, fields| {
+            Zarr::new(&self.folder.store, self.folder.path(&file), definition, fields)
+        };
+        let states = states.iter().map(|&(k, digest, _)| {
+            let about = json!({
+                "stratus_simulation": name, "stratus_iteration": k, "stratus_digest": digest.to_string(),
+            });
+            (Source::State(k), zarr(state_file(k, digest), None), about)
+        });
+        let assignments = assignments.iter().map(|(sequence, fields)| {
+            let (id, ack) = &self.batches[sequence];
+            let about = json!({"stratus_simulation": name, "stratus_batch": id});
+            (Source::Assignment(*ack), zarr(batch_file(ack), Some(fields)), about)
+        });
+        states.chain(assignments).collect()
+    }
+
+    pub async fn write_part(&self, part: u32) -> Result<()> {
+        let (Snapshot { sim, definition, stretch, parcels, .. }, part_count) =
+            (&self.of, self.of.stretch.parts.count as usize);
+        for (source, zarr, _) in self.stores() {
+            // A state can leave the stretch, so a chunk's part does not depend on the other stores.
+            let (Source::State(offset) | Source::Assignment(Ack { sequence: offset, .. })) = source;
+            let (chunks, offset) = (zarr.chunks(definition.grid.whole()), offset as usize);
+            for (number, chunk) in chunks.into_iter().enumerate() {
+                if (offset + number) % part_count == part as usize {
+                    self.write_chunk(source, &zarr, chunk).await?;
+                }
+            }
+        }
+        for parcel in parcels.iter().skip(part as usize).step_by(part_count) {
+            self.write_batches(parcel).await?;
+        }
+        self.report(ArchiveStep::PartWritten { sim: *sim, begun_at: stretch.begun_at, part }).await
+    }
+
+    async fn write_chunk(&self, source: Source, zarr: &Arc<Zarr>, region: Region) -> Result<()> {
+        let (node, sim) = (&self.archiver.node, self.of.sim);
+        let bytes = region.volume() * zarr.cell_bytes();
+        let _memory = node.admit(self.of.definition.priority, bytes).await?;
+        let records = match source {
+            Source::Assignment(ack) => {
+                let key = (ack.first_iteration, ack.sequence);
+                node.bytes(Request::Archive(ArchiveRequest::ReadAssignment { sim, key, region }))
+                    .await?
+            }
+            Source::State(iteration) => {
+                // A read that may recompute also logs a lease, so try the other kind first.
+                let read =
+                    |if_stored| Request::Read { sim, iteration, region, field: None, if_stored };
+                match node.bytes(read(true)).await {
+                    Err(Error::Conflict(_)) => node.bytes(read(false)).await?,
+                    records => records?,
+                }
+            }
+        };
+        zarr.write_chunk(region, records).await
+    }
+
+    /// Writes those batches of a parcel that are in the stretch.
+    async fn write_batches(&self, parcel: &ParcelRef) -> Result<()> {
+        let (node, definition) = (&self.archiver.node, self.of.definition.clone());
+        let batch = |(position, sequence): (u64, &Option<u64>)| {
+            Some((position, self.batches.get(sequence.as_ref()?)?.clone()))
+        };
+        let batches = BTreeMap::from_iter((0..).zip(&parcel.sequences).filter_map(batch));
+        let bytes = parcel.rows as usize * definition.row_format().row_bytes();
+        let _memory = node.admit(definition.priority, bytes).await?;
+        let rows = node.bytes(Request::Archive(ArchiveRequest::ReadParcel(parcel.parcel))).await?;
+        let files = offload(move || {
+            let schema = &definition.model.observation;
+            let acks = batches.iter().map(|(&position, (_, ack))| (position, *ack)).collect();
+            let all_packed = table::unsort(schema, &rows, &acks);
+            drop(rows);
+            let encode = |((id, ack), packed): (&(String, Ack), Vec<u8>)| {
+                if !table::has_fingerprint(&packed, ack) {
+                    return Err(Error::Unavailable(format!("the batch {id:?} was read wrongly")));
+                }
+                Ok((batch_file(ack), table::encode(schema, id, ack, &packed)))
+            };
+            batches.values().zip(all_packed).map(encode).collect()
+        });
+        self.put_all(files.await?).await
+    }
+
+    async fn put_all(&self, files: Vec<(String, Vec<u8>)>) -> Result<()> {
+        let put = |(file, contents): (String, Vec<u8>)| async move {
+            self.folder.store.put(&self.folder.path(&file), contents).await
+        };
+        stream::iter(files).map(put).buffer_unordered(FILES_AT_ONCE).try_collect().await
+    }
+
+    pub async fn write_manifest(&self) -> Result<()> {
+        let Snapshot { sim, definition, stretch, states, .. } = &self.of;
+        if self.folder.lineage.stretches == 0 {
+            self.write_definition().await?;
+        }
+        for (source, zarr, about) in self.stores() {
+            let commit = match source {
+                Source::State(iteration) => iteration,
+                Source::Assignment(ack) => ack.first_iteration - 1,
+            };
+            zarr.write_metadata(self.archiver.describe_zarr, commit, about).await?;
+        }
+        let state = |(iteration, digest, statistics): &(Iteration, Digest, Vec<f64>)| State {
+            iteration: *iteration,
+            file: state_file(*iteration, *digest),
+            statistic_bits: statistics.iter().map(|it| it.to_bits()).collect(),
+        };
+        let manifest = Manifest {
+            iterations: stretch.commits.clone(),
+            sequences: stretch.sequences.clone(),
+            retention: definition.retention,
+            readers: definition.readers.clone(),
+            tags: self.of.tags.clone(),
+            probes: self.write_probes().await?,
+            commits: self.commits().await?,
+            states: states.iter().map(state).collect(),
+            batches: self.listed_batches(),
+        };
+        self.folder.append(&manifest).await?;
+        self.report(ArchiveStep::Finish { sim: *sim, begun_at: stretch.begun_at }).await
+    }
+
+    async fn write_definition(&self) -> Result<()> {
+        let (sim, definition) = (self.of.sim, &self.of.definition);
+        let file =
+            self.archiver.node.bytes(Request::Archive(ArchiveRequest::ReadModule(sim))).await?;
+        let model = definition.model_with(&file).expect("records and messages have checksums");
+        let whole = Definition { model, stored_module: None, ..Definition::clone(definition) };
+        self.folder.store.put_json(&self.folder.path(DEFINITION_FILE), &whole).await
+    }
+
+    /// Writes the new probes, and returns the files of all.
+    async fn write_probes(&self) -> Result<Vec<String>> {
+        let encode = |it: &Recorder| {
+            ProbeFile { probe: (*it.probe).clone(), first_iteration: it.first }.encode()
+        };
+        let recorders = self.of.recorders.clone();
+        let mut files = offload(move || Ok(Vec::from_iter(recorders.iter().map(encode)))).await?;
+        let names = files.iter().map(|(name, _)| name.clone()).collect();
+        self.put_all(files.split_off(self.of.stretch.probes.start)).await.map(|()| names)
+    }
+
+    async fn commits(&self) -> Result<Vec<Commit>> {
+        let (node, sim, iterations) = (&self.archiver.node, self.of.sim, &self.of.stretch.commits);
+        let mut readings = BTreeMap::<Iteration, Vec<u8>>::new();
+        for Recorder { probe, first, .. } in &self.of.recorders {
+            let request =
+                |from, limit| Request::Readings { sim, probe: probe.name.clone(), from, limit };
+            let page_of = |it| if let Response::Readings(page) = it { Some(page) } else { None };
+            let own = iterations.start.max(*first)..iterations.end;
+            for (iteration, values) in node.list(own, request, page_of).await? {
+                readings.entry(iteration).or_default().extend_from_slice(&values);
+            }
+        }
+        let (records, model) =
+            (node.commits(sim, iterations.clone()).await?, &self.of.definition.model);
+        assert!(records.iter().map(|it| it.0).eq(iterations.clone()), "every commit has a record");
+        let commits = records.into_iter().map(|(iteration, record)| {
+            let values = model.statistic_values(&record.summary.statistics).into_iter().map(Some);
+            Commit {
+                iteration,
+                digest: record.summary.digest.to_string(),
+                statistics: model.statistics.iter().map(|it| it.name.clone()).zip(values).collect(),
+                record,
+                readings: BASE64_STANDARD.encode(readings.remove(&iteration).unwrap_or_default()),
+            }
+        });
+        Ok(commits.collect())
+    }
+
+    fn listed_batches(&self) -> Vec<Batch> {
+        let observed = self.of.parcels.iter().flat_map(|parcel| parcel.sequences.iter().flatten());
+        let kept = BTreeSet::from_iter(observed.chain(self.of.assignments.keys()));
+        let batch = |(sequence, (id, ack)): (&u64, &(String, Ack))| Batch {
+            id: id.clone(),
+            ack: *ack,
+            file: kept.contains(sequence).then(|| batch_file(ack)),
+            fields: self.of.assignments.get(sequence).cloned(),
+        };
+        self.batches.iter().map(batch).collect()
+    }
+}

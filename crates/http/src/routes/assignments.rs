@@ -1,0 +1,152 @@
+//! Assignment routes: new values for fields of the state, which a client sends in pieces.
+
+use axum::Extension;
+use axum::body::Body;
+use axum::extract::State;
+use serde::Deserialize;
+use serde_json::json;
+use stratus_grid::{Block, Digest, Schema};
+use stratus_protocol::ledger::{Confirmation, DraftId, Fields};
+use stratus_protocol::{Iteration, Request, Response};
+
+use super::history::Acknowledgment;
+use super::inputs::{check_batch_id, check_piece, receive};
+use super::{HttpResult, brief, done};
+use crate::Shared;
+use crate::caller::Caller;
+use crate::error::{Kind, Result};
+use crate::extract::{JsonBody, Path, Query};
+use crate::limiter::Upload;
+use crate::offload::{offload, render};
+use crate::path_simulation::{Owned, PathSimulation};
+
+/// Every node's ledger lists each piece. So an assignment has about this many pieces at most, as
+/// long as they stay within the sizes below.
+const MAX_PIECES: usize = 2048;
+const MIN_PIECE_BYTES: usize = 1 << 20;
+const MAX_PIECE_BYTES: usize = 64 << 20;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Selection {
+    /// The names of the fields, in the model's order, with commas between them.
+    fields: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Sent {
+    /// The digests of consecutive pieces.
+    digests: Vec<String>,
+    #[serde(default)]
+    first_piece: usize,
+    at: Option<Iteration>,
+}
+
+/// How an assignment to some fields is divided.
+struct Layout {
+    draft: DraftId,
+    /// The assigned fields alone.
+    schema: Schema,
+    pieces: Vec<Block>,
+}
+
+/// The fields of the state with these names, which must be in the model's order.
+pub(super) fn named_fields<'a>(
+    sim: &PathSimulation,
+    names: impl Iterator<Item = &'a str>,
+) -> Result<Fields> {
+    let mut variables = sim.definition.model.state.variables().into_iter();
+    let span = |name| match variables.find(|variable| variable.name == name) {
+        Some(variable) => Ok(variable.bytes),
+        None => Err(Kind::Invalid.with_message(format!(
+            "'{name:.100}' is not a field of the state, or is not in the model's order"
+        ))),
+    };
+    names.map(span).collect::<Result<_>>().map(Fields)
+}
+
+impl Layout {
+    fn of(sim: &PathSimulation, id: String, selection: &Selection) -> Result<Layout> {
+        check_batch_id(&id)?;
+        let (state, grid) = (&sim.definition.model.state, sim.definition.grid);
+        let Fields(spans) = named_fields(sim, selection.fields.split(','))?;
+        let assigned = state.offsets().filter(|(_, at)| spans.iter().any(|it| it.contains(at)));
+        let schema = Schema(assigned.map(|(field, _)| field.clone()).collect());
+        let bytes = grid.whole().volume() * schema.bytes();
+        let piece_bytes = (2 * bytes / MAX_PIECES).clamp(MIN_PIECE_BYTES, MAX_PIECE_BYTES);
+        let pieces = grid.tiles(piece_bytes / schema.bytes());
+        Ok(Layout { draft: DraftId { sim: sim.id, id, fields: Fields(spans) }, schema, pieces })
+    }
+
+    fn piece(&self, index: usize) -> Result<Block> {
+        let message = || format!("the assignment has {} pieces", self.pieces.len());
+        self.pieces.get(index).copied().ok_or_else(|| Kind::Invalid.with_message(message()))
+    }
+}
+
+pub(super) async fn pieces(
+    State(server): State<Shared>,
+    Extension(caller): Extension<Caller>,
+    Owned(sim): Owned,
+    Path((_, id)): Path<(String, String)>,
+    Query(selection): Query<Selection>,
+) -> HttpResult {
+    let pieces = Layout::of(&sim, id, &selection)?.pieces.into_iter().enumerate();
+    let pieces = pieces.map(move |(index, block)| {
+        let region = sim.definition.grid.region(block);
+        json!({"index": index, "low": sim.seen(region.low), "high": sim.seen(region.high)})
+    });
+    render(&server, &caller, || json!({"pieces": pieces.collect::<Vec<_>>()})).await
+}
+
+pub(super) async fn store(
+    State(server): State<Shared>,
+    Extension(caller): Extension<Caller>,
+    Owned(sim): Owned,
+    Path((_, id, index)): Path<(String, String, usize)>,
+    Query(selection): Query<Selection>,
+    body: Body,
+) -> HttpResult {
+    let caller = caller.sending_to(sim.definition.priority);
+    let Upload { parts, share: _share } = receive(&server, &caller, &sim, body).await?;
+    let checking = offload(move || {
+        let (layout, mut cells) = (Layout::of(&sim, id, &selection)?, parts.concat());
+        let block = layout.piece(index)?;
+        check_piece(&sim, &layout.schema, sim.definition.grid.region(block), &mut cells)?;
+        Ok(Request::StorePiece { to: layout.draft, block, cells: cells.into() })
+    });
+    let Response::Digest(digest) = server.cluster.ask(checking.await?).await? else {
+        unreachable!("a piece gets its digest")
+    };
+    brief(json!({"digest": digest.to_string()}))
+}
+
+pub(super) async fn confirm(
+    State(server): State<Shared>,
+    Owned(sim): Owned,
+    Path((_, id)): Path<(String, String)>,
+    Query(selection): Query<Selection>,
+    JsonBody(Sent { digests, first_piece, at }): JsonBody<Sent>,
+) -> HttpResult {
+    let layout = Layout::of(&sim, id.clone(), &selection)?;
+    let parsed = digests.iter().map(|it| u64::from_str_radix(it, 16).ok().map(Digest));
+    let Some(digest) = parsed.sum::<Option<Digest>>().filter(|_| !digests.is_empty()) else {
+        return Err(Kind::Invalid.with_message("'digests' must list what each piece returned"));
+    };
+    let blocks = layout.piece(first_piece)?..=layout.piece(first_piece + digests.len() - 1)?;
+    let sent = Confirmation { blocks, digest, at };
+    match server.cluster.ask(Request::ConfirmPieces { of: layout.draft, sent }).await? {
+        Response::Ack(ack) => brief(json!(Acknowledgment::of(id, ack))),
+        _ => brief(json!({})),
+    }
+}
+
+pub(super) async fn discard(
+    State(server): State<Shared>,
+    Owned(sim): Owned,
+    Path((_, id)): Path<(String, String)>,
+) -> HttpResult {
+    check_batch_id(&id)?;
+    done(&server, Request::DiscardDraft { sim: sim.id, id }).await
+}

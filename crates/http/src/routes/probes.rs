@@ -1,0 +1,106 @@
+//! Probe routes: adding and listing probes, and reading what they have recorded.
+
+use axum::Extension;
+use axum::extract::State;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use stratus_protocol::ledger::{Probe, Recorder};
+use stratus_protocol::{Iteration, Request, Response};
+
+use super::assignments::named_fields;
+use super::commits::binary;
+use super::{HttpResult, done};
+use crate::Shared;
+use crate::caller::Caller;
+use crate::error::Kind;
+use crate::extract::{LargeJsonBody, Path, Query, check_length, check_name};
+use crate::offload::{counted, render};
+use crate::path_simulation::{Owned, PathSimulation, Readable, on_three_axes};
+
+/// Every node keeps every probe in memory.
+const MAX_ATTRIBUTES_BYTES: usize = 1 << 20;
+const MAX_POSITIONS: usize = 1 << 15;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Placing {
+    positions: Vec<Vec<f64>>,
+    fields: Vec<String>,
+    #[serde(default)]
+    attributes: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Selection {
+    #[serde(default)]
+    from_iteration: Iteration,
+    commits: Option<u64>,
+}
+
+pub(super) async fn add(
+    State(server): State<Shared>,
+    Owned(sim): Owned,
+    Path((_, name)): Path<(String, String)>,
+    LargeJsonBody(Placing { positions, fields, attributes }, _share): LargeJsonBody<Placing>,
+) -> HttpResult {
+    check_name(&name)?;
+    check_length("positions", positions.len(), MAX_POSITIONS)?;
+    check_length("attributes", attributes.len(), MAX_ATTRIBUTES_BYTES)?;
+    let axes = sim.definition.dimensions;
+    let complete = |it: &Vec<f64>| on_three_axes(it, 0.0).filter(|_| it.len() == axes);
+    let Some(positions) = positions.iter().map(complete).collect() else {
+        return Err(Kind::Invalid.with_message(format!("each position needs {axes} numbers")));
+    };
+    let fields = named_fields(&sim, fields.iter().map(String::as_str))?;
+    let probe = Probe { name, positions, fields, attributes };
+    done(&server, Request::AddProbe { sim: sim.id, probe }).await
+}
+
+pub(super) async fn list(
+    State(server): State<Shared>,
+    Extension(caller): Extension<Caller>,
+    Readable(sim): Readable,
+) -> HttpResult {
+    server.cluster.sync(caller.arrived).await?;
+    let id = sim.id;
+    let found = server.cluster.look(move |ledger| {
+        Ok(ledger.simulation(id).map(|sim| (sim.recorders.clone(), sim.committed))?)
+    });
+    let (recorders, committed) = found.await?;
+    render(&server, &caller, move || {
+        let probes = Vec::from_iter(recorders.iter().map(|it| describe(&sim, it)));
+        json!({"probes": probes, "committed": committed})
+    })
+    .await
+}
+
+fn describe(sim: &PathSimulation, Recorder { probe, first, .. }: &Recorder) -> Value {
+    let variables = sim.definition.model.state.variables().into_iter();
+    let fields = variables.filter(|it| probe.fields.0.contains(&it.bytes)).map(|it| it.name);
+    json!({
+        "name": probe.name,
+        "first_iteration": first,
+        "fields": Vec::from_iter(fields),
+        "positions": Vec::from_iter(probe.positions.iter().map(|&it| sim.seen(it))),
+        "attributes": probe.attributes,
+    })
+}
+
+pub(super) async fn readings(
+    State(server): State<Shared>,
+    Extension(caller): Extension<Caller>,
+    Readable(sim): Readable,
+    Path((_, probe)): Path<(String, String)>,
+    Query(Selection { from_iteration: from, commits }): Query<Selection>,
+) -> HttpResult {
+    check_name(&probe)?;
+    server.cluster.sync(caller.arrived).await?;
+    let request =
+        Request::Readings { sim: sim.id, probe, from, limit: commits.unwrap_or(u64::MAX) };
+    let Response::Readings(page) = server.cluster.ask(request).await? else {
+        unreachable!("a page of readings was asked for")
+    };
+    let rows = Vec::from_iter(page.items.into_iter().map(|(_, readings)| readings));
+    counted(&server, &caller, rows.concat().into()).await.map(binary)
+}

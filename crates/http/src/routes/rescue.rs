@@ -1,0 +1,48 @@
+//! The steps of `stratus rescue`. Each concerns only the node that receives it.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::num::NonZeroU64;
+
+use axum::extract::State;
+use serde::Deserialize;
+use serde_json::json;
+use stratus_protocol::DiskId;
+
+use super::{HttpResult, brief};
+use crate::Shared;
+use crate::extract::JsonBody;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Founding {
+    code: Option<String>,
+    survivors: BTreeSet<DiskId>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Joining {
+    code: String,
+    cluster: NonZeroU64,
+    seed: SocketAddr,
+}
+
+pub(super) async fn survey(State(server): State<Shared>) -> HttpResult {
+    brief(json!(server.cluster.node.survey().await?))
+}
+
+pub(super) async fn found(
+    State(server): State<Shared>,
+    JsonBody(Founding { code, survivors }): JsonBody<Founding>,
+) -> HttpResult {
+    brief(json!(server.cluster.node.found_rescue(code, survivors).await?))
+}
+
+pub(super) async fn join(
+    State(server): State<Shared>,
+    JsonBody(Joining { code, cluster, seed }): JsonBody<Joining>,
+) -> HttpResult {
+    server.cluster.node.join_rescue(&code, cluster, seed).await?;
+    brief(json!({}))
+}

@@ -1,0 +1,216 @@
+//! Iterations of several sweeps, of which only the last is stored.
+//!
+//! An iteration is some substeps. A substep is each stage in order, and then the trigger and the
+//! aggregate. Every such *sweep* is a step of an ordinary model whose cells also have the scratch
+//! fields, so it takes whichever path that model would. A sweep computes the block and as many cells
+//! around it as the later sweeps read. Nodes therefore exchange one wide halo, and see no stages.
+
+use std::array::from_fn;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use stratus_grid::{Cells, Margin, Region, Schema};
+
+use crate::{Failure, Input, Kernel, Model, Outcome, PartSink, Reach, Safepoint, Source, Totals};
+
+/// How a model divides an iteration.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stages {
+    /// The fields that follow the state's in every sweep. They are zero when a substep begins.
+    pub scratch: Schema,
+    /// The number of substeps in an iteration.
+    pub substeps: u32,
+    /// The sweeps that come before the trigger and the aggregate.
+    pub stages: Vec<Stage>,
+    /// The reach of the trigger and the aggregate alone.
+    pub reach: Reach,
+}
+
+/// One stage. The model's module and its sites start with those of its stages, in order.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stage {
+    /// How far it reads.
+    pub neighbours: Margin,
+    /// The size of its module.
+    pub module_bytes: u32,
+    /// The number of its sites.
+    pub sites: u32,
+}
+
+impl Stages {
+    /// The reach of a whole iteration. Observations matter as far out as the first substep computes.
+    pub(crate) fn whole_reach(&self) -> Reach {
+        let times = |count: u32| self.substep_halo().map(|cells| cells * count);
+        let emit = from_fn(|axis| self.reach.emit[axis] + times(self.substeps - 1)[axis]);
+        Reach { emit, read: [0; 3], neighbours: times(self.substeps) }
+    }
+
+    fn substep_halo(&self) -> Margin {
+        let stages = |axis: usize| self.stages.iter().map(|it| it.neighbours[axis]).sum::<u32>();
+        from_fn(|axis| stages(axis) + self.reach.halo()[axis])
+    }
+}
+
+impl Model {
+    /// Whether a block's observations can be triggered on several nodes.
+    pub fn is_divisible(&self) -> bool {
+        !self.ordered && self.stages.as_ref().is_none_or(|stages| stages.substeps == 1)
+    }
+
+    /// How far beyond a block its sweeps compute, on average.
+    pub fn overlap(&self) -> Margin {
+        let Some(plan) = &self.stages else { return [0; 3] };
+        let first = plan.stages.first().map_or(plan.reach.halo(), |stage| stage.neighbours);
+        from_fn(|axis| self.reach.halo()[axis].saturating_sub(first[axis]) / 2)
+    }
+
+    /// The ordinary model for each sweep of a substep. The declaration must have been checked.
+    pub(crate) fn sweeps(&self) -> Vec<Model> {
+        let Some(Stages { scratch, stages, reach, .. }) = &self.stages else {
+            return vec![self.clone()];
+        };
+        let state = Schema([&self.state.0[..], &scratch.0].concat());
+        let (mut module, mut sites) = (self.module.clone(), self.source.sites.iter().cloned());
+        let mut assignments = self.source.assignments.iter().cloned();
+        let mut source = |site_count: usize| Source {
+            sites: sites.by_ref().take(site_count).collect(),
+            assignments: assignments.by_ref().take(state.variables().len()).collect(),
+            missing_axes: self.source.missing_axes,
+        };
+        let last = Model { state: state.clone(), stages: None, reach: *reach, ..self.clone() };
+        let mut sweeps = Vec::from_iter(stages.iter().map(|stage| Model {
+            transition: Vec::new(),
+            reach: Reach { emit: [0; 3], read: [0; 3], neighbours: stage.neighbours },
+            ordered: false,
+            module: module.split_to(stage.module_bytes as usize),
+            source: source(stage.sites as usize),
+            ..last.clone()
+        }));
+        sweeps.push(Model { module, source: source(usize::MAX), ..last });
+        sweeps
+    }
+}
+
+/// Makes the kernel of a checked model, given a way to make that of a model with no stages.
+pub fn with_stages<E>(
+    model: &Model,
+    safepoint: Safepoint,
+    load: impl Fn(&Model) -> Result<Arc<dyn Kernel>, E>,
+) -> Result<Arc<dyn Kernel>, E> {
+    let Some(plan) = model.stages.clone() else { return load(model) };
+    let mut stages = model.sweeps().iter().map(load).collect::<Result<Vec<_>, E>>()?;
+    let last = stages.pop().expect("every model has an aggregate");
+    Ok(Arc::new(Staged { plan, stages, last, state_bytes: model.state.bytes(), safepoint }))
+}
+
+struct Staged {
+    plan: Stages,
+    stages: Vec<Arc<dyn Kernel>>,
+    /// The trigger and the aggregate.
+    last: Arc<dyn Kernel>,
+    state_bytes: usize,
+    safepoint: Safepoint,
+}
+
+impl Staged {
+    /// Runs `substeps` substeps, but gives the last sweep and its input to `finish`.
+    fn run<T>(
+        &self,
+        input: &Input<'_>,
+        substeps: u32,
+        finish: impl FnOnce(&Input<'_>) -> Result<T, Failure>,
+    ) -> Result<T, Failure> {
+        let mut margin = self.plan.substep_halo().map(|cells| cells * substeps);
+        let around = |margin| input.grid.surroundings(&input.region, margin);
+        let cell_bytes = self.state_bytes + self.plan.scratch.bytes();
+        // A sweep holds its input and its output, and its kernel may copy the input.
+        let cells: usize = around(margin).iter().map(Region::volume).sum();
+        (self.safepoint)(false, 3 * cells * cell_bytes)?;
+
+        let mut state = input.state.to_vec();
+        for substep in 0..substeps {
+            if cell_bytes > self.state_bytes {
+                let parts = around(margin).into_iter();
+                state = parts.map(|it| resized(it, &state, self.state_bytes, cell_bytes)).collect();
+            }
+            let mut sweep = |kernel: &dyn Kernel, reach: Margin, observations| {
+                margin = from_fn(|axis| margin[axis] - reach[axis]);
+                let step = |region| {
+                    let input = Input { region, substep, state: &state, observations, ..*input };
+                    kernel.step(&input, &[]).map(|outcome| outcome.cells)
+                };
+                state = around(margin).into_iter().map(step).collect::<Result<_, _>>()?;
+                Ok(())
+            };
+            for (number, (kernel, stage)) in (1..).zip(self.stages.iter().zip(&self.plan.stages)) {
+                sweep(&**kernel, stage.neighbours, &[]).map_err(|it| in_stage(number, it))?;
+            }
+            if substep + 1 < substeps {
+                sweep(&*self.last, self.plan.reach.halo(), input.observations)?;
+            }
+        }
+        finish(&Input { substep: substeps - 1, state: &state, ..*input })
+    }
+
+    fn kernels(&self) -> impl Iterator<Item = &Arc<dyn Kernel>> {
+        self.stages.iter().chain([&self.last])
+    }
+}
+
+impl Kernel for Staged {
+    fn step_in_parts(
+        &self,
+        input: &Input<'_>,
+        shards: &[Totals],
+        sink: PartSink<'_>,
+    ) -> Result<Outcome, Failure> {
+        self.run(input, self.plan.substeps, |last| {
+            if self.plan.scratch.0.is_empty() {
+                return self.last.step_in_parts(last, shards, sink);
+            }
+            let Outcome { cells, statistics } = self.last.step(last, shards)?;
+            let cells = resized(input.region, &[cells], self.state_bytes, self.state_bytes);
+            sink(input.region, cells.bytes());
+            Ok(Outcome { cells, statistics })
+        })
+    }
+
+    fn totals(&self, input: &Input<'_>) -> Result<Totals, Failure> {
+        assert_eq!(self.plan.substeps, 1, "the observations of several substeps were divided");
+        self.run(input, 1, |last| self.last.totals(last))
+    }
+
+    fn diagnose(&self, input: &Input<'_>) -> Result<Vec<u8>, Failure> {
+        self.run(input, 1, |last| self.last.diagnose(last))
+    }
+
+    fn memory_bytes(&self) -> usize {
+        self.kernels().map(|kernel| kernel.memory_bytes()).sum()
+    }
+
+    fn release_workspaces(&self) {
+        self.kernels().for_each(|kernel| kernel.release_workspaces());
+    }
+}
+
+/// The cells of `region`, each with its first `kept_bytes` from `parts` and then zeros.
+fn resized(region: Region, parts: &[Cells], kept_bytes: usize, cell_bytes: usize) -> Cells {
+    assert!(region.is_covered_by(parts.iter().map(Cells::region)), "the state lacks {region}");
+    let mut bytes = vec![0; region.volume() * cell_bytes];
+    for part in parts {
+        let Some(shared) = part.region().intersect(&region) else { continue };
+        for (first, run) in part.runs(shared) {
+            let targets = bytes[region.index_of(first) * cell_bytes..].chunks_exact_mut(cell_bytes);
+            for (source, target) in run.chunks_exact(part.cell_bytes()).zip(targets) {
+                target[..kept_bytes].copy_from_slice(&source[..kept_bytes]);
+            }
+        }
+    }
+    Cells::new(region, bytes)
+}
+
+/// A stage's kernel runs it as an aggregate, and names it so.
+fn in_stage(number: u32, failure: Failure) -> Failure {
+    let message = failure.message.replacen("the aggregate", &format!("stage {number}"), 1);
+    Failure { message, ..failure }
+}

@@ -1,0 +1,402 @@
+//! The ledger's part in archiving. The `archive` crate does the I/O.
+//!
+//! A simulation's history is archived in *stretches*. The ledger fixes what a stretch contains, so
+//! two nodes that write the same object write the same contents. The nodes write its parts, one
+//! node writes its manifest, and then the simulation's *watermark* advances. Nothing beyond the
+//! watermark expires.
+
+pub mod restore;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ANCHOR_INTERVAL, EpochId, Error, Index, Iteration, Ledger, ParcelRef, SimId, Simulation,
+};
+use restore::RestoreStep;
+
+/// The most commits, and the most batches, in a stretch. A restore logs a stretch in one command.
+const MAX_STRETCH_COMMITS: u64 = 1000;
+const MAX_STRETCH_BATCHES: u64 = 2000;
+/// The most bytes of statistics and readings in a stretch.
+const MAX_STRETCH_RECORD_BYTES: usize = 1 << 20;
+/// Work is divided among the nodes in parts of this size, unless that gives too many parts.
+const PART_BYTES: u64 = 16 << 20;
+const MAX_PARTS: u64 = 1024;
+
+/// Where and what the cluster archives.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveConfig {
+    /// An absolute path or an `s3://` URL. Credentials are never in the ledger.
+    pub location: String,
+    /// The state of every anchor that is a multiple of this is archived.
+    pub state_every: Iteration,
+    /// What the cluster does with the archive.
+    pub mode: ArchiveMode,
+}
+
+/// What a cluster does with its archive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ArchiveMode {
+    /// It writes to the archive, and nothing expires before it is there.
+    Writing,
+    /// Nothing expires, but nothing is written yet, because the catalog would lack simulations.
+    Restoring,
+    /// It only reads the archive, and commits expire as usual.
+    ReadOnly,
+}
+
+/// The cluster's archive, and the progress of its *catalog*, which lists users and simulations.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Archive {
+    /// `None` if the cluster has no archive.
+    pub config: Option<ArchiveConfig>,
+    /// The last entry that changed what the catalog lists, while there was an archive.
+    pub changed_at: Index,
+    /// The catalog in the archive includes the entries up to this one.
+    pub written_at: Index,
+}
+
+/// Where the manifests of a simulation are.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineage {
+    /// The name of the simulation's folder, which no other simulation ever has.
+    pub folder: String,
+    /// The epoch that wrote the stretches from each number on. A cluster that was restored from a
+    /// backup repeats numbers, but in another epoch, and so overwrites nothing.
+    pub writers: BTreeMap<u64, EpochId>,
+    /// The number of complete stretches.
+    pub stretches: u64,
+    /// The first anchor that was archived. Of earlier commits, only the pinned ones can be read.
+    pub start: Iteration,
+}
+
+/// How much of a simulation is in the archive.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Watermark {
+    /// Where the manifests are.
+    pub lineage: Lineage,
+    /// Earlier commits are archived.
+    pub commits_end: Iteration,
+    /// Batches with lower sequences are archived.
+    pub sequences_end: u64,
+    /// The number of probes that are archived.
+    pub probes: usize,
+    /// Whether the tags, probes or definition have changed since the last stretch began.
+    pub has_changed: bool,
+    /// Whether the watermark holds back expiry. In a read-only archive it does not.
+    pub is_active: bool,
+    /// The entry that last added to `lineage.writers`.
+    pub listed_at: Index,
+    /// Restored tags. Their commits are read from the archive, and take no disk.
+    pub tags: BTreeMap<String, Iteration>,
+    /// The stretch that is being written.
+    pub pending: Option<Stretch>,
+}
+
+/// A piece of a simulation's history.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Stretch {
+    /// The entry that fixed its contents. It identifies the stretch even if the archive is changed.
+    pub begun_at: Index,
+    /// The iterations of its commits.
+    pub commits: Range<Iteration>,
+    /// The sequences of its batches.
+    pub sequences: Range<u64>,
+    /// The positions of its probes among the simulation's.
+    pub probes: Range<usize>,
+    states: BTreeSet<Iteration>,
+    /// Its states and batches, divided among the nodes.
+    pub parts: Parts,
+}
+
+/// Work that is divided into numbered parts.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Parts {
+    /// How many there are.
+    pub count: u32,
+    /// Those that are not done.
+    pub remaining: BTreeSet<u32>,
+}
+
+/// Progress that a node reports. Each is harmless when it is repeated or late.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum ArchiveStep {
+    /// The catalog has been written, as of this entry.
+    CatalogWritten(Index),
+    /// Fixes the contents of the stretch with this number.
+    Begin { sim: SimId, number: u64 },
+    /// A part of the stretch has been written.
+    PartWritten { sim: SimId, begun_at: Index, part: u32 },
+    /// The stretch's manifest has been written.
+    Finish { sim: SimId, begun_at: Index },
+    /// Progress of a simulation that is being restored.
+    Restore(SimId, Box<RestoreStep>),
+}
+
+impl Parts {
+    fn for_bytes(bytes: u64) -> Parts {
+        let count = bytes.div_ceil(PART_BYTES).min(MAX_PARTS) as u32;
+        Parts { count, remaining: (0..count).collect() }
+    }
+
+    /// Which of `items` items belong to `part`. They are consecutive, so they share chunks.
+    pub fn share(&self, part: u32, items: usize) -> std::ops::Range<usize> {
+        let boundary = |part: u32| part as usize * items / self.count as usize;
+        boundary(part)..boundary(part + 1)
+    }
+}
+
+impl Lineage {
+    /// Whether a catalog of `epoch` is followed by manifests that it does not count. Later
+    /// manifests of another epoch belong to a history that was abandoned.
+    pub fn is_continued_by(&self, epoch: EpochId) -> bool {
+        self.writers.values().next_back() == Some(&epoch)
+    }
+
+    /// Whether the catalog has to count the newest manifest: because a restore would not look for
+    /// it, or because it is its epoch's first, so that a missing folder would not be noticed.
+    fn must_be_counted(&self, epoch: Option<EpochId>) -> bool {
+        !self.is_continued_by(epoch.unwrap_or_default())
+            || self.writers.contains_key(&(self.stretches - 1))
+    }
+}
+
+impl Archive {
+    /// The configuration, if the cluster writes to an archive.
+    pub fn writable(&self) -> Option<&ArchiveConfig> {
+        self.config.as_ref().filter(|config| config.mode == ArchiveMode::Writing)
+    }
+}
+
+impl Simulation {
+    /// The newest commit that may become the oldest anchor. All that then expires is archived.
+    pub(crate) fn last_archived(&self) -> Iteration {
+        let active = self.watermark.as_ref().filter(|watermark| watermark.is_active);
+        active.map_or(Iteration::MAX, |watermark| watermark.commits_end.saturating_sub(1))
+    }
+
+    /// Whether the simulation has anything that its archive lacks.
+    pub fn has_unarchived(&self) -> bool {
+        let Some(watermark) = self.watermark.as_ref().filter(|it| it.is_active) else {
+            return false;
+        };
+        let has_more = self.committed >= Some(watermark.commits_end)
+            || self.next_sequence > watermark.sequences_end
+            || watermark.has_changed
+            || watermark.pending.is_some();
+        has_more && self.committed.is_some() && self.restoring.is_none()
+    }
+
+    /// The commits whose states `stretch` includes, less any that has been untagged and is gone.
+    pub fn states_of<'a>(&'a self, stretch: &'a Stretch) -> impl Iterator<Item = Iteration> + 'a {
+        stretch.states.iter().copied().filter(|&k| !self.has_expired(k))
+    }
+
+    /// The kept parcels that have a batch with one of these sequences.
+    pub fn parcels_with(&self, sequences: &Range<u64>) -> impl Iterator<Item = &ParcelRef> {
+        let has_one =
+            |it: &&ParcelRef| it.sequences.iter().flatten().any(|it| sequences.contains(it));
+        self.cohorts.values().flatten().filter(has_one)
+    }
+
+    /// All tags, including those whose commits are only in the archive.
+    pub fn all_tags(&self) -> BTreeMap<String, Iteration> {
+        let restored = self.watermark.iter().flat_map(|watermark| &watermark.tags);
+        restored.chain(&self.tags).map(|(tag, &k)| (tag.clone(), k)).collect()
+    }
+
+    /// Has the next stretch record a change to the tags, probes or definition.
+    pub(crate) fn note_change(&mut self) {
+        self.watermark.iter_mut().for_each(|watermark| watermark.has_changed = true);
+    }
+
+    fn next_stretch(
+        &self,
+        watermark: &Watermark,
+        state_every: Iteration,
+        begun_at: Index,
+    ) -> Stretch {
+        let (first, start) = (watermark.commits_end, watermark.lineage.start);
+        let last_sequence = self.exclusions.skip(watermark.sequences_end) + MAX_STRETCH_BATCHES;
+        let sequences = watermark.sequences_end..last_sequence.min(self.next_sequence);
+        let record_bytes =
+            self.reading_bytes() + self.definition.model.statistic_words() * size_of::<i128>();
+        let fitting = (MAX_STRETCH_RECORD_BYTES / record_bytes.max(1)).max(1) as u64;
+        let end = (first + fitting.min(MAX_STRETCH_COMMITS)).min(self.committed.unwrap_or(0) + 1);
+        // A commit is archived only with or after every batch that has taken part in it.
+        let is_covered = |k: &Iteration| {
+            let needed = self.history.get(k).map(|record| record.sequences.end);
+            needed.unwrap_or(self.next_sequence) <= sequences.end
+        };
+        let commits = first..(first..end).find(|k| !is_covered(k)).unwrap_or(end);
+        let anchors = self.anchors.iter().filter(|&&k| k == start || k % state_every == 0);
+        let states = anchors.copied().chain(self.pinned().filter(|&k| k < start));
+        let states = BTreeSet::from_iter(states.filter(|k| commits.contains(k)));
+        let parcels = self.parcels_with(&sequences);
+        let batch_bytes: u64 = parcels.map(|it| self.definition.parcel_bytes(it.rows)).sum();
+        let assignments = self.assignments.keys().filter(|(_, it)| sequences.contains(it)).count();
+        let state_bytes = (states.len() + assignments) as u64 * self.definition.state_bytes();
+        let (probes, parts) =
+            (watermark.probes..self.recorders.len(), Parts::for_bytes(batch_bytes + state_bytes));
+        Stretch { begun_at, commits, sequences, probes, states, parts }
+    }
+}
+
+impl Ledger {
+    /// Sets or removes the archive. One archive cannot be exchanged for another in one step.
+    pub(crate) fn set_archive(&mut self, config: Option<ArchiveConfig>) -> Result<(), Error> {
+        if let Some(config) = &config {
+            self.check_archive_change(config)?;
+        } else if self.simulations.values().any(|sim| sim.restoring.is_some()) {
+            let message = "a simulation is being restored; wait for it, or delete it";
+            return Err(Error::Conflict(message.into()));
+        }
+        self.archive.config = config;
+        self.note_catalog_change();
+        for id in Vec::from_iter(self.simulations.keys().copied()) {
+            self.update_watermark(id);
+        }
+        Ok(())
+    }
+
+    fn check_archive_change(&self, config: &ArchiveConfig) -> Result<(), Error> {
+        if config.state_every == 0 || !config.state_every.is_multiple_of(ANCHOR_INTERVAL) {
+            let message = format!("`state_every` must be a multiple of {ANCHOR_INTERVAL}");
+            return Err(Error::Invalid(message));
+        }
+        if let Some(old) = self.archive.config.as_ref().filter(|it| it.location != config.location)
+        {
+            let location = &old.location;
+            return Err(Error::Conflict(format!(
+                "the cluster has the archive {location}; first run `stratus archive unset`"
+            )));
+        }
+        let has_gap = |sim: &&Simulation| {
+            let watermark = sim.watermark.as_ref();
+            watermark.is_some_and(|it| sim.oldest() >= it.commits_end.max(it.lineage.start + 1))
+        };
+        match self
+            .simulations
+            .values()
+            .find(has_gap)
+            .filter(|_| config.mode != ArchiveMode::ReadOnly)
+        {
+            Some(Simulation { name, .. }) => Err(Error::Conflict(format!(
+                "commits of {name:?} have expired while the archive was read-only; run `stratus \
+                 archive unset`, and choose an empty location"
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    /// Gives a simulation the watermark that the configuration calls for.
+    pub(crate) fn update_watermark(&mut self, id: SimId) {
+        let mode = self.archive.config.as_ref().map(|config| config.mode);
+        let is_active = mode.is_some_and(|mode| mode != ArchiveMode::ReadOnly);
+        let epoch = self.epochs.latest().unwrap_or_default();
+        let sim = self.simulations.get_mut(&id).expect("the simulation exists");
+        sim.watermark.take_if(|_| mode.is_none());
+        if is_active && sim.watermark.is_none() && sim.copy_of.is_none() {
+            let folder = format!("{:.100}-{:016x}-{}", sim.name, epoch.0, id.0);
+            let lineage =
+                Lineage { folder, writers: BTreeMap::new(), stretches: 0, start: sim.oldest() };
+            sim.watermark = Some(Watermark::new(lineage, sim.first_commit));
+        }
+        sim.watermark.iter_mut().for_each(|watermark| watermark.is_active = is_active);
+    }
+
+    pub(crate) fn note_catalog_change(&mut self) {
+        if self.archive.config.is_some() {
+            self.archive.changed_at = self.index;
+        }
+    }
+
+    pub(crate) fn apply_archive_step(&mut self, step: ArchiveStep) -> Result<(), Error> {
+        match step {
+            ArchiveStep::CatalogWritten(index) => {
+                self.archive.written_at = self.archive.written_at.max(index);
+            }
+            ArchiveStep::Begin { sim, number } => self.begin_stretch(sim, number)?,
+            ArchiveStep::PartWritten { sim, begun_at, part } => {
+                let pending = self.watermark_at(sim, begun_at)?.and_then(|it| it.pending.as_mut());
+                pending.map(|stretch| stretch.parts.remaining.remove(&part));
+            }
+            ArchiveStep::Finish { sim, begun_at } => {
+                let (written_at, epoch) = (self.archive.written_at, self.epochs.latest());
+                // A manifest that no catalog leads to could not be restored.
+                let listed =
+                    self.watermark_at(sim, begun_at)?.filter(|it| it.listed_at <= written_at);
+                if listed.is_some_and(|it| it.advance() && it.lineage.must_be_counted(epoch)) {
+                    self.note_catalog_change();
+                }
+            }
+            ArchiveStep::Restore(sim, step) => self.apply_restore_step(sim, *step)?,
+        }
+        Ok(())
+    }
+
+    /// A simulation's watermark, if its pending stretch began at this entry.
+    fn watermark_at(
+        &mut self,
+        sim: SimId,
+        begun_at: Index,
+    ) -> Result<Option<&mut Watermark>, Error> {
+        let watermark = self.simulation_mut(sim)?.watermark.as_mut();
+        Ok(watermark.filter(|it| it.pending.as_ref().is_some_and(|it| it.begun_at == begun_at)))
+    }
+
+    fn begin_stretch(&mut self, id: SimId, number: u64) -> Result<(), Error> {
+        let (sim, index) = (self.simulation(id)?, self.index);
+        let is_due = |it: &&Watermark| {
+            it.lineage.stretches == number && it.pending.is_none() && sim.has_unarchived()
+        };
+        let Some((watermark, config)) =
+            sim.watermark.as_ref().filter(is_due).zip(self.archive.writable())
+        else {
+            return Ok(());
+        };
+        let stretch = sim.next_stretch(watermark, config.state_every, index);
+        let epoch = self.epochs.latest().unwrap_or_default();
+        let watermark = self.simulation_mut(id)?.watermark.as_mut().expect("it was just found");
+        (watermark.pending, watermark.has_changed) = (Some(stretch), false);
+        if !watermark.lineage.is_continued_by(epoch) {
+            watermark.lineage.writers.insert(number, epoch);
+            watermark.listed_at = index;
+            self.note_catalog_change();
+        }
+        Ok(())
+    }
+}
+
+impl Watermark {
+    /// A watermark below which there is nothing but the commits before `commits_end`.
+    pub fn new(lineage: Lineage, commits_end: Iteration) -> Watermark {
+        Watermark {
+            lineage,
+            commits_end,
+            sequences_end: 0,
+            probes: 0,
+            has_changed: false,
+            is_active: false,
+            listed_at: Index::default(),
+            tags: BTreeMap::new(),
+            pending: None,
+        }
+    }
+
+    /// Moves past the pending stretch, if all its parts are written. Returns whether it did.
+    fn advance(&mut self) -> bool {
+        let Some(stretch) = self.pending.take_if(|it| it.parts.remaining.is_empty()) else {
+            return false;
+        };
+        self.lineage.stretches += 1;
+        (self.commits_end, self.sequences_end) = (stretch.commits.end, stretch.sequences.end);
+        self.probes = stretch.probes.end;
+        true
+    }
+}

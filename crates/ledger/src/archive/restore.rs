@@ -1,0 +1,268 @@
+//! Simulations that are being restored from the archive.
+//!
+//! Such a simulation begins at an archived anchor. The nodes load that state and the inputs that
+//! follow it, and one node logs the earlier history. Then the simulation runs to the wanted commit.
+//! It refuses reads and changes until every digest on the way has matched the archived one.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use stratus_grid::Block;
+
+use super::{Lineage, Parts, Watermark};
+use crate::data::settings::MAX_RECENT_BATCHES;
+use crate::{
+    Ack, Assignment, CommitRecord, EVERYONE, Error, Fields, Iteration, Ledger, NodeIncarnation,
+    Parcel, ParcelId, ParcelRef, Probe, SimId, Simulation, SimulationFailure,
+};
+
+/// No more history is logged while this many commits are not sealed.
+const MAX_UNSEALED_COMMITS: usize = 8192;
+
+/// What to restore.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Restore {
+    /// Where the simulation's manifests are.
+    pub lineage: Lineage,
+    /// The archived anchor to begin from, and its record.
+    pub anchor: (Iteration, CommitRecord),
+    /// The statistics that the iteration after the anchor reads.
+    pub statistics: Vec<f64>,
+    /// The first commit whose record is restored.
+    pub first_commit: Iteration,
+    /// The commit to run to.
+    pub last: Iteration,
+    /// The stretches whose records have yet to be logged. They are empty if a commit is only to be
+    /// read.
+    pub stretches: std::ops::Range<u64>,
+    /// The batches with lower sequences are restored.
+    pub sequences_end: u64,
+    /// Each probe, with its first iteration.
+    pub probes: Vec<(Probe, Iteration)>,
+    /// What the new simulation is.
+    pub kind: Restored,
+}
+
+/// What a restored simulation is.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Restored {
+    /// The archived simulation itself, which continues from this watermark.
+    Original(Box<Watermark>),
+    /// A temporary copy of an expired commit of this simulation.
+    CopyOf(SimId),
+}
+
+/// The progress of a restore.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Restoring {
+    /// What is being restored.
+    pub restore: Restore,
+    /// The anchor's state and the inputs, divided among the nodes.
+    pub parts: Parts,
+    /// The records of earlier commits have been logged.
+    pub(crate) commits_end: Iteration,
+    /// Whether all is loaded, so that the simulation may run.
+    pub is_loaded: bool,
+}
+
+/// The records of one stretch.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Records {
+    /// The commits, each with its readings.
+    pub commits: Vec<(Iteration, CommitRecord, Bytes)>,
+    /// The batches, with their ids.
+    pub batches: Vec<(String, Ack)>,
+}
+
+/// What a restored parcel holds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Contents {
+    /// The rows of one batch.
+    Rows(Ack),
+    /// A piece of an assignment.
+    Piece(Ack, Fields, Block),
+}
+
+/// A step of a restore.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RestoreStep {
+    /// These nodes have flushed a parcel.
+    AddParcel(Contents, ParcelId, Vec<NodeIncarnation>),
+    /// A part has been loaded.
+    PartLoaded(u32),
+    /// Adds the records of the stretch with this number.
+    AddRecords(u64, Records),
+    /// Starts to run, if all is loaded.
+    Run,
+    /// Every digest has matched.
+    Finish,
+    /// The archive cannot be restored, for this reason.
+    Fail(String),
+}
+
+impl Restore {
+    /// Whether the owner's quota applies. A simulation that existed comes back even if its owner's
+    /// limit has been lowered since, or is smaller in this cluster.
+    pub fn needs_quota(&self) -> bool {
+        matches!(self.kind, Restored::CopyOf(_))
+    }
+}
+
+impl Simulation {
+    /// An error while the simulation is being restored.
+    pub fn check_restored(&self) -> Result<(), Error> {
+        let name = &self.name;
+        match (&self.restoring, &self.failure) {
+            (None, _) => Ok(()),
+            (_, None) => Err(Error::Unavailable(format!("{name:?} is being restored; try again"))),
+            (_, Some(SimulationFailure { message, .. })) => {
+                Err(Error::Conflict(format!("{name:?} could not be restored: {message}")))
+            }
+        }
+    }
+
+    /// Makes a new simulation wait for `restore`.
+    pub(crate) fn begin_restore(&mut self, mut restore: Restore) -> Result<(), Error> {
+        for (probe, first) in std::mem::take(&mut restore.probes) {
+            self.restore_probe(probe, first)?;
+        }
+        (self.first_commit, self.lsm.commits_end) = (restore.first_commit, restore.first_commit);
+        self.base_statistics = std::mem::take(&mut restore.statistics);
+        match &restore.kind {
+            Restored::Original(watermark) => self.watermark = Some(Watermark::clone(watermark)),
+            Restored::CopyOf(original) => self.copy_of = Some(*original),
+        }
+        self.has_bookings = true;
+        // The size of the inputs is not known yet, so a state stands for them.
+        let parts = Parts::for_bytes(2 * self.definition.state_bytes());
+        let commits_end = restore.first_commit;
+        self.restoring =
+            Some(Box::new(Restoring { restore, parts, commits_end, is_loaded: false }));
+        Ok(())
+    }
+
+    /// Whether the simulation has the parcel with these contents.
+    pub fn has_restored(&self, contents: &Contents) -> bool {
+        match contents {
+            Contents::Rows(ack) => self.cohorts.get(&ack.cohort()).is_some_and(|parcel_refs| {
+                parcel_refs.binary_search_by_key(&Some(ack.sequence), |it| it.sequences[0]).is_ok()
+            }),
+            Contents::Piece(ack, _, block) => {
+                let assignment = self.assignments.get(&(ack.first_iteration, ack.sequence));
+                assignment.is_some_and(|it| it.pieces.iter().any(|piece| piece.0 == *block))
+            }
+        }
+    }
+
+    fn add_records(&mut self, number: u64, records: Records) -> Result<(), Error> {
+        let is_sealing_behind = self.is_sealing_behind()
+            || self.history.len() >= MAX_UNSEALED_COMMITS
+            || self.recent_batches.len() >= MAX_RECENT_BATCHES;
+        let is_next =
+            |it: &&mut Box<Restoring>| it.restore.stretches.clone().next() == Some(number);
+        let Some(restoring) = self.restoring.as_mut().filter(is_next) else { return Ok(()) };
+        if is_sealing_behind {
+            return Err(Error::Busy("earlier records have yet to be sealed; try again".into()));
+        }
+        restoring.restore.stretches.start += 1;
+        let anchor = self.base.iteration;
+        for (k, record, readings) in records.commits.into_iter().filter(|it| it.0 <= anchor) {
+            self.history.extend((k < anchor).then_some((k, record)));
+            self.readings.extend((!readings.is_empty()).then_some((k, readings)));
+            restoring.commits_end = k + 1;
+        }
+        for (id, ack) in records.batches {
+            self.next_sequence = ack.sequence + 1;
+            self.recent_batches.insert(id, ack);
+        }
+        self.count_batches();
+        Ok(())
+    }
+}
+
+impl Ledger {
+    /// Deletes the temporary copies of `original` whose owners are not among its readers any more.
+    /// An administrator's client recalls its copy again.
+    pub(crate) fn delete_unreadable_copies(&mut self, original: SimId) {
+        let may_read = |user: &String| {
+            self.simulations.get(&original).is_some_and(|Simulation { definition, .. }| {
+                definition.owner == *user
+                    || definition.readers.iter().any(|it| it == user || it == EVERYONE)
+            })
+        };
+        let copies = self.simulations.values().filter(|sim| sim.copy_of == Some(original));
+        let unreadable = copies.filter(|copy| !may_read(&copy.definition.owner));
+        for copy in Vec::from_iter(unreadable.map(|copy| copy.id)) {
+            self.delete(copy);
+        }
+    }
+
+    pub(super) fn apply_restore_step(&mut self, id: SimId, step: RestoreStep) -> Result<(), Error> {
+        let sim = self.simulation_mut(id)?;
+        let Some(restoring) = &mut sim.restoring else { return Ok(()) };
+        let Restore { last, sequences_end, .. } = restoring.restore;
+        match step {
+            RestoreStep::AddParcel(contents, parcel, acked_by) if !restoring.is_loaded => {
+                self.add_restored_parcel(id, contents, parcel, &acked_by)?;
+            }
+            RestoreStep::PartLoaded(part) => drop(restoring.parts.remaining.remove(&part)),
+            RestoreStep::AddRecords(number, records) => sim.add_records(number, records)?,
+            RestoreStep::Run
+                if restoring.parts.remaining.is_empty()
+                    && restoring.restore.stretches.is_empty() =>
+            {
+                (restoring.is_loaded, sim.until, sim.next_sequence) = (true, last, sequences_end);
+                sim.count_batches();
+            }
+            RestoreStep::Finish if sim.committed == Some(last) => sim.restoring = None,
+            RestoreStep::Fail(message) => {
+                let iteration = sim.committed.unwrap_or(sim.base.iteration) + 1;
+                sim.failure.get_or_insert(SimulationFailure { iteration, message });
+            }
+            RestoreStep::AddParcel(..) | RestoreStep::Run | RestoreStep::Finish => {}
+        }
+        Ok(())
+    }
+
+    fn add_restored_parcel(
+        &mut self,
+        id: SimId,
+        contents: Contents,
+        parcel: ParcelId,
+        acked_by: &[NodeIncarnation],
+    ) -> Result<(), Error> {
+        let sim = self.simulation(id)?;
+        if sim.has_restored(&contents) {
+            return Ok(());
+        }
+        let (holders, definition) = (self.upload_holders(parcel, acked_by)?, &sim.definition);
+        let (rows, bytes) = match &contents {
+            Contents::Rows(ack) => (ack.rows.into(), definition.parcel_bytes(ack.rows.into())),
+            Contents::Piece(_, fields, block) => {
+                let cells = definition.grid.region(*block).volume() as u64;
+                (cells, fields.piece_bytes(definition, *block))
+            }
+        };
+        self.check_space(bytes)?;
+        self.upload_bytes += bytes;
+        self.parcels.insert(parcel, Parcel { holders, rows, bytes });
+        let sim = self.simulation_mut(id)?;
+        // Parcels arrive in any order, and the lists must be sorted.
+        match contents {
+            Contents::Rows(ack) => {
+                let (parcel_refs, sequence) =
+                    (sim.cohorts.entry(ack.cohort()).or_default(), Some(ack.sequence));
+                let place = parcel_refs.partition_point(|it| it.sequences[0] < sequence);
+                parcel_refs.insert(place, ParcelRef { parcel, sequences: vec![sequence], rows });
+            }
+            Contents::Piece(ack, fields, block) => {
+                let entry = sim.assignments.entry((ack.first_iteration, ack.sequence));
+                let empty = || Arc::new(Assignment { fields, pieces: Vec::new() });
+                let pieces = &mut Arc::make_mut(entry.or_insert_with(empty)).pieces;
+                pieces.insert(pieces.partition_point(|it| it.0 < block), (block, parcel));
+            }
+        }
+        Ok(())
+    }
+}

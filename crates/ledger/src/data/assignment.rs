@@ -1,0 +1,268 @@
+//! Assignments: new values for some fields of every cell.
+//!
+//! An assignment is a batch of cells. It has an id, a sequence and a first iteration, and that
+//! iteration reads the previous commit with the assigned fields replaced. The commit itself never
+//! changes. Each piece of an assignment is a parcel, so it is repaired and drained like any other.
+//!
+//! The pieces arrive in many requests, and collect in a *draft*. A client that has sent some pieces
+//! confirms them by their digest, so pieces that are left from an abandoned attempt are never mixed
+//! in. The entry that confirms the last piece adds the assignment.
+
+use std::collections::BTreeMap;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use stratus_grid::{Block, Digest};
+use twox_hash::XxHash3_64;
+
+use super::footprint::{Footprint, PAGE_BYTES};
+use super::settings::MAX_DRAFTS;
+use crate::{
+    Ack, Booking, Definition, Error, Index, Iteration, Ledger, NodeIncarnation, Parcel, ParcelId,
+    SimId, Simulation,
+};
+
+/// Some fields of the state, as ascending ranges of a cell's bytes. A piece of an assignment has
+/// only these bytes of each cell.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fields(pub Vec<Range<usize>>);
+
+/// New values for some fields of every cell.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Assignment {
+    /// The fields.
+    pub fields: Fields,
+    /// Blocks that tile the grid, in key order, each with the parcel that holds its cells.
+    pub pieces: Vec<(Block, ParcelId)>,
+}
+
+/// The pieces that have arrived of an assignment that is not complete.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Draft {
+    fields: Fields,
+    pieces: BTreeMap<Block, DraftPiece>,
+    changed_at: Index,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct DraftPiece {
+    parcel: ParcelId,
+    digest: Digest,
+    is_confirmed: bool,
+}
+
+/// Names an assignment in a request.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DraftId {
+    /// The simulation.
+    pub sim: SimId,
+    /// The assignment's id, which no batch of the simulation may have.
+    pub id: String,
+    /// The fields.
+    pub fields: Fields,
+}
+
+/// A piece that has been stored, and is to be recorded in the ledger.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NewPiece {
+    /// The piece's cells.
+    pub block: Block,
+    /// The digest of the piece's values.
+    pub digest: Digest,
+    /// The parcel that holds the piece.
+    pub parcel: ParcelId,
+    /// The nodes that have flushed the parcel.
+    pub acked_by: Vec<NodeIncarnation>,
+}
+
+/// A client's statement of which pieces it has sent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Confirmation {
+    /// The first and the last piece.
+    pub blocks: RangeInclusive<Block>,
+    /// The sum of the pieces' digests.
+    pub digest: Digest,
+    /// The iteration that is to read the new values, or `None` for the first that has not started.
+    pub at: Option<Iteration>,
+}
+
+impl Fields {
+    /// The size of the assigned fields of one cell.
+    pub fn bytes(&self) -> usize {
+        self.0.iter().map(Range::len).sum()
+    }
+
+    /// An error unless the ranges are in order, and are whole words of a cell of `definition`.
+    pub fn check(&self, definition: &Definition) -> Result<(), Error> {
+        let is_words = |it: &Range<usize>| !it.is_empty() && (it.start | it.end).is_multiple_of(4);
+        let is_valid = self.0.iter().all(is_words)
+            && self.0.is_sorted_by(|a, b| a.end <= b.start)
+            && self.0.last().is_some_and(|it| it.end <= definition.model.state.bytes());
+        is_valid.then_some(()).ok_or(Error::Invalid("these are not fields of the state".into()))
+    }
+
+    /// The fingerprint of an assignment to these fields, whose pieces' digests add up to `digest`.
+    pub fn fingerprint(&self, digest: Digest) -> u64 {
+        let encoded = postcard::to_stdvec(self).expect("ranges can be encoded");
+        XxHash3_64::oneshot_with_seed(digest.0, &encoded)
+    }
+
+    /// The disk that one copy of a piece takes.
+    pub(crate) fn piece_bytes(&self, definition: &Definition, block: Block) -> u64 {
+        (definition.grid.region(block).volume() * self.bytes()) as u64 + PAGE_BYTES
+    }
+}
+
+impl Confirmation {
+    /// An assignment takes part in one iteration.
+    pub fn booking(&self) -> Booking {
+        Booking { at: self.at, lifetime: Some(1) }
+    }
+}
+
+impl Simulation {
+    /// The assignments that `iteration` reads, in the order in which they are applied.
+    pub fn assigned(&self, iteration: Iteration) -> Vec<Arc<Assignment>> {
+        let assignments = self.assignments.range((iteration, 0)..=(iteration, u64::MAX));
+        assignments.map(|(_, assignment)| assignment.clone()).collect()
+    }
+
+    /// The pieces of the simulation's assignments and drafts, each with the disk that a copy takes.
+    pub(crate) fn assigned_parcels(&self) -> impl Iterator<Item = (ParcelId, u64)> {
+        let kept = self.assignments.values().flat_map(|assignment| {
+            assignment.pieces.iter().map(|&(block, parcel)| (&assignment.fields, block, parcel))
+        });
+        let drafted = self.drafts.values().flat_map(|draft| {
+            draft.pieces.iter().map(|(&block, piece)| (&draft.fields, block, piece.parcel))
+        });
+        let all = kept.chain(drafted);
+        all.map(|(fields, block, parcel)| (parcel, fields.piece_bytes(&self.definition, block)))
+    }
+}
+
+impl Ledger {
+    /// An error unless a simulation can take this piece.
+    pub fn check_piece(&self, to: &DraftId, block: Block, digest: Digest) -> Result<(), Error> {
+        let sim = self.simulation(to.sim)?;
+        sim.check_restored().and(sim.check_running()).and(self.check_durability())?;
+        let differs = |draft: &Draft| match draft.fields == to.fields {
+            true => {
+                draft.pieces.get(&block).is_some_and(|it| it.is_confirmed && it.digest != digest)
+            }
+            false => draft.pieces.values().any(|it| it.is_confirmed),
+        };
+        if sim.drafts.get(&to.id).is_some_and(differs) {
+            return Err(Error::Conflict(format!(
+                "a part of the assignment {:?} was first sent with other values; give this one an \
+                 id of its own",
+                to.id
+            )));
+        }
+        let bytes = to.fields.piece_bytes(&sim.definition, block);
+        self.check_quota(&sim.definition, Footprint::of_piece(bytes))?;
+        self.check_space(bytes)
+    }
+
+    /// Adds a piece to a draft, in place of any piece that the draft has for the same block.
+    pub(crate) fn add_piece(&mut self, to: DraftId, piece: NewPiece) -> Result<(), Error> {
+        let (NewPiece { block, digest, parcel, acked_by }, sim) = (piece, self.simulation(to.sim)?);
+        if sim.recent_batches.contains_key(&to.id) || self.parcels.contains_key(&parcel) {
+            return Ok(());
+        }
+        self.check_piece(&to, block, digest)?;
+        let holders = self.upload_holders(parcel, &acked_by)?;
+        let bytes = to.fields.piece_bytes(&sim.definition, block);
+        let rows = sim.definition.grid.region(block).volume() as u64;
+        let displaced = match sim.drafts.get(&to.id) {
+            Some(draft) => (draft.fields != to.fields).then_some(&to.id),
+            None if sim.drafts.len() < MAX_DRAFTS => None,
+            None => sim.drafts.iter().min_by_key(|(_, draft)| draft.changed_at).map(|(id, _)| id),
+        };
+        if let Some(id) = displaced.cloned() {
+            self.discard_draft(to.sim, &id)?;
+        }
+        self.upload_bytes += bytes;
+        self.parcels.insert(parcel, Parcel { holders, rows, bytes });
+        let (changed_at, sim) = (self.index, self.simulation_mut(to.sim)?);
+        let new = Draft { fields: to.fields, pieces: BTreeMap::new(), changed_at };
+        let draft = sim.drafts.entry(to.id).or_insert(new);
+        draft.changed_at = changed_at;
+        let is_confirmed = draft.pieces.get(&block).is_some_and(|it| it.is_confirmed);
+        match draft.pieces.insert(block, DraftPiece { parcel, digest, is_confirmed }) {
+            Some(old) => self.drop_parcel(old.parcel),
+            None => sim.batch_footprint = sim.batch_footprint.plus(Footprint::of_piece(bytes)),
+        }
+        Ok(())
+    }
+
+    /// Confirms some pieces of a draft. If all are then confirmed, it adds the assignment.
+    pub(crate) fn confirm_pieces(
+        &mut self,
+        of: DraftId,
+        confirmation: &Confirmation,
+        checked_below: u64,
+    ) -> Result<(), Error> {
+        let sim = self.simulation(of.sim)?;
+        if sim.recent_batches.contains_key(&of.id) {
+            return self.discard_draft(of.sim, &of.id);
+        }
+        sim.check_new_id(checked_below)?;
+        let cohort = sim.cohort_for(confirmation.booking())?;
+        self.check_draft(sim, &of, confirmation)?;
+        let sim = self.simulation_mut(of.sim)?;
+        let pieces = &mut sim.drafts.get_mut(&of.id).expect("the draft was checked").pieces;
+        pieces.range_mut(confirmation.blocks.clone()).for_each(|(_, it)| it.is_confirmed = true);
+        let confirmed = pieces.iter().filter(|(_, it)| it.is_confirmed).map(|(&block, _)| block);
+        if !sim.definition.grid.is_tiled_by(confirmed) || pieces.values().any(|it| !it.is_confirmed)
+        {
+            return Ok(());
+        }
+        let Draft { fields, pieces, .. } = sim.drafts.remove(&of.id).expect("it was just found");
+        let ack = Ack {
+            sequence: sim.next_sequence,
+            first_iteration: cohort.first,
+            lifetime: cohort.lifetime,
+            is_assignment: true,
+            rows: 0,
+            dropped: 0,
+            fingerprint: fields.fingerprint(pieces.values().map(|it| it.digest).sum()),
+        };
+        let pieces = pieces.into_iter().map(|(block, piece)| (block, piece.parcel)).collect();
+        sim.assignments.insert((cohort.first, ack.sequence), Assignment { fields, pieces }.into());
+        sim.record_ack(of.id, ack);
+        sim.count_batches();
+        Ok(())
+    }
+
+    /// An error unless the draft has the pieces that the client sent, and no piece lacks a copy.
+    fn check_draft(
+        &self,
+        sim: &Simulation,
+        of: &DraftId,
+        sent: &Confirmation,
+    ) -> Result<(), Error> {
+        let is_as_sent = |draft: &&Draft| {
+            let digests = || draft.pieces.range(sent.blocks.clone()).map(|(_, it)| it.digest);
+            !sent.blocks.is_empty() && draft.fields == of.fields && sent.digest == digests().sum()
+        };
+        let Some(draft) = sim.drafts.get(&of.id).filter(is_as_sent) else {
+            return Err(Error::NotFound(format!(
+                "the cluster does not have these pieces of the assignment {:?}; send them again",
+                of.id
+            )));
+        };
+        draft.pieces.values().try_for_each(|it| {
+            self.check_copies(&self.non_draining(&self.parcels[&it.parcel].holders))
+        })
+    }
+
+    /// Drops a draft, if it exists.
+    pub(crate) fn discard_draft(&mut self, sim: SimId, id: &str) -> Result<(), Error> {
+        let sim = self.simulation_mut(sim)?;
+        let Some(draft) = sim.drafts.remove(id) else { return Ok(()) };
+        sim.count_batches();
+        draft.pieces.values().for_each(|piece| self.drop_parcel(piece.parcel));
+        Ok(())
+    }
+}

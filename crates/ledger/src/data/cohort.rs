@@ -1,0 +1,121 @@
+//! The iterations in which a batch takes part.
+//!
+//! A batch begins in the first iteration that has not started, or in a later one that its sender
+//! has booked. It stays for the model's lifetime, or for a lifetime of its own.
+
+use std::iter::successors;
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Ack, Definition, Error, Iteration, ParcelRef, Simulation};
+
+/// The highest first iteration and the longest lifetime that can be booked.
+const MAX_BOOKED: u64 = 1 << 48;
+
+/// Identifies the batches that begin together and end together. Cohorts of one lifetime are
+/// adjacent in this order, so those that are live in an iteration are a range for each lifetime.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Cohort {
+    /// The batches' own lifetime, or `None` for the model's.
+    pub lifetime: Option<u64>,
+    /// The batches' first iteration.
+    pub first: Iteration,
+}
+
+/// The iterations that a sender asks for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Booking {
+    /// The first iteration, or `None` for the first that has not started.
+    pub at: Option<Iteration>,
+    /// The number of iterations, or `None` for the model's lifetime.
+    pub lifetime: Option<u64>,
+}
+
+impl Booking {
+    /// An error if a number is out of range.
+    pub fn check(self) -> Result<(), Error> {
+        let is_valid = |it: Option<u64>| it.is_none_or(|it| (1..=MAX_BOOKED).contains(&it));
+        match is_valid(self.at) && is_valid(self.lifetime) {
+            true => Ok(()),
+            false => Err(Error::Invalid("`at` and `lifetime` must be between 1 and 2^48".into())),
+        }
+    }
+
+    /// Whether the batch that has this acknowledgment fulfils the booking.
+    pub fn is_met_by(self, ack: &Ack) -> bool {
+        self.at.is_none_or(|at| at == ack.first_iteration) && self.lifetime == ack.lifetime
+    }
+}
+
+impl Ack {
+    /// The batch's cohort.
+    pub fn cohort(&self) -> Cohort {
+        Cohort { lifetime: self.lifetime, first: self.first_iteration }
+    }
+}
+
+impl Definition {
+    /// The last iteration in which a cohort takes part.
+    pub fn last_iteration(&self, Cohort { lifetime, first }: Cohort) -> Iteration {
+        let lifetime = lifetime.or(self.model.lifetime);
+        lifetime.map_or(Iteration::MAX, |lifetime| (first - 1).saturating_add(lifetime))
+    }
+
+    /// The earliest first iteration of a batch that has this `lifetime` of its own, and takes part
+    /// in `iteration`.
+    pub(crate) fn earliest_live(&self, lifetime: Option<u64>, iteration: Iteration) -> Iteration {
+        lifetime.or(self.model.lifetime).map_or(0, |it| iteration.saturating_sub(it)) + 1
+    }
+}
+
+impl Simulation {
+    /// The cohort that a batch would join now. It is an error if the booked iteration has started,
+    /// because that iteration's batches are fixed.
+    pub fn cohort_for(&self, Booking { at, lifetime }: Booking) -> Result<Cohort, Error> {
+        let next = self.started + 1;
+        match at.unwrap_or(next) {
+            first if first >= next => Ok(Cohort { lifetime, first }),
+            first => Err(Error::Conflict(format!(
+                "iteration {first} of {:?} has already started, so nothing was taken; the earliest \
+                 that can be booked is {next}. To change the past, fork an earlier commit",
+                self.name
+            ))),
+        }
+    }
+
+    /// The cohorts that take part in `iteration`, with their batches.
+    pub fn live(&self, iteration: Iteration) -> impl Iterator<Item = (Cohort, &[ParcelRef])> {
+        self.live_within(iteration..=iteration)
+    }
+
+    /// The cohorts that take part in any of `iterations`, with their batches.
+    pub fn live_within(
+        &self,
+        iterations: RangeInclusive<Iteration>,
+    ) -> impl Iterator<Item = (Cohort, &[ParcelRef])> {
+        let (start, end) = iterations.into_inner();
+        self.lifetimes().flat_map(move |lifetime| {
+            let first = self.definition.earliest_live(lifetime, start);
+            let cohorts = self.cohorts.range(Cohort { lifetime, first }..);
+            let live =
+                cohorts.take_while(move |(it, _)| it.lifetime == lifetime && it.first <= end);
+            live.map(|(&cohort, parcel_refs)| (cohort, parcel_refs.as_slice()))
+        })
+    }
+
+    /// The parcels of the batches that begin in iteration `first`.
+    pub fn beginning(&self, first: Iteration) -> impl Iterator<Item = &ParcelRef> {
+        let cohort = move |lifetime| self.cohorts.get(&Cohort { lifetime, first });
+        self.lifetimes().filter_map(cohort).flatten()
+    }
+
+    /// The distinct lifetimes of the kept cohorts.
+    fn lifetimes(&self) -> impl Iterator<Item = Option<u64>> {
+        let from = |lifetime| {
+            let mut cohorts = self.cohorts.range(Cohort { lifetime, first: 0 }..);
+            cohorts.next().map(|(cohort, _)| cohort.lifetime)
+        };
+        successors(from(None), move |lifetime| from(Some(lifetime.unwrap_or(0).checked_add(1)?)))
+    }
+}

@@ -1,0 +1,164 @@
+//! Rebuilds a ledger from the nodes that are left after a majority of the voters is lost.
+//!
+//! The rescued ledger may lack the last entries of the old history, which are its *abandoned tail*.
+//! The survivors' disks can have records that the tail made. So a rescue skips every index,
+//! incarnation and simulation id that the tail can have used. Iterations cannot be skipped, so the
+//! ledger records which blocks from before the rescue are not to be trusted.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use stratus_grid::Block;
+
+use crate::{
+    DiskId, Entry, Incarnation, Index, Iteration, Ledger, Log, Member, Name, NodeHealth, ParcelId,
+    SimId, Simulation,
+};
+
+/// More entries, joins or simulations than any abandoned tail has.
+const SKIPPED_IDS: u64 = 1 << 32;
+
+/// The blocks of `sim` from iteration `from` on, if they were stored before the index `rescued_at`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct AbandonedBlocks {
+    sim: SimId,
+    from: Iteration,
+    rescued_at: Index,
+    /// The pieces of an unfinished initial state that the rescued ledger lists. They are kept.
+    loaded: BTreeSet<Block>,
+}
+
+/// The newest ledger that one node can supply.
+pub struct Salvage {
+    /// The ledger, with any entries at its end that are not known to be committed.
+    pub ledger: Ledger,
+    /// The index up to which the ledger is known to be committed.
+    pub committed: Index,
+}
+
+/// What the holders in a ledger have of one simulation.
+#[derive(Debug, Serialize)]
+pub struct Remains {
+    /// The simulation's name.
+    pub name: String,
+    /// The newest commit that the ledger records.
+    pub committed: Option<Iteration>,
+    /// How many batches the ledger records.
+    pub batches: u64,
+    /// The number of blocks of the newest commit, or else of the initial state, with no holder.
+    pub lost_blocks: usize,
+    /// The newest commit whose every block has a holder. Later commits are recomputed from it.
+    pub newest_whole: Option<Iteration>,
+    /// The tags whose commits have a block with no holder.
+    pub damaged_tags: Vec<String>,
+    /// The kept batches with a part that has no holder: their ids, or else `#` and their sequences.
+    pub lost_batches: Vec<String>,
+    /// Whether a page of the model's module has no holder.
+    pub is_model_lost: bool,
+}
+
+impl Salvage {
+    /// A replica, which has only committed entries.
+    pub fn of_replica(ledger: Ledger) -> Salvage {
+        Salvage { committed: ledger.index, ledger }
+    }
+
+    /// A voter's snapshot and the entries after it. An entry proves that the log was committed up
+    /// to its basis. The remaining entries are kept too: a leader made them on the committed
+    /// ledger, and a client may have been told of them.
+    pub fn of_voter(snapshot: Option<Bytes>, entries: Vec<Bytes>) -> Option<Salvage> {
+        let log = snapshot.map_or(Ok(Log::default()), |bytes| Log::restore(&bytes)).ok()?;
+        let Salvage { mut ledger, mut committed } = Salvage::of_replica(log.ledger().clone());
+        for bytes in entries {
+            let entry = Entry::decode(&bytes).filter(|entry| ledger.matches(entry))?;
+            committed = committed.max(entry.basis);
+            ledger.apply(entry);
+        }
+        Some(Salvage { ledger, committed })
+    }
+
+    /// The salvage with the highest rank has every entry that any other knows to be committed.
+    pub fn rank(&self) -> (Index, Index) {
+        (self.committed, self.ledger.index)
+    }
+}
+
+impl Ledger {
+    /// Makes the first ledger of a rescued cluster, whose members are those with these disks.
+    pub fn rescue(&mut self, survivors: &BTreeSet<DiskId>) {
+        self.index.0 += SKIPPED_IDS;
+        self.last_incarnation.0 += SKIPPED_IDS;
+        self.last_sim.0 += SKIPPED_IDS;
+        self.voters.clear();
+        let stored = BTreeSet::from_iter(self.checkpoints.keys().map(|state| state.sim));
+        self.abandoned_blocks.retain(|blocks| stored.contains(&blocks.sim));
+        let loaded = |sim: &Simulation| {
+            let loading = self.checkpoints.get(&sim.base).filter(|_| sim.committed.is_none());
+            let pieces =
+                loading.into_iter().flat_map(|it| it.plan().blocks().zip(it.all_holders()));
+            pieces.filter(|(_, holders)| !holders.is_empty()).map(|(block, _)| block).collect()
+        };
+        self.abandoned_blocks.extend(self.simulations.values().map(|sim| AbandonedBlocks {
+            sim: sim.id,
+            from: sim.committed.map_or(sim.base.iteration, |committed| committed + 1),
+            rescued_at: self.index,
+            loaded: loaded(sim),
+        }));
+        let lost = self.members.iter().filter(|member| !survivors.contains(&member.disk));
+        for node in Vec::from_iter(lost.map(|member| member.id)) {
+            self.set_health(node, NodeHealth::Gone);
+        }
+        self.settle();
+    }
+
+    /// Whether a rescue left several members, and no second node has joined since. The founder may
+    /// then have been given up by a later rescue, which made another cluster of the others.
+    pub fn awaits_survivors(&self) -> bool {
+        let rescues_before = |incarnation: Incarnation| incarnation.0 / SKIPPED_IDS;
+        let has_joined =
+            |it: &&Member| rescues_before(it.incarnation) == rescues_before(self.last_incarnation);
+        let joined = self.members.iter().filter(has_joined).count();
+        joined < 2 && joined < self.members.iter().count()
+    }
+
+    /// Whether a record that a node stored at the index `stored_at` may be from an abandoned tail.
+    pub fn is_abandoned(&self, name: Name, stored_at: Index) -> bool {
+        let Name::Block(id) = name else { return false };
+        self.abandoned_blocks.iter().any(|it| {
+            let is_loaded = id.iteration == it.from && it.loaded.contains(&id.block);
+            it.sim == id.sim && it.from <= id.iteration && stored_at < it.rescued_at && !is_loaded
+        })
+    }
+
+    /// What the listed holders have of `sim`.
+    pub fn remains(&self, sim: &Simulation) -> Remains {
+        let lost_blocks = |iteration| {
+            let checkpoint = self.checkpoints.get(&sim.state(iteration))?;
+            Some(checkpoint.all_holders().filter(|holders| holders.is_empty()).count())
+        };
+        let is_whole = |iteration: &Iteration| lost_blocks(*iteration) == Some(0);
+        let is_lost = |id: ParcelId| self.holders(Name::Parcel(id)).is_empty();
+        let parcels = sim.cohorts.values().flatten().filter(|it| is_lost(it.parcel));
+        let mut lost = BTreeSet::from_iter(parcels.flat_map(|it| it.sequences.iter().flatten()));
+        for ((_, sequence), assignment) in &sim.assignments {
+            lost.extend(assignment.pieces.iter().any(|&(_, id)| is_lost(id)).then_some(sequence));
+        }
+        let batch_name = |&sequence: &u64| {
+            let recent = sim.recent_batches.iter().find(|(_, ack)| ack.sequence == sequence);
+            recent.map_or_else(|| format!("#{sequence}"), |(id, _)| id.clone())
+        };
+        let damaged_tags = sim.tags.iter().filter(|(_, iteration)| !is_whole(iteration));
+        let module = &self.files[&sim.module_file];
+        Remains {
+            name: sim.name.clone(),
+            committed: sim.committed,
+            batches: sim.next_sequence,
+            lost_blocks: lost_blocks(sim.committed.unwrap_or(sim.base.iteration)).unwrap_or(0),
+            newest_whole: sim.committed.and_then(|newest| (sim.oldest()..=newest).rfind(is_whole)),
+            damaged_tags: damaged_tags.map(|(tag, _)| tag.clone()).collect(),
+            lost_batches: lost.into_iter().map(batch_name).collect(),
+            is_model_lost: (0..module.pages).any(|page| module.holders_of(page).is_empty()),
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! The statistics that a model reads from the commit before, and the rule that stops a run on them.
+//!
+//! Both make an iteration depend on the commit before it, so such a simulation opens one new
+//! iteration at a time. The commit's entry also opens and starts the next iteration, and carries
+//! the statistics to every node. Recomputation reads them from the history, and never waits.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Iteration, Ledger, SimId, Simulation, Summary};
+
+/// Stops a run at the first commit in which a statistic is below a threshold.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StopRule {
+    /// The statistic's position among the model's statistics.
+    pub statistic: usize,
+    /// The threshold.
+    pub below: f64,
+}
+
+impl Simulation {
+    /// The statistics that the steps of `iteration` read. The iteration before it must be a kept
+    /// commit, unless the model reads none.
+    pub fn statistics_before(&self, iteration: Iteration) -> Vec<f64> {
+        match self.definition.model.reads_statistics {
+            true => self.statistics_at(iteration - 1),
+            false => Vec::new(),
+        }
+    }
+
+    /// The statistics of a kept commit, as the iteration after it would read them.
+    pub fn statistics_at(&self, commit: Iteration) -> Vec<f64> {
+        match commit == self.base.iteration {
+            true => self.base_statistics.clone(),
+            false => {
+                self.definition.model.statistic_values(&self.history[&commit].summary.statistics)
+            }
+        }
+    }
+
+    /// Gives a new fork its parent's statistics, by name. Those that the parent lacks are zero.
+    pub(crate) fn inherit_statistics(&mut self, parent: &Simulation) {
+        let values = parent.statistics_at(self.base.iteration);
+        let named = || parent.definition.model.statistics.iter().zip(&values);
+        let inherited = self.definition.model.statistics.iter().map(|own| {
+            named().find(|(it, _)| it.name == own.name).map_or(0.0, |(_, &value)| value)
+        });
+        self.base_statistics = inherited.collect();
+    }
+
+    /// The last iteration that may be open while `committed` is the newest commit.
+    pub fn last_to_open(&self, committed: Iteration) -> Iteration {
+        let is_sequential = self.definition.model.reads_statistics || self.stop_rule.is_some();
+        match () {
+            () if self.is_sealing_behind() => committed,
+            () if is_sequential => committed + 1,
+            () => Iteration::MAX,
+        }
+    }
+
+    /// Whether a commit with this summary meets the simulation's stop rule.
+    pub(crate) fn stops_at(&self, summary: &Summary) -> bool {
+        self.stop_rule.is_some_and(|rule| {
+            let values = self.definition.model.statistic_values(&summary.statistics);
+            values.get(rule.statistic).is_some_and(|&value| value < rule.below)
+        })
+    }
+
+    /// Ends the run at the newest commit if that commit meets the stop rule.
+    pub(crate) fn apply_stop_rule(&mut self, newest: Iteration) {
+        self.met_rule = self.met_rule.filter(|_| !self.has_input(newest));
+        if self.stops_at(&self.history[&newest].summary) {
+            (self.until, self.stopped_at, self.met_rule) = (newest, Some(newest), self.stop_rule);
+        }
+        self.stop_rule.take_if(|_| newest >= self.until);
+    }
+
+    /// Whether a batch or an assignment enters in `iteration`.
+    fn has_input(&self, iteration: Iteration) -> bool {
+        self.beginning(iteration).next().is_some() || !self.assigned(iteration).is_empty()
+    }
+
+    /// Whether any input enters in the iterations that follow `commit` directly.
+    fn has_new_input(&self, commit: Iteration) -> bool {
+        (commit + 1..=self.started + 1).any(|iteration| self.has_input(iteration))
+    }
+}
+
+impl Ledger {
+    /// Runs up to `until`, or to the first commit that meets `rule`. The newest commit counts too
+    /// unless new input follows it. A rule that has been met is not run again without new input.
+    ///
+    /// Returns the first commit that counts. The caller finds its result in the history from there,
+    /// because other callers can change `stopped_at` before it looks.
+    pub(crate) fn run_with_stop(
+        &mut self,
+        id: SimId,
+        until: Iteration,
+        rule: StopRule,
+    ) -> Result<Iteration, Error> {
+        let sim = self.simulation(id)?;
+        if rule.statistic >= sim.definition.model.statistics.len() || rule.below.is_nan() {
+            return Err(Error::Invalid("a stop rule needs a statistic and a threshold".into()));
+        }
+        let newest = sim.committed.unwrap_or(0);
+        // The first commit has statistics only if it was restored.
+        let record = sim.history.get(&newest).filter(|it| !it.summary.statistics.is_empty());
+        let newest_counts = record.is_some() && !sim.has_new_input(newest);
+        let is_repeated = newest_counts && sim.met_rule == Some(rule);
+        if let Some(stop) = sim.stopped_at.filter(|&stop| is_repeated && stop <= until) {
+            return Ok(stop);
+        }
+        if until < newest {
+            return Err(Error::Conflict(format!(
+                "{:?} is already at iteration {newest}, so a rule cannot stop it by {until}; its \
+                 history has the statistics of earlier commits",
+                sim.name
+            )));
+        }
+        // Otherwise the rule would end somebody else's run, at a commit that depends on timing.
+        if newest < sim.until.min(until) && sim.stop_rule != Some(rule) && sim.failure.is_none() {
+            return Err(Error::Conflict(format!(
+                "{:?} is already running to iteration {} without this stop rule; wait for that run \
+                 or cancel it",
+                sim.name, sim.until
+            )));
+        }
+        self.run_until(id, until)?;
+        let sim = self.simulation_mut(id)?;
+        (sim.stopped_at, sim.met_rule) = (None, None);
+        if newest == until {
+            return Ok(until);
+        }
+        sim.stop_rule = Some(rule);
+        if !newest_counts {
+            return Ok(newest + 1);
+        }
+        sim.apply_stop_rule(newest);
+        Ok(newest)
+    }
+}

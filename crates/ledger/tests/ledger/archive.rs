@@ -1,0 +1,87 @@
+//! The stretches of an archive, and what their watermark holds back.
+
+use stratus_ledger::{ArchiveConfig, ArchiveMode, ArchiveStep, Command, Error, Stretch, Watermark};
+
+use crate::age::Forecast;
+
+impl Forecast {
+    fn set_archive(&mut self, location: &str, mode: ArchiveMode) -> Result<(), Error> {
+        let config = ArchiveConfig { location: location.into(), state_every: 50, mode };
+        self.cluster.command(Command::SetArchive(Some(config))).map(drop)
+    }
+
+    fn watermark(&self) -> &Watermark {
+        self.simulation().watermark.as_ref().unwrap()
+    }
+
+    fn step(&mut self, step: ArchiveStep) {
+        self.cluster.command(Command::Archive(step)).unwrap();
+    }
+
+    fn begin(&mut self) -> Stretch {
+        self.step(ArchiveStep::Begin { sim: self.sim, number: self.watermark().lineage.stretches });
+        self.watermark().pending.clone().unwrap()
+    }
+
+    fn write_catalog(&mut self) {
+        self.step(ArchiveStep::CatalogWritten(self.cluster.ledger().index));
+    }
+
+    fn write(&mut self, Stretch { begun_at, parts, .. }: &Stretch) {
+        let (sim, begun_at) = (self.sim, *begun_at);
+        (0..parts.count)
+            .for_each(|part| self.step(ArchiveStep::PartWritten { sim, begun_at, part }));
+        self.step(ArchiveStep::Finish { sim, begun_at });
+    }
+}
+
+fn archived_forecast() -> Forecast {
+    let mut forecast = Forecast::new(100);
+    forecast.set_archive("/a", ArchiveMode::Writing).unwrap();
+    forecast
+}
+
+#[test]
+fn a_commit_is_not_archived_before_all_its_batches() {
+    let mut forecast = archived_forecast();
+    forecast.cycle(2500);
+    let first = forecast.begin();
+    assert_eq!((first.commits.clone(), first.sequences.clone()), (0..1, 0..2000));
+    forecast.write_catalog();
+    forecast.write(&first);
+    let second = forecast.begin();
+    assert_eq!((second.commits, second.sequences), (1..51, 2000..2500));
+}
+
+#[test]
+fn a_stretch_counts_only_when_a_catalog_leads_to_it() {
+    let mut forecast = archived_forecast();
+    (0..4).for_each(|_| forecast.cycle(1));
+    forecast.write_catalog();
+    let stretch = forecast.begin();
+    forecast.write(&stretch);
+    assert_eq!(forecast.simulation().oldest(), 0);
+    forecast.write_catalog();
+    forecast.write(&stretch);
+    assert_eq!(forecast.simulation().oldest(), 100);
+}
+
+#[test]
+fn a_late_report_about_another_archive_does_not_count() {
+    let mut forecast = archived_forecast();
+    let old = forecast.begin();
+    forecast.cluster.command(Command::SetArchive(None)).unwrap();
+    forecast.set_archive("/b", ArchiveMode::Writing).unwrap();
+    forecast.begin();
+    forecast.write_catalog();
+    forecast.write(&old);
+    assert_eq!(forecast.watermark().lineage.stretches, 0);
+}
+
+#[test]
+fn writing_cannot_resume_after_commits_have_expired_unarchived() {
+    let mut forecast = archived_forecast();
+    forecast.set_archive("/a", ArchiveMode::ReadOnly).unwrap();
+    (0..4).for_each(|_| forecast.cycle(1));
+    assert!(matches!(forecast.set_archive("/a", ArchiveMode::Writing), Err(Error::Conflict(_))));
+}

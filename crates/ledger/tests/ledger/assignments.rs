@@ -1,0 +1,35 @@
+//! When the ledger adds an assignment.
+
+use stratus_grid::{Block, Digest};
+use stratus_ledger::{
+    Command, Confirmation, Decision, DraftId, Error, Fields, NewPiece, NodeHealth,
+};
+
+use crate::age::Forecast;
+
+#[test]
+fn an_assignment_is_not_added_while_a_piece_lacks_a_copy() {
+    let mut forecast = Forecast::new(1);
+    let first_holders = forecast.acked_by();
+    forecast.cluster.join(3, 3, 3);
+    let fields = Fields(Vec::from_iter(std::iter::once(0..4)));
+    let draft = DraftId { sim: forecast.sim, id: "forecast".into(), fields };
+    let (block, digest) = (Block::at(0, 0), Digest(7));
+    let store = |forecast: &mut Forecast, acked_by| {
+        let piece = NewPiece { block, digest, parcel: forecast.upload_id(), acked_by };
+        forecast.cluster.command(Command::AddPiece(draft.clone(), piece)).unwrap();
+    };
+    let confirmation = Confirmation { blocks: block..=block, digest, at: None };
+    let confirm = Command::ConfirmPieces(draft.clone(), confirmation, 0);
+
+    store(&mut forecast, first_holders.clone());
+    forecast.cluster.apply_decision(Decision::Health(first_holders[2].node, NodeHealth::Down));
+    forecast.cluster.command(Command::Remove(first_holders[2].node)).unwrap();
+    assert!(matches!(forecast.cluster.command(confirm.clone()), Err(Error::Unavailable(_))));
+    assert!(forecast.simulation().assigned(1).is_empty());
+
+    let holders = forecast.acked_by();
+    store(&mut forecast, holders);
+    forecast.cluster.command(confirm).unwrap();
+    assert_eq!(forecast.simulation().assigned(1).len(), 1);
+}

@@ -1,0 +1,89 @@
+//! Serves the requests with which the `archive` crate reads a simulation's inputs and restores them.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use stratus_grid::{Cells, Region};
+
+use super::ingest::parcel_targets;
+use super::settings::PROGRESS_TIMEOUT;
+use super::{Gateway, lookup_or_sync, read, submit};
+use crate::ledger::{ArchiveStep, Command, Contents, RestoreStep};
+use crate::message::{DataRequest, PeerResponse, RecordMeta};
+use crate::peers::fetch_one;
+use crate::request::{ArchiveRequest, ClientResult};
+use crate::storage::SortedRows;
+use crate::transfer::{UploadId, fetch_assigned, read_file, upload};
+use crate::{Error, Iteration, Ledger, Name, ParcelId, Response, SimId};
+
+pub(super) async fn respond(cx: &Rc<Gateway>, request: ArchiveRequest) -> ClientResult {
+    let bytes = match request {
+        ArchiveRequest::Log(step) => return submit(cx, Command::Archive(step)).await,
+        ArchiveRequest::StoreParcel(sim, contents, bytes) => {
+            return store_parcel(cx, sim, contents, bytes).await;
+        }
+        ArchiveRequest::ReadModule(sim) => {
+            let file = lookup_or_sync(cx, |it| Ok(it.simulation(sim)?.module_file)).await?;
+            read_file(&cx.transfer, file).await.map(Bytes::from)
+        }
+        ArchiveRequest::ReadParcel(parcel) => {
+            cx.rt.timeout(PROGRESS_TIMEOUT, read_parcel(cx, parcel)).await
+        }
+        ArchiveRequest::ReadAssignment { sim, key, region } => {
+            read_assignment(cx, sim, key, region).await?
+        }
+    };
+    bytes.map(Response::Cells).ok_or_else(read::unreachable)
+}
+
+async fn read_parcel(cx: &Rc<Gateway>, parcel: ParcelId) -> Bytes {
+    let name = Name::Parcel(parcel);
+    let sources = |ledger: &Ledger| {
+        let mut holders = ledger.holders(name);
+        holders.sort_by_key(|&holder| Some(holder) != cx.id());
+        holders
+    };
+    let accept = |response, body| matches!(response, PeerResponse::Copy(_)).then_some(body);
+    fetch_one(&cx.peers, sources, || DataRequest::Copy(name, 0), accept).await
+}
+
+async fn read_assignment(
+    cx: &Rc<Gateway>,
+    sim: SimId,
+    key: (Iteration, u64),
+    region: Region,
+) -> Result<Option<Bytes>, Error> {
+    let find = |ledger: &Ledger| {
+        let sim = ledger.simulation(sim)?;
+        let expired = || Error::Expired("the assignment has expired".into());
+        Ok((sim.definition.grid, sim.assignments.get(&key).ok_or_else(expired)?.clone()))
+    };
+    let ((grid, assignment), regions) = (lookup_or_sync(cx, find).await?, [region]);
+    let fetch = fetch_assigned(&cx.transfer, grid, &assignment, &regions);
+    let Some(parts) = cx.rt.timeout(PROGRESS_TIMEOUT, fetch).await else { return Ok(None) };
+    let assemble = move || Cells::assemble(region, assignment.fields.bytes(), &parts).into();
+    Ok(Some(cx.compute_urgent(assemble).await))
+}
+
+async fn store_parcel(
+    cx: &Rc<Gateway>,
+    sim: SimId,
+    contents: Contents,
+    bytes: Bytes,
+) -> ClientResult {
+    let format = lookup_or_sync(cx, |it| Ok(it.simulation(sim)?.definition.row_format())).await?;
+    let _admission = cx.admit(bytes.len(), Some(sim))?;
+    let payload = match contents {
+        Contents::Piece(..) => bytes,
+        Contents::Rows(_) => {
+            let packed = cx.compute_urgent(move || SortedRows::pack(format, &[bytes])).await;
+            packed.map_err(|(_, row)| Error::Invalid(format!("row {row} lies off the grid")))?.0
+        }
+    };
+    let (me, upload_id) = (cx.joined().await.node, UploadId::new(&cx.transfer).await);
+    let (parcel, label) = (upload_id.id, RecordMeta::default());
+    let nodes = parcel_targets(&cx.ledger(), me, parcel, payload.len());
+    let acked_by = upload(&cx.transfer, Name::Parcel(parcel), label, payload, nodes).await?;
+    let step = RestoreStep::AddParcel(contents, parcel, acked_by);
+    submit(cx, Command::Archive(ArchiveStep::Restore(sim, Box::new(step)))).await
+}

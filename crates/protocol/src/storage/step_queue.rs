@@ -1,0 +1,57 @@
+//! Counts this node's queued steps, so that less urgent work can wait for them.
+//!
+//! Other nodes wait for a step's halo, but only the commit waits for a write or a copy, and the
+//! commit needs the iteration's other steps too. Writes that wait for those steps share a flush. The
+//! wait is here and not in the disk writer, so that it does not count as a busy disk.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
+use super::settings::MAX_LINGER;
+use crate::runtime::{OnDrop, Runtime, Signal};
+use crate::{Name, StateId};
+
+#[derive(Default)]
+pub(crate) struct StepQueue {
+    /// How many steps are running or queued, by the state that they compute.
+    steps: RefCell<BTreeMap<StateId, usize>>,
+    /// Notified when a write begins, so that the waiting writes share its flush.
+    flushing: Signal,
+    /// Notified when the last step of an iteration has ended.
+    drained: Signal,
+}
+
+impl StepQueue {
+    /// Counts a step that computes part of `state`, until the guard is dropped.
+    pub fn count_step(&self, state: StateId) -> impl Drop {
+        *self.steps.borrow_mut().entry(state).or_default() += 1;
+        OnDrop(move || {
+            let mut steps = self.steps.borrow_mut();
+            if let Some(count @ 2..) = steps.remove(&state) {
+                steps.insert(state, count - 1);
+            } else {
+                self.drained.notify();
+            }
+        })
+    }
+
+    /// Waits until the write of `name` should begin.
+    pub(super) async fn before_write(&self, rt: &Runtime, name: Name) {
+        if matches!(name, Name::Block(id) if self.has_step_for(id.state())) {
+            rt.timeout(MAX_LINGER, self.flushing.next()).await;
+        }
+        self.flushing.notify();
+    }
+
+    /// Waits until this node has done all that it can do now towards `state`.
+    pub async fn drained(&self, state: StateId) {
+        self.drained.until(|| (!self.has_step_for(state)).then_some(())).await;
+    }
+
+    /// Whether a step of `state` or of the iteration before is running or queued. Earlier steps are
+    /// left out, because they may belong to a replay.
+    pub fn has_step_for(&self, state: StateId) -> bool {
+        let before = StateId { iteration: state.iteration.saturating_sub(1), ..state };
+        self.steps.borrow().range(before..=state).next().is_some()
+    }
+}

@@ -1,0 +1,52 @@
+//! What outlasts the retention: the readings of probes, and every nth commit. The checkers compare
+//! all that is read with the reference.
+
+use stratus_protocol::ledger::Table;
+use stratus_protocol::{Request, Response};
+
+use crate::scene::{SECOND, Scene, each_seed};
+
+#[test]
+fn readings_survive_a_lost_node_outlast_the_retention_and_leave_the_ledger() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 5, |_| {});
+        let (sim, simulation) = (scene.sim, scene.simulation().clone());
+        scene.observe("batch");
+        for until in [60, 120] {
+            let probe = scene.world.new_probe(&simulation);
+            scene.world.call(probe).unwrap();
+            scene.start_running(until);
+            let victim = scene.follower();
+            scene.world.kill(victim);
+            scene.world.run(sim, until).unwrap();
+            scene.world.start(victim);
+            scene.world.until("it is back", |world| world.is_up_to_date(victim));
+        }
+        scene.world.pass(10 * SECOND);
+        let simulation = scene.simulation().clone();
+        assert!(simulation.oldest() == 100 && simulation.readings.len() < 20);
+        assert!(simulation.lsm[Table::Readings].all.len() < 5);
+        for (recorder, commits) in simulation.recorders.iter().zip([120, 60]) {
+            let probe = recorder.probe.name.clone();
+            let page = scene.world.call(Request::Readings { sim, probe, from: 0, limit: 999 });
+            assert!(matches!(page, Ok(Response::Readings(page)) if page.items.len() == commits));
+        }
+    });
+}
+
+#[test]
+fn every_nth_commit_outlasts_the_retention_with_all_its_copies() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 4, |it| it.keep_every = Some(30));
+        scene.observe("batch");
+        scene.world.run(scene.sim, 160).unwrap();
+        scene.world.await_repair();
+        scene.world.pass(10 * SECOND);
+        assert_eq!(scene.simulation().oldest(), 150);
+        for iteration in [0, 30, 60, 90, 120] {
+            assert!(scene.world.ledger().has_copies(scene.simulation().state(iteration), 3));
+            scene.world.read(scene.sim, iteration).unwrap();
+        }
+        assert!(scene.world.read(scene.sim, 50).is_err());
+    });
+}

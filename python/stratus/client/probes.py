@@ -1,0 +1,115 @@
+"""Probes: fields that are interpolated at some positions, and recorded with every commit."""
+
+import json
+from collections.abc import Iterable, Iterator, Mapping
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+
+from stratus import errors
+from stratus.client import batches
+from stratus.client.transport import Request, Transport, segment
+from stratus.grid import Grid
+from stratus.model import vectors
+from stratus.time_axis import TimeAxis, with_times
+
+if TYPE_CHECKING:
+    import xarray as xr
+
+POINT = "point"
+
+
+def define(
+    table: Any, fields: Iterable[str] | None, types: Mapping[str, str], grid: Grid
+) -> dict[str, Any]:
+    """A probe as a node takes it. The table's other columns of numbers or text are its labels."""
+    wanted = list(types if fields is None else [fields] if isinstance(fields, str) else fields)
+    if not wanted or not types.keys() >= set(wanted):
+        raise errors.InvalidError(f"A probe's fields must be among {list(types)}, unlike {wanted}.")
+    positions, others = batches.positions(table, grid)
+    if not (is_inside := grid.contains(dict(zip(grid.axes, positions.T, strict=True)))).all():
+        row = is_inside.argmin()
+        raise errors.InvalidError(
+            f"Row {row} of the probe lies off the grid: it is at {positions[row].tolist()} in "
+            f"cells, and the grid's shape is {grid.shape}."
+        )
+    columns = {name: np.asarray(column) for name, column in others.items()}
+    labels = {
+        name: column.tolist() if column.dtype.kind in "biuf" else list(map(str, column))
+        for name, column in columns.items()
+        if column.shape == (len(positions),) and name not in (*types, POINT, "iteration", "time")
+    }
+    in_order = [name for name in types if name in wanted]
+    return {"positions": positions.tolist(), "fields": in_order, "attributes": json.dumps(labels)}
+
+
+def dataset(
+    probe: Mapping[str, Any],
+    readings: np.ndarray,
+    iterations: range,
+    types: Mapping[str, str],
+    attributes: Mapping[str, Any],
+) -> "xr.Dataset":
+    """A probe's readings, which are in order of iteration, position and field, as a Dataset."""
+    import xarray as xr
+
+    positions, members = np.array(probe["positions"]), vectors.member_dimensions(types)
+    sizes = [vectors.size_of(types[name]) or 1 for name in probe["fields"]]
+    readings = readings.reshape(len(iterations), len(positions), sum(sizes))
+    fields = {}
+    for name, values in zip(probe["fields"], np.split(readings, np.cumsum(sizes), 2), strict=False):
+        own = {k: v for k, v in attributes.get(name, {}).items() if k != "grid_mapping"}
+        values = values if members[name] else values[..., 0]
+        fields[name] = (("iteration", POINT, *members[name]), values.copy(), own)
+    labels = json.loads(probe["attributes"]) if probe["attributes"].startswith("{") else {}
+    labels |= dict(zip("xyz", positions.T[::-1], strict=False))
+    coordinates = {name: (POINT, values) for name, values in labels.items()}
+    return xr.Dataset(fields, coordinates | {"iteration": np.array(iterations, "i8")})
+
+
+class Probes(Mapping[str, "xr.Dataset"]):
+    """A simulation's probes by name. Each lookup fetches all that the probe has recorded so far."""
+
+    def __init__(self, transport: Transport, path: str, description: dict[str, Any]) -> None:
+        self._transport, self._path, self._description = transport, f"{path}/probes", description
+
+    def __getitem__(self, name: str) -> "xr.Dataset":
+        listed, committed = self._listed()
+        if name not in listed:
+            raise UnknownProbeError(f"There is no probe {name!r}. There are: {list(listed)}.")
+        probe, types = listed[name], vectors.declared_types(self._description["model"]["state"])
+        width = len(vectors.flattened({field: types[field] for field in probe["fields"]}))
+        iterations, pages = range(probe["first_iteration"], (committed or 0) + 1), []
+        left = iterations
+        while left:
+            query = f"from_iteration={left.start}&commits={len(left)}"
+            request = Request("GET", f"{self._path}/{segment(name)}/readings?{query}", kind="probe")
+            pages.append(self._transport.send(request)[1])
+            left = left[len(pages[-1]) // (8 * width * len(probe["positions"])) :]
+        attributes = self._description["metadata"].get("fields", {})
+        readings = dataset(
+            probe, np.frombuffer(b"".join(pages), "<f8"), iterations, types, attributes
+        )
+        return with_times(readings, TimeAxis.from_metadata(self._description["metadata"]))
+
+    def __contains__(self, name: object) -> bool:
+        return name in self._listed()[0]
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._listed()[0])
+
+    def __len__(self) -> int:
+        return len(self._listed()[0])
+
+    def __repr__(self) -> str:
+        return f"<Probes {list(self)}>"
+
+    def _listed(self) -> tuple[dict[str, Any], int | None]:
+        answer = self._transport.json("GET", self._path, kind="probes")
+        return {probe["name"]: probe for probe in answer["probes"]}, answer["committed"]
+
+
+class UnknownProbeError(errors.NotFoundError, KeyError):
+    """A mapping must raise a `KeyError`."""
+
+    __str__ = Exception.__str__

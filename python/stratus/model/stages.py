@@ -1,0 +1,119 @@
+"""Iterations of several sweeps. Each sweep is compiled, checked and run as an ordinary model.
+
+`crates/kernel/src/stages.rs` is the other half.
+"""
+
+import copy
+import dataclasses
+import hashlib
+import warnings
+from collections.abc import Callable
+from numbers import Integral
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+import numpy as np
+
+from stratus.errors import ModelError
+from stratus.model.compiled import CompiledModel
+from stratus.model.resolved import MAX_REACH, ResolvedModel
+from stratus.model.vectors import flattened
+
+if TYPE_CHECKING:
+    from stratus.model.definition import Model
+
+#: Nodes have the same limits.
+MAX_STAGES, MAX_SUBSTEPS = 16, 1 << 16
+
+
+class Stage(NamedTuple):
+    function: Callable[..., Any]
+    #: How far it reads, or `None` for the model's `neighbours`.
+    neighbours: int | tuple[int, ...] | None
+
+
+def checked_substeps(substeps: Any) -> int:
+    if not (isinstance(substeps, Integral) and 1 <= int(substeps) <= MAX_SUBSTEPS):
+        raise ModelError(f"substeps must be from 1 to {MAX_SUBSTEPS}, not {substeps!r}.")
+    return int(substeps)
+
+
+def warn_if_redefined(stage: Stage, earlier: tuple[Stage, ...]) -> None:
+    """Running a notebook's cell again would otherwise add its stage twice, with no sign."""
+    code = stage.function.__code__
+    same_name = [it for it in earlier if it.function.__code__.co_qualname == code.co_qualname]
+    if code.co_name != "<lambda>" and any(it.function.__code__ is not code for it in same_name):
+        message = f"The model now has two stages named `{code.co_name}`, and runs both."
+        warnings.warn(f"{message} To replace a stage, make the model again.", stacklevel=3)
+
+
+def sweeps(model: "Model") -> list["Model"]:
+    """A model for each sweep, whose state includes the scratch fields."""
+    last = copy.copy(model)
+    last.state, last.scratch, last.stages, last._sweep = model.state | model.scratch, {}, (), 0
+    found = []
+    for number, (function, neighbours) in enumerate(model.stages, 1):
+        sweep = copy.copy(last)
+        sweep.transition, sweep.diagnostics, sweep.reach, sweep.read = {}, {}, 0, 0
+        sweep.trigger_function, sweep.aggregate_function, sweep._sweep = None, function, number
+        sweep.neighbours = model.neighbours if neighbours is None else neighbours
+        found.append(sweep)
+    if last.aggregate_function is None:
+        last.aggregate_function = _leave_unchanged
+    return [*found, last]
+
+
+def _leave_unchanged(cell: Any, total: Any) -> None:
+    """The aggregate of a model that has only stages."""
+
+
+def join(model: ResolvedModel, parts: list[CompiledModel]) -> CompiledModel:
+    """The compiled model that runs `parts` in turn, once for each substep."""
+    *stages, last = parts
+    reach = last.reach | {"neighbours": last.neighbours}
+    halo = np.maximum(np.add(reach["emit"], reach["read"]), reach["neighbours"])
+    halo += sum(np.array(stage.neighbours) for stage in stages)
+    if (widest := int(halo.max())) * model.substeps > MAX_REACH:
+        raise ModelError(
+            f"An iteration reads {widest * model.substeps} cells away ({widest} in each of its "
+            f"substeps), and may read {MAX_REACH}. Use fewer substeps, or shorter reaches."
+        )
+    return dataclasses.replace(
+        last,
+        resolved=model,
+        reach={
+            "emit": tuple((reach["emit"] + (model.substeps - 1) * halo).tolist()),
+            "read": (0, 0, 0),
+            "neighbours": tuple((model.substeps * halo).tolist()),
+        },
+        module=b"".join(part.module for part in parts),
+        source=last.source | {key: _joined(parts, key) for key in ("sites", "assignments")},
+        key=joined_key([part.key for part in parts]),
+        obstacles=_obstacles(parts),
+        reads_statistics=any(part.reads_statistics for part in parts),
+        stages={
+            "scratch": last.to_json()["state"][len(flattened(model.state)) :],
+            "substeps": model.substeps,
+            "stages": [_describe(stage) for stage in stages],
+            "reach": reach,
+        },
+    )
+
+
+def joined_key(keys: list[str]) -> str:
+    return hashlib.sha256(repr(keys).encode()).hexdigest()
+
+
+def _joined(parts: list[CompiledModel], key: str) -> list[str]:
+    return [line for part in parts for line in part.source[key]]
+
+
+def _obstacles(parts: list[CompiledModel]) -> dict[str, Any]:
+    return {
+        function: [site for part in parts for site in part.obstacles[function]]
+        for function in ("trigger", "aggregate")
+    }
+
+
+def _describe(stage: CompiledModel) -> dict[str, Any]:
+    sizes = {"module_bytes": len(stage.module), "sites": len(stage.source["sites"])}
+    return {"neighbours": stage.neighbours, **sizes}

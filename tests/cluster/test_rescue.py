@@ -1,0 +1,161 @@
+"""`stratus rescue` on real nodes. Each rescued cluster continues to the reference's bits."""
+
+import re
+import shutil
+import subprocess
+import sys
+import time
+
+import pytest
+
+import stratus
+from cluster.cases import Case, assert_same_bits, eventually, nudging
+from cluster.test_voters import complaint
+from stratus.client.transport import Transport
+
+CASE = Case((4, 20, 30))
+
+
+def command(cluster, *arguments):
+    line = [sys.executable, "-m", "stratus", *map(str, arguments), "--cluster", cluster.dir]
+    return subprocess.run(line, capture_output=True, text=True)
+
+
+def ask(cluster, node, method, path, content=None):
+    return Transport([node.url], cluster.token, discover=False).json(method, path, content)
+
+
+def rescue(cluster):
+    """Runs both steps, and returns the report and the code."""
+    rehearsal = command(cluster, "rescue")
+    assert rehearsal.returncode == 0, rehearsal.stderr
+    code = re.search(r"--confirm (\w+)", rehearsal.stdout)[1]
+    done = command(cluster, "rescue", "--confirm", code)
+    assert done.returncode == 0, done.stderr
+    return rehearsal.stdout, code
+
+
+def start(cluster):
+    """Returns a simulation at commit 3, the voters, and the other nodes."""
+    simulation = cluster.simulation("cycle", nudging(), CASE.initial)
+    simulation.observe(CASE.batch(0), id="0")
+    simulation.run(3)
+    wanted = min(len(cluster.nodes), 5)
+    eventually(lambda: sum(node["voter"] for node in cluster.status()["nodes"]) == wanted)
+    voting = {node["address"] for node in cluster.status()["nodes"] if node["voter"]}
+    voters = [node for node in cluster.nodes if node.address in voting]
+    return simulation, voters, [node for node in cluster.nodes if node not in voters]
+
+
+def lose_logs(nodes):
+    """Kills the nodes and destroys their logs. Their records stay, so every block survives."""
+    for node in nodes:
+        node.kill()
+    for node in nodes:
+        (node.dir / "raft.redb").unlink(missing_ok=True)
+
+
+def assert_continues(cluster):
+    simulation = cluster.open("cycle")
+    batches = [(1, CASE.batch(0)), (4, CASE.batch(1))]
+    assert simulation.observe(CASE.batch(1), id="1").first_iteration == 4
+    for until in 3, 6:
+        expected = stratus.reference(nudging(), CASE.initial, batches, until=until)
+        assert_same_bits(simulation.run(until), expected)
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+def test_three_of_five_voters_are_wiped(restarted, tmp_path):
+    with stratus.LocalCluster(7, threads=1) as cluster:
+        _, voters, others = start(cluster)
+        assert "needs no rescue" in command(cluster, "rescue").stderr
+        # Two wiped disks can take two copies of anything. The third voter loses only its log.
+        lose_logs(voters[:3])
+        for node in voters[:2]:
+            node.wipe()
+        for node in [*voters[3:], *others] * restarted:
+            node.kill()
+        for node in [*voters[2:], *others]:
+            node.start()
+        if not restarted:
+            failed = command(cluster, "export", "cycle", tmp_path / "a.zarr")
+            assert failed.returncode
+            assert "`stratus rescue`" in failed.stderr
+        report, code = rescue(cluster)
+        assert "cycle: the newest commit is 3, and 1 batches" in report
+        assert all(node.url in report for node in voters[:2])
+        assert "LOST" not in report
+        assert "needs no rescue" in command(cluster, "rescue", "--confirm", code).stderr
+        assert not command(cluster, "export", "cycle", tmp_path / "a.zarr").returncode
+        for node in voters[:2]:
+            node.start()
+        cluster.wait()
+        assert_continues(cluster)
+
+
+def test_every_voter_is_wiped_and_the_report_names_what_is_lost():
+    with stratus.LocalCluster(7, threads=1) as cluster:
+        simulation, voters, others = start(cluster)
+        for number in range(30):
+            simulation.observe(CASE.batch(number), id=f"extra-{number}")
+        for node in voters:
+            node.wipe()
+        before = ask(cluster, others[0], "GET", "/v1/rescue")
+        report, _ = rescue(cluster)
+        late = {"code": before["code"], "cluster": before["cluster"], "seed": before["address"]}
+        with pytest.raises(stratus.errors.ConflictError, match="does not have that code"):
+            ask(cluster, others[0], "POST", "/v1/rescue/join", late)
+        assert "2 nodes survive" in report
+        assert "LOST: batches with no surviving holder: " in report
+        assert "extra-" in report
+        fresh = cluster.simulation("fresh", nudging(), CASE.initial)
+        assert_same_bits(fresh.run(2), stratus.reference(nudging(), CASE.initial, [], until=2))
+
+
+def test_voters_that_return_with_a_longer_history_are_refused(tmp_path):
+    with stratus.LocalCluster(7, threads=1) as cluster:
+        simulation, voters, others = start(cluster)
+        for node in others:
+            ask(cluster, node, "GET", "/v1/simulations")
+        # The only ledgers that survive are in the memory of two nodes, which miss a batch, three
+        # commits and a simulation.
+        for node in others:
+            node.pause()
+        # Their open requests for entries are answered with this one, or with none.
+        simulation.tag("seen", 3)
+        time.sleep(2)
+        simulation.observe(CASE.batch(7), id="1")
+        simulation.run(6)
+        abandoned = cluster.simulation("abandoned", nudging(), CASE.initial)
+        for node in voters:
+            node.kill()
+        shutil.copytree(voters[0].dir, tmp_path / "old")
+        for node in others:
+            node.resume()
+        report, code = rescue(cluster)
+        assert "the newest commit is 3, and 1 batches" in report
+        assert "abandoned:" not in report
+
+        for node in voters:
+            node.start()
+        for node in voters:
+            eventually(lambda node=node: "a rescue has replaced" in complaint(node))
+        assert "not for these processes" in command(cluster, "rescue", "--confirm", code).stderr
+        # They bring their copies of commit 3, and blocks of iterations 4 to 6 that are now wrong.
+        assert "can take in" in rescue(cluster)[0]
+        assert_continues(cluster)
+        cluster.simulation("abandoned", nudging(), CASE.initial)
+        with pytest.raises(stratus.errors.ExpiredError):
+            abandoned.run(1)
+
+        voters[0].wipe()
+        (tmp_path / "old").rename(voters[0].dir)
+        voters[0].start()
+        eventually(lambda: "a rescue has replaced" in complaint(voters[0]))
+
+
+def test_a_cluster_that_has_half_of_its_logs_is_not_rescued():
+    with stratus.LocalCluster(2, threads=1) as cluster:
+        cluster.simulation("cycle", nudging(), CASE.initial)
+        cluster.nodes[0].wipe()
+        assert "declare-lost" in command(cluster, "rescue").stderr

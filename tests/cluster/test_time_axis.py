@@ -1,0 +1,126 @@
+"""Times, kept commits, and several commits as one Dataset."""
+
+import pickle
+import time
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import stratus
+from stratus import Sum
+
+START = np.datetime64("2026-05-01", "ns")
+model = stratus.Model(
+    state={"t": "f4", "m": ("f8", 2)},
+    observation={"heat": "f4"},
+    transition={"heat": Sum()},
+    statistics={"heat": Sum()},
+    neighbours=1,
+)
+
+
+@model.trigger
+def heat(obs, state, emit):
+    emit(int(obs.y), int(obs.x), heat=obs.heat)
+    emit.statistics(heat=obs.heat)
+
+
+@model.aggregate
+def diffuse(cell, total, state):
+    cell.t += (state[cell.y, cell.x - 1].t + state[cell.y + 1, cell.x].t - 2 * cell.t) / 4
+    cell.t += total.heat
+    cell.m[cell.iteration % 2] += cell.t
+
+
+def initial(side):
+    return {"t": np.random.default_rng(0).random((side, side)), "m": 0}
+
+
+def seconds(count):
+    return START + np.timedelta64(count, "s")
+
+
+def test_every_dataset_has_its_iteration_and_time(cluster, tmp_path):
+    sim = cluster.simulation("timed", model, initial(8), start="2026-05-01", step="2s")
+    sim.probe("gauge", {"y": [1], "x": [2]})
+    spot = {"y": [1], "x": [2], "heat": [5]}
+    inputs = [(sim.observe(spot, at=at), spot) for at in ("2026-05-01T00:00:04", seconds(5))]
+    inputs.append((sim.assign({"m": 1}, at=seconds(4)), {"m": 1}))
+    assert [ack.first_iteration for ack, _ in inputs] == [2, 3, 3]
+    last = sim.run(until=4)
+    assert (last.iteration, last.time) == (4, seconds(8))
+    options = {"time_axis": sim.time_axis, "probes": {"gauge": {"y": [1], "x": [2]}}}
+    wanted = stratus.reference(model, initial(8), inputs, 4, **options)
+    assert last.equals(wanted)
+    assert last.equals(sim.read(seconds(8)))
+    assert last.equals(xr.open_zarr(sim.url(), storage_options=cluster.storage_options))
+    assert last.equals(xr.open_zarr(sim.export(tmp_path / "last.zarr")))
+    xr.testing.assert_identical(sim.probes["gauge"], wanted.probes["gauge"])
+    assert sim.statistics().heat.sel(time=seconds(4)) == sim.statistics().heat.sel(iteration=3) == 5
+    between = sim.read(slice("2026-05-01T00:00:01", seconds(6)))
+    assert between.t.dims == ("time", "y", "x")
+    assert between.iteration.values.tolist() == [1, 2, 3]
+    assert cluster.simulation("timed", model).time_axis == sim.fork("timed-fork").time_axis
+    with pytest.raises(stratus.ConflictError):
+        cluster.simulation("timed", model, start="2026-05-01", step="3s")
+    with pytest.raises(stratus.InvalidError, match="not after"):
+        sim.observe(spot, at="2026-04-30")
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"start": "2026-05-01"},
+        {"step": "2"},
+        {"step": 0},
+        {"step": "NaT"},
+        {"start": "May Day", "step": 1},
+        {"keep_every": 0},
+    ],
+)
+def test_a_bad_time_axis_is_refused(cluster, options):
+    with pytest.raises(stratus.InvalidError, match=r"`(start|step|keep_every)`"):
+        cluster.simulation("mistimed", model, initial(4), **options)
+
+
+def test_a_step_alone_gives_durations(cluster):
+    sim = cluster.simulation("untimed", model, initial(4), step=0.25)
+    assert sim.run(until=2).time == np.timedelta64(500, "ms")
+    assert sim.read().equals(xr.open_zarr(sim.url(), storage_options=cluster.storage_options))
+    assert sim.observe({"y": [1], "x": [2], "heat": [5]}, at="1s").first_iteration == 4
+
+
+def test_kept_commits_outlast_the_retention(cluster):
+    sim = cluster.simulation("kept", model, initial(8), retention=0, keep_every=40)
+    sim.run(until=170)
+    series = sim.read(slice(0, None, 40))
+    assert series.iteration.values.tolist() == [0, 40, 80, 120, 160]
+    assert series.sel(iteration=80).equals(stratus.reference(model, initial(8), until=80))
+    with pytest.raises(stratus.ExpiredError):
+        sim.read(slice(0, None, 20))
+
+
+def test_a_series_costs_at_most_one_replay():
+    side, until = 200, 120
+    with stratus.LocalCluster(nodes=3) as cluster:
+
+        def computed_cells():
+            # Nodes report their counters with each heartbeat.
+            time.sleep(1.5)
+            return sum(node["counters"]["cells"] for node in cluster.status()["nodes"])
+
+        sim = cluster.simulation("series", model, initial(side), retention=None)
+        sim.probe("cell", {"y": [100], "x": [90]})
+        sim.run(until=until)
+        run = computed_cells()
+        wanted = sim.probes["cell"].isel(point=0, drop=True)
+        cell = pickle.loads(pickle.dumps(sim.read(range(1, until + 1)))).isel(y=100, x=90).load()
+        assert cell.equals(wanted)
+        cones = computed_cells()
+        assert cones - run < run / 4
+        whole = sim.read(slice(3, None, 3)).load()
+        assert computed_cells() - cones <= run
+        assert whole.isel(y=100, x=90).equals(wanted.isel(iteration=slice(2, None, 3)))
+        picked = sim.read([60, 3, 60]).m.isel(y=slice(100, 90, -5), x=[90, 3], member=1)
+        assert picked.equals(whole.m.sel(iteration=[60, 3, 60])[:, 100:90:-5, [90, 3], 1])

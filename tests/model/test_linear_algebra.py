@@ -1,0 +1,93 @@
+"""`@` and the decompositions, against NumPy and against bits that every processor must give."""
+
+import numpy as np
+import pytest
+
+import stratus
+
+
+def on_matrices(function, matrices):
+    """Applies a function from a matrix to a matrix of the same shape, each in a cell."""
+    n = matrices.shape[-1]
+    model = stratus.Model(state={"a": ("f8", n * n)})
+
+    @model.aggregate
+    def aggregate(cell, total):
+        cell.a = function(cell.a.reshape(n, n)).flatten()
+
+    return stratus.reference(model, {"a": matrices.reshape(-1, n * n)}).a.values.reshape(-1, n, n)
+
+
+def square_root(a):
+    values, vectors = np.linalg.eigh(a)
+    return vectors * np.sqrt(values) @ vectors.T
+
+
+def rebuilt(a):
+    found = np.linalg.eigh(a)
+    return found.eigenvectors * found.eigenvalues @ found.eigenvectors.T
+
+
+FUNCTIONS = {
+    "products": lambda a: a.T @ a[::-1] + a[0] @ a + a @ a[:, 0],
+    "solve": lambda a: np.linalg.solve(a[::-1], a + 1) + np.linalg.solve(a, a[0] - 1),
+    "inv": lambda a: np.linalg.inv(a),
+    "cholesky": lambda a: np.linalg.cholesky(a) - 2 * np.linalg.cholesky(a, upper=True),
+    "eigh": square_root,
+    "eigvalsh": lambda a: a + np.linalg.eigvalsh(a * np.arange(len(a)), "U"),
+}
+
+
+@pytest.mark.parametrize("n", [1, 3, 17, 40])
+@pytest.mark.parametrize("name", FUNCTIONS)
+def test_it_agrees_with_numpy(name, n):
+    factors = np.random.default_rng(n).normal(size=(5, n, n))
+    matrices = factors @ factors.swapaxes(1, 2) + np.eye(n)
+    wanted = np.array([FUNCTIONS[name](matrix) for matrix in matrices])
+    got = on_matrices(FUNCTIONS[name], matrices)
+    np.testing.assert_allclose(got, wanted, rtol=0, atol=1e-12 * np.abs(wanted).max())
+
+
+def test_eigh_takes_repeated_graded_tiny_and_huge_eigenvalues():
+    n, random = 12, np.random.default_rng(0)
+    basis = np.linalg.qr(random.normal(size=(n, n)))[0]
+    spectra = [np.ones(n), np.arange(n) // 4, 10.0 ** -np.arange(0, 30 * n, 30), np.arange(n) - 6]
+    matrices = [basis * spectrum @ basis.T for spectrum in spectra]
+    matrices += [np.diag(it) for it in spectra] + [np.zeros((n, n)), np.ones((n, n))]
+    matrices = np.array([scale * (it + it.T) for it in matrices for scale in (1e-300, 1, 1e300)])
+    errors = np.abs(on_matrices(rebuilt, matrices) - matrices).max(axis=(1, 2))
+    assert (errors <= n * 2e-15 * np.abs(matrices).max(axis=(1, 2))).all()
+
+
+def test_a_product_adds_from_left_to_right():
+    a = np.random.default_rng(0).normal(size=(11, 11))
+    wanted = np.cumsum(a[:, :, None] * a[None], axis=1)[:, -1]
+    assert (on_matrices(lambda a: a @ a, a[None])[0] == wanted).all()
+
+
+def test_a_model_that_depends_on_the_signs_of_eigenvectors_runs_with_a_warning():
+    factors = np.random.default_rng(0).normal(size=(3, 6, 6))
+    with pytest.warns(stratus.CrossCheckWarning, match="other signs"):
+        vectors = on_matrices(lambda a: np.linalg.eigh(a)[1], factors + factors.swapaxes(1, 2))
+    assert (vectors.max(axis=1) > -vectors.min(axis=1)).all()
+
+
+def test_an_inverse_that_differs_from_numpys_is_refused():
+    hilbert = 1 / (1 + np.add.outer(np.arange(11), np.arange(11)))
+    with pytest.raises(stratus.ModelError, match="differs from plain Python"):
+        on_matrices(lambda a: np.linalg.inv(a), hilbert[None])
+
+
+@pytest.mark.parametrize(
+    ("function", "message"),
+    [
+        (lambda a: np.linalg.solve(a, a), "singular"),
+        (lambda a: np.linalg.cholesky(a), "not positive definite"),
+        (lambda a: np.linalg.eigh(a * np.inf)[1], "not finite"),
+        (lambda a: np.linalg.inv(a[:2]), "must be square"),
+        (lambda a: a + np.linalg.inv(np.eye(600))[0, 0], "too large"),
+    ],
+)
+def test_a_bad_matrix_fails_at_the_users_line(function, message):
+    with pytest.raises(stratus.ModelError, match=rf"(?s)lambda a: .*{message}"):
+        on_matrices(function, np.ones((1, 3, 3)))

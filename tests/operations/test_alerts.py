@@ -1,0 +1,113 @@
+"""Each shipped alert fires when its fault is injected, and none fires on a healthy cluster."""
+
+import datetime
+import re
+import time
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import stratus
+from cluster.cases import Case, nudging
+from cluster.test_https import install_certificate, secure  # noqa: F401
+from operations.prometheus import ALERTS, Prometheus
+
+pytestmark = pytest.mark.alerts
+CASE = Case()
+#: The rule's deadline of 2 s, less one scrape interval. A shorter cycle can never look late.
+PUNCTUAL_CYCLE_S = 1.5
+
+
+@pytest.fixture
+def cluster():
+    with stratus.LocalCluster(4, threads=1, disk="200MB") as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def forecast(cluster):
+    return cluster.simulation("forecast", nudging(), CASE.initial, priority=1)
+
+
+@pytest.fixture
+def prometheus(cluster, forecast, tmp_path):
+    urls, token = [node.url for node in cluster.nodes], cluster.create_token("prometheus", "read")
+    with Prometheus(tmp_path / "prometheus", urls, token, cluster.dir / "ca.pem") as prometheus:
+        yield prometheus
+
+
+def test_every_alert_has_a_test():
+    tests = "".join(path.read_text() for path in Path(__file__).parent.glob("test_*.py"))
+    assert set(re.findall(r'await_alert\("(\w+)"\)', tests)) == ALERTS
+
+
+def test_a_healthy_cluster_fires_nothing_until_its_cycles_stop(forecast, prometheus):
+    late = []
+    for cycle in range(10):
+        forecast.observe(CASE.batch(cycle))
+        due = time.time() + PUNCTUAL_CYCLE_S
+        forecast.run(50 * cycle + 50)
+        if (ended := time.time()) >= due:
+            # The alert may last for one more scrape interval and one scrape timeout.
+            late.append((due, ended + 1))
+        time.sleep(3)
+    assert prometheus.query("stratus:forecast_committed == 500")
+    # On a busy machine a cycle can really miss its deadline, and then that alert is right.
+    assert prometheus.ever_fired() <= {"StratusCycleLate"}
+    for at in prometheus.firing_times("StratusCycleLate"):
+        assert any(start <= at <= end for start, end in late)
+    prometheus.await_alert("StratusCyclesStopped")
+
+
+def test_a_cycle_that_does_not_end(forecast, prometheus):
+    forecast.run(10**9, wait=False)
+    prometheus.await_alert("StratusCycleLate")
+
+
+def test_a_failed_forecast(forecast, prometheus):
+    forecast.observe(CASE.batch(0) | {"t": np.full(400, 1e30)})
+    with pytest.raises(stratus.ModelError):
+        forecast.run(1)
+    prometheus.await_alert("StratusForecastFailed")
+
+
+def test_lost_nodes(cluster, prometheus):
+    nodes = {node.id: node for node in cluster.nodes}
+    voters_last = [
+        nodes[it["id"]] for it in sorted(cluster.status()["nodes"], key=lambda it: it["voter"])
+    ]
+    for node in voters_last[:2]:
+        node.kill()
+    prometheus.await_alert("StratusNodeOutOfService")
+    prometheus.await_alert("StratusCopiesMissing")
+    assert "StratusNoLeader" not in prometheus.ever_fired()
+    voters_last[2].kill()
+    prometheus.await_alert("StratusNoLeader")
+
+
+def test_disks_that_are_nearly_reserved(cluster, prometheus):
+    with pytest.raises(stratus.CapacityError):  # noqa: PT012
+        for number in range(1000):
+            cluster.simulation(f"trial-{number}", nudging(), {"t": 0}, shape=(10, 300, 300))
+    prometheus.await_alert("StratusDiskSpaceLow")
+
+
+def test_an_archive_that_cannot_be_reached(cluster, forecast, prometheus, tmp_path):
+    (folder := tmp_path / "archive").mkdir()
+    cluster.archive.set(folder)
+    forecast.run(50)
+    cluster.archive.wait()
+    assert "StratusArchiveLagging" not in prometheus.ever_fired()
+    folder.rename(tmp_path / "unmounted")
+    forecast.run(100)
+    prometheus.await_alert("StratusArchiveLagging")
+
+
+def test_a_certificate_that_expires_soon(secure, tmp_path):  # noqa: F811
+    url, token, ca, lab = secure
+    with Prometheus(tmp_path / "prometheus", [url], token, ca) as prometheus:
+        assert not prometheus.query("stratus_certificate_expiry_seconds - time() < 14 * 86400")
+        soon = datetime.datetime.now() + datetime.timedelta(days=5)
+        install_certificate(lab.issue_cert("127.0.0.1", not_after=soon), tmp_path)
+        prometheus.await_alert("StratusCertificateExpiring")
