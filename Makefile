@@ -26,13 +26,7 @@ TEST_PROCESSES ?= $(shell echo $$(( ($$(nproc) + 7) / 4 )))
 KNOWN_ISSUES = $(BIN)/pytest tests/known_issues -m known_issue -rxX -n $$(( ($(TEST_PROCESSES) + 1) / 2 ))
 
 .PHONY: help audit browser fuzz test lint demo bench soak random-models planted launchers setup dependencies lock tools
-<<<<<<< HEAD
-.PHONY: quick test-arm docs wheel test-wheel licences hooks golden known-issues
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-.PHONY: quick test-arm docs wheel test-wheel licences hooks golden
-=======
-.PHONY: alerts quick test-arm docs wheel test-wheel licences hooks golden
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+.PHONY: alerts quick test-arm docs wheel test-wheel licences hooks golden known-issues
 
 help:
 	@awk -F: '/^## /{about = substr($$0, 4)} /^[a-z-]+:/ && about {printf "%-14s %s\n", $$1, about; about = ""}' Makefile

@@ -48,20 +48,9 @@ def _describe_job(add) -> None:
     add("--scenario", choices=SCENARIOS, default="calm")
     add("--cycles", type=int, help="default: the scenario's own")
     add("--seed", type=int, default=secrets.randbelow(10**9), help="default: a new one")
-<<<<<<< HEAD
     # The client takes `...` as the default retention, and `None` as for ever.
     kept = "iterations that stay readable; default: Stratus's own"
     add("--retention", type=int, default=..., help=kept)
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    add("--retention", type=int, help="iterations that stay readable; default: Stratus's own")
-=======
-    add(
-        "--retention",
-        type=int,
-        default=...,  # `None` would keep every commit for ever.
-        help="iterations that stay readable; default: Stratus's own",
-    )
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
 
 def _describe_measuring(add) -> None:

@@ -1,12 +1,6 @@
 # 320. What a declaration of loss can promise
 
-<<<<<<< HEAD
 Status: replaced by 602
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-Status: current
-=======
-Status: replaced by 330
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
 [311](311-a-moved-node-shows-no-lost-disk.md) left four failing seeds of the consensus simulation. Replay one with
 `RUST_LOG=info STRATUS_SEEDS=1 STRATUS_FIRST_SEED=20138 cargo simulate-consensus random_faults`.

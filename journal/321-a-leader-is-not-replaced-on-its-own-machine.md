@@ -1,12 +1,6 @@
 # 321. A leader transfers leadership before a node of its own machine replaces it
 
-<<<<<<< HEAD
 Status: replaced by 603
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-Status: current
-=======
-Status: replaced by 331
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
 ## The problem
 

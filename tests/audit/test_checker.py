@@ -63,12 +63,8 @@ def sound_record(folder: Path) -> list[Event]:
         Workflows(workflows.client, threading.Event()).reorder(rng)
         workflows.lease(random.Random(1), named_only=True)
         Family(workflows, hurry, random.Random(1), LEASED_SHAPE).live(cycles=1)
-<<<<<<< HEAD
         Owner(workflows, threading.Event(), random.Random(1)).live(steps=12)
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
         Experiment(workflows, threading.Event(), random.Random(1)).live(calls=25)
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     return record.load(folder / runs.RECORD)
 
 

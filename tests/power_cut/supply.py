@@ -59,19 +59,17 @@ class PowerSupply:
         return self._shared[WRITES]
 
     @property
-<<<<<<< HEAD
     def early_flushes(self) -> int:
         """How often a file was flushed after a rename, and before its folder.
 
         A cut seldom shows that, because any later flush of the folder hides it.
         """
         return self._shared[EARLY_FLUSHES]
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
+
+    @property
     def has_failed(self) -> bool:
         """Whether the operations that `fail_after` allowed are used up."""
         return self._shared[COUNTDOWN] < 0
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
     def connect(self, node: LocalNode) -> None:
         self._journal(node).mkdir(parents=True)

@@ -45,20 +45,18 @@ def test_a_calm_run_is_right_and_reports_its_limit(tmp_path):
     assert spent["trigger"] + spent["aggregate"] < spent["step"]
 
 
-<<<<<<< HEAD
 def test_the_benchmark_has_the_default_retention_unless_it_is_given_one():
     default = inspect.signature(stratus.Cluster.simulation).parameters["retention"].default
     assert arguments.parse([]).retention is default
     assert arguments.parse(["--retention", "7"]).retention == 7
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
+
+
 def test_disk_use_stops_growing_once_commits_expire(tmp_path):
     options = ("--cycles", 12, "--limit", "skip", "--dir", tmp_path)
     result = result_of(start("bench", "--size", "tiny", "--nodes", 3, *options))
     assert result["correct"]
     disk_bytes = result["each_cycle"]["cluster_disk_bytes"]
     assert min(disk_bytes[-3:]) < 1.25 * max(disk_bytes[:5])
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
 
 def test_a_forecast_day_is_right_and_fails_no_read(tmp_path):

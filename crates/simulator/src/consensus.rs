@@ -31,14 +31,8 @@ pub(crate) struct Consensus {
     /// The voters that the present leader has asked for.
     wanted: Vec<WantedVoter>,
     election_at: Duration,
-<<<<<<< HEAD
     /// The last time at which there was no leader, or faults may have kept a node from it.
     pub leaderless_at: Duration,
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    /// Whether the operator has named the lost voter of a pair with `--lost-voter`. A larger
-    /// cluster must recover without that.
-=======
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     /// Whether the operator has declared the missing voter of a pair lost. A larger cluster
     /// must recover without that.
     pub are_losses_declared: bool,
@@ -60,13 +54,7 @@ struct Leadership {
     /// When the leader will step down, unless a majority confirms it first.
     ends_at: Duration,
     told_voters: Vec<SocketAddr>,
-<<<<<<< HEAD
     told_configured: Vec<(SocketAddr, Option<String>)>,
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    told_configured: Vec<SocketAddr>,
-=======
-    told_configured: Vec<(SocketAddr, String)>,
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 }
 
 impl Consensus {
@@ -160,7 +148,6 @@ impl World {
         self.consensus.voters.len()
     }
 
-<<<<<<< HEAD
     /// Makes the voter's log on `host` unwritable, while its store works. Its voter stops.
     pub fn block_log(&mut self, host: HostId) {
         self[host].is_log_unwritable = true;
@@ -172,9 +159,6 @@ impl World {
         self.consensus.are_losses_declared = true;
     }
 
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     /// Elects an eligible voter, even if the present leader is healthy.
     pub fn elect(&mut self) {
         self.elect_among(self.consensus.voters_with_disks().collect());
@@ -203,17 +187,9 @@ impl World {
             .get(&term)
             .map_or(Vec::new(), |it| it.told_configured.clone());
         let is_too_few = |ledger: &Ledger| {
-<<<<<<< HEAD
             let is_leaving =
                 |it: &Member| it.draining && it.is_alive() && ledger.is_dispensable(it.id);
             let promised = [0, 1, 2, 3, 3, 5][count_machines(ledger, |it| !is_leaving(it))];
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-            let promised = [0, 1, 2, 3, 3, 5][count_machines(ledger, Member::counts_toward_size)];
-            let is_configured =
-                |it: &Member| it.health != NodeHealth::Gone && configured.contains(&it.address);
-=======
-            let promised = [0, 1, 2, 3, 3, 5][count_machines(ledger, Member::counts_toward_size)];
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
             let is_configured = |it: &Member| {
                 it.health != NodeHealth::Gone
                     && configured.iter().any(|voter| voter.0 == it.address)
@@ -375,14 +351,8 @@ impl World {
             let (host, process) = (self.host_at(address), process?);
             let is_named = self[host].process.as_ref().is_some_and(|it| it.number == process);
             let is_voter = voters.get(&host).is_some_and(|it| it.has_disk);
-<<<<<<< HEAD
             let can_vote = is_voter || is_named && !self[host].is_log_unwritable;
             (answers(host) && is_on(host, machine) && can_vote).then_some(host)
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-            (answers(host) && (is_named || is_voter)).then_some(host)
-=======
-            (answers(host) && is_on(host, machine) && (is_named || is_voter)).then_some(host)
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         };
         let holder = |wanted: &WantedVoter| {
             let mut at_address = voters.iter().filter(|&(&host, it)| {
@@ -454,13 +424,7 @@ impl World {
         }
         let voters = Vec::from_iter(answering(self).into_iter().map(|host| self[host].address));
         let located =
-<<<<<<< HEAD
             |(&host, it): (&HostId, &Voter)| (it.address, Some(format!("m{}", self[host].machine)));
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        let configured = self.consensus.configured();
-=======
-            |(&host, it): (&HostId, &Voter)| (it.address, format!("m{}", self[host].machine));
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         let configured = Vec::from_iter(self.consensus.voters.iter().map(located));
         let leadership =
             self.consensus.leaderships.get_mut(&self.consensus.term).expect("it leads");

@@ -362,14 +362,7 @@ impl World {
                 self.cancel_job(id, op);
             }
             Effect::Write { op, record } => self.queue_write(id, op, record),
-<<<<<<< HEAD
             Effect::Read { op, name, range } => self.read_record(id, op, name, range),
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-            Effect::Read { op, name } => self.read_record(id, op, name),
-=======
-            Effect::Read { op, name } => self.read_record(id, op, name),
-            Effect::Release(_) if self.undoes_releases => {}
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
             Effect::Release(name) => self.release_record(id, name),
             Effect::Propose { term, entry } => self.propose(term, entry),
             Effect::SetVoters { term, voters } => self.want_voters(id, term, &voters),
@@ -424,15 +417,7 @@ impl World {
             self.marks.insert("a draining node was stranded");
             return self.after(Duration::from_secs(1), move |world| world.start(id.host));
         }
-<<<<<<< HEAD
         Promise::Progress.require(!has_vote, format_args!("{id} left with its vote"));
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        let is_spared = !self.consensus.counts(id.host);
-        Promise::Progress.require(is_spared, format_args!("{id} left with its vote"));
-=======
-        let is_spared = !self.consensus.has_voter_on(id.host, self[id.host].address);
-        Promise::Progress.require(is_spared, format_args!("{id} left with its vote"));
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         self.marks.insert("a node drained and left");
         self[id.host].retired = true;
         self.consensus.lose_disk(id.host);

@@ -13,13 +13,9 @@
 //! A [`World`] can also be driven by hand, under the same checkers: see `tests/scenarios`. Set
 //! `STRATUS_TRACE` to have one print all that happens.
 
-<<<<<<< HEAD
-mod broken_chains;
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
 mod archive;
 mod assignments;
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+mod broken_chains;
 mod check;
 mod client;
 mod clock;

@@ -31,16 +31,6 @@ impl World {
 
     /// Sends a batch, and waits for its acknowledgment.
     pub fn observe(&mut self, sim: SimId, id: &str, rows: Vec<u8>) -> Result<Ack, Error> {
-<<<<<<< HEAD
-        match self.call(Request::Observe {
-            sim,
-            id: id.into(),
-            rows: rows.into(),
-            sender: None,
-            rivals: None,
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        match self.call(Request::Observe { sim, id: id.into(), rows: rows.into(), sender: None })? {
-=======
         self.book(sim, id, rows, Booking::default())
     }
 
@@ -58,7 +48,6 @@ impl World {
             rows: rows.into(),
             booking,
             sender: None,
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         })? {
             Response::Ack(ack) => Ok(ack),
             other => unreachable!("the checker has refused {other:?}"),
@@ -269,13 +258,6 @@ impl World {
             sim: sim.id,
             id: self.new_name("batch"),
             rows: rows.into(),
-<<<<<<< HEAD
-            sender,
-            rivals: None,
-        }
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        Request::Observe { sim: sim.id, id: self.new_name("batch"), rows: rows.into(), sender }
-=======
             booking,
             sender,
         }
@@ -302,7 +284,6 @@ impl World {
         let is_ahead = self.clients.active && self.one_in(4);
         let at = is_ahead.then(|| sim.started + (1 << self.rng.u32(..5)));
         Booking { at, lifetime: self.one_in(4).then(|| 1 << self.rng.u32(..7)) }
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     }
 
     /// Resends a batch. With the same id it is a duplicate. With a new id, or in a fork that left
@@ -316,11 +297,6 @@ impl World {
         }
         let (rows, booking) = (self.oracle.rows[&id].clone(), self.oracle.bookings[&id]);
         let id = if self.one_in(4) { self.new_name("batch") } else { id };
-<<<<<<< HEAD
-        Request::Observe { sim: sim.id, id, rows, sender: None, rivals: None }
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        Request::Observe { sim: sim.id, id, rows, sender: None }
-=======
         Request::Observe { sim: sim.id, id, rows, booking, sender: None }
     }
 
@@ -330,7 +306,6 @@ impl World {
         let (region, step) = (Region { low, high: low.map(|it| it + 1) }, self.rng.usize(1..4));
         let iterations = (last.saturating_sub(self.rng.u64(..8))..=last).step_by(step).collect();
         Request::ReadSeries { sim: sim.id, iterations, region, field: self.rng.bool().then_some(0) }
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     }
 
     fn random_read(&mut self, sim: &Simulation, iteration: Iteration) -> Request {

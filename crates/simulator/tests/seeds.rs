@@ -14,14 +14,9 @@ fn every_promise_is_kept_and_the_rare_paths_are_reached() {
     let sweep = sweep(0..260, cores(), 1);
     assert_eq!(sweep.violations, []);
     let rare = [
-<<<<<<< HEAD
         "a backup step won",
-        "a broken chain was read",
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        "a backup step won",
-=======
         "a batch was booked ahead",
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+        "a broken chain was read",
         "a client was held back",
         "a deposed leader proposed",
         "a folder of an abandoned history was refused",
@@ -58,12 +53,8 @@ fn every_promise_is_kept_and_the_rare_paths_are_reached() {
         "new work was refused for lack of space",
         "observations were divided",
         "pages were verified after joining",
-<<<<<<< HEAD
-        "scrubbing could not read",
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
         "readings were sealed",
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+        "scrubbing could not read",
         "scrubbing found rot",
         "the newest commit was recomputed",
         "two lasting faults overlapped",

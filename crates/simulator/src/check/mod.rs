@@ -15,12 +15,8 @@
 //! | `archive.rs` | what has expired, against what the archive holds |
 //! | `bounds.rs` | queues as they run, and what is left at the end |
 
-<<<<<<< HEAD
 mod accounts;
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
 mod archive;
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 mod bounds;
 mod changes;
 mod disks;
@@ -44,14 +40,8 @@ use stratus_protocol::ledger::{
 };
 use stratus_protocol::{Iteration, SimId, StateId};
 
-<<<<<<< HEAD
-pub(crate) use changes::{GUEST, Settings};
-pub(crate) use leaderless::Contact;
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-pub(crate) use changes::{GUEST, Settings};
-=======
 pub(crate) use changes::{GUEST, Settings, newest_statistic};
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+pub(crate) use leaderless::Contact;
 pub(crate) use replies::Circumstances;
 
 /// A guarantee that a checker can find violated.

@@ -4,27 +4,12 @@
 use std::time::Duration;
 
 use stratus_grid::{Grid, Region};
-<<<<<<< HEAD
-use stratus_protocol::ledger::Definition;
-use stratus_protocol::{Iteration, Request, Response, SimId};
+use stratus_protocol::ledger::{Definition, Member};
+use stratus_protocol::{Iteration, NodeId, Request, Response, SimId};
 use stratus_simulator::{HostId, World, model};
 use stratus_store::Failure;
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-use stratus_protocol::{Iteration, Request};
-use stratus_simulator::model;
-=======
-use stratus_protocol::ledger::Member;
-use stratus_protocol::{Iteration, NodeId, Request};
-use stratus_simulator::{HostId, model};
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
-<<<<<<< HEAD
-use crate::scene::{SECOND, Scene, each_seed};
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-use crate::scene::{Scene, each_seed};
-=======
-use crate::scene::{Scene, each_seed, receivers};
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+use crate::scene::{SECOND, Scene, each_seed, receivers};
 
 /// A scene whose batches begin and end between the anchor and the commits that are recomputed.
 fn scene_at(seed: u64, machines: usize, newest: Iteration) -> Scene {
@@ -164,7 +149,6 @@ fn rebuilt_blocks_that_do_not_match_the_digest_are_discarded() {
     });
 }
 
-<<<<<<< HEAD
 fn read_in_memory(sim: SimId, iteration: Iteration, side: u32) -> Request {
     let region = Region { low: [0; 3], high: [1, side, side] };
     Request::ReadInMemory { sim, iteration, region, field: None }
@@ -204,8 +188,8 @@ fn one_large_read_on_full_disks_keeps_no_other_waiting() {
 #[test]
 fn a_forecasts_read_on_full_disks_does_not_wait_for_those_of_an_experiment() {
     each_seed(|seed| assert!(is_served_beside(seed, 4, 1)));
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
+}
+
 #[test]
 fn one_cone_gives_a_cell_in_many_commits() {
     each_seed(|seed| {
@@ -316,5 +300,4 @@ fn the_records_of_an_edge_are_read_together() {
         };
         assert!(reads.into_iter().any(is_edge));
     });
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 }

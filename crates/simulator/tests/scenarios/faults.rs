@@ -35,16 +35,8 @@ fn work_is_refused_while_two_copies_cannot_be_made_and_resumes_by_itself() {
             sim,
             id: "batch".into(),
             rows: scene.rows(5).into(),
-<<<<<<< HEAD
-            sender: None,
-            rivals: None,
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        let batch =
-            Request::Observe { sim, id: "batch".into(), rows: scene.rows(5).into(), sender: None };
-=======
             booking: Default::default(),
             sender: None,
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         };
         let reply = scene.world.call_once(host, batch, 60 * SECOND);
         assert!(matches!(reply, Some(Err(Error::Unavailable(why))) if why.contains("disk")));
@@ -379,16 +371,8 @@ fn two_machines_of_five_take_no_batch_until_the_others_are_removed() {
             sim,
             id: "a".into(),
             rows: scene.rows(3).into(),
-<<<<<<< HEAD
-            sender: None,
-            rivals: None,
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        let request =
-            Request::Observe { sim, id: "a".into(), rows: scene.rows(3).into(), sender: None };
-=======
             booking: Default::default(),
             sender: None,
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         };
         let reply = scene.world.call_once(victims[3], request, 30 * SECOND);
         assert!(!matches!(reply, Some(Ok(_))), "{reply:?}");
@@ -422,16 +406,8 @@ fn two_machines_of_four_take_no_batch_until_another_is_removed() {
             sim,
             id: "a".into(),
             rows: scene.rows(3).into(),
-<<<<<<< HEAD
-            sender: None,
-            rivals: None,
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        let request =
-            Request::Observe { sim, id: "a".into(), rows: scene.rows(3).into(), sender: None };
-=======
             booking: Default::default(),
             sender: None,
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         };
         let reply = scene.world.call_once(others[2], request, 30 * SECOND);
         assert!(!matches!(reply, Some(Ok(_))), "{reply:?}");

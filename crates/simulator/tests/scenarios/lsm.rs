@@ -50,16 +50,8 @@ fn an_id_that_was_sealed_after_a_node_checked_it_counts_once() {
             sim,
             id: "twice".into(),
             rows: rows.clone().into(),
-<<<<<<< HEAD
-            sender: None,
-            rivals: None,
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        let first =
-            Request::Observe { sim, id: "twice".into(), rows: rows.clone().into(), sender: None };
-=======
             booking: Default::default(),
             sender: None,
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         };
         assert!(scene.world.call_once(behind, first, SECOND / 100).is_none());
         scene.world.set_paused(behind, true);
@@ -71,16 +63,8 @@ fn an_id_that_was_sealed_after_a_node_checked_it_counts_once() {
                 sim,
                 id: id.into(),
                 rows: rows.clone().into(),
-<<<<<<< HEAD
-                sender: None,
-                rivals: None,
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-            let batch =
-                Request::Observe { sim, id: id.into(), rows: rows.clone().into(), sender: None };
-=======
                 booking: Default::default(),
                 sender: None,
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
             };
             scene.world.call_once(leader, batch, 60 * SECOND).unwrap().unwrap();
         }

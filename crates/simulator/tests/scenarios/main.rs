@@ -4,16 +4,11 @@
 #![allow(clippy::unwrap_used)]
 
 mod age;
-<<<<<<< HEAD
+mod archive;
+mod assignments;
 mod backups;
 mod broken_chains;
 mod chains;
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-mod backups;
-=======
-mod archive;
-mod assignments;
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 mod cones;
 mod copies;
 mod differences;

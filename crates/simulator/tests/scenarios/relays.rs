@@ -173,7 +173,6 @@ fn a_relays_delay_is_allowed_for_even_at_the_shortest_timeout() {
         assert!(!(0..3).any(|phase| is_late(seed, phase, RELAYS)));
         let is_noticed = (0..3).any(|phase| is_late(seed, phase, RelayConfig::default()));
         assert!(is_noticed, "the cut is too short to show anything: it is forgiven without relays");
-<<<<<<< HEAD
     });
 }
 
@@ -196,8 +195,5 @@ fn a_node_that_is_far_behind_rejoins_although_its_relay_hangs() {
         scene.world.pass(20 * SECOND);
         scene.world.set_paused(host, false);
         scene.world.until("it rejoins", |it| it.ledger().member(node).incarnation != incarnation);
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     });
 }

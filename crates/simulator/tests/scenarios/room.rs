@@ -144,11 +144,6 @@ fn an_endless_retention_refuses_new_work_while_every_commit_can_still_be_read() 
         let rows = scene.rows(1).into();
         for request in [
             Request::Run { sim, until: 200_000 },
-<<<<<<< HEAD
-            Request::Observe { sim, id: "a".into(), rows, sender: None, rivals: None },
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-            Request::Observe { sim, id: "a".into(), rows, sender: None },
-=======
             Request::Observe {
                 sim,
                 id: "a".into(),
@@ -156,7 +151,6 @@ fn an_endless_retention_refuses_new_work_while_every_commit_can_still_be_read() 
                 booking: Default::default(),
                 sender: None,
             },
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
             Request::Tag { sim, tag: "a".into(), iteration: 3 },
         ] {
             assert!(is_refused_for_space(&mut scene, request));

@@ -1,23 +1,10 @@
 //! Simulations of different priorities on one cluster.
 
 use crate::scene::{SECOND, Scene, each_seed};
-<<<<<<< HEAD
 use stratus_grid::{Grid, Region};
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
-use stratus_grid::Grid;
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 use stratus_protocol::ledger::Definition;
-<<<<<<< HEAD
 use stratus_protocol::{Error, Request, Requester, SimId};
-use stratus_simulator::World;
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-use stratus_protocol::{Error, Request, SimId};
-use stratus_simulator::World;
-=======
-use stratus_protocol::{Error, Request, SimId};
 use stratus_simulator::{Slowness, World};
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
 #[test]
 fn experiments_make_way_for_the_forecast_and_never_stop() {
@@ -82,16 +69,8 @@ fn a_node_that_is_full_of_reads_still_takes_the_forecasts_batches() {
                 sim,
                 id: "a".into(),
                 rows: scene.rows(3).into(),
-<<<<<<< HEAD
-                sender: None,
-                rivals: None,
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-            let batch =
-                Request::Observe { sim, id: "a".into(), rows: scene.rows(3).into(), sender: None };
-=======
                 booking: Default::default(),
                 sender: None,
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
             };
             match scene.world.call_once(host, batch, 30 * SECOND) {
                 Some(Ok(_)) => assert_eq!(priority, 1),
@@ -221,7 +200,6 @@ fn idle_simulations_do_not_shorten_the_forecasts_chains() {
 }
 
 #[test]
-<<<<<<< HEAD
 fn a_reader_of_many_old_commits_cannot_fill_the_disks_with_the_forecasts_anchors() {
     const DISK_BYTES: u64 = 2 << 20;
     each_seed(|seed| {
@@ -240,8 +218,10 @@ fn a_reader_of_many_old_commits_cannot_fill_the_disks_with_the_forecasts_anchors
             scene.world.run(sim, until).unwrap();
             assert!(scene.simulation().anchors.len() as u64 <= most);
         }
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
+    });
+}
+
+#[test]
 fn a_refusal_is_logged_only_if_its_request_has_a_call() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 3, |_| {});
@@ -317,6 +297,5 @@ fn experiments_between_a_forecasts_cycles_restore_the_speed_of_a_mended_node() {
         assert_ne!(speeds(&scene.world), measured);
         scene.world.set_slowness(host, Slowness::NONE);
         scene.world.until("the forecast's speeds are back", |world| speeds(world) == measured);
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     });
 }

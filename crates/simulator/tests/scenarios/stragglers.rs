@@ -120,13 +120,7 @@ fn a_slow_link_is_found_by_its_late_uploads_before_any_iteration_waits_for_it() 
             let (id, rows) = (format!("batch {batch}"), scene.rows(2000).into());
             scene.world.call_once(
                 host,
-<<<<<<< HEAD
-                Request::Observe { sim, id, rows, sender: None, rivals: None },
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-                Request::Observe { sim, id, rows, sender: None },
-=======
                 Request::Observe { sim, id, rows, booking: Default::default(), sender: None },
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
                 10 * SECOND,
             );
             if scene.member(host).health == NodeHealth::Degraded(Cause::Slow) {
