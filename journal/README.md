@@ -238,12 +238,8 @@ These ten entries explain today's design.
 - [530](530-a-fourth-review-of-changed-fault-tests.md) A fourth review of changed fault tests, and two planted bugs that were missed
 - [480](480-an-outside-check-of-the-archive-and-the-rescue.md) An outside check of the archive and the rescue
 - [323](323-ids-from-another-cluster.md) Six lost or forked histories came from another cluster's voter ids
-<<<<<<< HEAD
 - [324](324-known-defects.md) The last sweep, and the defects that are still open
 - [328](328-what-slowed-an-old-clusters-restart.md) What slowed an old cluster's restart
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-- [324](324-known-defects.md) The last sweep, and the defects that are still open
-=======
 - [324](324-known-defects.md) The defects that are known in 0.2
 - [540](540-what-the-long-tests-found.md) What the long tests found before the release
 - [541](541-three-seeds-in-twenty-thousand.md) Three seeds in 20,000: a voter that moved, and a drain that took the last sound copy
@@ -251,7 +247,6 @@ These ten entries explain today's design.
 - [329](329-what-the-sweeps-found.md) What the sweeps found after the voters changed
 - [430](430-audit-on-separate-machines.md) The audit on separate machines, and of the features of 0.2
 - [500](500-an-audit-of-the-release.md) An outside audit of 0.2.0, where its newest features meet
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
 ## Measuring
 
@@ -274,7 +269,7 @@ These ten entries explain today's design.
 - [240](240-the-wheel.md) One wheel for glibc 2.28, linked by zig, under the name stratus-sim
 - [241](241-golden-folders.md) A golden cluster folder for each release
 - [242](242-the-site.md) The site is built from the repository's Markdown files where they lie
-<<<<<<< HEAD
+- [327](327-what-an-operator-can-see.md) Metrics that tell the truth without a leader, and alerts that are fired in a test
 
 ## Bugs of 0.2.0
 
@@ -781,7 +776,3 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [1346](1346-the-planted-bugs-checked-again.md) The planted bugs, checked again
 - [1360](1360-the-last-checks.md) The last checks, and what nobody has checked
 - [1361](1361-a-founders-copy-from-before-a-restore.md) A founder's copy from before a restore reports health
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
-- [327](327-what-an-operator-can-see.md) Metrics that tell the truth without a leader, and alerts that are fired in a test
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)

@@ -363,6 +363,7 @@ impl World {
             }
             Effect::Write { op, record } => self.queue_write(id, op, record),
             Effect::Read { op, name, range } => self.read_record(id, op, name, range),
+            Effect::Release(_) if self.undoes_releases => {}
             Effect::Release(name) => self.release_record(id, name),
             Effect::Propose { term, entry } => self.propose(term, entry),
             Effect::SetVoters { term, voters } => self.want_voters(id, term, &voters),
