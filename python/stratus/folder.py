@@ -55,14 +55,7 @@ class ClusterFolder:
 
     def write(self, record: dict[str, Any]) -> None:
         """Replaces `nodes.json` atomically and durably."""
-<<<<<<< HEAD
-        draft = self._nodes.with_suffix(f".{secrets.token_hex(4)}.new")
-        with open(draft, "w", opener=open_private) as file:
-            json.dump(record, file, indent=1)
-            file.flush()
-            os.fsync(file.fileno())
-        draft.replace(self._nodes)
-        flush(self.path)
+        write_json(self._nodes, record)
 
     @contextlib.contextmanager
     def locked(self) -> Iterator[None]:
@@ -80,21 +73,6 @@ class ClusterFolder:
                 # Unlock explicitly: a forked child may hold a copy of the descriptor.
                 with contextlib.suppress(OSError):
                     fcntl.flock(file, fcntl.LOCK_UN)
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        draft = self._nodes.with_suffix(f".{os.getpid()}.new")
-        with draft.open("w") as file:
-            json.dump(record, file, indent=1)
-            file.flush()
-            os.fsync(file.fileno())
-        draft.replace(self._nodes)
-        folder = os.open(self.path, os.O_RDONLY)
-        try:
-            os.fsync(folder)
-        finally:
-            os.close(folder)
-=======
-        write_json(self._nodes, record)
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
     def urls(self) -> list[str]:
         """The HTTP addresses of the recorded nodes."""
@@ -103,22 +81,13 @@ class ClusterFolder:
 
 def write_json(path: Path, record: dict[str, Any]) -> None:
     """Replaces a file atomically and durably."""
-    draft = path.with_suffix(f".{os.getpid()}.new")
-    with draft.open("w") as file:
+    draft = path.with_suffix(f".{secrets.token_hex(4)}.new")
+    with open(draft, "w", opener=open_private) as file:
         json.dump(record, file, indent=1)
         file.flush()
         os.fsync(file.fileno())
     draft.replace(path)
     flush(path.parent)
-
-
-def flush(path: Path) -> None:
-    """Makes a file's contents durable, or a folder's list of names."""
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 def read_token(path: Path) -> str:

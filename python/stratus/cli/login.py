@@ -9,15 +9,8 @@ from typing import Any
 import click
 
 from stratus.client.cluster import Cluster, connect
-<<<<<<< HEAD
 from stratus.client.proof import verifier_for
-from stratus.client.transport import DEFAULT_TIMEOUT_S, Transport
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-from stratus.client.transport import DEFAULT_TIMEOUT_S
-from stratus.folder import ClusterFolder
-=======
 from stratus.client.transport import DEFAULT_TIMEOUT_S, Request, Transport
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 from stratus.errors import InvalidError
 from stratus.folder import ClusterFolder, read_token
 from stratus.local import processes
@@ -73,14 +66,9 @@ def one_node(url: str, where: str, token_file: Path | None, ca: str | None) -> T
     folder = ClusterFolder(where)
     token = read_token(token_file) if token_file else os.environ.get("STRATUS_TOKEN")
     trusted = Path(ca) if ca else folder.ca
-<<<<<<< HEAD
     token = token or folder.token()
     verifier = verifier_for(token, tunnels=[url], home=None)
     return Transport([url], token, trusted, IMPATIENT_S, discover=False, verifier=verifier)
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
-    return Transport([url], token or folder.token(), trusted, IMPATIENT_S, False)
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
 
 def _seems_stopped(where: str) -> bool:

@@ -8,7 +8,7 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Self
+from typing import TYPE_CHECKING, Any, Literal, Self
 
 import click
 
@@ -16,15 +16,9 @@ from stratus.cli import login
 from stratus.cli.login import DEFAULT_FOLDER
 from stratus.cli.paths import Export, Picture
 from stratus.client.cluster import Cluster
-<<<<<<< HEAD
 from stratus.errors import ConflictError, InvalidError
 from stratus.progress import bar
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-from stratus.errors import InvalidError
-=======
-from stratus.errors import InvalidError
 from stratus.stop import Below
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
 if TYPE_CHECKING:
     from stratus.client.history import Ack
@@ -114,16 +108,9 @@ def run(
 
     MODEL_FILE is Python that defines `model`, and may define `grid` and `initial`; or the name of
     a stock model, such as `storm`. Each file is a batch named after it, so on a cluster that
-<<<<<<< HEAD
     stays up, the same command again sends only what is new and carries on from the last commit.
     A simulation that has already run goes on without a file that is refused. The command names
     each such file, and its exit status is 1.
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    stays up, the same command again sends only what is new and carries on from the last commit.
-=======
-    stays up, the same command again counts no file twice and carries on from the last commit. To
-    run a forecast on a schedule, use `stratus cycle`.
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     """
     job = Job.load(model_file)
     if until is None and (not observations or job.model.lifetime is None):
@@ -138,13 +125,7 @@ def run(
             priority=priority,
             seed=seed,
         )
-<<<<<<< HEAD
-        acks, refusals = _ingest(simulation, paths)
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        acks = _ingest(simulation, paths)
-=======
-        acks = _ingest(simulation, paths, drop_invalid)
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+        acks, refusals = _ingest(simulation, paths, "drop" if drop_invalid else "raise")
         if until is None:
             until = max(ack.first_iteration for ack in acks) + (job.model.lifetime or 0) - 1
         stop = Below(*stop_below) if stop_below else None
@@ -178,24 +159,17 @@ def _cluster(
         yield cluster
 
 
-<<<<<<< HEAD
-def _ingest(simulation: "Simulation", paths: Sequence[Path]) -> tuple[list["Ack"], list[str]]:
+def _ingest(simulation: "Simulation", paths: Sequence[Path], invalid: Literal["raise", "drop"]) -> tuple[list["Ack"], list[str]]:
     """Sends the files. Returns their acknowledgments, and the reason for each that is refused."""
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-def _ingest(simulation: "Simulation", paths: Sequence[Path]) -> list["Ack"]:
-=======
-def _ingest(simulation: "Simulation", paths: Sequence[Path], drop_invalid: bool) -> list["Ack"]:
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     from stratus.client.batches import SUFFIXES
     from stratus.client.bounded_map import bounded_map
 
-    is_ordered = simulation._description["model"]["ordered"]
+    is_ordered = simulation.is_ordered
     # One bad file must not stop a forecast for good. Before the first run it can still be mended.
     goes_on = simulation.committed > 0 and not is_ordered
     tables = [path for path in paths if path.suffix in SUFFIXES]
     scans = [path for path in paths if path.suffix not in SUFFIXES]
     dropped: Counter[str] = Counter()
-<<<<<<< HEAD
     acks: list[Ack] = []
     refusals: list[str] = []
 
@@ -204,7 +178,7 @@ def _ingest(simulation: "Simulation", paths: Sequence[Path], drop_invalid: bool)
             if path.is_dir():
                 raise InvalidError(f"{path} is a folder. To send its files, name it by itself.")
             if path.suffix in SUFFIXES:
-                return simulation.ingest(path, threads=PART_THREADS, progress=False)
+                return simulation.ingest(path, threads=PART_THREADS, invalid=invalid, progress=False)
             return [_send_scan(simulation, path, dropped)]
         except (InvalidError, ConflictError) as refusal:
             if not goes_on:
@@ -219,30 +193,15 @@ def _ingest(simulation: "Simulation", paths: Sequence[Path], drop_invalid: bool)
                 shown.update()
     if refusals and not acks:
         raise InvalidError("\n".join(sorted(refusals)))
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    acks = simulation.ingest(tables) if tables else []
-    if scans:
-        acks += simulation.ingest(_gates(scans, simulation.grid, dropped))
-=======
-    acks = simulation.ingest(tables, invalid="drop" if drop_invalid else "raise") if tables else []
-    if scans:
-        acks += simulation.ingest(_gates(scans, simulation.grid, dropped))
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     if paths:
         rows = sum(ack.rows for ack in acks)
         batches = "1 batch" if len(acks) == 1 else f"{len(acks)} batches"
         click.echo(f"{simulation.name}: {rows:,} observations in {batches}.")
     for reason, count in dropped.most_common():
         click.echo(f"  dropped {count:,} gates: {reason}")
-<<<<<<< HEAD
-    return acks, sorted(refusals)
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    return acks
-=======
     for reason, count in sum((Counter(ack.dropped) for ack in acks), Counter[str]()).most_common():
         click.echo(f"  dropped {count:,} rows: {reason}")
-    return acks
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+    return acks, sorted(refusals)
 
 
 def _files(source: Path) -> list[Path]:

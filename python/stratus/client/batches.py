@@ -17,21 +17,15 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 
-<<<<<<< HEAD
-from stratus.client import coordinates
+from stratus.client import coordinates, members
 from stratus.client.batch_ids import default_id
 from stratus.decoding import coding_of, decoded, is_labelled, without_range, without_stale_range
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
-from stratus.client import members
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 from stratus.errors import InvalidError
 from stratus.grid import AXES, Grid
 from stratus.units import conversion, in_units, split_units
 
 MAX_ROWS = 1 << 24
 MAX_BYTES = 256 << 20
-<<<<<<< HEAD
 #: Every node takes 16 MiB from any user. This leaves room for a table's headers.
 ANY_NODE_BYTES = 15 << 20
 #: A file's column may be wider than the model's.
@@ -39,13 +33,8 @@ MAX_VALUE_BYTES = 8
 #: A node counts a shorter row as this long.
 MIN_ROW_BYTES = 16
 PLACE = ("latitude", "longitude", "height")
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-PLACE = ("latitude", "longitude", "height")
-=======
 #: The columns that can give a vertical position in the units of the grid's levels.
 VERTICAL = ("height", "level")
-PLACE = ("latitude", "longitude", *VERTICAL)
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 SUFFIXES = (".parquet", ".pq")
 #: A smaller table is copied into one buffer, which is cheaper than one send for each column.
 MIN_UNCOPIED_BYTES = 256 << 10
@@ -71,41 +60,28 @@ class _Collector(io.RawIOBase):
 def encode(observations: Any, fields: Collection[str], grid: Grid) -> Pieces:
     """Encodes one batch's body, without copying the columns. `fields` may map names to types."""
     if isinstance(observations, str | os.PathLike):
-<<<<<<< HEAD
         path = Path(observations)
         _check_size(open_parquet(path).metadata.num_rows, path.stat().st_size)
         # The file is read once, so that the batch stays the same if the file changes.
         content = path.read_bytes()
         file = open_parquet(path, content)
-        if "x" in file.schema_arrow.names:
+        if _is_ready(file.schema_arrow, fields, grid):
             return (memoryview(content),)
         with reading(path):
             observations = file.read()
     return _serialized(_table(observations, fields, grid))
 
 
+def _is_ready(schema: pa.Schema, fields: Collection[str], grid: Grid) -> bool:
+    """Whether a node can take a Parquet file with these columns as it is."""
+    names = {*schema.names}
+    lacks_z = "z" in grid.axes and "z" not in names
+    # A node would take Parquet's durations for plain integers.
+    has_durations = any(pa.types.is_duration(it.type) for it in schema if it.name in fields)
+    return "x" in names and names.isdisjoint(_vector_sizes(fields)) and not (lacks_z or has_durations)
+
+
 def _serialized(table: pa.Table) -> Pieces:
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        file = _open(Path(observations))
-        _check_size(file.metadata.num_rows, Path(observations).stat().st_size)
-        if "x" in file.schema_arrow.names:
-            with Path(observations).open("rb") as raw:
-                return (memoryview(mmap.mmap(raw.fileno(), 0, access=mmap.ACCESS_READ)),)
-        observations = file.read()
-    table = _table(observations, fields, grid)
-=======
-        file = _open(Path(observations))
-        _check_size(file.metadata.num_rows, Path(observations).stat().st_size)
-        names = set(file.schema_arrow.names)
-        # A node would take Parquet's durations for plain integers.
-        has_durations = any(pa.types.is_duration(it) for it in file.schema_arrow.types)
-        is_placed = "x" in names and ("z" in names or names.isdisjoint(VERTICAL))
-        if is_placed and names.isdisjoint(_vector_sizes(fields)) and not has_durations:
-            with Path(observations).open("rb") as raw:
-                return (memoryview(mmap.mmap(raw.fileno(), 0, access=mmap.ACCESS_READ)),)
-        observations = file.read()
-    table = _table(observations, fields, grid)
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     _check_size(table.num_rows, table.nbytes)
     is_large = table.nbytes >= MIN_UNCOPIED_BYTES * len(table.to_batches())
     sink: Any = _Collector() if is_large else pa.BufferOutputStream()
@@ -114,15 +90,14 @@ def _serialized(table: pa.Table) -> Pieces:
     return tuple(sink.pieces) if is_large else (memoryview(sink.getvalue()).cast("B"),)
 
 
-<<<<<<< HEAD
-def rereadable(observations: Any) -> Any:
+def rereadable(observations: Any, fields: Collection[str], grid: Grid) -> Any:
     """The same table, in a form that can be read twice, as a stream cannot.
 
     A file that is not sent as it is may be replaced between two reads.
     """
     if isinstance(observations, str | os.PathLike):
         path = Path(observations)
-        if "x" not in (file := open_parquet(path)).schema_arrow.names:
+        if not _is_ready((file := open_parquet(path)).schema_arrow, fields, grid):
             _check_size(file.metadata.num_rows, path.stat().st_size)
             with reading(path):
                 return file.read()
@@ -252,14 +227,17 @@ def undecoded(observations: Any, fields: Collection[str], grid: Grid) -> Pieces 
         return encode(raw, fields, grid)
     except InvalidError:
         return None
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
+
+
 def positions(table: Any, grid: Grid) -> tuple[np.ndarray, dict[str, Any]]:
     """A table's positions in cells, with a row for each, and all its other columns."""
-    table = _open(Path(table)).read() if isinstance(table, str | os.PathLike) else table
+    if isinstance(table, str | os.PathLike):
+        with reading(path := Path(table)):
+            table = open_parquet(path).read()
+    table = rereadable(table, grid.axes, grid)
     placed = _table(table, grid.axes, grid)
     cells = [in_units(axis, np.asarray(placed[axis]), "1") for axis in grid.axes]
-    others = {k: v for k, v in _columns(table, grid.axes).items() if k not in AXES}
+    others = {k: v for k, v in _columns(table, grid.axes, grid).items() if k not in AXES}
     return np.stack(cells, axis=1), others
 
 
@@ -268,7 +246,6 @@ def check_invalid(invalid: str) -> str:
     if invalid not in ("raise", "drop"):
         raise InvalidError(f'`invalid` is "raise" or "drop", not {invalid!r}.')
     return invalid
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
 
 def content_id(body: Pieces) -> str:
@@ -354,14 +331,7 @@ def open_parquet(path: Path, content: Any = None) -> Any:
 def reading(path: Path) -> Iterator[None]:
     """Turns a failure to read a Parquet file into a refusal that names it."""
     try:
-<<<<<<< HEAD
         yield
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        return pq.ParquetFile(path)
-    except (OSError, pa.ArrowException) as error:
-=======
-        return pq.ParquetFile(path)
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     except (OSError, UnicodeError, pa.ArrowException) as error:
         advice = " Use `sim.ingest` for a folder." if path.is_dir() else ""
         raise InvalidError(f"{path} is not a readable Parquet file: {error}{advice}") from error
@@ -375,41 +345,15 @@ def _check_size(rows: int, size_bytes: int) -> None:
         )
 
 
-<<<<<<< HEAD
 def _table(observations: Any, fields: Collection[str], grid: Grid) -> pa.Table:
     columns = _columns(observations, fields, grid)
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-def _table(observations: Any, fields: Sequence[str], grid: Grid) -> pa.Table:
-    columns = _columns(observations, fields)
-=======
-def _table(observations: Any, fields: Sequence[str], grid: Grid) -> pa.Table:
-    columns = _with_members(_columns(observations, fields), fields)
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+    for name, size in _vector_sizes(fields).items():
+        if name in columns:
+            _check_units(name, columns[name], grid)
+            columns |= members.columns(name, columns[name], size)
     for name in columns.keys() & fields:
-<<<<<<< HEAD
         _check_units(name, columns[name], grid)
-    if "x" not in columns and "longitude" in columns:
-        if "latitude" not in columns:
-            raise InvalidError("The batch has a column `longitude` but no `latitude`.")
-        if "z" in grid.axes and coordinates.points_down(columns.get("height")):
-            raise InvalidError("Column `height` is a depth. Give metres above sea level.")
-        if "z" in columns and "height" not in columns and grid.vertical:
-            columns |= grid.horizontal_cells(columns["latitude"], columns["longitude"])
-        else:
-            columns |= grid.cells(*(columns[name] for name in PLACE if name in columns))
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        _check_units(name, columns[name])
-    if "x" not in columns and "longitude" in columns:
-        if "latitude" not in columns:
-            raise InvalidError("The batch has a column `longitude` but no `latitude`.")
-        if "z" in columns and "height" not in columns and grid.vertical:
-            columns |= grid.horizontal_cells(columns["latitude"], columns["longitude"])
-        else:
-            columns |= grid.cells(*(columns[name] for name in PLACE if name in columns))
-=======
-        _check_units(name, columns[name])
     columns |= _positions(columns, grid)
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     # Report a missing column here. Only the client can list the other columns, one of which may be
     # a misspelling.
     for name in fields:
@@ -423,20 +367,14 @@ def _table(observations: Any, fields: Sequence[str], grid: Grid) -> pa.Table:
     return pa.Table.from_arrays(list(arrays.values()), list(arrays))
 
 
-<<<<<<< HEAD
-def _is_integer(name: str, fields: Collection[str]) -> bool:
-    return isinstance(fields, Mapping) and str(fields.get(name)).startswith("i")
-
-
-def _check_units(name: str, column: Any, grid: Grid) -> None:
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-def _check_units(name: str, column: Any) -> None:
-=======
 def _positions(columns: dict[str, Any], grid: Grid) -> dict[str, Any]:
     """The positions in cells that follow from a table's geographic and vertical columns."""
     is_geographic = "x" not in columns and "longitude" in columns
     if is_geographic and "latitude" not in columns:
         raise InvalidError("The batch has a column `longitude` but no `latitude`.")
+    uses_height = "z" in grid.axes and (is_geographic or "z" not in columns)
+    if uses_height and coordinates.points_down(columns.get("height")):
+        raise InvalidError("Column `height` is a depth. Give metres above sea level.")
     has_level = "level" in columns and (grid.levels or grid.vertical)
     if "z" in grid.axes and "z" not in columns and has_level:
         vertical = {"z": grid.vertical_cells(columns["level"])}
@@ -453,30 +391,15 @@ def _positions(columns: dict[str, Any], grid: Grid) -> dict[str, Any]:
     return vertical
 
 
-def _vector_sizes(fields: Sequence[str]) -> Counter[str]:
+def _vector_sizes(fields: Collection[str]) -> Counter[str]:
     return Counter(name.partition("[")[0] for name in fields if "[" in name)
 
 
-def _with_members(columns: dict[str, Any], fields: Sequence[str]) -> dict[str, Any]:
-    """Adds a column such as `u[3]` for each member of a vector that is given as one column."""
-    for name, size in _vector_sizes(fields).items():
-        if name not in columns:
-            continue
-        _check_units(name, columns[name])
-        try:
-            rows: Any = np.ma.asarray(columns[name])
-            rows = np.ma.stack(list(rows)) if rows.dtype == object else rows
-            if rows.shape[1:] != (size,) and rows.size:
-                raise ValueError(f"its shape is {rows.shape}")
-        except (TypeError, ValueError) as error:
-            raise InvalidError(f"Column `{name}` needs {size} numbers a row: {error}") from error
-        rows = (rows if np.ma.is_masked(rows) else rows.data).reshape(-1, size)
-        columns = columns | {f"{name}[{number}]": rows[:, number] for number in range(size)}
-    return columns
+def _is_integer(name: str, fields: Collection[str]) -> bool:
+    return isinstance(fields, Mapping) and str(fields.get(name)).startswith("i")
 
 
-def _check_units(name: str, column: Any) -> None:
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+def _check_units(name: str, column: Any, grid: Grid) -> None:
     """Refuses a column that would need converting: a model declares no units to convert to."""
     plain, units = split_units(column)
     if name in AXES and (meaning := _physical_meaning(name, column, units, grid)):
@@ -513,7 +436,7 @@ def _columns(observations: Any, fields: Collection[str], grid: Grid) -> dict[str
         return _flattened(_dataset(observations), fields, grid)
     pairs = _pairs(observations)
     for name, count in Counter(name for name, _ in pairs).items():
-        if count > 1 and name in (*fields, *PLACE):
+        if count > 1 and name in (*fields, *PLACE, *VERTICAL):
             raise InvalidError(f"The batch has two columns named `{name}`.")
     return dict(pairs)
 
@@ -545,23 +468,12 @@ def _flattened(dataset: Any, fields: Collection[str], grid: Grid) -> dict[str, A
     """
     import xarray as xr
 
-<<<<<<< HEAD
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    dataset = labelled if isinstance(labelled, xr.Dataset) else labelled.to_dataset()
-    dataset = xr.decode_cf(dataset, decode_times=False, decode_timedelta=False)
-=======
-    dataset = labelled if isinstance(labelled, xr.Dataset) else labelled.to_dataset()
-    dataset = xr.decode_cf(dataset, decode_times=False, decode_timedelta=False)
     for name, size in _vector_sizes(fields).items():
         if name in dataset.variables:
-            for number, member in enumerate(members.split(name, dataset[name], size, None)):
-                dataset[f"{name}[{number}]"] = member
-            dataset = dataset.drop_vars(name)
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+            dataset = dataset.drop_vars(name).assign(members.columns(name, dataset[name], size))
     # A dimension without coordinates gives positions in cells, unless there are longitudes.
     placed = "x" not in dataset.variables and "longitude" in dataset.variables
     known = {*dataset.variables, *(() if placed else dataset.dims)}
-<<<<<<< HEAD
     for axis in known.intersection(grid.axes).difference(dataset.variables) if grid.crs else ():
         if other := coordinates.placing_variable(dataset, axis, fields):
             raise InvalidError(
@@ -569,11 +481,8 @@ def _flattened(dataset: Any, fields: Collection[str], grid: Grid) -> dict[str, A
                 f"Name its places `latitude`, `longitude` and `height`, or give `{axis}` in cells."
             )
     wanted = [*fields, *(PLACE if placed else ())]
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    wanted = [*fields, *(PLACE if placed else ())]
-=======
-    wanted = [*fields, *(PLACE if placed else () if "z" in known else VERTICAL)]
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+    if "z" in grid.axes and "z" not in known:
+        wanted += [name for name in VERTICAL if name in dataset.variables]
     used = {name: dataset[name].variable for name in wanted if name in known}
     sizes = {d: n for d, n in dataset.sizes.items() if any(d in v.dims for v in used.values())}
     columns = {str(name): variable for name, variable in dataset.variables.items()}
@@ -585,33 +494,21 @@ def _flattened(dataset: Any, fields: Collection[str], grid: Grid) -> dict[str, A
     return columns
 
 
-<<<<<<< HEAD
-def _array(name: str, column: Any, is_integer: bool) -> pa.Array | pa.ChunkedArray:
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-def _array(name: str, column: Any) -> pa.Array | pa.ChunkedArray:
-=======
 def _is_nullable(column: Any) -> bool:
     """Whether this is a pandas column of numbers that marks its missing values with `pd.NA`."""
     return hasattr(getattr(column, "dtype", None), "numpy_dtype")
 
 
-def _array(name: str, column: Any) -> pa.Array | pa.ChunkedArray:
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+def _array(name: str, column: Any, is_integer: bool) -> pa.Array | pa.ChunkedArray:
     if isinstance(column, pa.Array | pa.ChunkedArray):
         return column
     try:
-<<<<<<< HEAD
-        values = decoded(name, without_stale_range(name, column), exact=is_integer)
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        values = np.asanyarray(column)
-=======
         # NumPy has no time zones, and Arrow has no units of time above a second.
         if getattr(getattr(column, "dtype", None), "tz", None) or _is_nullable(column):
-            return pa.array(column)
-        values = np.asanyarray(column)
+            return pa.array(column.data if is_labelled(column) else column)
+        values = decoded(name, without_stale_range(name, column), exact=is_integer)
         if values.dtype.kind in "mM" and np.datetime_data(values.dtype)[0] in "YMWDhm":
             values = values.astype(f"{values.dtype.kind}8[s]")
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         if values.ndim != 1 or isinstance(column, Mapping):
             raise ValueError(f"its shape is {values.shape}")
         if np.ma.is_masked(values) and _is_masked_by_range(name, column):

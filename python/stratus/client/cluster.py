@@ -11,12 +11,8 @@ from types import EllipsisType
 from typing import TYPE_CHECKING, Any, Self
 
 from stratus import errors
-<<<<<<< HEAD
-from stratus.client.proof import verifier_for
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
 from stratus.client.archive import Archive
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+from stratus.client.proof import verifier_for
 from stratus.client.transport import DEFAULT_TIMEOUT_S, Request, Transport, segment
 from stratus.folder import ClusterFolder, StrPath, read_token
 

@@ -258,27 +258,11 @@ class Attempt:
         if isinstance(body, tuple):
             headers = headers | {"Content-Length": str(body_bytes(body))}
         try:
-<<<<<<< HEAD
             self._use(connection)
             self.sent, self.is_cut_short = True, False
             try:
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-            with self._lock:
-                if self._abandoned:
-                    raise ConnectionAbortedError("abandoned")
-                self._socket, self.sent = connection.sock, True
-            # A node may refuse a request and hang up before it has read the body.
-            with contextlib.suppress(BrokenPipeError, ConnectionResetError, ssl.SSLEOFError):
-=======
-            with self._lock:
-                if self._abandoned:
-                    raise ConnectionAbortedError("abandoned")
-                self._socket, self.sent = connection.sock, True
-            # A node may refuse a request and hang up before it has read the body.
-            hang_ups = BrokenPipeError, ConnectionResetError, ssl.SSLEOFError
-            with contextlib.suppress(*hang_ups), _full_packets(connection.sock):
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
-                connection.request(method, urlsplit(self.url).path + path, body, headers)
+                with _full_packets(connection.sock):
+                    connection.request(method, urlsplit(self.url).path + path, body, headers)
             except (BrokenPipeError, ConnectionResetError, ssl.SSLEOFError):
                 # A node may refuse a request and hang up before it has read the body.
                 self.is_cut_short = True

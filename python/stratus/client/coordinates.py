@@ -42,14 +42,8 @@ def described_grid(fields: Mapping[str, Any], shape: Sequence[int], crs: Any) ->
     vertical = _vertical(found.get("z")) if len(shape) == 3 and crs is not None else None
     units = Grid(shape, projection=crs, vertical=vertical).units
     centres = [_centres(found[a], units[a]) if a in found else np.arange(2.0) for a in axes]
-<<<<<<< HEAD
     steps = [_step(found.get(a), centre) for a, centre in zip(axes, centres, strict=True)]
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    steps = [(c[-1] - c[0]) / (len(c) - 1) if len(c) > 1 else 1.0 for c in centres]
-=======
-    steps = [(c[-1] - c[0]) / (len(c) - 1) if len(c) > 1 else 1.0 for c in centres]
     levels = None
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     for axis, centre, step in zip(axes, centres, steps, strict=True):
         if _close(centre, centre[0] + step * np.arange(len(centre)), step):
             continue
@@ -157,7 +151,7 @@ def _check_direction(name: str, z: Any, grid: Grid) -> None:
         is_height = other.attrs.get("positive") == "up" or _labels(other) & _HEIGHTS - {"z"}
         if points_down(one) and is_height and not points_down(other):
             raise InvalidError(
-                f"Initial `{name}` has {words} for z, unlike the grid. Convert them, or leave out "
+                f"Field `{name}` has {words} for z, unlike the grid. Convert them, or leave out "
                 "`grid=` to use its own."
             )
 

@@ -12,27 +12,14 @@ from typing import Any, Protocol
 
 import numpy as np
 
-<<<<<<< HEAD
-from stratus.client import coordinates, exports
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-from stratus.client import coordinates
-=======
-from stratus.client import coordinates, members
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+from stratus.client import coordinates, exports, members
 from stratus.client.bounded_map import bounded_map
 from stratus.client.checked_exports import CheckedExports
 from stratus.client.rechunk import unchunked
-<<<<<<< HEAD
 from stratus.client.sources import local_path, paths_behind
 from stratus.client.spool import Box, corner, spooled
 from stratus.decoding import PACKING, coding_of, decoded, is_labelled, without_stale_range
 from stratus.errors import ConflictError, InvalidError
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-from stratus.errors import InvalidError
-=======
-from stratus.client.transport import Request, Transport
-from stratus.errors import InvalidError
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 from stratus.grid import AXES, Grid
 from stratus.model import vectors
 from stratus.model.resolved import record_dtype
@@ -46,18 +33,8 @@ MAX_HASHED_FUNCTION_BYTES = 64 << 20
 SLAB_BYTES = 16 << 20
 SAMPLES, SAMPLE_SIDE = 32, 4
 THREADS = 4
-<<<<<<< HEAD
 #: Sparse noise soon gives a slab's hashed cells again. A source that has changed never does.
 MAX_READS = 64
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-_PACKING = {"scale_factor", "add_offset", "_FillValue", "missing_value"}
-=======
-#: Sending a piece waits for the log, and a large cluster has thousands of small pieces. So the
-#: client sends as many at once as fit in `LOADING_BYTES`, within these bounds.
-LOADING_THREADS = (8, 128)
-LOADING_BYTES = 32 << 20
-_PACKING = {"scale_factor", "add_offset", "_FillValue", "missing_value"}
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
 
 class Declaration(Protocol):
@@ -77,14 +54,8 @@ class Initial:
     Args:
         grid, shape: What the caller says. Without either, the source must show the shape.
         resumed: The description of the simulation that is being resumed.
-<<<<<<< HEAD
         is_shared: Whether other processes load most of the cells, so that no copy is made.
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        is_shared: Whether other processes load most of the cells, so that this one reads few.
-=======
-        is_shared: Whether other processes load most of the cells, so that this one reads few.
         finds_grid: Whether the source's coordinates describe the grid, if none is given.
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     """
 
     def __init__(
@@ -97,7 +68,6 @@ class Initial:
         is_shared: bool = False,
         finds_grid: bool = True,
     ) -> None:
-<<<<<<< HEAD
         paths = paths_behind(source, list(model.state))
         self._versions = {path: found for path in paths if (found := exports.version(path))}
         #: Each slab with its digest, once all the cells have been hashed.
@@ -108,11 +78,6 @@ class Initial:
         self._exports = CheckedExports(list(model.state))
         self._exports.check(source)
         opened = _opened(source, model)
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        opened = _open(source) if isinstance(source, str | os.PathLike) else source
-=======
-        opened = open_fields(source) if isinstance(source, str | os.PathLike) else source
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         if not isinstance(opened, Mapping) and not callable(opened):
             raise InvalidError(
                 "`initial` is a dict of fields, an xarray Dataset, the path of a Zarr or NetCDF "
@@ -121,36 +86,22 @@ class Initial:
         self._model, self.names = model, list(model.state)
         self._dtype = record_dtype(vectors.flattened(model.state))
         self._function = None if isinstance(opened, Mapping) else opened
-<<<<<<< HEAD
         is_whole_path = isinstance(source, str | os.PathLike) and self._exports.is_whole(source)
         self._doubted = set() if is_whole_path else self._exports.doubted(opened)
         self._plain = self._exports.plain(opened)
         if not self._exports.is_whole(source):
             exports.check_zeros(opened, list(model.state))
-        given = opened
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        given = opened
-=======
         given, known = opened, shape or (resumed or {}).get("shape")
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         if isinstance(opened, Mapping) and not is_shared:
-<<<<<<< HEAD
             given = {
                 name: unchunked(_supported(name, opened[name]))
-                for name in _names(self._dtype, opened)
+                for name in _names(model.state, opened)
             }
-        self._fields = {} if self._function else self._prepared(given, _is_commit(opened))
+        self._fields = {} if self._function else self._prepared(given, known, _is_commit(opened))
         is_computed = bool(self._function) or any(map(_is_computed, self._fields.values()))
         #: Whether two reads may differ though nothing has changed, as with unseeded random numbers.
         self._may_be_noise = is_computed and not isinstance(source, str | os.PathLike)
         self._may_load_noise = self._may_be_noise and resumed is None and not is_shared
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-            given = {name: unchunked(opened[name]) for name in _names(self._dtype, opened)}
-        self._fields = {} if self._function else self._prepared(given)
-=======
-            given = {name: unchunked(opened[name]) for name in _names(model.state, opened)}
-        self._fields = {} if self._function else self._prepared(given, known)
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         shape = shape or _implied_shape(self._fields) or (resumed or {}).get("shape")
         if shape is None:
             raise InvalidError(
@@ -190,13 +141,7 @@ class Initial:
             self.cells(tuple(slice(0, 1) for _ in self.shape))
         for name, given in self._fields.items():
             if isinstance(given, np.ndarray) or np.ndim(given) == 0:
-<<<<<<< HEAD
-                _check_values(name, decoded(name, given, exact=True), self._dtype[name])
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-                _check_values(name, np.asanyarray(given), self._dtype[name])
-=======
-                self._checked(name, np.asanyarray(given))
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+                self._checked(name, decoded(name, given, exact=True))
 
     def fingerprint(self, *, in_full: bool = False) -> str:
         """Hashes of the state, as "SAMPLE-ALL". A large function gives ALL only `in_full`."""
@@ -242,7 +187,7 @@ class Initial:
         else:
             cells = self.cells(self.whole)
         self._check_exports_again()
-        return cells
+        return cells.view(record_dtype(self._model.state))
 
     def cells(self, box: Box) -> np.ndarray:
         """The packed cells of one box."""
@@ -250,43 +195,22 @@ class Initial:
         fields, shape, window = self._fields, self.shape, box
         doubted, plain = self._doubted, self._plain
         if self._function:
-<<<<<<< HEAD
             self._exports.check(given := self._function(*box))
-            fields = self._prepared(given, _is_commit(given))
+            fields = self._prepared(given, extent, _is_commit(given))
             doubted, plain = self._exports.doubted(given), self._exports.plain(given)
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-            fields = self._prepared(self._function(*box))
-=======
-            fields = self._prepared(self._function(*box), extent)
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
             _check_shapes(fields, extent)
             fields, shape = self._fitted(fields, box), extent
             window = tuple(slice(0, length) for length in extent)
         cells = np.zeros(extent, self._dtype)
         for name, field in fields.items():
-<<<<<<< HEAD
-            values = _read(name, field, shape, window, self._dtype[name])
-            _check_values(name, values, self._dtype[name])
-            if name in doubted:
+            values = self._checked(name, _read(name, field, shape, window, self._dtype[name]))
+            if name.partition("[")[0] in doubted:
                 exports.check_read(name, values)
-            elif name in plain:
+            elif name.partition("[")[0] in plain:
                 exports.check_plain(name, values)
             cells[name] = values
-        for path, version in self._versions.items():
-            if exports.version(path) != version:
-                raise _replaced(path)
         return cells
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-            values = _read(field, shape, window)
-            _check_values(name, values, self._dtype[name])
-            cells[name] = values
-        return cells
-=======
-            cells[name] = self._checked(name, _read(field, shape, window))
-        return cells.view(record_dtype(self._model.state))
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
-<<<<<<< HEAD
     def _unhashed_reader(self, count: int) -> Callable[[Box], np.ndarray]:
         """Reads `count` boxes. The last, without which no load ends, checks the exports again."""
         finished = itertools.count(1)
@@ -304,22 +228,6 @@ class Initial:
         if (export := self._exports.changed()) is not None:
             raise _replaced(export)
 
-    def _prepared(self, source: Any, is_commit: bool) -> dict[str, Any]:
-        """The model's fields, in the model's units and with the grid's axes."""
-        fields = {}
-        for name in _names(self._dtype, source):
-            fields[name], units = split_units(_supported(name, source[name]))
-            declared = self._model.attributes.get(name, {})
-            _check_packing(name, fields[name], declared, self._dtype[name], is_commit)
-            wanted = declared.get("units")
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    def _prepared(self, source: Any) -> dict[str, Any]:
-        """The model's fields, unpacked, in the model's units and with the grid's axes."""
-        fields = {}
-        for name in _names(self._dtype, source):
-            fields[name], units = split_units(_unpacked(source[name]))
-            wanted = self._model.attributes.get(name, {}).get("units")
-=======
     def _checked(self, name: str, values: np.ndarray) -> np.ndarray:
         """The values of a field, with the same NaN for each that is missing."""
         if (
@@ -332,16 +240,18 @@ class Initial:
         _check_values(name, np.where(is_missing, 0, values), self._dtype[name])
         return np.where(is_missing, np.nan, values)
 
-    def _prepared(self, source: Any, shape: Sequence[int] | None) -> dict[str, Any]:
-        """The model's fields, unpacked, in the model's units and with the grid's axes.
+    def _prepared(self, source: Any, shape: Sequence[int] | None, is_commit: bool) -> dict[str, Any]:
+        """The model's fields, in the model's units and with the grid's axes.
 
         Each member of a vector is a field of its own.
         """
         fields: dict[str, Any] = {}
         for name in _names(self._model.state, source):
-            field, units = split_units(_unpacked(source[name]))
-            wanted = self._model.attributes.get(name, {}).get("units")
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+            field, units = split_units(_supported(name, source[name]))
+            attributes = self._model.attributes.get(name, {})
+            dtype = vectors.numpy_type(self._model.state[name]).base
+            _check_packing(name, field, attributes, dtype, is_commit)
+            wanted = attributes.get("units")
             if units and wanted and conversion(units, wanted) != 1:
                 raise InvalidError(
                     f"Field `{name}` is in {units}, but the model declares {wanted}. "
@@ -620,28 +530,20 @@ def _check_values(name: str, values: np.ndarray, dtype: np.dtype) -> None:
     in_range = lowest <= values.min().item() and values.max().item() <= highest
     if np.ma.is_masked(values) or not in_range:
         raise InvalidError(
-<<<<<<< HEAD
-            f"Initial `{name}` has values that are missing, not finite or beyond {dtype}. "
-            "Fill them first, for example with `fillna`. Values beyond a `valid_range` count as "
-            "missing, so drop that attribute if it no longer applies."
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-            f"Initial `{name}` has values that are missing, not finite or beyond {dtype}. "
-            "Fill them first, for example with `fillna`."
-=======
             f"Field `{name}` has values that are missing, not finite or beyond {dtype}. "
-            'Fill them first, for example with `fillna`, or declare a type such as "f4?".'
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+            'Fill them first, for example with `fillna`, or declare a type such as "f4?". Values '
+            "beyond a `valid_range` count as missing, so drop that attribute if it no longer "
+            "applies."
         )
     if dtype.kind == "i" and values.dtype.kind == "f" and (values != np.rint(values)).any():
         raise InvalidError(f"Field `{name}` has fractions, but the model declares it {dtype}.")
 
 
-<<<<<<< HEAD
-def _opened(source: Any, model: "Model") -> Any:
+def _opened(source: Any, model: Declaration) -> Any:
     """The source, opened if it is a path. A state that Stratus gave is taken bit for bit."""
     is_path = isinstance(source, str | os.PathLike)
     is_export = is_path and exports.is_export(local_path(source))
-    opened: Any = _open(source, list(model.state)) if is_path else source
+    opened: Any = open_fields(source, list(model.state)) if is_path else source
     if not _is_commit(opened):
         return opened
     opened = opened.copy()
@@ -653,7 +555,7 @@ def _opened(source: Any, model: "Model") -> Any:
                 "packed. Give the path, or open it with `mask_and_scale=False`."
             )
         # A model's attributes describe its cells, and do not say how they are stored.
-        coding, is_unchanged = coding_of(field), field.dtype == model.state[name]
+        coding, is_unchanged = coding_of(field), field.dtype == vectors.item_of(model.state[name])
         for key in coding:
             is_declared = key in declared and np.array_equal(coding[key], declared[key])
             if is_export or (is_declared and is_unchanged):
@@ -661,12 +563,7 @@ def _opened(source: Any, model: "Model") -> Any:
     return opened
 
 
-def _open(path: str | os.PathLike[str], fields: Sequence[str]) -> Mapping[Any, Any]:
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-def _open(path: str | os.PathLike[str]) -> Mapping[Any, Any]:
-=======
-def open_fields(path: str | os.PathLike[str]) -> Mapping[Any, Any]:
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+def open_fields(path: str | os.PathLike[str], fields: Sequence[str]) -> Mapping[Any, Any]:
     import xarray as xr
 
     try:

@@ -6,6 +6,7 @@ from typing import Any
 import numpy as np
 
 from stratus.client.coordinates import axis_of
+from stratus.decoding import decoded
 from stratus.errors import InvalidError
 
 _MEMBER_LABELS = ("member", "ens", "realization", "number")
@@ -35,6 +36,21 @@ def split(name: str, field: Any, size: int, shape: Sequence[int] | None) -> list
     if isinstance(field, np.ndarray):
         return [field[(..., number) if is_last else (number, ...)] for number in range(size)]
     return [_Member(field, number, is_last) for number in range(size)]
+
+
+def columns(name: str, column: Any, size: int) -> dict[str, Any]:
+    """A column such as `u[3]` for each member of a vector that a table has as one column."""
+    names = [f"{name}[{number}]" for number in range(size)]
+    if hasattr(column, "coords"):
+        return dict(zip(names, split(name, column, size, None), strict=True))
+    try:
+        rows: Any = decoded(name, column, exact=True)
+        rows = np.ma.stack(list(rows)) if rows.dtype == object and rows.size else rows
+        if rows.shape[1:] != (size,) and rows.size:
+            raise ValueError(f"its shape is {rows.shape}")
+    except (TypeError, ValueError) as error:
+        raise InvalidError(f"Column `{name}` needs {size} numbers a row: {error}") from error
+    return dict(zip(names, rows.reshape(-1, size).T, strict=True))
 
 
 def _member_dimension(name: str, field: Any, size: int) -> Any:

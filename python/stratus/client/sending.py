@@ -74,7 +74,7 @@ class Sender:
         """Encodes a table. The body may refer to the table's memory."""
         if id is not None:
             return Batch(id, batches.encode(observations, self._fields, self._grid))
-        observations = batches.rereadable(observations)
+        observations = batches.rereadable(observations, self._fields, self._grid)
         body = batches.encode(observations, self._fields, self._grid)
         columns = batches.all_columns(observations, body, self._fields, self._grid)
         own_id = batches.content_id(body)
