@@ -122,8 +122,7 @@ impl Source {
 
 /// A model, compiled.
 ///
-/// Equality leaves out `source`, so that moving a file or adding a comment makes no new model. It
-/// also leaves out the gauges, which change no bits.
+/// Equality leaves out `source`, so that moving a file or adding a comment makes no new model.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Model {
     /// A cell's fields.
@@ -139,8 +138,12 @@ pub struct Model {
     /// Whether its fold depends on the order of transitions. If not, a block's observations can
     /// be divided among nodes.
     pub ordered: bool,
-    /// The statistics that it emits, and then those of its [gauges](crate::Gauge).
+    /// The statistics that it emits.
     pub statistics: Vec<Statistic>,
+    /// Further statistics that a model of storage format 8 lists. Nothing computes them, and they
+    /// are kept only so that a log of that format can be applied again.
+    #[serde(skip)]
+    pub retired_statistics: Vec<Statistic>,
     /// Whether its functions read the statistics of the iteration before. If so, no step can begin
     /// until that iteration is committed.
     #[serde(default)]
@@ -178,6 +181,12 @@ impl Model {
         self.statistic_places().last().map_or(0, |(_, place)| place.end)
     }
 
+    /// Whether two results of the same work have the same statistics. A commit of storage format 8
+    /// may have further words, which do not count.
+    pub fn has_same_statistics(&self, a: &[i128], b: &[i128]) -> bool {
+        a.iter().take(self.statistic_words()).eq(b.iter().take(self.statistic_words()))
+    }
+
     /// The value of each statistic, given what a commit records. An exact one that is too large for
     /// a float becomes the largest float.
     pub fn statistic_values(&self, words: &[i128]) -> Vec<f64> {
@@ -208,16 +217,9 @@ impl PartialEq for Model {
         let Model { state, observation, transition, reach, lifetime, ordered, .. } = self;
         (state, observation, transition) == (&other.state, &other.observation, &other.transition)
             && (*reach, *lifetime, *ordered) == (other.reach, other.lifetime, other.ordered)
-<<<<<<< HEAD
-            && self.emitted_statistics() == other.emitted_statistics()
-            && self.module == other.module
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-            && (&self.statistics, &self.module) == (&other.statistics, &other.module)
-=======
             && (&self.statistics, &self.module) == (&other.statistics, &other.module)
             && (self.reads_statistics, self.seed) == (other.reads_statistics, other.seed)
             && (&self.diagnostics, &self.stages) == (&other.diagnostics, &other.stages)
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     }
 }
 
