@@ -45,18 +45,7 @@ def run(client, rng, form, name):
     commits = client.ok("GET", f"{path}/history")["commits"][1:]
     assert [commit["digest"] for commit in commits] == wanted.attrs["digests"]
     assert commits[-1]["statistics"] == {k: v[-1] for k, v in wanted.attrs["statistics"].items()}
-<<<<<<< HEAD
     tag(client, path)
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    client.ok("PUT", f"{path}/tags/{'t' * 128}", {"iteration": 2})
-=======
-    # A tag keeps another state, for which the largest simulations may leave no room.
-    tagged = client.send("PUT", f"{path}/tags/{'t' * 128}", {"iteration": 2})
-    is_largest = math.prod(shape) >= 70_000 and form.state == extremes.MAX_FIELDS
-    is_refused = tagged.status == 507 and b"over their shared limit" in tagged.body
-    # The first two simulations of a round always fit.
-    assert tagged.status == 200 or (is_refused and is_largest and name[0] >= "2"), tagged.body
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     return path
 
 

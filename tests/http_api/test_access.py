@@ -53,16 +53,12 @@ ROUTES = {
     ("POST", SIM + "/run"): ("write", lambda: {"until": 9}),
     ("PUT", SIM + "/tags/{tag}"): ("write", lambda: {"iteration": 1}),
     ("DELETE", SIM + "/tags/{tag}"): ("write", None),
-<<<<<<< HEAD
     ("POST", "/v1/lost-voters"): ("admin", lambda: {"code": "0", "voters": ["0:1.1"]}),
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
     ("GET", "/v1/archive"): ("admin", None),
     ("PUT", "/v1/archive"): ("admin", lambda: {"location": "/tmp"}),
     ("DELETE", "/v1/archive"): ("admin", None),
     ("POST", "/v1/archive/restore"): ("admin", lambda: {"location": "/tmp"}),
     ("POST", "/v1/archive/restore/{name}"): ("admin", None),
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     ("POST", "/v1/nodes/{id}/drain"): ("admin", None),
     ("DELETE", "/v1/nodes/{id}"): ("admin", None),
     ("GET", "/v1/rescue"): ("admin", None),
@@ -105,12 +101,8 @@ def ada(admin):
 def private(admin, ada):
     """Ada's simulation, which no test may change."""
     path = ada.simulation("private", until=1)
-<<<<<<< HEAD
     ada.ok("POST", f"{path}/batches/known", arrow(table()))
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
     ada.ok("PUT", f"{path}/probes/ada", PROBE)
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     before = ada.ok("GET", path), ada.ok("GET", f"{path}/history")
     yield path.rsplit("/", 1)[1]
     assert (ada.ok("GET", path), ada.ok("GET", f"{path}/history")) == before
@@ -223,12 +215,8 @@ def test_another_users_simulation_is_refused_and_is_not_listed(admin, private):
 def test_a_reader_may_read_and_fork_but_not_change(admin, ada):
     alan = admin.grant("alan", "write")
     shared = ada.simulation("shared", until=1, readers=["alan"]).rsplit("/", 1)[1]
-<<<<<<< HEAD
     ada.ok("POST", f"/v1/simulations/{shared}/batches/known", arrow(table()))
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
     ada.ok("PUT", f"/v1/simulations/{shared}/probes/ada", PROBE)
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     for route in needing("read", under=SIM):
         assert send(alan, route, shared).status == allowed(route), route
     for route in set(needing("write")) - {("POST", SIM + "/fork")}:

@@ -9,14 +9,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
-<<<<<<< HEAD
 import numpy as np
 import psutil
 import pyarrow as pa
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
-import psutil
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 import pytest
 
 import stratus
@@ -111,7 +106,6 @@ def test_empty_simulations_leave_room_for_other_users_and_for_the_forecast(admin
     assert take(user(priority=1), 0.15, priority=1).status == 200
 
 
-<<<<<<< HEAD
 def test_runs_retention_tags_and_batches_count_against_the_disk(cluster, admin, user):
     empty = admin.ok("PUT", "/v1/simulations/empty", definition(owner=name_of(other := user())))
     blocks = len(admin.ok("GET", f"/v1/simulations/~{empty['id']}/pieces")["pieces"])
@@ -124,71 +118,21 @@ def test_runs_retention_tags_and_batches_count_against_the_disk(cluster, admin, 
     assert 0 < module - 3 * (content + PAGE_BYTES) <= 3 * 3 * (4 + len(lines))
     # The records of 300 expired commits take less than two states.
     ada = user(disk_bytes=19 * state + module, ledger_bytes=64 << 20)
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-def test_runs_retention_tags_and_batches_count_against_the_disk(cluster, user):
-    module = 3 * len(model.compile(len(SHAPE)).module)
-    # The records of 300 expired commits take less than two states.
-    ada = user(disk_bytes=19 * STATE_BYTES + module)
-=======
-def test_runs_retention_tags_and_batches_count_against_the_disk(cluster, user):
-    ada, module = user(), 3 * len(model.compile(len(SHAPE)).module)
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     path = ada.simulation("growing", retention=None)
-<<<<<<< HEAD
     assert used(ada, "disk_bytes") == 11 * state + module
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    assert used(ada, "disk_bytes") == 11 * STATE_BYTES + module
-=======
-
-    def commits(count):
-        blocks = ada.ok("GET", f"{path}/blocks")["blocks"]
-        return count * (STATE_BYTES + len(blocks) * PAGE_BYTES) + module
-
-    cluster.set_limits(name_of(ada), disk_bytes=commits(17))
-    assert used(ada, "disk_bytes") == commits(11)
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     assert_refused(ada.send("POST", f"{path}/run", {"until": 150}), "disk_bytes")
-<<<<<<< HEAD
     ada.ok("PUT", f"{path}/retention", {"retention": 50})
     ada.run(path, 150)
     ada.ok("PUT", f"{path}/tags/a", {"iteration": 150})
     assert_refused(ada.send("PUT", f"{path}/tags/b", {"iteration": 150}), "disk_bytes")
     cluster.set_limits(name_of(ada), disk_bytes=17 * state + module)
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    ada.ok("PUT", f"{path}/retention", {"retention": 50})
-    ada.run(path, 150)
-    ada.ok("PUT", f"{path}/tags/a", {"iteration": 150})
-    assert_refused(ada.send("PUT", f"{path}/tags/b", {"iteration": 150}), "disk_bytes")
-    cluster.set_limits(name_of(ada), disk_bytes=17 * STATE_BYTES + module)
-=======
-    for tag in "ab":
-        ada.ok("PUT", f"{path}/tags/{tag}", {"iteration": 0})
-    assert_refused(ada.send("PUT", f"{path}/tags/c", {"iteration": 0}), "disk_bytes")
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     assert_refused(ada.send("POST", f"{path}/batches/a", arrow(table())), "disk_bytes")
-    for tag in "ab":
-        ada.ok("DELETE", f"{path}/tags/{tag}")
+    ada.ok("DELETE", f"{path}/tags/a")
     ada.ok("POST", f"{path}/batches/a", arrow(table()))
-<<<<<<< HEAD
     records = used(ada, "disk_bytes") - (14 * state + module + 3 * (100 * 24 + 4096))
     assert 0 <= records < STATE_BYTES
     ada.run(path, 300)
     while used(ada, "disk_bytes") > 16 * state + module:
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    records = used(ada, "disk_bytes") - (14 * STATE_BYTES + module + 3 * (100 * 24 + 4096))
-    assert 0 <= records < STATE_BYTES
-    ada.run(path, 300)
-    while used(ada, "disk_bytes") > 16 * STATE_BYTES + module:
-=======
-    batch = 3 * (100 * 24 + PAGE_BYTES)
-    assert used(ada, "disk_bytes") == commits(11) + batch
-    ada.ok("PUT", f"{path}/retention", {"retention": 50})
-    ada.run(path, 50)
-    assert used(ada, "disk_bytes") == commits(14) + batch
-    # The batch expires, and the records of a hundred expired commits take less than it did.
-    ada.run(path, 150)
-    while used(ada, "disk_bytes") >= commits(14) + batch:
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         time.sleep(0.05)
     ada.ok("POST", f"{path}/run", {"until": 50_000})
     assert_refused(ada.send("PUT", f"{path}/retention", {"retention": None}), "disk_bytes")
@@ -472,19 +416,9 @@ def test_descriptions_count_as_responses(admin, user):
 
 def test_the_forecasts_batches_pass_its_owners_limits_on_disk_and_uploads(cluster, admin, user):
     ada = user()
-<<<<<<< HEAD
     own = ada.simulation("own")
     cluster.set_limits(name_of(ada), disk_bytes=0)
     forecast = admin.simulation("f", priority=1, owner=name_of(ada))
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-def test_the_forecasts_batches_pass_its_owners_limits(admin, user):
-    ada = user(disk_bytes=0)
-    path = admin.simulation("forecast", priority=1, owner=name_of(ada))
-    ada.ok("POST", f"{path}/batches/a", arrow(table()))
-=======
-    own, forecast = ada.simulation("own"), admin.simulation("f", priority=1, owner=name_of(ada))
-    cluster.set_limits(name_of(ada), disk_bytes=0)
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     with contextlib.ExitStack() as stack:
         for _ in range(8):
             stack.enter_context(ada.announce(f"{own}/release", 16 << 20)[0])

@@ -67,8 +67,7 @@ impl Cluster {
         let voting = self.node.voting();
         let conflict = self.node.conflict().map(|why| format!("; {why}")).unwrap_or_default();
         let why = format!("this node has not joined and caught up yet ({voting}){conflict}");
-        let remedy = "If most voters' disks are gone for good, see `stratus rescue`";
-        Kind::Unavailable.with_message(format!("{why}. {remedy}"))
+        Kind::Unavailable.with_message(why)
     }
 
     /// Makes a request that writes nothing in a client's name.
@@ -91,18 +90,12 @@ impl Cluster {
 
     async fn call(&self, requester: Requester, request: Request) -> Result<Response> {
         let time_limit = match request {
-<<<<<<< HEAD
             Request::Load { .. } | Request::Observe { .. } => DATA_TIMEOUT,
             Request::Read { .. } | Request::TryRead { .. } | Request::Replay { .. } => DATA_TIMEOUT,
             Request::ReadInMemory { .. } => DATA_TIMEOUT,
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-            Request::Load { .. } | Request::Observe { .. } | Request::Read { .. } => DATA_TIMEOUT,
-=======
-            Request::Load { .. } | Request::Observe { .. } | Request::Read { .. } => DATA_TIMEOUT,
             Request::ReadSeries { .. } | Request::Readings { .. } => DATA_TIMEOUT,
             Request::StorePiece { .. } | Request::ConfirmPieces { .. } => DATA_TIMEOUT,
             Request::Diagnose { .. } => DATA_TIMEOUT,
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
             Request::Create { .. } | Request::Fork(_) => COMPILE_TIMEOUT,
             _ => LEDGER_TIMEOUT,
         };
@@ -135,16 +128,12 @@ impl Cluster {
 
     /// Brings the ledger up to `moment`. Requests that wait together share one entry of the log.
     pub async fn sync(&self, moment: Instant) -> Result<()> {
-<<<<<<< HEAD
-        self.check_not_alone()?;
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
         self.sync_as(false, moment).await
     }
 
     /// Like `sync`. A sync in the background yields to a running forecast.
     pub async fn sync_as(&self, is_background: bool, moment: Instant) -> Result<()> {
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+        self.check_not_alone()?;
         let fresh_at = || self.fresh_at.lock().expect("a panic stops the node");
         let is_fresh = || *fresh_at() > Some(moment);
         if is_fresh() {

@@ -101,7 +101,6 @@ impl Store<'_> {
         }
     }
 
-<<<<<<< HEAD
     /// The periodic axes with their lengths, such as `y=4 x=8`, if there are any.
     pub fn periodic_axes(&self) -> Option<String> {
         let (shape, periodic) = (self.grid.shape(), self.grid.periodic());
@@ -110,14 +109,9 @@ impl Store<'_> {
         Some(Vec::from_iter(axes).join(" ")).filter(|axes| !axes.is_empty())
     }
 
-    fn chunk_shape(&self) -> [u32; 3] {
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    fn chunk_shape(&self) -> [u32; 3] {
-=======
     fn chunk_shape(&self, members: Option<usize>) -> [u32; 3] {
         let max_cells =
             (MAX_CHUNK_VALUES / members.unwrap_or(1) as u64).max(MAX_CHUNK_LEVELS.into());
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         let shape = self.grid.shape();
         let mut size = shape.map(u32::next_power_of_two);
         size[0] = shape[0].div_ceil(shape[0].div_ceil(MAX_CHUNK_LEVELS));

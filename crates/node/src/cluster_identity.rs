@@ -12,28 +12,21 @@
 //! epoch of the other. Only the node with the later epoch can check that. If that node is the
 //! caller, its first request is refused, and it resends the request with the epoch that it checked.
 //!
-<<<<<<< HEAD
 //! An epoch begins when the founder gets a second voter, and none begins while it is alone. So a
 //! founder that has gone on alone, and then meets an epoch that it does not know, was started from
 //! an old copy. Its log has forked, so it exchanges no more messages.
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
+//!
 //! A rescue gives its nodes a new cluster id, and their headers also name the id that they had. A
 //! node that receives its own id as a former one is *superseded*. It records that in its folder, and
 //! then sends and accepts nothing, so voters that were thought lost cannot continue the old cluster.
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
 use std::fs::{self, File};
 use std::io;
 use std::net::SocketAddr;
 use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
-<<<<<<< HEAD
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -86,16 +79,20 @@ struct Shared {
 impl ClusterIdentity {
     pub fn load(dir: &Path, epochs: Arc<EpochFile>) -> io::Result<Self> {
         let id = OnceLock::new();
-        if cluster_ids(dir, FILE_PREFIX)?.into_iter().any(|found| id.set(found).is_err()) {
+        if cluster_ids(dir)?.into_iter().any(|found| id.set(found).is_err()) {
             let why = format!("{} holds the files of two clusters", dir.display());
             return Err(io::Error::other(why + ": give the node one folder's files, or none"));
         }
-<<<<<<< HEAD
         let (saving, conflict, has_gone_on_alone, is_old_founder) = Default::default();
+        let former = ids_named(dir, FORMER_PREFIX)?.pop();
+        let superseded = ids_named(dir, SUPERSEDED_PREFIX)?;
+        let is_superseded = id.get().is_some_and(|id| superseded.contains(id)).into();
         let dir = dir.to_owned();
         Ok(Self(Arc::new(Shared {
             dir,
             id,
+            former,
+            is_superseded,
             epochs,
             saving,
             conflict,
@@ -111,16 +108,6 @@ impl ClusterIdentity {
     /// Whether this node has gone on alone from an old copy of its disk.
     pub fn is_old_founder(&self) -> bool {
         self.0.is_old_founder.load(Relaxed)
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        let (saving, conflict) = Default::default();
-        Ok(Self(Arc::new(Shared { dir: dir.to_owned(), id, epochs, saving, conflict })))
-=======
-        let (saving, conflict) = Default::default();
-        let former = cluster_ids(dir, FORMER_PREFIX)?.pop();
-        let superseded = cluster_ids(dir, SUPERSEDED_PREFIX)?;
-        let is_superseded = id.get().is_some_and(|id| superseded.contains(id)).into();
-        let dir = dir.to_owned();
-        Ok(Self(Arc::new(Shared { dir, id, former, is_superseded, epochs, saving, conflict })))
     }
 
     pub fn id(&self) -> Option<NonZeroU64> {
@@ -159,12 +146,11 @@ impl ClusterIdentity {
     pub fn replace_id(&self, new: NonZeroU64) -> io::Result<()> {
         let Some(old) = self.id() else { return self.bind(new) };
         let dir = &self.0.dir;
-        for earlier in cluster_ids(dir, FORMER_PREFIX)? {
-            fs::remove_file(id_file(dir, FORMER_PREFIX, earlier))?;
+        for earlier in ids_named(dir, FORMER_PREFIX)? {
+            fs::remove_file(file_named(dir, FORMER_PREFIX, earlier))?;
         }
         create_flushed(dir, FORMER_PREFIX, old)?;
-        fs::rename(id_file(dir, FILE_PREFIX, old), id_file(dir, FILE_PREFIX, new))
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+        fs::rename(file_named(dir, FILE_PREFIX, old), file_named(dir, FILE_PREFIX, new))
     }
 
     pub fn is_bound(&self) -> bool {
@@ -175,7 +161,7 @@ impl ClusterIdentity {
     pub fn bind(&self, id: NonZeroU64) -> io::Result<()> {
         let _saving = self.0.saving.lock();
         if !self.is_bound() {
-            let path = id_file(&self.0.dir, FILE_PREFIX, id);
+            let path = id_file(&self.0.dir, id);
             let saved = create_flushed(&self.0.dir, FILE_PREFIX, id);
             // On failure remove the file, because a later attempt may be for another id.
             saved.inspect_err(|_| drop(fs::remove_file(&path)))?;
@@ -290,59 +276,16 @@ impl ClusterIdentity {
     }
 }
 
-<<<<<<< HEAD
 pub(crate) fn cluster_ids(dir: &Path) -> io::Result<Vec<NonZeroU64>> {
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-/// Gives a folder that was put back from a backup the cluster id that belongs to `name`.
-///
-/// Epochs separate two histories only once the restored cluster has elected a leader. Until then
-/// its folders look like old disks, which a newer node would bring up to date. With a new cluster
-/// id they ignore every folder that was not restored under the same name, from their first message.
-pub fn mark_restored(dir: &Path, name: &str) -> Result<(), StartError> {
-    let old_ids = cluster_ids(dir)?;
-    if old_ids.is_empty() {
-        let why = format!("{} is not the folder of a node that has joined", dir.display());
-        return Err(io::Error::other(why).into());
-    }
-    // The store's lock shows that no node is using the folder.
-    let _lock = FileDisk::open(&dir.join("records"))
-        .map_err(|error| StartError::Folder(dir.to_owned(), error))?;
-    let new_id = NonZeroU64::MIN | XxHash3_64::oneshot(name.as_bytes());
-    // In this order, a crash leaves a folder with two ids, which no node opens.
-    File::create(id_file(dir, new_id))?.sync_all()?;
-    for id in old_ids.into_iter().filter(|&id| id != new_id) {
-        fs::remove_file(id_file(dir, id))?;
-    }
-    Ok(File::open(dir)?.sync_all()?)
+    ids_named(dir, FILE_PREFIX)
 }
 
-fn cluster_ids(dir: &Path) -> io::Result<Vec<NonZeroU64>> {
-=======
-/// Gives a folder that was put back from a backup the cluster id that belongs to `name`.
-///
-/// Epochs separate two histories only once the restored cluster has elected a leader. Until then
-/// its folders look like old disks, which a newer node would bring up to date. With a new cluster
-/// id they ignore every folder that was not restored under the same name, from their first message.
-pub fn mark_restored(dir: &Path, name: &str) -> Result<(), StartError> {
-    let old_ids = cluster_ids(dir, FILE_PREFIX)?;
-    if old_ids.is_empty() {
-        let why = format!("{} is not the folder of a node that has joined", dir.display());
-        return Err(io::Error::other(why).into());
-    }
-    // The store's lock shows that no node is using the folder.
-    let _lock = FileDisk::open(&dir.join("records"))
-        .map_err(|error| StartError::Folder(dir.to_owned(), error))?;
-    let new_id = NonZeroU64::MIN | XxHash3_64::oneshot(name.as_bytes());
-    // In this order, a crash leaves a folder with two ids, which no node opens.
-    File::create(id_file(dir, FILE_PREFIX, new_id))?.sync_all()?;
-    for id in old_ids.into_iter().filter(|&id| id != new_id) {
-        fs::remove_file(id_file(dir, FILE_PREFIX, id))?;
-    }
-    Ok(File::open(dir)?.sync_all()?)
+pub(crate) fn id_file(dir: &Path, id: NonZeroU64) -> PathBuf {
+    file_named(dir, FILE_PREFIX, id)
 }
 
-pub(crate) fn cluster_ids(dir: &Path, prefix: &str) -> io::Result<Vec<NonZeroU64>> {
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+/// The ids in the names of the files that begin with `prefix`.
+pub(crate) fn ids_named(dir: &Path, prefix: &str) -> io::Result<Vec<NonZeroU64>> {
     let mut ids = Vec::new();
     // Ignore errors: a new folder does not exist yet, and the store reports other problems.
     for entry in fs::read_dir(dir).into_iter().flatten() {
@@ -353,21 +296,13 @@ pub(crate) fn cluster_ids(dir: &Path, prefix: &str) -> io::Result<Vec<NonZeroU64
     Ok(ids)
 }
 
-<<<<<<< HEAD
-pub(crate) fn id_file(dir: &Path, id: NonZeroU64) -> PathBuf {
-    dir.join(format!("{FILE_PREFIX}{id:016x}"))
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-fn id_file(dir: &Path, id: NonZeroU64) -> PathBuf {
-    dir.join(format!("{FILE_PREFIX}{id:016x}"))
-=======
-pub(crate) fn id_file(dir: &Path, prefix: &str, id: NonZeroU64) -> PathBuf {
+pub(crate) fn file_named(dir: &Path, prefix: &str, id: NonZeroU64) -> PathBuf {
     dir.join(format!("{prefix}{id:016x}"))
 }
 
 fn create_flushed(dir: &Path, prefix: &str, id: NonZeroU64) -> io::Result<()> {
-    File::create(id_file(dir, prefix, id))?.sync_all()?;
+    File::create(file_named(dir, prefix, id))?.sync_all()?;
     File::open(dir)?.sync_all()
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 }
 
 fn parse_id(digits: &str) -> Option<NonZeroU64> {

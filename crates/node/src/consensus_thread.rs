@@ -14,7 +14,6 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::BoxFuture;
 use stratus_consensus::{
     Config, Consensus, Event as ConsensusEvent, Folder, StateMachine, Transport,
 };
@@ -156,8 +155,8 @@ impl StateMachine for Replica {
         self.0.snapshot()
     }
 
-    fn restore(&mut self, snapshot: &[u8]) -> io::Result<()> {
-        Log::restore(snapshot).map(|log| self.0 = log).map_err(io::Error::other)
+    fn restore(snapshot: &[u8]) -> io::Result<Self> {
+        Log::restore(snapshot).map(Self).map_err(io::Error::other)
     }
 }
 
@@ -165,26 +164,12 @@ impl StateMachine for Replica {
 struct Voters(Link, ClusterIdentity);
 
 impl Transport for Voters {
-<<<<<<< HEAD
     async fn call(&self, to: SocketAddr, request: Bytes) -> io::Result<Bytes> {
         let Self(link, cluster_identity) = self;
         let reply = cluster_identity.call(link, to, Lane::Consensus, [request]).await;
         reply.map_err(|error| match error {
             LinkError::Gone => io::Error::new(io::ErrorKind::ConnectionRefused, error),
             _ => io::Error::other(error),
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    async fn call(&self, to: SocketAddr, request: Bytes) -> io::Result<Bytes> {
-        let Self(link, cluster_identity) = self;
-        cluster_identity.call(link, to, Lane::Consensus, [request]).await.map_err(io::Error::other)
-=======
-    fn call(&self, to: SocketAddr, request: Bytes) -> BoxFuture<'_, io::Result<Bytes>> {
-        Box::pin(async move {
-            let Self(link, cluster_identity) = self;
-            cluster_identity
-                .call(link, to, Lane::Consensus, [request])
-                .await
-                .map_err(io::Error::other)
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         })
     }
 }
@@ -192,7 +177,9 @@ impl Transport for Voters {
 /// Converts a consensus event into a protocol event.
 pub(crate) fn event(news: ConsensusEvent) -> Event {
     match news {
-        ConsensusEvent::Leading { term, snapshot } => Event::Leading { term: Term(term), snapshot },
+        ConsensusEvent::Leading { term, snapshot, .. } => {
+            Event::Leading { term: Term(term), snapshot }
+        }
         ConsensusEvent::Applied { command, .. } => Event::Applied(command),
         ConsensusEvent::LostLeadership => Event::LostLeadership,
         ConsensusEvent::LeaderIs(leader) => Event::LeaderIs(leader),

@@ -133,7 +133,6 @@ impl Disk {
             if store.unverified_bytes() > MAX_PROMPT_SCAN_BYTES {
                 std::thread::sleep(SCAN_DELAY);
             }
-<<<<<<< HEAD
             let records = loop {
                 let verified = {
                     let _turn = background.lock();
@@ -150,11 +149,6 @@ impl Disk {
                 inbox.report(Event::Unreadable(Vec::new()));
                 std::thread::sleep(CHECK_PERIOD);
             };
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-            let records = Vec::from_iter(store.verify_deferred().into_iter().map(found));
-=======
-            let records = Vec::from_iter(store.verify_deferred().into_iter().map(found));
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
             tracing::info!(
                 records = records.len(),
                 "verified the pages of the batch and commit tables"

@@ -3,18 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
-<<<<<<< HEAD
-use stratus_consensus::{Consensus, Status};
-use stratus_protocol::{Error, Event, MemoryPool, Request, Requester, Response, Ticket};
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-use stratus_consensus::{Consensus, Status};
-use stratus_protocol::ledger::Call;
-use stratus_protocol::{Error, Event, MemoryPool, Request, Response, Ticket};
-=======
 use stratus_consensus::Status;
-use stratus_protocol::ledger::Call;
-use stratus_protocol::{Error, Event, MemoryPool, Request, Response, Ticket};
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+use stratus_protocol::{Error, Event, MemoryPool, Request, Requester, Response, Ticket};
 use stratus_rpc::{Link, Traffic};
 use tokio::sync::{Semaphore, oneshot};
 
@@ -150,12 +140,6 @@ impl Handle {
         declared.map_err(|why| Error::Conflict(format!("{why}; read this node's /v1/health again")))
     }
 
-    /// Tells this node's waiting voter that the disks of `voters` are gone. It needs no leader.
-    pub async fn declare_lost(&self, code: String, voters: Vec<String>) -> Result<(), Error> {
-        let declared = self.0.consensus.declare_lost(code, voters).await;
-        declared.map_err(|why| Error::Conflict(format!("{why}; read this node's /v1/health again")))
-    }
-
     /// A message for the operator, if a node of another cluster has responded recently.
     pub fn conflict(&self) -> Option<String> {
         self.0.rescuer.identity.conflict()
@@ -170,7 +154,7 @@ impl Handle {
     /// Whether this node has elected itself again as the only voter. Its disk may then be an old
     /// copy, from before the cluster grew.
     pub fn has_gone_on_alone(&self) -> bool {
-        self.0.consensus.has_gone_on_alone()()
+        self.0.rescuer.consensus.has_gone_on_alone()()
     }
 
     /// Whether this node's log is damaged, and no other node has taken its place as a voter yet.

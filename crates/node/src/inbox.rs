@@ -15,8 +15,6 @@ pub struct View<'a> {
     pub has_leader: bool,
     /// The node's counters since it started.
     pub counters: Counters,
-    /// The time since a leader acknowledged a report of this node, if one ever has.
-    pub leader_silence: Option<std::time::Duration>,
 }
 
 /// The driver's end of an open request.
@@ -29,7 +27,7 @@ pub(crate) enum DriverMessage {
     Event(Event),
     Request(Ticket, Requester, Request, Client),
     Inspect(Box<dyn FnOnce(&View<'_>) + Send>),
-    /// The store's file has been deleted, replaced or truncated, or cannot be read.
+    /// The store's file has been deleted, replaced or truncated.
     FolderLost,
 }
 

@@ -24,7 +24,7 @@ use stratus_protocol::ledger::{EpochId, Remains, Salvage};
 use stratus_protocol::{DiskId, Error, Index, Log, Request};
 use tokio::sync::Notify;
 
-use crate::cluster_identity::{ClusterIdentity, cluster_ids, id_file};
+use crate::cluster_identity::{ClusterIdentity, file_named, ids_named};
 use crate::{Handle, seeds};
 
 /// How long a node tries to log an entry before it says that it has no leader.
@@ -46,7 +46,7 @@ pub(crate) struct Rescuer {
     pub must_restart: Notify,
 }
 
-/// What one node has to offer to a rescue. `docs/http.md` describes the fields.
+/// What one node has to offer to a rescue.
 #[derive(Serialize)]
 pub struct Survey {
     code: String,
@@ -209,7 +209,7 @@ impl Rescuer {
         let mut file = File::create(&draft)?;
         file.write_all(state)?;
         file.sync_all()?;
-        fs::rename(draft, id_file(&self.dir, ORDER_PREFIX, cluster))?;
+        fs::rename(draft, file_named(&self.dir, ORDER_PREFIX, cluster))?;
         File::open(&self.dir)?.sync_all()
     }
 }
@@ -220,8 +220,8 @@ pub(crate) fn carry_out_order(
     identity: &ClusterIdentity,
     address: SocketAddr,
 ) -> io::Result<()> {
-    let Some(cluster) = cluster_ids(dir, ORDER_PREFIX)?.pop() else { return Ok(()) };
-    let (order, log) = (id_file(dir, ORDER_PREFIX, cluster), dir.join(Folder::FILE));
+    let Some(cluster) = ids_named(dir, ORDER_PREFIX)?.pop() else { return Ok(()) };
+    let (order, log) = (file_named(dir, ORDER_PREFIX, cluster), dir.join(Folder::FILE));
     let flush_names = || File::open(dir)?.sync_all();
     if identity.id() != Some(cluster) {
         if log.try_exists()? {

@@ -66,8 +66,8 @@ fn has_later_log(dir: &Path) -> io::Result<bool> {
         return began_voting_in_a_later_epoch(dir);
     }
     File::open(dir.join("records"))?.take(64).read_to_end(&mut start)?;
-    // A backup of the previous format has no label, so it replaces none.
-    Ok(stratus_store::has_previous_format(&start) || folder.has_log_from_after_backup()?)
+    // A backup of format 6 has no label, so it replaces none.
+    Ok(stratus_store::has_format_6(&start) || folder.has_log_from_after_backup()?)
 }
 
 /// Whether the log's voter was added in an epoch after the last that the folder records. A node

@@ -10,17 +10,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicI64};
 use std::time::Duration;
 
-<<<<<<< HEAD
-use stratus_node::MemoryPool;
-use tikv_jemalloc_sys::{MALLOCX_ALIGN, MALLOCX_TCACHE_NONE, mallctl, mallocx, rallocx, sdallocx};
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-use stratus_node::MemoryPool;
-use tikv_jemalloc_sys::mallctl;
-=======
 use stratus_node::isolation::ResidentMemory;
 use stratus_node::{MemoryPool, MemoryUse};
-use tikv_jemalloc_sys::mallctl;
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+use tikv_jemalloc_sys::{MALLOCX_ALIGN, MALLOCX_TCACHE_NONE, mallctl, mallocx, rallocx, sdallocx};
 
 use tikv_jemallocator::Jemalloc;
 
@@ -172,13 +164,9 @@ pub fn monitor(pool: Arc<MemoryPool>) -> io::Result<()> {
     THRESHOLD_BYTES.store(i64::try_from(threshold).unwrap_or(i64::MAX), Relaxed);
     ALLOWANCE_BYTES.store(0, Relaxed);
     let watch = move || {
-<<<<<<< HEAD
         let mut peak = pool.limit_bytes();
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
         let Some(own) = ResidentMemory::of("self") else { return };
         let resident_bytes = || Some(own.bytes()? + pool.used_bytes(MemoryUse::Helpers));
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         while let Some(mut resident) = resident_bytes() {
             let (is_close, before_release) = (resident > threshold, resident);
             if is_close {
@@ -201,30 +189,10 @@ pub fn monitor(pool: Arc<MemoryPool>) -> io::Result<()> {
     std::thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
 }
 
-<<<<<<< HEAD
 fn fit_thread_caches(limit_bytes: u64) {
     IS_SMALL_NODE.store(limit_bytes < MIN_CACHING_LIMIT_BYTES, Relaxed);
 }
 
-/// The resident memory, with the program's own code. It allocates nothing that [`make_room`] counts.
-fn resident_bytes() -> Option<u64> {
-    let mut status = String::with_capacity(4096);
-    let file = File::open("/proc/self/status").ok()?;
-    file.take(MIN_COUNTED_BYTES as u64 / 4).read_to_string(&mut status).ok()?;
-    let field = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?;
-    Some(field.split_whitespace().next()?.parse::<u64>().ok()? << 10)
-}
-
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-/// The resident memory, without the program's own file, which the system can read again.
-fn resident_bytes() -> Option<u64> {
-    let status = std::fs::read_to_string("/proc/self/status").ok()?;
-    let field = status.lines().find_map(|line| line.strip_prefix("RssAnon:"))?;
-    Some(field.split_whitespace().next()?.parse::<u64>().ok()? << 10)
-}
-
-=======
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 fn release_free_pages() {
     let name = c"arena.0.purge";
     // SAFETY: this command takes no value and returns none.

@@ -27,7 +27,8 @@ pub struct Options {
     /// the host of --advertise, or else the host name].
     #[arg(long, value_name = "HOST")]
     http_host: Option<String>,
-    /// Your own certificate chain for HTTPS. A renewal needs no restart [default: one issued by the cluster's ca.pem].
+    /// Your own certificate chain for HTTPS. A renewal needs no restart [default: one issued by
+    /// the cluster's ca.pem].
     #[arg(long, value_name = "PEM_FILE", requires = "tls_key")]
     tls_cert: Option<PathBuf>,
     /// The private key of --tls-cert.

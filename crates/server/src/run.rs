@@ -78,17 +78,9 @@ pub fn exit_code(error: &anyhow::Error) -> ExitCode {
 
 /// Runs a node until it is drained, is interrupted, or cannot go on.
 pub fn run(options: Options) -> Result<()> {
-<<<<<<< HEAD
     logs::init(options.log_format)?;
     private::create_only_private_files();
     private::close_folder(&options.dir);
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    logs::init(options.log_format);
-=======
-    logs::init(options.log_format);
-    // A node's files hold every user's models and data.
-    rustix::process::umask(rustix::fs::Mode::from_raw_mode(0o077));
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     let runtime = stratus_node::runtime(options.threads)?;
     let outcome = runtime.block_on(serve(options));
     // Do not wait for other threads: no guarantee depends on their unfinished work.
@@ -101,16 +93,10 @@ async fn serve(options: Options) -> Result<()> {
     let signals = Signals::listen()?;
     let authority = cluster_folder::authority(&options.cluster)?;
     let token = cluster_folder::token(&options.cluster)?;
-<<<<<<< HEAD
     let (_open_folder, folder) = cluster_folder::open(&options.cluster)?;
     let advertise = options.advertise.as_deref();
     let http_listener = options.clients.open(&authority, token, folder, advertise)?;
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    let http_listener = options.clients.open(&authority, token, options.advertise.as_deref())?;
-=======
-    let http_listener = options.clients.open(&authority, token, options.advertise.as_deref())?;
     let drained = options.dir.join(DRAINED_FILE);
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     let (driver, handle) = stratus_node::start(stratus_node::Config {
         dir: options.dir,
         authority,

@@ -17,11 +17,9 @@ pub enum Error {
     /// The disk reported an error. Nothing of the group counts as written.
     #[error("the disk failed: {0}")]
     Failed(io::Error),
-    /// The file is no longer the one that was opened, or could not be read at all. The store takes
-    /// no more writes.
+    /// The file is no longer the one that was opened. The store takes no more writes.
     #[error(
-        "the file of records was deleted, replaced, truncated or overwritten while it was open, \
-         or its disk failed every read"
+        "the file of records was deleted, replaced, truncated or overwritten while it was open"
     )]
     Lost,
     /// Another process has the store open.

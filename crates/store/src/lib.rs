@@ -10,14 +10,7 @@
 //!   some bad sectors, is not opened.
 //! - A failed flush fails its group for good. Its bytes are never flushed again and then trusted.
 //! - No write succeeds once the file has been deleted, replaced, truncated or overwritten, even by
-<<<<<<< HEAD
 //!   an older or newer copy of itself. Nor does one succeed while the disk fails every read.
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-//!   an older copy of itself.
-=======
-//!   an older copy of itself.
-//! - No write succeeds once the disk has failed every read, so the next opening finds its records.
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 //!
 //! A release is not durable, and a failed write may have reached the disk, so `open` can list
 //! records that nobody expects. Of several writings of one name, it lists the newest.
@@ -50,7 +43,6 @@ mod file;
 mod fragment;
 mod generations;
 mod guarded;
-mod read_guard;
 mod record;
 mod recovery;
 mod scan_map;
@@ -69,4 +61,4 @@ pub use record::{Entry, MAX_LABEL_BYTES, MAX_NAME_BYTES, Record};
 #[cfg(feature = "simulated")]
 pub use simulated::{Failure, SimulatedDisk};
 pub use store::{Scrubbed, Store, Usage};
-pub use superblock::{MAGIC, has_previous_format};
+pub use superblock::{MAGIC, has_format_6};

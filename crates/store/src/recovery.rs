@@ -18,16 +18,11 @@ const WINDOW_PAGES: u64 = 2 * fragment::MAX_PAGES;
 pub const THREAD_BUFFER_BYTES: u64 = WINDOW_PAGES * PAGE_BYTES as u64;
 /// Each thread reads at least this many pages.
 const MIN_THREAD_PAGES: u64 = 4 * WINDOW_PAGES;
-<<<<<<< HEAD
 /// This many unreadable pages in a row, or in one read, are not bad sectors, but a part of the disk that is away,
 /// such as one stripe of a parallel file system.
 const OUTAGE_PAGES: usize = 256;
 /// The file's last stripe can be shorter. It is taken to be away if it has at least this many pages.
 const LAST_OUTAGE_PAGES: usize = 16;
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-const MAX_THREADS: u64 = 8;
-=======
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
 /// What a disk holds.
 pub struct Recovered {
@@ -49,7 +44,6 @@ struct Writing {
     extents: BTreeMap<u64, Extent>,
 }
 
-<<<<<<< HEAD
 /// Finds the records that lie wholly within `extents`, no two of which touch. The caller will reuse
 /// all other pages, so this fails if the disk cannot be read, but for some bad sectors. It counts
 /// its reads in `reads`.
@@ -60,13 +54,6 @@ pub fn recover(
     max_threads: u64,
     reads: &AtomicU64,
 ) -> Result<Recovered, Error> {
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-/// Finds the records that lie wholly within `extents`, no two of which touch.
-pub fn recover(disk: &dyn Disk, secret: u128, extents: &[Extent]) -> Recovered {
-=======
-/// Finds the records that lie wholly within `extents`, no two of which touch.
-pub fn recover(disk: &dyn Disk, secret: u128, extents: &[Extent], max_threads: u64) -> Recovered {
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     let writings = Mutex::new(BTreeMap::<Stamp, Writing>::new());
     let found = |fragment: Fragment, extent| {
         let mut writings = writings.lock().expect("no thread panics");
@@ -81,14 +68,7 @@ pub fn recover(disk: &dyn Disk, secret: u128, extents: &[Extent], max_threads: u
     // Each fragment is handled by the thread in whose range it begins.
     let pages: u64 = extents.iter().map(|extent| extent.pages).sum();
     let threads = (pages / MIN_THREAD_PAGES).clamp(1, max_threads);
-<<<<<<< HEAD
     let scan = |thread: u64| -> io::Result<Vec<u64>> {
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    let threads = (pages / MIN_THREAD_PAGES).clamp(1, MAX_THREADS);
-    let scan = |thread: u64| {
-=======
-    let scan = |thread: u64| {
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         let (cuts, mut before) = ([thread, thread + 1].map(|cut| pages * cut / threads), 0);
         let (mut buffer, mut bad_pages) = (Buffer::default(), Vec::new());
         for extent in extents {

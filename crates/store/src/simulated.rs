@@ -24,14 +24,8 @@ pub enum Failure {
     Writes,
     /// Reads fail.
     Reads,
-<<<<<<< HEAD
     /// Reads that include a page from the first of these numbers up to the second fail.
     BadPages(u64, u64),
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
-    /// Reads that include this page fail.
-    BadSector(u64),
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     /// After this many more writes and flushes nothing happens any more, as if the process died.
     StopAfter(u32),
 }
@@ -190,18 +184,10 @@ impl Disk for SimulatedDisk {
 
     fn read(&self, page: u64, buffer: &mut [u8]) -> io::Result<()> {
         let state = self.state();
-<<<<<<< HEAD
         let end = page + (buffer.len() / PAGE_BYTES) as u64;
         if state.failure == Some(Failure::Reads)
             || matches!(state.failure, Some(Failure::BadPages(from, to)) if from < end && page < to)
         {
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        if state.failure == Some(Failure::Reads) {
-=======
-        let mut pages = page..page + (buffer.len() / PAGE_BYTES) as u64;
-        let has_bad_sector = pages.any(|at| state.failure == Some(Failure::BadSector(at)));
-        if has_bad_sector || state.failure == Some(Failure::Reads) {
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
             return Err(io::Error::other("a simulated read failed"));
         }
         for (at, out) in (page..).zip(buffer.chunks_mut(PAGE_BYTES)) {

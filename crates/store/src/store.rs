@@ -10,15 +10,8 @@ use bytes::Bytes;
 
 use crate::disk::Buffer;
 use crate::fragment::{Fragment, Place, Stamp};
-<<<<<<< HEAD
 use crate::generations::Generations;
 use crate::recovery::{THREAD_BUFFER_BYTES, recover};
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-use crate::recovery::recover;
-=======
-use crate::read_guard::ReadGuard;
-use crate::recovery::recover;
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 use crate::scan_map::{FIRST_RECORD_PAGE, ScanMap};
 use crate::space::{Extent, Space};
 use crate::superblock::Superblock;
@@ -27,8 +20,6 @@ use crate::{Disk, Entry, Error, MAX_LABEL_BYTES, MAX_NAME_BYTES, PAGE_BYTES, Rec
 
 /// Free pages that are never worth returning to the file system.
 const KEPT_PAGES: u64 = 256;
-
-const MAX_OPENING_THREADS: u64 = 8;
 
 const MAX_OPENING_THREADS: u64 = 8;
 /// The sequence numbers that an opening skips after bad sectors, which may hide the newest records.
@@ -129,13 +120,7 @@ impl Store {
         cluster: u64,
         budget_bytes: u64,
     ) -> Result<(Store, Vec<Entry>), Error> {
-<<<<<<< HEAD
         Store::open_with(Box::new(disk), cluster, budget_bytes, None, u64::MAX)
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        Store::open_with(Box::new(disk), cluster, budget_bytes, None)
-=======
-        Store::open_with(Box::new(ReadGuard::new(disk)), cluster, budget_bytes, None)
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     }
 
     /// As [`Store::open`], but neither reads nor lists the records whose labels satisfy
@@ -147,7 +132,6 @@ impl Store {
         budget_bytes: u64,
         is_deferred: LabelTest,
     ) -> Result<(Store, Vec<Entry>), Error> {
-<<<<<<< HEAD
         Store::open_within(disk, cluster, budget_bytes, is_deferred, u64::MAX)
     }
 
@@ -161,11 +145,6 @@ impl Store {
         buffer_bytes: u64,
     ) -> Result<(Store, Vec<Entry>), Error> {
         Store::open_with(Box::new(disk), cluster, budget_bytes, Some(is_deferred), buffer_bytes)
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        Store::open_with(Box::new(disk), cluster, budget_bytes, Some(is_deferred))
-=======
-        Store::open_with(Box::new(ReadGuard::new(disk)), cluster, budget_bytes, Some(is_deferred))
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     }
 
     fn open_with(
@@ -187,16 +166,9 @@ impl Store {
             None => (vec![Extent { first: FIRST_RECORD_PAGE, pages: end - FIRST_RECORD_PAGE }], 0),
         };
         let is_deferred = deferring.unwrap_or(|_| false);
-<<<<<<< HEAD
         let reads = AtomicU64::new(0);
         let threads = (buffer_bytes / THREAD_BUFFER_BYTES).clamp(1, MAX_OPENING_THREADS);
         let recovered = recover(&*disk, superblock.secret, &extents, threads, &reads)?;
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        let recovered = recover(&*disk, superblock.secret, &extents);
-=======
-        let recovered = recover(&*disk, superblock.secret, &extents, MAX_OPENING_THREADS);
-        disk.check()?;
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         let (entries, places): (Vec<_>, BTreeMap<_, _>) = (recovered.records.into_iter())
             .filter(|(_, (entry, _))| !is_deferred(&entry.label))
             .map(|(name, (entry, place))| (entry, (name, place)))
@@ -215,7 +187,6 @@ impl Store {
             superblock,
             budget_pages: budget_bytes / PAGE_BYTES as u64,
             is_deferred,
-<<<<<<< HEAD
             writer: Mutex::new(Writer {
                 next,
                 generations,
@@ -232,24 +203,9 @@ impl Store {
                 suspect: BTreeSet::new(),
                 scrubbed: None,
                 peak_pages: end,
-            }),
-            background_reads: reads,
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-            writer: Mutex::new(Writer { next, buffer: Buffer::reused(), map: None }),
-            deferred: Mutex::new(Deferred { unread, found: Vec::new() }),
-            index: Mutex::new(Index { places, covered, space, scrubbed: None, peak_pages: end }),
-=======
-            writer: Mutex::new(Writer { next, buffer: Buffer::reused(), map: None }),
-            deferred: Mutex::new(Deferred { unread, found: Vec::new() }),
-            index: Mutex::new(Index {
-                places,
-                covered,
-                space,
-                scrubbed: None,
-                peak_pages: end,
                 pages_to_release: 0,
             }),
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+            background_reads: reads,
         };
         Ok((store, entries))
     }
@@ -267,13 +223,7 @@ impl Store {
         lock(&self.deferred).unread.iter().map(|extent| extent.pages * PAGE_BYTES as u64).sum()
     }
 
-<<<<<<< HEAD
     fn read_the_rest(&self) -> Result<MutexGuard<'_, Deferred>, Error> {
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    fn read_the_rest(&self) -> MutexGuard<'_, Deferred> {
-=======
-    fn read_the_rest(&self) -> MutexGuard<'_, Deferred> {
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         let mut deferred = lock(&self.deferred);
         // The node is at work by now, and a deep queue of reads would delay its flushes.
         let recovered = recover(
@@ -284,13 +234,6 @@ impl Store {
             &self.background_reads,
         )?;
         let unread = std::mem::take(&mut deferred.unread);
-<<<<<<< HEAD
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        let recovered = recover(&*self.disk, self.superblock.secret, &unread);
-=======
-        // The node is at work by now, and a deep queue of reads would delay its flushes.
-        let recovered = recover(&*self.disk, self.superblock.secret, &unread, 1);
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         let (mut index, mut taken) = (lock(&self.index), Vec::new());
         for (name, (entry, place)) in recovered.records {
             // Any other record here was released or was never confirmed.
@@ -442,10 +385,9 @@ impl Store {
         Ok(())
     }
 
-    /// Gives [`Error::Lost`] if the file has been deleted, replaced, truncated, overwritten or
-    /// unreadable. Every write checks this; call it now and then, so that an idle node notices too.
+    /// Gives [`Error::Lost`] if the file has been deleted, replaced, truncated or overwritten.
+    /// Every write checks this; call it now and then, so that an idle node notices too.
     pub fn check(&self) -> Result<(), Error> {
-<<<<<<< HEAD
         self.disk.check()?;
         let mut writer = lock(&self.writer);
         writer.generations.check(&*self.disk)?;
@@ -455,14 +397,6 @@ impl Store {
             writer.generations.end_group(&*self.disk)?;
         }
         Ok(())
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        self.disk.check()?;
-        self.flushed_superblock().check(&*self.disk)
-=======
-        self.flushed_superblock().check(&*self.disk)?;
-        // This comes second, because reading the superblock may have found the disk unreadable.
-        Ok(self.disk.check()?)
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     }
 
     /// A number that rises while [`Store::scrub`] or [`Store::verify_deferred`] makes progress, and
@@ -631,7 +565,12 @@ impl Store {
 }
 
 impl Index {
-<<<<<<< HEAD
+    /// Starts a new period of measurement, and returns the most pages that the last one used.
+    fn end_period(&mut self) -> u64 {
+        self.pages_to_release = self.space.used_pages();
+        std::mem::replace(&mut self.peak_pages, self.space.used_pages())
+    }
+
     /// The pages that the next start has to read.
     fn to_scan(&self) -> impl Iterator<Item = Extent> {
         let doubtful = self.doubtful.iter().filter_map(|extent| {
@@ -640,13 +579,6 @@ impl Index {
             (pages > 0).then_some(Extent { first, pages })
         });
         self.covered.values().copied().chain(doubtful)
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
-    /// Starts a new period of measurement, and returns the most pages that the last one used.
-    fn end_period(&mut self) -> u64 {
-        self.pages_to_release = self.space.used_pages();
-        std::mem::replace(&mut self.peak_pages, self.space.used_pages())
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     }
 
     fn is_current(&self, name: &[u8], place: &Place) -> bool {
@@ -656,17 +588,11 @@ impl Index {
     fn remove(&mut self, name: &[u8]) {
         for extent in self.places.remove(name).into_iter().flat_map(|place| place.extents) {
             self.covered.remove(&extent.first);
-<<<<<<< HEAD
+            self.pages_to_release = self.pages_to_release.saturating_sub(extent.pages);
             match self.suspect.remove(&extent.first) {
                 true => self.space.set_aside(extent),
                 false => self.space.give_back(extent),
             }
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-            self.space.give_back(extent);
-=======
-            self.pages_to_release = self.pages_to_release.saturating_sub(extent.pages);
-            self.space.give_back(extent);
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         }
     }
 

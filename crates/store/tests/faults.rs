@@ -141,37 +141,6 @@ fn an_unreadable_disk_is_not_mistaken_for_an_empty_one() {
 }
 
 #[test]
-fn a_disk_that_fails_every_read_for_a_while_keeps_its_records() {
-    let disk = SimulatedDisk::new(1);
-    let store = open(&disk).0;
-    store.write(&[record(1, 100)]).unwrap();
-    disk.fail(Some(Failure::Reads));
-    store.scrub(u64::MAX);
-    disk.fail(None);
-    assert!(matches!(store.write(&[record(2, 100)]), Err(Error::Lost)));
-    assert!(matches!(store.check(), Err(Error::Lost)));
-    assert_eq!(open(&disk).0.read(&record(1, 0).name).unwrap(), record(1, 100).payload);
-}
-
-#[test]
-fn an_idle_store_finds_its_disk_unreadable() {
-    let disk = SimulatedDisk::new(1);
-    let store = open(&disk).0;
-    disk.fail(Some(Failure::Reads));
-    assert!(matches!(store.check(), Err(Error::Lost)));
-}
-
-#[test]
-fn a_bad_sector_costs_only_its_record() {
-    let disk = SimulatedDisk::new(1);
-    let store = open(&disk).0;
-    store.write(&[record(1, 100), record(2, 100)]).unwrap();
-    disk.fail(Some(Failure::BadSector(disk.pages().unwrap() - 1)));
-    assert_eq!(store.scrub(u64::MAX).lost.len(), 1);
-    store.write(&[record(3, 100)]).unwrap();
-}
-
-#[test]
 fn a_failed_flush_is_not_redeemed_by_the_next() {
     let disk = SimulatedDisk::new(1);
     let store = open(&disk).0;
@@ -260,7 +229,6 @@ fn the_file_stays_near_its_contents_under_churn_and_shrinks_afterwards() {
 }
 
 #[test]
-<<<<<<< HEAD
 fn scrubbing_reports_the_records_that_it_cannot_read_and_keeps_them() {
     let disk = SimulatedDisk::new(1);
     let (store, records) = (open(&disk).0, [record(1, 100), record(2, 100)]);
@@ -521,8 +489,9 @@ fn a_part_of_the_disk_that_is_away_is_noticed_however_few_records_it_holds() {
     assert!(matches!(open_deferring(), Err(Error::Failed(_))));
     disk.fail(None);
     assert_eq!(open_deferring().unwrap().1.len(), 1);
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
+}
+
+#[test]
 fn a_busy_file_shrinks_after_one_large_record_is_released() {
     let disk = SimulatedDisk::new(1);
     let store = open(&disk).0;
@@ -535,5 +504,4 @@ fn a_busy_file_shrinks_after_one_large_record_is_released() {
         write(number % 20, 100 << 10);
     }
     assert!(disk.pages().unwrap() * PAGE < 2 * store.usage().used_bytes);
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 }

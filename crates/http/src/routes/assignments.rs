@@ -10,13 +10,12 @@ use stratus_protocol::ledger::{Confirmation, DraftId, Fields};
 use stratus_protocol::{Iteration, Request, Response};
 
 use super::history::Acknowledgment;
-use super::inputs::{check_batch_id, check_piece, receive};
-use super::{HttpResult, brief, done};
+use super::inputs::{await_turn, check_batch_id, checked_piece};
+use super::{HttpResult, brief, changed};
 use crate::Shared;
 use crate::caller::Caller;
 use crate::error::{Kind, Result};
 use crate::extract::{JsonBody, Path, Query};
-use crate::limiter::Upload;
 use crate::offload::{offload, render};
 use crate::path_simulation::{Owned, PathSimulation};
 
@@ -109,14 +108,16 @@ pub(super) async fn store(
     body: Body,
 ) -> HttpResult {
     let caller = caller.sending_to(sim.definition.priority);
-    let Upload { parts, share: _share } = receive(&server, &caller, &sim, body).await?;
+    let upload = server.uploads.receive(&caller, body, MAX_PIECE_BYTES).await?;
+    await_turn(&server, &caller, &sim, &upload.parts).await?;
     let checking = offload(move || {
-        let (layout, mut cells) = (Layout::of(&sim, id, &selection)?, parts.concat());
+        let (layout, (cells, share)) = (Layout::of(&sim, id, &selection)?, upload.join());
         let block = layout.piece(index)?;
-        check_piece(&sim, &layout.schema, sim.definition.grid.region(block), &mut cells)?;
-        Ok(Request::StorePiece { to: layout.draft, block, cells: cells.into() })
+        let cells = checked_piece(&sim, &layout.schema, sim.definition.grid.region(block), cells)?;
+        Ok((Request::StorePiece { to: layout.draft, block, cells }, share))
     });
-    let Response::Digest(digest) = server.cluster.ask(checking.await?).await? else {
+    let (request, _share) = checking.await?;
+    let Response::Digest(digest) = server.cluster.ask_for(&caller, request).await? else {
         unreachable!("a piece gets its digest")
     };
     brief(json!({"digest": digest.to_string()}))
@@ -124,6 +125,7 @@ pub(super) async fn store(
 
 pub(super) async fn confirm(
     State(server): State<Shared>,
+    Extension(caller): Extension<Caller>,
     Owned(sim): Owned,
     Path((_, id)): Path<(String, String)>,
     Query(selection): Query<Selection>,
@@ -136,7 +138,7 @@ pub(super) async fn confirm(
     };
     let blocks = layout.piece(first_piece)?..=layout.piece(first_piece + digests.len() - 1)?;
     let sent = Confirmation { blocks, digest, at };
-    match server.cluster.ask(Request::ConfirmPieces { of: layout.draft, sent }).await? {
+    match server.cluster.change(&caller, Request::ConfirmPieces { of: layout.draft, sent }).await? {
         Response::Ack(ack) => brief(json!(Acknowledgment::of(id, ack))),
         _ => brief(json!({})),
     }
@@ -144,9 +146,10 @@ pub(super) async fn confirm(
 
 pub(super) async fn discard(
     State(server): State<Shared>,
+    Extension(caller): Extension<Caller>,
     Owned(sim): Owned,
     Path((_, id)): Path<(String, String)>,
 ) -> HttpResult {
     check_batch_id(&id)?;
-    done(&server, Request::DiscardDraft { sim: sim.id, id }).await
+    changed(&server, &caller, Request::DiscardDraft { sim: sim.id, id }).await
 }

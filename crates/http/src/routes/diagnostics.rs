@@ -47,7 +47,8 @@ pub(super) async fn table(
     yield_to_forecast(&server, &caller, definition.priority, bytes).await?;
     commits::prepare_read(&server, &caller, sim, iteration - 1, false).await?;
     let share = server.answers.reserve(&caller, bytes).await?;
-    let records = commits::read(&server, Request::Diagnose { sim, batch, iteration }).await?;
+    let request = Request::Diagnose { sim, batch, iteration };
+    let records = commits::ask_for_cells(&server, &caller, &request).await?;
     let encode =
         move || Ok(encode(&definition.model.diagnostics, &records).expect("the columns match"));
     let body = share.attach(offload(encode).await?.into());

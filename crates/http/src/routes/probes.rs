@@ -9,7 +9,7 @@ use stratus_protocol::{Iteration, Request, Response};
 
 use super::assignments::named_fields;
 use super::commits::binary;
-use super::{HttpResult, done};
+use super::{HttpResult, changed};
 use crate::Shared;
 use crate::caller::Caller;
 use crate::error::Kind;
@@ -40,6 +40,7 @@ pub(super) struct Selection {
 
 pub(super) async fn add(
     State(server): State<Shared>,
+    Extension(caller): Extension<Caller>,
     Owned(sim): Owned,
     Path((_, name)): Path<(String, String)>,
     LargeJsonBody(Placing { positions, fields, attributes }, _share): LargeJsonBody<Placing>,
@@ -54,7 +55,7 @@ pub(super) async fn add(
     };
     let fields = named_fields(&sim, fields.iter().map(String::as_str))?;
     let probe = Probe { name, positions, fields, attributes };
-    done(&server, Request::AddProbe { sim: sim.id, probe }).await
+    changed(&server, &caller, Request::AddProbe { sim: sim.id, probe }).await
 }
 
 pub(super) async fn list(
