@@ -160,7 +160,6 @@ def test_a_compiler_holds_up_nobody_else_even_if_it_never_ends(cluster, name):
         assert creating.result().error in [(429, "busy"), (400, "invalid")]
 
 
-<<<<<<< HEAD
 def test_a_revocation_ends_the_compiling_of_its_tokens_models(cluster, name):
     node = cluster.nodes[0]
     client = Client(node.url, cluster.create_token(name, "write"))
@@ -210,12 +209,7 @@ def test_a_revocation_ends_a_compiler_that_has_begun_its_answer(cluster, name):
         eventually(lambda: not compilers(node), 60)
 
 
-def test_a_step_that_would_exhaust_a_nodes_memory_fails_its_simulation(cluster, name):
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-def test_a_step_that_would_exhaust_a_nodes_memory_fails_its_simulation(cluster, name):
-=======
 def test_a_step_that_would_exhaust_a_nodes_memory_is_refused(cluster, name):
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     model = stratus.Model(
         state={f"f{n}": "f8" for n in range(32)},
         observation={"v": "f4"},

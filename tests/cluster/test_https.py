@@ -51,19 +51,17 @@ def test_a_whole_job_runs_over_https_and_only_with_a_trusted_certificate(secure)
         stratus.connect(url, token)
 
 
-<<<<<<< HEAD
 def test_an_address_whose_certificate_is_not_trusted_fails_no_call(secure):
-    url, token, ca = secure
+    url, token, ca, _ = secure
     # The certificate is for the address, and not for this name.
     client = stratus.connect([url.replace("127.0.0.1", "localhost"), url], token, ca=ca)
     for _ in range(10):
         assert client.simulations() == []
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
+
+
 def test_a_renewed_certificate_is_served_without_a_restart(secure, tmp_path):
     url, token, ca, lab = secure
     stratus.connect(url, token, ca=ca).close()
     install_certificate(renewed := lab.issue_cert("127.0.0.1"), tmp_path)
     address, wanted = ("127.0.0.1", int(url.rpartition(":")[2])), renewed.cert_chain_pems[0].bytes()
     eventually(lambda: ssl.get_server_certificate(address).split() == wanted.decode().split())
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)

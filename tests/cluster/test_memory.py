@@ -12,12 +12,7 @@ import socket
 import sys
 import threading
 import time
-<<<<<<< HEAD
 from concurrent.futures import ThreadPoolExecutor, wait
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
-from concurrent.futures import ThreadPoolExecutor
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 from pathlib import Path
 
 import numpy as np
@@ -26,15 +21,11 @@ import pyarrow.parquet as pq
 import pytest
 
 import stratus
-<<<<<<< HEAD
 from audit.network import Network
-from stratus import binary
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
 from bench import costly_models
 from http_api import bombs
 from http_api.client import Client
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+from stratus import binary
 
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="it reads /proc")
 
@@ -61,30 +52,15 @@ def _(cell, total):
 
 
 def resident_mib(node) -> int:
-<<<<<<< HEAD
-    """0 for a node that has been killed."""
+    """A node's memory, with the processes that compile and decode for it. 0 once it is dead."""
     try:
-        status = Path(f"/proc/{node.pid}/status").read_text()
+        tasks = list(Path(f"/proc/{node.pid}/task").iterdir())
     except OSError:
         return 0
-    return sum(map(int, re.findall(r"RssAnon:\s+(\d+)", status))) >> 10
-
-
-def highest_mib(node) -> int:
-    """The highest `resident_mib` so far, by the kernel's count, which misses no short peak."""
-    status = Path(f"/proc/{node.pid}/status").read_text()
-    highest, files = (int(re.search(rf"{it}:\s+(\d+)", status)[1]) for it in ("VmHWM", "RssFile"))
-    return (highest - files) >> 10
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    status = Path(f"/proc/{node.pid}/status").read_text()
-    return int(re.findall(r"RssAnon:\s+(\d+)", status)[0]) >> 10
-=======
-    """The memory of a node, with the processes that compile and decode for it."""
-    tasks = Path(f"/proc/{node.pid}/task").iterdir()
     children = [pid for task in tasks for pid in read(task / "children").split()]
     statuses = "".join(read(Path(f"/proc/{pid}/status")) for pid in [node.pid, *children])
     # A child shares its parent's memory until it has started its program under the name `exe`.
-    own, *others = statuses.split("Name:\t")[1:]
+    own, *others = statuses.split("Name:\t")[1:] or [""]
     counted = own + "".join(status for status in others if status.startswith("exe\n"))
     return sum(map(int, re.findall(r"RssAnon:\s+(\d+)", counted))) >> 10
 
@@ -94,7 +70,13 @@ def read(path: Path) -> str:
         return path.read_text()
     except (FileNotFoundError, ProcessLookupError):
         return ""
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+
+
+def highest_mib(node) -> int:
+    """The highest `resident_mib` so far, by the kernel's count, which misses no short peak."""
+    status = Path(f"/proc/{node.pid}/status").read_text()
+    highest, files = (int(re.search(rf"{it}:\s+(\d+)", status)[1]) for it in ("VmHWM", "RssFile"))
+    return (highest - files) >> 10
 
 
 @pytest.fixture
@@ -198,7 +180,6 @@ def test_a_step_waits_for_the_memory_of_another_users_step(cluster):
     hers.run(2)
 
 
-<<<<<<< HEAD
 def test_a_large_workspace_is_freed_when_its_step_ends(cluster):
     fields = [f"f{number}" for number in range(32)]
     wide = stratus.Model(state=dict.fromkeys(fields, "f8"), neighbours=36, cross_check=False)
@@ -873,8 +854,8 @@ def test_a_new_leader_asks_for_the_samples_of_few_batches_at_once(cluster):
     grown_mib = max(highest_mib(node) - before for node, before in before_mib.items())
     print(f"the new leader grew by {grown_mib} MiB")
     assert grown_mib < 24
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
+
+
 def test_a_step_that_could_never_fit_is_refused_when_its_simulation_is_made(cluster):
     state = {f"f{number}": "f8" for number in range(32)}
     narrow, wide = (stratus.Model(state=state, neighbours=n, cross_check=False) for n in (1, 60))
@@ -937,4 +918,3 @@ def test_ordered_transitions_take_their_memory_from_the_pool(cluster, rows):
     simulation.observe({"x": np.full(rows, 30.0)})
     with pytest.raises(stratus.ModelError, match="ran out of memory"):
         simulation.run(1)
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)

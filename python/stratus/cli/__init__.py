@@ -6,7 +6,8 @@ from pathlib import Path
 
 import click
 
-from stratus.cli import archive, cycle, nodes, rescue, run, simulations, slurm, tokens
+from stratus import unreleased
+from stratus.cli import nodes, run, simulations, slurm, tokens
 from stratus.cli.paths import Picture
 from stratus.errors import Error
 
@@ -31,10 +32,13 @@ def demo(nodes: int, seed: int, picture: Path) -> None:
     demo.run(nodes, seed, picture)
 
 
-_JOBS = (run.run, cycle.cycle)
-_OTHERS = (archive.archive, archive.restore, rescue.rescue, tokens.token, slurm.slurm)
-for command in (*nodes.COMMANDS, *_JOBS, *simulations.COMMANDS, *_OTHERS):
+for command in (*nodes.COMMANDS, run.run, *simulations.COMMANDS, tokens.token, slurm.slurm):
     stratus.add_command(command)
+if unreleased.is_enabled():
+    from stratus.cli import archive, cycle, rescue
+
+    for command in archive.archive, cycle.cycle, rescue.rescue:
+        stratus.add_command(command)
 
 
 def main() -> None:

@@ -1,11 +1,7 @@
 """Commands that manage the archive, and restore a cluster."""
 
-import os
-from pathlib import Path
-
 import click
 
-from stratus import binary
 from stratus.cli import login
 from stratus.client.cluster import Cluster
 from stratus.status import table
@@ -59,34 +55,13 @@ def status(cluster: Cluster, wait: bool) -> None:
     click.echo(table(["simulation", "archived", "folder"], rows))
 
 
-@click.command()
-@click.option("--archive", "location", metavar="LOCATION", help="The archive to restore.")
+@archive.command()
+@click.argument("location")
 @click.option("--read-only", is_flag=True, help="Never write to it: its cluster is still running.")
-@click.option("--name", help="For FOLDERS: a name for this restore, which was never used before.")
-@click.argument("folders", nargs=-1)
-@login.where("With --archive: the new cluster's folder, or a node's URL.")
-@login.credentials
-def restore(
-    location: str | None,
-    read_only: bool,
-    name: str | None,
-    folders: tuple[str, ...],
-    where: str,
-    token_file: Path | None,
-    ca: str | None,
-) -> None:
-    """Restore a cluster from an archive, or from a backup.
-
-    With --archive, it fills a new cluster. With --name, it marks node FOLDERS that came from a
-    backup. Their nodes must be stopped, and all folders of one restore need the same name.
-    """
-    if name is not None and folders and location is None and not read_only:
-        program = str(binary.path())
-        os.execv(program, [program, "restore", "--name", name, "--", *folders])
-    if location is None or name is not None or folders:
-        raise click.UsageError("Give either --archive LOCATION, or --name NAME and FOLDERS.")
-    with login.log_in(where, token_file, ca) as cluster:
-        restored = cluster.archive.restore(location, read_only=read_only)
+@login.patient
+def restore(cluster: Cluster, location: str, read_only: bool) -> None:
+    """Fill a new cluster from the archive at LOCATION."""
+    restored = cluster.archive.restore(location, read_only=read_only)
     for sim, newest in restored.items():
         outcome = "had no archived state" if newest is None else f"is back at iteration {newest}"
         click.echo(f"{sim} {outcome}.")

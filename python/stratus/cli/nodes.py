@@ -70,6 +70,14 @@ def node(arguments: tuple[str, ...]) -> None:
     os.execv(program, [program, "run", *arguments])
 
 
+@click.command(add_help_option=False, context_settings={"ignore_unknown_options": True})
+@click.argument("arguments", nargs=-1, type=click.UNPROCESSED)
+def restore(arguments: tuple[str, ...]) -> None:
+    """Mark node folders that were put back from a backup."""
+    program = str(binary.path())
+    os.execv(program, [program, "restore", *arguments])
+
+
 @click.command()
 @click.argument("folder")
 @click.option("--url", "urls", multiple=True, help="A node's URL, for clients of this folder.")
@@ -114,12 +122,7 @@ def remove(cluster: Cluster, which: str) -> None:
         click.echo(f"Node {node_id} is removed.")
 
 
-<<<<<<< HEAD
 @click.command("declare-lost")
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
-@click.command()
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 @click.argument("url")
 @click.argument("code")
 @click.argument("voters", metavar="VOTER...", nargs=-1, required=True)
@@ -151,10 +154,4 @@ def _named(cluster: Cluster, which: str) -> list[int]:
     raise NotFoundError(f"There is no node or machine {which!r}. See `stratus status --all`.")
 
 
-<<<<<<< HEAD
 COMMANDS = (up, down, node, init, status, drain, remove, declare_lost, restore)
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-COMMANDS = (up, down, node, init, status, drain, remove, restore)
-=======
-COMMANDS = (up, down, node, init, status, drain, remove, declare_lost)
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)

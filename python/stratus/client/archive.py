@@ -4,7 +4,7 @@ import time
 from pathlib import Path
 from typing import Any
 
-from stratus import errors
+from stratus import errors, unreleased
 from stratus.client.bounded_map import bounded_map
 from stratus.client.transport import Transport, segment
 from stratus.folder import StrPath
@@ -17,7 +17,7 @@ RECALL_HELD_S = 5.0
 
 
 class Archive:
-    """A cluster's archive, from `Cluster.archive`."""
+    """A cluster's archive, from `Cluster.archive`. Only an administrator may use it."""
 
     def __init__(self, transport: Transport) -> None:
         self._transport = transport
@@ -99,6 +99,8 @@ def recall(
 
     If the archive lacks the commit, or there is none, it raises `expired`.
     """
+    if not unreleased.is_enabled():
+        raise expired
     route = f"{path}/iterations/{which}/recall?purpose={purpose}"
     try:
         while True:

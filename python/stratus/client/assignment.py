@@ -10,7 +10,8 @@ from urllib.parse import quote
 
 from stratus import errors
 from stratus.client.history import Ack
-from stratus.client.initial import Initial, InitialLike, open_fields, send_pieces, share_of
+from stratus.client.initial import Initial, InitialLike, open_fields
+from stratus.client.pieces import send_pieces, share_of, uploads
 from stratus.client.transport import Request, Transport
 from stratus.grid import Grid
 from stratus.model import vectors
@@ -73,8 +74,7 @@ def send(
         return None
 
     def send_and_confirm() -> dict[str, Any]:
-        paths = [f"{path}/pieces/{piece['index']}{query}" for piece in pieces]
-        answers = send_pieces(transport, cells, pieces, paths, "assignment", progress)
+        answers = send_pieces(transport, cells, [uploads(cells, pieces, path, query)], "assignment", progress)
         digests = [json.loads(answer)["digest"] for answer in answers]
         sent = {"digests": digests, "first_piece": pieces[0]["index"], "at": at}
         request = Request("POST", path + query, json.dumps(sent).encode(), kind="batch")

@@ -10,7 +10,7 @@ from pathlib import Path
 from types import EllipsisType
 from typing import TYPE_CHECKING, Any, Self
 
-from stratus import errors
+from stratus import errors, unreleased
 from stratus.client.archive import Archive
 from stratus.client.proof import verifier_for
 from stratus.client.transport import DEFAULT_TIMEOUT_S, Request, Transport, segment
@@ -86,6 +86,8 @@ class Cluster:
 
     def __init__(self, transport: Transport) -> None:
         self._transport = transport
+        if unreleased.is_enabled():
+            self.archive = Archive(transport)
 
     def __enter__(self) -> Self:
         return self
@@ -169,7 +171,6 @@ class Cluster:
         """
         from stratus.client.definition import (
             checked,
-            created,
             define,
             fingerprinted,
             is_fully_hashed,
@@ -210,12 +211,11 @@ class Cluster:
         definition = define(model, source, existing, grid, shape, periodic, options, notes)
         definition = retained(definition, existing, retention)
         definition = fingerprinted(definition, existing, source, is_shared)
-        description, is_current = created(self._transport, "PUT", path, definition, model, shape)
+        description = self._transport.change("PUT", path, definition, kind="create")
         simulation = Simulation(self._transport, description)
         if source is not None and description["committed"] is None:
             simulation._load(source, part, is_fully_hashed(definition), progress)
-        if is_current:
-            simulation._check_before_running(model)
+        simulation._check_before_running(model)
         return simulation
 
     def open(self, name: str) -> "Simulation":
@@ -261,11 +261,6 @@ class Cluster:
     def set_limits(self, user: str, **limits: int | None) -> None:
         """Sets limits for all of a user's tokens, or the defaults with "*". `None` unsets one."""
         self._transport.change("PUT", _limits_path(user), limits)
-
-    @property
-    def archive(self) -> Archive:
-        """The cluster's archive. Only an administrator may use it."""
-        return Archive(self._transport)
 
     def drain(self, node_id: int) -> None:
         """Starts moving a node's work and data to the others."""

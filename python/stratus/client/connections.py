@@ -19,8 +19,11 @@ from dataclasses import dataclass
 from typing import Any
 from urllib.parse import urlsplit
 
+from stratus import __version__
 from stratus.client.proof import CLUSTER_HEADER, RejectedError, Verifier, check_tunnel, ends_of
 
+#: Every request states these, so that a node can refuse a client that it would misunderstand.
+VERSION_HEADERS = {"Stratus-Client": "3", "User-Agent": f"stratus-python/{__version__}"}
 MAX_IDLE = 64
 AVOID_HEADER = "Stratus-Avoid"
 #: The statuses of a node that may succeed later, or whose request another node may serve.
@@ -204,7 +207,7 @@ class Attempt:
             self._use(connection)
             ends = ends_of(connection.sock)
             nonce, path = verifier.challenge(dialled=ends[1])
-            connection.request("GET", urlsplit(self.url).path + path)
+            connection.request("GET", urlsplit(self.url).path + path, headers=VERSION_HEADERS)
             response = connection.getresponse()
             answer = Answer(response.status, response.read(MAX_PROOF_BYTES))
             cluster = response.getheader(CLUSTER_HEADER)

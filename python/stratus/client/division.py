@@ -5,10 +5,7 @@ small for that: it is then cut into batches of the one size that any node takes.
 batch has the same id either way, and the others wait for it. So no span is sent in both ways.
 
 The batches of 0.2.0 were uneven, and any of them may be missing. Such a file keeps the batches that
-it has, and its gaps are filled.
-
-A node takes no new part of a file from the client of 0.2.0 once it has a batch with the file's
-name. So that batch is always sent first. For a file that 0.2.0 began, it has no rows.
+it has, and its gaps are filled. It may also have a stored batch with its name and no rows.
 """
 
 import contextlib
@@ -58,8 +55,8 @@ class Parts:
     def update(self, batches_from: Callable[[int], Iterable[Ack]]) -> None:
         """Reads the batches that were added since the last call."""
         for ack in batches_from(self.next_sequence):
-            if ack.rows and (match := _PART_ID.fullmatch(ack.id)):
-                self._rows.setdefault(match[1], {})[int(match[2])] = ack.rows
+            if ack.sent_rows and (match := _PART_ID.fullmatch(ack.id)):
+                self._rows.setdefault(match[1], {})[int(match[2])] = ack.sent_rows
             self.next_sequence = ack.sequence + 1
 
     def of(self, name: str) -> dict[int, int]:
@@ -82,8 +79,6 @@ class Division:
     is_half_sent: bool = False
     #: The starts of the new batches whose sizes the first batch does not fix.
     gaps: Collection[int] = ()
-    #: If the file is new, no batch with a lower sequence is a part of it.
-    new_from: int | None = None
 
     def batches(self) -> Iterator[tuple[int, Any]]:
         """Each batch with its first row's number. The file is read a batch at a time."""
@@ -148,16 +143,16 @@ class Sizes(NamedTuple):
 def division(path: Path, sizes: Sizes, find: Find, parts: Parts) -> Division:
     """How to divide a file, given the batches that the simulation has."""
     # The parts are taken first, so that another client's are not seen without their first batch.
-    seen, stored = parts.next_sequence, parts.of(path.name)
+    stored = parts.of(path.name)
     version, total, known = _version(path), count_rows([path]), find(path.name)
-    if stored and (0 in stored or not known or not known.ack.rows):
+    if stored and (0 in stored or not known or not known.ack.sent_rows):
         # 0.2.0 called the first of several batches `name#0`, and did not wait for it.
         first_id, around = f"{path.name}#0", _around(path, stored, total, sizes.new)
         gaps = {*around} - stored.keys()
         return Division(path, first_id, find(first_id), around, version, bool(gaps), gaps)
     span_rows = sizes.new
     # A lone batch of another size may be the whole of a file that has grown since.
-    if known and (rows := known.ack.rows) and (stored or rows in (total, sizes.asked, sizes.small)):
+    if known and (rows := known.ack.sent_rows) and (stored or rows in (total, sizes.asked, sizes.small)):
         span_rows = rows
     max_bytes = ANY_NODE_BYTES if sizes.must_be_small else MAX_BYTES
     is_small = total <= span_rows and path.stat().st_size <= max_bytes
@@ -165,8 +160,7 @@ def division(path: Path, sizes: Sizes, find: Find, parts: Parts) -> Division:
     is_half_sent = bool(stored and {*starts[1:]} - stored.keys())
     if is_half_sent and stored.keys() - {*starts}:
         raise _sent_otherwise(path)
-    new_from = None if known else seen
-    return Division(path, path.name, known, starts, version, is_half_sent, gaps, new_from)
+    return Division(path, path.name, known, starts, version, is_half_sent, gaps)
 
 
 def _spans(
@@ -194,7 +188,7 @@ def left_out(ids: Sequence[str], find: Find, parts: Parts, small_rows: int) -> l
     matches = {id: match for id in ids if (match := _PART_ID.fullmatch(id))}
     for id in set(ids) - {match[1] for match in matches.values()}:
         first = find(id) if (stored := parts.of(id)) else None
-        starts = _later_starts(id, first.ack.rows, stored, small_rows) if first else []
+        starts = _later_starts(id, first.ack.sent_rows, stored, small_rows) if first else []
         if later := [f"{id}#{start}" for start in starts]:
             raise InvalidError(
                 f"{id} was sent in several batches. To leave out all of it, also list "

@@ -46,6 +46,11 @@ class Ack:
     #: or "imprecise". A history has only their sum, under "any".
     dropped: dict[str, int] = field(default_factory=dict, compare=False)
 
+    @property
+    def sent_rows(self) -> int:
+        """The number of the table's rows, whether they were kept or dropped."""
+        return self.rows + sum(self.dropped.values())
+
     @classmethod
     def from_json(cls, answer: dict[str, Any]) -> Self:
         dropped: Counter[str] = Counter()

@@ -372,40 +372,6 @@ def _overlap(one: Box, other: Box) -> bool:
     return all(a.start < b.stop and b.start < a.stop for a, b in zip(one, other, strict=True))
 
 
-def share_of(pieces: list[Any], part: tuple[int, int] | None) -> list[Any]:
-    """Share `i` of `n`. Adjacent pieces go to the same nodes, so clients load different nodes."""
-    index, count = part or (0, 1)
-    if not 0 <= index < count:
-        raise InvalidError(f"`part` is (i, n) with 0 <= i < n, not {part}.")
-    return pieces[index * len(pieces) // count : (index + 1) * len(pieces) // count]
-
-
-def send_pieces(
-    transport: Transport,
-    source: Initial,
-    pieces: Sequence[dict[str, Any]],
-    paths: Sequence[str],
-    label: str,
-    progress: bool | None,
-) -> list[bytes]:
-    """Sends the cells of each piece to its path, many at once. Returns the answers in order."""
-    boxes = [tuple(map(slice, piece["low"], piece["high"])) for piece in pieces]
-    largest = max((math.prod(it.stop - it.start for it in box) for box in boxes), default=1)
-    fitting = LOADING_BYTES * math.prod(source.shape) // (largest * source.size_bytes)
-    threads = min(max(fitting, LOADING_THREADS[0]), LOADING_THREADS[1])
-
-    def send(job: tuple[Box, str]) -> bytes:
-        body = source.cells(job[0]).reshape(-1).view("u1").data
-        return transport.send(Request("PUT", job[1], body, kind="piece"))[1]
-
-    answers = []
-    with bar(progress, label, len(pieces), " pieces") as shown:
-        for answer in bounded_map(send, zip(boxes, paths, strict=True), threads):
-            answers.append(answer)
-            shown.update()
-    return answers
-
-
 def _samples(shape: Sequence[int]) -> list[Box]:
     """Small boxes spread evenly over the grid, by a low-discrepancy sequence."""
     axes = list(zip(np.sqrt([2, 3, 5]), shape, strict=False))

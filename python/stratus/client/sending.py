@@ -7,10 +7,8 @@ from concurrent.futures import Future
 from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, Self
 from urllib.parse import urlencode
-
-import numpy as np
 
 from stratus import binary, errors
 from stratus.client import batches
@@ -18,11 +16,43 @@ from stratus.client.batch_ids import default_id
 from stratus.client.bounded_map import bounded_map
 from stratus.client.division import Division, Known, Parts, Sizes, division
 from stratus.client.history import Ack
+from stratus.client.iterations import first_iteration, positive
 from stratus.client.transport import Request, Transport, segment
 from stratus.grid import Grid, for_kernel
+from stratus.time_axis import TimeAxis
 
 #: Sends one batch.
 Job = Callable[[], Ack]
+
+
+@dataclass(frozen=True)
+class Booking:
+    """In which iterations batches take part, and what becomes of their invalid rows."""
+
+    at: int | None = None
+    lifetime: int | None = None
+    invalid: str = "raise"
+
+    @classmethod
+    def of(cls, at: Any, lifetime: int | None, invalid: str, axis: TimeAxis | None) -> Self:
+        """From a caller's arguments, which it checks."""
+        return cls(
+            None if at is None else first_iteration(at, axis),
+            None if lifetime is None else positive("lifetime", lifetime),
+            batches.check_invalid(invalid),
+        )
+
+    def query(self) -> str:
+        """The query of the request that adds a batch."""
+        return urlencode({key: value for key, value in vars(self).items() if value is not None})
+
+    def id_suffix(self) -> str:
+        """The end of a default id: one table that is booked in two ways is two batches."""
+        return (f"-at{self.at}" if self.at else "") + (f"-for{self.lifetime}" if self.lifetime else "")
+
+    def fits(self, ack: Ack) -> bool:
+        """Whether a stored batch takes part in the iterations that this asks for."""
+        return self.at in (None, ack.first_iteration) and self.lifetime == ack.lifetime
 
 
 @dataclass(frozen=True)
@@ -35,16 +65,6 @@ class Batch:
     old_id: str | None = None
     #: Whether another table could have had that id: it covered only what 0.2.0 sent.
     is_ambiguous: bool = False
-    #: If it begins a new file, the sequence from which 0.2.0 may have sent parts of that file.
-    new_from: int | None = None
-
-    def condition(self) -> str:
-        """The query by which a node refuses the batch if 0.2.0 has sent its rows meanwhile."""
-        if self.old_id is not None:
-            return "?" + urlencode({"unless_id": self.old_id})
-        if self.new_from is not None:
-            return "?" + urlencode({"unless_prefix": f"{self.id}#", "from_sequence": self.new_from})
-        return ""
 
     def copied(self) -> "Batch":
         """The same batch, in memory that its caller cannot change."""
@@ -61,9 +81,10 @@ class Sender:
         grid: Grid,
         sent: Callable[[Ack, batches.Pieces], None],
         batches_from: Callable[[int], Iterable[Ack]],
+        booking: Booking,
     ) -> None:
         self._transport, self._grid, self._sent = transport, grid, sent
-        self._batches_from = batches_from
+        self._batches_from, self._booking = batches_from, booking
         self._path = f"/v1/simulations/~{description['id']}"
         self._schema = description["model"]["observation"]
         self._fields = {field["name"]: field["dtype"] for field in self._schema}
@@ -77,6 +98,8 @@ class Sender:
         observations = batches.rereadable(observations, self._fields, self._grid)
         body = batches.encode(observations, self._fields, self._grid)
         columns = batches.all_columns(observations, body, self._fields, self._grid)
+        if suffix := self._booking.id_suffix():
+            return Batch(default_id(columns) + suffix, body)
         own_id = batches.content_id(body)
         old_body = batches.undecoded(observations, self._fields, self._grid)
         old_id = batches.content_id(old_body) if old_body else own_id
@@ -85,10 +108,10 @@ class Sender:
 
     def send(self, batch: Batch, known: Known | None = None) -> Ack:
         """Uploads a batch, unless it has the values of the one that is `known` under its id."""
-        if known and known.fingerprint == self._fingerprint(batch.body):
+        if known and self._is_same(known, batch):
             ack = known.ack
         else:
-            ack = self._sent_by_old_release(batch) or self._upload_unless_overtaken(batch)
+            ack = self._sent_by_old_release(batch) or self._upload(batch)
         self._sent(ack, batch.body)
         return ack
 
@@ -136,29 +159,13 @@ class Sender:
         sizes = Sizes(batch_rows, self.small_rows, small)
         divide = partial(self._divide, sizes=sizes, parts=parts)
         for file in bounded_map(divide, paths, threads):
-            yield from self._jobs_of_file(self._resumed(file, divide))
-
-    def _resumed(self, file: Division, divide: Callable[[Path], Division]) -> Division:
-        """The division by which a file may be finished, if it was half sent."""
-        if file.is_half_sent:
-            self._compare_stored(file)
-        if not file.gaps:
-            return file
-        self._claim(file.path.name)
-        # 0.2.0 may have filled some gaps between the listing and the claim.
-        if (again := divide(file.path)) != file:
-            self._compare_stored(again)
-        return again
+            if file.is_half_sent:
+                self._compare_stored(file)
+            yield from self._jobs_of_file(file)
 
     def _divide(self, path: Path, sizes: Sizes, parts: Parts) -> Division:
         parts.update(self._batches_from)
         return division(path, sizes, self.find, parts)
-
-    def _claim(self, name: str) -> None:
-        """Sends a batch with no rows, after which 0.2.0 can add no part of this file."""
-        if not self.find(name):
-            empty = {field: np.empty(0, kind) for field, kind in self._fields.items()}
-            self._upload(self.prepare(empty, name))
 
     def _jobs_of_file(self, file: Division) -> Iterator[Job]:
         before: Future[Ack] = Future()
@@ -166,7 +173,7 @@ class Sender:
         for start, table in file.batches():
             id = f"{file.path.name}#{start}" if start else file.first_id
             if start == 0:
-                send = partial(_naming, id, partial(self._send_first, file, table))
+                send = partial(_naming, id, partial(self._send_table, id, table, file.known))
             else:
                 send = partial(self._send_after, before, id, table, may_be_known)
             if start == 0 or start in file.gaps:
@@ -181,15 +188,11 @@ class Sender:
             id = f"{file.path.name}#{start}"
             if start not in file.gaps and (known := self.find(id)):
                 batch = _naming(id, partial(self.prepare, table, id))
-                if known.fingerprint != self._fingerprint(batch.body):
+                if not self._is_same(known, batch):
                     _naming(id, partial(self._upload, batch))
 
     def _send_table(self, id: str, table: Any, known: Known | None = None) -> Ack:
         return self.send(self.prepare(table, id), known)
-
-    def _send_first(self, file: Division, table: Any) -> Ack:
-        batch = replace(self.prepare(table, file.first_id), new_from=file.new_from)
-        return self.send(batch, file.known)
 
     def _send_after(self, before: "Future[Ack]", id: str, table: Any, may_be_known: bool) -> Ack:
         before.result()
@@ -197,22 +200,14 @@ class Sender:
             return self.send_again(id, table)
         return _naming(id, partial(self._send_table, id, table))
 
-    def _upload_unless_overtaken(self, batch: Batch) -> Ack:
-        try:
-            return self._upload(batch)
-        except errors.ConflictError:
-            if ack := self._sent_by_old_release(batch):
-                return ack
-            raise
-
     def _upload(self, batch: Batch) -> Ack:
-        path = f"{self._path}/batches/{segment(batch.id)}{batch.condition()}"
+        path = f"{self._path}/batches/{segment(batch.id)}?{self._booking.query()}"
         try:
             _, answer = self._transport.send(Request("POST", path, batch.body, kind="batch"))
         except (errors.InvalidError, errors.UnavailableError) as refusal:
             # A small node refuses a large body before it looks at the id.
             known = self.find(batch.id) if batches.is_too_large(refusal) else None
-            if known and known.fingerprint == self._fingerprint(batch.body):
+            if known and self._is_same(known, batch):
                 return known.ack
             if isinstance(refusal, errors.UnavailableError):
                 raise
@@ -230,6 +225,9 @@ class Sender:
                 f"out its other columns and index. If it is a new one, give id={batch.id!r}."
             )
         return old.ack
+
+    def _is_same(self, known: Known, batch: Batch) -> bool:
+        return self._booking.fits(known.ack) and known.fingerprint == self._fingerprint(batch.body)
 
     def _fingerprint(self, body: batches.Pieces) -> str | None:
         """The hash that a node would make of a table's rows, or `None` if it would refuse them."""

@@ -7,14 +7,8 @@ import time
 from typing import Any
 
 from stratus import errors
-<<<<<<< HEAD
-from stratus.client.transport import LONG_TIMEOUT_FACTOR, Request, Transport
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-from stratus.client.transport import Request, Transport
-=======
 from stratus.client.history import listed
-from stratus.client.transport import Request, Transport
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+from stratus.client.transport import LONG_TIMEOUT_FACTOR, Request, Transport
 from stratus.progress import bar
 from stratus.status import describe_wait
 from stratus.stop import Below
@@ -63,21 +57,17 @@ class Wait:
     ) -> None:
         self._transport, self.status, self._until, self._asked = transport, status, until, asked
         self._id, self._name = status["id"], status["name"]
-<<<<<<< HEAD
         self._is_silent = False
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
         self._stop, self._unchecked = stop, status["stop_from"] if stop else until
         #: The commit that ends the wait, as far as is known now.
         self.goal = until
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
     def finish(self, limit: Limit, progress: bool | None) -> int:
         """Returns the newest commit, once the iteration is committed."""
         moved = time.monotonic()
         seen, until = committed(self.status), self._until
         with bar(progress if seen < until else False, self._name, until - seen, "it") as shown:
-            while not self._has_ended():
+            while not self._has_ended(limit):
                 self._check_can_reach()
                 if limit.left_s <= 0:
                     raise self._timed_out(limit.timeout_s, seen)
@@ -90,14 +80,10 @@ class Wait:
                     shown.set_postfix_str(self._held_up_by().removeprefix(", "))
         return seen
 
-<<<<<<< HEAD
-    def _poll(self, iteration: int, limit: Limit) -> None:
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    def _poll(self, iteration: int) -> None:
-=======
-    def _has_ended(self) -> bool:
+    def _has_ended(self, limit: Limit) -> bool:
         def page(query: str) -> Any:
-            return self._transport.json("GET", f"/v1/simulations/~{self._id}/history?{query}")
+            path = f"/v1/simulations/~{self._id}/history?{query}"
+            return self._transport.json("GET", path, timeout_s=limit.cut(self._transport.timeout_s))
 
         newest = committed(self.status)
         for commit in listed(page, "commits", self._unchecked, min(newest + 1, self.goal)):
@@ -107,22 +93,15 @@ class Wait:
             self._unchecked = commit["iteration"] + 1
         return newest >= self.goal
 
-    def _poll(self, iteration: int) -> None:
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+    def _poll(self, iteration: int, limit: Limit) -> None:
         if self.status["until"] < iteration:
             # Nobody has asked for that iteration yet, so the node answers at once.
             time.sleep(0.02)
-<<<<<<< HEAD
         held_s = round(min(POLL_S, max(limit.left_s, 0.01)), 3)
         timeout_s = limit.cut(self._transport.timeout_s * LONG_TIMEOUT_FACTOR)
         path = f"/v1/simulations/~{self._id}/wait?until={iteration}&timeout_s={held_s}"
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        path = f"/v1/simulations/~{self._id}/wait?until={iteration}&timeout_s={POLL_S}"
-=======
-        path = f"/v1/simulations/~{self._id}/wait?until={iteration}&timeout_s={POLL_S}"
         if self._stop and self.status["stopped_at"] is None:
             path += "&or_stopped=true"
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         try:
             self.status = self._transport.json("GET", path, timeout_s=timeout_s, held_s=held_s)
         except errors.UnavailableError:
