@@ -8,22 +8,15 @@ use serde::{Deserialize, Serialize};
 use stratus_grid::{Block, Digest, Region};
 use stratus_planner::NodeId;
 
-<<<<<<< HEAD
-use crate::ledger::{Ack, Applied, Call, CommitRecord, Definition, Fork, Resource, Rivals, Token};
-use crate::{Error, Iteration, Reader, SimId, Status};
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-use crate::ledger::{Ack, Applied, CommitRecord, Definition, Fork, Resource, Token};
-use crate::{Error, Iteration, Reader, SimId, Status};
-=======
 use crate::ledger::{
-    Ack, Applied, ArchiveConfig, ArchiveStep, Booking, CommitRecord, Confirmation, Contents,
+    Ack, Applied, ArchiveConfig, ArchiveStep, Booking, Call, CommitRecord, Confirmation, Contents,
     Definition, DraftId, Fork, Probe, Resource, Restore, StopRule, Token,
 };
 use crate::{Error, Iteration, ParcelId, Reader, SimId, Status};
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
-/// Who makes a request. The default is the cluster itself, or the holder of its folder's token.
-#[derive(Clone, Debug, Default)]
+/// Who makes a request. There is no default, since a request without its token would outlive the
+/// token's revocation.
+#[derive(Clone, Debug)]
 pub struct Requester {
     /// The call that a change is an attempt of, if the client named one.
     pub call: Option<Call>,
@@ -31,6 +24,12 @@ pub struct Requester {
     pub token: Option<[u8; 32]>,
     /// The user whom a read's recomputation counts against, unless exempt from quotas.
     pub user: Option<String>,
+}
+
+impl Requester {
+    /// The cluster itself, or the holder of its folder's token. It has no quota and cannot be
+    /// revoked, so it must never stand in for a client with a named token.
+    pub const CLUSTER: Requester = Requester { call: None, token: None, user: None };
 }
 
 /// A client's request. When it has succeeded, the node's own ledger shows its effect.
@@ -48,15 +47,8 @@ pub enum Request {
     /// Store one of [`Ledger::pieces`](crate::Ledger::pieces) of the initial state.
     Load { sim: SimId, piece: usize, cells: Bytes },
     /// Take in a batch, as packed records of the model's observation fields: [`Response::Ack`].
-<<<<<<< HEAD
-    /// `sender` is the client's address, if it is known. A new batch is a conflict if the simulation
-    /// has one of `rivals`.
-    Observe { sim: SimId, id: String, rows: Bytes, sender: Option<IpAddr>, rivals: Option<Rivals> },
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    /// `sender` is the client's address, if it is known.
-    Observe { sim: SimId, id: String, rows: Bytes, sender: Option<IpAddr> },
-=======
-    /// A [gap](stratus_grid::RowFormat::is_gap) stands for a dropped row. `sender` is the client's address, if it is known.
+    /// A [gap](stratus_grid::RowFormat::is_gap) stands for a dropped row. `sender` is the client's
+    /// address, if it is known.
     Observe { sim: SimId, id: String, rows: Bytes, booking: Booking, sender: Option<IpAddr> },
     /// Store a piece of an assignment, as packed records of its fields: [`Response::Digest`].
     StorePiece { to: DraftId, block: Block, cells: Bytes },
@@ -64,7 +56,6 @@ pub enum Request {
     ConfirmPieces { of: DraftId, sent: Confirmation },
     /// Drop the pieces of an assignment that is not complete.
     DiscardDraft { sim: SimId, id: String },
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     /// Start to run up to this iteration.
     Run { sim: SimId, until: Iteration },
     /// As `Run`, but stop at the first commit that meets the rule.
@@ -97,15 +88,12 @@ pub enum Request {
     /// for as long as it takes to recompute the commit; with `if_stored` it does neither.
     /// `field` counts [variables](stratus_grid::Schema::variables), so it gives a whole vector.
     Read { sim: SimId, iteration: Iteration, region: Region, field: Option<usize>, if_stored: bool },
-<<<<<<< HEAD
     /// As `Read`, but gives [`Response::Done`] in place of waiting for a replay.
     TryRead { sim: SimId, iteration: Iteration, region: Region, field: Option<usize> },
     /// Wait, for as long as it takes, until a part of a commit is on disk.
     Replay { sim: SimId, iteration: Iteration, region: Region },
     /// As `TryRead`, after a `Replay` has failed. If disks are full, computes the cells in memory.
     ReadInMemory { sim: SimId, iteration: Iteration, region: Region, field: Option<usize> },
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
     /// Look up a batch by its id: [`Response::Ack`].
     FindBatch { sim: SimId, id: String },
     /// Compute a batch's diagnostics in an iteration: [`Response::Cells`], with each row's
@@ -114,21 +102,14 @@ pub enum Request {
     /// Read a part of several commits, in ascending order, from one dependency cone:
     /// [`Response::Cells`]. It is a conflict if a replay would be cheaper.
     ReadSeries { sim: SimId, iterations: Vec<Iteration>, region: Region, field: Option<usize> },
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     /// List up to `limit` commits, from this iteration on: [`Response::Commits`].
     Commits { sim: SimId, from: Iteration, limit: u64 },
     /// List up to `limit` batches, from this sequence on: [`Response::Batches`].
     Batches { sim: SimId, from: u64, limit: u64 },
-<<<<<<< HEAD
-    /// Find the batch with this id, if this node's ledger has it: [`Response::Ack`].
-    FindBatch { sim: SimId, id: String },
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
     /// Record fields at some positions, in every commit from the first that has not started.
     AddProbe { sim: SimId, probe: Probe },
     /// List a probe's readings in up to `limit` commits: [`Response::Readings`].
     Readings { sim: SimId, probe: String, from: Iteration, limit: u64 },
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     /// Keep a commit until it is untagged.
     Tag { sim: SimId, tag: String, iteration: Iteration },
     /// Remove a tag.
@@ -186,20 +167,13 @@ impl Request {
             Run { .. } | RunWithStop { .. } | Cancel { .. } | ClearFailure { .. } => true,
             SetRetention { .. } | SetReaders { .. } | Tag { .. } | Untag { .. } => true,
             Drain { .. } | Remove { .. } | Grant { .. } | Revoke { .. } | SetLimits { .. } => true,
+            DiscardDraft { .. } | AddProbe { .. } | SetArchive(_) | Restore { .. } => true,
             Load { .. } | Observe { .. } | TakeLease { .. } | Release { .. } => false,
             Sync | Wait { .. } | Read { .. } | Commits { .. } | Batches { .. } => false,
-<<<<<<< HEAD
-            TryRead { .. } | Replay { .. } | ReadInMemory { .. } => false,
-            FindBatch { .. } | Status | Blocks { .. } => false,
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-            Status | Blocks { .. } => false,
-=======
-            StorePiece { .. } | ConfirmPieces { .. } | DiscardDraft { .. } => false,
-            AddProbe { .. } | Readings { .. } | ReadSeries { .. } => false,
-            BackgroundSync | Status | Blocks { .. } | WaitForStop { .. } => false,
-            SetArchive(_) | Restore { .. } => true,
-            FindBatch { .. } | Diagnose { .. } | Archive(_) => false,
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+            TryRead { .. } | Replay { .. } | ReadInMemory { .. } | ReadSeries { .. } => false,
+            StorePiece { .. } | ConfirmPieces { .. } | Archive(_) => false,
+            FindBatch { .. } | Diagnose { .. } | Readings { .. } | WaitForStop { .. } => false,
+            BackgroundSync | Status | Blocks { .. } => false,
         }
     }
 }

@@ -57,6 +57,8 @@ pub enum Activity {
 pub struct Counters {
     /// Steps taken, repeated ones included.
     pub steps: u64,
+    /// Steps that the node took as a block's second holder, and finished before the runner did.
+    pub backup_steps: u64,
     /// Cells computed.
     pub cells: u64,
     /// Observations triggered, those beyond a block's border included.
