@@ -176,7 +176,7 @@ impl Simulation {
             self.next_sequence = ack.sequence + 1;
             self.recent_batches.insert(id, ack);
         }
-        self.count_batches();
+        self.recount();
         Ok(())
     }
 }
@@ -213,7 +213,7 @@ impl Ledger {
                     && restoring.restore.stretches.is_empty() =>
             {
                 (restoring.is_loaded, sim.until, sim.next_sequence) = (true, last, sequences_end);
-                sim.count_batches();
+                sim.recount();
             }
             RestoreStep::Finish if sim.committed == Some(last) => sim.restoring = None,
             RestoreStep::Fail(message) => {

@@ -6,7 +6,8 @@
 //!
 //! The pieces arrive in many requests, and collect in a *draft*. A client that has sent some pieces
 //! confirms them by their digest, so pieces that are left from an abandoned attempt are never mixed
-//! in. The entry that confirms the last piece adds the assignment.
+//! in. Clients that share the work must name the same source, so their states are never mixed
+//! either. The entry that confirms the last piece adds the assignment.
 
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
@@ -16,8 +17,9 @@ use serde::{Deserialize, Serialize};
 use stratus_grid::{Block, Digest};
 use twox_hash::XxHash3_64;
 
-use super::footprint::{Footprint, PAGE_BYTES};
+use super::disk_space::PAGE_BYTES;
 use super::settings::MAX_DRAFTS;
+use crate::users::charges::piece_usage;
 use crate::{
     Ack, Booking, Definition, Error, Index, Iteration, Ledger, NodeIncarnation, Parcel, ParcelId,
     SimId, Simulation,
@@ -41,6 +43,7 @@ pub struct Assignment {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Draft {
     fields: Fields,
+    source: u64,
     pieces: BTreeMap<Block, DraftPiece>,
     changed_at: Index,
 }
@@ -61,6 +64,8 @@ pub struct DraftId {
     pub id: String,
     /// The fields.
     pub fields: Fields,
+    /// A hash of all the assigned values, from a client that sends only a part of them.
+    pub source: u64,
 }
 
 /// A piece that has been stored, and is to be recorded in the ledger.
@@ -114,6 +119,12 @@ impl Fields {
     }
 }
 
+impl Draft {
+    fn is_of(&self, id: &DraftId) -> bool {
+        self.fields == id.fields && self.source == id.source
+    }
+}
+
 impl Confirmation {
     /// An assignment takes part in one iteration.
     pub fn booking(&self) -> Booking {
@@ -146,7 +157,7 @@ impl Ledger {
     pub fn check_piece(&self, to: &DraftId, block: Block, digest: Digest) -> Result<(), Error> {
         let sim = self.simulation(to.sim)?;
         sim.check_restored().and(sim.check_running()).and(self.check_durability())?;
-        let differs = |draft: &Draft| match draft.fields == to.fields {
+        let differs = |draft: &Draft| match draft.is_of(to) {
             true => {
                 draft.pieces.get(&block).is_some_and(|it| it.is_confirmed && it.digest != digest)
             }
@@ -160,7 +171,12 @@ impl Ledger {
             )));
         }
         let bytes = to.fields.piece_bytes(&sim.definition, block);
-        self.check_quota(&sim.definition, Footprint::of_piece(bytes))?;
+        let draft = sim.drafts.get(&to.id);
+        // A piece that is sent again replaces the first.
+        if draft.is_some_and(|it| it.is_of(to) && it.pieces.contains_key(&block)) {
+            return Ok(());
+        }
+        self.check_quota(&sim.definition, piece_usage(bytes, draft.is_none().then_some(&to.id)))?;
         self.check_space(bytes)
     }
 
@@ -175,7 +191,7 @@ impl Ledger {
         let bytes = to.fields.piece_bytes(&sim.definition, block);
         let rows = sim.definition.grid.region(block).volume() as u64;
         let displaced = match sim.drafts.get(&to.id) {
-            Some(draft) => (draft.fields != to.fields).then_some(&to.id),
+            Some(draft) => (!draft.is_of(&to)).then_some(&to.id),
             None if sim.drafts.len() < MAX_DRAFTS => None,
             None => sim.drafts.iter().min_by_key(|(_, draft)| draft.changed_at).map(|(id, _)| id),
         };
@@ -185,13 +201,14 @@ impl Ledger {
         self.upload_bytes += bytes;
         self.parcels.insert(parcel, Parcel { holders, rows, bytes });
         let (changed_at, sim) = (self.index, self.simulation_mut(to.sim)?);
-        let new = Draft { fields: to.fields, pieces: BTreeMap::new(), changed_at };
+        let usage = piece_usage(bytes, (!sim.drafts.contains_key(&to.id)).then_some(&to.id));
+        let new = Draft { fields: to.fields, source: to.source, pieces: BTreeMap::new(), changed_at };
         let draft = sim.drafts.entry(to.id).or_insert(new);
         draft.changed_at = changed_at;
         let is_confirmed = draft.pieces.get(&block).is_some_and(|it| it.is_confirmed);
         match draft.pieces.insert(block, DraftPiece { parcel, digest, is_confirmed }) {
             Some(old) => self.drop_parcel(old.parcel),
-            None => sim.batch_footprint = sim.batch_footprint.plus(Footprint::of_piece(bytes)),
+            None => sim.count_parcel(usage),
         }
         Ok(())
     }
@@ -231,7 +248,7 @@ impl Ledger {
         let pieces = pieces.into_iter().map(|(block, piece)| (block, piece.parcel)).collect();
         sim.assignments.insert((cohort.first, ack.sequence), Assignment { fields, pieces }.into());
         sim.record_ack(of.id, ack);
-        sim.count_batches();
+        sim.recount();
         Ok(())
     }
 
@@ -244,7 +261,7 @@ impl Ledger {
     ) -> Result<(), Error> {
         let is_as_sent = |draft: &&Draft| {
             let digests = || draft.pieces.range(sent.blocks.clone()).map(|(_, it)| it.digest);
-            !sent.blocks.is_empty() && draft.fields == of.fields && sent.digest == digests().sum()
+            !sent.blocks.is_empty() && draft.is_of(of) && sent.digest == digests().sum()
         };
         let Some(draft) = sim.drafts.get(&of.id).filter(is_as_sent) else {
             return Err(Error::NotFound(format!(
@@ -261,7 +278,7 @@ impl Ledger {
     pub(crate) fn discard_draft(&mut self, sim: SimId, id: &str) -> Result<(), Error> {
         let sim = self.simulation_mut(sim)?;
         let Some(draft) = sim.drafts.remove(id) else { return Ok(()) };
-        sim.count_batches();
+        sim.recount();
         draft.pieces.values().for_each(|piece| self.drop_parcel(piece.parcel));
         Ok(())
     }

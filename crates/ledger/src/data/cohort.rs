@@ -18,6 +18,7 @@ const MAX_BOOKED: u64 = 1 << 48;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Cohort {
     /// The batches' own lifetime, or `None` for the model's.
+    #[serde(with = "crate::since_format_9")]
     pub lifetime: Option<u64>,
     /// The batches' first iteration.
     pub first: Iteration,
@@ -108,6 +109,15 @@ impl Simulation {
     pub fn beginning(&self, first: Iteration) -> impl Iterator<Item = &ParcelRef> {
         let cohort = move |lifetime| self.cohorts.get(&Cohort { lifetime, first });
         self.lifetimes().filter_map(cohort).flatten()
+    }
+
+    /// The last iteration in which a kept batch or assignment takes part, of those that end.
+    pub(crate) fn last_with_input(&self) -> Option<Iteration> {
+        let latest = |lifetime| self.cohorts.range(..=Cohort { lifetime, first: Iteration::MAX });
+        let cohorts = self.lifetimes().filter_map(|lifetime| latest(lifetime).next_back());
+        let lasts = cohorts.map(|(&cohort, _)| self.definition.last_iteration(cohort));
+        let assigned = self.assignments.keys().next_back().map(|&(iteration, _)| iteration);
+        lasts.filter(|&last| last < Iteration::MAX).chain(assigned).max()
     }
 
     /// The distinct lifetimes of the kept cohorts.

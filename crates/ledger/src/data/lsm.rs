@@ -30,7 +30,11 @@ pub enum Table {
 /// The sealed records of one simulation.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LsmTables {
-    tables: [Segments; 4],
+    ids: Segments,
+    batches: Segments,
+    commits: Segments,
+    #[serde(with = "crate::since_format_9")]
+    readings: Segments,
     /// Batches with lower sequences are sealed, and are no longer in the ledger.
     pub batches_end: u64,
     /// Commits before this one are sealed.
@@ -94,13 +98,23 @@ impl Index<Table> for LsmTables {
     type Output = Segments;
 
     fn index(&self, table: Table) -> &Segments {
-        &self.tables[table as usize]
+        match table {
+            Table::Ids => &self.ids,
+            Table::Batches => &self.batches,
+            Table::Commits => &self.commits,
+            Table::Readings => &self.readings,
+        }
     }
 }
 
 impl IndexMut<Table> for LsmTables {
     fn index_mut(&mut self, table: Table) -> &mut Segments {
-        &mut self.tables[table as usize]
+        match table {
+            Table::Ids => &mut self.ids,
+            Table::Batches => &mut self.batches,
+            Table::Commits => &mut self.commits,
+            Table::Readings => &mut self.readings,
+        }
     }
 }
 
@@ -115,12 +129,16 @@ impl LsmTables {
         self.own().map(|it| it.bytes).sum::<u64>() + self.adopted_bytes
     }
 
+    fn tables(&self) -> impl Iterator<Item = &Segments> {
+        Table::ALL.into_iter().map(|table| &self[table])
+    }
+
     fn own(&self) -> impl Iterator<Item = &Segment> {
-        self.tables.iter().flat_map(|table| &table.all[table.inherited..])
+        self.tables().flat_map(|table| &table.all[table.inherited..])
     }
 
     fn inherited(&self) -> impl Iterator<Item = &Segment> {
-        self.tables.iter().flat_map(|table| &table.all[..table.inherited])
+        self.tables().flat_map(|table| &table.all[..table.inherited])
     }
 
     /// Shares the sealed batches of `parent`. A fork's commits are all its own.
@@ -224,7 +242,7 @@ impl Simulation {
 
     /// The segments of all the simulation's tables.
     pub fn segments(&self) -> impl Iterator<Item = &Segment> {
-        self.lsm.tables.iter().flat_map(|table| &table.all)
+        self.lsm.tables().flat_map(|table| &table.all)
     }
 
     /// Drops the records of sealed commits, except those that can still be read.
@@ -263,14 +281,9 @@ impl Ledger {
                     sim.lsm[Table::Batches].all.push(batches.0);
                     sim.lsm.batches_end = sequences.end;
                     sim.recent_batches.retain(|_, ack| ack.sequence >= sequences.end);
-<<<<<<< HEAD
                     if sim.is_counted_in_full() {
                         sim.recount();
                     }
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
-                    sim.count_batches();
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
                 }
             }
             LsmChange::SealCommits { iterations, commits } => {
@@ -293,6 +306,7 @@ impl Ledger {
                     let sim = self.simulation_mut(id)?;
                     sim.lsm[Table::Readings].all.push(readings.0);
                     sim.readings = sim.readings.split_off(&iterations.end);
+                    sim.recount();
                 }
             }
             LsmChange::Merge { table, inputs, output } => {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::settings::{MAX_SEALED_COMMITS, SEAL_READING_BYTES};
+use super::settings::{MAX_SEALED_COMMITS, SEAL_COMMITS, SEAL_READING_BYTES};
 use crate::{Iteration, Segment, Simulation, Table};
 
 /// When records are sealed and merged. Nodes need not agree on these.
@@ -30,7 +30,7 @@ impl Default for LsmConfig {
         LsmConfig {
             seal_batches: 4096,
             seal_begun_batches: 32,
-            seal_commits: 100,
+            seal_commits: SEAL_COMMITS,
             page_bytes: 64 << 10,
             max_file_bytes: 64 << 20,
             max_segments: 6,

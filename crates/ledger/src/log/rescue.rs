@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use stratus_grid::Block;
 
 use crate::{
-    DiskId, Entry, Incarnation, Index, Iteration, Ledger, Log, Member, Name, NodeHealth, ParcelId,
-    SimId, Simulation,
+    DiskId, Format, Incarnation, Index, Iteration, Ledger, Log, Member, Name, NodeHealth, ParcelId,
+    SimId, Simulation, formats,
 };
 
 /// More entries, joins or simulations than any abandoned tail has.
@@ -60,7 +60,8 @@ pub struct Remains {
 
 impl Salvage {
     /// A replica, which has only committed entries.
-    pub fn of_replica(ledger: Ledger) -> Salvage {
+    pub fn of_replica(mut ledger: Ledger) -> Salvage {
+        ledger.upgrade_to(Format::CURRENT);
         Salvage { committed: ledger.index, ledger }
     }
 
@@ -69,13 +70,13 @@ impl Salvage {
     /// ledger, and a client may have been told of them.
     pub fn of_voter(snapshot: Option<Bytes>, entries: Vec<Bytes>) -> Option<Salvage> {
         let log = snapshot.map_or(Ok(Log::default()), |bytes| Log::restore(&bytes)).ok()?;
-        let Salvage { mut ledger, mut committed } = Salvage::of_replica(log.ledger().clone());
+        let (mut ledger, mut committed) = (log.ledger().clone(), log.ledger().index);
         for bytes in entries {
-            let entry = Entry::decode(&bytes).filter(|entry| ledger.matches(entry))?;
+            let (format, entry) = formats::decode(&bytes).ok().filter(|it| ledger.matches(&it.1))?;
             committed = committed.max(entry.basis);
-            ledger.apply(entry);
+            ledger.apply_in(format, entry);
         }
-        Some(Salvage { ledger, committed })
+        Some(Salvage { committed, ..Salvage::of_replica(ledger) })
     }
 
     /// The salvage with the highest rank has every entry that any other knows to be committed.

@@ -12,7 +12,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratus_grid::{Cell, Cells, Dtype, Grid, Region};
 
-use crate::data::footprint::Footprint;
 use crate::{Definition, Error, Fields, Iteration, Ledger, SimId, Simulation};
 
 const MAX_PROBES: usize = 64;
@@ -171,13 +170,13 @@ impl Simulation {
         self.unsealed_reading_bytes() >= MAX_UNSEALED_BYTES
     }
 
-    /// The footprint of the probes, with the readings that this many more `commits` will add.
-    pub(crate) fn probe_footprint(&self, commits: u64) -> Footprint {
-        let bytes = |it: &Recorder| size_of_val(&*it.probe.positions) + it.probe.attributes.len();
-        let ledger_bytes =
-            self.recorders.iter().map(bytes).sum::<usize>() + self.unsealed_reading_bytes();
-        let upload_bytes = u128::from(commits) * self.reading_bytes() as u128;
-        Footprint { ledger_bytes: ledger_bytes as u128, upload_bytes, ..Footprint::default() }
+    /// The size of the probes themselves.
+    pub(crate) fn probe_bytes(&self) -> u64 {
+        let bytes = |Recorder { probe, .. }: &Recorder| {
+            let lists = size_of_val(&*probe.positions) + size_of_val(&*probe.fields.0);
+            (lists + probe.name.len() + probe.attributes.len()) as u64
+        };
+        self.recorders.iter().map(bytes).sum()
     }
 
     /// Gives a new fork its parent's probes, which record from the fork's first new commit on.
@@ -234,16 +233,13 @@ impl Ledger {
         }
         sim.check_restored()?;
         let readings = sim.check_probe(&probe)?;
-        let commits = sim.until.saturating_sub(sim.started);
-        let footprint = Footprint {
-            ledger_bytes: (size_of_val(&*probe.positions) + probe.attributes.len()) as u128,
-            upload_bytes: u128::from(commits) * (readings.len() * READING_BYTES) as u128,
-            ..Footprint::default()
-        };
-        self.check_quota(&sim.definition, footprint)?;
-        let sim = self.simulation_mut(id)?;
-        sim.recorders.push(Recorder { probe: probe.into(), first: sim.started + 1, readings });
-        sim.note_change();
+        let mut probed = sim.clone();
+        probed.recorders.push(Recorder { probe: probe.into(), first: sim.started + 1, readings });
+        probed.note_change();
+        probed.recount();
+        let more = probed.holdings().map(|(it, then)| (it, then.saturating_sub(sim.holds(it))));
+        self.check_quota(&sim.definition, more)?;
+        *self.simulation_mut(id)? = probed;
         Ok(())
     }
 }

@@ -70,12 +70,13 @@ impl Simulation {
         self.met_rule = self.met_rule.filter(|_| !self.has_input(newest));
         if self.stops_at(&self.history[&newest].summary) {
             (self.until, self.stopped_at, self.met_rule) = (newest, Some(newest), self.stop_rule);
+            self.release_unwanted_records();
         }
         self.stop_rule.take_if(|_| newest >= self.until);
     }
 
     /// Whether a batch or an assignment enters in `iteration`.
-    fn has_input(&self, iteration: Iteration) -> bool {
+    pub fn has_input(&self, iteration: Iteration) -> bool {
         self.beginning(iteration).next().is_some() || !self.assigned(iteration).is_empty()
     }
 

@@ -77,13 +77,7 @@ impl Forecast {
 
     pub fn record(&mut self, id: String, checked_below: u64) -> Command {
         let batch =
-<<<<<<< HEAD
-            NewBatch { id, rows: 250_000, fingerprint: u64::MAX, is_resent: false, rivals: None };
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        let batch = NewBatch { id, rows: 250_000, fingerprint: u64::MAX, is_resent: false };
-=======
             NewBatch { id, rows: 250_000, dropped: 0, fingerprint: u64::MAX, is_resent: false };
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         let (sim, parcel, acked_by) = (self.sim, self.upload_id(), self.acked_by());
         Command::AddParcel(Manifest {
             sim,
@@ -118,32 +112,7 @@ impl Forecast {
         let outcomes = self.cluster.append(&self.cluster.entry(Vec::new(), commands));
         assert!(outcomes.iter().all(Result::is_ok));
 
-<<<<<<< HEAD
         let (run, commit) = (self.cluster.ledger().head(sim).unwrap().0, self.commit_everywhere());
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        let (run, head) = self.cluster.ledger().head(sim).unwrap();
-        let everywhere = || self.acked_by().iter().map(|it| it.node).collect();
-        let blocks = 0..self.cluster.ledger().plan_of(head).unwrap().assignments.len();
-        let summary = Summary { statistics: vec![1 << 60; 3], ..Summary::default() };
-        let commit = Commit {
-            summary,
-            busiest_ms: 2000,
-            exceptions: blocks.map(|at| (at, everywhere())).collect(),
-            block_digests: Vec::new(),
-        };
-=======
-        let (run, head) = self.cluster.ledger().head(sim).unwrap();
-        let everywhere = || self.acked_by().iter().map(|it| it.node).collect();
-        let blocks = 0..self.cluster.ledger().plan_of(head).unwrap().assignments.len();
-        let summary = Summary { statistics: vec![1 << 60; 3], ..Summary::default() };
-        let commit = Commit {
-            summary,
-            busiest_ms: 2000,
-            exceptions: blocks.map(|at| (at, everywhere())).collect(),
-            block_digests: Vec::new(),
-            readings: vec![0; self.simulation().reading_bytes()].into(),
-        };
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         let iteration = |k| {
             let open = Decision::Open { run, chain_blocks: 0 };
             [open, Decision::StartIterations(run, k), Decision::Commit(run, commit.clone())]
@@ -253,16 +222,9 @@ fn assert_the_size_is_the_same_after_thirty_days(batches: u64) {
     );
     assert_eq!(forecast.simulation().next_sequence, 30 * CYCLES_IN_A_DAY * batches);
     assert_eq!(last_values, first_values);
-<<<<<<< HEAD
     assert!(last < first * 11 / 10, "{first} B grew to {last} B");
     // Two numbers gain a byte for each of two cycles' batches, and a few others do.
     assert!(last < first + 4 * batches as usize + 500, "{first} B grew to {last} B");
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    assert!(last < first * 11 / 10, "{first} B grew to {last} B");
-=======
-    // Three numbers gain a byte for each of two cycles' batches, and a few others do.
-    assert!(last < first + 6 * batches as usize + 500, "{first} B grew to {last} B");
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     assert!(rewrites < 30.0, "merges write each record {rewrites} times");
 }
 

@@ -14,9 +14,5 @@ mod footprints;
 mod forks;
 mod leases;
 mod members;
-<<<<<<< HEAD
-mod quotas;
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
 mod probes;
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+mod quotas;

@@ -181,7 +181,6 @@ impl Admission {
         if self.reviewed.replace(ledger.index) == Some(ledger.index) && !is_tick {
             return;
         }
-<<<<<<< HEAD
         let nodes = ledger.members.iter().filter(|member| member.is_schedulable());
         let nodes = Vec::from_iter(nodes.map(|member| (member.id, member.memory_bytes)));
         if nodes != self.nodes {
@@ -199,20 +198,6 @@ impl Admission {
         let each_fits = claims.iter().all(|it| it.need.excess.is_none());
         self.spare_bytes = self.capacity_bytes.checked_sub(widest).filter(|_| each_fits);
         if self.spare_bytes.is_some() {
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        self.capacity_bytes = ledger.pool_bytes(Member::is_schedulable);
-        let mut claims = self.claims(ledger, now);
-        let widest = claims.iter().fold(0u64, |sum, it| sum.saturating_add(it.bytes(MAX_WINDOW)));
-        if widest <= self.capacity_bytes {
-=======
-        let replicas = ledger.members.iter().filter(|it| it.is_schedulable()).count() as u64;
-        let pools_bytes = ledger.pool_bytes(Member::is_schedulable);
-        // With no capacity at all, every run would count as the first, and none would take turns.
-        self.capacity_bytes = pools_bytes.saturating_sub(replicas * ledger.memory_bytes()).max(1);
-        let mut claims = self.claims(ledger, now);
-        let widest = claims.iter().fold(0u64, |sum, it| sum.saturating_add(it.bytes(MAX_WINDOW)));
-        if widest <= self.capacity_bytes {
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
             claims.iter_mut().for_each(|claim| claim.target = MAX_WINDOW);
         } else {
             self.sort(ledger, &mut claims, now);
@@ -413,52 +398,9 @@ impl Place {
 }
 
 impl<'a> Claim<'a> {
-<<<<<<< HEAD
     fn new(ledger: &Ledger, id: RunId, run: &'a Run, need: Need, held: u64) -> Claim<'a> {
         let priority = ledger.priority_of(run);
         Claim { id, run, priority, is_blocked: false, need, workspace_bytes: 0, target: 0, held }
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    fn of(ledger: &Ledger, id: RunId, run: &'a Run) -> Claim<'a> {
-        let sim = &ledger.simulations[&run.sim];
-        let rows = sim.live_rows(run.done + 1).max(sim.live_rows(run.opened() + 1));
-        // Blocks do not divide evenly, and forks share a plan, so the same node may have one block
-        // more than its share of every run. The cluster is full when that node is.
-        let state_bytes = sim.definition.state_bytes();
-        let blocks = ledger.plan_of(run).map_or(1, |plan| plan.assignments.len()) as u64;
-        let uneven_bytes = state_bytes / blocks * ledger.members.alive() as u64;
-        Claim {
-            id,
-            run,
-            priority: ledger.priority_of(run),
-            is_blocked: false,
-            least_bytes: sim.definition.run_memory_bytes(rows, 1) + 3 * uneven_bytes,
-            state_bytes: state_bytes + uneven_bytes,
-            target: 0,
-            held: (run.open.len() as u64).max(run.is_prefetching.into()),
-        }
-=======
-    fn of(ledger: &Ledger, id: RunId, run: &'a Run) -> Claim<'a> {
-        let sim = &ledger.simulations[&run.sim];
-        // The estimate must not depend on what is open. Otherwise a run could fit until it has
-        // opened its window, and so be admitted and preempted for ever.
-        let last = ledger.goal(run).clamp(run.done, run.done + MAX_WINDOW);
-        let rows = (run.done..=last).map(|k| sim.live_rows(k + 1)).max().unwrap_or(0);
-        // Blocks do not divide evenly, and forks share a plan, so the same node may have one block
-        // more than its share of every run. The cluster is full when that node is.
-        let state_bytes = sim.definition.state_bytes();
-        let blocks = ledger.plan_of(run).map_or(1, |plan| plan.assignments.len()) as u64;
-        let uneven_bytes = state_bytes / blocks * ledger.members.alive() as u64;
-        Claim {
-            id,
-            run,
-            priority: ledger.priority_of(run),
-            is_blocked: false,
-            least_bytes: sim.definition.run_memory_bytes(rows, 1) + 3 * uneven_bytes,
-            state_bytes: state_bytes + uneven_bytes,
-            target: 0,
-            held: (run.open.len() as u64).max(run.is_prefetching.into()),
-        }
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     }
 
     /// Lower ranks are admitted first.
