@@ -58,14 +58,8 @@ fn check_step(model: &Model, kernel: &dyn Kernel, has_only_formulas: bool) {
     let row = [&Origin::new(0, 0).to_bytes()[..], &vec![0; model.observation.bytes()]].concat();
     let observations =
         &[Observations::sort(RowFormat::new(*grid, &model.observation), &[row.into()])];
-<<<<<<< HEAD
-    let input = Input { grid, region, iteration: 1, state, observations, in_doubt: &[] };
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    let input = Input { grid, region, iteration: 1, state, observations };
-=======
     let input =
         Input { grid, region, iteration: 1, substep: 0, state, observations, statistics: &[] };
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     let shards = if model.ordered { None } else { kernel.totals(&input).ok() };
     // Only the sandbox adds shards.
     let shards = shards.filter(|_| !has_only_formulas);

@@ -65,19 +65,10 @@ fn cold_cell_ns(model: &Model, kernel: &dyn Kernel) -> Result<f64, Box<dyn std::
                 grid,
                 region: old.region(),
                 iteration,
-<<<<<<< HEAD
-                state: &state,
-                observations,
-                in_doubt: &[],
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-            let input =
-                Input { grid, region: old.region(), iteration, state: &state, observations };
-=======
                 substep: 0,
                 state: &state,
                 observations,
                 statistics: &[],
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
             };
             Ok(kernel.step(&input, &[])?.cells)
         });
@@ -110,18 +101,10 @@ fn fastest_step_ns(
     let count = (density * grid.whole().volume() as f64) as usize;
     let observations = &[scatter(model, grid, near, count, &mut random)];
 
-<<<<<<< HEAD
-    let (input, started) =
-        (Input { grid, region, iteration: 1, state, observations, in_doubt: &[] }, Instant::now());
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    let (input, started) =
-        (Input { grid, region, iteration: 1, state, observations }, Instant::now());
-=======
     let (input, started) = (
         Input { grid, region, iteration: 1, substep: 0, state, observations, statistics: &[] },
         Instant::now(),
     );
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     let mut fastest = f64::INFINITY;
     while started.elapsed().as_secs() < 1 {
         let before = processor_time();

@@ -95,7 +95,7 @@ impl Model {
 pub fn with_stages<E>(
     model: &Model,
     safepoint: Safepoint,
-    load: impl Fn(&Model) -> Result<Arc<dyn Kernel>, E>,
+    mut load: impl FnMut(&Model) -> Result<Arc<dyn Kernel>, E>,
 ) -> Result<Arc<dyn Kernel>, E> {
     let Some(plan) = model.stages.clone() else { return load(model) };
     let mut stages = model.sweeps().iter().map(load).collect::<Result<Vec<_>, E>>()?;

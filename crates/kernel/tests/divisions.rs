@@ -128,24 +128,6 @@ impl Specimen {
         let rows =
             Observations::sort(RowFormat::new(case.grid, &self.model.observation), &[rows.into()]);
         let (grid, state, observations) = (&case.grid, &[state], &[rows]);
-<<<<<<< HEAD
-        let (region, in_doubt) = (grid.whole(), &LargeSums::default().in_doubt(&self.model));
-        let input = Input { grid, region, iteration: 7, state, observations, in_doubt };
-        self.sandbox.step(&input, &[]).map(|it| self.judged(it))
-    }
-
-    /// Keeps what the ledger uses of the findings: the strongest, for a sum with no large value.
-    fn judged(&self, mut outcome: Outcome) -> Outcome {
-        for gauge in LargeSums::default().in_doubt(&self.model) {
-            let statistics = &mut outcome.statistics;
-            let finding = gauge.finding(statistics).filter(|_| !gauge.has_large_values(statistics));
-            statistics[gauge.findings()].fill(finding.map_or(-1, |it| it as i128));
-        }
-        outcome
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        self.sandbox
-            .step(&Input { grid, region: grid.whole(), iteration: 7, state, observations }, &[])
-=======
         self.sandbox.step(
             &Input {
                 grid,
@@ -158,7 +140,6 @@ impl Specimen {
             },
             &[],
         )
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     }
 
     /// Gives the region no more than the contract promises, and its rows in another order.
@@ -176,13 +157,6 @@ impl Specimen {
                 shares[share].push(Observations::sort(format, &[row.into()]));
             }
         }
-<<<<<<< HEAD
-        let in_doubt = &LargeSums::default().in_doubt(model);
-        let input =
-            |observations| Input { grid, region, iteration: 7, state, observations, in_doubt };
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        let input = |observations| Input { grid, region, iteration: 7, state, observations };
-=======
         let input = |observations| Input {
             grid,
             region,
@@ -192,7 +166,6 @@ impl Specimen {
             observations,
             statistics: &[],
         };
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         let totals = shares[1..].iter().map(|share| self.kernel.totals(&input(share)));
         self.kernel.step(&input(&shares[0]), &totals.collect::<Result<Vec<_>, _>>()?)
     }

@@ -25,11 +25,6 @@ fn exp_in_a_module_has_the_bits_of_libm() {
         let grid = &Grid::new([1, 1, arguments.len() as u32], [false; 3]).unwrap();
         let bytes = Vec::from_iter(arguments.iter().flat_map(|x| x.to_le_bytes()));
         let (region, state) = (grid.whole(), &[Cells::new(grid.whole(), bytes)]);
-<<<<<<< HEAD
-        let input = Input { grid, region, iteration: 1, state, observations: &[], in_doubt: &[] };
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        let input = Input { grid, region, iteration: 1, state, observations: &[] };
-=======
         let input = Input {
             grid,
             region,
@@ -39,7 +34,6 @@ fn exp_in_a_module_has_the_bits_of_libm() {
             observations: &[],
             statistics: &[],
         };
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         let expected = Vec::from_iter(arguments.iter().flat_map(|&x| libm::exp(x).to_le_bytes()));
         let made = kernel.step(&input, &[]).unwrap().cells;
         assert!(made == Cells::new(region, expected), "from {} on", arguments[0]);

@@ -4,14 +4,8 @@
 use proptest::prelude::*;
 use stratus_grid::{Cells, Dtype, Field, Grid, Origin, RowFormat};
 use stratus_kernel::{
-<<<<<<< HEAD
-    Compiled, Failure, Input, Kernel, Model, Observations, Outcome, Safepoint, check, compile, load,
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    Compiled, Failure, Input, Model, Observations, Outcome, check, compile, load,
-=======
-    Compiled, Failure, Input, Model, Observations, Outcome, Reach, Stage, Stages, check, compile,
-    load,
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+    Compiled, Failure, Input, Kernel, Model, Observations, Outcome, Reach, Safepoint, Stage,
+    Stages, check, compile, load,
 };
 
 const IMPORTS: &str = r#"
@@ -45,13 +39,7 @@ fn step_with(model: &Model, kernel: &dyn Kernel) -> Result<Outcome, Failure> {
     let state = &[Cells::new(grid.whole(), vec![0; 60 * 16])];
     let row = [&Origin::new(4, 9).to_bytes()[..], &[0; 32]].concat().into();
     let observations = &[Observations::sort(RowFormat::new(*grid, &model.observation), &[row])];
-<<<<<<< HEAD
     kernel.step(
-        &Input { grid, region: grid.whole(), iteration: 3, state, observations, in_doubt: &[] },
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    load(model)?.step(&Input { grid, region: grid.whole(), iteration: 3, state, observations }, &[])
-=======
-    load(model)?.step(
         &Input {
             grid,
             region: grid.whole(),
@@ -61,7 +49,6 @@ fn step_with(model: &Model, kernel: &dyn Kernel) -> Result<Outcome, Failure> {
             observations,
             statistics: &[],
         },
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         &[],
     )
 }
@@ -124,12 +111,6 @@ fn a_reach_cannot_wind_round_a_grid_until_memory_runs_out() {
     model.reach.emit = [128; 3];
     let grid = &Grid::new([1; 3], [true; 3]).unwrap();
     let state = &[Cells::new(grid.whole(), vec![0; 16])];
-<<<<<<< HEAD
-    let input =
-        Input { grid, region: grid.whole(), iteration: 1, state, observations: &[], in_doubt: &[] };
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    let input = Input { grid, region: grid.whole(), iteration: 1, state, observations: &[] };
-=======
     let input = Input {
         grid,
         region: grid.whole(),
@@ -139,7 +120,6 @@ fn a_reach_cannot_wind_round_a_grid_until_memory_runs_out() {
         observations: &[],
         statistics: &[],
     };
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     assert!(load(&model).unwrap().step(&input, &[]).unwrap_err().certain);
 }
 
@@ -187,12 +167,6 @@ fn a_fold_of_wide_spreads_can_be_cancelled_between_records() {
     let state = &[Cells::new(grid.whole(), vec![0; 60 * 16])];
     let row = [&Origin::new(4, 9).to_bytes()[..], &[0; 32]].concat().into();
     let observations = &[Observations::sort(RowFormat::new(*grid, &model.observation), &[row])];
-<<<<<<< HEAD
-    let input =
-        Input { grid, region: grid.whole(), iteration: 1, state, observations, in_doubt: &[] };
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    let input = Input { grid, region: grid.whole(), iteration: 1, state, observations };
-=======
     let input = Input {
         grid,
         region: grid.whole(),
@@ -202,7 +176,6 @@ fn a_fold_of_wide_spreads_can_be_cancelled_between_records() {
         observations,
         statistics: &[],
     };
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     assert!(kernel.step(&input, &[]).unwrap_err().message.contains("was cancelled"));
 }
 

@@ -19,14 +19,8 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, Signal, kill_process};
 use stratus_kernel::{Compiled, Failure, Kernel, Model, with_stages};
 
-<<<<<<< HEAD
 use crate::child_time::MeteredChild;
-use crate::isolation::{self, Limits, read_frame, write_frame};
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-use crate::isolation::{self, Limits, read_frame, write_frame};
-=======
 use crate::isolation::{self, Limits, MEASURE_PERIOD, read_frame, write_frame};
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 use crate::scheduler;
 
 /// The hidden subcommand on which this program must call [`run_compiler`].
@@ -39,16 +33,8 @@ const LOAD_LIMITS: Limits = Limits { memory_bytes: 512 << 20, cpu_s: 60 };
 /// The most native code and tables for one model. Every node that runs it keeps them in memory.
 const MAX_NATIVE_BYTES: usize = 24 << 20;
 const MAX_CACHE_BYTES: usize = 8 << 20;
-<<<<<<< HEAD
-/// How often the job is checked, so that the child is paused or killed along with it.
-const POLL_PERIOD: Timespec = Timespec { tv_sec: 0, tv_nsec: 50_000_000 };
 /// The most that a pipe is sure to take without blocking, once it is ready for writing.
 const PIPE_PIECE_BYTES: usize = 4096;
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-/// How often the job is checked, so that the child is paused or killed along with it.
-const POLL_PERIOD: Timespec = Timespec { tv_sec: 0, tv_nsec: 50_000_000 };
-=======
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
 /// Recently compiled modules without their tables, the newest first. Forks and parameter sweeps share a module.
 static CACHE: Mutex<VecDeque<Cached>> = Mutex::new(VecDeque::new());
@@ -65,45 +51,43 @@ struct Compiler(Child);
 /// Refuses a model that is not valid, or that costs too much to compile. Returns the size of its
 /// native code.
 pub(crate) fn check(model: &Model) -> Result<u64, Failure> {
-    let (compiled, native_bytes) = compiled(model, ADMISSION_LIMITS, Failure::certain)?;
-    compiled.kernel(model, scheduler::safepoint).map(|_| native_bytes as u64)
+    kernel(model, ADMISSION_LIMITS, Failure::certain).map(|(_, native_bytes)| native_bytes as u64)
 }
 
 /// Makes a model that was admitted ready to run.
 pub(crate) fn load(model: &Model) -> Result<Arc<dyn Kernel>, Failure> {
-    compiled(model, LOAD_LIMITS, Failure::uncertain)?.0.kernel(model, scheduler::safepoint)
+    kernel(model, LOAD_LIMITS, Failure::uncertain).map(|(kernel, _)| kernel)
 }
 
-/// A model's native code, and its size.
+/// A model's kernel, and the size of the native code of all its sweeps.
+fn kernel(
+    model: &Model,
+    limits: Limits,
+    over_limit: fn(String) -> Failure,
+) -> Result<(Arc<dyn Kernel>, usize), Failure> {
+    stratus_kernel::check_declaration(model)?;
+    let mut native_bytes = 0;
+    let kernel = with_stages(model, scheduler::safepoint, |sweep| {
+        let (compiled, bytes) = compiled(sweep, limits, over_limit)?;
+        native_bytes += bytes;
+        compiled.kernel(sweep, scheduler::safepoint)
+    })?;
+    Ok((kernel, native_bytes))
+}
+
+/// One sweep's native code, and its size.
 fn compiled(
     model: &Model,
     limits: Limits,
     over_limit: fn(String) -> Failure,
 ) -> Result<(Compiled, usize), Failure> {
-    stratus_kernel::check_declaration(model)?;
-    with_stages(model, scheduler::safepoint, |sweep| sweep_kernel(sweep, limits, over_limit))
-}
-
-fn sweep_kernel(
-    model: &Model,
-    limits: Limits,
-    over_limit: fn(String) -> Failure,
-) -> Result<Arc<dyn Kernel>, Failure> {
     let module = Bytes::from(stratus_kernel::without_tables(&model.module));
     let cached = {
         let mut cache = CACHE.lock();
         cache.iter().position(|it| it.module == module).and_then(|at| cache.remove(at))
     };
-<<<<<<< HEAD
-    let entry = cached.map_or_else(|| compile(&model.module, limits, over_limit), Ok)?;
-    let found = (entry.compiled.clone(), entry.bytes - entry.module.len());
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    let entry = cached.map_or_else(|| compile(&model.module, limits, over_limit), Ok)?;
-    let compiled = entry.compiled.clone();
-=======
     let entry = cached.map_or_else(|| compile(&module, limits, over_limit), Ok)?;
-    let compiled = entry.compiled.clone();
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+    let found = (entry.compiled.clone(), entry.bytes - entry.module.len());
     remember(entry);
     Ok(found)
 }
@@ -123,31 +107,15 @@ fn compile(
     limits: Limits,
     over_limit: fn(String) -> Failure,
 ) -> Result<Cached, Failure> {
-<<<<<<< HEAD
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    let failed = |error| Failure::uncertain(format!("the model's compiler could not run: {error}"));
-=======
     let capacity_bytes = scheduler::memory_capacity_bytes();
     let limits = limits.within(capacity_bytes);
-    let failed = |error| Failure::uncertain(format!("the model's compiler could not run: {error}"));
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     // The child gets its own process group, since a stopped process can cause SIGHUP for its group.
     let child =
         isolation::command(COMPILE_SUBCOMMAND).and_then(|mut it| it.process_group(0).spawn());
     let mut compiler = Compiler(child.map_err(failed)?);
-<<<<<<< HEAD
     let _metered = MeteredChild::new(compiler.0.id());
     compiler.send(&request(limits, module).map_err(failed)?)?;
     let code = match answer_in(compiler.receive()?) {
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    compiler.send(limits, module).map_err(failed)?;
-    compiler.await_answer()?;
-    let code = match compiler.receive() {
-=======
-    compiler.send(limits, module).map_err(failed)?;
-    compiler.await_answer(capacity_bytes)?;
-    let code = match compiler.receive() {
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         Ok(answer) => answer?,
         Err(error) if compiler.0.wait().is_ok_and(isolation::was_killed) => Err(failed(error))?,
         Err(_) => Err(over_limit(format!(
@@ -187,32 +155,16 @@ impl Compiler {
         })
     }
 
-<<<<<<< HEAD
-    /// Waits until a pipe is ready or the child ends, and stops it for as long as this job is paused.
+    /// Waits until a pipe is ready or the child ends. Its memory is this job's workspace, and it is
+    /// stopped for as long as this job is paused.
     fn await_ready(&self, pipe: &impl AsFd, flags: PollFlags) -> Result<(), Failure> {
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    /// Waits until the child answers or ends, and stops it for as long as this job is paused.
-    fn await_answer(&self) -> Result<(), Failure> {
-        let output = self.0.stdout.as_ref().expect("it was piped");
-=======
-    /// Waits until the child answers or ends. Its memory is this job's workspace, and it is stopped
-    /// for as long as this job is paused.
-    fn await_answer(&self, capacity_bytes: u64) -> Result<(), Failure> {
-        let output = self.0.stdout.as_ref().expect("it was piped");
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         let signal = |signal| _ = kill_process(Pid::from_child(&self.0), signal);
-<<<<<<< HEAD
-        while !matches!(poll(&mut [PollFd::new(pipe, flags)], Some(&POLL_PERIOD)), Ok(1)) {
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        while !matches!(poll(&mut [PollFd::new(output, PollFlags::IN)], Some(&POLL_PERIOD)), Ok(1))
-        {
-=======
+        let capacity_bytes = scheduler::memory_capacity_bytes();
         let period = Timespec::try_from(MEASURE_PERIOD).expect("it is short");
-        while !matches!(poll(&mut [PollFd::new(output, PollFlags::IN)], Some(&period)), Ok(1)) {
+        while !matches!(poll(&mut [PollFd::new(pipe, flags)], Some(&period)), Ok(1)) {
             // A child that needs more than the pool is ended by its own limit.
             let bytes = isolation::resident_bytes(self.0.id()).unwrap_or(0).min(capacity_bytes);
             scheduler::reserve(bytes)?;
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
             if scheduler::must_yield() {
                 signal(Signal::STOP);
                 scheduler::safepoint(false, 0)?;

@@ -44,11 +44,6 @@ pub fn run() -> anyhow::Result<()> {
         let state = &state.collect::<anyhow::Result<Vec<_>>>()?;
         let rows = take(&mut input, rows * format.row_bytes())?;
         let observations = &[Observations::sort(format, &[rows])];
-<<<<<<< HEAD
-        let step = Input { grid: &grid, region, iteration, state, observations, in_doubt: &[] };
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        let step = Input { grid: &grid, region, iteration, state, observations };
-=======
         let step = Input {
             grid: &grid,
             region,
@@ -58,7 +53,6 @@ pub fn run() -> anyhow::Result<()> {
             observations,
             statistics: &statistics,
         };
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         match kernel.as_ref().ok().and_then(|kernel| kernel.step(&step, &[]).ok()) {
             Some(outcome) => {
                 let diagnoser = kernel.as_ref().ok().filter(|_| !model.diagnostics.0.is_empty());

@@ -5,14 +5,13 @@
 //! rows, then each assignment's cells. Standard output gets a [`Report`] line for each iteration,
 //! then the packed cells, then the watched cells of each iteration.
 
-use std::collections::BTreeSet;
 use std::io::{self, BufRead, Read, Write};
 
 use anyhow::ensure;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratus_grid::{Cells, Digest, Grid, RowFormat};
-use stratus_kernel::{Input, LargeSums, Model, Observations};
+use stratus_kernel::{Input, Model, Observations};
 
 #[derive(Deserialize)]
 struct Job {
@@ -100,11 +99,6 @@ pub fn run() -> anyhow::Result<()> {
         Ok(kernel) => kernel,
         Err(failure) => return report(&mut output, &Report::Failure(failure.message)),
     };
-<<<<<<< HEAD
-    let step = |iteration: u64, cells: &Cells, large_sums: &LargeSums| {
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    for iteration in start + 1..=until {
-=======
     let mut diagnosed = Ok(Vec::new());
     let (cell_bytes, mut samples) = (model.state.bytes(), Vec::new());
     for iteration in start + 1..=until {
@@ -113,7 +107,6 @@ pub fn run() -> anyhow::Result<()> {
                 cells = assignment.apply(values, &cells);
             }
         }
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         let live = batches.iter().zip(&rows).filter(|(batch, _)| {
             let age = iteration.checked_sub(batch.first_iteration);
             age.is_some_and(|age| {
@@ -121,19 +114,6 @@ pub fn run() -> anyhow::Result<()> {
             })
         });
         let observations = &Vec::from_iter(live.map(|(_, rows)| rows.clone()));
-<<<<<<< HEAD
-        let (state, in_doubt) = (std::slice::from_ref(cells), &large_sums.in_doubt(&model));
-        kernel.step(&Input { grid: &grid, region, iteration, state, observations, in_doubt }, &[])
-    };
-    let firsts = batches.iter().map(|batch| batch.first_iteration);
-    let mut earlier = BTreeSet::from_iter(firsts.filter(|&first| first <= start));
-    let mut large_sums = LargeSums::default();
-    for iteration in start + 1..=until {
-        let outcome = match step(iteration, &cells, &large_sums) {
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        let step = Input { grid: &grid, region, iteration, state: &[cells], observations };
-        let outcome = match kernel.step(&step, &[]) {
-=======
         let state = &[cells];
         let step = Input {
             grid: &grid,
@@ -145,22 +125,9 @@ pub fn run() -> anyhow::Result<()> {
             statistics: &statistics,
         };
         let outcome = match kernel.step(&step, &[]) {
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
             Ok(outcome) => outcome,
             Err(failure) => return report(&mut output, &Report::Failure(failure.message)),
         };
-        while let Some(loss) = large_sums.find_loss(&model, &outcome.statistics) {
-            // A cluster remembers large values from before the start. The batches of that time
-            // can show them again.
-            let Some(first) = earlier.pop_last() else {
-                let message = format!("in iteration {iteration}, {loss}");
-                return report(&mut output, &Report::Failure(message));
-            };
-            if let Ok(past) = step(first, &cells, &large_sums) {
-                large_sums.recall(&model, first, &past.statistics);
-            }
-        }
-        large_sums.note(&model, iteration, &outcome.statistics);
         let digest = Digest::of(&grid, &outcome.cells).to_string();
         let values = model.statistic_values(&outcome.statistics);
         let is_last = iteration == until || stop.is_some_and(|(at, below)| values[at] < below);

@@ -12,17 +12,9 @@ from typing import Any
 import numpy as np
 
 from stratus import binary
-<<<<<<< HEAD
-from stratus.crosscheck.sample import MAX_WINDOW_CELLS, Sample, describe
-from stratus.crosscheck.trial import Box, Trial, within
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-from stratus.crosscheck.sample import Sample, describe
-from stratus.crosscheck.trial import Box, Trial, within
-=======
 from stratus.client.diagnostics import diagnosis_dtype
-from stratus.crosscheck.sample import Sample, describe
+from stratus.crosscheck.sample import MAX_WINDOW_CELLS, Sample, describe
 from stratus.crosscheck.trial import Box, Trial, made_up_statistics, within
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 from stratus.errors import Error, ModelError
 from stratus.grid import for_kernel
 from stratus.model import plain, vectors
@@ -53,7 +45,9 @@ def require_agreement(sample: Sample, trials: list[Trial]) -> list[Trial]:
     parts: list[Trial] = []
     for trial in failed:
         window_cells = sum(cells.size for _, cells in trial.cells.parts)
-        parts += itertools.islice(trial.by_cell(), max(MAX_WINDOW_CELLS // window_cells, 1))
+        parts += itertools.islice(
+            trial.by_cell(sample.counts_cells), max(MAX_WINDOW_CELLS // window_cells, 1)
+        )
     return compared + _compare(sample, parts)[0]
 
 
@@ -112,25 +106,9 @@ def _disagreements(
         if not type(trial.failure.__context__).__module__.startswith("numba"):
             yield f"Only Python fails. {trial.failure}\n{_users_line(trial.failure)}"
         return
-<<<<<<< HEAD
-    if not trial.has_statistics:
-        return
-    # The statistics of the gauges come last.
-    for (name, fold), quanta in zip(model.statistics.items(), statistics, strict=False):
-        wanted_quanta = trial.statistics[name]
-        slack = len(trial.rows) * (fold.quantum < 1)
-        if not math.isclose(quanta, wanted_quanta, rel_tol=TOLERANCE["f8"], abs_tol=slack):
-            code = model.trigger_function.__code__  # type: ignore[union-attr]
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    for (name, fold), quanta in zip(model.statistics.items(), statistics, strict=True):
-        wanted_quanta = trial.statistics[name]
-        slack = len(trial.rows) * (fold.quantum < 1)
-        if not math.isclose(quanta, wanted_quanta, rel_tol=TOLERANCE["f8"], abs_tol=slack):
-            code = model.trigger_function.__code__  # type: ignore[union-attr]
-=======
     yield from _diagnostics_that_differ(sample, trial, diagnoses)
     counted = len(trial.new) * sample.counts_cells
-    if sample.counts_cells and counted < cells.size:
+    if not trial.has_statistics or (sample.counts_cells and counted < cells.size):
         return
     pairs = zip(model.statistics.items(), statistics, trial.statistic_values(), strict=True)
     for (name, fold), a, b in pairs:
@@ -141,7 +119,6 @@ def _disagreements(
             functions = [model.trigger_function, sample.counts_cells and model.aggregate_function]
             codes = [function.__code__ for function in functions if function]
             sites = [Site(code.co_filename, code.co_firstlineno, code.co_name) for code in codes]
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
             yield (
                 f"The statistic `{name}` is {a} compiled, but "
                 f"{b} in Python. It is emitted in\n" + "\n".join(map(str, sites))

@@ -50,13 +50,7 @@ def time_limit(model: Model, limit_s: float) -> Callable[..., Any]:
         # One line of the user's can emit many transitions, as `emit.spread` does.
         if frame.f_code.co_name == "receive" and file.startswith(_HERE):
             tick()
-<<<<<<< HEAD
         return None if file.startswith(LIBRARIES) and file not in own else on_event
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        return None if file.startswith(_LIBRARIES) and file not in own else tick
-=======
-        return None if file.startswith(_LIBRARIES) and file not in own else on_event
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
     def limited(work: Callable[..., Any], *arguments: Any) -> Any:
         previous = sys.gettrace()

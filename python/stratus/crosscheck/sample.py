@@ -17,13 +17,9 @@ Reader = Callable[[Box], np.ndarray]
 PLACES = 3
 ROWS_PER_TRIAL = 3
 CELLS_PER_TRIAL = 32
-<<<<<<< HEAD
-COMPLETE_TRIALS = 8
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
 #: The same, if the aggregate adds to the statistics. They are compared only for a whole region.
 MAX_COUNTED_CELLS = 128
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+COMPLETE_TRIALS = 8
 #: A model whose reaches need a larger window than this is not checked.
 MAX_WINDOW_CELLS = 1 << 20
 

@@ -121,7 +121,7 @@ class Trial(plain.Step):
             self.failed_cells[index] = failure
             self.failure = self.failure or failure
 
-    def by_cell(self) -> Iterator["Trial"]:
+    def by_cell(self, counts_cells: bool) -> Iterator["Trial"]:
         """The same results as trials of one cell each, those that Python computed first."""
         centres = {
             tuple(math.floor(float(row[axis]) + 0.5) for axis in self.grid.axes)
@@ -131,7 +131,8 @@ class Trial(plain.Step):
             part = copy.copy(self)
             part.region = tuple(slice(along, along + 1) for along in index)
             part.new = {index: self.new[index]} if index in self.new else {}
-            part.failure, part.has_statistics = self.failed_cells.get(index), centres <= {index}
+            part.failure = self.failed_cells.get(index)
+            part.has_statistics = centres <= {index} and not counts_cells
             yield part
 
     def aggregated(self, index: Index) -> np.void:

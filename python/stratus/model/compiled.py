@@ -16,7 +16,7 @@ from typing import TYPE_CHECKING, Any
 from stratus.errors import ModelError, SpeedWarning
 from stratus.model import vectors
 from stratus.model.compiler.errors import UserCodeError
-from stratus.model.folds import DefaultQuantum, Fold, Sum
+from stratus.model.folds import Fold, Sum
 from stratus.model.resolved import Margin, ResolvedModel
 from stratus.model.site import Site
 
@@ -28,17 +28,6 @@ _WARNED: dict[str, dict[Any, Any]] = {}
 #: The most recent modules by key, since one run compiles its model several times.
 _MODULES: dict[str, bytes] = {}
 MAX_KEPT_MODULES = 32
-#: The statistics that nodes keep for a gauged sum, as in `crates/kernel/src/gauge.rs`.
-GAUGE_PARTS = ("large", "small", "rounded", "large_count", "small_count")
-#: The statistics that follow those, by what the sum's values are computed from. With other names,
-#: a script would not resume the simulation that it began.
-FINDINGS = {
-    "observation": (),
-    "state": ("misfit", "small_state", "unsampled"),
-    "iteration": ("misfit", "small_state", "unsampled", "pulse"),
-}
-#: The most statistics that nodes take, with those of the gauges.
-MAX_STATISTICS = 256
 
 
 @dataclass(frozen=True)
@@ -59,17 +48,6 @@ class CompiledModel:
     key: str = field(repr=False, compare=False)
     #: For the trigger and the aggregate, the lines that can keep it off the fast path.
     obstacles: dict[str, list[Site]] = field(repr=False, compare=False)
-<<<<<<< HEAD
-    #: The sums for which nodes check that the default quantum does not lose all the values,
-    #: each with the statistics that they keep for that.
-    gauges: dict[str, tuple[str, ...]] = field(repr=False, compare=False)
-
-    @property
-    def gauged(self) -> list[str]:
-        """The sums that a gauge alone can judge, since their values depend on no state or time."""
-        return [name for name, parts in self.gauges.items() if parts == GAUGE_PARTS]
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
     #: Whether the code reads `state.statistics`, so that each iteration waits for the one before.
     reads_statistics: bool
     #: Whether it uses `np.linalg.eigh`, whose eigenvectors differ from NumPy's.
@@ -81,19 +59,10 @@ class CompiledModel:
     def read(self) -> Margin:
         """How far the trigger's code can read."""
         return self.reach["read"]
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
     def to_json(self) -> dict[str, Any]:
         """The form that nodes take, ready for `json.dumps`."""
         model = self.resolved
-<<<<<<< HEAD
-        reach = {"emit": model.emit, "read": self.read, "neighbours": model.neighbours}
-        quanta = {name: float(fold.quantum) for name, fold in model.statistics.items()}
-        quanta |= {f"{name}:{part}": 1.0 for name, parts in self.gauges.items() for part in parts}
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        reach = {"emit": model.emit, "read": self.read, "neighbours": model.neighbours}
-=======
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         return {
             "state": vectors.described(model.state, model.missing_state),
             "observation": vectors.described(model.observation, model.missing_observation),
@@ -101,14 +70,6 @@ class CompiledModel:
             "reach": {name: list(cells) for name, cells in self.reach.items()},
             "lifetime": None if self.lifetime is None else int(self.lifetime),
             "ordered": model.ordered,
-<<<<<<< HEAD
-            "statistics": [{"name": name, "quantum": it} for name, it in quanta.items()],
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-            "statistics": [
-                {"name": name, "quantum": float(fold.quantum)}
-                for name, fold in model.statistics.items()
-            ],
-=======
             "statistics": [
                 {"name": name, "quantum": float(fold.quantum or 0)}
                 for name, fold in model.statistics.items()
@@ -116,7 +77,6 @@ class CompiledModel:
             "reads_statistics": self.reads_statistics,
             "diagnostics": vectors.described(model.diagnostics, ()),
             "stages": self.stages,
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
             "module": base64.b64encode(self.module).decode(),
             "source": self.source,
         }
@@ -150,13 +110,7 @@ def compile_model(model: ResolvedModel, lifetime: int | None, **code: Any) -> Co
         "assignments": ["\n".join(map(str, sites)) for sites in translation.assignments],
         "missing_axes": 3 - model.ndim,
     }
-    gauges = _gauges(model, translation)
     return CompiledModel(
-<<<<<<< HEAD
-        model, lifetime, translation.read, module, source, key, translation.obstacles, gauges
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        model, lifetime, translation.read, module, source, key, translation.obstacles
-=======
         model,
         lifetime,
         {"emit": model.emit, "read": translation.read, "neighbours": model.neighbours},
@@ -167,24 +121,7 @@ def compile_model(model: ResolvedModel, lifetime: int | None, **code: Any) -> Co
         translation.obstacles,
         translation.reads_statistics,
         translation.uses_eigh,
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     )
-
-
-def default_sums(transition: dict[str, Fold]) -> dict[str, float]:
-    """The quantum of each sum for which the user chose none."""
-    sums = {name: fold.quantum for name, fold in transition.items() if isinstance(fold, Sum)}
-    return {name: it for name, it in sums.items() if isinstance(it, DefaultQuantum)}
-
-
-def _gauges(model: ResolvedModel, translation: "Translation") -> dict[str, tuple[str, ...]]:
-    sums = [name for name in default_sums(model.transition) if name in translation.sources]
-    wanted = {name: GAUGE_PARTS + FINDINGS[translation.sources[name]] for name in sums}
-    gauges, room = {}, MAX_STATISTICS - len(model.statistics)
-    for name in sorted(wanted, key=lambda it: len(wanted[it])):
-        if (room := room - len(wanted[name])) >= 0:
-            gauges[name] = wanted[name]
-    return gauges
 
 
 def cache_key(model: ResolvedModel, **code: Any) -> str:

@@ -189,10 +189,6 @@ class Model:
             return stages.join(self.resolve(ndim), [it.compile(ndim) for it in self.sweeps()])
         return compile_model(self.resolve(ndim), self.lifetime, **self._code())
 
-    def _compile_as_in_0_2(self, ndim: int) -> CompiledModel:
-        """What release 0.2 made of this model. It serves only to recognise a stored model."""
-        return compile_model(self.resolve(ndim), self.lifetime, **self._code(), as_in_0_2=True)
-
     def fast_path(self, ndim: int = 3) -> FastPath:
         """Whether nodes take the fast path for this model, and if not, which lines prevent it.
 

@@ -6,38 +6,10 @@ from numbers import Integral, Real
 from stratus.errors import ModelError
 
 
-class DefaultQuantum(float):
-    """A quantum that the user did not choose."""
-
-
 @dataclass(frozen=True)
-<<<<<<< HEAD
-class Sum:
-    """An exact sum, which no order of arrival can change.
-
-    Each value is rounded to the nearest multiple of `quantum`, ties to even, and the multiples are
-    added as 64-bit integers. A total may therefore reach `quantum * 2**63`. A power of two is
-    fastest.
-
-    With no `quantum` given, a run is stopped if all the values are too small for the default.
-    """
-
-    quantum: float = DefaultQuantum(2**-24)
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-class Sum:
-    """An exact sum, which no order of arrival can change.
-
-    Each value is rounded to the nearest multiple of `quantum`, ties to even, and the multiples are
-    added as 64-bit integers. A total may therefore reach `quantum * 2**63`. A power of two is
-    fastest.
-    """
-
-    quantum: float = 2**-24
-=======
 class _Fold:
     #: The number of members, if the field is a vector. Each member is folded by itself.
     size: int | None = field(default=None, kw_only=True)
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
     def __post_init__(self) -> None:
         if not (self.size is None or (isinstance(self.size, Integral) and self.size >= 1)):

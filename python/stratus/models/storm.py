@@ -13,8 +13,6 @@ from stratus.model import Model, Sum
 
 #: Damping that is added to a cell's total weight. With only 0.5, errors grow by 1% each cycle.
 DAMPING = 32
-#: The default quantum, stated: a misfit below it in m/s or dBZ is no loss, and needs no check.
-MISFIT = Sum(quantum=2**-24)
 
 #: Sums in whole quanta are several times faster than exact ones, and take the fast path.
 ROUNDED = Sum(quantum=2**-24)
@@ -22,16 +20,8 @@ ROUNDED = Sum(quantum=2**-24)
 storm = Model(
     state={"u": "f4", "v": "f4", "w": "f4", "dbz": "f4"},
     observation={"ez": "f4", "ey": "f4", "ex": "f4", "vr": "f4", "dbz": "f4"},
-<<<<<<< HEAD
-    transition={"u": MISFIT, "v": MISFIT, "w": MISFIT, "dbz": MISFIT, "weight": Sum()},
-    statistics={"count": Sum(quantum=1), "miss": Sum(), "miss_squared": Sum()},
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    transition={"u": Sum(), "v": Sum(), "w": Sum(), "dbz": Sum(), "weight": Sum()},
-    statistics={"count": Sum(quantum=1), "miss": Sum(), "miss_squared": Sum()},
-=======
     transition=dict.fromkeys(["u", "v", "w", "dbz", "weight"], ROUNDED),
     statistics={"count": Sum(quantum=1), "miss": ROUNDED, "miss_squared": ROUNDED},
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     reach=2,
     lifetime=50,
     attributes={

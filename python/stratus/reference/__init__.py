@@ -14,7 +14,6 @@ from stratus import binary
 from stratus.client import diagnostics
 from stratus.client.initial import InitialLike
 from stratus.crosscheck import CrossCheck
-from stratus.crosscheck.small_sums import SmallSums
 from stratus.errors import Error, InvalidError, ModelError
 from stratus.grid import Grid, for_kernel
 from stratus.model import Model, plain
@@ -95,19 +94,6 @@ def reference(
             if first_iteration <= until:
                 check.keep(sequence, first_iteration, rows)
         check.run(int(start), problem.cells.__getitem__)
-<<<<<<< HEAD
-    small_sums = SmallSums(model, problem.grid)
-    for sequence, (first_iteration, rows) in enumerate(problem.batches):
-        small_sums.keep(sequence, first_iteration, rows)
-    small_sums.run(int(start), int(until), problem.cells.__getitem__)
-    cells, steps = _run(problem, int(start), int(until), progress)
-    dataset = problem.dataset(cells, until, [step["statistics"] for step in steps])
-    return dataset.assign_attrs(digests=[step["digest"] for step in steps])
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    cells, steps = _run(problem, int(start), int(until), progress)
-    dataset = problem.dataset(cells, until, [step["statistics"] for step in steps])
-    return dataset.assign_attrs(digests=[step["digest"] for step in steps])
-=======
     cells, steps, diagnoses = _run(problem, span, seed, watch, progress)
     dataset = problem.dataset(
         cells, start + len(steps), [step["statistics"] for step in steps], diagnoses
@@ -137,7 +123,6 @@ def _run_plainly(problem: Problem, span: _Span, seed: int, watch: Watch) -> xr.D
             break
     diagnoses = diagnostics.packed(model.diagnostics, result.diagnostics)
     return problem.dataset(result.cells, span.start + len(statistics), statistics, diagnoses)
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
 
 def _run(

@@ -54,29 +54,8 @@ class Problem:
         tables.check_invalid(invalid)
         source = Initial(initial, checked(model), grid, stated_shape(grid, shape))
         grid = source.grid or Grid(source.shape)
-<<<<<<< HEAD
         grid = grid.replace(periodic=source.periodic if periodic is None else periodic)
         cells = source.all_cells()
-        packed: list[tuple[int, np.ndarray]] = []
-        for sequence, batch in enumerate(batches):
-            is_pair = isinstance(batch, tuple | list) and len(batch) == 2
-            if not (is_pair and isinstance(batch[0], Real) and 1 <= int(batch[0]) == batch[0]):
-                raise InvalidError("Give each batch as (first_iteration, table), counting from 1.")
-            packed.append((int(batch[0]), _rows(model, grid, sequence, batch[1])))
-        return Problem(model, grid, cells, packed, placed=source.grid is not None)
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        grid = grid if periodic is None else grid.replace(periodic=periodic)
-        cells = source.cells(source.whole)
-        packed: list[tuple[int, np.ndarray]] = []
-        for sequence, batch in enumerate(batches):
-            is_pair = isinstance(batch, tuple | list) and len(batch) == 2
-            if not (is_pair and isinstance(batch[0], Real) and 1 <= int(batch[0]) == batch[0]):
-                raise InvalidError("Give each batch as (first_iteration, table), counting from 1.")
-            packed.append((int(batch[0]), _rows(model, grid, sequence, batch[1])))
-        return Problem(model, grid, cells, packed, placed=source.grid is not None)
-=======
-        grid = grid if periodic is None else grid.replace(periodic=periodic)
-        cells = source.cells(source.whole)
         problem = Problem(model, grid, cells, [], [], placed=source.grid is not None)
         state = vectors.described(model.state, model.missing_state)
         given = [(_timing(it, number, invalid), it[1]) for number, it in enumerate(batches)]
@@ -85,15 +64,14 @@ class Problem:
             if ack.is_assignment:
                 assigned.append((ack, values))
                 continue
-            table = _table(model, grid, values)
+            table = _table(model, grid, ack.sequence, values)
             rows = packed(model, grid, ack.sequence, table, on_invalid)
             problem.sizes.append((ack.sequence, table.num_rows))
             problem.batches.append((ack.first_iteration, ack.lifetime, rows))
         for ack, values in sorted(assigned, key=lambda it: it[0].sequence):
             new = assigned_cells(values, state, model.attributes, source.shape, source.grid)
-            problem.assignments.append((ack.first_iteration, new.cells(new.whole)))
+            problem.assignments.append((ack.first_iteration, new.all_cells()))
         return problem
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
     def statistic_values(self, given: Mapping[str, float]) -> list[float]:
         """A value for each of the model's statistics, from those that a user gave by name."""
@@ -119,22 +97,6 @@ class Problem:
             name: (axes + members, cells[name].copy(), model.attributes.get(name))
             for name, members in vectors.member_dimensions(model.state).items()
         }
-<<<<<<< HEAD
-        totals = {
-            name: [float(row[column]) * float(fold.quantum) for row in statistics]
-            for column, (name, fold) in enumerate(model.statistics.items())
-        }
-        sizes = dict(zip(axes, cells.shape, strict=True))
-        coordinates = as_coordinates(self.grid.to_metadata(), sizes) if self.placed else {}
-        return xr.Dataset(fields, coordinates, {"iteration": iteration, "statistics": totals})
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        totals = {
-            name: [row[column] * fold.quantum for row in statistics]
-            for column, (name, fold) in enumerate(model.statistics.items())
-        }
-        coordinates = as_coordinates(self.grid.to_metadata()) if self.placed else {}
-        return xr.Dataset(fields, coordinates, {"iteration": iteration, "statistics": totals})
-=======
         totals = {name: [row[at] for row in statistics] for at, name in enumerate(model.statistics)}
         sizes = dict(zip(self.grid.axes, self.grid.shape, strict=True))
         coordinates = as_coordinates(self.grid.to_metadata(), sizes) if self.placed else {}
@@ -145,32 +107,8 @@ class Problem:
                 diagnostics.of_batch(model.diagnostics, diagnoses, *size) for size in self.sizes
             ]
         return xr.Dataset(fields, coordinates, attributes)
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
 
-<<<<<<< HEAD
-def _rows(model: Model, grid: Grid, sequence: int, observations: Any) -> np.ndarray:
-    body = tables.joined(tables.encode(observations, model.observation, grid))
-    is_parquet = body[:4] == b"PAR1"
-    try:
-        if is_parquet:
-            table = pq.read_table(pa.BufferReader(body), page_checksum_verification=True)
-        else:
-            table = pa.ipc.open_stream(body).read_all()
-    except (OSError, pa.ArrowException) as error:
-        raise InvalidError(f"Batch {sequence} is damaged: {error}") from error
-    rows = np.zeros(table.num_rows, record_dtype({"_origin": "u8"} | model.observation))
-    rows["_origin"] = (sequence << ROW_BITS) + np.arange(len(rows))
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-def _rows(model: Model, grid: Grid, sequence: int, observations: Any) -> np.ndarray:
-    body = tables.joined(tables.encode(observations, list(model.observation), grid))
-    is_parquet = body[:4] == b"PAR1"
-    table = (
-        pq.read_table(pa.BufferReader(body)) if is_parquet else pa.ipc.open_stream(body).read_all()
-    )
-    rows = np.zeros(table.num_rows, record_dtype({"_origin": "u8"} | model.observation))
-    rows["_origin"] = (sequence << ROW_BITS) + np.arange(len(rows))
-=======
 def _timing(batch: Any, position: int, invalid: str) -> tuple[Ack, str]:
     """The acknowledgment that a cluster gave or would give a batch, and its rule for bad rows."""
     first, _, *rest = batch if isinstance(batch, tuple | list) and len(batch) > 1 else (None, None)
@@ -186,12 +124,14 @@ def _timing(batch: Any, position: int, invalid: str) -> tuple[Ack, str]:
         )
     numbers = [int(it) for it in counts]
     return Ack("", position, numbers[0], 0, numbers[1] if numbers[1:] else None), invalid
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
 
-def _table(model: Model, grid: Grid, observations: Any) -> pa.Table:
+def _table(model: Model, grid: Grid, sequence: int, observations: Any) -> pa.Table:
     fields = vectors.flattened(model.observation)
-    body = tables.joined(tables.encode(observations, list(fields), grid))
-    if body[:4] == b"PAR1":
-        return pq.read_table(pa.BufferReader(body))
-    return pa.ipc.open_stream(body).read_all()
+    body = tables.joined(tables.encode(observations, fields, grid))
+    try:
+        if body[:4] == b"PAR1":
+            return pq.read_table(pa.BufferReader(body), page_checksum_verification=True)
+        return pa.ipc.open_stream(body).read_all()
+    except (OSError, pa.ArrowException) as error:
+        raise InvalidError(f"Batch {sequence} is damaged: {error}") from error

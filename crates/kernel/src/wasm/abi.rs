@@ -34,8 +34,11 @@ use crate::model::MAX_REACH;
 /// Eight bytes of a module's memory.
 pub(super) type Word = [u8; 8];
 
-/// Must be raised at every change to this contract. A module of another version is refused.
+/// Must be raised at every change to this contract. Stored modules must keep running.
 pub(super) const VERSION: u32 = 3;
+/// The oldest version that runs. Its aggregate works in the grid's own indices: `EXTENT` holds the
+/// end of its cells, and `PLANES` is as for a trigger.
+pub(super) const ABSOLUTE_VERSION: u32 = 2;
 
 /// The most items in one call of `trigger`.
 pub(super) const MAX_ITEMS: usize = 64;

@@ -48,10 +48,6 @@ impl<'a> Shard<'a> {
         i128::from_le_bytes(self.statistics[index])
     }
 
-    pub fn statistics(&self) -> Vec<i128> {
-        self.statistics.iter().copied().map(i128::from_le_bytes).collect()
-    }
-
     pub fn carries(&self) -> impl Iterator<Item = ((Cell, usize), i64)> {
         self.carries.iter().map(|bytes| {
             let [z, y, x, field, carry] =
@@ -86,24 +82,6 @@ impl ShardWriter {
         self.bytes.append(&mut self.carries);
         Totals(self.bytes.into())
     }
-}
-
-/// Adds to the statistics of a shard's totals.
-pub(super) fn add(
-    model: &Model,
-    region: &Region,
-    totals: Totals,
-    statistics: &[i128],
-) -> Result<Totals, Failure> {
-    if statistics.iter().all(|&quanta| quanta == 0) {
-        return Ok(totals);
-    }
-    let mut bytes = Vec::from(totals.0);
-    let sums = bytes[lane_bytes(model, region)?..].as_chunks_mut().0;
-    for (sum, quanta) in sums.iter_mut().zip(statistics) {
-        *sum = (i128::from_le_bytes(*sum) + quanta).to_le_bytes();
-    }
-    Ok(Totals(bytes.into()))
 }
 
 fn lane_bytes(model: &Model, region: &Region) -> Result<usize, Failure> {

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use wasmtime::wasmparser::{Parser, Payload, TypeRef};
 
-use super::abi::VERSION;
+use super::abi::{ABSOLUTE_VERSION, VERSION};
 use super::engine;
 use super::math;
 
@@ -65,15 +65,20 @@ fn check_size(list: &str, bytes: Range<usize>) -> Result<(), String> {
     }
 }
 
-fn check_version(module: &[u8]) -> Result<(), String> {
+/// The version of the kernel interface that a module was compiled for, or 0 if it states none.
+pub(super) fn version(module: &[u8]) -> u32 {
     let version = Parser::new(0).parse_all(module).find_map(|payload| match payload {
         Ok(Payload::CustomSection(section)) if section.name() == "stratus" => {
             section.data().try_into().ok().map(u32::from_le_bytes)
         }
         _ => None,
     });
-    match version.unwrap_or(0) {
-        VERSION => Ok(()),
+    version.unwrap_or(0)
+}
+
+fn check_version(module: &[u8]) -> Result<(), String> {
+    match version(module) {
+        ABSOLUTE_VERSION..=VERSION => Ok(()),
         other => Err(format!(
             "it was compiled for version {other} of the kernel interface, but this node has \
              version {VERSION}. Use the same release of Stratus for Python and for the nodes"

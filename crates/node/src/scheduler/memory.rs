@@ -62,33 +62,13 @@ pub(super) struct Workspace {
     is_exempt: bool,
 }
 
-<<<<<<< HEAD
-impl StepMemory {
-    pub fn new(pool: Arc<MemoryPool>, cores: usize) -> Arc<StepMemory> {
-        Arc::new(StepMemory { pool, cores, steps: Mutex::default() })
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-impl StepMemory {
-    pub fn new(pool: Arc<MemoryPool>) -> Arc<StepMemory> {
-        Arc::new(StepMemory { pool, large_steps: Mutex::default() })
-=======
 impl JobMemory {
-    pub fn new(pool: Arc<MemoryPool>) -> Arc<JobMemory> {
-        Arc::new(JobMemory { pool, large_steps: Mutex::default() })
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+    pub fn new(pool: Arc<MemoryPool>, cores: usize) -> Arc<JobMemory> {
+        Arc::new(JobMemory { pool, cores, steps: Mutex::default() })
     }
 
-<<<<<<< HEAD
-    pub fn workspace(self: &Arc<Self>, class: i64, account: Account) -> Workspace {
-        let reservation = self.pool.reservation(MemoryUse::Steps);
-        Workspace { memory: self.clone(), owner: (class, account), reservation, is_exempt: true }
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    pub fn workspace(self: &Arc<Self>, class: i64, account: Account) -> Workspace {
-        let reservation = self.pool.reservation(MemoryUse::Steps);
-        Workspace { memory: self.clone(), owner: (class, account), reservation }
-=======
     pub(super) fn workspace(self: &Arc<Self>, owner: (i64, Account), of: MemoryUse) -> Workspace {
-        Workspace { memory: self.clone(), owner, reservation: self.pool.reservation(of) }
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+        Workspace { memory: self.clone(), owner, reservation: self.pool.reservation(of), is_exempt: true }
     }
 
     /// Gives the caches time to free the memory that a step has just reserved. The node's thread
@@ -149,7 +129,7 @@ impl Workspace {
 
     /// A user has one exempt step for each core, so paused steps leave the headroom to other users.
     fn may_be_exempt(&self, others: &Steps, bytes: u64) -> bool {
-        let (StepMemory { pool, cores, .. }, class) = (&*self.memory, self.owner.0);
+        let (JobMemory { pool, cores, .. }, class) = (&*self.memory, self.owner.0);
         let alike = others.exempt.iter().filter(|((other, _), _)| (*other < 0) == (class < 0));
         let taken: u64 = alike.map(|(_, (_, bytes))| bytes).sum();
         bytes <= small_step_bytes(pool.limit_bytes())
@@ -229,13 +209,7 @@ mod tests {
 
     #[test]
     fn a_step_fails_only_if_it_could_never_fit() {
-<<<<<<< HEAD
-        let memory = StepMemory::new(MemoryPool::new(4000), 1);
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        let memory = StepMemory::new(MemoryPool::new(4000));
-=======
-        let memory = JobMemory::new(MemoryPool::new(4000));
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+        let memory = JobMemory::new(MemoryPool::new(4000), 1);
         let (mut first, mut second) = (start(&memory, 0, 1), start(&memory, 0, 2));
         first.grow_to(3000).unwrap();
         second.grow_to(90).unwrap();
@@ -245,13 +219,7 @@ mod tests {
 
     #[test]
     fn a_postponed_step_goes_before_another_users_next_step() {
-<<<<<<< HEAD
-        let memory = StepMemory::new(MemoryPool::new(4000), 1);
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        let memory = StepMemory::new(MemoryPool::new(4000));
-=======
-        let memory = JobMemory::new(MemoryPool::new(4000));
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+        let memory = JobMemory::new(MemoryPool::new(4000), 1);
         let mut running = start(&memory, 0, 1);
         running.grow_to(2000).unwrap();
         assert!(is_postponed(start(&memory, 0, 2).grow_to(2000)));
@@ -264,13 +232,7 @@ mod tests {
 
     #[test]
     fn a_step_of_higher_priority_takes_the_memory_of_a_running_step() {
-<<<<<<< HEAD
-        let memory = StepMemory::new(MemoryPool::new(4000), 1);
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        let memory = StepMemory::new(MemoryPool::new(4000));
-=======
-        let memory = JobMemory::new(MemoryPool::new(4000));
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+        let memory = JobMemory::new(MemoryPool::new(4000), 1);
         let mut running = start(&memory, 0, 1);
         running.grow_to(2000).unwrap();
         assert!(is_postponed(start(&memory, -1, 2).grow_to(2000)));
@@ -283,7 +245,7 @@ mod tests {
     fn a_large_step_is_crowded_out_when_it_or_the_states_outgrow_the_node() {
         let pool = MemoryPool::new(4 << 30);
         let (memory, mut states) =
-            (StepMemory::new(pool.clone(), 1), pool.reservation(MemoryUse::States));
+            (JobMemory::new(pool.clone(), 1), pool.reservation(MemoryUse::States));
         states.resize(2 << 30);
         assert_eq!(start(&memory, 0, 1).grow_to(2 << 30).unwrap_err().crowded_bytes, Some(4 << 30));
         let mut running = start(&memory, 0, 1);
@@ -296,10 +258,9 @@ mod tests {
     #[test]
     fn the_paused_small_steps_of_one_user_stay_within_the_pool_and_delay_no_other_user() {
         let pool = MemoryPool::new(4000);
-        let memory = StepMemory::new(pool.clone(), 1);
+        let memory = JobMemory::new(pool.clone(), 1);
         let mut sweep = Vec::from_iter((0..200).map(|sim| {
-            let Priority::Step { account, .. } = step(0, 1, sim) else { unreachable!() };
-            memory.workspace(0, account)
+            memory.workspace(key(step(0, 1, sim)), MemoryUse::Steps)
         }));
         sweep.retain_mut(|step| step.grow_to(90).is_ok());
         assert!(pool.total_bytes() <= pool.capacity_bytes());

@@ -52,7 +52,7 @@ def as_index(flow: Flow, value: Any) -> Any:
     """Like `as_integer`, where Python calls `__index__`. NumPy's booleans have none since 2.3."""
     if isinstance(value, Choice):
         return flow.cases(value, lambda option: as_index(flow, option))
-    if python_type(value) is np.bool_ and not flow.as_in_0_2:
+    if python_type(value) is np.bool_:
         flow.fail("TypeError: a boolean of NumPy is not an integer. Use `int`")
     return as_integer(flow, value)
 
@@ -168,7 +168,7 @@ def binary(flow: Flow, symbol: str, a: Any, b: Any, is_ufunc: bool = False) -> A
         return typed(result, NumberType("b1", origin))
     dtype = common_dtype(*types)
     if dtype == "b1" and (logical := _on_booleans(flow, symbol, a, b, origin)) is not None:
-        if origin is Origin.EITHER and symbol == "*" and not flow.as_in_0_2:
+        if origin is Origin.EITHER and symbol == "*":
             # The product of Python's booleans is an integer.
             return typed(logical.to(I64), NumberType("i8", origin, may_be_boolean=True))
         return typed(logical, NumberType("b1", origin))
@@ -218,8 +218,6 @@ def _on_booleans(flow: Flow, symbol: str, a: Any, b: Any, origin: Origin) -> Val
 
 def power(flow: Flow, x: Value, y: Value) -> Value:
     """C's `pow`. The shortcuts give the same bits as the nodes' own function."""
-    if flow.as_in_0_2:
-        return x.intrinsic("pow", y)
     exponent = y.detail if y.op == "constant" else None
     if exponent == 0.5:
         return x.like(math.inf).where(x.equals(-math.inf), x.intrinsic("sqrt").abs())
@@ -253,7 +251,7 @@ def _on_floats(flow: Flow, symbol: str, a: Any, b: Any, dtype: str, origin: Orig
         result = power(flow, x, y)
         if origin is not Origin.NUMPY:
             require_in_domain(flow, result, x, y)
-        if type_of(flow, b).dtype[0] in "iu" and not (is_constant(b) or flow.as_in_0_2):
+        if type_of(flow, b).dtype[0] in "iu" and not (is_constant(b)):
             return _multiplied_if_small(x, convert(b, I64), result)
         return result
     remainder = flow.call_math("fmod", x, y)
@@ -344,7 +342,7 @@ def unary(flow: Flow, function: Callable[[Any], Any], value: Any) -> Any:
             if function is operator.invert:
                 return typed(~truth(flow, value), type)
             # `value` itself may stand for an array of no dimensions, and the result does not.
-            return value if flow.as_in_0_2 else typed(truth(flow, value), type)
+            return typed(truth(flow, value), type)
         if type.origin is Origin.NUMPY:
             raise UserCodeError(UNKNOWN_BOOLEAN)
         type = NumberType("i8", type.origin)

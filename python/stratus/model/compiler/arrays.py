@@ -76,7 +76,7 @@ def from_table(flow: Flow, table: np.ndarray) -> Array:
 
 def marked(flow: Flow, of: Array, marks: Mark) -> Array:
     """The same array, with more marks."""
-    is_same = flow.as_in_0_2 or marks in of.marks
+    is_same = marks in of.marks
     return of if is_same else dataclasses.replace(of, marks=of.marks | marks)
 
 
@@ -101,9 +101,9 @@ def _lengths(flow: Flow, shape: Any) -> tuple[Any, ...]:
 def _as_length(flow: Flow, length: Any) -> Any:
     if isinstance(length, Choice):
         return flow.cases(length, lambda option: _as_length(flow, option))
-    if python_type(length) is bool and not flow.as_in_0_2:
+    if python_type(length) is bool:
         flow.fail("TypeError: a boolean is not the length of an array. Use `int`")
-    if getattr(number_type(length), "may_be_boolean", False) and not flow.as_in_0_2:
+    if getattr(number_type(length), "may_be_boolean", False):
         raise UserCodeError(
             "this may be a boolean, which is not the length of an array. Use `int`."
         )
@@ -158,7 +158,7 @@ def array(flow: Flow, source: Any, /, dtype: Any = None) -> Any:
         return Scalar(arithmetic.cast(flow, source, dtype.str[1:]), _item_type(dtype, is_boolean))
     shape = _shape(flow, source, leaves[0][0])
     made = allocate(flow, shape, dtype, isinstance(source, Array) and source.permuted)
-    if is_inferred and not flow.as_in_0_2:
+    if is_inferred:
         _fill_and_check_dtype(flow, made, source, [*dict.fromkeys(it.dtype for it in found)])
     else:
         _fill(flow, made, source, {})
@@ -185,7 +185,7 @@ def made_from_lists(flow: Flow, result: Any, arguments: Any) -> Any:
     """The result of a function whose dtype follows its arguments', of which some may be empty."""
     if isinstance(result, Choice):
         return flow.cases(result, lambda option: made_from_lists(flow, option, arguments))
-    if not isinstance(result, Array) or result.dtype == np.float64 or flow.as_in_0_2:
+    if not isinstance(result, Array) or result.dtype == np.float64:
         return result
     for given in arguments:
         if isinstance(given, Choice) or not may_be_an_empty_list(flow, given):
@@ -361,17 +361,10 @@ def field(flow: Flow, of: Array | Record, name: str) -> Any:
         _c_strides(dtype.base, dtype.shape),
     )
     if isinstance(of, Record):
-<<<<<<< HEAD
-        item = Array(dtype, 0, False, False, Mark.NONE, of.pointer.offset(offset), (), ())
-        return load(flow, item)
-    return view(of, of.pointer.offset(offset), of.shape, of.strides, dtype=dtype)
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        return load(flow, Array(dtype, 0, False, False, of.pointer.offset(offset), (), ()))
-    return view(of, of.pointer.offset(offset), of.shape, of.strides, dtype=dtype)
-=======
-        return load(flow, Array(dtype.base, len(shape), False, False, pointer, shape, strides))
+        return load(
+            flow, Array(dtype.base, len(shape), False, False, Mark.NONE, pointer, shape, strides)
+        )
     return view(of, pointer, of.shape + shape, of.strides + strides, dtype=dtype.base)
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
 
 def slice_bounds(flow: Flow, part: slice, length: Any) -> tuple[Any, Any, Any]:
@@ -446,7 +439,7 @@ def get_item(flow: "ModelFlow", of: Array | Record, index: Any) -> Any:
         return flow.invoke(METHODS[np.ndarray].take_by_array, of, index)
     item = load(flow, _select(flow, of, index))
     parts = index if isinstance(index, tuple) else (index,)
-    if isinstance(item, Scalar) and any(part is ... for part in parts) and not flow.as_in_0_2:
+    if isinstance(item, Scalar) and any(part is ... for part in parts):
         flow.no_dimensions.add(item)
         flow.aliases.note_view(item, of.pointer)
     return item
@@ -520,18 +513,12 @@ def transpose(flow: Flow, source: Any, axes: Any = None) -> Array:
     return view(of, of.pointer, shape, strides, permuted=permuted)
 
 
-<<<<<<< HEAD
 def _are_axes(flow: Flow, order: Any) -> bool:
     kinds = int | np.integer
-    return all(isinstance(it, kinds) and (flow.as_in_0_2 or type(it) is not bool) for it in order)
+    return all(isinstance(it, kinds) and (type(it) is not bool) for it in order)
 
 
-def _is_contiguous(flow: Flow, of: Array) -> Any:
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-def _is_contiguous(flow: Flow, of: Array) -> Any:
-=======
 def is_contiguous(flow: Flow, of: Array) -> Any:
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     packed: Any = True
     for length, stride, wanted in zip(
         of.shape, of.strides, _c_strides(of.dtype, of.shape), strict=True
@@ -597,7 +584,7 @@ def _typed_like(flow: Flow, made: Any, source: Any) -> Any:
 def _joined_like(flow: Flow, made: Array, parts: Any) -> Array:
     """A new array, with what NumPy keeps of the arrays that it was joined from."""
     kinds = _arrays_in(flow, merging.type_of(flow, parts))
-    if flow.as_in_0_2 or not kinds:
+    if not kinds:
         return made
     if all(permuted for _, permuted, _ in kinds):
         made = view(made, made.pointer, made.shape, made.strides, permuted=True)

@@ -102,8 +102,6 @@ def call(
             advice = "does not take these arguments here. docs/models.md lists what it takes."
             raise UserCodeError(f"`{_name(function)}` {advice}") from None
         raise UserCodeError(f"`{_name(function)}` {error}.") from None
-    if flow.as_in_0_2:
-        return result
     if isinstance(function, functools._lru_cache_wrapper):
         flow.aliases.note_kept(function, result, flow.moment())
         return _read_only(flow, result)

@@ -68,7 +68,7 @@ def _protected(flow: Flow, value: Any) -> Any:
     if isinstance(value, np.ndarray):
         value = value.view(np.ndarray if is_masked else type(value))
         value.flags.writeable = False
-    return np.ma.masked_array(value) if is_masked and not flow.as_in_0_2 else value
+    return np.ma.masked_array(value) if is_masked else value
 
 
 def fold(flow: Flow, function: Callable[..., Any], /, *arguments: Any, **keywords: Any) -> Any:
@@ -89,9 +89,9 @@ def fold(flow: Flow, function: Callable[..., Any], /, *arguments: Any, **keyword
         return NotImplemented
     except (ArithmeticError, LookupError, ValueError) as error:
         flow.fail(f"{type(error).__name__}: {error}")
-    if not _is_data(result) or (not flow.as_in_0_2 and _sees_a_nans_sign(function, given)):
+    if not _is_data(result) or (_sees_a_nans_sign(function, given)):
         return NotImplemented
-    if flow.as_in_0_2 or not _is_rounded(result):
+    if not _is_rounded(result):
         return result
     with np.errstate(all="ignore"):
         return _as_on_a_node(result, function, given, named)

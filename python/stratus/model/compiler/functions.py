@@ -76,7 +76,7 @@ def _refuse_doubtful_zeros(flow: Flow, *arguments: Any) -> None:
 def _copysign(flow: Flow, size: Any, sign: Any) -> Value:
     """This is the only way to see the sign of a NaN. So a result that is a NaN may have any."""
     x, y = as_float(flow, size), as_float(flow, sign)
-    if not flow.as_in_0_2 and (y.op != "constant" or math.isnan(y.detail)):
+    if y.op != "constant" or math.isnan(y.detail):
         flow.require(y.equals(y) | x.compare("!=", x), SIGN_OF_A_NAN)
     _refuse_doubtful_zeros(flow, sign)
     return _with_sign_of(flow, x, y)
@@ -91,7 +91,7 @@ def _compute(flow: Flow, name: str, *arguments: Any) -> Value:
         _refuse_doubtful_zeros(flow, *arguments)
     if name == "pow":
         return arithmetic.power(flow, first, others[0])
-    if name == "exp" and not flow.as_in_0_2:
+    if name == "exp":
         return first.inexact(name)
     if name in _INSTRUCTIONS:
         return first.intrinsic(name, *others)
@@ -164,14 +164,10 @@ def _fail_for_an_array(flow: Flow, value: Any) -> None:
 
 def _rounding(name: str) -> Callable[..., Any]:
     def apply(flow: Flow, value: Any = 0, /) -> Any:
-<<<<<<< HEAD
         if name in ("rint", "trunc"):
             _fail_for_an_array(flow, value)
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
         if type_of(flow, value).dtype == "u8" and not is_constant(value):
             return typed(value.value, NumberType("u8"))
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         if type_of(flow, value).dtype[0] != "f":
             return as_index(flow, value) if name == "trunc" else as_integer(flow, value)
         x = as_float(flow, value)

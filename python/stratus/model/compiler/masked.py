@@ -55,7 +55,7 @@ def marks_of(flow: Flow, value: Any) -> Mark:
     if isinstance(value, Array):
         return value.marks & _EITHER
     if isinstance(value, MaskedTable) or type(value) is np.ma.MaskedArray:
-        return Mark.NONE if flow.as_in_0_2 else Mark.MASKED
+        return Mark.MASKED
     items = value.options if isinstance(value, Choice) else lists.known_items(flow, value) or ()
     arrays_only = (it for it in items if isinstance(it, Array | np.ndarray))
     return functools.reduce(operator.or_, (marks_of(flow, it) for it in arrays_only), Mark.NONE)

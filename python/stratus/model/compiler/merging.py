@@ -170,9 +170,7 @@ def _join_family(flow: "Flow", a: Any, b: Any) -> Type:
         dtype == "f8" and any(it.may_be_integer or it.dtype != "f8" for it in (a, b)),
         a.doubtful_zero or b.doubtful_zero,
         a.may_be_flag or b.may_be_flag,
-        dtype != "b1"
-        and any(it.may_be_boolean or it.dtype == "b1" for it in (a, b))
-        and not flow.as_in_0_2,
+        dtype != "b1" and any(it.may_be_boolean or it.dtype == "b1" for it in (a, b)),
         a.may_be_empty or b.may_be_empty,
     )
 

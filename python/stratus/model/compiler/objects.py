@@ -91,8 +91,7 @@ def from_outside(flow: "ModelFlow", value: Any, label: str) -> Any:
 def _only_item(flow: "ModelFlow", array: np.ndarray) -> Any:
     """A constant array of no dimensions is held as its number."""
     number = array[()]
-    if not flow.as_in_0_2:
-        flow.aliases.note_constant(number)
+    flow.aliases.note_constant(number)
     return number
 
 
@@ -178,7 +177,7 @@ def attribute(flow: "ModelFlow", value: Any, name: str, default: Any = _MISSING)
         found = _of_symbolic(flow, value, name)
         if default is not _MISSING and not _is_in_python(flow, value, name, found):
             return default
-    if isinstance(found, Method) and number_type(value) and not flow.as_in_0_2:
+    if isinstance(found, Method) and number_type(value):
         if default is not _MISSING and not hasattr(python_type(value), name):
             return default
         _check_method_of_number(flow, value, name)
@@ -225,14 +224,10 @@ def _is_in_python(flow: "ModelFlow", value: Any, name: str, found: Any) -> bool:
 
 
 def _of_constant(flow: "ModelFlow", value: Any, name: str) -> Any:
-<<<<<<< HEAD
     if isinstance(value, tuple) and name == "_replace" and hasattr(value, "_fields"):
         return _of_symbolic(flow, value, name)
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
     if value is flow.parameters and name in flow.variable_parameters:
         return parameters.load(flow, flow.variable_parameters, name)
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     if type(value) is dict and name == "get":
         return Method(Intrinsic(_get_from_dict), value)
     stand_in = flow.stand_in(value) if isinstance(value, dict | set | frozenset | range) else value
@@ -258,22 +253,12 @@ def _get_from_dict(flow: "ModelFlow", mapping: Any, key: Any, default: Any = Non
 
 def _of_symbolic(flow: "ModelFlow", value: Any, name: str) -> Any:
     if isinstance(value, Instance) and name in value.names:
-<<<<<<< HEAD
-        return value.values[value.names.index(name)]
+        found = value.values[value.names.index(name)]
+        return widened_copy(flow, found) if value.cls is StateCell else found
     if isinstance(value, tuple) and inspect.isfunction(type(value).__getattribute__):
         raise UserCodeError(f"it cannot use {describe(value)}, which has a `__getattribute__`.")
     if isinstance(value, tuple) and isinstance(_class_attribute(value, name), _TUPLE_FIELD):
         return _class_attribute(value, name).__get__(value)
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        return value.values[value.names.index(name)]
-    if isinstance(value, tuple) and name in getattr(value, "_fields", ()):
-        return tuple.__getitem__(value, value._fields.index(name))  # type: ignore[attr-defined]
-=======
-        found = value.values[value.names.index(name)]
-        return widened_copy(flow, found) if value.cls is StateCell else found
-    if isinstance(value, tuple) and name in getattr(value, "_fields", ()):
-        return tuple.__getitem__(value, value._fields.index(name))  # type: ignore[attr-defined]
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     if isinstance(value, Array | Record) and name in (value.dtype.names or ()):
         if hasattr(np.recarray if isinstance(value, Array) else np.record, name):
             raise UserCodeError(f'NumPy has a `{name}` of its own. Write `["{name}"]`.')

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from stratus.model.compiler.ir import F32, F64, I32, I64, POINTER, Value, vector_of
-from stratus.model.compiler.values import Array
+from stratus.model.compiler.values import Array, Mark
 from stratus.model.vectors import numpy_type, size_of
 
 STORED = {"f4": F32, "f8": F64, "i4": I32, "i8": I64}
@@ -24,7 +24,7 @@ def vector_at(address: Value, dtype: str | np.dtype, writable: bool = False) -> 
     """The vector of type `dtype` that is stored at an address."""
     whole = numpy_type(dtype) if isinstance(dtype, str) else dtype
     item, shape = whole.base, whole.shape
-    return Array(item, 1, writable, False, address.offset(0), shape, (item.itemsize,))
+    return Array(item, 1, writable, False, Mark.NONE, address.offset(0), shape, (item.itemsize,))
 
 
 def widened(dtype: str) -> np.dtype:

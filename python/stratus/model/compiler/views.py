@@ -1,11 +1,7 @@
 """The objects that a model's functions are given: `obs`, `state`, `emit`, `cell` and `total`."""
 
-<<<<<<< HEAD
-from collections.abc import Iterable
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
 import math
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+from collections.abc import Iterable
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -13,13 +9,7 @@ import numpy as np
 from stratus.grid import AXES
 from stratus.model.compiler import advice, arrays, lists, random_numbers
 from stratus.model.compiler.abi import Slot
-<<<<<<< HEAD
-from stratus.model.compiler.arithmetic import as_float, as_index, as_integer
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-from stratus.model.compiler.arithmetic import as_float, as_index
-=======
-from stratus.model.compiler.arithmetic import as_float, as_index, cast
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+from stratus.model.compiler.arithmetic import as_float, as_index, as_integer, cast
 from stratus.model.compiler.errors import UserCodeError
 from stratus.model.compiler.ir import F64, I64, Value
 from stratus.model.compiler.loop_analysis import LoopAnalysis
@@ -110,21 +100,13 @@ class Cell(Drawer):
             if name not in self.names():
                 raise UserCodeError(f"`cell` has no `{name}`. It has: {', '.join(self.names())}.")
             super().set(flow, name, value)
-<<<<<<< HEAD
-        is_float = flow.model.state[name].startswith("f")
-        stored = as_float(flow, value) if is_float else flow.value(as_integer(flow, value), I64)
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        is_float = flow.model.state[name].startswith("f")
-        stored = as_float(flow, value) if is_float else flow.value(as_index(flow, value), I64)
-=======
         dtype = flow.model.state[name]
         if size_of(dtype):
             stored = _as_vector(flow, name, value, widened(dtype)).pointer
         elif dtype.startswith("f"):
             stored = as_float(flow, value)
         else:
-            stored = flow.value(as_index(flow, value), I64)
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+            stored = flow.value(as_integer(flow, value), I64)
         flow.scope[f"cell.{name}"] = stored
         flow.assigned_at.setdefault(name, {})[flow.site().detail] = None
 
@@ -193,18 +175,11 @@ class State(View):
         if name == "shape":
             return tuple(flow.scope.frame(Slot.SHAPE + axis) for axis in flow.model.axes)
         if name == "iteration":
-<<<<<<< HEAD
-            flow.sources.iteration.add(iteration := flow.scope.frame(Slot.ITERATION))
-            return iteration
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-            return flow.scope.frame(Slot.ITERATION)
-=======
             return flow.scope.frame(Slot.ITERATION)
         if name == "substep":
             return flow.scope.frame(Slot.SUBSTEP) if flow.model.substeps > 1 else 0
         if name == "statistics":
             return Statistics(flow.model)
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         return flow.parameters if name == "parameters" else Intrinsic(self.interpolate)
 
     def _note_read(self, reach: Any) -> None:
@@ -243,7 +218,6 @@ class Statistics(Fields):
 
 
 def _state_cell(flow: "ModelFlow", values: list[Value]) -> Instance:
-    flow.sources.state.update(values)
     return Instance(StateCell, tuple(flow.model.state), tuple(values))
 
 
@@ -303,7 +277,6 @@ class Emitter(CellEmitter):
         if not _is_observation(obs) or len(windows) not in (1, model.ndim):
             raise UserCodeError("emit.spread takes `obs`, then one function or one for each axis.")
         scope.write_values(values := _values(flow, "transition", given, model.transition))
-        flow.sources.note(values)
         for axis, window in zip(model.axes, windows * model.ndim, strict=False):
             if count_weights(flow) > MAX_UNROLLED_WEIGHTS:
                 _weigh_in_a_loop(flow, axis, window, values)
@@ -388,7 +361,6 @@ def _weigh(flow: "ModelFlow", window: Any, distance: Value, fields: Iterable[str
         raise UserCodeError(
             "a window must only compute a number. It cannot emit or change anything."
         )
-    flow.sources.note(dict.fromkeys(fields, weight))
     return weight
 
 

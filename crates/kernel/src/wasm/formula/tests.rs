@@ -98,13 +98,7 @@ fn assert_same_as_sandbox(name: &str) {
         let (first, second) = rows.split_at(rows.len() / 3);
         let observations = [first, second].map(|rows| Observations::sort(format, rows));
         let input = |(iteration, runs)| {
-<<<<<<< HEAD
-            Input { grid, region, iteration, state, observations: &observations[..runs], in_doubt: &[] }
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-            Input { grid, region, iteration, state, observations: &observations[..runs] }
-=======
             Input { grid, region, iteration, substep: 0, state, observations: &observations[..runs], statistics: &[] }
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         };
         // The second step reuses the first's fixed totals, and the third must not.
         let inputs = [(1, 2), (2, 2), (3, 1)].map(input);
@@ -191,11 +185,6 @@ fn with_input<T>(model: &Model, dbz: f64, count: usize, work: impl FnOnce(&Input
     let format = RowFormat::new(*grid, &model.observation);
     let observations = &[Observations::sort(format, &[row.repeat(count).into()])];
     let state = &[Cells::new(grid.whole(), vec![0; 12 * 16 * model.state.bytes()])];
-<<<<<<< HEAD
-    work(&Input { grid, region: grid.whole(), iteration: 1, state, observations, in_doubt: &[] })
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    work(&Input { grid, region: grid.whole(), iteration: 1, state, observations })
-=======
     work(&Input {
         grid,
         region: grid.whole(),
@@ -205,7 +194,6 @@ fn with_input<T>(model: &Model, dbz: f64, count: usize, work: impl FnOnce(&Input
         observations,
         statistics: &[],
     })
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 }
 
 #[test]
@@ -275,8 +263,15 @@ fn the_aggregate_of_one_large_plane_reaches_many_safepoints() {
     let model = specimen("storm");
     let grid = &Grid::new([1, 256, 256], [false; 3]).unwrap();
     let state = &[Cells::new(grid.whole(), vec![0; 256 * 256 * model.state.bytes()])];
-    let input =
-        Input { grid, region: grid.whole(), iteration: 1, state, observations: &[], in_doubt: &[] };
+    let input = Input {
+        grid,
+        region: grid.whole(),
+        iteration: 1,
+        state,
+        observations: &[],
+        substep: 0,
+        statistics: &[],
+    };
     let stepped = Formulas::new(&model, cancel_late).unwrap().step(&input, &mut |_, _| ());
     assert!(matches!(stepped, Err(Stop::Cancelled(_))));
 }

@@ -12,9 +12,7 @@ mod fold;
 mod instance;
 mod interpolation;
 mod plane_ring;
-mod probe;
 
-use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -22,24 +20,16 @@ use stratus_grid::{Cells, Origin, Region};
 use wasmtime::Module;
 
 use super::Pool;
-use super::abi::{MAX_ITEMS, slot};
+use super::abi::{ABSOLUTE_VERSION, MAX_ITEMS, slot};
 use super::finite::FiniteCheck;
 use super::formula::{self, Stencil, StencilStep};
 use super::shard::{Shard, ShardWriter};
 use super::span::{around, check_input};
 use super::watchdog::{Safepoint, watch};
-<<<<<<< HEAD
-use crate::{Failure, Input, Model, Outcome, PartSink, PhaseTimes, Reach, Totals};
-use arena::ArenaSize;
-use fold::{MAX_PATCH_CELLS, name_observation};
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-use crate::{Failure, Input, Model, Outcome, PartSink, PhaseTimes, Totals};
-use fold::{MAX_PATCH_CELLS, name_observation};
-=======
 use crate::{Failure, Input, Model, Observations, Outcome, PartSink, PhaseTimes, Totals};
+use arena::ArenaSize;
 pub(super) use fold::MAX_PATCH_CELLS;
 use fold::{name_aggregate, name_observation};
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 use instance::{Instance, Stop};
 use plane_ring::PlaneRing;
 
@@ -53,12 +43,8 @@ pub(super) struct Sandbox {
     safepoint: Safepoint,
     finite: FiniteCheck,
     idle: Pool<Instance>,
-<<<<<<< HEAD
     arena: Arc<ArenaSize>,
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
     pub stencil: Option<Stencil>,
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 }
 
 impl Sandbox {
@@ -68,36 +54,16 @@ impl Sandbox {
         module: Module,
         safepoint: Safepoint,
     ) -> Result<Sandbox, Failure> {
-<<<<<<< HEAD
         let (finite, idle) = (FiniteCheck::new(&model.state), Pool::default());
         let arena = Arc::default();
         let instance = Instance::new(&model, &module, safepoint, &arena)?;
         idle.put(instance.bytes(), instance);
-        Ok(Sandbox { model, module, safepoint, finite, idle, arena })
-    }
-
-    pub fn model(&self) -> &Model {
-        &self.model
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        let (finite, idle) = (FiniteCheck::new(&model.state), Pool(<_>::default()));
-        idle.put(0, Instance::new(&model, &module, safepoint)?);
-        Ok(Sandbox { model, module, safepoint, finite, idle })
-=======
-        let (finite, idle) = (FiniteCheck::new(&model.state), Pool(<_>::default()));
-        idle.put(0, Instance::new(&model, &module, safepoint)?);
-        Ok(Sandbox { model, module, safepoint, finite, idle, stencil: None })
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+        Ok(Sandbox { model, module, safepoint, finite, idle, arena, stencil: None })
     }
 
     pub fn memory_bytes(&self) -> usize {
-<<<<<<< HEAD
-        self.idle.bytes()
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        2 * self.model.module.len() + self.idle.bytes()
-=======
         let stencil = self.stencil.as_ref().map_or(0, |stencil| stencil.idle.bytes());
-        2 * self.model.module.len() + self.idle.bytes() + stencil
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+        self.idle.bytes() + stencil
     }
 
     pub fn release_workspaces(&self) {
@@ -117,35 +83,18 @@ impl Sandbox {
     ) -> Result<Outcome, Failure> {
         let shards = shards.iter().map(|totals| Shard::parse(&self.model, &input.region, totals));
         let shards = shards.collect::<Result<Vec<_>, _>>()?;
-<<<<<<< HEAD
-        let (mut cells, mut finished) = (Vec::new(), Cow::Borrowed(finished));
-        let mut given_bytes = 0;
-        let statistics = self.arena.retry(|arena_bytes| {
-            if given_bytes > finished.len() {
-                cells.truncate(given_bytes);
-                finished = std::mem::take(&mut cells).into();
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        let mut cells = Vec::with_capacity(input.region.volume() * self.model.state.bytes());
-        let statistics = self.sweep(input, &shards, |sweep, z| {
-            let start = cells.len();
-            let aggregate = || {
-                sweep.instance.parts().1.complete(z, &shards)?;
-                sweep.aggregate_plane(z, &mut cells)
-            };
-            PhaseTimes::on(|spent| &mut spent.aggregate, aggregate)?;
-            match finished.get(start..cells.len()) {
-                Some(plane) => cells[start..].copy_from_slice(plane),
-                None => sink(input.region.plane(z), &cells),
-=======
         let mut cells = Vec::with_capacity(input.region.volume() * self.model.state.bytes());
         cells.extend_from_slice(finished);
-        let by_formula =
-            self.stencil.as_ref().map(|it| self.fill(input, &shards, Some(it), &mut cells, sink));
+        // A step that is taken again keeps the planes that `sink` has been given.
+        let mut fill = |stencil| {
+            self.arena.retry(|arena_bytes| {
+                self.fill(input, &shards, arena_bytes, stencil, &mut cells, sink)
+            })
+        };
+        let by_formula = self.stencil.as_ref().map(|it| fill(Some(it)));
         let statistics = match by_formula.transpose()?.flatten() {
             Some(statistics) => statistics,
-            None => {
-                self.fill(input, &shards, None, &mut cells, sink)?.expect("no formula was used")
-            }
+            None => fill(None)?.expect("no formula was used"),
         };
         Ok(Outcome { cells: Cells::new(input.region, cells), statistics })
     }
@@ -156,6 +105,7 @@ impl Sandbox {
         &self,
         input: &Input<'_>,
         shards: &[Shard<'_>],
+        arena_bytes: usize,
         stencil: Option<&Stencil>,
         cells: &mut Vec<u8>,
         sink: PartSink<'_>,
@@ -163,7 +113,7 @@ impl Sandbox {
         let plane_bytes =
             input.region.plane(input.region.low[0]).volume() * self.model.state.bytes();
         let (mut rows, mut needs_module) = (stencil.map(|it| it.begin(input)).transpose()?, false);
-        let swept = self.sweep(input, shards, None, |sweep, z| {
+        let swept = self.sweep(input, shards, arena_bytes, None, |sweep, z| {
             let start = cells.len();
             let aggregate = || {
                 sweep.instance.parts().1.complete(z, shards)?;
@@ -177,31 +127,7 @@ impl Sandbox {
             match aggregated.is_ok() && start == (z - input.region.low[0]) as usize * plane_bytes {
                 true => sink(input.region.plane(z), cells),
                 false => cells.truncate(start),
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
             }
-<<<<<<< HEAD
-            cells = Vec::with_capacity(input.region.volume() * self.model.state.bytes());
-            self.sweep(input, &shards, arena_bytes, |sweep, z| {
-                let start = cells.len();
-                let aggregate = || {
-                    sweep.instance.parts().1.complete(z, &shards)?;
-                    sweep.aggregate_plane(z, &mut cells)
-                };
-                PhaseTimes::on(|spent| &mut spent.aggregate, aggregate)?;
-                match finished.get(start..cells.len()) {
-                    Some(plane) => cells[start..].copy_from_slice(plane),
-                    None => sink(input.region.plane(z), &cells),
-                }
-                given_bytes = cells.len();
-                Ok(())
-            })
-        })?;
-        Ok(Outcome { cells: Cells::new(input.region, cells), statistics })
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-            Ok(())
-        })?;
-        Ok(Outcome { cells: Cells::new(input.region, cells), statistics })
-=======
             aggregated
         });
         if needs_module {
@@ -211,41 +137,26 @@ impl Sandbox {
         let of_cells = rows.map(StencilStep::finish).unwrap_or_default();
         statistics.iter_mut().zip(of_cells).for_each(|(word, more)| *word += more);
         Ok(Some(statistics))
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     }
 
     pub fn totals(&self, input: &Input<'_>) -> Result<Totals, Failure> {
-<<<<<<< HEAD
         self.arena.retry(|arena_bytes| {
             let mut writer = ShardWriter::new(&self.model, &input.region)?;
-            let statistics = self.sweep(input, &[], arena_bytes, |sweep, z| {
+            let statistics = self.sweep(input, &[], arena_bytes, None, |sweep, z| {
                 sweep.instance.parts().1.export(z, &mut writer);
                 Ok(())
             })?;
             Ok(writer.finish(&statistics))
         })
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        let mut writer = ShardWriter::new(&self.model, &input.region)?;
-        let statistics = self.sweep(input, &[], |sweep, z| {
-            sweep.instance.parts().1.export(z, &mut writer);
-            Ok(())
-        })?;
-        Ok(writer.finish(&statistics))
-=======
-        let mut writer = ShardWriter::new(&self.model, &input.region)?;
-        let statistics = self.sweep(input, &[], None, |sweep, z| {
-            sweep.instance.parts().1.export(z, &mut writer);
-            Ok(())
-        })?;
-        Ok(writer.finish(&statistics))
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     }
 
     pub fn diagnose(&self, input: &Input<'_>) -> Result<Vec<u8>, Failure> {
         assert!(!self.model.diagnostics.0.is_empty(), "the model has no diagnostics");
-        let mut diagnoses = Vec::new();
-        self.sweep(input, &[], Some(&mut diagnoses), |_, _| Ok(()))?;
-        Ok(diagnoses)
+        self.arena.retry(|arena_bytes| {
+            let mut diagnoses = Vec::new();
+            self.sweep(input, &[], arena_bytes, Some(&mut diagnoses), |_, _| Ok(()))?;
+            Ok(diagnoses)
+        })
     }
 
     /// Calls `finish` for each plane of the region, in order, once all its transitions are in.
@@ -255,34 +166,18 @@ impl Sandbox {
         &self,
         input: &Input<'_>,
         shards: &[Shard<'_>],
-<<<<<<< HEAD
         arena_bytes: usize,
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
         diagnoses: Option<&mut Vec<u8>>,
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         mut finish: impl FnMut(&mut Sweep<'_>, u32) -> Result<(), Failure>,
     ) -> Result<Vec<i128>, Failure> {
-<<<<<<< HEAD
         let Sandbox { model, finite, .. } = self;
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        let Sandbox { model, module, safepoint, finite, idle } = self;
-=======
-        let Sandbox { model, module, safepoint, finite, idle, .. } = self;
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         check_input(model, input)?;
         let mut instance = self.take_instance()?;
         instance.allow_arena(arena_bytes);
         let _watched = watch();
-<<<<<<< HEAD
-        let mut sweep = Sweep::start(model, model.reach, &mut instance, finite, input)?;
-        sweep.instance.parts().1.begin(input.region)?;
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        let mut sweep = Sweep::start(model, &mut instance, finite, input)?;
-=======
         let mut sweep = Sweep::start(model, &mut instance, finite, input)?;
         sweep.diagnoses = diagnoses;
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+        sweep.instance.parts().1.begin(input.region)?;
         let lag = i64::from(model.reach.emit[0]);
         let planes = i64::from(input.region.low[0])..i64::from(input.region.high[0]);
         for z in planes.start - lag..planes.end + lag {
@@ -334,10 +229,8 @@ struct Sweep<'a> {
 }
 
 impl<'a> Sweep<'a> {
-    /// The window holds the state within the halo of `reach`.
     fn start(
         model: &'a Model,
-        reach: Reach,
         instance: &'a mut Instance,
         finite: &'a FiniteCheck,
         input: &'a Input<'a>,
@@ -346,16 +239,9 @@ impl<'a> Sweep<'a> {
         let totals_bytes = (MAX_PATCH_CELLS + 1) * model.transition.len() * 8;
         let items = instance.free;
         let output = (items + totals_bytes.max(MAX_ITEMS * row_bytes)).next_multiple_of(64);
-<<<<<<< HEAD
-        let ring = output + MAX_PATCH_CELLS * model.state.bytes();
-        let window = PlaneRing::new(model, reach, input, ring);
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        let window = PlaneRing::new(model, input, output + MAX_PATCH_CELLS * model.state.bytes());
-=======
         let output_bytes =
             (MAX_PATCH_CELLS * model.state.bytes()).max(MAX_ITEMS * model.diagnosis_bytes());
         let window = PlaneRing::new(model, input, output + output_bytes);
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         instance.reserve(window.end())?;
         instance.set(slot::ITERATION, [input.iteration as i64]);
         instance.set(slot::SUBSTEP, [input.substep.into()]);
@@ -462,16 +348,9 @@ impl<'a> Sweep<'a> {
         if self.staged == 0 {
             return Ok(());
         }
-<<<<<<< HEAD
-        let triggered = self.instance.trigger(std::mem::take(&mut self.staged));
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        self.instance.set(slot::COUNT, [std::mem::take(&mut self.staged) as i64]);
-        let triggered = self.instance.trigger();
-=======
         let count = std::mem::take(&mut self.staged);
-        self.instance.set(slot::COUNT, [count as i64]);
         let triggered = match &mut self.diagnoses {
-            Some(diagnoses) => self.instance.diagnose(self.output).map(|()| {
+            Some(diagnoses) => self.instance.diagnose(count, self.output).map(|()| {
                 let (memory, collector) = self.instance.parts();
                 let records =
                     memory[self.output..].chunks(self.model.diagnosis_bytes() - Origin::BYTES);
@@ -479,9 +358,8 @@ impl<'a> Sweep<'a> {
                     diagnoses.extend(collector.origin(item).to_bytes().iter().chain(record));
                 }
             }),
-            None => self.instance.trigger(),
+            None => self.instance.trigger(count),
         };
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         let collector = self.instance.parts().1;
         let name = |item| format!("the trigger of {}", name_observation(collector.origin(item)));
         triggered.map_err(|stop| blame(stop, name))?;
@@ -531,40 +409,14 @@ impl<'a> Sweep<'a> {
         let (memory, collector) = self.instance.parts();
         collector.deliver(&patch, memory, self.items, lists);
         self.instance.set(slot::FIRST, patch.low.map(i64::from));
-<<<<<<< HEAD
-        self.instance.set(slot::END, patch.high.map(i64::from));
-        let name = |index: usize| {
-            let (index, width) = (index.min(patch.volume() - 1) as u32, patch.extent()[2]);
-            let [z, y, x] = patch.low;
-            format!(
-                "the aggregate of cell {}",
-                self.model.source.place([z, y + index / width, x + index % width])
-            )
+        let (extent, [z, y, x]) = match self.instance.version {
+            ABSOLUTE_VERSION => (patch.high, [patch.low[0], 0, 0]),
+            _ => (patch.extent(), patch.low),
         };
-        // The memory for the new cells is not in the cache, and is fetched while the module runs.
-        let patch_bytes = patch.volume() * self.model.state.bytes();
-        prefetch(cells.as_ptr_range().end, patch_bytes);
-        self.instance.aggregate(patch.volume()).map_err(|stop| blame(stop, name))?;
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        self.instance.set(slot::END, patch.high.map(i64::from));
-        let name = |index: usize| {
-            let (index, width) = (index.min(patch.volume() - 1) as u32, patch.extent()[2]);
-            let [z, y, x] = patch.low;
-            format!(
-                "the aggregate of cell {}",
-                self.model.source.place([z, y + index / width, x + index % width])
-            )
-        };
-        // The memory for the new cells is not in the cache, and is fetched while the module runs.
-        let patch_bytes = patch.volume() * self.model.state.bytes();
-        prefetch(cells.as_ptr_range().end, patch_bytes);
-        self.instance.aggregate().map_err(|stop| blame(stop, name))?;
-=======
-        self.instance.set(slot::EXTENT, patch.extent().map(i64::from));
-        self.set_plane_table(patch.low.map(i64::from), self.model.reach.neighbours[0]);
+        self.instance.set(slot::EXTENT, extent.map(i64::from));
+        self.set_plane_table([z, y, x].map(i64::from), self.model.reach.neighbours[0]);
         let name = |index| name_aggregate(self.model, &patch, index);
         self.instance.aggregate(patch).map_err(|stop| blame(stop, name))?;
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
         let start = cells.len();
         cells.extend_from_slice(&self.instance.parts().0[self.output..][..patch_bytes]);

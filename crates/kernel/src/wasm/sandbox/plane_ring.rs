@@ -7,18 +7,8 @@ use std::ops::Range;
 
 use stratus_grid::Region;
 
-<<<<<<< HEAD
-use crate::wasm::prefetch::prefetch;
-use crate::wasm::span::around;
-use crate::{Input, Model, Reach};
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-use crate::wasm::prefetch::prefetch;
-use crate::wasm::span::around;
-use crate::{Input, Model};
-=======
 use crate::wasm::span::{Piece, around, pieces};
 use crate::{Input, Model};
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
 fn length(range: &Range<i64>) -> usize {
     (range.end - range.start).max(0) as usize
@@ -40,24 +30,6 @@ pub(super) struct PlaneRing<'a> {
 impl<'a> PlaneRing<'a> {
     /// The input must have passed `check_input`. A gap in its state would be read as whatever the
     /// previous step left in the memory.
-<<<<<<< HEAD
-    pub fn new(model: &Model, reach: Reach, input: &Input<'a>, address: usize) -> PlaneRing<'a> {
-        let mut pieces = Vec::new();
-        for image in input.grid.images(&input.region, reach.halo()) {
-            pieces.extend(input.state.iter().filter_map(|cells| {
-                let region = cells.region().intersect(&image.region)?;
-                Some(Piece { cells, region, offset: image.offset })
-            }));
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    pub fn new(model: &Model, input: &Input<'a>, address: usize) -> PlaneRing<'a> {
-        let reach = model.reach;
-        let mut pieces = Vec::new();
-        for image in input.grid.images(&input.region, reach.halo()) {
-            pieces.extend(input.state.iter().filter_map(|cells| {
-                let region = cells.region().intersect(&image.region)?;
-                Some(Piece { cells, region, offset: image.offset })
-            }));
-=======
     pub fn new(model: &Model, input: &Input<'a>, address: usize) -> PlaneRing<'a> {
         let reach = model.reach;
         let (pieces, known) =
@@ -68,7 +40,6 @@ impl<'a> PlaneRing<'a> {
             let Range { start, end } = known[axis];
             span[axis] =
                 start.min(i64::from(low[axis]) - margin)..end.max(i64::from(high[axis]) + margin);
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         }
         // Aggregating runs `emit` planes behind triggering.
         let [emit, read, neighbours] = [reach.emit, reach.read, reach.neighbours].map(|m| m[0]);
@@ -99,11 +70,6 @@ impl<'a> PlaneRing<'a> {
     /// The first address after the ring.
     pub fn end(&self) -> usize {
         self.address + self.depth * self.plane_bytes()
-    }
-
-    /// The addresses of all its cells.
-    pub fn addresses(&self) -> Range<usize> {
-        self.address..self.end()
     }
 
     /// The address that plane `z`'s cell at y = x = 0 would have.

@@ -14,7 +14,6 @@ from stratus.model.compiler.arrays import index_of
 from stratus.model.compiler.functions import assume_float
 from stratus.model.compiler.library.primitives import (
     ABSENT,
-    as_in_0_2,
     is_generator,
     is_known,
     is_pushed,
@@ -182,7 +181,7 @@ def numbered(values, start=0):
 def _in_order(flow, values):
     """The items of an iterable that cannot be indexed. Those of a dict are not copied, since the
     loop may change them."""
-    items = None if flow.as_in_0_2 else objects.method(flow.stand_in(values), "in_order")
+    items = objects.method(flow.stand_in(values), "in_order")
     is_dicts = items and is_library(items.function.__code__, items.function.__globals__)
     return flow.invoke(items) if is_dicts else flow.invoke(list, values)
 
@@ -234,7 +233,7 @@ def filtered(function, values, /):
 @implements(reversed, fold=False)
 def backwards(values, /):
     items = _indexable(values)
-    return _backwards(items, None if as_in_0_2() else len(items))
+    return len(items))
 
 
 def _backwards(items, count):
@@ -282,7 +281,7 @@ def chain(*iterables):
 
 @implements(itertools.pairwise, fold=False)
 def pairwise(values, /):
-    is_fixed = is_known(values) or isinstance(values, (tuple, range)) or as_in_0_2()
+    is_fixed = is_known(values) or isinstance(values, (tuple, range))
     return _fixed_pairs(values) if is_fixed else _pairs(values)
 
 

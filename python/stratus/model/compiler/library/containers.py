@@ -8,7 +8,6 @@ from stratus.model.compiler.arrays import index_of, positions, steps
 from stratus.model.compiler.library.maths import Complex
 from stratus.model.compiler.library.primitives import (
     ABSENT,
-    as_in_0_2,
     as_key,
     check_key,
     has_step,
@@ -248,7 +247,7 @@ class Dict:
         return len(self.key_list)
 
     def __iter__(self):
-        return self.key_list if as_in_0_2() else _of_fixed_count(self.key_list)
+        return _of_fixed_count(self.key_list)
 
     def in_order(self):
         return self.key_list
@@ -286,13 +285,13 @@ class Dict:
         return self[key]
 
     def keys(self):
-        return Items(self.key_list) if as_in_0_2() else Keys(self.key_list)
+        return Keys(self.key_list)
 
     def values(self):
         return Items(self.value_list)
 
     def items(self):
-        return Pairs(self) if as_in_0_2() else _SearchedPairs(self)
+        return _SearchedPairs(self)
 
     def update(self, other=(), /, **named):
         for key, value in other.items() if isinstance(other, dict) else other:
@@ -320,7 +319,7 @@ class Items:
         return len(self.items)
 
     def __iter__(self):
-        return self.items if as_in_0_2() else _of_fixed_count(self.items)
+        return _of_fixed_count(self.items)
 
     def in_order(self):
         return self.items
@@ -344,7 +343,7 @@ class Pairs:
         count = len(self.of)
         for index in range(count):
             yield self.of.key_list[index], self.of.value_list[index]
-            if not as_in_0_2() and len(self.of) != count:
+            if len(self.of) != count:
                 raise RuntimeError("dictionary changed size during iteration")
 
     def in_order(self):

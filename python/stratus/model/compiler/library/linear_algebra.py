@@ -9,20 +9,11 @@ import math
 
 import numpy as np
 
-<<<<<<< HEAD
-from stratus.model.compiler.library.primitives import as_in_0_2, is_known, is_number, refuse
-from stratus.model.compiler.library.reductions import along, items_of
-from stratus.model.compiler.registry import implements
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-from stratus.model.compiler.library.primitives import is_number, refuse
-from stratus.model.compiler.library.reductions import items_of
-from stratus.model.compiler.registry import implements
-=======
 from stratus.model.compiler import advice, arrays
 from stratus.model.compiler.abi import NO_SOLUTION, TOO_LARGE, Matrices
 from stratus.model.compiler.ir import I32, I64
 from stratus.model.compiler.library.primitives import is_known, is_number, refuse
-from stratus.model.compiler.library.reductions import items_of
+from stratus.model.compiler.library.reductions import along, items_of
 from stratus.model.compiler.registry import implements, primitive
 
 #: A product of at most this many multiplications is faster in the module, and has a formula.
@@ -56,7 +47,6 @@ def _by_host(flow, operation, out, a, b):
     limits = "A decomposition takes 512 rows, and a product 2**30 multiplications"
     flow.require(~status.equals(TOO_LARGE), f"ValueError: the matrices are too large. {limits}")
     return ~status.equals(NO_SOLUTION)
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
 
 def _inner(a, b):
@@ -92,7 +82,7 @@ def matmul(a, b, /):
 
 def _check_dtype_is_known(a, b):
     """NumPy gives an empty list the dtype of `a`, and the compiler gives it that of its items."""
-    if not as_in_0_2() and isinstance(b, (list, tuple, range)):
+    if isinstance(b, (list, tuple, range)):
         a = np.asarray(a)
         if a.ndim != 1 and a.dtype != np.float64 and np.size(b) == 0:
             raise ValueError("the type of a product with an empty list is not known. Use an array")

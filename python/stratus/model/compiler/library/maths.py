@@ -21,7 +21,7 @@ from stratus.model.compiler.functions import (
     round_to_integer,
     with_sign_of,
 )
-from stratus.model.compiler.library.primitives import ABSENT, as_in_0_2, is_number, refuse
+from stratus.model.compiler.library.primitives import ABSENT, is_number, refuse
 from stratus.model.compiler.registry import implements, methods_of
 from stratus.model.compiler.values import NUMPY_DTYPES
 
@@ -36,7 +36,7 @@ def divide_with_remainder(a, b, /):
 
 @implements(round)
 def round_number(number, ndigits=None):
-    if not as_in_0_2() and is_numpys_boolean(number):
+    if is_numpys_boolean(number):
         raise TypeError("NumPy's booleans cannot be rounded")
     if ndigits is None:
         return round_to_integer(number)
@@ -290,7 +290,7 @@ def clip(a, /, a_min=ABSENT, a_max=ABSENT, *, min=None, max=None):
 
 
 def _is_single(a):
-    return not as_in_0_2() and np.asarray(a).dtype == np.float32
+    return np.asarray(a).dtype == np.float32
 
 
 def _clip(number, low, high):
@@ -306,7 +306,7 @@ def _check_bounds_of_booleans(low, high):
 
 
 def clipped(a, low, high):
-    if not as_in_0_2() and np.asarray(a).dtype == np.bool_:
+    if np.asarray(a).dtype == np.bool_:
         _check_bounds_of_booleans(low, high)
     if low is not None and high is not None:
         if _is_single(a) or _is_single(low) or _is_single(high):
@@ -350,12 +350,7 @@ def _heaviside(number, at_zero):
 def heaviside(a, at_zero, /):
     if _is_single(at_zero) and is_number(a) and origin(a) != "NUMPY":
         return np.float32(map_items(_heaviside, promote(a, np.float32(0))[0], at_zero))
-    if (
-        not as_in_0_2()
-        and is_number(a)
-        and origin(a) != "NUMPY"
-        and np.asarray(a).dtype.kind != "f"
-    ):
+    if is_number(a) and origin(a) != "NUMPY" and np.asarray(a).dtype.kind != "f":
         # An integer of Python's takes the other argument's type.
         narrow = np.asarray(at_zero).dtype.itemsize < 4
         if narrow and (not is_number(at_zero) or origin(at_zero) != "PYTHON"):
@@ -393,7 +388,7 @@ def sinc(a, /):
 
 @implements(np.round, np.around)
 def round_to_decimals(a, /, decimals=0):
-    if not as_in_0_2() and np.asarray(a).dtype.kind == "b":
+    if np.asarray(a).dtype.kind == "b":
         refuse("NumPy rounds booleans to float16, which is not supported. Use `float(...)`.")
     if np.asarray(a).dtype.kind != "f":
         if decimals < 0:
@@ -429,7 +424,7 @@ def logical_not(a, /):
 
 @implements(np.isclose)
 def is_close(a, b, rtol=1e-5, atol=1e-8):
-    if not as_in_0_2() and np.asarray(b).dtype.kind != "f":
+    if np.asarray(b).dtype.kind != "f":
         b = b * 1.0 if is_number(b) else np.multiply(b, 1.0)
     near = np.abs(np.subtract(a, b)) <= atol + rtol * (abs(b) if is_number(b) else np.abs(b))
     return near & np.isfinite(b) | np.equal(a, b)
@@ -442,7 +437,7 @@ def all_close(a, b, rtol=1e-5, atol=1e-8):
 
 @implements(np.nan_to_num)
 def nan_to_num(a, /, *, nan=0.0, posinf=None, neginf=None):
-    if not as_in_0_2() and np.asarray(a).dtype.kind != "f":
+    if np.asarray(a).dtype.kind != "f":
         return np.array(a)
     largest = 1.7976931348623157e308
     made = np.where(np.isnan(a), nan, np.clip(_wide(a), -largest, largest))

@@ -51,7 +51,7 @@ def _as_key(flow: Flow, value: Any) -> Any:
     if type(value) is tuple:
         parts = tuple(_as_key(flow, it) for it in value)
         return value if all(map(operator.is_, parts, value)) else parts
-    if getattr(number_type(value), "dtype", "") != "f4" or flow.as_in_0_2:
+    if getattr(number_type(value), "dtype", "") != "f4":
         return value
     return float(value) if is_constant(value) else value.value
 
@@ -87,7 +87,7 @@ def _check_items(values: Any) -> None:
 
 def _check_key(flow: Any, value: Any) -> None:
     """Python hashes a key even if there is no other to compare it with."""
-    if flow.as_in_0_2 or not _may_be_unhashable(flow, value):
+    if not _may_be_unhashable(flow, value):
         return
     if isinstance(value, Choice):
         flow.cases(value, lambda option: _check_key(flow, option))
@@ -103,7 +103,7 @@ def _check_key(flow: Any, value: Any) -> None:
 def _require_sequence(flow: Flow, arrays: Any) -> None:
     options = arrays.options if isinstance(arrays, Choice) else (arrays,)
     kinds = list, tuple, range, np.ndarray
-    if flow.as_in_0_2 or all(issubclass(python_type(it), kinds) for it in options):
+    if all(issubclass(python_type(it), kinds) for it in options):
         return
     if isinstance(arrays, Choice):
         flow.cases(arrays, lambda option: _require_sequence(flow, option))
@@ -121,7 +121,6 @@ is_known = primitive(lambda flow, value: is_constant(value))
 is_generator = primitive(lambda flow, value: isinstance(value, Generator))
 matches_sequence = primitive(lambda flow, value: bool(python_type(value).__flags__ & _SEQUENCE))
 has_step = primitive(lambda flow, part: part.step is not None)
-as_in_0_2 = primitive(lambda flow: flow.as_in_0_2)
 
 
 @intrinsic(isinstance, fold=False)

@@ -18,7 +18,6 @@ from stratus.model.compiler.arrays import (
 from stratus.model.compiler.library.maths import clipped
 from stratus.model.compiler.library.primitives import (
     ABSENT,
-    as_in_0_2,
     is_known,
     is_number,
     refuse,
@@ -95,10 +94,6 @@ def diag(v, k=0):
 
 @implements(np.arange, fold=False)
 def arange(start, /, stop=None, step=1, dtype=None):
-    if as_in_0_2():
-        if stop is None:
-            start, stop = 0, start
-        return _range_of_0_2(start, stop, step, dtype)
     # Two calls, since a float `stop` on another path must not make this range one of floats.
     if stop is None:
         return _range(0, start, step, dtype)
@@ -222,7 +217,7 @@ def append(arr, values, axis=None):
 def stack(arrays, axis=0):
     require_sequence(arrays)
     parts = [np.asarray(part) for part in arrays]
-    if not as_in_0_2() and len(parts) == 0:
+    if len(parts) == 0:
         raise ValueError("there are no arrays to stack")
     rows = np.array(parts)
     axis = axis_number(axis, rows.ndim)
@@ -464,8 +459,7 @@ class ArrayMethods:
         made = np.zeros(shape + self.shape[len(parts) :], self.dtype)
         for place in np.ndindex(shape):
             made[place] = self[tuple([part[place] for part in parts])]
-        if not as_in_0_2():
-            _check_indices(self, index)
+        _check_indices(self, index)
         return typed_like(made, self)
 
     def put_by_array(self, index, value):

@@ -169,7 +169,7 @@ fn read_logs(model: &Model, machine: &mut Machine<'_>) -> Option<(Vec<Spread>, V
                     spreads.push(Spread { values, weights: [z?, y?, x?] });
                 }
                 Byte::Known(record::STATISTICS) if is_first_item => {
-                    let values = model.emitted_statistics().iter().map(|_| take(Some(0)));
+                    let values = model.statistics.iter().map(|_| take(Some(0)));
                     statistics.push(values.collect::<Option<_>>()?);
                 }
                 _ => return None,

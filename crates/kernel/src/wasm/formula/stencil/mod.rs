@@ -114,7 +114,7 @@ impl Stencil {
             instructions: Instructions::choose()?,
             packer: Packer::new(&model.state),
             safepoint,
-            idle: Pool(<_>::default()),
+            idle: Pool::default(),
         })
     }
 

@@ -15,17 +15,10 @@ use super::lists::Lists;
 use super::log::{Record, record_words, unpack_offset};
 use super::vector::{Vector, weigh};
 use crate::wasm::abi::{Word, record};
-use crate::wasm::excuses::Emitted;
 use crate::wasm::lane::{LINE_LANES, round};
 use crate::wasm::shard::{Shard, ShardWriter};
 use crate::wasm::watchdog::{Pacer, Safepoint};
-<<<<<<< HEAD
-use crate::{Failure, Fold, Gauge, Model};
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-use crate::{Failure, Model};
-=======
 use crate::{Failure, Fold, Model, TransitionField, exact};
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
 /// Spreads of at most this many lanes are folded without safepoints, because a whole log of them
 /// takes a fraction of a second.
@@ -59,9 +52,6 @@ pub(in crate::wasm) struct Collector {
     store: Store,
     /// In quanta, over the region's cells and the observations that are nearest to them.
     statistics: Vec<i128>,
-    gauges: Vec<Gauge>,
-    /// Set during a probe, whose records are measured and not folded.
-    probed: Option<Vec<Emitted>>,
     /// The words of each kind of record.
     sizes: [usize; 4],
     /// For each lane in a row of a spread: its weight along x, and its value.
@@ -83,16 +73,8 @@ impl Collector {
                 true => Store::Ordered(Lists::new(model, safepoint)),
                 false => Store::Combined(Lanes::new(model)),
             },
-<<<<<<< HEAD
-            statistics: vec![0; model.statistics.len()],
-            gauges: model.gauges().collect(),
-            probed: None,
-            sizes: record_words(model),
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-            statistics: vec![0; model.statistics.len()],
-=======
             statistics: vec![0; model.statistic_words()],
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+            sizes: record_words(model),
             row: from_fn(|_| vec![[0; 8]; widths[2] * model.transition.len() + LINE_LANES]),
         }
     }
@@ -128,19 +110,6 @@ impl Collector {
         Ok(())
     }
 
-    /// Starts a probe of one observation, which reaches a box of this `extent` from `centre`.
-    pub fn begin_probe(&mut self, extent: [u32; 3], centre: [i64; 3], origin: Origin) {
-        self.region = Region { low: [0; 3], high: extent };
-        self.probed = Some(vec![Emitted::default(); self.model.transition.len()]);
-        self.add_items(centre, std::iter::once(origin));
-    }
-
-    /// What the probe emitted to each field that is a sum.
-    pub fn end_probe(&mut self) -> Vec<Emitted> {
-        self.clear_items();
-        self.probed.take().expect("a probe has begun")
-    }
-
     /// Adds observations to the next call of the trigger. The region sees their nearest cell at
     /// `cell`, which must be within reach of the region.
     #[inline(always)]
@@ -174,19 +143,7 @@ impl Collector {
                 _ => collector.read_records::<false>(log),
             }
         }
-        let log = log.ok_or_else(malformed)?.as_chunks().0;
-        if self.probed.is_some() { self.read_probe(log) } else { read(self, log) }
-    }
-
-    #[cold]
-    fn read_probe(&mut self, mut log: &[Word]) -> Result<(), Failure> {
-        while !log.is_empty() {
-            let next = Record::first(log, &self.sizes).filter(|next| next.item == 0);
-            let Record { kind, words, rest, .. } = next.ok_or_else(malformed)?;
-            self.measure::<true>(kind, 0, words);
-            log = rest;
-        }
-        Ok(())
+        read(self, log.ok_or_else(malformed)?.as_chunks().0)
     }
 
     #[inline(always)]
@@ -205,14 +162,6 @@ impl Collector {
                 _ if self.inside(item, [0; 3]).is_none() => Ok(()),
                 _ => self.add_statistics(words),
             };
-<<<<<<< HEAD
-            folded.map_err(|error| error.explain(&self.model, self.origin(item), site))?;
-            if !self.gauges.is_empty() {
-                self.measure::<false>(kind, item, words);
-            }
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-            folded.map_err(|error| error.explain(&self.model, self.origin(item), site))?;
-=======
             let culprit = || format!("the trigger of {}", name_observation(self.origin(item)));
             folded.map_err(|error| error.explain(&self.model, &culprit(), site))?;
             log = rest;
@@ -226,15 +175,13 @@ impl Collector {
         log: Option<&[u8]>,
         patch: &Region,
     ) -> Result<(), Failure> {
-        let (mut log, sizes) =
-            (log.ok_or_else(malformed)?.as_chunks().0, record_words(&self.model));
+        let (mut log, sizes) = (log.ok_or_else(malformed)?.as_chunks().0, self.sizes);
         while !log.is_empty() {
             let next = Record::first(log, &sizes).filter(|next| next.kind == record::STATISTICS);
             let Record { site, item, words, rest, .. } = next.ok_or_else(malformed)?;
             self.add_statistics(words).map_err(|error| {
                 error.explain(&self.model, &name_aggregate(&self.model, patch, item), site)
             })?;
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
             log = rest;
         }
         Ok(())
@@ -354,61 +301,6 @@ impl Collector {
             added.ok_or(FoldError::Statistic(index, value))?;
         }
         Ok(())
-    }
-
-    /// Adds a record to the gauges. A spread counts in the region of its observation's nearest
-    /// cell, and any other transition in the region of its own cell.
-    #[inline(always)]
-    fn measure<const PROBE: bool>(&mut self, kind: u8, item: usize, words: &[Word]) {
-        let (fields, [depth, height, width]) = (self.model.transition.len(), self.widths);
-        match kind {
-            record::POINT if self.inside(item, unpack_offset(words[0])).is_some() => {
-                self.measure_transitions::<PROBE>(&words[1..], 1, 1.0);
-            }
-            record::SPREAD if self.inside(item, [0; 3]).is_some() => {
-                let (along_z, rest) = words[fields..].split_at(depth);
-                let (along_y, along_x) = rest.split_at(height);
-                let largest = |weights: &[Word]| {
-                    weights.iter().map(|&it| f64::from_le_bytes(it).abs()).fold(0.0, f64::max)
-                };
-                let weight = largest(along_z) * largest(along_y) * largest(along_x);
-                self.measure_transitions::<PROBE>(words, 1, weight);
-            }
-            record::BOX => {
-                let [planes, rows, cells] =
-                    self.footprints[self.items[item].footprint].kept.clone();
-                for row in planes.flat_map(|z| rows.clone().map(move |y| z * height + y)) {
-                    let first = record::BOX_PADDING_WORDS + (row * width + cells.start) * fields;
-                    self.measure_transitions::<PROBE>(&words[first..], cells.len(), 1.0);
-                }
-            }
-            _ => {}
-        }
-    }
-
-    /// Adds the first `count` transitions of `words` to the gauges, or to a probe.
-    #[inline(always)]
-    fn measure_transitions<const PROBE: bool>(
-        &mut self,
-        words: &[Word],
-        count: usize,
-        weight: f64,
-    ) {
-        let fields = self.model.transition.len();
-        let values = |field: usize| {
-            (0..count).map(move |cell| weight * f64::from_le_bytes(words[cell * fields + field]))
-        };
-        if PROBE {
-            for (field, emitted) in self.probed.iter_mut().flatten().enumerate() {
-                if matches!(self.model.transition[field].fold, Fold::Sum(_)) {
-                    emitted.add(values(field));
-                }
-            }
-        } else {
-            for gauge in &self.gauges {
-                gauge.add(&mut self.statistics, values(gauge.field));
-            }
-        }
     }
 
     /// The cell at `offset` from an item's nearest cell, counted from the region's first cell, if

@@ -4,13 +4,10 @@
 //! already in order. So closing a plane sorts only the segments, and then distributes their
 //! transitions to the cells with a counting sort.
 //!
-<<<<<<< HEAD
 //! A plane grows by *chunks*, so a step reserves little more than it fills, and copies nothing.
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
+//!
 //! An observation often sends one vector to many cells. So a transition keeps only the place of
 //! each of its vectors, and a vector that repeats the one before it is not stored again.
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
 use std::ops::Range;
 
@@ -54,31 +51,25 @@ struct Plane {
     chunks: Vec<Chunk>,
     /// The chunk that is being filled. The later ones are empty.
     current: usize,
+    vectors: Vec<Word>,
 }
 
 /// Room for a fixed number of transitions. A segment lies within one chunk.
 struct Chunk {
     /// Each transition's cell, counted along the plane.
     cells: Vec<u32>,
-    /// A word for each variable of each transition: a scalar, or a place in `vectors`.
+    /// A word for each variable of each transition: a scalar, or a place in the plane's `vectors`.
     values: Vec<Word>,
-    vectors: Vec<Word>,
 }
 
 pub(super) struct Lists {
-<<<<<<< HEAD
     /// It is told of the memory that the lists need, before they take it.
     safepoint: Safepoint,
     /// The rest of the step's memory.
     pub other_bytes: usize,
-    fields: usize,
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    fields: usize,
-=======
     /// The values in a transition, and which of them each variable has.
     lanes: usize,
     variables: Vec<Range<usize>>,
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     /// The cells within reach along each axis.
     widths: [usize; 3],
     region: Region,
@@ -99,16 +90,10 @@ impl Lists {
         let schema = model.transition_schema();
         let variables = schema.variables();
         Lists {
-<<<<<<< HEAD
             safepoint,
             other_bytes: 0,
-            fields: model.transition.len(),
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-            fields: model.transition.len(),
-=======
             lanes: model.transition.len(),
             variables: variables.iter().map(|it| it.bytes.start / 8..it.bytes.end / 8).collect(),
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
             widths,
             region: Region { low: [0; 3], high: [0; 3] },
             ring: (0..widths[0]).map(|_| Plane::default()).collect(),
@@ -126,9 +111,10 @@ impl Lists {
 
     /// Includes what sorting the fullest plane will take, so that the memory is reserved in time.
     pub fn bytes(&self) -> usize {
-<<<<<<< HEAD
-        let of_plane = |it: &Plane| self.bytes_of(it.segments.capacity(), 0);
-        let sorted = 8 * self.sorted.capacity() + 4 * self.ends.capacity();
+        let of_plane =
+            |it: &Plane| self.bytes_of(it.segments.capacity(), 0) + 8 * it.vectors.capacity();
+        let sorted =
+            8 * (self.sorted.capacity() + self.vectors.capacity()) + 4 * self.ends.capacity();
         sorted + self.chunk_bytes + self.ring.iter().map(of_plane).sum::<usize>()
     }
 
@@ -146,6 +132,15 @@ impl Lists {
         Ok(())
     }
 
+    /// The same for its vectors, with room for at least `words` more.
+    #[cold]
+    fn grow_vectors(&mut self, slot: usize, words: usize) -> Result<(), Failure> {
+        let more = self.ring[slot].vectors.len().max(words);
+        self.reserve(8 * more)?;
+        self.ring[slot].vectors.reserve_exact(more);
+        Ok(())
+    }
+
     /// Moves a plane on to a chunk with room for `length` transitions. New chunks double in size.
     #[cold]
     fn next_chunk(&mut self, slot: usize, length: usize) -> Result<(), Failure> {
@@ -156,7 +151,7 @@ impl Lists {
             let capacity = (2 * last).min(CHUNK_BYTES / self.bytes_of(0, 1)).max(length);
             self.reserve(self.bytes_of(0, capacity))?;
             self.chunk_bytes += self.bytes_of(0, capacity);
-            let values = Vec::with_capacity(capacity * self.fields);
+            let values = Vec::with_capacity(capacity * self.variables.len());
             self.ring[slot].chunks.push(Chunk { cells: Vec::with_capacity(capacity), values });
         }
         self.ring[slot].current = next.unwrap_or(count);
@@ -171,19 +166,6 @@ impl Lists {
             self.sorted = vec![[0; 8]; values];
         }
         Ok(())
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        let of_plane = |it: &Plane| self.bytes_of(it.segments.capacity(), it.cells.capacity());
-        let sorted = 8 * self.sorted.capacity() + 4 * self.ends.capacity();
-        sorted + self.ring.iter().map(of_plane).sum::<usize>()
-=======
-        let of_plane = |it: &Plane| {
-            self.bytes_of(it.segments.capacity(), it.cells.capacity()) + 8 * it.vectors.capacity()
-        };
-        let to_sort =
-            self.ring.iter().map(|it| it.values.len()).fold(self.sorted.capacity(), usize::max);
-        let sorted = 8 * (to_sort + self.vectors.capacity()) + 4 * self.ends.capacity();
-        sorted + self.ring.iter().map(of_plane).sum::<usize>()
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     }
 
     pub fn begin(&mut self, region: Region) {
@@ -202,7 +184,7 @@ impl Lists {
         may_join: bool,
     ) -> Result<&mut Chunk, FoldError> {
         let slot = z as usize % self.ring.len();
-        let Plane { segments, chunks, current } = &self.ring[slot];
+        let Plane { segments, chunks, current, .. } = &self.ring[slot];
         let has_room = chunks.get(*current).is_some_and(|it| it.has_room(length));
         let last = segments.last().filter(|it| may_join && has_room && it.origin == origin);
         let follows = last.is_some_and(|it| it.number + u64::from(it.length) == number);
@@ -218,7 +200,8 @@ impl Lists {
         if !has_room {
             self.next_chunk(slot, length).map_err(refused)?;
         }
-        let (Plane { segments, chunks, current }, length) = (&mut self.ring[slot], length as u32);
+        let (Plane { segments, chunks, current, .. }, length) =
+            (&mut self.ring[slot], length as u32);
         match segments.last_mut() {
             Some(last) if follows => last.length += length,
             _ => {
@@ -241,25 +224,12 @@ impl Lists {
         values: &[Word],
     ) -> Result<(), FoldError> {
         let index = (y * self.region.extent()[2] as usize + x) as u32;
-<<<<<<< HEAD
-        let chunk = self.extend(self.region.low[0] + z as u32, order, 1, true)?;
-        chunk.cells.push(index);
-        for (field, value) in values.enumerate() {
-            if !value.is_finite() {
-                return Err(FoldError::Value(field, value));
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        let plane = self.extend(self.region.low[0] + z as u32, order, 1, true)?;
-        plane.cells.push(index);
-        for (field, value) in values.enumerate() {
-            if !value.is_finite() {
-                return Err(FoldError::Value(field, value));
-=======
         let z = self.region.low[0] + z as u32;
         self.extend(z, order, 1, true)?.cells.push(index);
         self.append(z, values)
     }
 
-    /// Appends the values of some transitions to plane `z`.
+    /// Appends the values of some transitions to the current chunk of plane `z`.
     #[inline(always)]
     fn append(&mut self, z: u32, values: &[Word]) -> Result<(), FoldError> {
         let floats = values.iter().map(|&word| f64::from_le_bytes(word));
@@ -269,12 +239,17 @@ impl Lists {
             return Err(FoldError::Value(index % self.lanes, value));
         }
         let (slot, count) = (z as usize % self.ring.len(), self.variables.len());
-        let Plane { values: kept, vectors, .. } = &mut self.ring[slot];
         if count == self.lanes {
-            kept.extend_from_slice(values);
+            let Plane { chunks, current, .. } = &mut self.ring[slot];
+            chunks[*current].values.extend_from_slice(values);
             return Ok(());
         }
         for transition in values.chunks(self.lanes) {
+            if self.ring[slot].vectors.spare_capacity_mut().len() < self.lanes {
+                self.grow_vectors(slot, self.lanes).map_err(|it| FoldError::Refused(it.into()))?;
+            }
+            let Plane { chunks, current, vectors, .. } = &mut self.ring[slot];
+            let kept = &mut chunks[*current].values;
             for members in self.variables.iter().map(|lanes| &transition[lanes.clone()]) {
                 let before = kept.len().checked_sub(count).map(|index| kept[index]);
                 kept.push(match before {
@@ -286,14 +261,7 @@ impl Lists {
                         ((vectors.len() - members.len()) as u64).to_le_bytes()
                     }
                 });
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
             }
-<<<<<<< HEAD
-            chunk.values.push(value.to_le_bytes());
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-            plane.values.push(value.to_le_bytes());
-=======
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         }
         Ok(())
     }
@@ -312,40 +280,14 @@ impl Lists {
             let corner = (plane * height + rows.start) * width + cells.start;
             let chunk =
                 self.extend(z, (origin, number + corner as u64), rows.len() * cells.len(), false)?;
-<<<<<<< HEAD
-            let before = chunk.values.len();
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-            let before = plane.values.len();
-=======
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
             for y in first[1]..first[1] + rows.len() {
                 let index = (y * region_width + first[2]) as u32;
                 chunk.cells.extend(index..index + cells.len() as u32);
             }
-<<<<<<< HEAD
-            for start in (corner..).step_by(width).take(rows.len()) {
-                chunk.values.extend_from_slice(&values[start * fields..][..cells.len() * fields]);
-            }
-            let added = chunk.values[before..].iter().map(|&word| f64::from_le_bytes(word));
-            if !added.clone().fold(true, |all, value| all & value.is_finite())
-                && let Some((index, value)) = added.enumerate().find(|(_, it)| !it.is_finite())
-            {
-                return Err(FoldError::Value(index % fields, value));
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-            for start in (corner..).step_by(width).take(rows.len()) {
-                plane.values.extend_from_slice(&values[start * fields..][..cells.len() * fields]);
-            }
-            let added = plane.values[before..].iter().map(|&word| f64::from_le_bytes(word));
-            if !added.clone().fold(true, |all, value| all & value.is_finite())
-                && let Some((index, value)) = added.enumerate().find(|(_, it)| !it.is_finite())
-            {
-                return Err(FoldError::Value(index % fields, value));
-=======
             // Whole rows are consecutive in the box.
             let run = if cells.len() == width { rows.len() } else { 1 };
             for start in (corner..).step_by(width).take(rows.len() / run) {
                 self.append(z, &values[start * fields..][..run * cells.len() * fields])?;
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
             }
         }
         Ok(())
@@ -354,7 +296,7 @@ impl Lists {
     pub fn complete(&mut self, z: u32) -> Result<(), Failure> {
         let slot = z as usize % self.ring.len();
         let transitions: usize = self.ring[slot].chunks.iter().map(|it| it.cells.len()).sum();
-        self.grow_sorted(transitions * self.fields)?;
+        self.grow_sorted(transitions * self.variables.len())?;
         self.open_bytes -= self.bytes_of(self.ring[slot].segments.len(), transitions);
         let plane = &mut self.ring[slot];
         self.open_bytes -= 8 * plane.vectors.len();
@@ -370,17 +312,6 @@ impl Lists {
         for entry in &mut self.ends {
             start += std::mem::replace(entry, start);
         }
-<<<<<<< HEAD
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        if self.sorted.len() < plane.values.len() {
-            self.sorted.resize(plane.values.len(), [0; 8]);
-        }
-=======
-        if self.sorted.len() < plane.values.len() {
-            self.sorted.reserve_exact(plane.values.len() - self.sorted.len());
-            self.sorted.resize(plane.values.len(), [0; 8]);
-        }
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         // A copy of a constant length needs no call.
         match self.variables.len() {
             1 => plane.distribute(1, &mut self.ends, &mut self.sorted),
@@ -390,21 +321,13 @@ impl Lists {
             fields => plane.distribute(fields, &mut self.ends, &mut self.sorted),
         }
         plane.segments.clear();
-<<<<<<< HEAD
+        plane.vectors.clear();
         plane.current = 0;
         for chunk in &mut plane.chunks {
             chunk.cells.clear();
             chunk.values.clear();
         }
         Ok(())
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        plane.cells.clear();
-        plane.values.clear();
-=======
-        plane.cells.clear();
-        plane.values.clear();
-        plane.vectors.clear();
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     }
 
     /// Where the transitions of each cell of `patch` end, and the range of all those transitions. A patch
@@ -446,7 +369,6 @@ impl Lists {
     }
 }
 
-<<<<<<< HEAD
 impl Chunk {
     /// A chunk that was made for a large box takes no segment that would start beyond 16 bits.
     #[inline(always)]
@@ -454,12 +376,11 @@ impl Chunk {
         let filled = self.cells.len();
         filled + length <= self.cells.capacity() && filled <= usize::from(u16::MAX)
     }
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
+}
+
 #[inline(always)]
 fn vector_at(vectors: &[Word], place: Word, size: usize) -> &[Word] {
     &vectors[u64::from_le_bytes(place) as usize..][..size]
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 }
 
 impl Plane {

@@ -30,8 +30,7 @@ pub(super) fn record_words(model: &Model) -> [usize; 4] {
     let widths = model.reach.emit.map(|reach| 2 * reach as usize + 1);
     let (weights, cells): (usize, usize) = (widths.iter().sum(), widths.iter().product());
     let fields = model.transition.len();
-    let statistics = model.emitted_statistics().len();
-    [1 + fields, fields + weights, statistics, 2 * BOX_PADDING_WORDS + cells * fields]
+    [1 + fields, fields + weights, model.statistics.len(), 2 * BOX_PADDING_WORDS + cells * fields]
 }
 
 /// Where a single transition goes, from its observation's nearest cell.
