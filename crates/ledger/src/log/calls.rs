@@ -41,12 +41,6 @@ pub struct Proposal {
     pub token: Option<[u8; 32]>,
 }
 
-impl From<Command> for Proposal {
-    fn from(command: Command) -> Proposal {
-        Proposal { call: None, command, token: None }
-    }
-}
-
 /// The newest call of each recent caller.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Sessions {

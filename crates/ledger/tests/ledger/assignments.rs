@@ -13,7 +13,7 @@ fn an_assignment_is_not_added_while_a_piece_lacks_a_copy() {
     let first_holders = forecast.acked_by();
     forecast.cluster.join(3, 3, 3);
     let fields = Fields(Vec::from_iter(std::iter::once(0..4)));
-    let draft = DraftId { sim: forecast.sim, id: "forecast".into(), fields };
+    let draft = DraftId { sim: forecast.sim, id: "forecast".into(), fields, source: 0 };
     let (block, digest) = (Block::at(0, 0), Digest(7));
     let store = |forecast: &mut Forecast, acked_by| {
         let piece = NewPiece { block, digest, parcel: forecast.upload_id(), acked_by };

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use stratus_ledger::{
     Command, CommandResult, Decision, DiskId, Entry, Feeder, Format, Holdings, Join, Ledger, Log,
-    Term,
+    Proposal, Term,
 };
 use stratus_planner::NodeId;
 
@@ -44,7 +44,8 @@ impl Cluster {
     }
 
     pub fn entry(&self, decisions: Vec<Decision>, commands: Vec<Command>) -> Entry {
-        let commands = commands.into_iter().map(Into::into).collect();
+        let proposal = |command| Proposal { call: None, command, token: None };
+        let commands = commands.into_iter().map(proposal).collect();
         Entry { mark: (Term(1), 0), basis: self.ledger().index, decisions, commands }
     }
 
