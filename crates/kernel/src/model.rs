@@ -140,10 +140,6 @@ pub struct Model {
     pub ordered: bool,
     /// The statistics that it emits.
     pub statistics: Vec<Statistic>,
-    /// Further statistics that a model of storage format 8 lists. Nothing computes them, and they
-    /// are kept only so that a log of that format can be applied again.
-    #[serde(skip)]
-    pub retired_statistics: Vec<Statistic>,
     /// Whether its functions read the statistics of the iteration before. If so, no step can begin
     /// until that iteration is committed.
     #[serde(default)]
@@ -179,12 +175,6 @@ impl Model {
     /// The number of those words.
     pub fn statistic_words(&self) -> usize {
         self.statistic_places().last().map_or(0, |(_, place)| place.end)
-    }
-
-    /// Whether two results of the same work have the same statistics. A commit of storage format 8
-    /// may have further words, which do not count.
-    pub fn has_same_statistics(&self, a: &[i128], b: &[i128]) -> bool {
-        a.iter().take(self.statistic_words()).eq(b.iter().take(self.statistic_words()))
     }
 
     /// The value of each statistic, given what a commit records. An exact one that is too large for

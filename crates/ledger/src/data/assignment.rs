@@ -202,7 +202,8 @@ impl Ledger {
         self.parcels.insert(parcel, Parcel { holders, rows, bytes });
         let (changed_at, sim) = (self.index, self.simulation_mut(to.sim)?);
         let usage = piece_usage(bytes, (!sim.drafts.contains_key(&to.id)).then_some(&to.id));
-        let new = Draft { fields: to.fields, source: to.source, pieces: BTreeMap::new(), changed_at };
+        let new =
+            Draft { fields: to.fields, source: to.source, pieces: BTreeMap::new(), changed_at };
         let draft = sim.drafts.entry(to.id).or_insert(new);
         draft.changed_at = changed_at;
         let is_confirmed = draft.pieces.get(&block).is_some_and(|it| it.is_confirmed);

@@ -205,7 +205,11 @@ mod tests {
                 snapshots.push(in_format_6(&log));
             }
             let entry = entry(log.ledger());
-            entries.push(if format == Format::V6 { in_format_6(&entry) } else { format.encode(&entry) });
+            entries.push(if format == Format::V6 {
+                in_format_6(&entry)
+            } else {
+                format.encode(&entry)
+            });
             log.apply(entries.last().unwrap().clone()).unwrap();
             assert_eq!(log.ledger().format(), format);
         }

@@ -72,7 +72,8 @@ impl Salvage {
         let log = snapshot.map_or(Ok(Log::default()), |bytes| Log::restore(&bytes)).ok()?;
         let (mut ledger, mut committed) = (log.ledger().clone(), log.ledger().index);
         for bytes in entries {
-            let (format, entry) = formats::decode(&bytes).ok().filter(|it| ledger.matches(&it.1))?;
+            let (format, entry) =
+                formats::decode(&bytes).ok().filter(|it| ledger.matches(&it.1))?;
             committed = committed.max(entry.basis);
             ledger.apply_in(format, entry);
         }

@@ -252,7 +252,10 @@ impl Simulation {
                 (Resource::LedgerBytes, self.exclusions.bytes()),
                 (Resource::DiskBytes, sum([source_bytes, page_bytes, record_bytes])),
             ]);
-            self.recent_batches.keys().chain(self.drafts.keys()).for_each(|id| usage.add(id_usage(id)));
+            self.recent_batches
+                .keys()
+                .chain(self.drafts.keys())
+                .for_each(|id| usage.add(id_usage(id)));
         }
         usage.input_bytes = usage.ledger_bytes;
         usage.add(self.retained_usage(self.until, definition.retention));

@@ -101,6 +101,7 @@ impl Forecast {
             busiest_ms: 2000,
             exceptions: blocks.map(|at| (at, everywhere())).collect(),
             block_digests: Vec::new(),
+            readings: vec![0; self.simulation().reading_bytes()].into(),
         }
     }
 
