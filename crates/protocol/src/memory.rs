@@ -65,7 +65,7 @@ pub enum MemoryUse {
 
 impl MemoryUse {
     /// Every use, with its name in the status and the metrics.
-    const NAMES: [(MemoryUse, &str); 14] = [
+    const NAMES: [(MemoryUse, &str); 16] = [
         (MemoryUse::States, "states"),
         (MemoryUse::Observations, "observations"),
         (MemoryUse::Totals, "totals"),
@@ -306,7 +306,6 @@ impl Reservation {
         self.bytes
     }
 
-<<<<<<< HEAD
     /// Counts `bytes` for as long as anything holds them: a cache, a write or a response.
     pub fn attach(mut self, bytes: Bytes) -> Bytes {
         struct Counted(Bytes, #[expect(dead_code, reason = "held for its drop")] Reservation);
@@ -317,8 +316,8 @@ impl Reservation {
         }
         self.resize(bytes.len() as u64);
         Bytes::from_owner(Counted(bytes, self))
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
+    }
+
     /// Sets the size if the growth fits both the pool and the use's share of it. A use's only
     /// reservation may always grow, so that no use can stop another for good.
     pub fn try_resize(&mut self, bytes: u64) -> bool {
@@ -331,7 +330,6 @@ impl Reservation {
             self.resize(bytes);
         }
         is_granted
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     }
 
     /// Sets the size, whether or not it fits.

@@ -9,8 +9,8 @@ use stratus_grid::{Block, Digest, Region};
 use stratus_planner::NodeId;
 
 use crate::ledger::{
-    Ack, Applied, ArchiveConfig, ArchiveStep, Booking, Call, CommitRecord, Confirmation, Contents,
-    Definition, DraftId, Fork, Probe, Resource, Restore, StopRule, Token,
+    Ack, Applied, ArchiveConfig, ArchiveStep, Booking, Call, Command, CommitRecord, Confirmation,
+    Contents, Definition, DraftId, Fork, Probe, Proposal, Resource, Restore, StopRule, Token,
 };
 use crate::{Error, Iteration, ParcelId, Reader, SimId, Status};
 
@@ -30,6 +30,10 @@ impl Requester {
     /// The cluster itself, or the holder of its folder's token. It has no quota and cannot be
     /// revoked, so it must never stand in for a client with a named token.
     pub const CLUSTER: Requester = Requester { call: None, token: None, user: None };
+
+    pub(crate) fn proposal(&self, command: Command) -> Proposal {
+        Proposal { call: self.call, command, token: self.token }
+    }
 }
 
 /// A client's request. When it has succeeded, the node's own ledger shows its effect.

@@ -14,13 +14,17 @@ use crate::peers::fetch_one;
 use crate::request::{ArchiveRequest, ClientResult};
 use crate::storage::SortedRows;
 use crate::transfer::{UploadId, fetch_assigned, read_file, upload};
-use crate::{Error, Iteration, Ledger, Name, ParcelId, Response, SimId};
+use crate::{Error, Iteration, Ledger, Name, ParcelId, Requester, Response, SimId};
 
-pub(super) async fn respond(cx: &Rc<Gateway>, request: ArchiveRequest) -> ClientResult {
+pub(super) async fn respond(
+    cx: &Rc<Gateway>,
+    requester: &Requester,
+    request: ArchiveRequest,
+) -> ClientResult {
     let bytes = match request {
-        ArchiveRequest::Log(step) => return submit(cx, Command::Archive(step)).await,
+        ArchiveRequest::Log(step) => return submit(cx, requester, Command::Archive(step)).await,
         ArchiveRequest::StoreParcel(sim, contents, bytes) => {
-            return store_parcel(cx, sim, contents, bytes).await;
+            return store_parcel(cx, requester, sim, contents, bytes).await;
         }
         ArchiveRequest::ReadModule(sim) => {
             let file = lookup_or_sync(cx, |it| Ok(it.simulation(sim)?.module_file)).await?;
@@ -67,6 +71,7 @@ async fn read_assignment(
 
 async fn store_parcel(
     cx: &Rc<Gateway>,
+    requester: &Requester,
     sim: SimId,
     contents: Contents,
     bytes: Bytes,
@@ -85,5 +90,5 @@ async fn store_parcel(
     let nodes = parcel_targets(&cx.ledger(), me, parcel, payload.len());
     let acked_by = upload(&cx.transfer, Name::Parcel(parcel), label, payload, nodes).await?;
     let step = RestoreStep::AddParcel(contents, parcel, acked_by);
-    submit(cx, Command::Archive(ArchiveStep::Restore(sim, Box::new(step)))).await
+    submit(cx, requester, Command::Archive(ArchiveStep::Restore(sim, Box::new(step)))).await
 }

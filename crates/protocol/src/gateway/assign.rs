@@ -13,10 +13,11 @@ use crate::lsm::{Checked, check_ids};
 use crate::message::RecordMeta;
 use crate::request::ClientResult;
 use crate::transfer::{UploadId, upload};
-use crate::{Error, Ledger, Name, Response};
+use crate::{Error, Ledger, Name, Requester, Response};
 
 pub(super) async fn store_piece(
     cx: &Rc<Gateway>,
+    requester: &Requester,
     to: DraftId,
     block: Block,
     cells: Bytes,
@@ -39,15 +40,23 @@ pub(super) async fn store_piece(
         let (parcel, label) = (upload_id.id, RecordMeta::default());
         let nodes = parcel_targets(&cx.ledger(), me, parcel, size);
         let acked_by = upload(&cx.transfer, Name::Parcel(parcel), label, cells, nodes).await?;
-        submit(cx, Command::AddPiece(to, NewPiece { block, digest, parcel, acked_by })).await?;
+        submit(cx, requester, Command::AddPiece(to, NewPiece { block, digest, parcel, acked_by }))
+            .await?;
     }
     Ok(Response::Digest(digest))
 }
 
-pub(super) async fn confirm(cx: &Rc<Gateway>, of: DraftId, sent: Confirmation) -> ClientResult {
+pub(super) async fn confirm(
+    cx: &Rc<Gateway>,
+    requester: &Requester,
+    of: DraftId,
+    sent: Confirmation,
+) -> ClientResult {
     sent.booking().check()?;
     let grid = lookup_or_sync(cx, |it| Ok(it.simulation(of.sim)?.definition.grid)).await?;
-    let Some(ack) = find_or_confirm(cx, &of, &sent).await? else { return Ok(Response::Done) };
+    let Some(ack) = find_or_confirm(cx, requester, &of, &sent).await? else {
+        return Ok(Response::Done);
+    };
     let (first, last) = (grid.region(*sent.blocks.start()), grid.region(*sent.blocks.end()));
     // The fingerprint is of all the pieces, so a client that has sent only a part cannot compare.
     let is_part = ack.is_assignment && (first.low, last.high) != ([0; 3], grid.shape());
@@ -58,6 +67,7 @@ pub(super) async fn confirm(cx: &Rc<Gateway>, of: DraftId, sent: Confirmation) -
 /// The acknowledgment that has this id, or `None` if other pieces have yet to be confirmed.
 async fn find_or_confirm(
     cx: &Rc<Gateway>,
+    requester: &Requester,
     of: &DraftId,
     sent: &Confirmation,
 ) -> Result<Option<Ack>, Error> {
@@ -65,10 +75,11 @@ async fn find_or_confirm(
         let Checked { acks, below } = check_ids(&cx.transfer, of.sim, from_ref(&of.id)).await?;
         if acks[0].is_some() {
             // Pieces can arrive at nodes that do not know of the assignment yet.
-            submit(cx, Command::DiscardDraft(of.sim, of.id.clone())).await?;
+            submit(cx, requester, Command::DiscardDraft(of.sim, of.id.clone())).await?;
             return Ok(acks[0]);
         }
-        let outcome = submit(cx, Command::ConfirmPieces(of.clone(), sent.clone(), below)).await;
+        let outcome =
+            submit(cx, requester, Command::ConfirmPieces(of.clone(), sent.clone(), below)).await;
         let ledger: &Ledger = &cx.ledger();
         let sim = ledger.simulation(of.sim)?;
         if let Some(&ack) = sim.recent_batches.get(&of.id) {

@@ -2,43 +2,32 @@
 
 use std::rc::Rc;
 
-use super::{Gateway, check_name, create, fork, lookup_or_sync, read, with_leader_timeout};
-use crate::ledger::{Call, CallerId, Command, Member, Proposal};
-use crate::peers::propose;
+use super::{Gateway, check_name, create, fork, lookup_or_sync, read, submit};
+use crate::ledger::{Call, CallerId, Command, Member};
 use crate::request::ClientResult;
 use crate::{Error, Ledger, Request, Requester};
-
-/// One attempt of a call, by the holder of a token.
-#[derive(Clone, Copy)]
-pub(super) struct Attempt {
-    call: Call,
-    pub token: Option<[u8; 32]>,
-}
 
 /// Handles a request for which [`Request::is_change`] is true.
 pub(super) async fn respond(
     cx: &Rc<Gateway>,
-    Requester { call, token, .. }: Requester,
+    requester: Requester,
     request: Request,
 ) -> ClientResult {
     let tagged = match request {
         Request::Tag { sim, iteration, .. } => Some((sim, iteration)),
         _ => None,
     };
-    let response =
-        match call {
-            Some(call) => decide(cx, Attempt { call, token }, request).await?,
-            // With no call there is no other attempt, so a refusal need not be logged. Logging it could
-            // fail too: the ledger may have forgotten the call's index during a long compilation.
-            None => attempt(cx, Attempt { call: new_call(cx), token }, request).await.map_err(
-                |error| match error {
-                    Error::StaleCall(_) => {
-                        Error::Unavailable("this node was behind; try again".into())
-                    }
-                    error => error,
-                },
-            )?,
-        };
+    let response = match requester.call {
+        Some(_) => decide(cx, &requester, request).await?,
+        // With no call there is no other attempt, so a refusal need not be logged. Logging it could
+        // fail too: the ledger may have forgotten the call's index during a long compilation.
+        None => attempt(cx, &Requester { call: Some(new_call(cx)), ..requester }, request)
+            .await
+            .map_err(|error| match error {
+                Error::StaleCall(_) => Error::Unavailable("this node was behind; try again".into()),
+                error => error,
+            })?,
+    };
     if let Some((sim, iteration)) = tagged {
         read::await_copies(cx, sim, iteration).await?;
     }
@@ -56,16 +45,16 @@ fn new_call(cx: &Gateway) -> Call {
 /// Returns the call's only outcome. This node can refuse a request without proposing it, so a
 /// refusal is logged too: otherwise another attempt could succeed after the client was told of a
 /// failure.
-async fn decide(cx: &Rc<Gateway>, call: Attempt, request: Request) -> ClientResult {
+async fn decide(cx: &Rc<Gateway>, call: &Requester, request: Request) -> ClientResult {
     match attempt(cx, call, request).await {
         Err(error) if !error.is_transient() => {
-            log_call(cx, call, Command::Refuse(error.shortened())).await
+            submit(cx, call, Command::Refuse(error.shortened())).await
         }
         outcome => outcome,
     }
 }
 
-async fn attempt(cx: &Rc<Gateway>, call: Attempt, request: Request) -> ClientResult {
+async fn attempt(cx: &Rc<Gateway>, call: &Requester, request: Request) -> ClientResult {
     let adds_data = |ledger: &Ledger| match &request {
         Request::Create { name, .. } => ledger.named(name).is_none(),
         other => matches!(other, Request::Fork(_) | Request::Tag { .. }),
@@ -95,6 +84,11 @@ async fn attempt(cx: &Rc<Gateway>, call: Attempt, request: Request) -> ClientRes
             check_name("tag", &tag)?;
             Command::Tag { sim, tag, iteration }
         }
+        Request::AddProbe { sim, probe } => {
+            check_name("probe's name", &probe.name)?;
+            Command::AddProbe(sim, Box::new(probe))
+        }
+        Request::DiscardDraft { sim, id } => Command::DiscardDraft(sim, id),
         Request::Untag { sim, tag } => Command::Untag { sim, tag },
         Request::Delete { sim } => Command::Delete(sim),
         Request::ClearFailure { sim } => Command::ClearFailure(sim),
@@ -105,14 +99,5 @@ async fn attempt(cx: &Rc<Gateway>, call: Attempt, request: Request) -> ClientRes
         Request::SetLimits { user, changes } => Command::SetLimits(user, changes),
         _ => unreachable!("the request changes nothing"),
     };
-    log_call(cx, call, command).await
-}
-
-pub(super) async fn log_call(
-    cx: &Rc<Gateway>,
-    Attempt { call, token }: Attempt,
-    command: Command,
-) -> ClientResult {
-    with_leader_timeout(cx, propose(&cx.peers, Proposal { call: Some(call), command, token }))
-        .await?
+    submit(cx, call, command).await
 }

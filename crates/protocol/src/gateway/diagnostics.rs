@@ -12,6 +12,7 @@ use futures_util::{StreamExt, stream};
 use stratus_grid::{Block, Cell, Cells, Origin, Region, RowFormat};
 use stratus_kernel::{Failure, Input, Observations, PhaseTimes};
 
+use super::read::Effort;
 use super::settings::{
     DIAGNOSED_TILES_AT_ONCE, MAX_CELLS_PER_DIAGNOSED_ROW, MAX_DIAGNOSED_TILE_BYTES,
     PROGRESS_TIMEOUT,
@@ -21,10 +22,13 @@ use crate::ledger::{Ack, Assignment, Definition};
 use crate::request::ClientResult;
 use crate::runtime::cancel_on;
 use crate::transfer::Overlay;
-use crate::{Error, Iteration, Ledger, MemoryUse, ParcelId, Priority, Response, SimId, recompute};
+use crate::{
+    Error, Iteration, Ledger, MemoryUse, ParcelId, Priority, Requester, Response, SimId, recompute,
+};
 
 /// All that the computation needs from the ledger, copied at one moment.
 struct Work {
+    requester: Requester,
     sim: SimId,
     iteration: Iteration,
     parcel: ParcelId,
@@ -40,6 +44,7 @@ type Tile = (Region, Observations);
 
 pub(super) async fn diagnose(
     cx: &Rc<Gateway>,
+    requester: &Requester,
     sim: SimId,
     ack: Ack,
     iteration: Iteration,
@@ -48,12 +53,18 @@ pub(super) async fn diagnose(
         let simulation = ledger.simulation(sim)?;
         let (_, parcel) = simulation.diagnosed(&ack, Some(iteration))?;
         Ok(Work {
+            requester: requester.clone(),
             sim,
             iteration,
             parcel,
             parcel_rows: ledger.parcels[&parcel].rows as usize,
             definition: simulation.definition.clone(),
-            priority: recompute::priority(ledger, &simulation.definition, sim),
+            priority: recompute::priority_for(
+                ledger,
+                simulation,
+                iteration - 1,
+                requester.user.is_some(),
+            ),
             statistics: simulation.statistics_before(iteration),
             assignments: simulation.assigned(iteration),
         })
@@ -82,17 +93,11 @@ impl Work {
             return Err(Error::TooLarge(message.into()));
         }
         let _admission = cx.admit(bytes, None)?;
-        let cohorts = [(ack.cohort(), vec![self.parcel])];
-        let fetch = recompute::fetch_rows(
-            &cx.recomputer,
-            (self.sim, format),
-            &cohorts,
-            &[Block::ROOT],
-            bytes,
-        );
-        let fetched = cx.rt.timeout(PROGRESS_TIMEOUT, fetch).await.flatten();
-        let (_, parcel) =
-            fetched.and_then(|mut it| it.pop_first()).ok_or_else(read::unreachable)?;
+        let (sim, parcel) = ((self.sim, &*self.definition), (ack.cohort(), self.parcel));
+        let fetch = recompute::fetch_parcel(&cx.recomputer, sim, parcel, self.priority);
+        let parcel = cx.rt.timeout(PROGRESS_TIMEOUT, fetch).await.ok_or_else(read::unreachable)?;
+        let no_room = || Error::Busy("no memory is free for this batch's rows; try again".into());
+        let parcel = parcel.ok_or_else(no_room)?;
         let max_cells = MAX_DIAGNOSED_TILE_BYTES / self.definition.cell_bytes();
         let tiles =
             cx.compute(self.priority, move || tiles(format, &parcel, ack.sequence, max_cells));
@@ -117,7 +122,11 @@ impl Work {
         let kernel = cx.recomputer.kernels.get(sim, definition).await.map_err(failed)?;
         let (grid, statistics) = (definition.grid, self.statistics.clone());
         let read = async |part| {
-            let bytes = read::read(cx, sim, iteration - 1, part, None, false).await?;
+            let reading =
+                read::read(cx, &self.requester, (sim, iteration - 1), part, None, Effort::Replay);
+            let Response::Cells(bytes) = reading.await? else {
+                unreachable!("a replay gives cells")
+            };
             Ok::<_, Error>(Cells::new(part, bytes))
         };
         let around = grid.surroundings(&region, definition.model.reach.halo());

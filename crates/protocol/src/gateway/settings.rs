@@ -41,12 +41,9 @@ pub const WAIT_FOR_FORWARDING: Duration = Duration::from_secs(5);
 pub const RECOMPUTATION_SLOWDOWN: u32 = 8;
 /// A node renews a lease at most this often, because each renewal is a command in the log.
 pub const LEASE_RENEWAL_PERIOD: Duration = Duration::from_secs(5);
-<<<<<<< HEAD
 /// A window that is computed in memory is not divided below this many cells. Smaller pieces would
 /// have cones of about the same size.
 pub const MIN_PIECE_CELLS: usize = 1024;
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
 
 // Used by `diagnostics.rs`.
 
@@ -57,4 +54,3 @@ pub const MAX_DIAGNOSED_TILE_BYTES: usize = 4 << 20;
 pub const MAX_CELLS_PER_DIAGNOSED_ROW: usize = 1 << 14;
 /// How many tiles are read and computed at once, which hides the latency of reading.
 pub const DIAGNOSED_TILES_AT_ONCE: usize = 4;
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)

@@ -26,18 +26,12 @@ pub const SPARE_BYTES: usize = 192 << 20;
 /// rebuilding a lost block would have to recompute its neighbours too.
 pub const SUPERSEDED_DISK_DIVISOR: u64 = 32;
 
-<<<<<<< HEAD
 // Used by `compaction.rs`.
 
 /// The time between two searches for chains to rewrite. A search visits every record.
 pub const CHAIN_REVIEW_PERIOD: Duration = Duration::from_secs(1);
 
-// Used by `group_flush.rs`.
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-// Used by `group_flush.rs`.
-=======
 // Used by `step_queue.rs`.
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
 /// The longest that a write waits to share a flush, so that the disk works while the steps do.
 pub const MAX_LINGER: Duration = Duration::from_millis(150);

@@ -4,11 +4,11 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 
-use crate::ledger::Holders;
+use crate::ledger::{Cohort, Holders};
 use crate::message::{Area, DataRequest, PeerResponse};
 use crate::peers::{Peers, call};
 use crate::storage::SLICE_BYTES;
-use crate::{Iteration, Ledger, Name, NodeId, ParcelId, SimId};
+use crate::{Ledger, Name, NodeId, ParcelId, SimId};
 
 /// Puts last the holders that lack the memory for a parcel, and so read it for each request.
 pub(crate) fn roomy_first(ledger: &Ledger, parcel: ParcelId, mut holders: Holders) -> Holders {
@@ -24,7 +24,7 @@ pub(crate) fn roomy_first(ledger: &Ledger, parcel: ParcelId, mut holders: Holder
 pub(crate) async fn request_rows(
     cx: &Rc<Peers>,
     source: NodeId,
-    cohort: (SimId, Iteration),
+    cohort: (SimId, Cohort),
     parcels: &[ParcelId],
     areas: &[Area],
 ) -> Option<Vec<Vec<Bytes>>> {
@@ -53,14 +53,14 @@ fn by_area(parts: &[Bytes], count: u32) -> Vec<Vec<Bytes>> {
 async fn request_areas(
     cx: &Rc<Peers>,
     source: NodeId,
-    (sim, first): (SimId, Iteration),
+    (sim, cohort): (SimId, Cohort),
     parcels: &[ParcelId],
     areas: &[Area],
 ) -> Option<Vec<Bytes>> {
     let mut rows = Vec::with_capacity(areas.len());
     while rows.len() < areas.len() {
         let rest = &areas[rows.len()..];
-        let want = DataRequest::Rows { sim, first, parcels: parcels.into(), areas: rest.into() };
+        let want = DataRequest::Rows { sim, cohort, parcels: parcels.into(), areas: rest.into() };
         let (PeerResponse::Rows(sizes), mut body) = call(cx, source, want, Bytes::new()).await?
         else {
             return None;

@@ -45,10 +45,14 @@ impl Evictor {
     pub fn review(&mut self, cx: &Worker, ledger: &Ledger) {
         let is_urgent = cx.pool.needs_eviction();
         if is_urgent || cx.rt.now() >= self.next_review {
-            self.next_review = cx.rt.now() + MIN_EVICTION_PERIOD;
+            // A review visits every simulation's rows. While memory is plentiful, its share of the
+            // processor does not grow with their number.
+            let is_plentiful = cx.pool.available_bytes() > cx.pool.capacity_bytes() / 2;
+            let periods = if is_plentiful { self.busy_at.len().max(1) as u32 } else { 1 };
+            self.next_review =
+                cx.rt.now() + (MIN_EVICTION_PERIOD * periods).min(MAX_EVICTION_PERIOD);
             self.evict(cx, ledger);
         }
-<<<<<<< HEAD
         if is_urgent || cx.pool.needs_eviction() {
             cx.store.shrink_cache();
             cx.cache_shrunk.notify();
@@ -57,16 +61,7 @@ impl Evictor {
 
     fn evict(&mut self, cx: &Worker, ledger: &Ledger) {
         let now = cx.rt.now();
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        self.next_review = now + MIN_EVICTION_PERIOD;
-=======
-        // A review visits every simulation's rows. While memory is plentiful, its share of the
-        // processor does not grow with their number.
-        let is_plentiful = cx.pool.available_bytes() > cx.pool.capacity_bytes() / 2;
-        let periods = if is_plentiful { self.busy_at.len().max(1) as u32 } else { 1 };
-        self.next_review = now + (MIN_EVICTION_PERIOD * periods).min(MAX_EVICTION_PERIOD);
         self.ledger.resize(ledger.memory_bytes());
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         let mut held = cx.observations.held(ledger);
         for (sim, bytes) in cx.kernels.workspace_bytes() {
             held.entry(sim).or_default().workspace_bytes = bytes;
