@@ -23,7 +23,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "No cycle of {{ $labels.simulation }} has been started lately."
-          action: "Read the log of `stratus cycle`."
+          action: "Read the log of the program that runs the forecast."
 
       - alert: StratusForecastFailed
         expr: max by (simulation) (stratus_simulation_failed and stratus_simulation_priority > 0) > 0
@@ -31,6 +31,14 @@ groups:
         annotations:
           summary: "The model of {{ $labels.simulation }} has failed."
           action: "`stratus status` names the batch. Fork the simulation without it."
+
+      - alert: StratusForecastUnwatched
+        expr: max(stratus_simulation_unreadable) > 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "Prometheus's token may not read a forecast, so no rule above covers it."
+          action: "Add the token's user to the forecast's readers."
 
       - alert: StratusNoLeader
         # A node that does not respond counts as one with no leader.
@@ -64,14 +72,6 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of the disk space is reserved."
           action: "Shorten a retention, delete a tag or a simulation, or add a machine."
-
-      - alert: StratusArchiveLagging
-        expr: max(stratus_archive_lag_seconds) > 30
-        for: 10m
-        labels: { severity: critical }
-        annotations:
-          summary: "Work has waited {{ $value | humanizeDuration }} for the archive, and nothing expires meanwhile."
-          action: "`stratus archive status` says why. Mend the archive before the disks are full."
 
       - alert: StratusCertificateExpiring
         expr: stratus_certificate_expiry_seconds - time() < 14 * 86400

@@ -18,7 +18,7 @@ use crate::Result;
 use crate::store::{Store, encode_json};
 
 /// Raise this with any change to these documents, or to the layout of chunks or tables.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const MARKER_FILE: &str = "stratus-archive.json";
 
 /// Marks a location as an archive.

@@ -1,6 +1,6 @@
 //! Copies simulations and users to a shared folder or an S3 bucket, and restores them.
 //!
-//! `docs/archive.md` describes the files. The ledger says what is to be written or restored, and
+//! The module `format` describes the files. The ledger says what is to be written or restored, and
 //! `service` does this node's share of that with ordinary requests. A node keeps no state of its
 //! own, so any node can take over from another, and two nodes may do the same task.
 

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use stratus_node::Handle;
 use stratus_protocol::ledger::{ArchiveStep, CommitRecord, RestoreStep, Simulation};
 use stratus_protocol::{
-    ArchiveRequest, Error, Iteration, Ledger, MemoryUse, Page, Request, Reservation, Response,
-    SimId,
+    ArchiveRequest, Error, Iteration, Ledger, MemoryUse, Page, Request, Requester, Reservation,
+    Response, SimId,
 };
 use tokio::time::{sleep, timeout};
 
@@ -26,11 +26,16 @@ const FORECAST_POLL_PERIOD: Duration = Duration::from_millis(200);
 pub(crate) struct Node(pub Handle);
 
 impl Node {
-    /// Makes a request, and repeats it while the node is busy.
+    /// Makes a request for work that the ledger has ordered.
     pub async fn ask(&self, request: Request) -> Result<Response> {
+        self.ask_for(&Requester::CLUSTER, request).await
+    }
+
+    /// Makes a request in a client's name, and repeats it while the node is busy.
+    pub async fn ask_for(&self, requester: &Requester, request: Request) -> Result<Response> {
         let attempts = async {
             loop {
-                match self.0.request(request.clone()).await {
+                match self.0.call(requester.clone(), request.clone()).await {
                     Err(Error::Busy(_)) => sleep(BUSY_PAUSE).await,
                     outcome => return outcome,
                 }

@@ -3,7 +3,7 @@
 use stratus_protocol::ledger::{
     ArchiveConfig, ArchiveMode, Definition, Probe, Restore, Restored, Watermark,
 };
-use stratus_protocol::{Error, Iteration, Request, Response, SimId};
+use stratus_protocol::{Error, Iteration, Request, Requester, Response, SimId};
 
 use crate::format::{Catalog, DEFINITION_FILE, Folder, Manifest, ProbeFile};
 use crate::{Archiver, Result};
@@ -35,23 +35,30 @@ impl Archiver {
     /// `state_every` and the names of its simulations.
     pub async fn begin_restore(
         &self,
+        requester: &Requester,
         location: String,
         catalog: Catalog,
         mode: ArchiveMode,
     ) -> Result<(Iteration, Vec<String>)> {
         let (state_every, names) = (catalog.state_every, catalog.simulations.into_keys().collect());
-        let present = self.node.look(|ledger| Ok(ledger.archive.writable().cloned())).await?;
+        let present = self.node.look(|ledger| Ok(ledger.archive.config.clone())).await?;
+        let present = present.filter(|present| present.location == location).map(|it| it.mode);
         // A cluster that already writes this archive has nothing to learn from it.
-        if present.is_none_or(|present| present.location != location) {
+        if present != Some(ArchiveMode::Writing) {
             let config = ArchiveConfig { location, state_every, mode };
-            self.node.ask(Request::SetArchive(Some(config))).await?;
+            self.node.ask_for(requester, Request::SetArchive(Some(config))).await?;
+        }
+        // A repeated restore must not bring back the tokens that have been revoked since.
+        if present.is_none() {
+            // A call is one command, and the first has used it.
+            let requester = &Requester { call: None, ..requester.clone() };
             for (user, limits) in catalog.limits {
                 let changes =
                     limits.into_iter().map(|(resource, to)| (resource, Some(to))).collect();
-                self.node.ask(Request::SetLimits { user, changes }).await?;
+                self.node.ask_for(requester, Request::SetLimits { user, changes }).await?;
             }
             for (name, token) in catalog.tokens {
-                self.node.ask(Request::Grant { name, token }).await?;
+                self.node.ask_for(requester, Request::Grant { name, token }).await?;
             }
         }
         Ok((state_every, names))
@@ -59,7 +66,7 @@ impl Archiver {
 
     /// Creates a simulation of the catalog, unless that has been done. Returns `None` if none of
     /// its states had reached the archive.
-    pub async fn restore(&self, name: String) -> Result<Option<SimId>> {
+    pub async fn restore(&self, requester: &Requester, name: String) -> Result<Option<SimId>> {
         let store = self.open(&self.location().await?).await?;
         let missing = || Error::NotFound(format!("the archive has no simulation {name:?}"));
         let (mut catalog, epoch) = store.newest_catalog().await?;
@@ -92,7 +99,7 @@ impl Archiver {
         folder.add_history(&mut restore).await?;
         let (retention, readers) = (head.retention, head.readers);
         let definition = Definition { retention, readers, ..folder.definition().await? };
-        self.create(name, definition, restore).await.map(Some)
+        self.create(requester, name, definition, restore).await.map(Some)
     }
 
     async fn find_restored(&self, name: &str, folder: &Folder) -> Result<Option<SimId>> {
@@ -112,6 +119,7 @@ impl Archiver {
     /// Creates `user`'s temporary copy of an expired commit, under its [`copy_name`].
     pub async fn recall(
         &self,
+        requester: &Requester,
         (sim, iteration): (SimId, Iteration),
         purpose: Purpose,
         user: &str,
@@ -136,7 +144,7 @@ impl Archiver {
             readers: Vec::new(),
             ..folder.definition().await?
         };
-        self.create(copy_name(sim, iteration, purpose, user), definition, restore).await
+        self.create(requester, copy_name(sim, iteration, purpose, user), definition, restore).await
     }
 
     pub(crate) async fn location(&self) -> Result<String> {
@@ -147,12 +155,13 @@ impl Archiver {
 
     async fn create(
         &self,
+        requester: &Requester,
         name: String,
         definition: Definition,
         restore: Restore,
     ) -> Result<SimId> {
         let request = Request::Restore { name, definition, restore: Box::new(restore) };
-        let Response::Simulation(id) = self.node.ask(request).await? else {
+        let Response::Simulation(id) = self.node.ask_for(requester, request).await? else {
             unreachable!("a restore gives a simulation")
         };
         Ok(id)

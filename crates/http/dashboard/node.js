@@ -3,9 +3,6 @@
 const TOKEN = "stratus-login";
 const REQUEST_TIMEOUT_MS = 20_000;
 
-// The page of 0.2.0 kept the pasted token itself, which must not go to a stopped node's port.
-sessionStorage.removeItem("stratus-token");
-
 export class Refusal extends Error {
   constructor({ kind, message }) {
     super(message);

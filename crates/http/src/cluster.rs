@@ -70,25 +70,20 @@ impl Cluster {
         Kind::Unavailable.with_message(why)
     }
 
-    /// Makes a request that writes nothing in a client's name.
-    pub async fn ask(&self, request: Request) -> Result<Response> {
-        debug_assert!(!request.is_change(), "a change must carry its client's call");
-        self.call(Requester::default(), request).await
-    }
-
-    /// Makes a request that writes nothing once the token of `caller` has been revoked.
-    pub async fn ask_for(&self, caller: &Caller, request: Request) -> Result<Response> {
-        self.call(caller.requester(), request).await
-    }
-
     /// Makes a change, as an attempt of the call that `caller` named.
     pub async fn change(&self, caller: &Caller, request: Request) -> Result<Response> {
-        self.check_not_alone()?;
-        caller.submission.mark()?;
+        self.submit(caller)?;
         self.ask_for(caller, request).await
     }
 
-    async fn call(&self, requester: Requester, request: Request) -> Result<Response> {
+    /// Records that the change of `caller` may take effect from now on, and returns its author.
+    pub fn submit(&self, caller: &Caller) -> Result<Requester> {
+        self.check_not_alone()?;
+        caller.submission.mark().map(|()| caller.requester())
+    }
+
+    /// Makes a request, which writes nothing once the token of `caller` has been revoked.
+    pub async fn ask_for(&self, caller: &Caller, request: Request) -> Result<Response> {
         let time_limit = match request {
             Request::Load { .. } | Request::Observe { .. } => DATA_TIMEOUT,
             Request::Read { .. } | Request::TryRead { .. } | Request::Replay { .. } => DATA_TIMEOUT,
@@ -99,7 +94,7 @@ impl Cluster {
             Request::Create { .. } | Request::Fork(_) => COMPILE_TIMEOUT,
             _ => LEDGER_TIMEOUT,
         };
-        Ok(timeout(time_limit, self.node.call(requester, request))
+        Ok(timeout(time_limit, self.node.call(caller.requester(), request))
             .await
             .map_err(|_| no_answer())??)
     }
@@ -144,7 +139,7 @@ impl Cluster {
             if !is_fresh() {
                 let started = Instant::now();
                 let request = if is_background { Request::BackgroundSync } else { Request::Sync };
-                self.node.request(request).await?;
+                self.node.call(Requester::CLUSTER, request).await?;
                 let mut fresh_at = fresh_at();
                 *fresh_at = fresh_at.max(Some(started));
             }

@@ -26,6 +26,7 @@ pub(crate) enum Kind {
     Expired = 410,
     StaleCall = 412,
     TooLarge = 413,
+    BadRange = 416,
     Failed = 422,
     Busy = 429,
     Unavailable = 503,

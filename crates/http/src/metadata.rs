@@ -158,16 +158,12 @@ impl Metadata {
         let variables = state.variables();
         let is_field = |name: &String| variables.iter().any(|variable| variable.name == name);
         for name in variables.iter().filter_map(|it| member_dimension(&variables, it)) {
-            if is_field(&name) || distinct.contains(&name) || self.coordinates.contains_key(&name) {
+            if self.is_taken(&name, state) {
                 return Err(format!("'{name}' is needed for the dimension of a vector field"));
             }
         }
-        for name in
-            ["iteration"].into_iter().chain(self.time.as_ref().map(|_| "time")).map(String::from)
-        {
-            if is_field(&name) || distinct.contains(&name) || self.coordinates.contains_key(&name) {
-                return Err(format!("'{name}' is needed for a coordinate of every commit"));
-            }
+        if self.time.is_some() && self.is_taken("time", state) {
+            return Err("'time' is needed for a coordinate of every commit".into());
         }
         if let Some(name) = self.fields.keys().find(|name| !is_field(name)) {
             return Err(format!("'{name}' has attributes, but is not a field of the state"));
@@ -186,8 +182,16 @@ impl Metadata {
         Ok(self)
     }
 
-    /// Adds the coordinates of one commit: its iteration, and its time if that fits in 64 bits.
-    pub fn at(mut self, iteration: u64) -> Metadata {
+    /// Whether a field, a dimension or a coordinate has this name.
+    fn is_taken(&self, name: &str, state: &Schema) -> bool {
+        state.variables().iter().any(|variable| variable.name == name)
+            || self.dimensions.iter().any(|dimension| dimension == name)
+            || self.coordinates.contains_key(name)
+    }
+
+    /// Adds the coordinates of one commit: its iteration unless the owner uses that name, and its
+    /// time if that fits in 64 bits.
+    pub fn at(mut self, iteration: u64, state: &Schema) -> Metadata {
         let scalar = |value: Number, attributes: &[(&str, &str)]| Coordinate {
             dimensions: Vec::new(),
             values: vec![value],
@@ -206,7 +210,9 @@ impl Metadata {
             })
         });
         self.coordinates.extend(time.map(|time| ("time".into(), time)));
-        self.coordinates.insert("iteration".into(), scalar(iteration.into(), &[]));
+        if !self.is_taken("iteration", state) {
+            self.coordinates.insert("iteration".into(), scalar(iteration.into(), &[]));
+        }
         self
     }
 

@@ -40,6 +40,11 @@ impl PathSimulation {
         serde_json::from_str(&self.definition.attributes).expect("it was read before it was logged")
     }
 
+    /// The metadata of one commit.
+    pub fn metadata_at(&self, iteration: u64) -> Metadata {
+        self.metadata().at(iteration, &self.definition.model.state)
+    }
+
     /// The entries of `all` for the axes that the user declared.
     pub fn seen<T: Clone>(&self, all: [T; 3]) -> Vec<T> {
         all[3 - self.definition.dimensions..].to_vec()

@@ -16,6 +16,9 @@ use crate::path_simulation::on_three_axes;
 const MAX_CHUNK_VALUES: u64 = 1 << 17;
 /// A chunk spans all levels if there are at most this many, because users often read whole columns.
 const MAX_CHUNK_LEVELS: u32 = 128;
+/// Readers take the fill value for a missing one. This one fits 32 bits and is no usual value or
+/// marker. Exports have the same.
+const INTEGER_FILL: i32 = -2_147_461_723;
 
 /// The Zarr arrays of one simulation. They depend only on its definition, not on its blocks.
 pub(crate) struct Store<'a> {
@@ -175,7 +178,7 @@ pub(crate) fn describe(
 ) -> ZarrDescription {
     let metadata: Metadata =
         serde_json::from_str(&definition.attributes).expect("it was read before it was logged");
-    let metadata = metadata.at(commit);
+    let metadata = metadata.at(commit, &definition.model.state);
     let coordinates = metadata.coordinates.iter().filter_map(|(name, coordinate)| {
         Some((format!("{name}/c{}", "/0".repeat(coordinate.dimensions.len())), coordinate.bytes()?))
     });
@@ -195,8 +198,8 @@ fn array(
     let (data_type, fill_value) = match dtype {
         Dtype::F4 => ("float32", json!("NaN")),
         Dtype::F8 => ("float64", json!("NaN")),
-        Dtype::I4 => ("int32", json!(0)),
-        Dtype::I8 => ("int64", json!(0)),
+        Dtype::I4 => ("int32", json!(INTEGER_FILL)),
+        Dtype::I8 => ("int64", json!(INTEGER_FILL)),
     };
     json!({
         "zarr_format": 3,

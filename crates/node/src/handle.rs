@@ -58,11 +58,7 @@ impl Handle {
     }
 
     /// Makes a request. Dropping the future abandons it, though it may still take effect.
-    pub async fn request(&self, request: Request) -> Result<Response, Error> {
-        self.call(Requester::default(), request).await
-    }
-
-    /// As [`Handle::request`]. A change is applied once for all the attempts that name one call.
+    /// A change is applied once for all the attempts that name one call.
     pub async fn call(&self, requester: Requester, request: Request) -> Result<Response, Error> {
         let _room = self.0.room.clone().try_acquire_owned().map_err(|_| {
             Error::Busy("this node has too many open requests: try again, or try another".into())

@@ -21,7 +21,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use stratus_consensus::{Consensus, Folder, Status};
 use stratus_protocol::ledger::{EpochId, Remains, Salvage};
-use stratus_protocol::{DiskId, Error, Index, Log, Request};
+use stratus_protocol::{DiskId, Error, Index, Log, Request, Requester};
 use tokio::sync::Notify;
 
 use crate::cluster_identity::{ClusterIdentity, file_named, ids_named};
@@ -160,7 +160,8 @@ impl Handle {
     }
 
     async fn has_leader(&self) -> bool {
-        let sync = tokio::time::timeout(LEADER_TIMEOUT, self.request(Request::Sync));
+        let sync =
+            tokio::time::timeout(LEADER_TIMEOUT, self.call(Requester::CLUSTER, Request::Sync));
         !self.is_superseded() && matches!(sync.await, Ok(Ok(_)))
     }
 

@@ -9,7 +9,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use stratus_node::{Config, Handle, StartError, View};
-use stratus_protocol::{Request, SimId};
+use stratus_protocol::{Request, Requester, SimId};
 use stratus_rpc::Authority;
 use tokio::sync::oneshot;
 
@@ -116,7 +116,7 @@ async fn the_log_goes_on_when_the_leader_crashes_and_it_finds_its_way_back() {
     let mut nodes = cluster(dir.path(), 3).await;
     let id = nodes[0].until(|view| view.id).await;
     let config = nodes.remove(0).crash().await;
-    nodes[0].handle.request(Request::Sync).await.unwrap();
+    nodes[0].handle.call(Requester::CLUSTER, Request::Sync).await.unwrap();
     assert_eq!(Node::restart(config).await.until(|view| view.id).await, id);
 }
 
@@ -136,7 +136,8 @@ async fn a_leader_whose_main_thread_hangs_is_replaced() {
     let handle = leader.handle.clone();
     tokio::spawn(async move { handle.inspect(move |_| (hangs.send(()), released.recv())).await });
     is_hanging.await.unwrap();
-    let synced = async { while other.handle.request(Request::Sync).await.is_err() {} };
+    let synced =
+        async { while other.handle.call(Requester::CLUSTER, Request::Sync).await.is_err() {} };
     let limit = Duration::from_secs(90);
     tokio::time::timeout(limit, synced).await.expect("no other voter took over");
 }
@@ -149,7 +150,7 @@ async fn a_node_that_never_voted_finds_the_cluster_again_by_itself() {
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
     let node = Node::restart(nodes.remove(3).crash().await).await;
-    node.handle.request(Request::Sync).await.unwrap();
+    node.handle.call(Requester::CLUSTER, Request::Sync).await.unwrap();
 }
 
 #[tokio::test]
@@ -159,8 +160,10 @@ async fn a_drained_leader_hands_over_and_stops() {
     let leader = nodes.remove(0);
     leader.handle.drain();
     assert_eq!(leader.thread.join().unwrap(), Some(Ok(())));
-    assert!(leader.handle.request(Request::Cancel { sim: SimId(1) }).await.is_err());
-    nodes[0].handle.request(Request::Sync).await.unwrap();
+    assert!(
+        leader.handle.call(Requester::CLUSTER, Request::Cancel { sim: SimId(1) }).await.is_err()
+    );
+    nodes[0].handle.call(Requester::CLUSTER, Request::Sync).await.unwrap();
 }
 
 #[tokio::test]

@@ -139,7 +139,9 @@ pub(super) async fn begin_restore(
     let read: Result<_> = server.archiver.read_catalog(&location).await.map_err(Into::into);
     let catalog = read.map_err(|error| error.recast(Kind::Unavailable, Kind::Invalid))?;
     let mode = if read_only { ArchiveMode::ReadOnly } else { ArchiveMode::Restoring };
-    let (state_every, names) = server.archiver.begin_restore(location, catalog, mode).await?;
+    let requester = server.cluster.submit(&caller)?;
+    let (state_every, names) =
+        server.archiver.begin_restore(&requester, location, catalog, mode).await?;
     brief(json!({"state_every": state_every, "simulations": names}))
 }
 
@@ -149,7 +151,8 @@ pub(super) async fn restore(
     Path(name): Path<String>,
 ) -> HttpResult {
     server.cluster.sync(caller.arrived).await?;
-    brief(json!({"id": server.archiver.restore(name).await?}))
+    let requester = server.cluster.submit(&caller)?;
+    brief(json!({"id": server.archiver.restore(&requester, name).await?}))
 }
 
 /// Restores an expired commit as a temporary simulation. The caller repeats the request until the
@@ -162,6 +165,8 @@ pub(super) async fn recall(
     Query(Recalling { purpose }): Query<Recalling>,
 ) -> HttpResult {
     server.cluster.sync(caller.arrived).await?;
+    // A recall is a read, and may take several commands, so it is no call.
+    let caller = Caller { call: None, ..caller };
     let iteration = commits::resolve(&server, &caller, sim.id, which).await?;
     let iteration =
         iteration.ok_or(Kind::Invalid.with_message("the newest commit has not expired"))?;
@@ -172,7 +177,10 @@ pub(super) async fn recall(
             None => {
                 yield_to_forecast(&server, &caller, 0, CREATION_BYTES).await?;
                 delete_old_copies(&server, &caller).await?;
-                server.archiver.recall((sim.id, iteration), purpose, caller.user()).await?
+                server
+                    .archiver
+                    .recall(&caller.requester(), (sim.id, iteration), purpose, caller.user())
+                    .await?
             }
         };
     loop {
@@ -185,7 +193,7 @@ pub(super) async fn recall(
         let (is_ready, failure) = server.cluster.look(progress).await?;
         if let Some(failure) = failure {
             // The next recall starts again, in case the archive has been mended.
-            server.cluster.node.request(Request::Delete { sim: id }).await?;
+            server.cluster.ask_for(&caller, Request::Delete { sim: id }).await?;
             return Err(Kind::Invalid.with_message(failure.message));
         }
         if is_ready || caller.arrived.elapsed() > RECALL_TIMEOUT {
@@ -205,7 +213,7 @@ async fn delete_old_copies(server: &Shared, caller: &Caller) -> Result<()> {
         Ok(Vec::from_iter(unused.map(|sim| sim.id)))
     });
     for sim in unused.await? {
-        server.cluster.node.request(Request::Delete { sim }).await?;
+        server.cluster.ask_for(&caller, Request::Delete { sim }).await?;
     }
     Ok(())
 }

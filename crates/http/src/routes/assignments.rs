@@ -30,6 +30,9 @@ const MAX_PIECE_BYTES: usize = 64 << 20;
 pub(super) struct Selection {
     /// The names of the fields, in the model's order, with commas between them.
     fields: String,
+    /// The client's hash of all the cells, in hexadecimal. Clients that share the pieces give the
+    /// same one.
+    source: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -75,7 +78,11 @@ impl Layout {
         let bytes = grid.whole().volume() * schema.bytes();
         let piece_bytes = (2 * bytes / MAX_PIECES).clamp(MIN_PIECE_BYTES, MAX_PIECE_BYTES);
         let pieces = grid.tiles(piece_bytes / schema.bytes());
-        Ok(Layout { draft: DraftId { sim: sim.id, id, fields: Fields(spans) }, schema, pieces })
+        let source = selection.source.as_deref().map_or(Ok(0), |it| u64::from_str_radix(it, 16));
+        let source =
+            source.map_err(|_| Kind::Invalid.with_message("'source' is 16 hexadecimal digits"))?;
+        let draft = DraftId { sim: sim.id, id, fields: Fields(spans), source };
+        Ok(Layout { draft, schema, pieces })
     }
 
     fn piece(&self, index: usize) -> Result<Block> {
@@ -137,6 +144,10 @@ pub(super) async fn confirm(
         return Err(Kind::Invalid.with_message("'digests' must list what each piece returned"));
     };
     let blocks = layout.piece(first_piece)?..=layout.piece(first_piece + digests.len() - 1)?;
+    if digests.len() < layout.pieces.len() && selection.source.is_none() {
+        let message = "only some pieces are confirmed, so give 'source', a hash of all the cells";
+        return Err(Kind::Invalid.with_message(message));
+    }
     let sent = Confirmation { blocks, digest, at };
     match server.cluster.change(&caller, Request::ConfirmPieces { of: layout.draft, sent }).await? {
         Response::Ack(ack) => brief(json!(Acknowledgment::of(id, ack))),

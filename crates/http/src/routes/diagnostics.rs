@@ -19,7 +19,6 @@ use crate::Shared;
 use crate::caller::Caller;
 use crate::extract::{Path, Query};
 use crate::offload::offload;
-use crate::pacing::yield_to_forecast;
 use crate::path_simulation::Readable;
 
 #[derive(Deserialize)]
@@ -36,22 +35,25 @@ pub(super) async fn table(
     Query(Selection { iteration }): Query<Selection>,
 ) -> HttpResult {
     inputs::check_batch_id(&id)?;
-    let (sim, definition) = (found.id, found.definition);
-    let Response::Ack(batch) = server.cluster.ask(Request::FindBatch { sim, id }).await? else {
+    server.cluster.sync(caller.arrived).await?;
+    let (sim, definition) = (found.id, found.definition.clone());
+    let request = Request::FindBatch { sim, id };
+    let Response::Ack(batch) = server.cluster.ask_for(&caller, request).await? else {
         unreachable!("a batch was asked for")
     };
     let chosen =
         server.cluster.look(move |it| Ok(it.simulation(sim)?.diagnosed(&batch, iteration)?));
     let (iteration, _) = chosen.await?;
     let bytes = (batch.rows + batch.dropped) as usize * definition.model.diagnosis_bytes();
-    yield_to_forecast(&server, &caller, definition.priority, bytes).await?;
-    commits::prepare_read(&server, &caller, sim, iteration - 1, false).await?;
-    let share = server.answers.reserve(&caller, bytes).await?;
+    let share = commits::admit_read(&server, &caller, &found, iteration - 1, bytes).await?;
     let request = Request::Diagnose { sim, batch, iteration };
     let records = commits::ask_for_cells(&server, &caller, &request).await?;
-    let encode =
-        move || Ok(encode(&definition.model.diagnostics, &records).expect("the columns match"));
-    let body = share.attach(offload(encode).await?.into());
+    // The task has the permit, because it goes on if the client hangs up.
+    let body = offload(move || {
+        let table = encode(&definition.model.diagnostics, &records).expect("the columns match");
+        Ok(share.attach(table.into()))
+    })
+    .await?;
     Ok(([(CONTENT_TYPE, "application/vnd.apache.arrow.stream")], body).into_response())
 }
 

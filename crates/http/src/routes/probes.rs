@@ -2,19 +2,21 @@
 
 use axum::Extension;
 use axum::extract::State;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use stratus_protocol::ledger::{Probe, Recorder};
 use stratus_protocol::{Iteration, Request, Response};
 
 use super::assignments::named_fields;
 use super::commits::binary;
+use super::history::PAGE_BYTES;
 use super::{HttpResult, changed};
 use crate::Shared;
 use crate::caller::Caller;
 use crate::error::Kind;
 use crate::extract::{LargeJsonBody, Path, Query, check_length, check_name};
-use crate::offload::{counted, render};
+use crate::offload::{OneAtATime, Turn, offload};
+use crate::pacing::{charge_during_forecast, yield_to_forecast};
 use crate::path_simulation::{Owned, PathSimulation, Readable, on_three_axes};
 
 /// Every node keeps every probe in memory.
@@ -36,6 +38,12 @@ pub(super) struct Selection {
     #[serde(default)]
     from_iteration: Iteration,
     commits: Option<u64>,
+}
+
+#[derive(Serialize)]
+struct Listing<Probes> {
+    probes: Probes,
+    committed: Option<Iteration>,
 }
 
 pub(super) async fn add(
@@ -64,16 +72,13 @@ pub(super) async fn list(
     Readable(sim): Readable,
 ) -> HttpResult {
     server.cluster.sync(caller.arrived).await?;
-    let id = sim.id;
+    let (id, turn) = (sim.id, Turn::take(&server, &caller).await?);
     let found = server.cluster.look(move |ledger| {
         Ok(ledger.simulation(id).map(|sim| (sim.recorders.clone(), sim.committed))?)
     });
     let (recorders, committed) = found.await?;
-    render(&server, &caller, move || {
-        let probes = Vec::from_iter(recorders.iter().map(|it| describe(&sim, it)));
-        json!({"probes": probes, "committed": committed})
-    })
-    .await
+    let probes = OneAtATime(recorders, move |recorder: &Recorder| describe(&sim, recorder));
+    turn.render(move || Ok(Listing { probes, committed })).await
 }
 
 fn describe(sim: &PathSimulation, Recorder { probe, first, .. }: &Recorder) -> Value {
@@ -97,11 +102,17 @@ pub(super) async fn readings(
 ) -> HttpResult {
     check_name(&probe)?;
     server.cluster.sync(caller.arrived).await?;
+    let priority = sim.definition.priority;
+    // A page's size is not known yet, so the caller's next read waits for it.
+    yield_to_forecast(&server, &caller, priority, 0).await?;
+    let share = server.answers.reserve(&caller, PAGE_BYTES).await?;
     let request =
         Request::Readings { sim: sim.id, probe, from, limit: commits.unwrap_or(u64::MAX) };
-    let Response::Readings(page) = server.cluster.ask(request).await? else {
+    let Response::Readings(page) = server.cluster.ask_for(&caller, request).await? else {
         unreachable!("a page of readings was asked for")
     };
     let rows = Vec::from_iter(page.items.into_iter().map(|(_, readings)| readings));
-    counted(&server, &caller, rows.concat().into()).await.map(binary)
+    let body = offload(move || Ok(share.attach(rows.concat().into()))).await?;
+    charge_during_forecast(&server, &caller, priority, body.len()).await?;
+    Ok(binary(body))
 }

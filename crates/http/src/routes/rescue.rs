@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::num::NonZeroU64;
 
+use axum::Extension;
 use axum::extract::State;
 use serde::Deserialize;
 use serde_json::json;
@@ -11,6 +12,8 @@ use stratus_protocol::DiskId;
 
 use super::{HttpResult, brief};
 use crate::Shared;
+use crate::access::check_again;
+use crate::caller::Caller;
 use crate::extract::JsonBody;
 
 #[derive(Deserialize)]
@@ -34,15 +37,21 @@ pub(super) async fn survey(State(server): State<Shared>) -> HttpResult {
 
 pub(super) async fn found(
     State(server): State<Shared>,
+    Extension(caller): Extension<Caller>,
     JsonBody(Founding { code, survivors }): JsonBody<Founding>,
 ) -> HttpResult {
+    check_again(&server, &caller).await?;
+    caller.submission.mark()?;
     brief(json!(server.cluster.node.found_rescue(code, survivors).await?))
 }
 
 pub(super) async fn join(
     State(server): State<Shared>,
+    Extension(caller): Extension<Caller>,
     JsonBody(Joining { code, cluster, seed }): JsonBody<Joining>,
 ) -> HttpResult {
+    check_again(&server, &caller).await?;
+    caller.submission.mark()?;
     server.cluster.node.join_rescue(&code, cluster, seed).await?;
     brief(json!({}))
 }

@@ -68,7 +68,12 @@ impl JobMemory {
     }
 
     pub(super) fn workspace(self: &Arc<Self>, owner: (i64, Account), of: MemoryUse) -> Workspace {
-        Workspace { memory: self.clone(), owner, reservation: self.pool.reservation(of), is_exempt: true }
+        Workspace {
+            memory: self.clone(),
+            owner,
+            reservation: self.pool.reservation(of),
+            is_exempt: true,
+        }
     }
 
     /// Gives the caches time to free the memory that a step has just reserved. The node's thread
@@ -259,9 +264,9 @@ mod tests {
     fn the_paused_small_steps_of_one_user_stay_within_the_pool_and_delay_no_other_user() {
         let pool = MemoryPool::new(4000);
         let memory = JobMemory::new(pool.clone(), 1);
-        let mut sweep = Vec::from_iter((0..200).map(|sim| {
-            memory.workspace(key(step(0, 1, sim)), MemoryUse::Steps)
-        }));
+        let mut sweep = Vec::from_iter(
+            (0..200).map(|sim| memory.workspace(key(step(0, 1, sim)), MemoryUse::Steps)),
+        );
         sweep.retain_mut(|step| step.grow_to(90).is_ok());
         assert!(pool.total_bytes() <= pool.capacity_bytes());
         start(&memory, 0, 2).grow_to(90).unwrap();
