@@ -79,6 +79,14 @@ class ClusterFolder:
         return [node["url"] for node in self.read()["nodes"]]
 
 
+def local_path(where: StrPath) -> Path:
+    """The path that xarray opens for this name, which may begin with `~` or `file://`."""
+    path = Path(os.fspath(where).removeprefix("file://"))
+    with contextlib.suppress(RuntimeError):  # There is no such user.
+        return path.expanduser()
+    return path
+
+
 def write_json(path: Path, record: dict[str, Any]) -> None:
     """Replaces a file atomically and durably."""
     draft = path.with_suffix(f".{secrets.token_hex(4)}.new")

@@ -1,19 +1,14 @@
 """Each row counts once, however it is encoded or divided, and other tables count too."""
 
 import contextlib
-import dataclasses
 import datetime
-import http.client
 import itertools
 import os
 import re
 import subprocess
 import sys
-import threading
 import types
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
-from urllib.parse import urlsplit
 
 import numpy as np
 import pandas as pd
@@ -328,37 +323,53 @@ def test_a_column_that_the_model_does_not_name_need_not_be_decodable(cluster, na
     assert sequences == [0, 1, 0]
 
 
-def post_as_0_2_0(cluster, simulation, table, id=None, headers=()):
-    """The status of the very request that the client of 0.2.0 makes."""
-    body = batches.encode(table, list("zyxt"), simulation.grid)
-    path = f"{simulation._path}/batches/{segment(id or batches.content_id(body))}"
-    node = http.client.HTTPConnection(urlsplit(cluster.nodes[-1].url).netloc)
-    with contextlib.closing(node):
-        login = {"Authorization": f"Bearer {cluster.token}"}
-        node.request("POST", path, b"".join(body), login | dict(headers))
-        return node.getresponse().status
+@pytest.mark.parametrize(
+    "headers",
+    [
+        {},
+        {"User-Agent": "stratus-python"},
+        {"User-Agent": "proxy", "Accept-Encoding": "gzip", "Content-Type": "text/plain"},
+    ],
+)
+def test_an_old_client_adds_no_batch_whatever_a_proxy_makes_of_it(cluster, simulation, headers):
+    body = batches.encode(rows(3), list("zyxt"), simulation.grid)
+    headers = headers | {"Authorization": f"Bearer {cluster.token}"}
+    for id in batches.content_id(body), "a.parquet#0":
+        path = f"{simulation._path}/batches/{segment(id)}"
+        attempt = Attempt(cluster._transport.pool, cluster.nodes[-1].url)
+        answer = attempt.send("POST", path, headers, body, reuse=False)
+        assert (answer.status, "upgrade" in answer.complaint["message"].lower()) == (409, True)
+    assert counted(simulation) == 0
 
 
-def test_the_client_of_0_2_0_does_not_count_a_table_again(cluster, simulation):
-    send = partial(post_as_0_2_0, cluster, simulation)
-    assert [send(rows(1)), send(rows(2))] == [200, 200]
-    simulation.observe(rows(10))
-    assert [send(rows(10)), send(rows(1))] == [409, 200]
-    assert counted(simulation) == 13
-    assert [send(rows(1), id) for id in ("a" * 32, "own#1", "own#2")] == [200] * 3
-    assert send(rows(3), headers={"User-Agent": "curl", "Accept-Encoding": "gzip"}) == 200
-    assert send(rows(4), headers={"Content-Type": "application/octet-stream"}) == 200
+def test_a_stored_empty_batch_with_its_name_does_not_stop_a_half_sent_file(simulation, tmp_path):
+    pq.write_table(table := rows(1000), path := tmp_path / "a.parquet")
+    simulation.observe(table.slice(400, 300), id="a.parquet#400")
+    simulation.observe(table.slice(0, 0), id="a.parquet")
+    assert simulation.ingest(path, batch_rows=250) == simulation.ingest(path)
+    assert counted(simulation) == 1000
 
 
-def test_a_proxy_that_adds_an_agent_does_not_hide_the_client_of_0_2_0(
-    cluster, simulation, tmp_path
-):
-    send = partial(post_as_0_2_0, cluster, simulation, headers={"User-Agent": "proxy"})
-    pq.write_table(table := rows(1000), tmp_path / "a.parquet")
-    simulation.ingest(tmp_path, batch_rows=400)
-    simulation.observe(rows(10))
-    assert [send(rows(10)), send(table.slice(0, 400), "a.parquet#0")] == [409, 409]
-    assert [send(rows(1), "own#1"), counted(simulation)] == [200, 1011]
+def test_a_file_whose_bad_rows_were_dropped_is_divided_as_it_was(simulation, tmp_path):
+    t = np.where(np.arange(1000) % 10, 1, np.nan)
+    pq.write_table(rows(1000).set_column(3, "t", pa.array(t)), path := tmp_path / "a.parquet")
+    acks = simulation.ingest(path, batch_rows=400, invalid="drop")
+    assert [ack.rows for ack in acks] == [360, 360, 180]
+    for batch_rows in 360, 400, 5000:
+        assert simulation.ingest(path, batch_rows=batch_rows, invalid="drop") == acks
+    assert counted(simulation) == 900
+
+
+def test_a_booking_is_part_of_the_default_id_and_of_a_files_identity(simulation, tmp_path):
+    bookings = [{}, {"at": 2}, {"at": 3}, {"at": 3, "lifetime": 2}]
+    sequences = [simulation.observe(rows(1), **it).sequence for it in bookings * 2]
+    assert sequences == [0, 1, 2, 3] * 2
+    pq.write_table(rows(1000), path := tmp_path / "a.parquet")
+    acks = simulation.ingest(path, batch_rows=400, at=5, lifetime=2)
+    assert [(ack.first_iteration, ack.lifetime) for ack in acks] == [(5, 2)] * 3
+    assert simulation.ingest(path, at=5, lifetime=2) == acks
+    with pytest.raises(stratus.ConflictError):
+        simulation.ingest(path, at=6, lifetime=2)
 
 
 def test_a_proxy_that_drops_the_agent_does_not_make_this_client_old(
@@ -367,27 +378,6 @@ def test_a_proxy_that_drops_the_agent_does_not_make_this_client_old(
     monkeypatch.delitem(simulation._transport.headers, "User-Agent")
     pq.write_table(rows(1000), tmp_path / "a.parquet")
     simulation.ingest(tmp_path, batch_rows=400)
-    assert counted(simulation) == 1000
-
-
-def test_the_client_of_0_2_0_does_not_count_a_file_again(cluster, simulation, tmp_path):
-    pq.write_table(table := rows(1000), tmp_path / "a.parquet")
-    simulation.ingest(tmp_path, batch_rows=400)
-    for first, status in (0, 409), (300, 409), (400, 200), (800, 200):
-        part, id = table.slice(first, 400), f"a.parquet#{first}"
-        assert post_as_0_2_0(cluster, simulation, part, id) == status
-    assert counted(simulation) == 1000
-
-
-def test_the_client_of_0_2_0_does_not_fill_a_gap_again(cluster, simulation, tmp_path):
-    pq.write_table(table := rows(1000), tmp_path / "a.parquet")
-
-    def send(first):
-        return post_as_0_2_0(cluster, simulation, table.slice(first, 300), f"a.parquet#{first}")
-
-    assert [send(900), send(0)] == [200, 200]
-    simulation.ingest(tmp_path)
-    assert [send(first) for first in range(0, 1000, 300)] == [200, 409, 409, 200]
     assert counted(simulation) == 1000
 
 
@@ -436,73 +426,6 @@ def before_first_call(monkeypatch, method, action):
     monkeypatch.setattr(Sender, method, overtaken)
 
 
-def test_a_table_that_0_2_0_sends_after_the_lookup_counts_once(cluster, simulation, monkeypatch):
-    before_first_call(monkeypatch, "_upload", lambda: post_as_0_2_0(cluster, simulation, rows(3)))
-    assert [simulation.observe(rows(3))] == list(simulation.batches())
-    assert counted(simulation) == 3
-
-
-@pytest.mark.parametrize("batch_rows", [300, 5000])
-@pytest.mark.parametrize("sent", [[], [800]])
-def test_a_part_that_0_2_0_sends_after_the_listing_counts_once(
-    cluster, simulation, tmp_path, monkeypatch, sent, batch_rows
-):
-    pq.write_table(table := rows(1000), tmp_path / "a.parquet")
-
-    def send(first):
-        part = table.slice(first, 400)
-        assert post_as_0_2_0(cluster, simulation, part, f"a.parquet#{first}") == 200
-
-    for first in sent:
-        send(first)
-    before_first_call(monkeypatch, "_upload", lambda: send(400))
-    with contextlib.suppress(stratus.ConflictError):
-        simulation.ingest(tmp_path, batch_rows=batch_rows)
-    assert counted(simulation) <= 1000
-    simulation.ingest(tmp_path, batch_rows=batch_rows)
-    assert counted(simulation) == 1000
-
-
-@pytest.mark.parametrize("id", [None, "a.parquet#0"])
-def test_rows_that_both_releases_send_at_once_count_once(cluster, name, id):
-    """Here the checks of both requests mostly end before either batch is recorded."""
-    model, start = counting(reach=0, lifetime=1), threading.Barrier(2)
-    for number in range(10):
-        simulation = cluster.simulation(f"{name}-{number}", model, {"count": 0}, shape=SHAPE)
-        sender = simulation._sender()
-        batch = sender.prepare(rows(3), id and "a.parquet")
-
-        def new(sender=sender, batch=batch):
-            start.wait()
-            with contextlib.suppress(stratus.ConflictError):
-                sender._upload(dataclasses.replace(batch, new_from=0))
-
-        with ThreadPoolExecutor(1) as pool:
-            sending = pool.submit(new)
-            start.wait()
-            assert post_as_0_2_0(cluster, simulation, rows(3), id) in (200, 409)
-            sending.result()
-        assert counted(simulation) == 3
-        simulation.delete()
-
-
-@pytest.mark.parametrize("file", ["a.parquet", "a.parq"])
-def test_the_client_of_0_2_0_adds_nothing_to_a_file_that_was_finished(
-    cluster, simulation, tmp_path, file
-):
-    pq.write_table(table := rows(1000), tmp_path / file)
-    send = partial(post_as_0_2_0, cluster, simulation)
-    assert send(table.slice(0, 300), f"{file}#0") == 200
-    simulation.ingest(tmp_path / file)
-    assert [send(table.slice(600, 300), f"{file}#600"), send(table, file)] == [409, 409]
-    assert counted(simulation) == 1000
-
-
-def test_the_client_of_0_2_0_does_not_divide_a_file_in_two_ways(cluster, simulation):
-    send = partial(post_as_0_2_0, cluster, simulation)
-    assert [send(rows(400), "a.parquet#0"), send(rows(300), "a.parquet#300")] == [200, 409]
-
-
 @pytest.mark.parametrize(
     "table",
     [
@@ -536,14 +459,13 @@ def test_a_file_that_grows_after_it_was_divided_counts_no_row_twice(
     assert counted(simulation) == 2000
 
 
-@pytest.mark.parametrize("method", ["_claim", "_jobs_of_file"])
 def test_a_file_that_is_replaced_after_it_was_compared_fills_no_gap(
-    simulation, tmp_path, monkeypatch, method
+    simulation, tmp_path, monkeypatch
 ):
     simulation.observe(rows(1000).slice(400, 400), id="a.parquet#400")
     pq.write_table(rows(1000), path := tmp_path / "a.parquet")
     pq.write_table(rows(1000, t=1), other := tmp_path / "other")
-    before_first_call(monkeypatch, method, lambda: other.replace(path))
+    before_first_call(monkeypatch, "_jobs_of_file", lambda: other.replace(path))
     with pytest.raises((stratus.InvalidError, stratus.ConflictError)):
         simulation.ingest(path)
     assert counted(simulation) == 400
@@ -616,16 +538,6 @@ def test_a_fork_without_a_files_name_does_not_keep_the_rest_of_it(simulation, tm
     with pytest.raises(stratus.InvalidError, match=r"a\.parquet#400"):
         kept("some", ["a.parquet"])
     assert [kept("none", ids), kept("rest", ["a.parquet#0"])] == [0, 600]
-
-
-def test_a_batch_with_a_rival_is_acknowledged_again_at_once_by_every_node(cluster, simulation):
-    clients = [stratus.connect(node.url, cluster.token, discover=False) for node in cluster.nodes]
-    senders = [client.open(simulation.name)._sender() for client in clients]
-    for number, sender in enumerate(senders * 10):
-        batch = sender.prepare(table := rows(1, t=number), None)
-        as_0_2_0(simulation, table)
-        ack = simulation.observe(table, id=batch.id)
-        assert sender._upload(batch) == ack
 
 
 @pytest.mark.parametrize(

@@ -9,6 +9,7 @@ import xarray as xr
 
 import stratus
 from stratus import Grid, Sum, nearby
+from stratus.client import pieces
 
 SHAPE = (3, 6, 7)
 LEVELS = [0.0, 100.0, 1000.0]
@@ -114,6 +115,33 @@ def test_an_assignment_is_whole_or_absent_and_counts_once(cluster):
         sim.assign({"terrain": 3}, at=2)
     with pytest.raises(stratus.ConflictError, match="earliest that can be booked is 3"):
         sim.observe(table(1), at=2)
+
+
+@pytest.mark.parametrize("other", [{"fields": {"terrain": 2}}, {"at": 2}])
+def test_the_parts_of_an_assignment_come_from_one_source(cluster, name, other):
+    sim = cluster.simulation(name, model, state(0, (3, 300, 300)))
+    agreed = {"fields": {"terrain": 1}, "id": "one", "at": 1}
+    assert sim.assign(**agreed, part=(0, 2)) is None
+    with pytest.raises(stratus.ConflictError):
+        sim.assign(**agreed | other, part=(1, 2))
+    assert not list(sim.batches())
+    assert sim.assign(**agreed, part=(1, 2)).first_iteration == 1
+    assert (sim.run(1).terrain == 1).all()
+
+
+def test_a_forecast_that_changes_while_it_is_sent_is_not_assigned(cluster, name, monkeypatch):
+    sim, terrain = cluster.simulation(name, model, state(0, (3, 300, 300))), np.ones((3, 300, 300))
+    send = sim._transport.send
+
+    def changing(request, *arguments):
+        terrain[:] = 2 if request.method == "PUT" else terrain
+        return send(request, *arguments)
+
+    monkeypatch.setattr(pieces, "LOADING_THREADS", (1, 1))
+    monkeypatch.setattr(sim._transport, "send", changing)
+    with pytest.raises(stratus.ConflictError, match="while it was read"):
+        sim.assign({"terrain": terrain})
+    assert not list(sim.batches())
 
 
 def test_invalid_rows_are_dropped_and_counted_once_each(cluster):

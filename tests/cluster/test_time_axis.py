@@ -47,7 +47,7 @@ def test_every_dataset_has_its_iteration_and_time(cluster, tmp_path):
     spot = {"y": [1], "x": [2], "heat": [5]}
     inputs = [(sim.observe(spot, at=at), spot) for at in ("2026-05-01T00:00:04", seconds(5))]
     inputs.append((sim.assign({"m": 1}, at=seconds(4)), {"m": 1}))
-    assert [ack.first_iteration for ack, _ in inputs] == [2, 3, 3]
+    assert [ack.first_iteration for ack, _ in inputs] == [2, 3, 2]
     last = sim.run(until=4)
     assert (last.iteration, last.time) == (4, seconds(8))
     options = {"time_axis": sim.time_axis, "probes": {"gauge": {"y": [1], "x": [2]}}}
@@ -66,6 +66,22 @@ def test_every_dataset_has_its_iteration_and_time(cluster, tmp_path):
         cluster.simulation("timed", model, start="2026-05-01", step="3s")
     with pytest.raises(stratus.InvalidError, match="not after"):
         sim.observe(spot, at="2026-04-30")
+
+
+@pytest.mark.parametrize("at", [seconds(600), seconds(599), "2026-05-01T00:10", 2])
+def test_a_forecast_and_the_observations_of_its_time_meet_in_one_analysis(cluster, name, at):
+    letkf, old = stratus.models.letkf(10, 2), np.random.default_rng(0).normal(size=(9, 9, 10))
+    forecast, seen = {"u": old + 5}, {"y": [2], "x": [2], "value": [8.0], "variance": [0.01]}
+    sim = cluster.simulation(name, letkf, {"u": old}, start=START, step="5min")
+    assert sim.observe(seen, at=at).first_iteration == sim.assign(forecast, at=at).first_iteration
+    analysis = sim.run(until=seconds(600))
+    assert analysis.time == seconds(600)
+    assert float(analysis.u[2, 2].mean()) == pytest.approx(8, abs=0.1)
+    np.testing.assert_allclose(analysis.u[8, 8], forecast["u"][8, 8], rtol=1e-6)
+    options = {"assignments": [(at, forecast)], "time_axis": sim.time_axis}
+    wanted = stratus.reference(letkf, {"u": old}, [(at, seen)], seconds(600), **options)
+    assert analysis.equals(wanted)
+    assert sim.wait(seconds(600)) == sim.tag("analysis", seconds(600)) == 2
 
 
 @pytest.mark.parametrize(

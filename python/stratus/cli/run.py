@@ -159,7 +159,9 @@ def _cluster(
         yield cluster
 
 
-def _ingest(simulation: "Simulation", paths: Sequence[Path], invalid: Literal["raise", "drop"]) -> tuple[list["Ack"], list[str]]:
+def _ingest(
+    simulation: "Simulation", paths: Sequence[Path], invalid: Literal["raise", "drop"]
+) -> tuple[list["Ack"], list[str]]:
     """Sends the files. Returns their acknowledgments, and the reason for each that is refused."""
     from stratus.client.batches import SUFFIXES
     from stratus.client.bounded_map import bounded_map
@@ -178,7 +180,9 @@ def _ingest(simulation: "Simulation", paths: Sequence[Path], invalid: Literal["r
             if path.is_dir():
                 raise InvalidError(f"{path} is a folder. To send its files, name it by itself.")
             if path.suffix in SUFFIXES:
-                return simulation.ingest(path, threads=PART_THREADS, invalid=invalid, progress=False)
+                return simulation.ingest(
+                    path, threads=PART_THREADS, invalid=invalid, progress=False
+                )
             return [_send_scan(simulation, path, dropped)]
         except (InvalidError, ConflictError) as refusal:
             if not goes_on:

@@ -78,7 +78,9 @@ def _is_ready(schema: pa.Schema, fields: Collection[str], grid: Grid) -> bool:
     lacks_z = "z" in grid.axes and "z" not in names
     # A node would take Parquet's durations for plain integers.
     has_durations = any(pa.types.is_duration(it.type) for it in schema if it.name in fields)
-    return "x" in names and names.isdisjoint(_vector_sizes(fields)) and not (lacks_z or has_durations)
+    return (
+        "x" in names and names.isdisjoint(_vector_sizes(fields)) and not (lacks_z or has_durations)
+    )
 
 
 def _serialized(table: pa.Table) -> Pieces:

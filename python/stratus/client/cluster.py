@@ -179,12 +179,12 @@ class Cluster:
         )
         from stratus.client.initial import Initial
         from stratus.client.iterations import positive
+        from stratus.client.pieces import check_part
         from stratus.client.simulation import Simulation
         from stratus.model.random_numbers import checked_seed
         from stratus.time_axis import TimeAxis
 
-        if part is not None and not 0 <= part[0] < part[1]:
-            raise errors.InvalidError(f"`part` is (i, n) with 0 <= i < n, not {part}.")
+        check_part(part)
         self._check_can_commit()
         path, existing = f"/v1/simulations/{segment(name)}", None
         with contextlib.suppress(errors.NotFoundError):

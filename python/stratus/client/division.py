@@ -152,7 +152,11 @@ def division(path: Path, sizes: Sizes, find: Find, parts: Parts) -> Division:
         return Division(path, first_id, find(first_id), around, version, bool(gaps), gaps)
     span_rows = sizes.new
     # A lone batch of another size may be the whole of a file that has grown since.
-    if known and (rows := known.ack.sent_rows) and (stored or rows in (total, sizes.asked, sizes.small)):
+    if (
+        known
+        and (rows := known.ack.sent_rows)
+        and (stored or rows in (total, sizes.asked, sizes.small))
+    ):
         span_rows = rows
     max_bytes = ANY_NODE_BYTES if sizes.must_be_small else MAX_BYTES
     is_small = total <= span_rows and path.stat().st_size <= max_bytes
@@ -188,7 +192,8 @@ def left_out(ids: Sequence[str], find: Find, parts: Parts, small_rows: int) -> l
     matches = {id: match for id in ids if (match := _PART_ID.fullmatch(id))}
     for id in set(ids) - {match[1] for match in matches.values()}:
         first = find(id) if (stored := parts.of(id)) else None
-        starts = _later_starts(id, first.ack.sent_rows, stored, small_rows) if first else []
+        rows = first.ack.sent_rows if first else 0
+        starts = _later_starts(id, rows, stored, small_rows) if first or 0 in stored else []
         if later := [f"{id}#{start}" for start in starts]:
             raise InvalidError(
                 f"{id} was sent in several batches. To leave out all of it, also list "

@@ -1,15 +1,86 @@
-"""Splits the arrays that are given for a vector field into one array for each member."""
+"""Finds the members in what is given for a vector field, and puts them in the simulation's order."""
 
-from collections.abc import Sequence
-from typing import Any
+import json
+import re
+from collections import Counter
+from collections.abc import Collection, Mapping, Sequence
+from typing import Any, Self
 
 import numpy as np
 
 from stratus.client.coordinates import axis_of
 from stratus.decoding import decoded
 from stratus.errors import InvalidError
+from stratus.grid import AXES
+from stratus.model import vectors
 
-_MEMBER_LABELS = ("member", "ens", "realization", "number")
+#: The attribute of a simulation that has its members' labels.
+LABELS = "stratus_members"
+_MEMBER_NAME = re.compile(r"(?i).*(member|ensemble|reali[sz]ation).*|n?_?(ens|mem)(_.*)?|number")
+
+
+class Labels:
+    """The labels of a simulation's members. Vectors of one size have the same members."""
+
+    def __init__(self, by_size: Mapping[int, list[Any]] | None = None) -> None:
+        """Without `by_size` the simulation is new, and the first labelled field gives the order."""
+        self._is_new, self._by_size = by_size is None, dict(by_size or {})
+
+    @classmethod
+    def from_metadata(cls, metadata: Mapping[str, Any]) -> Self:
+        """Those of a simulation that exists."""
+        lists = json.loads(metadata.get("attributes", {}).get(LABELS, "[]"))
+        return cls({len(labels): labels for labels in lists})
+
+    def attributes(self) -> dict[str, str]:
+        """The attributes in which a simulation keeps them."""
+        lists = [labels for _, labels in sorted(self._by_size.items())]
+        return {LABELS: json.dumps(lists)} if lists else {}
+
+    def coordinates(self, types: Mapping[str, str]) -> dict[str, Any]:
+        """The coordinates that they give to a Dataset of these fields."""
+        dimensions = vectors.member_dimensions(types)
+        return {
+            dimensions[name][0]: np.array(labels, object if isinstance(labels[0], str) else None)
+            for name, declared in types.items()
+            if (labels := self._by_size.get(vectors.size_of(declared) or 0))
+        }
+
+    def aligned(self, name: str, field: Any, size: int) -> Any:
+        """A vector field, with its members in the simulation's order if they have labels."""
+        return field.isel(order) if (order := self._order(name, field, size)) else field
+
+    def aligned_table(self, table: Any, fields: Collection[str]) -> Any:
+        """The same for each vector in a table. `fields` are the names that nodes store."""
+        for name, size in Counter(it.partition("[")[0] for it in fields if "[" in it).items():
+            if hasattr(table, "coords") and not isinstance(table, Mapping):
+                table = table.to_dataset()
+            is_there = isinstance(table, Mapping) and name in table
+            if is_there and (order := self._order(name, table[name], size)):
+                is_dataset = hasattr(table, "isel")
+                table = table.isel(order) if is_dataset else {**table, name: table[name][order]}
+        return table
+
+    def _order(self, name: str, field: Any, size: int) -> dict[Any, list[int]]:
+        """The selection that puts a field's members in order. It is empty if they are."""
+        if not hasattr(field, "coords") or not field.ndim:
+            return {}
+        if (dimension := _member_dimension(name, field, size)) not in field.coords:
+            return {}
+        values = field[dimension].to_numpy()
+        own = (values if values.dtype.kind in "iuf" else values.astype(str)).tolist()
+        lead = f"`{name}` has the members {own}"
+        advice = f"or drop the coordinate `{dimension}` to take them by position"
+        if len(set(own)) < size:
+            raise InvalidError(f"{lead}, so some come twice. Correct the labels, {advice}.")
+        wanted = self._by_size.setdefault(size, own) if self._is_new else self._by_size.get(size)
+        if wanted is None and own != sorted(own, key=_counting_order):
+            raise InvalidError(f"{lead}, but the state's have no labels. Sort them, {advice}.")
+        if wanted is None or own == wanted:
+            return {}
+        if set(own) != set(wanted):
+            raise InvalidError(f"{lead}, but the state's are {wanted}. Rename them, {advice}.")
+        return {dimension: [own.index(label) for label in wanted]}
 
 
 def split(name: str, field: Any, size: int, shape: Sequence[int] | None) -> list[Any]:
@@ -27,7 +98,7 @@ def split(name: str, field: Any, size: int, shape: Sequence[int] | None) -> list
         return [field.isel({dimension: number}, drop=True) for number in range(size)]
     is_first, is_last = field.shape[0] == size, field.shape[-1] == size
     if is_first and is_last and shape is not None:
-        is_last = field.shape[:-1] == tuple(shape) or field.shape[1:] != tuple(shape)
+        is_last = fits(field.shape[:-1], shape) or not fits(field.shape[1:], shape)
     if not (is_first or is_last):
         raise InvalidError(
             f"`{name}` has shape {field.shape}, but the model declares {size} members. Give them "
@@ -38,10 +109,36 @@ def split(name: str, field: Any, size: int, shape: Sequence[int] | None) -> list
     return [_Member(field, number, is_last) for number in range(size)]
 
 
+def check_not_an_axis(name: str, field: Any, size: int, shape: Sequence[int]) -> None:
+    """Raises if what `split` takes for a field's members may as well be an axis of the grid."""
+    if not 0 < np.ndim(field) <= len(shape):
+        return
+    if hasattr(field, "dims"):
+        named = {axis_of(field, dim) for dim in field.dims}
+        axes = zip(AXES[-len(shape) :], shape, strict=True)
+        is_doubtful = any(length == size and axis not in named for axis, length in axes)
+        is_doubtful &= not _names_members(field, _member_dimension(name, field, size))
+    else:
+        is_doubtful = fits(np.shape(field), shape)
+    if is_doubtful:
+        raise InvalidError(
+            f"`{name}` has shape {np.shape(field)}, as one field on the grid {tuple(shape)} has, "
+            f"but the model declares {size} members. Give it every axis of the grid and then one "
+            "for the members, or name a dimension `member`."
+        )
+
+
+def fits(own: Sequence[int], shape: Sequence[int]) -> bool:
+    """Whether an array of the shape `own` broadcasts to `shape`."""
+    pairs = zip(own[::-1], shape[::-1], strict=False)
+    return len(own) <= len(shape) and all(n in (1, length) for n, length in pairs)
+
+
 def columns(name: str, column: Any, size: int) -> dict[str, Any]:
     """A column such as `u[3]` for each member of a vector that a table has as one column."""
     names = [f"{name}[{number}]" for number in range(size)]
-    if hasattr(column, "coords"):
+    # A single dimension that is not named for the members is that of the rows.
+    if hasattr(column, "coords") and (column.ndim != 1 or _names_members(column, column.dims[0])):
         return dict(zip(names, split(name, column, size, None), strict=True))
     try:
         rows: Any = decoded(name, column, exact=True)
@@ -54,14 +151,25 @@ def columns(name: str, column: Any, size: int) -> dict[str, Any]:
 
 
 def _member_dimension(name: str, field: Any, size: int) -> Any:
-    found = [dim for dim, n in field.sizes.items() if n == size and axis_of(field, dim) is None]
-    if not found:
+    others = [dim for dim in field.dims if axis_of(field, dim) is None]
+    named = [dim for dim in others if _names_members(field, dim)]
+    found = [dim for dim in named or others if field.sizes[dim] == size]
+    if len(found) != 1:
         raise InvalidError(
             f"`{name}` has the dimensions {dict(field.sizes)}, but the model declares {size} "
-            "members. Give it a dimension of that length, for example with `expand_dims`."
+            "members. Give it one dimension of that length that is named `member`."
         )
-    labelled = [dim for dim in found if any(it in str(dim).lower() for it in _MEMBER_LABELS)]
-    return (labelled or found)[-1]
+    return found[0]
+
+
+def _names_members(field: Any, dim: Any) -> bool:
+    names = dim, field[dim].attrs.get("standard_name", "")
+    return any(_MEMBER_NAME.fullmatch(str(name)) for name in names)
+
+
+def _counting_order(label: Any) -> Any:
+    """A key by which "m2" comes before "m10"."""
+    return re.sub(r"\d+", lambda it: it[0].zfill(20), label) if isinstance(label, str) else label
 
 
 class _Member:
@@ -71,6 +179,8 @@ class _Member:
         self._array, self._number, self._is_last = array, number, is_last
         self.shape = array.shape[:-1] if is_last else array.shape[1:]
         self.ndim = len(self.shape)
+        #: They say how the values are packed, and which are missing.
+        self.attrs = getattr(array, "attrs", {})
 
     def __getitem__(self, box: tuple[slice, ...]) -> Any:
         return self._array[(*box, self._number) if self._is_last else (self._number, *box)]

@@ -8,6 +8,7 @@ import numpy as np
 
 from stratus import errors
 from stratus.client import batches
+from stratus.client.members import Labels
 from stratus.client.transport import Request, Transport, segment
 from stratus.grid import Grid
 from stratus.model import vectors
@@ -49,6 +50,7 @@ def dataset(
     iterations: range,
     types: Mapping[str, str],
     attributes: Mapping[str, Any],
+    member_labels: Labels,
 ) -> "xr.Dataset":
     """A probe's readings, which are in order of iteration, position and field, as a Dataset."""
     import xarray as xr
@@ -64,6 +66,8 @@ def dataset(
     labels = json.loads(probe["attributes"]) if probe["attributes"].startswith("{") else {}
     labels |= dict(zip("xyz", positions.T[::-1], strict=False))
     coordinates = {name: (POINT, values) for name, values in labels.items()}
+    used = {dimension for name in fields for dimension in members[name]}
+    coordinates |= {k: (k, v) for k, v in member_labels.coordinates(types).items() if k in used}
     return xr.Dataset(fields, coordinates | {"iteration": np.array(iterations, "i8")})
 
 
@@ -86,11 +90,10 @@ class Probes(Mapping[str, "xr.Dataset"]):
             request = Request("GET", f"{self._path}/{segment(name)}/readings?{query}", kind="probe")
             pages.append(self._transport.send(request)[1])
             left = left[len(pages[-1]) // (8 * width * len(probe["positions"])) :]
-        attributes = self._description["metadata"].get("fields", {})
-        readings = dataset(
-            probe, np.frombuffer(b"".join(pages), "<f8"), iterations, types, attributes
-        )
-        return with_times(readings, TimeAxis.from_metadata(self._description["metadata"]))
+        metadata, values = self._description["metadata"], np.frombuffer(b"".join(pages), "<f8")
+        attributes, labels = metadata.get("fields", {}), Labels.from_metadata(metadata)
+        readings = dataset(probe, values, iterations, types, attributes, labels)
+        return with_times(readings, TimeAxis.from_metadata(metadata))
 
     def __contains__(self, name: object) -> bool:
         return name in self._listed()[0]

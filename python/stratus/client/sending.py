@@ -17,6 +17,7 @@ from stratus.client.bounded_map import bounded_map
 from stratus.client.division import Division, Known, Parts, Sizes, division
 from stratus.client.history import Ack
 from stratus.client.iterations import first_iteration, positive
+from stratus.client.members import Labels
 from stratus.client.transport import Request, Transport, segment
 from stratus.grid import Grid, for_kernel
 from stratus.time_axis import TimeAxis
@@ -48,7 +49,9 @@ class Booking:
 
     def id_suffix(self) -> str:
         """The end of a default id: one table that is booked in two ways is two batches."""
-        return (f"-at{self.at}" if self.at else "") + (f"-for{self.lifetime}" if self.lifetime else "")
+        return (f"-at{self.at}" if self.at else "") + (
+            f"-for{self.lifetime}" if self.lifetime else ""
+        )
 
     def fits(self, ack: Ack) -> bool:
         """Whether a stored batch takes part in the iterations that this asks for."""
@@ -88,11 +91,13 @@ class Sender:
         self._path = f"/v1/simulations/~{description['id']}"
         self._schema = description["model"]["observation"]
         self._fields = {field["name"]: field["dtype"] for field in self._schema}
+        self._labels = Labels.from_metadata(description["metadata"])
         #: The most rows in a batch that any node takes.
         self.small_rows = batches.rows_for_any_node(self._fields)
 
     def prepare(self, observations: Any, id: str | None) -> Batch:
         """Encodes a table. The body may refer to the table's memory."""
+        observations = self._labels.aligned_table(observations, self._fields)
         if id is not None:
             return Batch(id, batches.encode(observations, self._fields, self._grid))
         observations = batches.rereadable(observations, self._fields, self._grid)

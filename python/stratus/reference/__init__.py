@@ -13,6 +13,7 @@ import xarray as xr
 from stratus import binary
 from stratus.client import diagnostics
 from stratus.client.initial import InitialLike
+from stratus.client.iterations import commit_at
 from stratus.crosscheck import CrossCheck
 from stratus.errors import Error, InvalidError, ModelError
 from stratus.grid import Grid, for_kernel
@@ -22,7 +23,7 @@ from stratus.progress import bar
 from stratus.reference.probes import Watch
 from stratus.reference.problem import Problem
 from stratus.stop import Below, position
-from stratus.time_axis import TimeAxis
+from stratus.time_axis import TimeAxis, is_time
 
 
 class _Span(NamedTuple):
@@ -40,7 +41,7 @@ def reference(
     model: Model,
     initial: InitialLike,
     batches: Iterable[tuple[Any, ...]] = (),
-    until: int = 1,
+    until: Any = 1,
     *,
     stop: Below | None = None,
     assignments: Iterable[tuple[Any, Any]] = (),
@@ -72,7 +73,8 @@ def reference(
         stop: A rule that may end the run earlier. `attrs["iteration"]` says where it ended.
         statistics: Those of iteration `start`, for a model that reads them. The default is zeros.
         seed: The simulation's seed, for a model that draws random numbers.
-        time_axis: The simulation's `time_axis`, which gives the result its `time`.
+        time_axis: The simulation's `time_axis`, which gives the result its `time`. A time may
+            then stand for `until` or a first iteration, as it does on a cluster.
         compiled: If false, Python itself runs the functions, so that you can step through them.
             That is slow, and the last bits of `math` functions may then differ from a node's.
 
@@ -81,12 +83,15 @@ def reference(
         value in each iteration. If compiled, `attrs["digests"]` lists each iteration's digest.
         If the model has diagnostics, `attrs["diagnostics"]` lists each batch's for that iteration.
     """
+    until = commit_at(until, time_axis) if is_time(until) else until
     if not 0 <= start <= until:
         raise InvalidError(f"`until` is {until}, which is before the start, {start}.")
-    problem = Problem.gather(model, initial, batches, assignments, invalid, shape, periodic, grid)
+    problem = Problem.gather(
+        model, initial, batches, assignments, invalid, shape, periodic, grid, time_axis
+    )
     rule = None if stop is None else (position(stop, model.statistics), float(stop.threshold))
     span = _Span(int(start), int(until), problem.statistic_values(statistics or {}), rule)
-    seed, watch = checked_seed(seed), Watch(probes or {}, model, problem.grid)
+    seed, watch = checked_seed(seed), Watch(probes or {}, model, problem.grid, problem.labels)
     if not compiled:
         return watch.attached(_run_plainly(problem, span, seed, watch), start, time_axis)
     if start < until and (check := CrossCheck.pending(model, problem.grid)):

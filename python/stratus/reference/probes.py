@@ -8,6 +8,7 @@ import numpy as np
 import xarray as xr
 
 from stratus.client import probes
+from stratus.client.members import Labels
 from stratus.grid import Grid
 from stratus.model import Model
 from stratus.model.resolved import record_dtype
@@ -17,9 +18,9 @@ from stratus.time_axis import TimeAxis, with_times
 class Watch:
     """The probes of one run. Each is given as a table, or as `(table, fields)`."""
 
-    def __init__(self, given: Mapping[str, Any], model: Model, grid: Grid) -> None:
+    def __init__(self, given: Mapping[str, Any], model: Model, grid: Grid, labels: Labels) -> None:
         pairs = {name: it if isinstance(it, tuple) else (it, None) for name, it in given.items()}
-        self._model, self._shape = model, grid.shape
+        self._model, self._shape, self._labels = model, grid.shape, labels
         self._probes = {
             name: probes.define(table, fields, model.state, grid)
             for name, (table, fields) in pairs.items()
@@ -44,7 +45,9 @@ class Watch:
                 lower, upper = values[:, 0::2], values[:, 1::2]
                 values = np.where(fraction == 0, lower, lower + fraction * (upper - lower))
             values[np.isnan(values)] = np.nan
-            found[name] = probes.dataset(probe, values, iterations, model.state, model.attributes)
+            found[name] = probes.dataset(
+                probe, values, iterations, model.state, model.attributes, self._labels
+            )
         result, found = with_times(result, axis), {k: with_times(v, axis) for k, v in found.items()}
         return result.assign_attrs(probes=found) if found else result
 

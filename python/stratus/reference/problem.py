@@ -12,16 +12,18 @@ import xarray as xr
 
 from stratus.client import batches as tables
 from stratus.client import diagnostics
-from stratus.client.assignment import assigned_cells
-from stratus.client.definition import checked, stated_shape
+from stratus.client.definition import checked, field_attributes, stated_shape
 from stratus.client.history import Ack
 from stratus.client.initial import Initial, InitialLike
+from stratus.client.iterations import first_iteration
+from stratus.client.members import Labels
 from stratus.client.state import as_coordinates
 from stratus.errors import InvalidError
 from stratus.grid import AXES, Grid
 from stratus.model import vectors
 from stratus.model.definition import Model
 from stratus.model.rows import packed
+from stratus.time_axis import TimeAxis, is_time
 
 
 @dataclass(frozen=True)
@@ -37,6 +39,7 @@ class Problem:
     assignments: list[tuple[int, np.ndarray]]
     #: Whether the grid has coordinates. If not, the result has none, as on a cluster.
     placed: bool
+    labels: Labels
     #: Each batch's sequence, and its number of rows with any that were dropped.
     sizes: list[tuple[int, int]] = field(default_factory=list)
 
@@ -50,26 +53,27 @@ class Problem:
         shape: Sequence[int] | None,
         periodic: bool | Sequence[bool] | None,
         grid: Grid | None,
+        axis: TimeAxis | None,
     ) -> "Problem":
         tables.check_invalid(invalid)
         source = Initial(initial, checked(model), grid, stated_shape(grid, shape))
         grid = source.grid or Grid(source.shape)
         grid = grid.replace(periodic=source.periodic if periodic is None else periodic)
         cells = source.all_cells()
-        problem = Problem(model, grid, cells, [], [], placed=source.grid is not None)
-        state = vectors.described(model.state, model.missing_state)
-        given = [(_timing(it, number, invalid), it[1]) for number, it in enumerate(batches)]
-        assigned = [(_timing(it, 0, invalid)[0], it[1]) for it in assignments]
+        problem = Problem(model, grid, cells, [], [], source.grid is not None, source.labels)
+        given = [(_timing(it, number, invalid, axis), it[1]) for number, it in enumerate(batches)]
+        assigned = [(_timing(it, 0, invalid, axis)[0], it[1]) for it in assignments]
         for (ack, on_invalid), values in sorted(given, key=lambda it: it[0][0].sequence):
             if ack.is_assignment:
                 assigned.append((ack, values))
                 continue
+            values = source.labels.aligned_table(values, vectors.flattened(model.observation))
             table = _table(model, grid, ack.sequence, values)
             rows = packed(model, grid, ack.sequence, table, on_invalid)
             problem.sizes.append((ack.sequence, table.num_rows))
             problem.batches.append((ack.first_iteration, ack.lifetime, rows))
         for ack, values in sorted(assigned, key=lambda it: it[0].sequence):
-            new = assigned_cells(values, state, model.attributes, source.shape, source.grid)
+            new = Initial.assigned(values, _description(model, source, grid))
             problem.assignments.append((ack.first_iteration, new.all_cells()))
         return problem
 
@@ -101,6 +105,7 @@ class Problem:
         sizes = dict(zip(self.grid.axes, self.grid.shape, strict=True))
         coordinates = as_coordinates(self.grid.to_metadata(), sizes) if self.placed else {}
         coordinates["iteration"] = iteration
+        coordinates |= self.labels.coordinates(model.state)
         attributes = {"iteration": iteration, "statistics": totals}
         if model.diagnostics:
             attributes["diagnostics"] = [
@@ -109,11 +114,23 @@ class Problem:
         return xr.Dataset(fields, coordinates, attributes)
 
 
-def _timing(batch: Any, position: int, invalid: str) -> tuple[Ack, str]:
+def _description(model: Model, source: Initial, grid: Grid) -> dict[str, Any]:
+    """What a node would say of this simulation's state."""
+    metadata = {
+        "fields": field_attributes(model, source, grid),
+        "coordinates": grid.to_metadata() if source.grid else {},
+        "attributes": source.labels.attributes(),
+    }
+    state = {"state": vectors.described(model.state, model.missing_state)}
+    return {"shape": grid.shape, "periodic": grid.periodic, "model": state, "metadata": metadata}
+
+
+def _timing(batch: Any, position: int, invalid: str, axis: TimeAxis | None) -> tuple[Ack, str]:
     """The acknowledgment that a cluster gave or would give a batch, and its rule for bad rows."""
     first, _, *rest = batch if isinstance(batch, tuple | list) and len(batch) > 1 else (None, None)
     if isinstance(first, Ack) and not rest:
         return first, "drop" if first.dropped else invalid
+    first = first_iteration(first, axis) if is_time(first) else first
     counts = [first, *(it for it in rest if it is not None)]
     if len(rest) > 1 or not all(
         isinstance(it, Real) and not it < 1 and it % 1 == 0 for it in counts

@@ -1,0 +1,329 @@
+"""Opens, checks and decodes the fields that a user gives as an initial state or an assignment."""
+
+import contextlib
+import os
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, replace
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Self
+
+import numpy as np
+
+from stratus.client import members
+from stratus.client.spool import Box
+from stratus.decoding import FILLS, PACKING, coding_of, decoded, is_labelled, without_stale_range
+from stratus.errors import InvalidError
+from stratus.folder import StrPath, local_path
+from stratus.grid import AXES
+from stratus.model import vectors
+from stratus.units import conversion, split_units
+
+if TYPE_CHECKING:
+    from stratus.model import Model
+
+
+@dataclass(frozen=True)
+class Declaration:
+    """What a model says of some fields of its state."""
+
+    state: dict[str, str]
+    missing_state: tuple[str, ...]
+    attributes: Mapping[str, Any]
+
+    @classmethod
+    def of(cls, description: Mapping[str, Any]) -> Self:
+        """That of a simulation, as a node describes it."""
+        state = description["model"]["state"]
+        missing = tuple(it["name"].partition("[")[0] for it in state if it["may_be_missing"])
+        return cls(
+            vectors.declared_types(state), missing, description["metadata"].get("fields", {})
+        )
+
+    @classmethod
+    def of_model(cls, model: "Model") -> Self:
+        """That of a model."""
+        return cls(model.state, model.missing_state, model.attributes)
+
+    def narrowed(self, given: Any) -> Self:
+        """The declaration of only the fields that an assignment gives."""
+        if not isinstance(given, Mapping):
+            raise InvalidError(f"The function must return a dict, not a {type(given).__name__}.")
+        unknown = [name for name in given if name not in self.state]
+        # A forecast's file has many variables, but an unknown key of a dict is a mistake.
+        if len(unknown) == len(given) or (unknown and not hasattr(given, "data_vars")):
+            lacking = f"The state has no field `{unknown[0]}`" if unknown else "No field was given"
+            raise InvalidError(f"{lacking}. The state's fields are {', '.join(self.state)}.")
+        return replace(self, state={k: v for k, v in self.state.items() if k in given})
+
+
+def opened(source: Any, model: Declaration) -> Any:
+    """The source, opened if it is a path. A state that Stratus gave is taken bit for bit."""
+    is_path = isinstance(source, str | os.PathLike)
+    found, is_export = _open(source, list(model.state)) if is_path else (source, False)
+    if not _is_commit(found):
+        return found
+    found = found.copy()
+    for name in found.data_vars.keys() & model.state.keys():
+        field, declared = found.variables[name], model.attributes.get(name, {})
+        if any(key in declared and field.encoding.get(key) == declared[key] for key in PACKING):
+            raise InvalidError(
+                f"xarray has scaled `{name}` by the model's attributes, though its cells were not "
+                "packed. Give the path, or open it with `mask_and_scale=False`."
+            )
+        # A model's attributes describe its cells, and do not say how they are stored.
+        coding, is_unchanged = coding_of(field), field.dtype == vectors.item_of(model.state[name])
+        for key in coding:
+            is_declared = key in declared and np.array_equal(coding[key], declared[key])
+            if is_export or (is_declared and is_unchanged):
+                del field.attrs[key]
+    return found
+
+
+def version(source: Any) -> tuple[int, int] | None:
+    """Changes when the folder or file at a path is replaced, which its reader does not notice."""
+    with contextlib.suppress(OSError, ValueError):
+        if isinstance(source, str | os.PathLike):
+            path = local_path(source)
+            found = (path / "zarr.json" if path.is_dir() else path).stat()
+            return found.st_ino, found.st_mtime_ns
+    return None
+
+
+def plain(source: Any, model: Declaration) -> dict[str, Any]:
+    """The model's fields as plain arrays or DataArrays. Their units must be the model's."""
+    fields = {}
+    for name in _names(model.state, source):
+        fields[name], units = split_units(_supported(name, source[name]))
+        attributes = model.attributes.get(name, {})
+        dtype = vectors.numpy_type(model.state[name]).base
+        _check_packing(name, fields[name], attributes, dtype, _is_commit(source))
+        wanted = attributes.get("units")
+        if units and wanted and conversion(units, wanted) != 1:
+            raise InvalidError(
+                f"Field `{name}` is in {units}, but the model declares {wanted}. "
+                "Convert it, or correct its units."
+            )
+    return fields
+
+
+def zarr_fill(field: Any) -> Any:
+    """The number that a field has wherever its Zarr store lacked a chunk, if it may have any.
+
+    NaN and the fill values of CF are left out, since they are decoded as missing in any case.
+    """
+    if is_labelled(field):
+        fill, coding = field.encoding.get("fill_value"), field.encoding | coding_of(field)
+    elif hasattr(type(field), "nchunks_initialized") and _lacks_chunks(field):
+        fill, coding = field.fill_value, coding_of(field)
+    else:
+        return None
+    is_decoded = fill != fill or any(np.array_equal(coding.get(key), fill) for key in FILLS)
+    return None if is_decoded else fill
+
+
+def implied_shape(fields: Mapping[str, Any]) -> tuple[int, ...] | None:
+    """The shape of the grid that these fields show, if they do."""
+    named = {axis: n for v in fields.values() for axis, n in getattr(v, "sizes", {}).items()}
+    shapes = [np.shape(value) for value in fields.values() if not hasattr(value, "dims")]
+    if named:
+        first = min(AXES.index(axis) if axis in AXES else 0 for axis in named)
+        shapes.append(tuple(named.get(axis, 1) for axis in AXES[first:]))
+    try:
+        return np.broadcast_shapes(*shapes) or None
+    except ValueError:
+        listed = ", ".join(f"{name} is {np.shape(value)}" for name, value in fields.items())
+        raise InvalidError(f"The fields differ in shape: {listed}.") from None
+
+
+def check_shapes(fields: Mapping[str, Any], shape: tuple[int, ...]) -> None:
+    """Raises unless every field broadcasts to `shape`."""
+    lengths = dict(zip(AXES[-len(shape) :], shape, strict=True))
+    for name, value in fields.items():
+        own: Any = dict(value.sizes) if hasattr(value, "dims") else np.shape(value)
+        if not (
+            own.items() <= lengths.items() if isinstance(own, dict) else members.fits(own, shape)
+        ):
+            raise InvalidError(f"Field `{name}` has shape {own}, which does not fit {lengths}.")
+
+
+def read(
+    name: str,
+    field: Any,
+    shape: Sequence[int],
+    box: Box,
+    model: Declaration,
+    fills: Mapping[str, Any],
+) -> np.ndarray:
+    """Reads, decodes and checks the part of a field or a member that broadcasts to a box.
+
+    `fills` has the `zarr_fill` of each field.
+    """
+    whole = name.partition("[")[0]
+    dtype, may_be_missing = (
+        vectors.numpy_type(model.state[whole]).base,
+        whole in model.missing_state,
+    )
+    values, is_fill = _read(name, field, shape, box, dtype, fills[whole])
+    if np.any(is_fill):
+        # Zarr's default fill value is 0, so a zero may as well be a measurement.
+        if not may_be_missing or fills[whole] == 0:
+            raise InvalidError(
+                f"Field `{name}` holds {fills[whole]}, the fill value of its Zarr store, so that "
+                "store may be incomplete or damaged. Give an export by its path or URL. If these "
+                "values are real, give `xarray.open_zarr(path).drop_encoding()`."
+            )
+        values = np.ma.masked_where(is_fill, values)
+    if not may_be_missing or values.dtype.kind not in "iuf":
+        _check_values(name, values, dtype)
+        return values
+    is_missing = np.ma.getmaskarray(values) | np.isnan(np.ma.getdata(values))
+    _check_values(name, np.where(is_missing, 0, values), dtype)
+    # Every missing value is the same NaN.
+    return np.where(is_missing, np.nan, values)
+
+
+def _read(
+    name: str, field: Any, shape: Sequence[int], box: Box, dtype: np.dtype, fill: Any
+) -> tuple[np.ndarray, Any]:
+    """The decoded values, and which of them were stored as `fill`."""
+    axes, exact = AXES[-len(shape) :], dtype.kind == "i"
+    if not is_labelled(field):
+        field = field if hasattr(field, "shape") else decoded(name, field)
+        sides = zip(field.shape, box[len(box) - len(field.shape) :], strict=True)
+        window = tuple(slice(None) if length == 1 else side for length, side in sides)
+        return decoded(name, field, window, exact=exact), fill is not None and field[window] == fill
+    part = field.variable.isel(dict(zip(axes, box, strict=True)), missing_dims="ignore")
+    order = [part.dims.index(axis) for axis in axes if axis in part.dims]
+
+    def on_grid(values: np.ndarray) -> np.ndarray:
+        return values.transpose(order).reshape([part.sizes.get(axis, 1) for axis in axes])
+
+    if fill is None:
+        return on_grid(decoded(name, part, exact=exact)), False
+    stored = (part := part.compute()).to_numpy()
+    if not part.encoding.keys().isdisjoint(PACKING[:2]):
+        scale, offset = part.encoding.get("scale_factor", 1), part.encoding.get("add_offset", 0)
+        stored = np.rint((stored - offset) / scale)
+    return on_grid(decoded(name, part, exact=exact)), on_grid(np.asarray(stored == fill))
+
+
+def _names(state: Mapping[str, str], source: Any) -> Sequence[str]:
+    names = list(state)
+    if not isinstance(source, Mapping):
+        raise InvalidError(f"The function must return a dict of {', '.join(names)}.")
+    if missing := [name for name in names if name not in source]:
+        raise InvalidError(
+            f"The initial state has no {', '.join(missing)}. Give an array or a number for each "
+            f"of the model's fields: {', '.join(names)}."
+        )
+    return names
+
+
+def _supported(name: str, field: Any) -> Any:
+    """The field, as a DataArray if it has named dimensions."""
+    if is_labelled(field):
+        import xarray as xr
+
+        if not hasattr(field, "coords"):
+            field, encoding = xr.DataArray(field), field.encoding
+            field.encoding = encoding
+        field = without_stale_range(name, field)
+    elif hasattr(field, "dims") or hasattr(field, "ncattrs"):
+        raise InvalidError(
+            f"Field `{name}` is a variable of an open file, which several threads cannot read. "
+            "Give the file's path, or open it with xarray."
+        )
+    return field
+
+
+def _is_commit(source: Any) -> bool:
+    """Whether a source is a commit's Dataset, or has been made from one."""
+    return hasattr(source, "data_vars") and "stratus_digest" in source.attrs
+
+
+def _check_packing(
+    name: str, field: Any, declared: Mapping[str, Any], dtype: np.dtype, is_commit: bool
+) -> None:
+    """Refuses an array whose packing may only be a model's attributes, which a commit shows."""
+    encoding = getattr(field, "encoding", {})
+    stated = encoding | coding_of(field)
+    for key, neutral in ("scale_factor", 1), ("add_offset", 0):
+        if np.array_equal(stated.get(key, neutral), neutral):
+            continue
+        is_the_models = key in declared and np.array_equal(stated[key], declared[key])
+        # Only a file is packed, from floats into integers. A commit's cells may have been cast.
+        is_file = "dtype" in encoding or not is_labelled(field)
+        stored = np.dtype(stated.get("dtype", field.dtype))
+        is_packed = is_file and stored.kind != "f" and dtype.kind == "f"
+        if (is_the_models and is_commit) or ((is_the_models or is_commit) and not is_packed):
+            raise InvalidError(
+                f"Field `{name}` is {stored} with a model's `{key}`, so it may not be packed. "
+                "If it is from Stratus, give the path of an export. Otherwise give plain values."
+            )
+
+
+def _check_values(name: str, values: np.ndarray, dtype: np.dtype) -> None:
+    if values.dtype.kind not in "biuf":
+        raise InvalidError(f"Field `{name}` holds {values.dtype}, which is not numbers.")
+    highest = float(np.finfo(dtype).max) if dtype.kind == "f" else np.iinfo(dtype).max
+    lowest = -highest if dtype.kind == "f" else -highest - 1
+    # Python compares integers with floats exactly, and NaN fails both comparisons.
+    in_range = lowest <= values.min().item() and values.max().item() <= highest
+    if np.ma.is_masked(values) or not in_range:
+        raise InvalidError(
+            f"Field `{name}` has values that are missing, not finite or beyond {dtype}. "
+            'Fill them first, for example with `fillna`, or declare a type such as "f4?". Values '
+            "beyond a `valid_range` count as missing, so drop that attribute if it no longer "
+            "applies."
+        )
+    if dtype.kind == "i" and values.dtype.kind == "f" and (values != np.rint(values)).any():
+        raise InvalidError(f"Field `{name}` has fractions, but the model declares it {dtype}.")
+
+
+def _open(path: StrPath, fields: Sequence[str]) -> tuple[Any, bool]:
+    """The fields at a path or a URL, and whether that is an export's."""
+    import xarray as xr
+
+    options: dict[str, Any] = {"cache": False, "decode_times": False, "decode_timedelta": False}
+    options["mask_and_scale"] = dict.fromkeys(fields, False)
+    try:
+        if Path(path).suffix == ".npz":
+            return dict(np.load(local_path(path))), False
+        if local_path(path).is_file():
+            dataset, is_export = xr.open_dataset(local_path(path), **options), False
+        else:
+            dataset, is_export = _open_zarr(path, fields, options)
+    except InvalidError:
+        raise
+    except (OSError, TypeError, ValueError) as error:
+        raise InvalidError(
+            f"Cannot open {path}: {error} (NetCDF needs `pip install netcdf4`.)"
+        ) from error
+    return dataset.squeeze(
+        [d for d, n in dataset.sizes.items() if n == 1 and d not in AXES]
+    ), is_export
+
+
+def _open_zarr(path: StrPath, fields: Sequence[str], options: dict[str, Any]) -> tuple[Any, bool]:
+    """A field keeps its fill value only if a chunk may be lacking, so see `zarr_fill`."""
+    import xarray as xr
+    import zarr
+
+    from stratus.client import export_store, exports
+
+    if not local_path(path).exists():
+        exports.put_back(local_path(path).resolve())
+    store = export_store.zarr_store(path)
+    export = export_store.open_export(store, fields)
+    dataset = xr.open_dataset(export or store, engine="zarr", **options)  # type: ignore[arg-type]
+    for name in dataset.variables.keys() & {*fields}:
+        field = dataset.variables[name]
+        if zarr_fill(field) is not None and (
+            export or not _lacks_chunks(zarr.open_array(store, path=str(name), mode="r"))
+        ):
+            del field.encoding["fill_value"]
+    return dataset, export is not None
+
+
+def _lacks_chunks(array: Any) -> bool:
+    return array.nchunks_initialized < array.nchunks
