@@ -170,14 +170,6 @@ def test_a_page_under_another_name_for_loopback_sends_no_pasted_token(cluster, p
         expect(tab.locator("#refusal")).to_contain_text("stratus token login")
 
 
-def test_a_tab_that_was_signed_in_to_0_2_sends_its_token_no_more(cluster, page, expect):
-    page.goto(cluster.url)
-    page.evaluate("secret => sessionStorage.setItem('stratus-token', secret)", cluster.token)
-    page.reload()
-    assert page.evaluate("sessionStorage.length") == 0
-    expect(page.locator("#login")).to_be_visible()
-
-
 def test_a_storm_with_a_paused_node_names_the_node(cluster, forecast, weather, page, expect):
     sign_in(page, cluster.nodes[0].url, cluster.token)
     page.select_option("#field", "dbz")

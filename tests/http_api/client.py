@@ -82,12 +82,12 @@ class Client:
         assert answer.status == 200, (method, path, answer.body)
         return answer.json
 
-    def announce(self, path: str, length: int) -> tuple[socket.socket, bytes]:
+    def announce(self, path: str, length: int, method: str = "POST") -> tuple[socket.socket, bytes]:
         """Starts an upload, and returns its socket and the status that it gets before any body."""
         place = urlsplit(self.url)
         upload = socket.create_connection((place.hostname, place.port))
         upload.sendall(
-            f"POST {path} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {self.token}\r\n"
+            f"{method} {path} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {self.token}\r\n"
             f"Expect: 100-continue\r\nContent-Length: {length}\r\n\r\n".encode()
         )
         return upload, upload.recv(4096)
@@ -107,6 +107,15 @@ class Client:
             self.ok("POST", f"{path}/batches/first", parquet(table()))
         self.run(path, until)
         return path
+
+    def send_pieces(self, assignment: str, query: str = "fields=t") -> list[str]:
+        """Stores all the pieces of an assignment of ones to `t`, and returns their digests."""
+        digests = []
+        for piece in self.ok("GET", f"{assignment}/pieces?{query}")["pieces"]:
+            cells = np.ones(np.subtract(piece["high"], piece["low"]), "<f4").tobytes()
+            stored = self.ok("PUT", f"{assignment}/pieces/{piece['index']}?{query}", cells)
+            digests.append(stored["digest"])
+        return digests
 
     def run(self, path: str, until: int) -> None:
         now = self.ok("POST", f"{path}/run", {"until": until})

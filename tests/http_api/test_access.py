@@ -53,7 +53,6 @@ ROUTES = {
     ("POST", SIM + "/run"): ("write", lambda: {"until": 9}),
     ("PUT", SIM + "/tags/{tag}"): ("write", lambda: {"iteration": 1}),
     ("DELETE", SIM + "/tags/{tag}"): ("write", None),
-    ("POST", "/v1/lost-voters"): ("admin", lambda: {"code": "0", "voters": ["0:1.1"]}),
     ("GET", "/v1/archive"): ("admin", None),
     ("PUT", "/v1/archive"): ("admin", lambda: {"location": "/tmp"}),
     ("DELETE", "/v1/archive"): ("admin", None),
@@ -93,6 +92,16 @@ def needing(*roles, under=""):
 
 
 @pytest.fixture(scope="module")
+def cluster():
+    def with_every_route(node):
+        node.environment["STRATUS_UNRELEASED"] = "1"
+
+    with stratus.LocalCluster(nodes=3, configure=with_every_route) as cluster:
+        yield cluster
+        assert all(node.running for node in cluster.nodes)
+
+
+@pytest.fixture(scope="module")
 def ada(admin):
     return admin.grant("ada", "write")
 
@@ -118,6 +127,16 @@ def test_these_tests_know_every_route_of_the_server():
         for method in re.findall(r"\b(get|put|post|delete)\(", handlers)
     }
     assert served == {*ROUTES, ("GET", "/v1/health")}
+
+
+def test_the_archive_and_the_rescue_have_no_routes_without_their_switch():
+    unreleased = [route for route in ROUTES if re.search("archive|recall|rescue", route[1])]
+    with stratus.LocalCluster(nodes=2) as cluster:
+        admin = Client(cluster.url, cluster.token)
+        admin.simulation("plain", until=1)
+        messages = [send(admin, route, "plain").json["error"]["message"] for route in unreleased]
+        assert messages == ["there is no such route; see docs/http.md"] * 9
+        assert b"archive" not in admin.send("GET", "/metrics").body
 
 
 def challenge(secret):

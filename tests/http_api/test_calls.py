@@ -61,6 +61,8 @@ def test_late_duplicates_of_the_python_clients_changes_undo_nothing(cluster, adm
     sim.untag("dropped")
     sim.set_retention(0)
     sim.set_retention(None)
+    sim.set_readers("*")
+    sim.set_readers([])
     sim.fork("late-fork").delete()
     sim.run(1_000_000, wait=False)
     sim.cancel()
@@ -72,7 +74,7 @@ def test_late_duplicates_of_the_python_clients_changes_undo_nothing(cluster, adm
     def settings():
         now = admin.ok("GET", path)
         names = [it["name"] for it in cluster.simulations()]
-        kept = [now[key] for key in ("tags", "retention", "until")]
+        kept = [now[key] for key in ("tags", "retention", "readers", "until")]
         return kept, names, cluster.tokens(), cluster.limits("late")
 
     before = settings()
@@ -86,6 +88,15 @@ def test_a_late_cancel_does_not_stop_a_later_run(admin):
     cancel_again = caller.call("POST", f"{path}/cancel")
     admin.ok("POST", f"{path}/run", {"until": 5})
     assert cancel_again().json["until"] == 5
+
+
+def test_a_late_discard_does_not_delete_the_pieces_of_the_next_attempt(admin):
+    assignment = f"{admin.simulation('discarded')}/assignments/a"
+    admin.send_pieces(assignment)
+    discard_again = Caller(admin).call("DELETE", assignment)
+    digests = admin.send_pieces(assignment)
+    assert discard_again().status == 200
+    assert admin.ok("POST", f"{assignment}?fields=t", {"digests": digests})["is_assignment"]
 
 
 def test_a_delete_that_was_given_up_does_not_follow_a_resume(admin):

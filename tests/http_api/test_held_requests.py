@@ -2,11 +2,21 @@
 
 import contextlib
 import json
-import socket
 
 import pytest
 
-from http_api.client import arrow, table
+from http_api.client import SHAPE, arrow, table
+
+
+def send_after_revocation(admin, client, method, path, body):
+    """Begins a request, revokes its token, and only then sends its body."""
+    name = client.ok("GET", "/v1/whoami")["name"]
+    held, status = client.announce(path, len(body), method)
+    assert status.startswith(b"HTTP/1.1 100")
+    admin.ok("DELETE", f"/v1/tokens/{name}")
+    with held, contextlib.suppress(ConnectionError):
+        held.sendall(body)
+        assert held.recv(12) in (b"", b"HTTP/1.1 401")
 
 
 @pytest.mark.parametrize(
@@ -16,14 +26,15 @@ from http_api.client import arrow, table
         ("PUT", "retention", json.dumps({"retention": 0}).encode()),
         ("POST", "fork", json.dumps({"name": "late"}).encode()),
         ("POST", "batches/late", arrow(table())),
+        ("PUT", "readers", json.dumps({"readers": ["*"]}).encode()),
+        ("PUT", "probes/late", json.dumps({"positions": [[0, 0]], "fields": ["t"]}).encode()),
     ],
-    ids=["run", "retention", "fork", "batch"],
+    ids=["run", "retention", "fork", "batch", "readers", "probe"],
 )
-def test_a_body_that_is_held_back_until_the_revocation_has_no_effect(
-    cluster, admin, method, route, body
-):
+def test_a_body_that_is_held_back_until_the_revocation_has_no_effect(admin, method, route, body):
     def state():
-        return admin.ok("GET", "/v1/simulations"), admin.ok("GET", f"{path}/history")
+        routes = "/v1/simulations", f"{path}/history", f"{path}/probes"
+        return [admin.ok("GET", route) for route in routes]
 
     # The connections of a revoked token are closed twice a second, which can hide a late change.
     for attempt in range(3):
@@ -31,25 +42,29 @@ def test_a_body_that_is_held_back_until_the_revocation_has_no_effect(
         ada = admin.grant(name, "write")
         path = ada.simulation(name)
         before = state()
-        with socket.create_connection(("127.0.0.1", cluster.nodes[0].http_port)) as held:
-            held.sendall(
-                f"{method} {path}/{route} HTTP/1.1\r\nHost: a\r\nExpect: 100-continue\r\n"
-                f"Authorization: Bearer {ada.token}\r\nContent-Length: {len(body)}\r\n\r\n".encode()
-            )
-            assert held.recv(4096).startswith(b"HTTP/1.1 100")
-            admin.ok("DELETE", f"/v1/tokens/{name}")
-            with contextlib.suppress(ConnectionError):
-                held.sendall(body)
-                assert held.recv(12) in (b"", b"HTTP/1.1 401")
+        send_after_revocation(admin, ada, method, f"{path}/{route}", body)
         assert state() == before
 
 
 def test_a_declaration_of_lost_voters_that_is_held_back_is_refused_for_its_token(cluster, admin):
     body = json.dumps({"code": "0", "voters": ["0:1.1"]}).encode()
     for name in (f"operator{attempt}" for attempt in range(3)):
-        held, status = admin.grant(name, "admin").announce("/v1/lost-voters", len(body))
-        assert status.startswith(b"HTTP/1.1 100")
-        admin.ok("DELETE", f"/v1/tokens/{name}")
-        with held, contextlib.suppress(ConnectionError):
-            held.sendall(body)
-            assert held.recv(12) in (b"", b"HTTP/1.1 401")
+        send_after_revocation(admin, admin.grant(name, "admin"), "POST", "/v1/lost-voters", body)
+
+
+def test_a_piece_of_an_assignment_that_is_held_back_is_not_stored(admin):
+    for name in (f"piece{attempt}" for attempt in range(3)):
+        ada = admin.grant(name, "write")
+        piece = f"{ada.simulation(name)}/assignments/late/pieces/0?fields=t"
+        before = admin.ok("GET", f"/v1/users/{name}/limits")
+        send_after_revocation(admin, ada, "PUT", piece, bytes(4 * SHAPE[0] * SHAPE[1]))
+        assert admin.ok("GET", f"/v1/users/{name}/limits") == before
+
+
+def test_the_confirmation_of_an_assignment_that_is_held_back_assigns_nothing(admin):
+    for name in (f"confirmation{attempt}" for attempt in range(3)):
+        ada = admin.grant(name, "write")
+        path = ada.simulation(name)
+        body = json.dumps({"digests": ada.send_pieces(f"{path}/assignments/late")}).encode()
+        send_after_revocation(admin, ada, "POST", f"{path}/assignments/late?fields=t", body)
+        assert admin.ok("GET", f"{path}/history")["batches"] == []

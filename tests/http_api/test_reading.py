@@ -50,6 +50,43 @@ def test_a_store_shows_its_names_coordinates_and_attributes(admin, cluster):
     assert cluster.open("named").read().height.values.tolist() == [[0, 1, 2], [3, 4, 5]]
 
 
+@pytest.mark.parametrize("key", ["t/c/0/0", "zarr.json"])
+def test_a_store_serves_the_range_that_is_asked_for(admin, key):
+    url = f"{admin.simulation('ranges')}/iterations/0/state.zarr/{key}"
+    whole = admin.send("GET", url).body
+    size = len(whole)
+    for asked, first, end in [
+        ("40-79", 40, 80),
+        ("40-", 40, size),
+        ("-4", size - 4, size),
+        (f"8-{2 * size}", 8, size),
+        (f"-{2 * size}", 0, size),
+    ]:
+        answer = admin.send("GET", url, Range=f"bytes={asked}")
+        assert (answer.status, answer.body) == (206, whole[first:end])
+        assert answer.headers["Content-Range"] == f"bytes {first}-{end - 1}/{size}"
+    beyond = admin.send("GET", url, Range=f"bytes={size}-")
+    assert (beyond.status, beyond.headers["Content-Range"]) == (416, f"bytes */{size}")
+    for ignored in "bytes=0-3,8-11", "bytes=9-2", "cells=0-3", f"bytes=0-{2**70}":
+        answer = admin.send("GET", url, Range=ignored)
+        assert (answer.status, answer.body) == (200, whole)
+    assert admin.send("HEAD", url).headers["Content-Length"] == str(size)
+    assert admin.send("GET", f"{url}/none", Range="bytes=0-3").error == (404, "not_found")
+
+
+def test_a_reader_that_masks_the_fill_value_keeps_the_zeros_of_integers(admin):
+    store = open_store(admin, admin.simulation("zeros"), 0)
+    for name in "seen", "iteration":
+        assert np.ma.masked_equal(store[name], store[name].encoding["fill_value"]).min() == 0
+
+
+def test_the_owners_own_use_of_the_name_iteration_is_kept(admin, cluster):
+    coordinate = {"dimensions": ["x"], "values": [7, 8, 9]}
+    path = admin.simulation("own", shape=[3], metadata={"coordinates": {"iteration": coordinate}})
+    for state in open_store(admin, path, 0), cluster.open("own").read():
+        assert state.iteration.values.tolist() == [7, 8, 9]
+
+
 def test_a_valid_chunk_never_answers_404(admin):
     def chunk(k):
         return admin.send("GET", f"{path}/iterations/{k}/state.zarr/t/c/0/0")
@@ -72,7 +109,11 @@ def test_a_valid_chunk_never_answers_404(admin):
 
 
 @pytest.mark.parametrize(
-    "query", ["low=1", "high=41,50", "low=5,5&high=5,9", "low=-1,0", "field=u", "lo=0,0"]
+    "query",
+    [
+        *("low=1", "high=41,50", "low=5,5&high=5,9", "low=-1,0", "field=u", "lo=0,0"),
+        *("earlier=", "earlier=a", "earlier=0", "earlier=1", "earlier=0&if_stored=true"),
+    ],
 )
 def test_a_window_that_makes_no_sense_is_refused(admin, query):
     path = admin.simulation("windows")

@@ -2,6 +2,20 @@
 //!
 //! The name of a state, a batch or a probe includes a hash of its values. So two histories that
 //! diverge after a restore can share a folder.
+//!
+//! ```text
+//! stratus-archive.json                       the format's number
+//! catalogs/RANK-EPOCH-INDEX.json             users and simulations; the last name in order counts
+//! simulations/NAME-EPOCH-ID/
+//!     definition.json                        the grid, the compiled model, the owner
+//!     history/EPOCH/NUMBER.json              a manifest: a stretch of commits, with their batches
+//!     states/ITERATION-DIGEST.zarr/
+//!     batches/SEQUENCE-FINGERPRINT.parquet   positions are in cells, and a dropped row is null
+//!     assignments/SEQUENCE-FINGERPRINT.zarr/
+//!     probes/HASH.json
+//! ```
+//!
+//! A manifest is written after the files that it names, and a file counts only from then on.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -1,0 +1,52 @@
+//! The `Stratus-Client` header, with which the Python client states its version.
+//!
+//! Versions differ in the ids that they make for batches, so two of them could count the same rows
+//! twice. Other programs choose their own ids, and need not state a version.
+
+use axum::http::{HeaderMap, header};
+
+use crate::error::{Kind, Result};
+
+const HEADER: &str = "stratus-client";
+/// The oldest version that a node serves.
+const MIN_VERSION: u32 = 3;
+/// Version 2 states itself by this agent. Version 1, of Stratus 0.2.0, states nothing.
+const AGENT_OF_VERSION_2: &str = "stratus-python";
+const HASH_DIGITS: usize = 32;
+
+/// Refuses any request of a client that states an old version.
+pub(crate) fn check(headers: &HeaderMap) -> Result<()> {
+    match stated(headers)? {
+        Some(version) if version < MIN_VERSION => Err(Kind::Conflict.with_message(format!(
+            "this client is too old for the cluster, which runs Stratus {}; upgrade the client",
+            env!("CARGO_PKG_VERSION")
+        ))),
+        _ => Ok(()),
+    }
+}
+
+/// Refuses a batch with no version, if its path is one that version 1 makes: the simulation's id,
+/// and a hash or `file#row`.
+pub(crate) fn check_batch(headers: &HeaderMap, simulation: &str, id: &str) -> Result<()> {
+    let is_hash = id.len() == HASH_DIGITS && id.bytes().all(|it| it.is_ascii_hexdigit());
+    let is_part = id.rsplit_once('#').is_some_and(|(_, row)| row.parse::<u64>().is_ok());
+    if simulation.starts_with('~') && (is_hash || is_part) && stated(headers)?.is_none() {
+        return Err(Kind::Conflict.with_message(format!(
+            "the client of Stratus 0.2.0 makes ids such as {id:?}, and could count rows twice; \
+             upgrade the client. Any other program can send 'Stratus-Client: {MIN_VERSION}'"
+        )));
+    }
+    Ok(())
+}
+
+fn stated(headers: &HeaderMap) -> Result<Option<u32>> {
+    let Some(value) = headers.get(HEADER) else {
+        return Ok(headers
+            .get(header::USER_AGENT)
+            .filter(|&it| it == AGENT_OF_VERSION_2)
+            .map(|_| 2));
+    };
+    let version = value.to_str().ok().and_then(|text| text.parse().ok());
+    let form = || format!("the header is 'Stratus-Client: {MIN_VERSION}'; see docs/http.md");
+    version.map(Some).ok_or_else(|| Kind::Invalid.with_message(form()))
+}
