@@ -57,7 +57,7 @@ def test_every_disk_is_lost_and_the_forecast_continues_on_other_nodes(kind, requ
     assert not cluster.dir.exists()
 
     with local_cluster(3) as cluster:
-        command = [sys.executable, "-m", "stratus", "restore", "--archive", location]
+        command = [sys.executable, "-m", "stratus", "archive", "restore", location]
         printed = subprocess.check_output([*command, "--dir", cluster.dir], text=True)
         assert printed == "forecast is back at iteration 455.\ntrial is back at iteration 60.\n"
         with pytest.raises(stratus.AccessError):
@@ -90,6 +90,18 @@ def test_every_disk_is_lost_and_the_forecast_continues_on_other_nodes(kind, requ
             max(location.glob("catalogs/*")).unlink()
             with pytest.raises(stratus.InvalidError, match=r"catalogs/00000001-\*.json is missing"):
                 cluster.archive.restore(location, read_only=True)
+
+
+def test_a_repeated_restore_does_not_bring_back_a_token_that_was_revoked_since(folder):
+    with local_cluster(2) as cluster:
+        cluster.create_token("eve")
+        cluster.archive.set(folder)
+        cluster.archive.wait()
+    with local_cluster(2) as cluster:
+        cluster.archive.restore(folder, read_only=True)
+        cluster.revoke_token("eve")
+        cluster.archive.restore(folder, read_only=True)
+        assert not cluster.tokens()
 
 
 def check_old_fork(forecast):

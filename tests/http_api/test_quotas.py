@@ -401,7 +401,9 @@ def test_descriptions_count_as_responses(admin, user):
     # Eight copies of the state leave 9 kB of a user's 128 MiB for responses.
     metadata, eve = {"attributes": {"a": "a" * 200_000}}, user("read")
     path = admin.simulation("long", shape=[1000, 1398], readers=["*"], metadata=metadata)
-    routes = path, f"{path}/iterations/0/state.zarr/zarr.json"
+    probe = {"positions": [[0, 0]], "fields": ["t"], "attributes": "a" * 200_000}
+    admin.ok("PUT", f"{path}/probes/long", probe)
+    routes = path, f"{path}/iterations/0/state.zarr/zarr.json", f"{path}/probes"
     with contextlib.ExitStack() as stack:
         for _ in range(8):
             unread = stack.enter_context(contextlib.closing(eve.connect()))
@@ -496,6 +498,24 @@ def test_a_compressed_batch_pays_for_its_rows_beside_a_forecast(admin, user):
         assert not waiting.done()
         admin.ok("POST", f"{forecast}/cancel")
         waiting.result()
+
+
+def test_a_probes_readings_are_paid_for_beside_a_forecast(admin, user):
+    forecast, ada = admin.simulation("forecast", priority=1, retention=0), user()
+    path = ada.simulation("own")
+    ada.ok("PUT", f"{path}/probes/many", {"positions": [[1, 1]] * 8000, "fields": ["t"]})
+    ada.run(path, 60)
+    admin.ok("POST", f"{forecast}/run", {"until": 10**9})
+    admin.ok("GET", f"{forecast}/wait?until=1")
+    # These readings cost over three seconds.
+    assert len(ada.send("GET", f"{path}/probes/many/readings").body) > 3e6
+    with ThreadPoolExecutor() as pool:
+        waiting = pool.submit(ada.send, "GET", f"{path}/probes/many/readings?commits=1")
+        for n in range(10):
+            admin.ok("POST", f"{forecast}/batches/{n}", arrow(table()))
+        assert not waiting.done()
+        admin.ok("POST", f"{forecast}/cancel")
+        assert waiting.result().status == 200
 
 
 def test_clients_with_no_token_hold_little_and_keep_nobody_out(cluster):

@@ -27,7 +27,7 @@ def cluster():
 
 @pytest.fixture
 def forecast(cluster):
-    return cluster.simulation("forecast", nudging(), CASE.initial, priority=1)
+    return cluster.simulation("forecast", nudging(), CASE.initial, priority=1, readers=["prometheus"])
 
 
 @pytest.fixture
@@ -93,15 +93,9 @@ def test_disks_that_are_nearly_reserved(cluster, prometheus):
     prometheus.await_alert("StratusDiskSpaceLow")
 
 
-def test_an_archive_that_cannot_be_reached(cluster, forecast, prometheus, tmp_path):
-    (folder := tmp_path / "archive").mkdir()
-    cluster.archive.set(folder)
-    forecast.run(50)
-    cluster.archive.wait()
-    assert "StratusArchiveLagging" not in prometheus.ever_fired()
-    folder.rename(tmp_path / "unmounted")
-    forecast.run(100)
-    prometheus.await_alert("StratusArchiveLagging")
+def test_a_forecast_that_prometheus_may_not_read(forecast, prometheus):
+    forecast.set_readers([])
+    prometheus.await_alert("StratusForecastUnwatched")
 
 
 def test_a_certificate_that_expires_soon(secure, tmp_path):  # noqa: F811

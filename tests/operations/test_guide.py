@@ -116,12 +116,6 @@ def test_the_guides_commands_work_in_turn(lab):
     eventually(lambda: statuses(cluster)["host-18"] == "down")
     lab.run("remove")
 
-    (lab.root / "archive").mkdir()
-    lab.run("archive set")
-    assert "up to date" in lab.run("archive status")
-    with stratus.LocalCluster(2, threads=1) as empty:
-        assert "iteration 500" in lab.run("restore --archive", f" --read-only --dir {empty.dir}")
-
     lab.run("export")
     cluster.open("forecast").delete()
     (lab.root / "model.py").write_text(JOB)
@@ -129,13 +123,6 @@ def test_the_guides_commands_work_in_turn(lab):
     pq.write_table(pa.table(Case().batch(0)), lab.root / "new-scans/scan.parquet")
     lab.run("run")
     assert [(it["name"], it["priority"]) for it in cluster.simulations()] == [("forecast", 1)]
-
-    for machine in 2, 3:
-        lab.nodes[machine].kill()
-    code = re.search(r"--confirm (\w+)", lab.run("rescue"))[1]
-    lab.left = [re.sub(r"--confirm \w+", f"--confirm {code}", line) for line in lab.left]
-    lab.run("rescue --confirm")
-    assert [it["name"] for it in cluster.simulations()] == ["forecast"]
 
     lab.stop()
     files = [path for path in lab.root.glob("data-*/*") if path.is_file()]

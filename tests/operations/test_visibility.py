@@ -11,7 +11,7 @@ from cluster.cases import Case, eventually, nudging
 @pytest.fixture
 def cluster():
     with stratus.LocalCluster(3, threads=1) as cluster:
-        cluster.simulation("forecast", nudging(), Case().initial, priority=1).run(5)
+        cluster.simulation("forecast", nudging(), Case().initial, priority=1, readers=["*"]).run(5)
         cluster.simulation("private", nudging(), Case().initial)
         yield cluster
 
@@ -31,7 +31,9 @@ def test_metrics_show_the_forecast_and_the_loss_of_the_leader(cluster):
     for node in cluster.nodes[1:]:
         node.kill()
     eventually(lambda: "stratus_leader_reachable 0" in scrape())
-    assert "stratus_nodes" not in scrape()
+    assert 'stratus_nodes{status="up"} 0' in (leaderless := scrape())
+    assert "stratus_lacking_copies" in healthy
+    assert "stratus_lacking_copies" not in leaderless
 
 
 def test_readers_can_be_changed_and_refusals_are_logged(cluster):
