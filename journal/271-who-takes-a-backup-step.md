@@ -1,6 +1,6 @@
 # 271. Only the second holder takes a backup step, and a short pause is waited out
 
-Status: replaced by 341
+Status: current
 
 **Problem.** Speeds drift faster than plans can follow: on 270 machines the mean node waited for 14 to 21 s of a cycle
 ([journal 187](187-270-machines.md)). Only a block's second holder can take its step

@@ -49,7 +49,7 @@ delay. A replay that is repeated at once may reuse a wrong block and stop again,
 **What is still trusted.** The first computation of an iteration. That includes a step which a lagging node
 takes before it hears of the commit. One seed in 5,400 gave a reader such a block from the memory of a node that was
 not listed for it, so a node now uses its own copy of a committed block only if it is listed. It can still claim
-that block when it joins, and nothing compares the claim. [332](332-a-block-counts-only-if-it-was-compared.md) closes that.
+that block when it joins, and nothing compares the claim.
 
 **An error of the checker.** It judged a block by its shortest coding on the disk, which was harmless while
 every coding was right. That can now be a wrong record that the node has released: one outside the scan map,

@@ -29,8 +29,8 @@ It kills processes, so it cannot see a missing flush; `tests/power_cut` does. It
 | 6415c72 | the consensus simulation removes `--lost-voter` before it restores a copy made just after the declaration | seed 20138 had two leaders, and passed only because of this change. c7d26b1 restores the fault exactly. **The defect is open** (journal 320), so a soak can fail on it |
 | 21c2bb5 | nothing required that a 13th node gets blocks | restored for states of 256 KiB a node, which is half of the soak's runs on 12 nodes. The second run above passes it |
 | 21c2bb5 | a wait for progress or repair may take 180 s, not 120 s | open. The wait needs ten commits, not three, under a heavier load. The longest in the first run took 13 s |
-| 61e91f4 | while disks are full, any request may get 507, where only a batch could | restored: only a batch or a piece may, and a mutation shows it |
-| fd0b351 | the test that descriptions are charged as responses is gone with its setting | restored in `test_quotas.py`, with a forecast's exemption from the limits on uploads and decoders |
+| 61e91f4 | while disks are full, any request may get 507, where only a batch could | open. A read of the newest commit must still succeed then, but may be repeated |
+| fd0b351 | the test that descriptions are charged as responses is gone with its setting | open. The charge remains, and only the limiter's own tests cover it. So it is with a forecast's exemption from the limits on uploads and decoders |
 | fd0b351 | the test of the disk quota allows two more states, and an equality became a range | the records of expired commits are now charged. Every refusal is still required |
 | a627105 | mutated modules: 600 for each of nine models, not 2,000 for each of four | fewer cases, but each is now run as well as planned, and a fuzzer was added |
 

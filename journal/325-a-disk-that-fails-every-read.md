@@ -1,6 +1,6 @@
 # 325. A disk that fails every read stops its node
 
-Status: current
+Status: replaced by 660
 
 **Problem.** Seed 910370926 of the random simulation, one in 20,020, ended with no copy of anything. We had listed it as a
 stall. In a pair, one disk failed every read for some seconds. Scrubbing took each failure for a bad sector, and the node

@@ -1,6 +1,6 @@
 # 330. A declaration of loss is sent to the running voter
 
-Status: current
+Status: replaced by 602
 
 ## The problem
 

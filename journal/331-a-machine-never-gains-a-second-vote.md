@@ -1,6 +1,6 @@
 # 331. A machine never gains a second vote
 
-Status: replaced by 460
+Status: replaced by 603
 
 ## The problem
 

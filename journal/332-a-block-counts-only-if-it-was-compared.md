@@ -1,6 +1,6 @@
 # 332. A computed block counts only if it was compared
 
-Status: current
+Status: replaced by 661
 
 ## The problems
 

@@ -1,6 +1,6 @@
 # 341. Backup steps are deleted
 
-Status: current
+Status: not built. Commit c66de0be has the deletion. It was measured only on machines of one core, so backup steps stay
 
 All runs: 18 one-core AMD EPYC VMs, `python -m bench --hosts ... --size real-load`, single iterations checked.
 

@@ -1,6 +1,6 @@
 # 370. One footprint for the quota, the reservation and the chains
 
-Status: current
+Status: replaced by 730
 
 **Problem.** A simulation's disk was counted three times. The quota (`Usage`) left out the page that each block wastes, and
 charged a replay to simulations that can have none. The reservation had a table of its own, and the length of chains read

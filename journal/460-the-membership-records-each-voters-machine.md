@@ -1,6 +1,6 @@
 # 460. The membership records each voter's machine
 
-Status: current
+Status: replaced by 601
 
 ## The problem
 

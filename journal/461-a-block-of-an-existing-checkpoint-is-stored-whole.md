@@ -1,6 +1,6 @@
 # 461. A block of an existing checkpoint is stored whole
 
-Status: current
+Status: replaced by 971
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # 492. A block on a doubtful base is rewritten before it is claimed
 
-Status: current
+Status: replaced by 976
 
 ## The problem
 

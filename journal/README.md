@@ -41,10 +41,10 @@ These ten entries explain today's design.
 - [211](211-a-forks-batches.md) One rule chooses a fork's batches
 - [215](215-a-change-carries-its-callers-sequence-number.md) A change carries its caller's sequence number
 - [290](290-a-recomputed-block-counts-once-it-is-verified.md) A recomputed block counts only once it is verified
-- [332](332-a-block-counts-only-if-it-was-compared.md) A computed block counts only if it was compared
-- [461](461-a-block-of-an-existing-checkpoint-is-stored-whole.md) A block of an existing checkpoint is stored whole
-- [492](492-a-block-on-a-doubtful-base-is-rewritten.md) A block on a doubtful base is rewritten before it is claimed
-- [341](341-deleting-backup-steps.md) Backup steps are deleted
+- [332](332-a-block-counts-only-if-it-was-compared.md) A computed block counts only if it was compared *(replaced by 661)*
+- [461](461-a-block-of-an-existing-checkpoint-is-stored-whole.md) A block of an existing checkpoint is stored whole *(replaced by 971)*
+- [492](492-a-block-on-a-doubtful-base-is-rewritten.md) A block on a doubtful base is rewritten before it is claimed *(replaced by 976)*
+- [341](341-deleting-backup-steps.md) Backup steps are deleted *(not built)*
 - [420](420-rescue.md) A rescue founds a new cluster from the newest surviving ledger
 - [490](490-a-rescue-can-be-interrupted.md) A rescue can be interrupted at any step
 
@@ -60,11 +60,11 @@ These ten entries explain today's design.
 - [205](205-epochs-for-restores.md) Epochs separate a restored cluster from the history that it abandoned
 - [291](291-the-leader-names-the-process-to-recruit.md) The leader names the process to recruit
 - [311](311-a-moved-node-shows-no-lost-disk.md) A node that has moved does not show that a voter's disk is lost
-- [320](320-what-a-declaration-of-loss-can-promise.md) What a declaration of loss can promise *(replaced by 330)*
-- [321](321-a-leader-is-not-replaced-on-its-own-machine.md) A leader transfers leadership before a node of its own machine replaces it *(replaced by 331)*
-- [330](330-a-declaration-is-sent-to-the-running-voter.md) A declaration of loss is sent to the running voter
-- [331](331-a-machine-never-gains-a-second-vote.md) A machine never gains a second vote *(replaced by 460)*
-- [460](460-the-membership-records-each-voters-machine.md) The membership records each voter's machine
+- [320](320-what-a-declaration-of-loss-can-promise.md) What a declaration of loss can promise *(replaced by 602)*
+- [321](321-a-leader-is-not-replaced-on-its-own-machine.md) A leader transfers leadership before a node of its own machine replaces it *(replaced by 603)*
+- [330](330-a-declaration-is-sent-to-the-running-voter.md) A declaration of loss is sent to the running voter *(replaced by 602)*
+- [331](331-a-machine-never-gains-a-second-vote.md) A machine never gains a second vote *(replaced by 603)*
+- [460](460-the-membership-records-each-voters-machine.md) The membership records each voter's machine *(replaced by 601)*
 
 ## Plans and slow nodes
 
@@ -74,14 +74,14 @@ These ten entries explain today's design.
 - [31](031-noisy-measurements.md) Believe a measurement only where noise cannot explain it
 - [4](004-when-to-take-over.md) When to take over, and when to wait *(replaced by 152)*
 - [76](076-what-to-believe.md) Most of what the leader saw on shared machines was noise *(replaced by 152 and 153)*
-- [165](165-backup-steps.md) Let either holder run a block *(replaced by 341)*
+- [165](165-backup-steps.md) Let either holder run a block
 - [152](152-one-measure-of-slowness.md) One measure of slowness, in place of eight detectors
 - [153](153-learning-speeds.md) Learn each machine's speed in small steps, and keep it in the ledger
 - [462](462-a-forecasts-speeds-survive-a-change-of-leader.md) A forecast's speeds survive a change of leader
 - [493](493-short-cycles-learn-from-the-last-commit.md) Short cycles learn from the last commit
 - [261](261-moving-blocks-within-a-cycle.md) Move blocks within a cycle only if that repays the moves
 - [270](270-overhead-explains-busy-time.md) A node's overhead explains its busy time
-- [271](271-who-takes-a-backup-step.md) Only the second holder takes a backup step, and a short pause is waited out *(replaced by 341)*
+- [271](271-who-takes-a-backup-step.md) Only the second holder takes a backup step, and a short pause is waited out
 - [342](342-a-cycle-after-slack.md) A cycle on 18 machines after the slack: about 4% faster, and 0.66 of 0f04562
 - [350](350-trials-of-links-and-disks.md) Test a doubtful link with bytes that no iteration waits for
 - [351](351-a-paused-node-is-waited-for.md) Wait three iterations for a silent node; a commit still needs a paused one
@@ -113,10 +113,10 @@ These ten entries explain today's design.
 - [222](222-verifying-archives-after-joining.md) Verify the archive's pages after joining
 - [262](262-page-faults-and-peak-memory.md) Page faults and peak memory
 - [300](300-one-memory-pool.md) One memory pool, and admission of runs
-- [325](325-a-disk-that-fails-every-read.md) A disk that fails every read stops its node
+- [325](325-a-disk-that-fails-every-read.md) A disk that fails every read stops its node *(replaced by 660)*
 - [328](328-what-slowed-an-old-clusters-restart.md) What slowed an old cluster's restart
 - [360](360-why-the-disks-grew.md) Why the disks grew: the benchmark's retention, and files that kept their greatest size
-- [370](370-one-footprint.md) One footprint for the quota, the reservation and the chains
+- [370](370-one-footprint.md) One footprint for the quota, the reservation and the chains *(replaced by 730)*
 - [371](371-what-forty-users-take-from-the-forecast.md) What forty users take from the forecast
 - [452](452-a-smaller-share-for-a-busy-leader.md) A smaller share for a busy leader did not pay *(not built)*
 - [372](372-helpers-and-the-ledger-in-the-pool.md) Helper processes and the ledger in the memory pool
@@ -240,7 +240,6 @@ These ten entries explain today's design.
 - [323](323-ids-from-another-cluster.md) Six lost or forked histories came from another cluster's voter ids
 - [324](324-known-defects.md) The last sweep, and the defects that are still open
 - [328](328-what-slowed-an-old-clusters-restart.md) What slowed an old cluster's restart
-- [324](324-known-defects.md) The defects that are known in 0.2
 - [540](540-what-the-long-tests-found.md) What the long tests found before the release
 - [541](541-three-seeds-in-twenty-thousand.md) Three seeds in 20,000: a voter that moved, and a drain that took the last sound copy
 - [186](186-one-box-before-and-after.md) One box, before and after: only three nodes got faster
