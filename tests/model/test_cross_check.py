@@ -14,11 +14,7 @@ import stratus
 from stratus import Sum, nearby
 from stratus.crosscheck import CrossCheck
 from stratus.crosscheck.deadline import OutOfTime, time_limit
-<<<<<<< HEAD
 from stratus.crosscheck.snapshot import snapshot
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 from stratus.crosscheck.trial import Trial
 
 pytestmark = pytest.mark.filterwarnings("error::stratus.RoundingWarning")

@@ -111,14 +111,6 @@ def batch(rows):
 
 
 initial = {{name: values(dtype, shape) for name, dtype in model.state.items()}}
-<<<<<<< HEAD
-batches = [(1, batch({rows})), (2, batch(5))]
-# Other limits of unrolling, which must not change the answer.
-limits = {{"MAX_COPIES": int(random.choice([3, 16, 16]))}}
-limits["MAX_UNROLLED_SIZE"] = int(2 ** random.uniform(4, 9))
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-batches = [(1, batch({rows})), (2, batch(5))]
-=======
 for name in model.missing_state:
     initial[name][initial[name] > 2] = np.nan
 batches = [(1, batch({rows})), (2, batch(5), {lifetime})]
@@ -126,27 +118,19 @@ batches = [(1, batch({rows})), (2, batch(5), {lifetime})]
 batches[0][1]["x"][0], batches[1][1]["value"][1] = -1, np.inf
 assignments = [(2, {{name: values(model.state[name], shape) for name in {assigned}}})]
 assignments = assignments if assignments[0][1] else []
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+# Other limits of unrolling, which must not change the answer.
+limits = {{"MAX_COPIES": int(random.choice([3, 16, 16]))}}
+limits["MAX_UNROLLED_SIZE"] = int(2 ** random.uniform(4, 9))
 
 if __name__ == "__main__":
     from stratus.model.compiler import unrolling
 
     model.cross_check = False
-<<<<<<< HEAD
     for compiled, changes in [(True, {{}}), (False, {{}}), (True, limits)]:
         vars(unrolling).update(changes)
-        options = {{"periodic": periodic, "compiled": compiled}}
-        print(compiled, changes, stratus.reference(model, initial, batches, until, **options))
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    for compiled in (True, False):
-        options = {{"periodic": periodic, "compiled": compiled}}
-        print(f"{{compiled=}}", stratus.reference(model, initial, batches, until, **options))
-=======
-    for compiled in (True, False):
         options = {{"grid": grid, "seed": seed, "stop": stop, "compiled": compiled}}
         options |= {{"assignments": assignments, "invalid": "drop"}}
-        print(f"{{compiled=}}", stratus.reference(model, initial, batches, until, **options))
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
+        print(compiled, changes, stratus.reference(model, initial, batches, until, **options))
 '''
 
 FOLDS = ["Sum(2**-24)", "Sum(2**-40)", "Sum(2**-40)", "Sum(0.001)", "Sum(1)", "Min()", "Max()"]

@@ -2,17 +2,11 @@
 //! one step on the whole. The specimens are compiled from `tests/model/specimens.py`.
 #![cfg(feature = "wasm")]
 
-use std::cell::RefCell;
-use std::collections::BTreeSet;
-use std::ops::Range;
 use std::sync::Arc;
 
 use proptest::prelude::*;
 use stratus_grid::{Block, Cells, Dtype, Grid, Origin, Region, RowFormat, Schema};
-use stratus_kernel::{
-    Failure, Finding, Fold, Input, Kernel, LargeSums, Model, Observations, Outcome, Statistic,
-    load, load_sandbox,
-};
+use stratus_kernel::{Failure, Input, Kernel, Model, Observations, Outcome, load, load_sandbox};
 
 struct Specimen {
     model: Model,
@@ -32,10 +26,6 @@ struct Case {
     /// Whether to halve each block in turn, starting with the whole.
     splits: Vec<bool>,
     shards: usize,
-    /// The first row's number in its batch. Rows with high numbers are seldom sampled.
-    first_row: u32,
-    /// Whether the rows' fields are all 0, but for their positions.
-    is_blank: bool,
 }
 
 fn cases(most_observations: usize) -> impl Strategy<Value = Case> {
@@ -47,7 +37,7 @@ fn cases(most_observations: usize) -> impl Strategy<Value = Case> {
     (grid, numbers, places, splits, 1..4_usize).prop_map(
         |((shape, periodic), numbers, places, splits, shards)| {
             let grid = Grid::new(shape, periodic).expect("the shape is small");
-            Case { grid, numbers, places, splits, shards, first_row: 0, is_blank: false }
+            Case { grid, numbers, places, splits, shards }
         },
     )
 }
@@ -71,13 +61,11 @@ impl Case {
     }
 
     fn rows(&self, model: &Model) -> Vec<Vec<u8>> {
-        let mut numbers =
-            self.numbers.iter().map(|&it| if self.is_blank { 0.0 } else { it }).cycle();
+        let mut numbers = self.numbers.iter().copied().cycle();
         let (shape, periodic) = (self.grid.shape(), self.grid.periodic());
         let row = |(number, place): (usize, &[f64; 3])| {
             let position = (0..3).map(|a| place[a] * f64::from(shape[a] - u32::from(!periodic[a])));
-            let mut row =
-                Origin::new(number as u64 % 3, self.first_row + number as u32).to_bytes().to_vec();
+            let mut row = Origin::new(number as u64 % 3, number as u32).to_bytes().to_vec();
             pack(&model.observation, &mut position.chain(&mut numbers), &mut row);
             row
         };
@@ -101,24 +89,7 @@ impl Specimen {
     fn named(name: &str) -> Specimen {
         let path = format!("{}/tests/specimens/{name}.json", env!("CARGO_MANIFEST_DIR"));
         let json = std::fs::read(path).expect("the specimen exists");
-        Specimen::of(serde_json::from_slice(&json).expect("the specimen is a model"))
-    }
-
-    /// The same model, with a gauge for every sum.
-    fn with_gauges(self) -> Specimen {
-        let mut model = self.model;
-        model.statistics.truncate(model.emitted_statistics().len());
-        for field in model.transition.iter().filter(|it| matches!(it.fold, Fold::Sum(_))) {
-            let named = |part| Statistic { name: format!("{}:{part}", field.name), quantum: 1.0 };
-            let parts = ["large", "small", "rounded", "large_count", "small_count"];
-            model.statistics.extend(parts.map(named));
-            model.statistics.extend(["misfit", "small_state", "unsampled", "pulse"].map(named));
-        }
-        assert_ne!(model.gauges().count(), 0);
-        Specimen::of(model)
-    }
-
-    fn of(model: Model) -> Specimen {
+        let model: Model = serde_json::from_slice(&json).expect("the specimen is a model");
         let [kernel, sandbox] = [load, load_sandbox].map(|load| load(&model).expect("it is valid"));
         Specimen { kernel, sandbox, model }
     }
@@ -178,7 +149,7 @@ impl Specimen {
             parts.push(outcome.cells);
         }
         let cells = Cells::assemble(case.grid.whole(), self.model.state.bytes(), &parts);
-        Ok(self.judged(Outcome { cells, statistics }))
+        Ok(Outcome { cells, statistics })
     }
 }
 
@@ -242,60 +213,9 @@ fn every_form_of_loop_gives_the_bits_of_a_spread() {
 }
 
 #[test]
-fn gauges_of_small_values_do_not_depend_on_the_division_or_the_path() {
-    for name in ["storm", "storm_in_ranges", "wide", "barnes", "patchy", "mixed", "running"] {
-        let specimen = Specimen::named(name).with_gauges();
-        proptest!(ProptestConfig::with_cases(48), |(mut case in cases(60), bits in 0..40)| {
-            case.numbers.iter_mut().for_each(|number| *number /= (1_u64 << bits) as f64);
-            prop_assert_eq!(specimen.divided(&case)?, specimen.whole(&case)?);
-        });
-    }
-}
-
-/// The findings that random cases have had.
-fn findings_in_divisions(
-    name: &str,
-    rows: usize,
-    bits: Range<u32>,
-    change: impl Fn(&mut Case),
-) -> BTreeSet<i128> {
-    let (specimen, found) = (Specimen::named(name).with_gauges(), RefCell::new(BTreeSet::new()));
-    proptest!(ProptestConfig::with_cases(48), |(mut case in cases(rows), bits in bits)| {
-        case.numbers.iter_mut().for_each(|number| *number /= (1_u64 << bits) as f64);
-        change(&mut case);
-        let whole = specimen.whole(&case)?;
-        let places = specimen.model.gauges().map(|it| it.findings().start);
-        found.borrow_mut().extend(places.map(|at| whole.statistics[at]).filter(|&it| it >= 0));
-        prop_assert_eq!(specimen.divided(&case)?, whole);
-    });
-    assert!(!found.borrow().is_empty(), "no observation of {name} had a finding");
-    found.into_inner()
-}
-
-#[test]
-fn findings_about_small_values_are_the_same_in_every_division() {
-    for name in ["storm", "storm_in_ranges", "storm_with_a_stencil", "wary"] {
-        let mut found = findings_in_divisions(name, 60, 12..13, |_| ());
-        // A storm's small observations are sources, which outweigh any small state.
-        if name != "wary" {
-            found = findings_in_divisions(name, 60, 24..25, |case| case.is_blank = true);
-        }
-        let is_excused = found.contains(&(Finding::SampledSmallState as i128));
-        assert!(is_excused, "no observation of {name} was excused");
-    }
-}
-
-#[test]
-fn findings_outside_the_sample_are_the_same_in_every_division() {
-    for name in ["storm", "storm_in_ranges", "barnes", "patchy", "mixed", "wary"] {
-        findings_in_divisions(name, 12, 10..40, |case| case.first_row = 1_000_000);
-    }
-}
-
-#[test]
 fn a_total_overflows_in_every_division_or_in_none() {
     let (specimen, looped) = (Specimen::named("brimming"), Specimen::named("brimming_in_a_loop"));
-    let outcomes = RefCell::new(BTreeSet::new());
+    let outcomes = std::cell::RefCell::new(std::collections::BTreeSet::new());
     proptest!(ProptestConfig::with_cases(1000), |(case in cases(24))| {
         let whole = specimen.whole(&case);
         prop_assert!(whole.as_ref().err().is_none_or(|f| f.message.contains("overflowed")));

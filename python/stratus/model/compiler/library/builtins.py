@@ -233,11 +233,11 @@ def filtered(function, values, /):
 @implements(reversed, fold=False)
 def backwards(values, /):
     items = _indexable(values)
-    return len(items))
+    return _backwards(items, len(items))
 
 
 def _backwards(items, count):
-    for index in range((len(items) if count is None else count) - 1, -1, -1):
+    for index in range(count - 1, -1, -1):
         yield items[index]
 
 

@@ -291,7 +291,7 @@ class Dict:
         return Items(self.value_list)
 
     def items(self):
-        return _SearchedPairs(self)
+        return Pairs(self)
 
     def update(self, other=(), /, **named):
         for key, value in other.items() if isinstance(other, dict) else other:
@@ -349,9 +349,6 @@ class Pairs:
     def in_order(self):
         return _IndexedPairs(self.of)
 
-
-@dataclass(frozen=True, eq=False)
-class _SearchedPairs(Pairs):
     def __contains__(self, pair):
         if not isinstance(pair, tuple) or len(pair) != 2:
             return False

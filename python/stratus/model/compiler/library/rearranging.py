@@ -140,21 +140,6 @@ def _check_dtype_of_range(start, stop, step, dtype):
         refuse("make the range of floats first, and then use `.astype(int)`.")
 
 
-def _range_of_0_2(start, stop, step, dtype):
-    _check_dtype_of_range(start, stop, step, dtype)
-    if np.asarray(start + stop + step).dtype.kind == "f":
-        if not math.isfinite(step):
-            raise ValueError("the step is not finite")
-        start, count = float(start), max(math.ceil((float(stop) - float(start)) / float(step)), 0)
-        made, step = np.zeros(count), (start + float(step)) - start
-    else:
-        start, step = int(start), int(step)
-        made = np.zeros(len(range(start, stop, step)), int)
-    for index in range(len(made)):
-        made[index] = start + index * step if index else start
-    return made if dtype is None else made.astype(dtype)
-
-
 @implements(np.linspace, fold=False)
 def linspace(start, stop, num=50, endpoint=True):
     if np.asarray(start + stop).dtype == np.float32:
