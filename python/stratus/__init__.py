@@ -41,6 +41,8 @@ if TYPE_CHECKING:
     from stratus.stop import Below
     from stratus.time_axis import TimeAxis
 
+    __version__: str
+
 __all__ = [
     "AccessError",
     "Ack",

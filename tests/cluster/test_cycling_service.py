@@ -20,6 +20,8 @@ from cluster.cases import Case, assert_same_bits, eventually, nudging
 from stratus.service.exports import Exports
 from stratus.service.inbox import Inbox
 
+pytestmark = pytest.mark.usefixtures("unreleased")
+
 ITERATIONS = 3
 CASE = Case()
 JOB = f"""

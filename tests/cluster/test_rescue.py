@@ -13,6 +13,8 @@ from cluster.cases import Case, assert_same_bits, eventually, nudging
 from cluster.test_voters import complaint
 from stratus.client.transport import Transport
 
+pytestmark = pytest.mark.usefixtures("unreleased")
+
 CASE = Case((4, 20, 30))
 
 
