@@ -98,7 +98,7 @@ pub enum Request {
     Replay { sim: SimId, iteration: Iteration, region: Region },
     /// As `TryRead`, after a `Replay` has failed. If disks are full, computes the cells in memory.
     ReadInMemory { sim: SimId, iteration: Iteration, region: Region, field: Option<usize> },
-    /// Look up a batch by its id: [`Response::Ack`].
+    /// Find the batch with this id, if this node's ledger has it: [`Response::Ack`].
     FindBatch { sim: SimId, id: String },
     /// Compute a batch's diagnostics in an iteration: [`Response::Cells`], with each row's
     /// diagnosis in turn, less its origin. The acknowledgment must be one that the simulation gave.

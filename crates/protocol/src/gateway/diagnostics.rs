@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
-use stratus_grid::{Block, Cell, Cells, Origin, Region, RowFormat};
+use stratus_grid::{Cell, Cells, Origin, Region, RowFormat};
 use stratus_kernel::{Failure, Input, Observations, PhaseTimes};
 
 use super::read::Effort;
