@@ -5,11 +5,7 @@ import re
 import shutil
 import subprocess
 import sys
-<<<<<<< HEAD
 import time
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 import urllib.error
 import urllib.request
 
@@ -61,7 +57,6 @@ def test_a_declaration_works_for_one_process_and_one_cluster():
         survivor.start()
         code, voter = declaration(survivor, gone)
         foreign = "0" * 16 + voter[16:]
-<<<<<<< HEAD
         assert "have names like" in declare_lost(cluster, survivor, code, foreign)
         assert not declare_lost(cluster, survivor, code, voter)
         eventually(lambda: survivor.health() == 200)
@@ -95,17 +90,6 @@ def test_a_copy_from_before_a_declaration_forgets_no_commit(tmp_path):
         cluster.wait()
         assert simulation.committed == 6
         assert_same_bits(simulation.read(6), before)
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
-        assert "this cluster's voters begin with" in declare_lost(cluster, survivor, code, foreign)
-        assert not declare_lost(cluster, survivor, code, voter)
-        eventually(lambda: survivor.health() == 200)
-
-        survivor.kill()
-        survivor.start()
-        assert declaration(survivor, gone)[1] == voter
-        assert "does not wait under that code" in declare_lost(cluster, survivor, code, voter)
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 
 
 @pytest.mark.parametrize("machines", [2, 3])

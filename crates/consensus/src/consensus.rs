@@ -16,7 +16,7 @@ use crate::host::{Host, Role};
 use crate::log::Log;
 use crate::membership_plan::WantedVoter;
 use crate::message::{Reply, encode};
-use crate::peers::Transport;
+use crate::peers::{Transport, dial};
 use crate::proposals::Proposals;
 use crate::state_machine::StateMachine;
 use crate::status::Status;
@@ -28,7 +28,7 @@ pub struct Consensus(Arc<Host>);
 
 impl Consensus {
     /// Opens the disk. The caller must keep reading the events, or the voter stalls.
-    pub async fn start<M: StateMachine + Default>(
+    pub async fn start<M: StateMachine>(
         config: Config,
         disk: impl Disk,
         transport: impl Transport,
@@ -39,7 +39,7 @@ impl Consensus {
             config,
             runtime: tokio::runtime::Handle::current(),
             disk: Arc::new(disk),
-            transport: Arc::new(transport),
+            dial: dial(transport),
             new_state: || Box::new(M::default()),
             event_sender: Arc::new(event_sender),
             role: Mutex::new(Role::Absent(Status::Abstaining)),
@@ -50,8 +50,8 @@ impl Consensus {
     }
 
     /// Writes the log of a new cluster's only voter, whose state machine begins as `snapshot`.
-    pub fn found_with(disk: &dyn Disk, address: SocketAddr, snapshot: Bytes) -> io::Result<()> {
-        let mut contents = Contents::founding(address);
+    pub fn found_with(disk: &dyn Disk, config: &Config, snapshot: Bytes) -> io::Result<()> {
+        let mut contents = Contents::founding(config);
         let log = Log::new(contents.clone());
         let meta = SnapshotMeta { last_log_id: log.last(), last_membership: log.membership() };
         (contents.snapshot, contents.entries) = (Some(Snapshot { meta, snapshot }), Vec::new());
@@ -128,7 +128,6 @@ impl Consensus {
         }
     }
 
-<<<<<<< HEAD
     /// Adds the addresses of the present voters to the seeds. A voter that was replaced while it
     /// was down may know no other way to a leader, which retires it.
     pub fn voters_are_at(&self, addresses: &[SocketAddr]) {
@@ -155,14 +154,6 @@ impl Consensus {
             log.membership().voter_ids().eq([id])
                 && log.last().is_some_and(|last| last.leader_id.term > 1)
         }
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
-    /// Counts `voters` as lost, until this voter next opens its disk. The names and the `code` come
-    /// from this node's [`Status::Waiting`]. A code works once, and for no later process.
-    pub async fn declare_lost(&self, code: String, voters: Vec<String>) -> io::Result<()> {
-        // Use a separate task, so that the change completes even if the caller is cancelled.
-        self.0.runtime.spawn(Arc::clone(&self.0).declare_lost(code, voters)).await?
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     }
 
     /// This node's role in consensus, and anything that prevents it from voting.
@@ -186,8 +177,6 @@ impl Consensus {
 
     /// Stops voting, and closes the file.
     pub async fn stop(&self) {
-        let life = &mut *self.0.life.lock().await;
-        life.stopped = true;
-        self.0.end(life, Status::Idle).await;
+        self.0.stop().await;
     }
 }

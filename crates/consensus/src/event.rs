@@ -1,7 +1,5 @@
 //! The ordered stream of events from consensus to the node.
 
-use std::collections::HashMap;
-use std::mem::{Discriminant, discriminant};
 use std::net::SocketAddr;
 use std::sync::atomic::AtomicBool;
 
@@ -19,7 +17,9 @@ pub enum Event {
     Leading {
         /// The term, which is greater than that of any earlier leader.
         term: u64,
-        /// The state machine, with every command of the earlier terms.
+        /// The last index that `snapshot` covers.
+        index: u64,
+        /// The state machine as of `index`.
         snapshot: Bytes,
     },
     /// The next command is committed.
@@ -36,21 +36,10 @@ pub enum Event {
     /// The sorted addresses of the voters that respond, have caught up and are not excluded.
     /// There may be other voters, so this does not show which voter can safely be stopped.
     ReadyVoters(Vec<SocketAddr>),
-<<<<<<< HEAD
     /// The sorted addresses and machines of all members of the committed membership, responding or
     /// not: the voters (old and new, during a change) and the learners. An address appears twice
     /// while a lost disk and its replacement are both members.
     ConfiguredVoters(Vec<(SocketAddr, Option<String>)>),
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    /// The sorted addresses of all members of the committed membership, responding or not: the
-    /// voters (old and new, during a change) and the learners. An address appears twice while a
-    /// lost disk and its replacement are both members.
-    ConfiguredVoters(Vec<SocketAddr>),
-=======
-    /// The sorted addresses and machines of the committed membership's learners and voters, old and
-    /// new, responding or not. A lost disk and its replacement can both be there, at one address.
-    ConfiguredVoters(Vec<(SocketAddr, String)>),
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 }
 
 /// Sends events in a valid order, although several tasks produce them.
@@ -67,16 +56,8 @@ struct Told {
     /// Terms up to this one are over, even if their first entry is yet to be applied.
     ended: u64,
     leader: Option<SocketAddr>,
-<<<<<<< HEAD
     voters: Vec<SocketAddr>,
     configured_voters: Vec<(SocketAddr, Option<String>)>,
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    voters: Vec<SocketAddr>,
-    configured_voters: Vec<SocketAddr>,
-=======
-    /// The last event of each kind about the voters, in this term.
-    voters: HashMap<Discriminant<Event>, Event>,
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 }
 
 impl EventSender {
@@ -89,12 +70,13 @@ impl EventSender {
         self.told.lock().await.leading == Some(term)
     }
 
-    pub async fn leading(&self, term: u64, snapshot: Bytes) {
+    pub async fn leading(&self, term: u64, index: u64, snapshot: Bytes) {
         let mut told = self.told.lock().await;
         if term > told.ended {
-            self.send(Event::Leading { term, snapshot }).await;
+            self.send(Event::Leading { term, index, snapshot }).await;
             told.leading = Some(term);
             told.voters.clear();
+            told.configured_voters.clear();
         }
     }
 
@@ -131,10 +113,8 @@ impl EventSender {
         }
     }
 
-    /// Sends an event about the voters, unless it repeats the last one of its kind.
-    pub async fn voters(&self, term: u64, event: Event) {
+    pub async fn voters(&self, term: u64, voters: Vec<SocketAddr>) {
         let mut told = self.told.lock().await;
-<<<<<<< HEAD
         if told.leading == Some(term) && told.voters != voters {
             self.send(Event::ReadyVoters(voters.clone())).await;
             told.voters = voters;
@@ -151,24 +131,6 @@ impl EventSender {
         if told.leading == Some(term) && told.configured_voters != configured_voters {
             self.send(Event::ConfiguredVoters(configured_voters.clone())).await;
             told.configured_voters = configured_voters;
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        if told.leading == Some(term) && told.voters != voters {
-            self.send(Event::ReadyVoters(voters.clone())).await;
-            told.voters = voters;
-        }
-    }
-
-    pub async fn configured_voters(&self, term: u64, mut configured_voters: Vec<SocketAddr>) {
-        configured_voters.sort_unstable();
-        let mut told = self.told.lock().await;
-        if told.leading == Some(term) && told.configured_voters != configured_voters {
-            self.send(Event::ConfiguredVoters(configured_voters.clone())).await;
-            told.configured_voters = configured_voters;
-=======
-        if told.leading == Some(term) && told.voters.get(&discriminant(&event)) != Some(&event) {
-            self.send(event.clone()).await;
-            told.voters.insert(discriminant(&event), event);
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
         }
     }
 

@@ -65,10 +65,9 @@ impl Memory {
     }
 
     fn membership(&self) -> Option<&StoredMembership> {
-        let logged = self.memberships.range(self.covered().next_index()..).next_back();
-        logged
-            .map(|(_, stored)| stored)
-            .or(self.snapshot.as_ref().map(|snapshot| &snapshot.meta.last_membership))
+        let after = self.covered().map_or(0, |covered| covered.index + 1);
+        let logged = self.memberships.range(after..).next_back().map(|(_, stored)| stored);
+        logged.or(self.snapshot.as_ref().map(|snapshot| &snapshot.meta.last_membership))
     }
 }
 

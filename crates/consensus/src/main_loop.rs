@@ -15,7 +15,7 @@ pub(crate) async fn run(voter: &Voter) -> io::Error {
     tokio::select! {
         biased;
         error = tick(voter) => error,
-        Err(error) = run_role(voter) => error,
+        error = run_role(voter) => error,
     }
 }
 
@@ -33,13 +33,19 @@ async fn tick(voter: &Voter) -> io::Error {
     }
 }
 
-async fn run_role(voter: &Voter) -> io::Result<()> {
+async fn run_role(voter: &Voter) -> io::Error {
     campaign::prepare(voter);
     loop {
-        match voter.leading_term() {
-            Some(term) => leader::lead(voter, term).await?,
-            None if is_due_to_stand(voter) => campaign::start_election(voter).await?,
-            None => tokio::time::sleep(TICK).await,
+        let result = if let Some(term) = voter.leading_term() {
+            leader::lead(voter, term).await
+        } else if is_due_to_stand(voter) {
+            campaign::start_election(voter).await
+        } else {
+            tokio::time::sleep(TICK).await;
+            Ok(())
+        };
+        if let Err(error) = result {
+            return error;
         }
     }
 }

@@ -11,7 +11,7 @@ use crate::check_quorum::QuorumCheck;
 use crate::location::Location;
 use crate::message::Request;
 use crate::peers::FLUSH_TIMEOUT;
-use crate::types::{Location, LogId, Membership, StoredMembership, Types, VoterId, VoterIdentity};
+use crate::types::{LogId, Membership, StoredMembership, Types, VoterId, VoterIdentity};
 use crate::voter::Voter;
 
 /// A membership change, which resolves when it commits or fails. After a failure, the leader plans
@@ -55,24 +55,12 @@ impl<'a> MembershipChange<'a> {
     }
 
     pub fn readdress(self, moved: BTreeMap<VoterId, Location>) -> Change<'a> {
-<<<<<<< HEAD
         let change = async move {
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    pub fn readdress(self, moved: BTreeMap<VoterId, SocketAddr>) -> Change<'a> {
-        let change = async move {
-=======
-        Box::pin(async move {
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
             let (raft, change) = (&self.voter.raft, ChangeMembers::SetNodes(moved));
-<<<<<<< HEAD
             tracing::info!(term = self.term, %change, "recording where the members are");
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-            tracing::info!(term = self.term, %change, "recording new addresses");
-=======
-            tracing::info!(term = self.term, %change, "recording new addresses and machines");
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
             raft.change_membership_if(change, true, self.preconditions()).await.ok();
-        })
+        };
+        change.boxed()
     }
 
     /// Gives each responding node in `vacant` a new voter id, and adds it as a learner.
@@ -85,14 +73,8 @@ impl<'a> MembershipChange<'a> {
     ) -> Option<Change<'a>> {
         let (peers, mut nodes) = (&self.voter.me.peers, self.nodes());
         let (mut ids, mut calls) = (BTreeMap::new(), BTreeMap::new());
-<<<<<<< HEAD
         for (location, process) in vacant {
             let address = location.address;
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        for (address, process) in vacant {
-=======
-        for ((address, machine), process) in vacant {
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
             let Some(report) = quorum_check.confirmed(address, self.from.membership()) else {
                 continue;
             };
@@ -100,36 +82,25 @@ impl<'a> MembershipChange<'a> {
                 *recruits += 1;
                 let id = VoterId { term: self.term, serial: *recruits };
                 let identity = VoterIdentity { cluster: peers.cluster, voter: Some(id), since };
-<<<<<<< HEAD
                 ids.insert(address, (id, location));
                 calls.insert(
                     address,
                     Request::VoterIdentity(report.boot_id, identity, Some(process)),
                 );
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-                ids.insert(address, id);
-                calls.insert(
-                    address,
-                    Request::VoterIdentity(report.boot_id, identity, Some(process)),
-                );
-=======
-                ids.insert(address, (id, (address, machine)));
-                let request = Request::VoterIdentity(report.boot_id, identity, Some(process));
-                calls.insert(address, request);
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
             }
         }
         if calls.is_empty() {
             return None;
         }
-        Some(Box::pin(async move {
+        let change = async move {
             let added = peers.gather(calls, FLUSH_TIMEOUT, |_| None).await;
             if !added.is_empty() {
                 nodes.extend(added.into_keys().map(|address| ids[&address].clone()));
                 let sets = vec![self.voters()];
                 self.append(sets, nodes).await;
             }
-        }))
+        };
+        Some(change.boxed())
     }
 
     fn preconditions(&self) -> [Precondition<Types>; 2] {

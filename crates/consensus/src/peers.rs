@@ -21,7 +21,22 @@ use crate::types::{ClusterId, Membership, VoterId, lock};
 /// [`io::ErrorKind::ConnectionRefused`] is a hint that the node's process has ended.
 pub trait Transport: Send + Sync + 'static {
     /// Sends `request`, and waits for its reply.
-    fn call(&self, to: SocketAddr, request: Bytes) -> BoxFuture<'_, io::Result<Bytes>>;
+    fn call(
+        &self,
+        to: SocketAddr,
+        request: Bytes,
+    ) -> impl Future<Output = io::Result<Bytes>> + Send;
+}
+
+pub(crate) type Dial =
+    Arc<dyn Fn(SocketAddr, Bytes) -> BoxFuture<'static, io::Result<Bytes>> + Send + Sync>;
+
+pub(crate) fn dial(transport: impl Transport) -> Dial {
+    let transport = Arc::new(transport);
+    Arc::new(move |to, request| {
+        let transport = Arc::clone(&transport);
+        Box::pin(async move { transport.call(to, request).await })
+    })
 }
 
 /// The timeout of a request that is served from memory.
@@ -38,22 +53,15 @@ pub(crate) struct Peers {
     pub cluster: ClusterId,
     pub id: VoterId,
     pub address: SocketAddr,
-    pub link: Arc<dyn Transport>,
+    dial: Dial,
     /// Where each voter was last seen. The membership's addresses can be older, because only a
     /// leader updates them.
-<<<<<<< HEAD
     sightings: Mutex<BTreeMap<VoterId, SocketAddr>>,
     /// The voters that were declared lost, and have not been seen since. No copy of the disk has them.
     declared_lost: Mutex<BTreeSet<VoterId>>,
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    sightings: Mutex<BTreeMap<VoterId, SocketAddr>>,
-=======
-    pub sightings: Mutex<BTreeMap<VoterId, SocketAddr>>,
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 }
 
 impl Peers {
-<<<<<<< HEAD
     pub fn new(cluster: ClusterId, id: VoterId, address: SocketAddr, dial: Dial) -> Self {
         let (sightings, declared_lost) = Default::default();
         Self { cluster, id, address, dial, sightings, declared_lost }
@@ -75,13 +83,6 @@ impl Peers {
         lock(&self.declared_lost).retain(|id| kept.contains(id));
     }
 
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    pub fn new(cluster: ClusterId, id: VoterId, address: SocketAddr, dial: Dial) -> Self {
-        Self { cluster, id, address, dial, sightings: Mutex::default() }
-    }
-
-=======
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     pub fn saw(&self, id: VoterId, address: SocketAddr) {
         lock(&self.declared_lost).remove(&id);
         let mut sightings = lock(&self.sightings);
@@ -91,23 +92,24 @@ impl Peers {
         }
     }
 
-    pub fn sighting(&self, id: VoterId) -> Option<SocketAddr> {
-        lock(&self.sightings).get(&id).copied()
+    pub fn forget(&self, id: VoterId) {
+        lock(&self.sightings).remove(&id);
+    }
+
+    pub fn sightings(&self) -> BTreeMap<VoterId, SocketAddr> {
+        lock(&self.sightings).clone()
     }
 
     pub fn locate(&self, id: VoterId, recorded: SocketAddr) -> SocketAddr {
-        if id == self.id { self.address } else { self.sighting(id).unwrap_or(recorded) }
+        if id == self.id {
+            return self.address;
+        }
+        lock(&self.sightings).get(&id).copied().unwrap_or(recorded)
     }
 
     /// The best known address of each voter and learner.
     pub fn locate_all(&self, membership: &Membership) -> BTreeMap<VoterId, SocketAddr> {
-<<<<<<< HEAD
         membership.nodes().map(|(&id, at)| (id, self.locate(id, at.address))).collect()
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-        membership.nodes().map(|(&id, &recorded)| (id, self.locate(id, recorded))).collect()
-=======
-        membership.nodes().map(|(&id, recorded)| (id, self.locate(id, recorded.0))).collect()
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     }
 
     /// Calls one node. A refusal is returned as an error.
@@ -119,7 +121,7 @@ impl Peers {
     ) -> io::Result<Reply> {
         let envelope =
             Envelope { cluster: self.cluster, from: self.id, from_address: self.address, request };
-        let reply = timeout(deadline, self.link.call(to, encode(&envelope))).await??;
+        let reply = timeout(deadline, (self.dial)(to, encode(&envelope))).await??;
         let reply = postcard::from_bytes(&reply).map_err(io::Error::other)?;
         if let Reply::Refused(why) = reply {
             return Err(io::Error::other(why));
@@ -143,9 +145,11 @@ impl Peers {
         deadline: Duration,
         timeout: impl Fn(&Replies) -> Option<Duration>,
     ) -> Replies {
-        let others = calls.into_iter().filter(|(to, _)| *to != self.address);
-        let call = |(to, request)| async move { (to, self.call(to, request, deadline).await) };
-        let mut calls = FuturesUnordered::from_iter(others.map(call));
+        let mut calls: FuturesUnordered<_> = calls
+            .into_iter()
+            .filter(|(to, _)| *to != self.address)
+            .map(|(to, request)| async move { (to, self.call(to, request, deadline).await) })
+            .collect();
         let mut replies = Replies::new();
         let mut until = Instant::now() + deadline;
         while let Ok(Some((from, reply))) = timeout_at(until, calls.next()).await {
@@ -157,5 +161,14 @@ impl Peers {
             }
         }
         replies
+    }
+}
+
+impl Reply {
+    pub fn report(&self) -> Option<&Report> {
+        match self {
+            Self::Report(report) | Self::Granted(report) => Some(report),
+            _ => None,
+        }
     }
 }

@@ -45,10 +45,13 @@ impl Proposals {
     }
 
     pub fn take_batch(&mut self) -> Vec<Command> {
-        let (mut count, mut bytes) = (0, 0);
-        while count < self.commands.len() && bytes < BATCH_BYTES {
-            (count, bytes) = (count + 1, bytes + self.commands[count].len());
-        }
+        let mut bytes = 0;
+        let fitting = self.commands.iter().take_while(|command| {
+            let fits = bytes < BATCH_BYTES;
+            bytes += if fits { command.len() } else { 0 };
+            fits
+        });
+        let count = fitting.count();
         self.bytes -= bytes;
         self.commands.drain(..count).map(Command).collect()
     }

@@ -10,47 +10,56 @@ use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder};
 
 use crate::event::EventSender;
-use crate::identity::Identity;
 use crate::log::{Log, weigh};
 use crate::types::{Entry, LogId, Snapshot, SnapshotMeta, StoredMembership, Types};
 use crate::types::{Vote, VoterId, lock};
 
 /// The replicated state machine. It is held in memory, and must be deterministic.
-<<<<<<< HEAD
 pub trait StateMachine: Default + Send + 'static {
     /// The log is compacted when it is larger than both this size and the last snapshot. A restart
     /// replays the log at about 10 MB/s.
     const LOG_BYTES: usize = 256 << 10;
 
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-pub trait StateMachine: Default + Send + 'static {
-    /// The log is compacted when it is larger than both this size and the last snapshot.
-    const LOG_BYTES: usize = 8 << 20;
-
-=======
-pub trait StateMachine: Send + 'static {
-    /// The log is compacted when it is larger than both this size and the last snapshot. A restart
-    /// replays the log at about 10 MB/s.
-    fn max_log_bytes(&self) -> usize {
-        256 << 10
-    }
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
     /// Applies one committed command. Indexes increase, but are not consecutive.
     fn apply(&mut self, index: u64, command: &[u8]);
     /// Serializes the whole state.
     fn snapshot(&self) -> Bytes;
     /// The inverse of [`snapshot`](Self::snapshot).
-    fn restore(&mut self, snapshot: &[u8]) -> io::Result<()>;
+    fn restore(snapshot: &[u8]) -> io::Result<Self>;
 }
 
-pub(crate) type AnyState = Box<dyn StateMachine>;
+/// A type-erased [`StateMachine`], so that the rest of the crate needs no type parameter.
+pub(crate) trait State: Send {
+    fn apply(&mut self, index: u64, command: &[u8]);
+    fn snapshot(&self) -> Bytes;
+    fn restore(&mut self, snapshot: &[u8]) -> io::Result<()>;
+    fn log_bytes(&self) -> usize;
+}
+
+impl<M: StateMachine> State for M {
+    fn apply(&mut self, index: u64, command: &[u8]) {
+        StateMachine::apply(self, index, command);
+    }
+
+    fn snapshot(&self) -> Bytes {
+        StateMachine::snapshot(self)
+    }
+
+    fn restore(&mut self, snapshot: &[u8]) -> io::Result<()> {
+        M::restore(snapshot).map(|restored| *self = restored)
+    }
+
+    fn log_bytes(&self) -> usize {
+        M::LOG_BYTES
+    }
+}
 
 pub(crate) struct StateMachineAdapter {
     id: VoterId,
     /// The term found on disk. Any leadership in it belonged to an earlier incarnation.
     opening_term: u64,
     /// The caller's state. The lock is never contended; it only satisfies openraft's `Sync` bound.
-    state: Mutex<AnyState>,
+    state: Mutex<Box<dyn State>>,
     applied: SnapshotMeta,
     log: Log,
     event_sender: Arc<EventSender>,
@@ -60,14 +69,19 @@ pub(crate) struct StateMachineAdapter {
 }
 
 impl StateMachineAdapter {
-    pub fn new(me: &Identity, state: AnyState, events: Arc<EventSender>) -> io::Result<Self> {
+    pub fn new(
+        id: VoterId,
+        state: Box<dyn State>,
+        log: Log,
+        event_sender: Arc<EventSender>,
+    ) -> io::Result<Self> {
         let mut machine = Self {
-            id: me.peers.id,
-            opening_term: me.log.vote().leader_id.term,
+            id,
+            opening_term: log.vote().leader_id.term,
             state: Mutex::new(state),
             applied: SnapshotMeta::default(),
-            log: me.log.clone(),
-            event_sender: events,
+            log,
+            event_sender,
             snapshot_bytes: 0,
             bytes_since_snapshot: 0,
             snapshot_due: Arc::default(),
@@ -102,7 +116,7 @@ impl StateMachineAdapter {
                 let won = Vote::new_committed(term, self.id);
                 if term > self.opening_term && self.log.vote() == won {
                     let snapshot = lock(&self.state).snapshot();
-                    self.event_sender.leading(term, snapshot).await;
+                    self.event_sender.leading(term, index, snapshot).await;
                 }
             }
             EntryPayload::Normal(command) => {
@@ -135,7 +149,7 @@ impl RaftStateMachine<Types> for StateMachineAdapter {
                 responder.send(());
             }
         }
-        if self.bytes_since_snapshot > lock(&self.state).max_log_bytes().max(self.snapshot_bytes) {
+        if self.bytes_since_snapshot > lock(&self.state).log_bytes().max(self.snapshot_bytes) {
             self.snapshot_due.store(true, Ordering::Relaxed);
         }
         Ok(())

@@ -1,14 +1,7 @@
 //! Names for voters, and the types that openraft is instantiated with.
 
 use std::fmt;
-<<<<<<< HEAD
 use std::str::FromStr;
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-use std::net::SocketAddr;
-use std::str::FromStr;
-=======
-use std::net::SocketAddr;
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 use std::sync::{Mutex, MutexGuard};
 
 use bytes::Bytes;
@@ -27,8 +20,6 @@ openraft::declare_raft_types!(
         LeaderId = leader_id_std::LeaderId<u64, VoterId>,
 );
 
-/// A member's address and machine, as a leader last recorded them.
-pub(crate) type Location = (SocketAddr, String);
 pub(crate) type Entry = alias::EntryOf<Types>;
 pub(crate) type LogId = alias::LogIdOf<Types>;
 pub(crate) type Vote = alias::VoteOf<Types>;
@@ -57,6 +48,17 @@ impl fmt::Display for VoterId {
     }
 }
 
+impl FromStr for VoterId {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse = |(term, serial): (&str, &str)| {
+            Some(Self { term: term.parse().ok()?, serial: serial.parse().ok()? })
+        };
+        text.split_once('.').and_then(parse).ok_or("a voter's id is two numbers, such as 3.1")
+    }
+}
+
 /// A cluster's id, drawn at random when the cluster is founded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ClusterId(pub [u8; 16]);
@@ -82,12 +84,18 @@ pub(crate) struct VoterIdentity {
     pub since: Option<LogId>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Command(pub Bytes);
 
 impl fmt::Display for Command {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{} bytes", self.0.len())
+    }
+}
+
+impl fmt::Debug for Command {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
     }
 }
 

@@ -78,8 +78,7 @@ impl Writer {
             };
             let Some(Queue { changes, waiters, .. }) = queue else { break };
             let database = Arc::clone(&database);
-            let commit = move || file::commit(&database, changes).map_err(io::Error::other);
-            result = on_disk(disk, move |_| commit()).await;
+            result = on_disk(disk, move |_| file::change(&database, changes)).await;
             complete(waiters, &result);
         }
         self.close();
@@ -102,6 +101,9 @@ impl Writer {
 
 fn complete(waiters: Vec<IOFlushed<Types>>, result: &io::Result<()>) {
     for waiter in waiters {
-        waiter.io_completed(result.as_ref().copied().map_err(|e| io::Error::other(e.to_string())));
+        waiter.io_completed(match result {
+            Ok(()) => Ok(()),
+            Err(error) => Err(io::Error::other(error.to_string())),
+        });
     }
 }

@@ -9,12 +9,7 @@ use std::sync::{Arc, RwLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-<<<<<<< HEAD
 use rustix::fs::{FallocateFlags, fallocate};
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-=======
-use futures_util::future::BoxFuture;
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 use stratus_consensus::{
     Config, Consensus, Event, Folder, StateMachine, Status, Transport, WantedVoter,
 };
@@ -35,9 +30,8 @@ impl StateMachine for Tail {
         self.0.clone().into()
     }
 
-    fn restore(&mut self, snapshot: &[u8]) -> io::Result<()> {
-        self.0 = snapshot.to_vec();
-        Ok(())
+    fn restore(snapshot: &[u8]) -> io::Result<Self> {
+        Ok(Self(snapshot.to_vec()))
     }
 }
 
@@ -45,11 +39,9 @@ impl StateMachine for Tail {
 struct Network(Arc<RwLock<BTreeMap<SocketAddr, Consensus>>>);
 
 impl Transport for Network {
-    fn call(&self, to: SocketAddr, request: Bytes) -> BoxFuture<'_, io::Result<Bytes>> {
-        Box::pin(async move {
-            let node = self.0.read().expect("unpoisoned").get(&to).cloned();
-            Ok(node.ok_or(io::ErrorKind::ConnectionRefused)?.handle(request).await)
-        })
+    async fn call(&self, to: SocketAddr, request: Bytes) -> io::Result<Bytes> {
+        let node = self.0.read().expect("unpoisoned").get(&to).cloned();
+        Ok(node.ok_or(io::ErrorKind::ConnectionRefused)?.handle(request).await)
     }
 }
 
@@ -61,32 +53,12 @@ struct Cluster {
 }
 
 fn wanted(addresses: &[SocketAddr]) -> Vec<WantedVoter> {
-<<<<<<< HEAD
     let voter = |&address: &SocketAddr| WantedVoter {
         address,
         process: Some(0),
         machine: address.to_string(),
     };
     addresses.iter().map(voter).collect()
-||||||| 0d9da8ff (all: put the tree back to 9c3e70b)
-    addresses.iter().map(|&address| WantedVoter { address, process: Some(0) }).collect()
-=======
-    addresses
-        .iter()
-        .map(|&address| WantedVoter { address, process: Some(0), machine: address.to_string() })
-        .collect()
-}
-
-fn config(node: u16) -> Config {
-    Config {
-        address: address(node),
-        machine: address(node).to_string(),
-        has_moved: false,
-        process: 0,
-        found: false,
-        seeds: Vec::new(),
-    }
->>>>>>> parent of 0d9da8ff (all: put the tree back to 9c3e70b)
 }
 
 fn address(node: u16) -> SocketAddr {
@@ -110,7 +82,7 @@ impl Cluster {
     }
 
     async fn start(&self, node: u16, found: bool) {
-        let config = Config { found, ..config(node) };
+        let config = Config { found, ..Config::new(address(node)) };
         let started =
             Consensus::start::<Tail>(config, Folder::new(self.folder(node)), self.nodes.clone());
         let (consensus, mut events) = started.await.expect("a working disk");
@@ -161,7 +133,7 @@ impl Cluster {
 #[tokio::test]
 async fn a_node_that_is_not_recruited_has_no_file_and_no_task() {
     let cluster = Cluster::new();
-    let config = Config { seeds: vec![address(2)], ..config(1) };
+    let config = Config { seeds: vec![address(2)], ..Config::new(address(1)) };
     let started =
         Consensus::start::<Tail>(config, Folder::new(cluster.folder(1)), cluster.nodes.clone());
     let (consensus, _events) = started.await.unwrap();

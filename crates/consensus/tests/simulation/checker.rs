@@ -131,9 +131,7 @@ pub fn leading(term: u64, chain: &Chain) {
 }
 
 impl StateMachine for Chain {
-    fn max_log_bytes(&self) -> usize {
-        20_000
-    }
+    const LOG_BYTES: usize = 20_000;
 
     fn apply(&mut self, index: u64, command: &[u8]) {
         let proposal: Proposal = postcard::from_bytes(command).expect("a proposal");
@@ -159,7 +157,7 @@ impl StateMachine for Chain {
         postcard::to_stdvec(self).expect("plain data").into()
     }
 
-    fn restore(&mut self, snapshot: &[u8]) -> io::Result<()> {
-        postcard::from_bytes(snapshot).map(|chain| *self = chain).map_err(io::Error::other)
+    fn restore(snapshot: &[u8]) -> io::Result<Self> {
+        postcard::from_bytes(snapshot).map_err(io::Error::other)
     }
 }

@@ -6,7 +6,6 @@ use std::net::SocketAddr;
 use std::sync::mpsc::{Receiver, Sender, channel};
 
 use bytes::Bytes;
-use futures_util::future::BoxFuture;
 use rand::Rng;
 use rand::rngs::StdRng;
 use stratus_consensus::Transport;
@@ -49,16 +48,14 @@ impl Port {
 }
 
 impl Transport for Port {
-    fn call(&self, to: SocketAddr, request: Bytes) -> BoxFuture<'_, io::Result<Bytes>> {
-        Box::pin(async move {
-            crate::checker::sent(self.node, &request);
-            let (caller, reply) = oneshot::channel();
-            self.send(to, Body::Call(request), caller);
-            match reply.await {
-                Ok(reply) => reply,
-                Err(_lost) => std::future::pending().await,
-            }
-        })
+    async fn call(&self, to: SocketAddr, request: Bytes) -> io::Result<Bytes> {
+        crate::checker::sent(self.node, &request);
+        let (caller, reply) = oneshot::channel();
+        self.send(to, Body::Call(request), caller);
+        match reply.await {
+            Ok(reply) => reply,
+            Err(_lost) => std::future::pending().await,
+        }
     }
 }
 

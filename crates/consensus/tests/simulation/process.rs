@@ -89,8 +89,8 @@ impl Process {
 
     fn hear(&mut self, event: Event) {
         match (event, &mut self.leadership) {
-            (Event::Leading { term, snapshot }, None) => {
-                let replica = postcard::from_bytes(&snapshot).expect("a snapshot");
+            (Event::Leading { term, snapshot, .. }, None) => {
+                let replica = Chain::restore(&snapshot).expect("a snapshot");
                 checker::leading(term, &replica);
                 let (voters, configured_voters) = Default::default();
                 self.leadership =
