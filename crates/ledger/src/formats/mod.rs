@@ -70,7 +70,7 @@ impl Format {
 }
 
 /// Decodes a stored value of any format.
-pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> postcard::Result<(Format, T)> {
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> postcard::Result<(Format, T)> {
     let (format, body) = match bytes.strip_prefix(&TAG) {
         Some(tagged) => postcard::take_from_bytes(tagged)?,
         None => (Format::V6, bytes),

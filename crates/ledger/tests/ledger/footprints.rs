@@ -1,4 +1,4 @@
-//! The quota, the reservation and the length of chains read one footprint.
+//! What the quota and the reservation count.
 
 use stratus_ledger::{Command, Definition, FOR_EVER, Fork, Ledger, Resource, SimId};
 
@@ -25,12 +25,13 @@ fn a_tag_and_a_batch_add_the_same_bytes_to_the_quota_and_to_the_reservation() {
     forecast.sim = sim;
     let figures = |it: &Ledger| [it.usage("ada", Resource::DiskBytes), it.durable_bytes()];
     let tag = Command::Tag { sim, tag: "a".into(), iteration: 50 };
-    for command in [tag, forecast.record("a".into(), u64::MAX)] {
+    // An id is charged at once for the three copies that it will have when it is sealed.
+    for (command, id_bytes) in [(tag, 0), (forecast.record("a".into(), u64::MAX), 3 * 81)] {
         let before = figures(forecast.cluster.ledger());
         forecast.cluster.command(command).unwrap();
         let after = figures(forecast.cluster.ledger());
         assert!(after[0] > before[0]);
-        assert_eq!(after[0] - before[0], after[1] - before[1]);
+        assert_eq!(after[0] - before[0], after[1] - before[1] + id_bytes);
     }
 }
 
@@ -54,7 +55,7 @@ fn a_batch_id_counts_against_the_ledger_until_it_is_sealed() {
 fn an_endless_run_reserves_only_its_next_anchor_and_a_deleted_simulation_nothing() {
     let (mut forecast, fork) = with_an_ordinary_fork();
     let (sim, commit_bytes) = (forecast.sim, forecast.simulation().commit_bytes());
-    let figures = |it: &Ledger| (it.durable_bytes(), it.memory_bytes());
+    let figures = |it: &Ledger| (it.reserved_bytes(0), it.memory_bytes());
     let before = figures(forecast.cluster.ledger());
     forecast.cluster.command(Command::SetRetention { sim, retention: FOR_EVER }).unwrap();
     forecast.cluster.command(Command::Run { sim, until: u64::MAX }).unwrap();

@@ -348,7 +348,8 @@ fn a_command_of_a_token_is_refused_once_the_token_is_revoked() {
         Proposal { call: None, command, token: Some([7; 32]) }
     };
     let mut entry = it.cluster.entry(Vec::new(), Vec::new());
-    entry.commands = vec![run(60), Command::Revoke("ada".into()).into(), run(70)];
+    let revoke = Proposal { call: None, command: Command::Revoke("ada".into()), token: None };
+    entry.commands = vec![run(60), revoke, run(70)];
     assert!(matches!(it.cluster.append(&entry)[..], [Ok(_), Ok(_), Err(Error::Revoked)]));
     assert_eq!(it.simulation().until, 50);
 }
