@@ -7,7 +7,6 @@
 use std::fs::File;
 use std::io::{self, BufWriter, Read, Write};
 use std::os::fd::AsFd;
-use std::os::unix::fs::FileExt;
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Command, ExitStatus, Stdio};
 use std::time::Duration;
@@ -71,27 +70,10 @@ pub fn command(subcommand: &str) -> io::Result<Command> {
 /// The resident memory of a process, without the program's own file, which the system can read
 /// again. `process` is an id, or `self`.
 pub fn resident_bytes(process: impl std::fmt::Display) -> Option<u64> {
-    ResidentMemory::of(process)?.bytes()
-}
-
-/// Measures [`resident_bytes`] repeatedly, with one system call each time.
-pub struct ResidentMemory(File);
-
-impl ResidentMemory {
-    /// `None` on a system without `/proc`.
-    pub fn of(process: impl std::fmt::Display) -> Option<ResidentMemory> {
-        File::open(format!("/proc/{process}/statm")).ok().map(ResidentMemory)
-    }
-
-    /// `None` once the process is gone.
-    pub fn bytes(&self) -> Option<u64> {
-        let mut line = [0; 128];
-        let length = self.0.read_at(&mut line, 0).ok()?;
-        let fields = str::from_utf8(&line[..length]).ok()?.split_whitespace();
-        let mut pages = fields.skip(1).map(|field| field.parse::<u64>().ok());
-        let (resident, of_files) = (pages.next()??, pages.next()??);
-        Some(resident.saturating_sub(of_files) * rustix::param::page_size() as u64)
-    }
+    let line = std::fs::read_to_string(format!("/proc/{process}/statm")).ok()?;
+    let mut pages = line.split_whitespace().skip(1).map(|field| field.parse::<u64>().ok());
+    let (resident, of_files) = (pages.next()??, pages.next()??);
+    Some(resident.saturating_sub(of_files) * rustix::param::page_size() as u64)
 }
 
 /// Whether a child that gave no answer was stopped from outside, and not by its input.

@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::Serialize;
-use stratus_consensus::{Consensus, Folder, Status};
+use stratus_consensus::{Config, Consensus, Folder, Status};
 use stratus_protocol::ledger::{EpochId, Remains, Salvage};
 use stratus_protocol::{DiskId, Error, Index, Log, Request, Requester};
 use tokio::sync::Notify;
@@ -220,6 +220,7 @@ pub(crate) fn carry_out_order(
     dir: &Path,
     identity: &ClusterIdentity,
     address: SocketAddr,
+    machine: &str,
 ) -> io::Result<()> {
     let Some(cluster) = ids_named(dir, ORDER_PREFIX)?.pop() else { return Ok(()) };
     let (order, log) = (file_named(dir, ORDER_PREFIX, cluster), dir.join(Folder::FILE));
@@ -234,7 +235,8 @@ pub(crate) fn carry_out_order(
     flush_names()?;
     let state = fs::read(&order)?;
     if !state.is_empty() {
-        Consensus::found_with(&Folder::new(dir), address, state.into())?;
+        let founder = Config { machine: machine.into(), ..Config::new(address) };
+        Consensus::found_with(&Folder::new(dir), &founder, state.into())?;
     }
     fs::remove_file(order)?;
     flush_names()

@@ -10,7 +10,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicI64};
 use std::time::Duration;
 
-use stratus_node::isolation::ResidentMemory;
 use stratus_node::{MemoryPool, MemoryUse};
 use tikv_jemalloc_sys::{MALLOCX_ALIGN, MALLOCX_TCACHE_NONE, mallctl, mallocx, rallocx, sdallocx};
 
@@ -165,13 +164,12 @@ pub fn monitor(pool: Arc<MemoryPool>) -> io::Result<()> {
     ALLOWANCE_BYTES.store(0, Relaxed);
     let watch = move || {
         let mut peak = pool.limit_bytes();
-        let Some(own) = ResidentMemory::of("self") else { return };
-        let resident_bytes = || Some(own.bytes()? + pool.used_bytes(MemoryUse::Helpers));
-        while let Some(mut resident) = resident_bytes() {
+        let with_children = || Some(resident_bytes()? + pool.used_bytes(MemoryUse::Helpers));
+        while let Some(mut resident) = with_children() {
             let (is_close, before_release) = (resident > threshold, resident);
             if is_close {
                 release_free_pages();
-                resident = resident_bytes().unwrap_or(resident);
+                resident = with_children().unwrap_or(resident);
             }
             pool.set_resident(resident, !is_close);
             pool.request_eviction();
@@ -191,6 +189,15 @@ pub fn monitor(pool: Arc<MemoryPool>) -> io::Result<()> {
 
 fn fit_thread_caches(limit_bytes: u64) {
     IS_SMALL_NODE.store(limit_bytes < MIN_CACHING_LIMIT_BYTES, Relaxed);
+}
+
+/// The resident memory, with the program's own code. It allocates nothing that [`make_room`] counts.
+fn resident_bytes() -> Option<u64> {
+    let mut status = String::with_capacity(4096);
+    let file = File::open("/proc/self/status").ok()?;
+    file.take(MIN_COUNTED_BYTES as u64 / 4).read_to_string(&mut status).ok()?;
+    let field = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?;
+    Some(field.split_whitespace().next()?.parse::<u64>().ok()? << 10)
 }
 
 fn release_free_pages() {
