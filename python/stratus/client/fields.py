@@ -165,8 +165,8 @@ def read(
     )
     values, is_fill = _read(name, field, shape, box, dtype, fills[whole])
     if np.any(is_fill):
-        # Zarr's default fill value is 0, so a zero may as well be a measurement.
-        if not may_be_missing or fills[whole] == 0:
+        # A zero may as well be a measurement, and infinity marks a chunk that an export has lost.
+        if not may_be_missing or fills[whole] in (0, np.inf):
             raise InvalidError(
                 f"Field `{name}` holds {fills[whole]}, the fill value of its Zarr store, so that "
                 "store may be incomplete or damaged. Give an export by its path or URL. If these "

@@ -1,4 +1,4 @@
-"""Finds the members in what is given for a vector field, and puts them in the simulation's order."""
+"""Finds the members in what is given for a vector, and puts them in the simulation's order."""
 
 import json
 import re
