@@ -70,15 +70,7 @@ pub(crate) fn votes(input: &[u8]) {
 }
 
 async fn start(found: bool, disk: impl Disk) -> io::Result<(Consensus, Receiver<Event>)> {
-    let address = ([127, 0, 0, 1], 1).into();
-    let config = Config {
-        address,
-        machine: String::new(),
-        has_moved: false,
-        process: 0,
-        found,
-        seeds: Vec::new(),
-    };
+    let config = Config { found, ..Config::new(([127, 0, 0, 1], 1).into()) };
     Consensus::start::<Forgetful>(config, disk, Alone).await
 }
 
@@ -92,16 +84,16 @@ impl StateMachine for Forgetful {
         Bytes::new()
     }
 
-    fn restore(&mut self, _: &[u8]) -> io::Result<()> {
-        Ok(())
+    fn restore(_: &[u8]) -> io::Result<Self> {
+        Ok(Forgetful)
     }
 }
 
 struct Alone;
 
 impl Transport for Alone {
-    fn call(&self, _: SocketAddr, _: Bytes) -> BoxFuture<'_, io::Result<Bytes>> {
-        Box::pin(async move { Err(io::ErrorKind::ConnectionRefused.into()) })
+    async fn call(&self, _: SocketAddr, _: Bytes) -> io::Result<Bytes> {
+        Err(io::ErrorKind::ConnectionRefused.into())
     }
 }
 
