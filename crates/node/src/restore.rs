@@ -10,10 +10,10 @@ use stratus_protocol::ledger::MAX_EPOCHS;
 use stratus_store::FileDisk;
 use twox_hash::XxHash3_64;
 
+use crate::StartError;
 use crate::cluster_identity::{cluster_ids, id_file};
 use crate::consensus_thread::Replica;
 use crate::epoch_file::EpochFile;
-use crate::{StartError, address_file};
 
 /// Gives a folder that was put back from a backup the cluster id that belongs to `name`.
 ///
@@ -48,12 +48,10 @@ pub fn mark_restored(dir: &Path, name: &str) -> Result<(), StartError> {
 }
 
 /// Without a label, a retired voter's marker may be from after the backup, and would make the
-/// restored voters wait for a newer log. If it is in the backup, it keeps an old disk from taking
-/// this folder for an empty one. A folder that has moved does that too: it counts as silent.
+/// restored voters wait for a newer log.
 fn discard_doubtful_marker(dir: &Path) -> io::Result<()> {
     let folder = Folder::new(dir);
     if !folder.has_label() && folder.is_retired()? {
-        address_file::record_move(dir)?;
         folder.discard_log()?;
     }
     Ok(())

@@ -55,9 +55,6 @@ def simulation(cluster):
 def copy_folder(node, to):
     node.pause()
     shutil.copytree(node.dir, to, ignore=shutil.ignore_patterns("*.new"))
-    # The node replaces this file as it runs, and a snapshot would bring back its inode too.
-    (to / "raft.stamp").unlink()
-    (to / "raft.stamp").hardlink_to(node.dir / "raft.stamp")
     node.resume()
 
 
@@ -72,8 +69,6 @@ def roll_back(node, copy):
     for path in node.dir.iterdir():
         if path.is_file() and not (copy / path.name).exists():
             path.unlink()
-    (node.dir / "raft.stamp").unlink()
-    (copy / "raft.stamp").rename(node.dir / "raft.stamp")
     shutil.copytree(copy, node.dir, dirs_exist_ok=True)
 
 

@@ -5,7 +5,6 @@ C was. The log has its own inode, and the time of `raft.stamp` has been cut to w
 some file systems do. See journal 1215.
 """
 
-import os
 import time
 
 from _voters import forgotten_commits, main, simulation, voters
@@ -25,8 +24,6 @@ def find(cluster):
     a.kill()
     c.kill()
     (a.dir / "raft.redb").write_bytes(earlier)
-    stamp = a.dir / "raft.stamp"
-    os.utime(stamp, (int(stamp.stat().st_mtime),) * 2)
     c.dir.rename(cluster.dir / "moved")
     for node in (a, b, c):
         node.start()

@@ -57,19 +57,6 @@ fn a_copy_beside_an_empty_disk_goes_on_after_a_declaration() {
     world.heal();
 }
 
-#[test]
-fn a_copy_that_has_caught_up_survives_an_empty_disk_with_no_operator() {
-    for copied in 0..3 {
-        let mut world = World::new(0, 3);
-        world.cut_all_power();
-        world.swap_disk(copied, copy_files(&world, copied));
-        world.heal();
-        world.cut_all_power();
-        world.swap_disk((copied + 1) % 3, None);
-        world.heal();
-    }
-}
-
 /// A cluster that has been put back from copies, but for its first `empty` disks.
 fn copied_whole(voters: usize, empty: usize) -> World {
     let mut world = World::new(0, voters);
