@@ -31,7 +31,8 @@ impl Requester {
     /// revoked, so it must never stand in for a client with a named token.
     pub const CLUSTER: Requester = Requester { call: None, token: None, user: None };
 
-    pub(crate) fn proposal(&self, command: Command) -> Proposal {
+    /// A proposal of `command` in this name.
+    pub fn proposal(&self, command: Command) -> Proposal {
         Proposal { call: self.call, command, token: self.token }
     }
 }

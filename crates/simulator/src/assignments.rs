@@ -30,7 +30,7 @@ impl Assigned {
     }
 
     fn draft(&self, sim: SimId) -> DraftId {
-        DraftId { sim, id: self.id.clone(), fields: self.fields.clone() }
+        DraftId { sim, id: self.id.clone(), fields: self.fields.clone(), source: 0 }
     }
 
     /// The request that stores one piece.

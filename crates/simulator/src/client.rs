@@ -196,7 +196,7 @@ impl World {
                 then(world, reply);
             });
         }
-        let requester = Requester { call, ..Requester::default() };
+        let requester = Requester { call, ..Requester::CLUSTER };
         self.tell(node, Event::Requested { ticket, requester, request: request.clone() });
         self.clients.waiting.insert(ticket, Waiting { node, request, circumstances, then });
         self.after(timeout, move |world| world.give_up(ticket));

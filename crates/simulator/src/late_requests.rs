@@ -47,7 +47,7 @@ impl World {
         let Some(node) = self[host].process.as_ref().map(|process| process.id) else { return };
         self.marks.insert("a request was duplicated late");
         let ticket = self.network.new_ticket();
-        let requester = Requester { call: Some(call), ..Requester::default() };
+        let requester = Requester { call: Some(call), ..Requester::CLUSTER };
         self.tell(node, Event::Requested { ticket, requester, request });
         self.after(DUPLICATE_TIMEOUT, move |world| world.tell(node, Event::Abandoned(ticket)));
     }

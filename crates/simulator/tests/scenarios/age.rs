@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use stratus_protocol::Requester;
 use stratus_protocol::ledger::{CHECKSUM_PERIOD, Command, Entry, Fork, MAX_DEPARTED, Worklist};
 use stratus_protocol::{Ledger, Request, Response, SimId, Term};
 
@@ -68,7 +69,8 @@ fn time_to_apply_entries(ledger: &Ledger) -> Duration {
     let mut time = |_| {
         let began = Instant::now();
         for _ in 0..100 {
-            let (basis, commands) = (ledger.index, vec![Command::Sync.into()]);
+            let (basis, commands) =
+                (ledger.index, vec![Requester::CLUSTER.proposal(Command::Sync)]);
             ledger.apply(Entry { mark: (Term(0), 0), basis, decisions: Vec::new(), commands });
         }
         began.elapsed()

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use stratus_protocol::ledger::{Rivals, Table};
-use stratus_protocol::{Request, Requester};
+use stratus_protocol::Request;
+use stratus_protocol::ledger::Table;
 
 use crate::scene::{SECOND, Scene, each_seed};
 
@@ -74,45 +74,4 @@ fn an_id_that_was_sealed_after_a_node_checked_it_counts_once() {
         scene.world.pass(10 * SECOND);
         assert_eq!(scene.simulation().next_sequence, 5);
     });
-}
-
-#[test]
-fn a_rival_that_was_recorded_after_a_node_looked_for_it_keeps_a_batch_out() {
-    let prefix = Rivals::Prefix { prefix: "file#".into(), from_sequence: 0 };
-    for rivals in [Rivals::Id("file#0".into()), prefix] {
-        // With five batches the rival is sealed, and the ledger alone cannot find it.
-        for ids in [&["file#0"][..], &["file#0", "2", "3", "4", "5"]] {
-            each_seed(|seed| overtake_a_batch(seed, rivals.clone(), ids));
-        }
-    }
-}
-
-fn overtake_a_batch(seed: u64, rivals: Rivals, ids: &[&str]) {
-    let mut scene = Scene::new(seed, 5, |_| {});
-    let (sim, rows, behind) = (scene.sim, scene.rows(3), scene.follower());
-    let batch = |id: &str, rivals| Request::Observe {
-        sim,
-        id: id.into(),
-        rows: rows.clone().into(),
-        sender: None,
-        rivals,
-    };
-    // The node finds no rival, and is stopped while it stores the parcel.
-    scene.world.set_times(SECOND, QUICK_CELL);
-    scene.world.send_as(behind, Requester::default(), batch("file", Some(rivals)));
-    scene.world.pass(SECOND / 100);
-    scene.world.set_paused(behind, true);
-    scene.world.set_times(SECOND / 1000, QUICK_CELL);
-
-    let leader = scene.world.leader().unwrap();
-    for id in ids {
-        scene.world.call_once(leader, batch(id, None), 60 * SECOND).unwrap().unwrap();
-    }
-    if ids.len() == 5 {
-        scene.await_sealing();
-    }
-    assert!(scene.member(behind).is_alive(), "its parcel can still be recorded");
-    scene.world.set_paused(behind, false);
-    scene.world.pass(10 * SECOND);
-    assert_eq!(scene.simulation().next_sequence, ids.len() as u64);
 }

@@ -371,8 +371,14 @@ fn a_gateway_that_was_paused_does_not_use_a_grant_that_has_ended() {
             trace.iter().filter(|it| it.contains("> Op(") && it.contains(request)).count()
         };
         scene.world.capture_trace();
-        let batch = Request::Observe { sim, id: "large".into(), rows, sender: None, rivals: None };
-        scene.world.send_as(gateway, Requester::default(), batch);
+        let batch = Request::Observe {
+            sim,
+            id: "large".into(),
+            rows,
+            booking: Default::default(),
+            sender: None,
+        };
+        scene.world.send_as(gateway, Requester::CLUSTER, batch);
         scene.world.until("it asks for room", |world| sent(world, "Room(Parcel") == 2);
         scene.world.set_paused(gateway, true);
         scene.world.pass(3 * SECOND);

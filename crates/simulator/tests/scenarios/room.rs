@@ -213,7 +213,7 @@ fn batches_are_refused_before_they_take_the_space_of_a_replay() {
             rows: scene.rows(1000).into(),
             booking: Default::default(),
             sender: None,
-            rivals: None,
+            booking: Default::default(),
         };
         !is_refused_for_space(&mut scene, request)
     });
@@ -358,7 +358,13 @@ fn a_batch_that_is_larger_than_the_room_on_any_disk_takes_no_node_out_of_work() 
     let (sim, hosts) = (scene.sim, scene.world.hosts());
     hosts.iter().for_each(|&host| scene.world.set_disk_capacity(host, 3 << 19));
     let rows = scene.rows(100_000).into();
-    let batch = Request::Observe { sim, id: "large".into(), rows, sender: None, rivals: None };
+    let batch = Request::Observe {
+        sim,
+        id: "large".into(),
+        rows,
+        booking: Default::default(),
+        sender: None,
+    };
     let reply = scene.world.call_once(hosts[0], batch, 60 * SECOND);
     assert!(matches!(reply, Some(Err(Error::Unavailable(_)))), "{reply:?}");
     scene.world.pass(2 * SECOND);
@@ -378,7 +384,7 @@ fn a_machine_that_replaces_a_lost_one_takes_over_the_copies_that_filled_the_othe
             let (id, rows) = (number.to_string(), scene.rows(2000).into());
             is_refused_for_space(
                 &mut scene,
-                Request::Observe { sim: idle, id, rows, sender: None, rivals: None },
+                Request::Observe { sim: idle, id, rows, booking: Default::default(), sender: None },
             )
         });
         batches.find(|&is_refused| is_refused);

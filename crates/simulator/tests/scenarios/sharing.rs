@@ -137,7 +137,7 @@ fn a_readers_cones_do_not_outrank_other_users() {
                 scene.world.call(lease).unwrap();
             }
             let read = Request::TryRead { sim, iteration: 6, region, field: None };
-            scene.world.send_as(scene.follower(), Requester { user, ..Requester::default() }, read);
+            scene.world.send_as(scene.follower(), Requester { user, ..Requester::CLUSTER }, read);
             let highest = std::cell::Cell::new(None);
             let steps = std::cell::Cell::new(0);
             scene.world.until("the cone has been computed", |world| {
@@ -165,7 +165,7 @@ fn a_replay_has_the_forecasts_priority_only_for_an_exempt_reader() {
             let lease = Request::TakeLease { sim, iteration: Some(30), reader: None, user };
             scene.world.call(lease).unwrap();
             let read = Request::Read { sim, iteration: 30, region, field: None, if_stored: false };
-            let requester = Requester { user: reader, ..Requester::default() };
+            let requester = Requester { user: reader, ..Requester::CLUSTER };
             scene.world.send_as(scene.follower(), requester, read);
             scene.world.until("a replay starts", |world| {
                 let ledger = world.ledger();
@@ -208,7 +208,7 @@ fn a_reader_of_many_old_commits_cannot_fill_the_disks_with_the_forecasts_anchors
         let (sim, region) = (scene.sim, scene.simulation().definition.grid.whole());
         scene.world.run(sim, 99).unwrap();
         for iteration in 1..99 {
-            let requester = Requester { user: Some("bob".into()), ..Requester::default() };
+            let requester = Requester { user: Some("bob".into()), ..Requester::CLUSTER };
             let replay = Request::Replay { sim, iteration, region };
             scene.world.send_as(scene.follower(), requester, replay);
         }

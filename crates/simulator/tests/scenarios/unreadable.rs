@@ -97,7 +97,13 @@ fn hung_reads_on_a_node_that_still_writes_stop_neither_a_run_nor_a_reader() {
         scene.world.call_and_forget(leader, Request::Run { sim, until: 6 }, SECOND);
         for number in 0..60 {
             let (id, rows) = (number.to_string(), scene.rows(1).into());
-            let batch = Request::Observe { sim: other, id, rows, sender: None, rivals: None };
+            let batch = Request::Observe {
+                sim: other,
+                id,
+                rows,
+                booking: Default::default(),
+                sender: None,
+            };
             scene.world.call_and_forget(leader, batch, SECOND);
             scene.world.pass(SECOND);
         }
@@ -386,7 +392,13 @@ fn full_disks_do_not_write_over_a_block_that_their_starts_could_not_read() {
         let name = Name::Block(BlockId { sim, block, iteration: 0 });
         start_with_a_hidden_record(&mut scene.world, name);
         let rows = scene.rows(1).into();
-        let batch = Request::Observe { sim, id: "a".into(), rows, sender: None, rivals: None };
+        let batch = Request::Observe {
+            sim,
+            id: "a".into(),
+            rows,
+            booking: Default::default(),
+            sender: None,
+        };
         scene.world.call_and_forget(hosts[0], batch, 5 * SECOND);
         scene.world.pass(10 * SECOND);
         scene.world.heal();
