@@ -14,7 +14,7 @@ use crate::event::{Event, EventSender};
 use crate::file::Contents;
 use crate::host::{Host, Role};
 use crate::log::Log;
-use crate::membership_plan::WantedVoter;
+use crate::membership_plan::{Seats, WantedVoter};
 use crate::message::{Reply, encode};
 use crate::peers::{Transport, dial};
 use crate::proposals::Proposals;
@@ -81,13 +81,14 @@ impl Consensus {
     }
 
     /// Sets the voters that the leader works towards for the rest of `term`. The leader replaces
-    /// any voter whose disk is lost.
+    /// any voter whose disk is lost. A voter that stays silent becomes a learner, unless that would
+    /// leave fewer than `min_voters`.
     ///
     /// A leader that is not in `wanted` transfers leadership, and this must then be called on the
     /// new leader.
-    pub fn set_voters(&self, term: u64, wanted: Vec<WantedVoter>) {
+    pub fn set_voters(&self, term: u64, wanted: Vec<WantedVoter>, min_voters: usize) {
         if !wanted.is_empty() {
-            self.ask(Some(term), |proposals| proposals.wanted = Some(wanted));
+            self.ask(Some(term), |proposals| proposals.seats = Seats { wanted, min_voters });
         }
     }
 

@@ -33,7 +33,7 @@ pub enum Event {
     LostLeadership,
     /// The probable leader. Every voter gets this event, and it is only a hint.
     LeaderIs(Option<SocketAddr>),
-    /// The sorted addresses of the voters that respond, have caught up and are not excluded.
+    /// The sorted addresses of the voters that respond and have caught up, including the leader.
     /// There may be other voters, so this does not show which voter can safely be stopped.
     ReadyVoters(Vec<SocketAddr>),
     /// The sorted addresses and machines of all members of the committed membership, responding or

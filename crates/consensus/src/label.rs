@@ -1,7 +1,7 @@
 //! A second, small file that says which voter a disk holds, or that it holds none.
 //!
-//! When the log is missing or damaged, the label shows whose log was lost. A backup always has a
-//! label, so the label also shows a log that was written after the backup and was left in place.
+//! Only a restore reads it. A backup always has a label, so the label shows a log that was written
+//! after the backup and was left in place.
 //!
 //! The label is saved before the log that it describes. A label that is missing or damaged says
 //! nothing.
@@ -18,7 +18,7 @@ use crate::types::VoterIdentity;
 /// The identity of the disk's log, or `None` if the node has never been a voter.
 type Label = Option<VoterIdentity>;
 
-pub(crate) fn read(disk: &dyn Disk) -> Option<Label> {
+fn read(disk: &dyn Disk) -> Option<Label> {
     unseal(&disk.read_label().ok()??).ok()
 }
 

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use bytes::Bytes;
 
-use crate::membership_plan::WantedVoter;
+use crate::membership_plan::Seats;
 use crate::types::Command;
 
 /// The most queued proposals. Beyond this the leader steps down, because dropping a proposal would
@@ -19,7 +19,7 @@ const BATCH_BYTES: usize = 16 << 20;
 #[derive(Default)]
 pub(crate) struct Proposals {
     pub term: u64,
-    pub wanted: Option<Vec<WantedVoter>>,
+    pub seats: Seats,
     /// Set if leadership should move, to one of these voters if possible.
     pub hand_over: Option<Vec<SocketAddr>>,
     pub overflowed: bool,

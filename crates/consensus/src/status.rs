@@ -13,6 +13,8 @@ pub enum Status {
     Failing(String),
     /// A restarted or new voter that has not yet caught up with a leader.
     Abstaining,
+    /// A member that has caught up, and has yet to be promoted or retired.
+    Learning,
     /// There is no known leader, and too few voters respond to elect one safely.
     Waiting(String),
     /// More disks are lost or old than the cluster survives.
@@ -30,6 +32,7 @@ impl fmt::Display for Status {
             Self::Damaged(why) => write!(f, "not a voter, since its log is damaged: {why}"),
             Self::Failing(why) => write!(f, "not voting, since its disk is failing: {why}"),
             Self::Abstaining => f.write_str("abstaining until a leader has caught it up"),
+            Self::Learning => f.write_str("abstaining until a leader has given it a vote"),
             Self::Waiting(why) => write!(f, "waiting: {why}"),
             Self::Refusing(why) => write!(f, "refusing to go on: {why}"),
             Self::Following => f.write_str("following"),

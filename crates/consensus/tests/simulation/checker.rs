@@ -46,6 +46,8 @@ struct Record {
     is_foreign: BTreeMap<usize, bool>,
     /// The node that first sent a request under each voter's id.
     holders: BTreeMap<VoterId, usize>,
+    /// The voter id under which each node sent its latest request.
+    latest_ids: BTreeMap<usize, VoterId>,
     violations: BTreeSet<String>,
 }
 
@@ -89,6 +91,11 @@ pub fn is_foreign(node: usize) -> bool {
     RECORD.with_borrow(|record| record.is_foreign.get(&node) == Some(&true))
 }
 
+/// The voter id under which `node` last sent a request.
+pub fn latest_id(node: usize) -> Option<VoterId> {
+    RECORD.with_borrow(|record| record.latest_ids.get(&node).copied())
+}
+
 /// A hash of the history: equal only if two runs applied the same commands at the same indexes.
 pub fn fingerprint() -> u64 {
     RECORD.with_borrow(|record| record.history.last().map_or(0, |chain| chain.hash))
@@ -100,6 +107,7 @@ pub fn sent(node: usize, request: &[u8]) {
     let first = RECORD.with_borrow_mut(|record| {
         let is_own = *record.cluster.get_or_insert(cluster) == cluster;
         record.is_foreign.insert(node, !is_own);
+        record.latest_ids.insert(node, id);
         is_own.then(|| *record.holders.entry(id).or_insert(node))
     });
     if let Some(first) = first.filter(|&first| first != node) {

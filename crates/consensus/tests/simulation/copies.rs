@@ -1,18 +1,11 @@
-//! Logs that were put back by copying files, beside an empty disk.
+//! Old copies of a disk, beside folders that are empty or mislaid.
 
-use crate::disk::Image;
-use crate::world::World;
-
-const WATCH_MS: u64 = 15_000;
-
-fn copy_files(world: &World, node: usize) -> Option<Image> {
-    world.copy_disk(node).map(Image::copied)
-}
+use crate::world::{WATCH_MS, World};
 
 #[test]
 fn a_copy_waits_for_a_voter_whose_folder_is_elsewhere_however_often_it_restarts() {
     let mut world = World::new(0, 3);
-    let old = copy_files(&world, 0);
+    let old = world.copy_disk(0);
     world.cut_power(1);
     world.commit();
     world.cut_all_power();
@@ -32,7 +25,7 @@ fn a_copy_waits_for_a_voter_whose_folder_is_elsewhere_however_often_it_restarts(
 #[test]
 fn a_copy_from_three_voters_beside_an_empty_disk_waits_for_the_newer_voters() {
     let mut world = World::new(0, 3);
-    let old = copy_files(&world, 0);
+    let old = world.copy_disk(0);
     world.cut_power(2);
     world.wanted = vec![0, 1, 3, 4, 5];
     world.settle();
@@ -48,7 +41,7 @@ fn a_copy_from_three_voters_beside_an_empty_disk_waits_for_the_newer_voters() {
 fn a_copy_beside_an_empty_disk_goes_on_after_a_declaration() {
     let mut world = World::new(0, 3);
     world.cut_all_power();
-    world.swap_disk(0, copy_files(&world, 0));
+    world.swap_disk(0, world.copy_disk(0));
     world.swap_disk(2, None);
     world.start_all();
     world.run_for(WATCH_MS);
@@ -62,7 +55,7 @@ fn copied_whole(voters: usize, empty: usize) -> World {
     let mut world = World::new(0, voters);
     world.cut_all_power();
     for node in 0..voters {
-        world.swap_disk(node, copy_files(&world, node).filter(|_| node >= empty));
+        world.swap_disk(node, world.copy_disk(node).filter(|_| node >= empty));
     }
     world
 }
@@ -87,30 +80,14 @@ fn a_cluster_that_was_copied_whole_survives_its_empty_disks_after_one_declaratio
 }
 
 #[test]
-fn an_old_copy_does_not_go_on_with_a_lagging_voter_whose_folder_was_moved_by_copying() {
-    let mut world = World::new(0, 3);
-    let old = copy_files(&world, 0);
-    world.cut_power(2);
-    world.wanted = vec![0, 1, 3, 4, 5];
-    world.settle();
-    world.cut_all_power();
-    world.swap_disk(0, old);
-    world.swap_disk(1, None);
-    world.swap_disk(2, copy_files(&world, 2));
-    (0..3).for_each(|node| world.start(node));
-    world.run_for(WATCH_MS);
-    world.heal();
-}
-
-#[test]
 fn a_voter_that_began_as_a_copy_does_not_go_on_with_a_later_copy_beside_an_empty_disk() {
     for lagging in 0..3 {
         let (old, mislaid) = ((lagging + 1) % 3, (lagging + 2) % 3);
         let mut world = World::new(0, 3);
         world.cut_all_power();
-        (0..3).for_each(|node| world.swap_disk(node, copy_files(&world, node)));
+        (0..3).for_each(|node| world.swap_disk(node, world.copy_disk(node)));
         world.heal();
-        let image = copy_files(&world, old);
+        let image = world.copy_disk(old);
         world.isolate(&[lagging]);
         world.run_for(WATCH_MS);
         world.commit();
@@ -124,4 +101,18 @@ fn a_voter_that_began_as_a_copy_does_not_go_on_with_a_later_copy_beside_an_empty
         world.swap_disk(mislaid, own);
         world.heal();
     }
+}
+
+#[test]
+fn a_pair_loses_nothing_to_a_snapshot_after_a_mistaken_folder_was_used_for_long() {
+    let mut world = World::new(0, 2);
+    let old = world.copy_disk(0);
+    world.kill(1);
+    let own = world.copy_disk(1);
+    world.swap_disk(1, None);
+    world.start(1);
+    world.run_for(WATCH_MS);
+    world.swap_disk(1, own);
+    world.swap_disk(0, old);
+    world.heal();
 }

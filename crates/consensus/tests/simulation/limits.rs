@@ -1,0 +1,181 @@
+//! The waits that the fault model of `docs/consensus.md` forces, and what lies beyond the model.
+
+use stratus_consensus::Status;
+
+use crate::world::{DEMOTION_MS, NODES, WATCH_MS, World};
+
+/// The ways in which a node can come back without its log.
+const LOSSES: [fn(&mut World, usize); 4] = [
+    |world, node| world.swap_disk(node, None),
+    |world, node| world.delete_log(node),
+    |world, node| {
+        world.move_node(node);
+        world.delete_log(node);
+    },
+    |world, node| {
+        world.swap_addresses(0, 1);
+        world.swap_disk(node, None);
+    },
+];
+
+#[test]
+fn a_restart_waits_for_a_voter_that_has_only_just_fallen_silent() {
+    for voters in [3, 5, 7] {
+        let (mut world, silent) = (World::new(0, voters), voters / 2);
+        (0..silent).for_each(|node| world.cut_power(node));
+        world.run_for(WATCH_MS);
+        world.kill(silent);
+        world.start(silent);
+        world.assert_stalls();
+        assert_eq!(world.missing_voters(silent).len(), silent);
+        world.heal();
+    }
+}
+
+#[test]
+fn a_demoted_voter_does_not_stand_in_for_one_that_stops_before_it_is_promoted() {
+    for silence in [World::refuse_all_calls, |world: &mut World, node| world.isolate(&[node])] {
+        let mut world = World::new(0, 3);
+        silence(&mut world, 2);
+        world.run_for(DEMOTION_MS);
+        world.kill(0);
+        world.network.heal();
+        world.assert_stalls();
+        assert_eq!(world.missing_voters(1).len(), 1);
+        world.heal();
+    }
+}
+
+#[test]
+fn a_voter_whose_port_is_closed_only_inwards_is_demoted_too() {
+    let mut world = World::new(0, 3);
+    world.network.closed.insert(world.nodes[2].address);
+    world.run_for(5000);
+    world.kill(0);
+    world.network.heal();
+    world.assert_stalls();
+    assert_eq!(world.missing_voters(1).len(), 1);
+    world.heal();
+}
+
+#[test]
+fn a_pair_that_loses_a_log_waits_for_one_declaration() {
+    for (lose, node) in LOSSES.into_iter().flat_map(|lose| [(lose, 0), (lose, 1)]) {
+        let mut world = World::new(0, 2);
+        world.run_for(1000);
+        lose(&mut world, node);
+        world.heal_after_one_declaration();
+    }
+}
+
+#[test]
+fn a_pair_waits_for_one_declaration_if_a_node_is_back_on_its_former_disk() {
+    let mut world = World::new(0, 1);
+    let alone = world.copy_disk(0);
+    world.wanted = vec![0, 1];
+    world.settle();
+    let former = world.copy_disk(0);
+    for image in [None, former, alone] {
+        world.swap_disk(0, image);
+        world.heal_after_one_declaration();
+    }
+}
+
+#[test]
+fn a_bare_majority_that_restarts_beside_lost_logs_waits_for_one_declaration() {
+    for (lose, voters) in LOSSES.into_iter().flat_map(|lose| [3, 5, 7].map(|it| (lose, it))) {
+        let mut world = World::new(0, voters);
+        world.cut_all_power();
+        (0..voters / 2).for_each(|node| lose(&mut world, node));
+        world.heal_after_one_declaration();
+    }
+}
+
+#[test]
+fn half_of_the_voters_wait_for_one_declaration_though_they_kept_running() {
+    for voters in [4, 6] {
+        let mut world = World::new(0, voters);
+        (0..voters / 2).for_each(|node| world.swap_disk(node, None));
+        world.heal_after_one_declaration();
+    }
+}
+
+#[test]
+fn both_halves_of_an_even_split_wait_until_it_ends() {
+    for voters in [2, 4, 6] {
+        let mut world = World::new(0, voters);
+        world.isolate(&Vec::from_iter(0..voters / 2));
+        world.run_for(DEMOTION_MS);
+        world.assert_stalls();
+        world.heal();
+    }
+}
+
+#[test]
+fn what_the_survivor_of_a_pair_commits_alone_outlasts_its_disk_once_it_has_a_partner() {
+    for is_old in [false, true] {
+        let mut world = World::new(0, 2);
+        world.swap_disk(1, None);
+        world.assert_stalls();
+        world.declare_lost(world.missing_voters(0));
+        world.commit();
+        let image = world.copy_disk(0).filter(|_| is_old);
+        world.commit();
+        world.start(1);
+        world.until("a partner", |world| world.status(1) == Some(Status::Following));
+        world.swap_disk(0, image);
+        assert_eq!(world.heal_with_operator(), !is_old);
+    }
+}
+
+/// Voter 1 of a pair is only cut off, and is declared lost. Voter 0 commits with the demoted voter
+/// 2, and is then rolled back.
+fn rolled_back_after_a_false_declaration() -> World {
+    let mut world = World::new(0, 3);
+    world.kill(2);
+    world.run_for(5000);
+    let old = world.copy_disk(0);
+    world.isolate(&[1]);
+    world.start(2);
+    world.assert_stalls();
+    world.declare_lost(world.missing_voters(0));
+    world.until("a promotion", |world| world.status(2) == Some(Status::Following));
+    world.commit();
+    world.swap_disk(0, old);
+    world
+}
+
+#[test]
+fn a_false_declaration_and_an_old_disk_lose_nothing_while_the_newest_log_answers() {
+    let mut world = rolled_back_after_a_false_declaration();
+    world.end_faults();
+    world.run_for(2 * WATCH_MS);
+    world.heal();
+}
+
+#[test]
+#[should_panic(expected = "forked")]
+fn a_false_declaration_and_an_old_disk_are_beyond_the_model() {
+    let mut world = rolled_back_after_a_false_declaration();
+    world.cut_power(2);
+    world.network.heal();
+    world.start(0);
+    world.run_for(WATCH_MS);
+}
+
+#[test]
+#[should_panic(expected = "lost: term")]
+fn a_declaration_while_newer_machines_are_off_is_beyond_the_model() {
+    let mut world = World::new(0, 3);
+    let old = world.copy_disk(0);
+    world.cut_power(2);
+    world.wanted = Vec::from_iter((0..NODES).filter(|&node| node != 2));
+    world.settle();
+    world.cut_all_power();
+    world.swap_disk(0, old);
+    world.swap_disk(1, None);
+    (0..3).for_each(|node| world.start(node));
+    world.assert_stalls();
+    world.declare_lost(world.missing_voters(0));
+    world.run_for(WATCH_MS);
+}
