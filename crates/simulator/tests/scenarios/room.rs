@@ -213,7 +213,6 @@ fn batches_are_refused_before_they_take_the_space_of_a_replay() {
             rows: scene.rows(1000).into(),
             booking: Default::default(),
             sender: None,
-            booking: Default::default(),
         };
         !is_refused_for_space(&mut scene, request)
     });
