@@ -32,6 +32,7 @@ impl Cluster {
 
     /// Fails until the node has caught up, since it may have restarted with an old or empty disk.
     pub fn check_ready(&self) -> Result<()> {
+        self.check_not_alone()?;
         if self.node.ready() { Ok(()) } else { Err(self.not_caught_up()) }
     }
 
@@ -40,7 +41,7 @@ impl Cluster {
         let why = "two copies cannot be made, and this node's disk may be an old copy, because it \
                    has restarted as the only voter; start a node on another machine";
         if self.node.has_gone_on_alone() {
-            Err(Kind::Unavailable.with_message(why))
+            Err(Kind::Unavailable.with_message(format!("{why}{}", self.conflict())))
         } else {
             Ok(())
         }
@@ -64,10 +65,13 @@ impl Cluster {
                  to the rescued cluster, or empty its folder",
             );
         }
-        let voting = self.node.voting();
-        let conflict = self.node.conflict().map(|why| format!("; {why}")).unwrap_or_default();
+        let (voting, conflict) = (self.node.voting(), self.conflict());
         let why = format!("this node has not joined and caught up yet ({voting}){conflict}");
         Kind::Unavailable.with_message(why)
+    }
+
+    fn conflict(&self) -> String {
+        self.node.conflict().map(|why| format!("; {why}")).unwrap_or_default()
     }
 
     /// Makes a change, as an attempt of the call that `caller` named.

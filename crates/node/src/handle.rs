@@ -1,9 +1,11 @@
 //! The handle through which clients use a running node.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use stratus_consensus::Status;
+use stratus_protocol::ledger::{Ledger, Member};
 use stratus_protocol::{Error, Event, MemoryPool, Request, Requester, Response, Ticket};
 use stratus_rpc::{Link, Traffic};
 use tokio::sync::{Semaphore, oneshot};
@@ -136,6 +138,11 @@ impl Handle {
         declared.map_err(|why| Error::Conflict(format!("{why}; read this node's /v1/health again")))
     }
 
+    /// The members in the newest ledger that this node has. It needs no leader.
+    pub async fn known_members(&self) -> Result<Vec<Member>, Error> {
+        Ok(self.salvage().await?.ledger.members.iter().cloned().collect())
+    }
+
     /// A message for the operator, if a node of another cluster has responded recently.
     pub fn conflict(&self) -> Option<String> {
         self.0.rescuer.identity.conflict()
@@ -143,8 +150,8 @@ impl Handle {
 
     /// Whether the node is a voter whose vote does not count yet, as just after a restart.
     pub fn abstains(&self) -> bool {
-        use Status::{Abstaining, Failing, Refusing, Waiting};
-        matches!(self.voting(), Abstaining | Waiting(_) | Refusing(_) | Failing(_))
+        use Status::{Abstaining, Failing, Learning, Refusing, Waiting};
+        matches!(self.voting(), Abstaining | Learning | Waiting(_) | Refusing(_) | Failing(_))
     }
 
     /// Whether this node has elected itself again as the only voter. Its disk may then be an old
@@ -153,13 +160,21 @@ impl Handle {
         self.0.rescuer.consensus.has_gone_on_alone()()
     }
 
-    /// Whether this node's log is damaged, and no other node has taken its place as a voter yet.
+    /// Whether this node has no log, and the cluster lacks the vote that it would give. That is so
+    /// if its log is damaged, or if every machine is to vote and this one does not.
     pub async fn lacks_its_log(&self) -> Result<bool, Error> {
-        if !matches!(self.voting(), Status::Damaged(_)) {
-            return Ok(false);
-        }
-        self.inspect(|View { ledger, .. }| {
-            ledger.voters.len() < ledger.voters_for(|it| it.is_staying())
+        let is_damaged = match self.voting() {
+            Status::Damaged(_) => true,
+            Status::Idle => false,
+            _ => return Ok(false),
+        };
+        let address = self.0.rescuer.address;
+        self.inspect(move |View { ledger, .. }| {
+            let seats = ledger.voters_for(Member::is_staying);
+            ledger.voters.len() < seats
+                && (is_damaged
+                    || !ledger.has_machines(seats + 1, Member::is_staying)
+                        && is_on_machine_without_voter(ledger, address))
         })
         .await
     }
@@ -168,6 +183,15 @@ impl Handle {
     pub fn drain(&self) {
         self.0.inbox.report(Event::Drain);
     }
+}
+
+/// Whether a staying member is at `address`, and no node of its machine is a ready voter.
+fn is_on_machine_without_voter(ledger: &Ledger, address: SocketAddr) -> bool {
+    let alive = || ledger.members.iter().filter(|it| it.is_alive());
+    let voting = alive().filter(|it| ledger.voters.contains(&it.address));
+    let voters = Vec::from_iter(voting.map(|it| it.id));
+    alive()
+        .any(|it| it.address == address && !it.draining && !ledger.shares_machine(it.id, &voters))
 }
 
 fn stopping() -> Error {

@@ -166,7 +166,7 @@ impl Handle {
     }
 
     /// The newer of this node's replica and its voter's log.
-    async fn salvage(&self) -> Result<Salvage, Error> {
+    pub(crate) async fn salvage(&self) -> Result<Salvage, Error> {
         let replica = Salvage::of_replica(self.inspect(|view| view.ledger.clone()).await?);
         let log = self.rescuer().consensus.log();
         let voter = log.and_then(|(snapshot, entries)| Salvage::of_voter(snapshot, entries));

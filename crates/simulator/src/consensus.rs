@@ -1,7 +1,8 @@
 //! A model of the replicated log's contract. `stratus-consensus` has its own simulation.
 //!
 //! An entry commits only while its leader reaches a majority of the voters. A replaced leader may
-//! still believe that it leads, and any prefix of its proposals may still commit.
+//! still believe that it leads, and any prefix of its proposals may still commit. A voter that
+//! stays silent becomes a learner, which is still configured but counts in no majority.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
@@ -18,6 +19,8 @@ use crate::check::Settings;
 use crate::ids::{HostId, ProcessId};
 
 const ELECTION_TIMEOUT: Duration = Duration::from_millis(1200);
+const DEMOTION_TIMEOUT: Duration = Duration::from_secs(30);
+pub(crate) const MAX_VOTERS: usize = 7;
 
 #[derive(Clone, Default)]
 pub(crate) struct Consensus {
@@ -30,11 +33,12 @@ pub(crate) struct Consensus {
     pending: VecDeque<Bytes>,
     /// The voters that the present leader has asked for.
     wanted: Vec<WantedVoter>,
+    min_voters: usize,
     election_at: Duration,
     /// The last time at which there was no leader, or faults may have kept a node from it.
     pub leaderless_at: Duration,
-    /// Whether the operator has declared the missing voter of a pair lost. A larger cluster
-    /// must recover without that.
+    /// Whether the operator has declared the voters lost that have no disks. That helps only if
+    /// they are half of the voters.
     pub are_losses_declared: bool,
     /// How many machines may lose their disks at once, by `docs/guarantees.md`.
     pub max_lost_disks: usize,
@@ -46,6 +50,9 @@ struct Voter {
     has_disk: bool,
     /// The address at which a leader last found the voter.
     address: SocketAddr,
+    /// Since when the leaders have missed it.
+    silent_since: Option<Duration>,
+    is_demoted: bool,
 }
 
 #[derive(Clone)]
@@ -59,7 +66,8 @@ struct Leadership {
 
 impl Consensus {
     pub fn add_voter(&mut self, host: HostId, address: SocketAddr) {
-        self.voters.insert(host, Voter { has_disk: true, address });
+        let voter = Voter { has_disk: true, address, silent_since: None, is_demoted: false };
+        self.voters.insert(host, voter);
     }
 
     /// Restores `backup` in a new term, which invalidates events scheduled for earlier terms.
@@ -80,8 +88,26 @@ impl Consensus {
 
     /// Whether a majority would be left if the disks of `hosts` were lost.
     pub fn survives(&self, hosts: &[HostId]) -> bool {
-        self.voters_with_disks().filter(|voter| !hosts.contains(voter)).count()
-            > self.voters.len() / 2
+        2 * self.count_votes(|host, it| it.has_disk && !hosts.contains(&host)) > self.all_votes()
+    }
+
+    fn count_votes(&self, counts: impl Fn(HostId, &Voter) -> bool) -> usize {
+        self.voters.iter().filter(|&(&host, it)| !it.is_demoted && counts(host, it)).count()
+    }
+
+    fn all_votes(&self) -> usize {
+        self.count_votes(|_, _| true)
+    }
+
+    /// Demotes the voters that have been silent for long. Those that answer are added again.
+    fn demote_silent_voters(&mut self, now: Duration) {
+        let floor = if self.wanted.is_empty() { usize::MAX } else { self.min_voters };
+        let mut spare = self.all_votes().saturating_sub(floor);
+        for voter in self.voters.values_mut().filter(|it| !it.is_demoted) {
+            if now >= *voter.silent_since.get_or_insert(now) + DEMOTION_TIMEOUT && spare > 0 {
+                (voter.is_demoted, spare) = (true, spare - 1);
+            }
+        }
     }
 
     /// Whether the voters are those that the leader wants, each with its disk.
@@ -103,7 +129,7 @@ impl Consensus {
     /// voters. Only a drain or a removal lowers the limit.
     fn review_limit(&mut self, enrolled_before: &[NodeId]) {
         let ledger = self.log.ledger();
-        let limit = |machines: usize| [0, 0, 1, 1, 1, 2][machines];
+        let limit = |machines: usize| [0, 0, 1, 1, 1, 2, 2, 2][machines];
         if enrolled_before.iter().any(|&node| ledger.member(node).health == NodeHealth::Gone) {
             self.max_lost_disks = 0;
         }
@@ -128,10 +154,10 @@ impl Consensus {
     }
 }
 
-/// The number of machines with a member that `counts`, capped at five.
+/// The number of machines with a member that `counts`, capped at [`MAX_VOTERS`].
 fn count_machines(ledger: &Ledger, counts: impl Fn(&Member) -> bool) -> usize {
     let machines = ledger.members.iter().filter(|it| counts(it)).map(|it| &it.machine);
-    machines.collect::<BTreeSet<_>>().len().min(5)
+    machines.collect::<BTreeSet<_>>().len().min(MAX_VOTERS)
 }
 
 impl World {
@@ -154,7 +180,7 @@ impl World {
         self.consensus.lose_disk(host);
     }
 
-    /// Lets the survivor of a pair lead alone, as `stratus declare-lost` does.
+    /// Lets half of the voters go on if the others have no disks, as `stratus declare-lost` does.
     pub fn declare_losses(&mut self) {
         self.consensus.are_losses_declared = true;
     }
@@ -176,11 +202,17 @@ impl World {
 
     /// Sets the wanted voters, and checks that there are as many as the enrolled machines require.
     /// A machine that is down need not be added, and one that drains counts while its data is needed.
-    pub(crate) fn want_voters(&mut self, leader: ProcessId, term: Term, wanted: &[WantedVoter]) {
+    pub(crate) fn want_voters(
+        &mut self,
+        leader: ProcessId,
+        term: Term,
+        wanted: &[WantedVoter],
+        min_voters: usize,
+    ) {
         if term != self.consensus.term {
             return;
         }
-        self.consensus.wanted = wanted.to_vec();
+        (self.consensus.wanted, self.consensus.min_voters) = (wanted.to_vec(), min_voters);
         let configured = self
             .consensus
             .leaderships
@@ -189,13 +221,16 @@ impl World {
         let is_too_few = |ledger: &Ledger| {
             let is_leaving =
                 |it: &Member| it.draining && it.is_alive() && ledger.is_dispensable(it.id);
-            let promised = [0, 1, 2, 3, 3, 5][count_machines(ledger, |it| !is_leaving(it))];
+            let enrolled = count_machines(ledger, |it| !is_leaving(it));
             let is_configured = |it: &Member| {
                 it.health != NodeHealth::Gone
                     && configured.iter().any(|voter| voter.0 == it.address)
             };
-            wanted.len()
-                < promised.min(count_machines(ledger, |it| it.is_staying() || is_configured(it)))
+            let has_seat = |it: &Member| it.is_staying() || is_configured(it);
+            let floor = if enrolled >= 5 { 4 } else { 2 };
+            min_voters < floor
+                || wanted.len() < count_machines(ledger, |it| has_seat(it) && !is_leaving(it))
+                || wanted.len() < floor.min(count_machines(ledger, has_seat))
         };
         // The leader's ledger may be stale, so blame it only for what its ledger shows.
         if is_too_few(self.ledger()) {
@@ -251,11 +286,12 @@ impl World {
     }
 
     fn has_majority(&self, host: HostId) -> bool {
-        let reached = self.consensus.voters_with_disks().filter(|&voter| self.linked(host, voter));
-        let (reached, all) = (reached.count(), self.consensus.voters.len());
-        let is_survivor_of_a_pair =
-            (reached, all) == (1, 2) && reached == self.consensus.voters_with_disks().count();
-        2 * reached > all || is_survivor_of_a_pair && self.consensus.are_losses_declared
+        let consensus = &self.consensus;
+        let reached = consensus.count_votes(|voter, it| it.has_disk && self.linked(host, voter));
+        let (all, lost) = (consensus.all_votes(), consensus.count_votes(|_, it| !it.has_disk));
+        let is_surviving_half = (2 * reached, 2 * lost) == (all, all);
+        consensus.voters.get(&host).is_none_or(|it| !it.is_demoted)
+            && (2 * reached > all || is_surviving_half && consensus.are_losses_declared)
     }
 
     fn confirmed_leader(&self) -> Option<ProcessId> {
@@ -376,15 +412,22 @@ impl World {
         let replaced = Vec::from_iter(others.extract_if(.., |old| is_replaced(old)));
         target.retain(|host| !replaced.contains(host));
         others.sort_by_key(|it| !(voters[it].has_disk && answers(*it)));
+        let votes = |target: &BTreeSet<HostId>| {
+            let is_demoted = |host| voters.get(host).is_some_and(|it| it.is_demoted);
+            target.iter().filter(|host| recruits.contains(host) || !is_demoted(host)).count()
+        };
+        let floor = self.consensus.min_voters.min(wanted.len()).min(self.consensus.all_votes());
         for host in others {
-            if target.len() < wanted.len().min(voters.len()) {
+            let is_needed = votes(&target) < floor && !voters[&host].is_demoted;
+            if is_needed || target.len() < wanted.len().min(voters.len()) {
                 target.insert(host);
             }
         }
         let is_ready =
             |host: &&HostId| answers(**host) && (recruits.contains(host) || voters[host].has_disk);
         let ready = Vec::from_iter(target.iter().filter(is_ready).copied());
-        if 2 * ready.len() > target.len() && target.len() >= wanted.len().min(voters.len()) {
+        let has_enough = target.len() >= wanted.len().min(voters.len()) && votes(&target) >= floor;
+        if 2 * ready.len() > votes(&target) && has_enough {
             self.check_one_vote_for_each_machine(&target);
             self.consensus.voters.retain(|voter, _| target.contains(voter));
             ready
@@ -416,6 +459,7 @@ impl World {
         for host in answering(self) {
             self.consensus.add_voter(host, self.hosts[host.0].address);
         }
+        self.consensus.demote_silent_voters(self.now);
         if !self.consensus.wanted.is_empty() && self.one_in(3) {
             self.change_voters(leader);
         }

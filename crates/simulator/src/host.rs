@@ -366,7 +366,9 @@ impl World {
             Effect::Release(_) if self.undoes_releases => {}
             Effect::Release(name) => self.release_record(id, name),
             Effect::Propose { term, entry } => self.propose(term, entry),
-            Effect::SetVoters { term, voters } => self.want_voters(id, term, &voters),
+            Effect::SetVoters { term, voters, min_voters } => {
+                self.want_voters(id, term, &voters, min_voters)
+            }
             Effect::TransferLeadership(preferred) => self.hand_over(id, &preferred),
             Effect::LeaderIsGone(address) => self.suspect_leader(self.host_at(address)),
             Effect::SaveSeeds(_) | Effect::Claimed => {}

@@ -266,10 +266,10 @@ impl World {
             .broken(format_args!("copies were not rebuilt in {}", self.describe_ledger()));
     }
 
-    /// Whether there are five voters, or three or two in a smaller cluster, on distinct machines.
+    /// Whether every machine has one voter, up to seven.
     pub(crate) fn has_all_its_voters(&self) -> bool {
         let machines: BTreeSet<_> = self.hosts().into_iter().map(|it| self[it].machine).collect();
-        let expected = if machines.len() >= 5 { 5 } else { machines.len().min(3) };
+        let expected = machines.len().min(crate::consensus::MAX_VOTERS);
         let voting: BTreeSet<_> =
             self.consensus.voters_with_disks().map(|it| self[it].machine).collect();
         self.consensus.is_whole()

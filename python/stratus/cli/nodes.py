@@ -2,12 +2,12 @@
 
 import json
 import os
-from pathlib import Path
 
 import click
 
 from stratus import binary
 from stratus.cli import login
+from stratus.cli.declare_lost import declare_lost
 from stratus.client.cluster import Cluster
 from stratus.errors import InvalidError, NotFoundError
 from stratus.folder import ClusterFolder
@@ -120,30 +120,6 @@ def remove(cluster: Cluster, which: str) -> None:
     for node_id in _named(cluster, which):
         cluster.remove(node_id)
         click.echo(f"Node {node_id} is removed.")
-
-
-@click.command("declare-lost")
-@click.argument("url")
-@click.argument("code")
-@click.argument("voters", metavar="VOTER...", nargs=-1, required=True)
-@login.where("The cluster folder, whose token is the only one that works without a leader.")
-@login.credentials
-def declare_lost(
-    url: str,
-    code: str,
-    voters: tuple[str, ...],
-    where: str,
-    token_file: Path | None,
-    ca: str | None,
-) -> None:
-    """Tell a waiting voter that other voters' disks are gone.
-
-    Copy CODE and each VOTER from URL/v1/health, and repeat this for every voter that waits. Each
-    VOTER counts as a destroyed disk until the node at URL restarts. A code works only once.
-    """
-    transport = login.one_node(url, where, token_file, ca)
-    transport.json("POST", "/v1/lost-voters", {"code": code, "voters": voters}, repeatable=False)
-    click.echo(f"The node at {url} counts {', '.join(voters)} as lost.")
 
 
 def _named(cluster: Cluster, which: str) -> list[int]:

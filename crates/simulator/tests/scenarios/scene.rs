@@ -65,7 +65,7 @@ impl Scene {
     ) -> Scene {
         let mut rng = Rng::with_seed(seed);
         world.found(0..machines);
-        let voters = if machines == 4 { 3 } else { machines.min(5) };
+        let voters = machines.min(7);
         world.until("the cluster has formed", |world| {
             world.ledger().voters.len() == voters
                 && world.hosts().iter().all(|&it| world.is_ready(it))

@@ -1,0 +1,152 @@
+"""`stratus declare-lost`: the operator's word that some voters' disks are gone.
+
+The voters then go on with the newest log among those that answer. A machine that is off may hold a
+newer one, so the command shows which machines answer before it declares anything.
+"""
+
+import re
+import sys
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+
+import click
+
+from stratus.cli import login
+from stratus.client.transport import Transport
+from stratus.errors import ConflictError, Error, InvalidError
+from stratus.folder import ClusterFolder
+from stratus.status import table
+
+ASK_TIMEOUT_S = 2.0
+MAX_THREADS = 256
+QUESTION = (
+    "Is every other machine of this cluster running and reachable, or gone for good, including "
+    "any that is not listed?"
+)
+
+Connect = Callable[[str], Transport]
+
+
+@dataclass(frozen=True, order=True)
+class Member:
+    """A node that the waiting voter's log, or the cluster folder, knows."""
+
+    machine: str
+    url: str
+    address: str
+
+
+@dataclass(frozen=True)
+class Wait:
+    """What a running node waits for. Its `code` is `None` if it takes no declaration."""
+
+    code: str | None
+    #: The address of each missing voter, by its name.
+    missing: dict[str, str]
+    members: list[Member]
+
+
+@click.command("declare-lost")
+@click.argument("url")
+@click.argument("code")
+@click.argument("voters", metavar="VOTER...", nargs=-1, required=True)
+@click.option("--yes", is_flag=True, help="Confirm that every other machine runs, or is gone.")
+@login.where("The cluster folder, whose token is the only one that works without a leader.")
+@login.credentials
+def declare_lost(
+    url: str,
+    code: str,
+    voters: tuple[str, ...],
+    yes: bool,
+    where: str,
+    token_file: Path | None,
+    ca: str | None,
+) -> None:
+    """Tell the waiting voters that other voters' disks are gone.
+
+    Start every machine that still has its disk first, or commits may be lost. Copy CODE and each
+    VOTER from URL/v1/health. A code works only once.
+
+    The command lists the machines that the log knows, and asks you to confirm that all others are
+    running. In a script it needs --yes unless every listed machine answers or is declared lost.
+    """
+    connect = partial(login.one_node, where=where, token_file=token_file, ca=ca)
+    first = _wait_of(connect(url))
+    if first.code != code:
+        raise ConflictError(f"The node does not wait under that code. Read {url}/v1/health again.")
+    if unknown := sorted(set(voters) - set(first.missing)):
+        names = ", ".join(first.missing)
+        raise ConflictError(f"The node does not wait for {unknown[0]}, but for {names}.")
+    lost = {first.missing[voter] for voter in voters}
+    members = sorted(first.members + _only_in_folder(where, first.members))
+    with ThreadPoolExecutor(MAX_THREADS) as pool:
+        waits = dict(zip(members, pool.map(partial(_ask, connect), members), strict=True))
+    click.echo(_describe(waits, lost))
+    if not yes:
+        _confirm([it for it, wait in waits.items() if wait is None and it.address not in lost])
+
+    _declare(connect(url), code, list(voters))
+    # Only the voter with the newest log can be elected, so each must know.
+    for member, wait in waits.items():
+        if wait and wait.code not in (None, code):
+            _pass_on(connect(member.url), wait, voters, member)
+    click.echo(f"Declared lost: {', '.join(voters)}.")
+
+
+def _wait_of(transport: Transport) -> Wait:
+    answer = transport.json("GET", "/v1/lost-voters")
+    code = re.search(r"declare-lost URL (\w+)", answer["voting"])
+    missing = dict(re.findall(r"voter (\S+) at (\S+:\d+)", answer["voting"]))
+    members = [Member(it["machine"], it["url"], it["address"]) for it in answer["nodes"]]
+    return Wait(code[1] if code else None, missing, members)
+
+
+def _ask(connect: Connect, member: Member) -> Wait | None:
+    try:
+        transport = connect(member.url)
+        transport.timeout_s = ASK_TIMEOUT_S
+        return _wait_of(transport)
+    except Error:
+        return None
+
+
+def _only_in_folder(where: str, members: list[Member]) -> list[Member]:
+    """The machines that a launcher has recorded and the log lacks, as an old copy of it would."""
+    known = {None, *(member.machine for member in members)}
+    others = [it for it in ClusterFolder(where).read()["nodes"] if it.get("machine") not in known]
+    return [Member(it["machine"], it["url"], address="") for it in others]
+
+
+def _describe(waits: dict[Member, Wait | None], lost: set[str]) -> str:
+    rows = [
+        [it.machine, it.url, "yes" if wait else "no", "declared lost" if it.address in lost else ""]
+        for it, wait in waits.items()
+    ]
+    return table(["machine", "url", "answers", "disk"], rows)
+
+
+def _confirm(silent: list[Member]) -> None:
+    if sys.stdin.isatty():
+        click.confirm(QUESTION, abort=True)
+    elif silent:
+        raise InvalidError(
+            f"Nothing was declared: {', '.join(it.machine for it in silent)} did not answer, and "
+            "may hold newer commits. Start them, or add --yes if they are gone for good."
+        )
+
+
+def _declare(transport: Transport, code: str | None, voters: list[str]) -> None:
+    transport.json("POST", "/v1/lost-voters", {"code": code, "voters": voters}, repeatable=False)
+
+
+def _pass_on(transport: Transport, wait: Wait, voters: tuple[str, ...], member: Member) -> None:
+    try:
+        if missed := [voter for voter in voters if voter in wait.missing]:
+            _declare(transport, wait.code, missed)
+    except ConflictError:
+        pass  # It has stopped waiting, because a leader has been elected.
+    except Error as error:
+        click.echo(f"If {member.url} still waits, repeat the command for it. {error}")
