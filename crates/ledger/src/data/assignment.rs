@@ -242,6 +242,7 @@ impl Ledger {
             first_iteration: cohort.first,
             lifetime: cohort.lifetime,
             is_assignment: true,
+            source: of.source,
             rows: 0,
             dropped: 0,
             fingerprint: fields.fingerprint(pieces.values().map(|it| it.digest).sum()),

@@ -2,7 +2,7 @@
 
 use stratus_grid::{Block, Digest};
 use stratus_ledger::{
-    Command, Confirmation, Decision, DraftId, Error, Fields, NewPiece, NodeHealth,
+    Command, CommandResult, Confirmation, Decision, DraftId, Error, Fields, NewPiece, NodeHealth,
 };
 
 use crate::age::Forecast;
@@ -32,4 +32,27 @@ fn an_assignment_is_not_added_while_a_piece_lacks_a_copy() {
     store(&mut forecast, holders);
     forecast.cluster.command(confirm).unwrap();
     assert_eq!(forecast.simulation().assigned(1).len(), 1);
+}
+
+/// Sends and confirms one half of an assignment, whose digest is its source.
+fn send_half(forecast: &mut Forecast, half: u64, source: u64) -> CommandResult {
+    let fields = Fields(Vec::from_iter(std::iter::once(0..4)));
+    let draft = DraftId { sim: forecast.sim, id: "forecast".into(), fields, source };
+    let (block, digest, acked_by) = (Block::at(1, half), Digest(source), forecast.acked_by());
+    let piece = NewPiece { block, digest, parcel: forecast.upload_id(), acked_by };
+    forecast.cluster.command(Command::AddPiece(draft.clone(), piece))?;
+    let confirmation = Confirmation { blocks: block..=block, digest, at: None };
+    forecast.cluster.command(Command::ConfirmPieces(draft, confirmation, 0))
+}
+
+#[test]
+fn the_parts_of_an_assignment_come_from_one_source() {
+    let mut forecast = Forecast::new(1);
+    send_half(&mut forecast, 0, 7).unwrap();
+    assert!(matches!(send_half(&mut forecast, 1, 8), Err(Error::Conflict(_))));
+    assert!(forecast.simulation().assigned(1).is_empty());
+
+    send_half(&mut forecast, 1, 7).unwrap();
+    assert_eq!(forecast.simulation().assigned(1).len(), 1);
+    assert_eq!(forecast.simulation().recent_batches["forecast"].source, 7);
 }

@@ -13,7 +13,7 @@
 //! A restart gives a run a new plan, and so a new need. Two rules keep that from causing the next
 //! restart. Where memory is short, a run opens iterations only under a plan that a review has
 //! judged. And iterations that do not fit are abandoned only after a *disturbance*, which no restart
-//! can cause: a change of the nodes or of a run's rows. A step that is crowded out restarts its own
+//! can cause: a change of the nodes or of a run's inputs. A step that is crowded out restarts its own
 //! run, and ever longer pauses keep that from repeating.
 
 use std::cmp::Reverse;
@@ -23,7 +23,7 @@ use std::sync::Arc;
 use stratus_planner::{NodeId, Plan};
 
 use super::crowding::Crowding;
-use super::footprint::{ByWindow, Excess, Footprint, Need, RowShares, rows, shared_bytes};
+use super::footprint::{Excess, Footprint, Inputs, Need, RowShares, inputs, shared_bytes};
 use super::overstays::Overstays;
 use super::priority::PriorityThrottle;
 use super::run_limits::RunLimits;
@@ -66,7 +66,7 @@ struct Place {
     /// The most iterations that the run may have open. It waits if this is 0.
     window: u64,
     need: Need,
-    rows: ByWindow,
+    inputs: Inputs,
 }
 
 /// A run that holds memory or needs it.
@@ -141,7 +141,7 @@ impl Admission {
         self.reviewed = None;
         let (run, sim) = (&ledger.runs[&id], &ledger.simulations[&ledger.runs[&id].sim]);
         let mut footprint = Footprint::new(ledger, &sim.definition, plan, row_shares);
-        let mut new = footprint.need(&sim.definition, rows(ledger, run), self.capacity_bytes);
+        let mut new = footprint.need(&sim.definition, inputs(ledger, run), self.capacity_bytes);
         self.crowding.correct(run, &mut new, self.capacity_bytes);
         let more = new.bytes(MAX_WINDOW).saturating_sub(old.bytes(MAX_WINDOW));
         let spare = self.spare_bytes.filter(|_| window > 0 && new.excess.is_none());
@@ -226,13 +226,15 @@ impl Admission {
                 continue;
             }
             let mut need = self.need(ledger, id, row_shares(id));
+            // Each pool also holds a replica of the ledger, once for all runs.
+            need.workspace_bytes += self.nodes.len() as u64 * ledger.memory_bytes();
             self.crowding.correct(run, &mut need, self.capacity_bytes);
-            let (old, rows) = (previous.remove(&id), rows(ledger, run));
-            self.is_disturbed |= old.as_ref().is_some_and(|it| it.rows != rows);
+            let (old, inputs) = (previous.remove(&id), inputs(ledger, run));
+            self.is_disturbed |= old.as_ref().is_some_and(|it| it.inputs != inputs);
             let place = old.unwrap_or_else(|| Place::new(ledger, run, need, &previous, now));
             let progress =
                 if place.progress.0 == run.done { place.progress } else { (run.done, now) };
-            self.places.insert(id, Place { window: 0, need, rows, progress, ..place });
+            self.places.insert(id, Place { window: 0, need, inputs, progress, ..place });
             if held > 0 || need.excess.is_none() {
                 claims.push(Claim::new(ledger, id, run, need, held));
             }
@@ -243,12 +245,14 @@ impl Admission {
 
     fn need(&mut self, ledger: &Ledger, id: RunId, row_shares: Option<&RowShares>) -> Need {
         let run = &ledger.runs[&id];
-        let (definition, rows) = (&ledger.simulations[&run.sim].definition, rows(ledger, run));
-        let Some(plan) = ledger.plan_of(run) else { return Need::spread_evenly(definition, rows) };
+        let (definition, inputs) = (&ledger.simulations[&run.sim].definition, inputs(ledger, run));
+        let Some(plan) = ledger.plan_of(run) else {
+            return Need::spread_evenly(definition, inputs);
+        };
         let known = self.footprints.remove(&id).filter(|it| it.is_for(plan, row_shares));
         let footprint =
             known.unwrap_or_else(|| Footprint::new(ledger, definition, plan, row_shares));
-        self.footprints.entry(id).or_insert(footprint).need(definition, rows, self.capacity_bytes)
+        self.footprints.entry(id).or_insert(footprint).need(definition, inputs, self.capacity_bytes)
     }
 
     fn sort(&self, ledger: &Ledger, claims: &mut [Claim], now: Time) {
@@ -390,10 +394,10 @@ impl Place {
         let key = (run.sim, run.replay_to.is_some());
         let replaced = others.values().find(|other| other.key == key);
         let progress = replaced.map_or((run.done, now), |it| it.progress);
-        let (turn_began, window, rows) = Default::default();
+        let (turn_began, window, inputs) = Default::default();
         let start = ledger.simulations[&run.sim].state(run.done);
         let served_at = ledger.checkpoints.get(&start).map(|it| it.since);
-        Place { key, queued_at: now, served_at, turn_began, progress, window, need, rows }
+        Place { key, queued_at: now, served_at, turn_began, progress, window, need, inputs }
     }
 }
 
@@ -418,7 +422,9 @@ pub(super) fn lacks_inputs(ledger: &Ledger, run: &Run) -> bool {
     let sim = &ledger.simulations[&run.sim];
     let is_held =
         |name| ledger.holders(name).iter().any(|&node| ledger.member(node).is_reachable());
-    let mut parcel_refs = sim.live(run.done + 1).flat_map(|(_, parcel_refs)| parcel_refs);
+    let observed = sim.live(run.done + 1).flat_map(|(_, refs)| refs).map(|it| it.parcel);
+    let assignments = sim.assigned(run.done + 1);
+    let assigned = assignments.iter().flat_map(|it| &it.pieces).map(|&(_, parcel)| parcel);
     !ledger.is_readable(sim.state(run.done))
-        || parcel_refs.any(|parcel_ref| !is_held(Name::Parcel(parcel_ref.parcel)))
+        || observed.chain(assigned).any(|parcel| !is_held(Name::Parcel(parcel)))
 }
