@@ -12,10 +12,14 @@ use std::time::Duration;
 use crate::quorum::wide;
 use crate::types::VoterId;
 
-/// A voter that is paused or cut off stays proven, and may yet complete a majority. So it keeps its
-/// vote for this long.
-const SILENT_FOR: Duration = Duration::from_secs(30);
-/// A voter whose port has been closed for this long has ended, and will return unproven.
+/// This ends before the application gives a silent machine's work to others, so a cluster that has
+/// been repaired survives as many further failures as any other of its size.
+const SILENT_FOR: Duration = Duration::from_secs(6);
+/// The same if only two voters would remain. They survive no failure, while a third that is only
+/// paused or cut off stays proven, and may return in time to complete a majority.
+const SILENT_BESIDE_A_PAIR_FOR: Duration = Duration::from_secs(30);
+/// A voter whose port has been closed for this long has ended, and will return unproven. It is
+/// away at once if the others could not restart without it.
 const REFUSED_FOR: Duration = Duration::from_millis(500);
 
 /// Whether a member's own log answers the leader. The best sorts first.
@@ -57,11 +61,12 @@ impl Silence {
         let silent = members.iter().filter(|&(&id, &at)| !answers(id, at) || refuses(at));
         let since = |id| self.silent_since.get(id).copied().unwrap_or(now);
         self.silent_since = silent.map(|(id, _)| (*id, since(id))).collect();
-        let rest = voters.iter().filter(|id| !self.silent_since.contains_key(id));
-        let can_restart = rest.count() >= wide(voters.len());
+        let rest = voters.iter().filter(|id| !self.silent_since.contains_key(id)).count();
+        let can_restart = rest >= wide(voters.len());
+        let timeout = if rest > 2 { SILENT_FOR } else { SILENT_BESIDE_A_PAIR_FOR };
         let contact = |id, at| match self.silent_since.get(id) {
             None => Contact::Answers,
-            Some(&since) if now >= since + SILENT_FOR => Contact::Away,
+            Some(&since) if now >= since + timeout => Contact::Away,
             Some(_) if refuses(at) && !can_restart => Contact::Away,
             Some(_) => Contact::Silent,
         };

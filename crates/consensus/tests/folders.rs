@@ -120,6 +120,31 @@ impl Cluster {
         .await
     }
 
+    /// Requires that nodes 2 and 3 wait for the founder's voter alone, and declares it lost.
+    async fn declare_the_founder_lost(&self) {
+        let mut advice = Vec::new();
+        for node in [2, 3] {
+            let waiting = async {
+                loop {
+                    match self.node(node).status() {
+                        Status::Waiting(why) if why.starts_with("2 of 3 voters") => return why,
+                        _ => tokio::time::sleep(Duration::from_millis(10)).await,
+                    }
+                }
+            };
+            let why = tokio::time::timeout(Duration::from_secs(60), waiting).await;
+            advice.push((node, why.expect("it waits")));
+        }
+        for (node, why) in advice {
+            let after = |word| why.split(' ').skip_while(|it| *it != word).nth(1).expect("a word");
+            // The second is refused if the first voter has been elected meanwhile.
+            self.node(node)
+                .declare_lost(after("URL").into(), vec![after("voter").into()])
+                .await
+                .ok();
+        }
+    }
+
     async fn voters(&mut self, wanted: &[SocketAddr]) {
         self.until(|_, event| (event == Event::ReadyVoters(wanted.to_vec())).then_some(())).await;
     }
@@ -168,6 +193,7 @@ async fn large_commands_outlive_compaction_a_restart_and_a_wiped_founder() {
     for node in 1..=3 {
         cluster.start(node, false).await;
     }
+    cluster.declare_the_founder_lost().await;
     let (leader, term, snapshot) = cluster.leader().await;
     assert_ne!(leader, 1);
     assert!(snapshot == expected.0);
@@ -198,6 +224,7 @@ async fn a_cluster_founded_by_mistake_does_not_take_the_real_ones_voters() {
     cluster.node(1).set_voters(term, wanted(&[1, 2, 4].map(address)), 2);
     cluster.voters(&[1, 4].map(address)).await;
     cluster.start(3, false).await;
+    cluster.declare_the_founder_lost().await;
     assert_eq!(cluster.leader().await.2, "kept");
 }
 

@@ -206,14 +206,15 @@ fn four_or_more_voters_restart_without_some_that_stopped_at_the_same_moment() {
 }
 
 #[test]
-fn four_machines_go_on_after_two_have_stopped_in_turn() {
-    let mut world = World::new(0, 4);
-    for node in 0..2 {
-        world.cut_power(node);
-        world.run_for(DEMOTION_MS);
+fn half_of_the_voters_go_on_if_the_first_of_the_others_stopped_ten_seconds_earlier() {
+    for voters in [4, 6] {
+        let mut world = World::new(0, voters);
+        world.cut_power(0);
+        world.run_for(10_000);
+        (1..voters / 2).for_each(|node| world.cut_power(node));
         world.commit();
+        world.heal();
     }
-    world.heal();
 }
 
 #[test]

@@ -23,7 +23,7 @@ fn a_restart_waits_for_a_voter_that_has_only_just_fallen_silent() {
     for voters in [3, 5, 7] {
         let (mut world, silent) = (World::new(0, voters), voters / 2);
         (0..silent).for_each(|node| world.cut_power(node));
-        world.run_for(WATCH_MS);
+        world.run_for(if voters == 3 { WATCH_MS } else { 4000 });
         world.kill(silent);
         world.start(silent);
         world.assert_stalls();
