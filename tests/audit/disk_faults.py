@@ -41,13 +41,15 @@ class DiskFaults(FaultInjector):
         """Puts back a copy from any time. The founder's first may stop its node once."""
         self.settle()
         node, copy = chosen = self.rng.choice(self.copies)
-        # If the other node of a pair restarts too, this needs a declaration, as a lost disk does.
-        self._kill(dead := self.rng.choice([[node], self.nodes]) if self.machines > 2 else [node])
+        self._kill(dead := self.rng.choice([[node], self.nodes]))
         node.wipe()
         shutil.copytree(copy, node.dir, copy_function=damage.copy_sparse)
         self._start(dead, [node], "old")
         if chosen is self.copies[0] and node.await_exit(15) in (None, 1):
             node.start("old")
+        if len(dead) > 1 or self.machines == 2:
+            # A copy from before the node's present voter is a lost disk.
+            self._declare_if_promised([node], may_have_logs=True)
 
     def roll_back_while_running(self) -> None:
         self.settle()

@@ -47,8 +47,8 @@ def inject_in_turn(folder: Path, faults: Sequence[str], nodes: int) -> None:
 
 @pytest.mark.parametrize("fault", FAULTS)
 def test_the_promises_hold_through(fault: str, tmp_path: Path) -> None:
-    """Seven machines: five voters, and two that can take a voter's place."""
-    inject_in_turn(tmp_path, [fault] * 2, nodes=7)
+    """Eight machines: seven voters, and one that can take a voter's place."""
+    inject_in_turn(tmp_path, [fault] * 2, nodes=8)
 
 
 @pytest.mark.parametrize(
@@ -62,6 +62,10 @@ def test_the_promises_hold_through(fault: str, tmp_path: Path) -> None:
 )
 def test_the_promises_hold_on_three_machines(faults: str, tmp_path: Path) -> None:
     inject_in_turn(tmp_path, faults.split(), nodes=3)
+
+
+def test_four_machines_restart_beside_a_lost_disk_with_no_operator(tmp_path: Path) -> None:
+    inject_in_turn(tmp_path, ["wipe_and_kill_all", "roll_back_and_kill_all"], nodes=4)
 
 
 def test_the_promises_hold_for_experiments(tmp_path: Path) -> None:

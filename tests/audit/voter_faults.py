@@ -1,21 +1,17 @@
 """Faults that aim at the voters: hangs, unfinished drains, long absences and declarations."""
 
 import json
-import re
 import signal
-import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
-from functools import partial
-from typing import Any
 
 from .membership_faults import MembershipFaults
 from .nodes import Node
-from .workflows import PROGRESS_TIMEOUT_S, StuckError
 
 # docs/http.md: the cluster remembers the last 1,024 callers.
 CALLERS = 1100
-VOTER_NAME = re.compile(r"[0-9a-f]{16}:\d+\.\d+")
+# docs/consensus.md: a silent voter has given up its vote by then.
+DEMOTION_S = 10
 ANOTHER_CLUSTER = "0123456789abcdef"
 
 
@@ -56,6 +52,7 @@ class VoterFaults(MembershipFaults):
             self.settle(away=[node])
             self._destroy(lost := self.voters[: self.disks_to_spare])
         self._start([node, *lost], lost, "empty")
+        self._declare_if_promised(lost)
 
     def terminate_all(self) -> None:
         """Every node gets SIGTERM, and SIGKILL soon after, as when a machine room shuts down."""
@@ -105,10 +102,13 @@ class VoterFaults(MembershipFaults):
         self._start(awake)
 
     def two_of_four_left(self) -> None:
-        """A batch cannot get its third copy, although two of the three voters run."""
+        """A batch cannot get its third copy, although two of the three voters that are left run."""
         self.settle()
-        dead = [node for node in self.nodes if node not in self.voters]
-        self._kill(dead := [*dead, self.rng.choice(self.voters)])
+        first, second = dead = self.rng.sample(self.nodes, 2)
+        first.kill()
+        self._linger(DEMOTION_S, DEMOTION_S)
+        self.settle(away=[first])
+        second.kill()
         self.question([node for node in self.nodes if node not in dead], 12, 15, "short")
         self._start(dead)
 
@@ -147,7 +147,7 @@ class VoterFaults(MembershipFaults):
         copy = survivor.snapshot()
         survivor.kill()
         survivor.start()
-        declaration = self._declaration(survivor)
+        declaration = self._declaration(survivor, [gone])
         foreign = [ANOTHER_CLUSTER + name[16:] for name in declaration["voters"]]
         self._declare(survivor, declaration | {"voters": foreign}, valid=False)
         self._declare(survivor, declaration, valid=True)
@@ -162,17 +162,3 @@ class VoterFaults(MembershipFaults):
         self._declare(survivor, declaration, valid=False)
         self.question([survivor], 6, 8)
         self._heal()
-
-    def _declaration(self, node: Node) -> dict[str, Any]:
-        deadline_s = time.monotonic() + PROGRESS_TIMEOUT_S
-        while time.monotonic() < deadline_s:
-            advice = self.client.health(node.url).got.get("error", "")
-            if code := re.search(r"declare-lost URL (\w+)", advice):
-                return {"code": code[1], "voters": sorted(set(VOTER_NAME.findall(advice)))}
-            time.sleep(0.1)
-        raise StuckError(f"{node.url} gives no code for a declaration: {advice}")
-
-    def _declare(self, node: Node, declaration: dict[str, Any], valid: bool) -> None:
-        route = "POST /v1/lost-voters"
-        request = partial(self.client.call, "declare", node.url, route, declaration, valid=valid)
-        self.load.insist(lambda _: request(), done=(409,))

@@ -10,7 +10,7 @@ import pytest
 
 import stratus
 from cluster.cases import Case, assert_same_bits, eventually, nudging
-from cluster.test_voters import complaint
+from cluster.voting import complaint
 from stratus.client.transport import Transport
 
 pytestmark = pytest.mark.usefixtures("unreleased")

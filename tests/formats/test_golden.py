@@ -10,7 +10,7 @@ import pytest
 
 import stratus
 from cluster.cases import eventually
-from cluster.test_voters import (
+from cluster.voting import (
     complaint,
     copy_folder,
     create_token_at,

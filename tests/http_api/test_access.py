@@ -63,6 +63,7 @@ ROUTES = {
     ("GET", "/v1/rescue"): ("admin", None),
     ("POST", "/v1/rescue/found"): ("admin", lambda: {"code": "0", "survivors": []}),
     ("POST", "/v1/rescue/join"): ("admin", lambda: {"code": "0", "cluster": 2, "seed": "[::1]:1"}),
+    ("GET", "/v1/lost-voters"): ("admin", None),
     ("POST", "/v1/lost-voters"): ("admin", lambda: {"code": "0", "voters": ["0:1.1"]}),
     ("DELETE", SIM + "/failure"): ("admin", None),
     ("PUT", "/v1/users/{user}/limits"): ("admin", lambda: {"priority": 9}),

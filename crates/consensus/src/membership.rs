@@ -42,7 +42,7 @@ impl<'a> MembershipChange<'a> {
         self.append(sets, nodes).boxed()
     }
 
-    /// Leaves the joint membership. Outgoing voters become learners, and are removed later.
+    /// Leaves the joint membership. Outgoing voters become learners.
     pub fn finish_change_to(self, goal: BTreeSet<VoterId>) -> Change<'a> {
         let nodes = self.nodes();
         self.append(vec![goal], nodes).boxed()
@@ -113,11 +113,14 @@ impl<'a> MembershipChange<'a> {
     async fn append(self, sets: Vec<BTreeSet<VoterId>>, nodes: BTreeMap<VoterId, Location>) {
         let membership = Membership::new(sets, nodes).expect("every voter is a member");
         tracing::info!(term = self.term, %membership, "changing membership");
-        let raft = &self.voter.raft;
+        let ends_joint = self.from.membership().get_joint_config().len() > 1;
+        let (raft, voters) = (&self.voter.raft, membership.voter_ids().count());
         let appended =
             raft.append_membership(membership, EntryPayload::Blank, self.preconditions());
-        if let Err(error) = appended.await {
-            tracing::debug!(%error, "membership did not change");
+        match appended.await {
+            Ok(_) if ends_joint => tracing::info!(voters, "the voters have changed"),
+            Ok(_) => {}
+            Err(error) => tracing::debug!(%error, "membership did not change"),
         }
     }
 }

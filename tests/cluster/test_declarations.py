@@ -1,0 +1,220 @@
+"""When the voters wait for `stratus declare-lost`, and that nothing is lost after it."""
+
+import os
+import pty
+import shutil
+import subprocess
+import sys
+
+import pytest
+
+import stratus
+from cluster.cases import assert_same_bits, eventually, nudging
+from cluster.voting import (
+    CASE,
+    commit_and_cut_power,
+    copy_folder,
+    create_token_at,
+    cut_power,
+    declaration,
+    declare_lost,
+    put_back,
+    start,
+    voting,
+    wait_for_one_declaration,
+)
+
+
+def test_a_declaration_works_for_one_process_and_one_cluster():
+    with stratus.LocalCluster(2, threads=1) as cluster:
+        commit_and_cut_power(cluster)
+        gone, survivor = cluster.nodes
+        survivor.start()
+        code, voter = declaration(survivor, gone)
+        foreign = "0" * 16 + voter[16:]
+        assert f"but for {voter}" in declare_lost(cluster, survivor, code, foreign)
+        assert not declare_lost(cluster, survivor, code, voter)
+        eventually(lambda: survivor.health() == 200)
+
+        survivor.kill()
+        survivor.start()
+        assert declaration(survivor, gone)[1] == voter
+        assert "does not wait under that code" in declare_lost(cluster, survivor, code, voter)
+
+
+def test_a_copy_from_before_a_declaration_forgets_no_commit(tmp_path):
+    with stratus.LocalCluster(2, threads=1) as cluster:
+        simulation, _ = commit_and_cut_power(cluster)
+        gone, survivor = cluster.nodes
+        shutil.copytree(survivor.dir, tmp_path / "old")
+        gone.wipe()
+        survivor.start()
+        declared = declaration(survivor, gone)
+        assert not declare_lost(cluster, survivor, *declared)
+        gone.start()
+        cluster.wait()
+        before = simulation.run(6).load()
+
+        gone.pause()
+        survivor.wipe()
+        (tmp_path / "old").rename(survivor.dir)
+        survivor.start()
+        assert declaration(survivor, gone)[1] == declared[1]
+        assert "does not wait under that code" in declare_lost(cluster, survivor, *declared)
+        gone.resume()
+        cluster.wait()
+        assert simulation.committed == 6
+        assert_same_bits(simulation.read(6), before)
+
+
+@pytest.mark.parametrize("machines", [2, 3])
+def test_a_cluster_goes_on_without_a_voter_that_is_declared_lost(machines):
+    with stratus.LocalCluster(machines, threads=1) as cluster:
+        simulation, before = commit_and_cut_power(cluster)
+        gone, *rest = cluster.nodes
+        start(rest)
+        declared = [declaration(node, gone) for node in rest]
+        assert not declare_lost(cluster, rest[0], *declared[0])
+        if machines == 2:
+            gone.wipe()
+            gone.start()
+            cluster.wait()
+        simulation.run(6)
+        assert_same_bits(simulation.read(3), before)
+
+
+def lose_disk(node, _other):
+    node.wipe()
+
+
+def lose_disk_beside_a_copied_folder(node, other):
+    node.wipe()
+    put_back(other, other.dir.rename(other.dir.with_name("moved")))
+
+
+def lose_disk_and_swap_addresses(node, other):
+    node.wipe()
+    node.port, other.port = other.port, node.port
+
+
+def lose_log_and_swap_addresses(node, other):
+    (node.dir / "raft.redb").unlink()
+    node.port, other.port = other.port, node.port
+
+
+@pytest.mark.parametrize(
+    ("machines", "lose"),
+    [
+        (2, lose_disk),
+        (3, lose_disk),
+        (3, lose_disk_beside_a_copied_folder),
+        (3, lose_disk_and_swap_addresses),
+        (3, lose_log_and_swap_addresses),
+        (5, lose_disk),
+    ],
+)
+def test_two_three_or_five_machines_that_restart_with_lost_logs_need_one_declaration(
+    machines, lose
+):
+    with stratus.LocalCluster(machines, threads=1) as cluster:
+        simulation = cluster.simulation("cycle", nudging(), CASE.initial)
+        acknowledged = simulation.observe(CASE.batch(0), id="0")
+        _, before = commit_and_cut_power(cluster)
+        lost = cluster.nodes[: machines // 2]
+        addresses = [node.address for node in lost]
+        for node in lost:
+            lose(node, cluster.nodes[1])
+        now_there = [node for node in cluster.nodes if node.address in addresses]
+        start(cluster.nodes)
+        wait_for_one_declaration(cluster, cluster.nodes[-1], *now_there)
+        assert simulation.observe(CASE.batch(0), id="0") == acknowledged
+        assert_same_bits(simulation.read(), before)
+        simulation.run(4)
+
+
+@pytest.mark.parametrize("has_former_disk", [False, True])
+def test_the_running_survivor_of_a_pair_needs_one_declaration(has_former_disk, tmp_path):
+    with stratus.LocalCluster(2, threads=1) as cluster:
+        survivor, partner = cluster.nodes
+        if has_former_disk:
+            copy_folder(partner, tmp_path / "former")
+            partner.wipe()
+            wait_for_one_declaration(cluster, survivor, partner)
+        before = cluster.simulation("cycle", nudging(), CASE.initial).run(3).load()
+        partner.wipe()
+        if has_former_disk:
+            put_back(partner, tmp_path / "former")
+        wait_for_one_declaration(cluster, survivor, partner)
+        assert_same_bits(cluster.open("cycle").read(), before)
+
+
+def test_one_declaration_is_enough_at_the_voter_with_the_older_log(tmp_path):
+    with stratus.LocalCluster(3, threads=1) as cluster:
+        gone, lagging, current = cluster.nodes
+        lagging.kill()
+        create_token_at(cluster, current, "kept")
+        cut_power(cluster.nodes)
+        gone.wipe()
+        start(cluster.nodes)
+        declaration(current, gone)
+        wait_for_one_declaration(cluster, lagging, gone)
+        assert "kept" in [token["name"] for token in cluster.tokens()]
+
+
+def test_a_script_declares_nothing_while_a_machine_that_the_log_knows_is_silent():
+    with stratus.LocalCluster(3, machines=["a", "b", "a"], threads=1) as cluster:
+        survivor, gone, _ = cluster.nodes
+        assert voting(cluster) == [survivor, gone]
+        cut_power(cluster.nodes)
+        survivor.start()
+        declared = declaration(survivor, gone)
+        assert "a did not answer" in declare_lost(cluster, survivor, *declared)
+        assert declaration(survivor, gone) == declared
+        assert not declare_lost(cluster, survivor, *declared, "--yes")
+        survivor.wait()
+
+
+def test_an_operator_sees_the_machines_and_must_confirm_that_all_others_run():
+    def answer(reply):
+        typing, terminal = pty.openpty()
+        os.write(typing, reply)
+        command = [sys.executable, "-m", "stratus", "declare-lost", survivor.url, *declared]
+        with os.fdopen(typing), os.fdopen(terminal) as stdin:
+            return subprocess.run(
+                [*command, "--cluster", cluster.dir], stdin=stdin, capture_output=True, text=True
+            )
+
+    with stratus.LocalCluster(2, threads=1) as cluster:
+        survivor, gone = cluster.nodes
+        gone.kill()
+        declared = declaration(survivor, gone)
+        refused = answer(b"n\n")
+        assert refused.returncode
+        rows = [line.split() for line in refused.stdout.splitlines()]
+        assert [survivor.machine, survivor.url, "yes"] in rows
+        assert [gone.machine, gone.url, "no", "declared", "lost"] in rows
+        assert "Is every other machine of this cluster running" in refused.stdout
+        assert answer(b"y\n").returncode == 0
+        survivor.wait()
+
+
+def test_what_the_survivor_of_a_pair_confirms_alone_outlasts_its_disk_once_it_has_a_partner():
+    with stratus.LocalCluster(2, threads=1) as cluster:
+        simulation = cluster.simulation("cycle", nudging(), CASE.initial)
+        before = simulation.run(3).load()
+        survivor, partner = cluster.nodes
+        partner.wipe()
+        assert not declare_lost(cluster, survivor, *declaration(survivor, partner))
+        create_token_at(cluster, survivor, "kept")
+        with (
+            stratus.connect(survivor.url, cluster.token, discover=False, timeout_s=3) as client,
+            pytest.raises(stratus.UnavailableError),
+        ):
+            client.open("cycle").observe(CASE.batch(0), id="refused")
+        partner.start()
+        cluster.wait()
+        eventually(lambda: not cluster.status()["lacking_copies"])
+        survivor.wipe()
+        wait_for_one_declaration(cluster, partner, survivor)
+        assert "kept" in [token["name"] for token in cluster.tokens()]
+        assert_same_bits(simulation.read(), before)

@@ -1,0 +1,107 @@
+"""What the tests of the voters share: reading a node's advice, following it, and moving folders."""
+
+import re
+import shutil
+import subprocess
+import sys
+import urllib.error
+import urllib.request
+
+import pytest
+
+import stratus
+from cluster.cases import Case, eventually, nudging
+
+CASE = Case((4, 20, 30))
+
+
+def complaint(node):
+    try:
+        urllib.request.urlopen(node.url + "/v1/health", timeout=5).close()
+    except urllib.error.HTTPError as error:
+        return error.read().decode()
+    return ""
+
+
+def voting(cluster):
+    addresses = {node["address"] for node in cluster.status()["nodes"] if node["voter"]}
+    return [node for node in cluster.nodes if node.address in addresses]
+
+
+def start(nodes):
+    for node in nodes:
+        node.start()
+
+
+def cut_power(nodes):
+    """Stops the nodes at one moment, so that none of them misses another."""
+    for node in nodes:
+        node.pause()
+    for node in nodes:
+        node.kill()
+
+
+def commit_and_cut_power(cluster):
+    """Returns a simulation, and its state at iteration 3."""
+    simulation = cluster.simulation("cycle", nudging(), CASE.initial)
+    state = simulation.run(3).load()
+    cut_power(cluster.nodes)
+    return simulation, state
+
+
+def declaration(node, *gone):
+    """The code and the voters' names, once `node` waits for the voters of `gone` and no other."""
+
+    def advice():
+        said = complaint(node)
+        missing = dict(re.findall(r"voter (\S+) at (\S+:\d+)", said))
+        code = re.search(r"declare-lost URL (\w+) ", said)
+        is_exact = sorted(missing.values()) == sorted(each.address for each in gone)
+        return code and is_exact and (code[1], *missing)
+
+    return eventually(advice)
+
+
+def declare_lost(cluster, node, *arguments):
+    """Runs the command as a script would, and returns its complaint, if it has one."""
+    command = [sys.executable, "-m", "stratus", "declare-lost", node.url, *arguments]
+    done = subprocess.run(
+        [*command, "--cluster", cluster.dir], input="", capture_output=True, text=True
+    )
+    assert bool(done.returncode) == bool(done.stderr)
+    return done.stderr
+
+
+def assert_unavailable(cluster, node):
+    with (
+        pytest.raises(stratus.UnavailableError),
+        stratus.connect(node.url, cluster.token, discover=False, timeout_s=3) as client,
+    ):
+        client.create_token("unconfirmed")
+
+
+def wait_for_one_declaration(cluster, node, *gone):
+    """Requires that the cluster waits for `gone` although every node runs, and ends the wait."""
+    start(cluster.nodes)
+    declared = declaration(node, *gone)
+    assert_unavailable(cluster, node)
+    assert not declare_lost(cluster, node, *declared)
+    cluster.wait()
+
+
+def create_token_at(cluster, node, name):
+    """The call cannot be repeated, so it must not go to a node that has just been stopped."""
+    with stratus.connect(node.url, cluster.token, discover=False) as client:
+        client.status()
+        client.create_token(name)
+
+
+def copy_folder(node, to):
+    node.pause()
+    shutil.copytree(node.dir, to, ignore=shutil.ignore_patterns("*.new"))
+    node.resume()
+
+
+def put_back(node, copy):
+    node.wipe()
+    shutil.copytree(copy, node.dir)
