@@ -44,6 +44,11 @@ impl Assigned {
         Request::StorePiece { to: self.draft(sim), block, cells }
     }
 
+    /// The request that drops the pieces.
+    pub fn discard(&self, sim: SimId) -> Request {
+        Request::DiscardDraft { sim, id: self.id.clone() }
+    }
+
     /// The request that confirms consecutive pieces.
     pub fn confirm(&self, sim: SimId, blocks: &[Block]) -> Request {
         let digest = blocks.iter().map(|&it| Digest::of(&self.grid, &self.piece(it))).sum();
@@ -111,7 +116,7 @@ impl World {
             }
         }
         match self.rng.u32(..8) {
-            0 => Request::DiscardDraft { sim, id: assigned.id.clone() },
+            0 => assigned.discard(sim),
             1 | 2 => assigned.store_other(sim, assigned.blocks[self.rng.usize(..count)]),
             _ => Request::Sync,
         }

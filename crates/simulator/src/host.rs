@@ -156,6 +156,11 @@ impl World {
         held.filter(|&(kind, _)| kind == "decoded values").map(|(_, count)| count).sum()
     }
 
+    /// What the node on `host` has reserved for one use.
+    pub fn used_bytes(&self, host: HostId, memory_use: stratus_protocol::MemoryUse) -> u64 {
+        self[host].process.as_ref().map_or(0, |it| it.node.memory().used_bytes(memory_use))
+    }
+
     /// How long the node on `host` would let its driver hold events back.
     pub fn max_batch_delay(&self, host: HostId) -> Duration {
         self[host].process.as_ref().map(|it| it.node.max_batch_delay()).unwrap_or_default()

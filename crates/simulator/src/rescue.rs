@@ -11,20 +11,26 @@ use stratus_protocol::Log;
 use stratus_protocol::ledger::NodeHealth;
 
 use crate::World;
-use crate::check::Promise;
+use crate::check::{Oracle, Promise};
+use crate::consensus::Consensus;
 use crate::ids::HostId;
 
+/// The log and the checkers at the moment that a rescue goes back to.
+pub struct EarlierLedger(Consensus, Oracle);
+
 impl World {
-    /// Runs the loss and the rescue. Call it while clients are active and before any disk is
-    /// damaged. Both conditions still hold afterwards.
-    pub(crate) fn rescue_from_an_earlier_ledger(&mut self) {
-        let warm_up = self.between(160..10_240);
-        self.pass(warm_up);
-        let (mut consensus, oracle) = (self.consensus.clone(), self.oracle.clone());
+    /// Marks the moment after which a [rescue](Self::rescue) abandons everything.
+    pub fn begin_abandoned_tail(&mut self) -> EarlierLedger {
         // A release is not durable. Without any, the disks have all that the earlier ledger lists.
         self.undoes_releases = true;
-        let tail = self.between(10..10_240);
-        self.pass(tail);
+        EarlierLedger(self.consensus.clone(), self.oracle.clone())
+    }
+
+    /// Stops every node, and goes back to an earlier ledger. Returns the host that it leaves out.
+    pub fn rescue(
+        &mut self,
+        EarlierLedger(mut consensus, oracle): EarlierLedger,
+    ) -> Option<HostId> {
         self.clients.active = false;
         self.stop_every_node();
         self.until("the last requests have ended", |world| world.clients.are_idle());
@@ -53,7 +59,18 @@ impl World {
         self.oracle = oracle;
         self.oracle.disks = Default::default();
         self.clients.forget_history();
+        late
+    }
 
+    /// Runs the loss and the rescue. Call it while clients are active and before any disk is
+    /// damaged. Both conditions still hold afterwards.
+    pub(crate) fn rescue_from_an_earlier_ledger(&mut self) {
+        let warm_up = self.between(160..10_240);
+        self.pass(warm_up);
+        let earlier = self.begin_abandoned_tail();
+        let tail = self.between(10..10_240);
+        self.pass(tail);
+        let late = self.rescue(earlier);
         late.into_iter().for_each(|host| self[host].retired = true);
         self.heal();
         self.start_clients();

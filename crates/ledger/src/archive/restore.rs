@@ -239,10 +239,7 @@ impl Ledger {
         let (holders, definition) = (self.upload_holders(parcel, acked_by)?, &sim.definition);
         let (rows, bytes) = match &contents {
             Contents::Rows(ack) => (ack.rows.into(), definition.parcel_bytes(ack.rows.into())),
-            Contents::Piece(_, fields, block) => {
-                let cells = definition.grid.region(*block).volume() as u64;
-                (cells, fields.piece_bytes(definition, *block))
-            }
+            Contents::Piece(_, fields, block) => (0, fields.piece_bytes(definition, *block)),
         };
         self.check_space(bytes)?;
         self.upload_bytes += bytes;

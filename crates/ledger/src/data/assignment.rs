@@ -171,6 +171,7 @@ impl Ledger {
             )));
         }
         let bytes = to.fields.piece_bytes(&sim.definition, block);
+        self.check_memory_for_piece(bytes - PAGE_BYTES)?;
         let draft = sim.drafts.get(&to.id);
         // A piece that is sent again replaces the first.
         if draft.is_some_and(|it| it.is_of(to) && it.pieces.contains_key(&block)) {
@@ -189,7 +190,6 @@ impl Ledger {
         self.check_piece(&to, block, digest)?;
         let holders = self.upload_holders(parcel, &acked_by)?;
         let bytes = to.fields.piece_bytes(&sim.definition, block);
-        let rows = sim.definition.grid.region(block).volume() as u64;
         let displaced = match sim.drafts.get(&to.id) {
             Some(draft) => (!draft.is_of(&to)).then_some(&to.id),
             None if sim.drafts.len() < MAX_DRAFTS => None,
@@ -199,7 +199,7 @@ impl Ledger {
             self.discard_draft(to.sim, &id)?;
         }
         self.upload_bytes += bytes;
-        self.parcels.insert(parcel, Parcel { holders, rows, bytes });
+        self.parcels.insert(parcel, Parcel { holders, rows: 0, bytes });
         let (changed_at, sim) = (self.index, self.simulation_mut(to.sim)?);
         let usage = piece_usage(bytes, (!sim.drafts.contains_key(&to.id)).then_some(&to.id));
         let new =

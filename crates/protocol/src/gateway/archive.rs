@@ -12,8 +12,8 @@ use crate::ledger::{ArchiveStep, Command, Contents, RestoreStep};
 use crate::message::{DataRequest, PeerResponse, RecordMeta};
 use crate::peers::fetch_one;
 use crate::request::{ArchiveRequest, ClientResult};
-use crate::storage::SortedRows;
-use crate::transfer::{UploadId, fetch_assigned, read_file, upload};
+use crate::storage::{SLICE_BYTES, SortedRows, slice_at};
+use crate::transfer::{UploadId, fetch_assigned, fetch_slice, read_file, upload};
 use crate::{Error, Iteration, Ledger, Name, ParcelId, Requester, Response, SimId};
 
 pub(super) async fn respond(
@@ -47,6 +47,15 @@ async fn read_parcel(cx: &Rc<Gateway>, parcel: ParcelId) -> Bytes {
         holders.sort_by_key(|&holder| Some(holder) != cx.id());
         holders
     };
+    let oversized_bytes = cx.ledger().oversized_bytes(name);
+    if let Some(bytes) = oversized_bytes {
+        let mut payload = Vec::with_capacity(bytes as usize);
+        for start in (0..bytes).step_by(SLICE_BYTES as usize) {
+            let slice = fetch_slice(&cx.peers, sources, name, slice_at(start, bytes)).await;
+            payload.extend_from_slice(&slice);
+        }
+        return payload.into();
+    }
     let accept = |response, body| matches!(response, PeerResponse::Copy(_)).then_some(body);
     fetch_one(&cx.peers, sources, || DataRequest::Copy(name, 0), accept).await
 }
@@ -78,16 +87,17 @@ async fn store_parcel(
 ) -> ClientResult {
     let format = lookup_or_sync(cx, |it| Ok(it.simulation(sim)?.definition.row_format())).await?;
     let _admission = cx.admit(bytes.len(), Some(sim))?;
-    let payload = match contents {
-        Contents::Piece(..) => bytes,
-        Contents::Rows(_) => {
+    let (rows, payload) = match contents {
+        Contents::Piece(..) => (0, bytes),
+        Contents::Rows(ack) => {
             let packed = cx.compute_urgent(move || SortedRows::pack(format, &[bytes])).await;
-            packed.map_err(|(_, row)| Error::Invalid(format!("row {row} lies off the grid")))?.0
+            let off_grid = |(_, row)| Error::Invalid(format!("row {row} lies off the grid"));
+            (ack.rows.into(), packed.map_err(off_grid)?.0)
         }
     };
     let (me, upload_id) = (cx.joined().await.node, UploadId::new(&cx.transfer).await);
     let (parcel, label) = (upload_id.id, RecordMeta::default());
-    let nodes = parcel_targets(&cx.ledger(), me, parcel, payload.len());
+    let nodes = parcel_targets(&cx.ledger(), me, parcel, (rows, payload.len()));
     let acked_by = upload(&cx.transfer, Name::Parcel(parcel), label, payload, nodes).await?;
     let step = RestoreStep::AddParcel(contents, parcel, acked_by);
     submit(cx, requester, Command::Archive(ArchiveStep::Restore(sim, Box::new(step)))).await

@@ -38,7 +38,7 @@ pub(super) async fn store_piece(
         accepted?;
         let (me, upload_id) = (cx.joined().await.node, UploadId::new(&cx.transfer).await);
         let (parcel, label) = (upload_id.id, RecordMeta::default());
-        let nodes = parcel_targets(&cx.ledger(), me, parcel, size);
+        let nodes = parcel_targets(&cx.ledger(), me, parcel, (0, size));
         let acked_by = upload(&cx.transfer, Name::Parcel(parcel), label, cells, nodes).await?;
         submit(cx, requester, Command::AddPiece(to, NewPiece { block, digest, parcel, acked_by }))
             .await?;

@@ -21,7 +21,7 @@ use super::{Gateway, lookup_or_sync, read};
 use crate::ledger::{Ack, Assignment, Definition};
 use crate::request::ClientResult;
 use crate::runtime::cancel_on;
-use crate::transfer::Overlay;
+use crate::transfer::Overlays;
 use crate::{
     Error, Iteration, Ledger, MemoryUse, ParcelId, Priority, Requester, Response, SimId, recompute,
 };
@@ -37,6 +37,7 @@ struct Work {
     priority: Priority,
     statistics: Vec<f64>,
     assignments: Vec<Arc<Assignment>>,
+    overlays: Overlays,
 }
 
 /// Some observations, and the least box that holds their nearest cells.
@@ -67,6 +68,7 @@ pub(super) async fn diagnose(
             ),
             statistics: simulation.statistics_before(iteration),
             assignments: simulation.assigned(iteration),
+            overlays: Overlays::default(),
         })
     };
     let work = lookup_or_sync(cx, plan).await?;
@@ -130,12 +132,13 @@ impl Work {
             Ok::<_, Error>(Cells::new(part, bytes))
         };
         let around = grid.surroundings(&region, definition.model.reach.halo());
-        let state = try_join_all(around.into_iter().map(read)).await?;
-        let overlay = Overlay::fetch(&cx.transfer, definition, &self.assignments, region);
+        let mut state = try_join_all(around.into_iter().map(read)).await?;
         let overlay =
+            self.overlays.apply(&cx.transfer, definition, &self.assignments, (region, &mut state));
+        let _overlay =
             cx.rt.timeout(PROGRESS_TIMEOUT, overlay).await.ok_or_else(read::unreachable)?;
         let job = move || {
-            let state = &overlay.map(|overlay| overlay.apply(&state)).unwrap_or(state);
+            let state = &state;
             let (grid, observations, statistics) = (&grid, &[rows], &statistics);
             let input =
                 Input { grid, region, iteration, substep: 0, state, observations, statistics };

@@ -8,7 +8,7 @@
 use std::ops::Bound::{Excluded, Unbounded};
 use std::rc::Rc;
 
-use super::catalog::{Entry, predecessor};
+use super::catalog::{Entry, predecessor, release_abandoned};
 use super::settings::{MIN_PROBE_BYTES, REREAD_PAUSE, SLICE_BYTES};
 use super::slices::take_slices;
 use super::{LocalStore, slice_at};
@@ -54,6 +54,7 @@ pub(crate) fn on_found(cx: &Rc<LocalStore>, mut found: Vec<RecoveredRecord>) {
             _ => cx.rt.emit(Effect::Release(disk_name)),
         }
     }
+    release_abandoned(cx);
     cx.fault_detected.notify();
 }
 

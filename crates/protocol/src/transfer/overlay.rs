@@ -11,60 +11,67 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use stratus_grid::{Cells, Grid, Region};
 
-use super::Transfer;
+use super::{Transfer, roomy_first};
+use crate::in_flight::InFlight;
 use crate::ledger::{Assignment, Definition, Fields};
 use crate::message::{DataRequest, PeerResponse};
 use crate::peers::fetch_one;
-use crate::{Ledger, MemoryUse, Name, ParcelId, Reservation};
+use crate::{Ledger, MemoryUse, Name, ParcelId};
 
-/// The assigned values that one step reads.
-pub(crate) struct Overlay {
-    /// The cells that the step reads, as disjoint boxes.
-    regions: Vec<Region>,
-    /// Each assignment's fields and values, in the order in which they are applied.
-    layers: Vec<(Fields, Vec<Cells>)>,
-    _memory: Reservation,
-}
+/// Gives the steps of one iteration, cone or request their assigned values, as memory allows.
+#[derive(Default)]
+pub(crate) struct Overlays(InFlight);
 
-impl Overlay {
-    /// Fetches what the step of `region` reads of `assignments`. `None` if there are none.
-    pub async fn fetch(
-        cx: &Rc<Transfer>,
+impl Overlays {
+    /// Replaces `state` by the cells that the step of `region` reads, with `assignments` applied in
+    /// order. No run's claim covers that copy, so this first waits for its memory, and reserves it
+    /// until the guard is dropped. One step may always go.
+    pub async fn apply<'a>(
+        &'a self,
+        cx: &'a Rc<Transfer>,
         definition: &Definition,
         assignments: &[Arc<Assignment>],
-        region: Region,
-    ) -> Option<Overlay> {
-        (!assignments.is_empty()).then_some(())?;
-        let grid = definition.grid;
+        (region, state): (Region, &mut Vec<Cells>),
+    ) -> Option<impl Sized + use<'a>> {
+        let widest = assignments.iter().map(|it| it.fields.bytes()).max()?;
+        let (grid, cell_bytes) = (definition.grid, definition.cell_bytes());
         let regions = grid.surroundings(&region, definition.model.reach.halo());
         let cells: usize = regions.iter().map(Region::volume).sum();
-        let mut memory = cx.pool.reservation(MemoryUse::States);
-        memory.resize(assignments.iter().map(|it| (cells * it.fields.bytes()) as u64).sum());
-        let mut layers = Vec::new();
+        let bytes = (cells * (cell_bytes + widest)) as u64;
+        let most = || match cx.pool.is_overcommitted() {
+            true => 0,
+            false => cx.pool.max_bytes(MemoryUse::Loads).max(cx.pool.available_bytes() / 2),
+        };
+        let turn = self.0.enter(bytes, most).await;
+        let mut memory = cx.pool.reservation(MemoryUse::Loads);
+        memory.resize(bytes);
+        cx.make_room();
+
+        let (before, wanted) = (std::mem::take(state), regions.clone());
+        let copy = move |region| Cells::assemble(region, cell_bytes, &before);
+        *state = cx.compute_urgent(move || wanted.into_iter().map(copy).collect()).await;
         for assignment in assignments {
             let parts = Box::pin(fetch_assigned(cx, grid, assignment, &regions)).await;
-            layers.push((assignment.fields.clone(), parts));
+            let (before, fields) = (std::mem::take(state), assignment.fields.clone());
+            let replace = move |cells| replace(cells, &fields, &parts);
+            *state = cx.compute_urgent(move || before.into_iter().map(replace).collect()).await;
         }
-        Some(Overlay { regions, layers, _memory: memory })
+        memory.resize((cells * cell_bytes) as u64);
+        Some((memory, turn))
     }
+}
 
-    /// The cells of `state` that the step reads, with the assigned fields replaced.
-    pub fn apply(self, state: &[Cells]) -> Vec<Cells> {
-        let cell_bytes = state[0].cell_bytes();
-        let replace = |&region: &Region| {
-            let mut bytes = Vec::from(Bytes::from(Cells::assemble(region, cell_bytes, state)));
-            for (fields, parts) in &self.layers {
-                for part in parts.iter().filter(|part| region.encloses(&part.region())) {
-                    for (first, run) in part.runs(part.region()) {
-                        let cells = &mut bytes[region.index_of(first) * cell_bytes..];
-                        scatter(run, fields, cells.chunks_exact_mut(cell_bytes));
-                    }
-                }
-            }
-            Cells::new(region, bytes)
-        };
-        self.regions.iter().map(replace).collect()
+/// Replaces `fields` of `cells` by the values in those of `parts` that lie within them.
+fn replace(cells: Cells, fields: &Fields, parts: &[Cells]) -> Cells {
+    let (region, cell_bytes) = (cells.region(), cells.cell_bytes());
+    let mut bytes = Vec::from(Bytes::from(cells));
+    for part in parts.iter().filter(|part| region.encloses(&part.region())) {
+        for (first, run) in part.runs(part.region()) {
+            let cells = &mut bytes[region.index_of(first) * cell_bytes..];
+            scatter(run, fields, cells.chunks_exact_mut(cell_bytes));
+        }
     }
+    Cells::new(region, bytes)
 }
 
 /// Fetches the values that `assignment` has in `regions`, however long that takes.
@@ -106,7 +113,7 @@ async fn fetch_boxes(
     let sources = |ledger: &Ledger| {
         let mut holders = ledger.holders(Name::Parcel(parcel));
         holders.sort_by_key(|&holder| Some(holder) != cx.id());
-        holders
+        roomy_first(ledger, parcel, holders)
     };
     let size = boxes.iter().map(Region::volume).sum::<usize>() * cell_bytes;
     let accept = |response, mut body: Bytes| {

@@ -1,12 +1,13 @@
-//! Requests the rows of some parcels from one of their holders.
+//! Requests the rows of parcels, or slices of them, from their holders.
 
+use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
 
 use crate::ledger::{Cohort, Holders};
 use crate::message::{Area, DataRequest, PeerResponse};
-use crate::peers::{Peers, call};
+use crate::peers::{Peers, call, fetch_one};
 use crate::storage::SLICE_BYTES;
 use crate::{Ledger, Name, NodeId, ParcelId, SimId};
 
@@ -16,6 +17,20 @@ pub(crate) fn roomy_first(ledger: &Ledger, parcel: ParcelId, mut holders: Holder
         holders.sort_by_key(|&node| !ledger.has_memory_for(node, Name::Parcel(parcel)));
     }
     holders
+}
+
+/// Fetches the slice `range` of a parcel that is too large for some member's memory.
+pub(crate) async fn fetch_slice(
+    cx: &Rc<Peers>,
+    sources: impl Fn(&Ledger) -> Holders,
+    name: Name,
+    range: Range<u64>,
+) -> Bytes {
+    let accept = |answer, slice: Bytes| {
+        let is_whole = slice.len() as u64 == range.end - range.start;
+        (matches!(answer, PeerResponse::Slice) && is_whole).then_some(slice)
+    };
+    fetch_one(cx, sources, || DataRequest::Slice(name, range.start), accept).await
 }
 
 /// The rows that reach each of `areas`, from `parcels` of a cohort. One area may have all the rows of

@@ -2,10 +2,12 @@
 //! the reference.
 
 use stratus_grid::{Grid, Region};
+use stratus_kernel::Reach;
 use stratus_protocol::ledger::Booking;
-use stratus_protocol::{Error, Request, Response};
+use stratus_protocol::{Error, MemoryUse, Name, Request, Response};
 
-use crate::scene::{Scene, each_seed};
+use crate::memory::set_memory;
+use crate::scene::{SECOND, Scene, each_seed};
 
 #[test]
 fn steps_shards_replays_and_cones_read_the_assigned_fields() {
@@ -108,4 +110,54 @@ fn a_fork_takes_what_was_booked_ahead_only_with_its_later_batches() {
         assert_eq!(scene.world.book(sim, "ahead", rows.clone(), booking), Ok(ack));
         assert!(matches!(scene.world.book(sim, "late", rows, booking), Err(Error::Conflict(_))));
     });
+}
+
+/// Runs one iteration, and returns the most that any node had reserved for `uses` meanwhile.
+fn peak_bytes_of_an_iteration(scene: &mut Scene, uses: &[MemoryUse]) -> u64 {
+    let (sim, until, mut peak) = (scene.sim, scene.head().done + 1, 0);
+    scene.world.call_and_forget(scene.follower(), Request::Run { sim, until }, 30 * SECOND);
+    scene.world.until("it commits", |world| {
+        let used = |host| uses.iter().map(|&it| world.used_bytes(host, it)).sum();
+        peak = world.hosts().into_iter().map(used).fold(peak, u64::max);
+        world.ledger().simulations[&sim].committed == Some(until)
+    });
+    peak
+}
+
+#[test]
+fn the_memory_of_an_iteration_does_not_grow_with_its_assignments() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        let (sim, simulation) = (scene.sim, scene.simulation().clone());
+        for _ in 0..60 {
+            let assigned = scene.world.new_assignment(&simulation, 4, None);
+            scene.world.assign(sim, &assigned).unwrap();
+        }
+        let peak = peak_bytes_of_an_iteration(&mut scene, &[MemoryUse::States, MemoryUse::Loads]);
+        assert!(peak < 60 / 3 * Scene::STATE_BYTES, "{peak}");
+    });
+}
+
+#[test]
+fn a_piece_that_is_too_large_for_a_node_is_read_in_slices_or_refused() {
+    const MEMORY_BYTES: u64 = 64 << 20;
+    let mut scene = Scene::new(0, 3, |it| {
+        it.grid = Grid::new([1, 1500, 1500], [false; 3]).unwrap();
+        it.model.reach = Reach { emit: [0; 3], read: [0; 3], neighbours: [0, 0, 1] };
+    });
+    scene.world.set_times(SECOND / 100, SECOND / 10_000_000);
+    let (sim, simulation) = (scene.sim, scene.simulation().clone());
+    let [first, second] = [(); 2].map(|()| scene.world.new_assignment(&simulation, 1, None));
+    scene.world.assign(sim, &first).unwrap();
+    set_memory(&mut scene, MEMORY_BYTES);
+
+    let piece = Name::Parcel(*scene.world.ledger().parcels.keys().next().unwrap());
+    assert_eq!(scene.world.ledger().oversized_bytes(piece), Some(1500 * 1500 * 8));
+    assert!(matches!(scene.world.assign(sim, &second), Err(Error::TooLarge(_))));
+    scene.world.capture_trace();
+    scene.world.run(sim, 1).unwrap();
+    let trace = scene.world.captured_trace();
+    let reads = trace.iter().filter_map(|line| line.split_once(" bytes of (Parcel"));
+    let sizes = reads.map(|(start, _)| start.rsplit(' ').next().unwrap().parse::<u64>().unwrap());
+    assert!(sizes.max().unwrap() <= MEMORY_BYTES / 16);
 }

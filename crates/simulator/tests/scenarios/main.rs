@@ -24,6 +24,8 @@ mod partitions;
 mod prefetching;
 mod probes;
 mod relays;
+mod requesters;
+mod rescue;
 mod restarts;
 mod room;
 mod scene;
