@@ -49,7 +49,7 @@ def test_each_node_is_a_process_with_its_own_folder_on_loopback(cluster):
     assert "simulated" in repr(cluster)
 
 
-@pytest.mark.parametrize(("nodes", "machines", "voters"), [(3, 3, 3), (8, 4, 3), (7, 7, 5)])
+@pytest.mark.parametrize(("nodes", "machines", "voters"), [(3, 3, 3), (8, 4, 4), (8, 8, 7)])
 def test_ready_means_that_all_have_joined_and_the_voters_are_in_place(nodes, machines, voters):
     with stratus.LocalCluster(nodes, machines=machines) as cluster:
         known = cluster.status()["nodes"]

@@ -42,7 +42,7 @@ def start(cluster):
     simulation = cluster.simulation("cycle", nudging(), CASE.initial)
     simulation.observe(CASE.batch(0), id="0")
     simulation.run(3)
-    wanted = min(len(cluster.nodes), 5)
+    wanted = min(len(cluster.nodes), 7)
     eventually(lambda: sum(node["voter"] for node in cluster.status()["nodes"]) == wanted)
     voting = {node["address"] for node in cluster.status()["nodes"] if node["voter"]}
     voters = [node for node in cluster.nodes if node.address in voting]
@@ -67,15 +67,15 @@ def assert_continues(cluster):
 
 
 @pytest.mark.parametrize("restarted", [False, True])
-def test_three_of_five_voters_are_wiped(restarted, tmp_path):
-    with stratus.LocalCluster(7, threads=1) as cluster:
+def test_four_of_seven_voters_are_wiped(restarted, tmp_path):
+    with stratus.LocalCluster(9, threads=1) as cluster:
         _, voters, others = start(cluster)
         assert "needs no rescue" in command(cluster, "rescue").stderr
-        # Two wiped disks can take two copies of anything. The third voter loses only its log.
-        lose_logs(voters[:3])
+        # Two wiped disks can take two copies of anything. Two more voters lose only their logs.
+        lose_logs(voters[:4])
         for node in voters[:2]:
             node.wipe()
-        for node in [*voters[3:], *others] * restarted:
+        for node in [*voters[4:], *others] * restarted:
             node.kill()
         for node in [*voters[2:], *others]:
             node.start()
@@ -96,7 +96,7 @@ def test_three_of_five_voters_are_wiped(restarted, tmp_path):
 
 
 def test_every_voter_is_wiped_and_the_report_names_what_is_lost():
-    with stratus.LocalCluster(7, threads=1) as cluster:
+    with stratus.LocalCluster(9, threads=1) as cluster:
         simulation, voters, others = start(cluster)
         for number in range(30):
             simulation.observe(CASE.batch(number), id=f"extra-{number}")
@@ -115,7 +115,7 @@ def test_every_voter_is_wiped_and_the_report_names_what_is_lost():
 
 
 def test_voters_that_return_with_a_longer_history_are_refused(tmp_path):
-    with stratus.LocalCluster(7, threads=1) as cluster:
+    with stratus.LocalCluster(9, threads=1) as cluster:
         simulation, voters, others = start(cluster)
         for node in others:
             ask(cluster, node, "GET", "/v1/simulations")

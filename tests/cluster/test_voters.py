@@ -1,6 +1,5 @@
 """Which machines vote, and the failures that they survive with no operator."""
 
-import re
 import signal
 
 import pytest
@@ -10,6 +9,7 @@ from cluster.cases import assert_same_bits, eventually, nudging
 from cluster.voting import (
     CASE,
     assert_unavailable,
+    await_demotion,
     commit_and_cut_power,
     complaint,
     create_token_at,
@@ -32,25 +32,13 @@ def test_a_power_cut_that_destroys_voters_needs_no_operator(machines, lost):
         assert_same_bits(simulation.read(3), before)
 
 
-def await_a_pair(cluster, silence):
-    """Calls `silence`, and waits until the leader has left two voters of the three."""
-
-    def count_changes_to_a_pair():
-        logs = "".join(node.log.read_text() for node in cluster.nodes)
-        return len(re.findall(r"the voters have changed.* voters=2\b", logs))
-
-    before = count_changes_to_a_pair()
-    silence()
-    eventually(lambda: count_changes_to_a_pair() > before)
-
-
 @pytest.mark.parametrize("how", ["kill", "pause"])
 def test_two_machines_restart_in_any_way_once_the_third_has_been_off_for_a_while(how):
     with stratus.LocalCluster(3, threads=1) as cluster:
         simulation = cluster.simulation("cycle", nudging(), CASE.initial)
         before = simulation.run(3).load()
         *rest, off = cluster.nodes
-        await_a_pair(cluster, getattr(off, how))
+        await_demotion(cluster, getattr(off, how), voters=2)
         with stratus.connect([it.url for it in rest], cluster.token, discover=False) as client:
             for iteration, restarted in enumerate([rest[:1], rest[1:], rest], 4):
                 cut_power(restarted)
@@ -68,7 +56,7 @@ def test_two_machines_restart_in_any_way_once_the_third_has_been_off_for_a_while
 def test_any_machine_may_stop_once_a_returning_voter_is_healthy(how):
     with stratus.LocalCluster(3, threads=1) as cluster:
         stopped, staying, returning = cluster.nodes
-        await_a_pair(cluster, getattr(returning, how))
+        await_demotion(cluster, getattr(returning, how), voters=2)
         returning.start()
         returning.wait()
         stopped.kill()
@@ -79,7 +67,7 @@ def test_a_demoted_voter_does_not_stand_in_for_one_that_stopped_before_it_return
     with stratus.LocalCluster(3, threads=1) as cluster:
         simulation = cluster.simulation("cycle", nudging(), CASE.initial)
         stopped, staying, returning = cluster.nodes
-        await_a_pair(cluster, returning.kill)
+        await_demotion(cluster, returning.kill, voters=2)
         before = simulation.run(3).load()
         stopped.kill()
         returning.start()

@@ -41,6 +41,18 @@ def cut_power(nodes):
         node.kill()
 
 
+def await_demotion(cluster, silence, voters):
+    """Calls `silence`, and waits until the leader has reduced the number of voters to `voters`."""
+
+    def count_changes():
+        logs = "".join(node.log.read_text() for node in cluster.nodes)
+        return len(re.findall(rf"the voters have changed.* voters={voters}\b", logs))
+
+    before = count_changes()
+    silence()
+    eventually(lambda: count_changes() > before)
+
+
 def commit_and_cut_power(cluster):
     """Returns a simulation, and its state at iteration 3."""
     simulation = cluster.simulation("cycle", nudging(), CASE.initial)

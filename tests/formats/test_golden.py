@@ -14,9 +14,8 @@ from cluster.voting import (
     complaint,
     copy_folder,
     create_token_at,
-    declaration,
-    declare_lost,
     put_back,
+    wait_for_one_declaration,
 )
 from formats import contents
 
@@ -173,10 +172,5 @@ def test_an_upgrade_with_a_lost_disk_goes_on_after_a_declaration(archive, tmp_pa
         gone.wipe()
         for node in rest:
             put_back(node, tmp_path / "backup" / "cluster" / "nodes" / str(node.index))
-        for node in cluster.nodes:
-            node.start()
-        for declared in [(node, *declaration(node, gone)) for node in rest]:
-            # The second is refused if the first voter has been elected meanwhile.
-            declare_lost(cluster, *declared)
-        cluster.wait()
+        wait_for_one_declaration(cluster, rest[0], gone)
         assert {name: contents.facts(cluster.open(name)) for name in expected} == expected

@@ -10,6 +10,7 @@ import pytest
 
 import stratus
 from cluster.cases import Case, nudging
+from cluster.voting import await_demotion
 from cluster.test_https import install_certificate, secure  # noqa: F401
 from operations.prometheus import ALERTS, Prometheus
 
@@ -73,16 +74,13 @@ def test_a_failed_forecast(forecast, prometheus):
 
 
 def test_lost_nodes(cluster, prometheus):
-    nodes = {node.id: node for node in cluster.nodes}
-    voters_last = [
-        nodes[it["id"]] for it in sorted(cluster.status()["nodes"], key=lambda it: it["voter"])
-    ]
-    for node in voters_last[:2]:
-        node.kill()
+    first, second, third, _ = cluster.nodes
+    await_demotion(cluster, first.kill, voters=3)
+    second.kill()
     prometheus.await_alert("StratusNodeOutOfService")
     prometheus.await_alert("StratusCopiesMissing")
     assert "StratusNoLeader" not in prometheus.ever_fired()
-    voters_last[2].kill()
+    third.kill()
     prometheus.await_alert("StratusNoLeader")
 
 

@@ -19,7 +19,8 @@ use crate::check::Settings;
 use crate::ids::{HostId, ProcessId};
 
 const ELECTION_TIMEOUT: Duration = Duration::from_millis(1200);
-const DEMOTION_TIMEOUT: Duration = Duration::from_secs(30);
+const DEMOTION_TIMEOUT: Duration = Duration::from_secs(8);
+const DEMOTION_TO_A_PAIR_TIMEOUT: Duration = Duration::from_secs(30);
 pub(crate) const MAX_VOTERS: usize = 7;
 
 #[derive(Clone, Default)]
@@ -102,9 +103,11 @@ impl Consensus {
     /// Demotes the voters that have been silent for long. Those that answer are added again.
     fn demote_silent_voters(&mut self, now: Duration) {
         let floor = if self.wanted.is_empty() { usize::MAX } else { self.min_voters };
+        let rest = self.count_votes(|_, it| it.silent_since.is_none());
+        let timeout = if rest > 2 { DEMOTION_TIMEOUT } else { DEMOTION_TO_A_PAIR_TIMEOUT };
         let mut spare = self.all_votes().saturating_sub(floor);
         for voter in self.voters.values_mut().filter(|it| !it.is_demoted) {
-            if now >= *voter.silent_since.get_or_insert(now) + DEMOTION_TIMEOUT && spare > 0 {
+            if now >= *voter.silent_since.get_or_insert(now) + timeout && spare > 0 {
                 (voter.is_demoted, spare) = (true, spare - 1);
             }
         }

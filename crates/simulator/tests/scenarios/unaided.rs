@@ -1,5 +1,5 @@
 //! Recovery without the help that the simulated operator gives in the random runs. Each kind of help
-//! has a sequence that needs it, which is a known issue. See the README.
+//! has a sequence that needs it, and `docs/consensus.md` says why.
 
 use stratus_protocol::Request;
 use stratus_protocol::ledger::NodeHealth;
@@ -52,29 +52,35 @@ fn new_node_sleeps_while_all_that_it_knows_leave(seed: u64) -> Scene {
 }
 
 #[test]
-#[should_panic(expected = "until every node is ready")]
-fn a_restarted_pair_with_an_empty_disk_needs_no_declaration() {
-    pair_restarts_with_an_empty_disk(0).world.recover_unaided();
-}
-
-#[test]
-#[should_panic(expected = "until every drain has ended")]
-fn a_node_with_a_new_disk_and_address_drains_although_its_former_node_is_not_removed() {
-    successor_of_a_voter_drains(0).world.recover_unaided();
-}
-
-#[test]
-#[should_panic(expected = "until every node is ready")]
-fn a_node_whose_seeds_have_all_left_needs_no_new_ones() {
-    new_node_sleeps_while_all_that_it_knows_leave(0).world.recover_unaided();
-}
-
-#[test]
-fn the_operator_ends_each_of_those_waits() {
+fn a_restarted_pair_with_an_empty_disk_waits_for_a_declaration() {
     each_seed(|seed| {
-        pair_restarts_with_an_empty_disk(seed).world.recover();
-        successor_of_a_voter_drains(seed).world.recover();
-        new_node_sleeps_while_all_that_it_knows_leave(seed).world.recover();
+        let mut world = pair_restarts_with_an_empty_disk(seed).world;
+        world.hosts().into_iter().for_each(|host| world.start(host));
+        world.pass(60 * SECOND);
+        assert_eq!(world.leader(), None);
+        world.recover();
+    });
+}
+
+#[test]
+fn a_node_with_a_new_disk_and_address_drains_once_its_former_node_is_removed() {
+    each_seed(|seed| {
+        let mut world = successor_of_a_voter_drains(seed).world;
+        world.pass(60 * SECOND);
+        assert!(world.hosts().contains(&HostId(1)));
+        world.recover();
+        assert!(!world.hosts().contains(&HostId(1)));
+    });
+}
+
+#[test]
+fn a_node_whose_seeds_have_all_left_waits_for_new_ones() {
+    each_seed(|seed| {
+        let mut world = new_node_sleeps_while_all_that_it_knows_leave(seed).world;
+        world.set_paused(HostId(3), false);
+        world.pass(60 * SECOND);
+        assert!(!world.is_ready(HostId(3)));
+        world.recover();
     });
 }
 

@@ -57,20 +57,20 @@ fn a_voter_that_is_down_stops_being_a_voter_when_it_is_removed() {
         switch_off(&mut scene, host);
         assert_eq!(voters(&scene).len(), 4);
         scene.world.call(Request::Remove { node: scene.member(host).id }).unwrap();
-        scene.world.until("three vote", |it| it.ledger().voters.len() == 3);
+        scene.world.until("four are configured", |it| it.configured_voters() == 4);
     });
 }
 
 #[test]
 fn a_node_that_is_down_does_not_keep_a_removed_voter_among_the_voters() {
     each_seed(|seed| {
-        let mut scene = Scene::new(seed, 6, |_| {});
-        scene.world.until("five vote", |it| it.ledger().voters.len() == 5);
+        let mut scene = Scene::new(seed, 8, |_| {});
+        scene.world.until("seven vote", |it| it.ledger().voters.len() == 7);
         let (spare, removed) = (scene.non_voter(), scene.follower());
         switch_off(&mut scene, spare);
         switch_off(&mut scene, removed);
         scene.world.call(Request::Remove { node: scene.member(removed).id }).unwrap();
-        scene.world.until("four are configured", |it| it.configured_voters() == 4);
+        scene.world.until("six are configured", |it| it.configured_voters() == 6);
     });
 }
 
@@ -89,20 +89,40 @@ fn a_voter_drains_while_another_that_is_down_stays_a_voter() {
 }
 
 #[test]
-fn a_drain_waits_while_it_would_leave_five_machines_with_fewer_voters() {
+fn a_voter_drains_while_the_only_machine_that_could_take_its_seat_is_down() {
     each_seed(|seed| {
-        let mut scene = Scene::new(seed, 6, |_| {});
-        scene.world.until("five vote", |it| it.ledger().voters.len() == 5);
-        let before = voters(&scene);
-        let spare = (0..6).map(HostId).find(|host| !before.contains(host)).unwrap();
+        let mut scene = Scene::new(seed, 8, |_| {});
+        let (spare, leaving) = (scene.non_voter(), voters(&scene)[2]);
         switch_off(&mut scene, spare);
-        let node = scene.member(before[2]).id;
-        scene.world.drain(before[2]);
+        scene.world.drain(leaving);
+        scene.world.until("it has left", |world| !world.hosts().contains(&leaving));
+        assert_eq!(voters(&scene).len(), 6);
+    });
+}
+
+#[test]
+fn a_drain_waits_while_it_would_leave_five_machines_with_three_voters() {
+    each_seed(|seed| {
+        let (mut scene, leaving) = (Scene::new(seed, 6, |_| {}), HostId(3));
+        [4, 5].into_iter().for_each(|host| switch_off(&mut scene, HostId(host)));
+        let (before, node) = (voters(&scene), scene.member(leaving).id);
+        scene.world.drain(leaving);
         scene.world.pass(30 * SECOND);
         assert_eq!(voters(&scene), before);
-        scene.world.start(spare);
+        scene.world.start(HostId(4));
         scene.world.until("it has left", |it| it.ledger().member(node).health == NodeHealth::Gone);
-        assert_eq!(voters(&scene).len(), 5);
+        assert_eq!(voters(&scene).len(), 4);
+    });
+}
+
+#[test]
+fn three_of_seven_machines_go_on_after_the_others_have_stopped_in_turn() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 7, |_| {});
+        scene.observe("batch");
+        (0..4).for_each(|host| switch_off(&mut scene, HostId(host)));
+        scene.world.run(scene.sim, 3).unwrap();
+        scene.world.recover();
     });
 }
 
@@ -192,7 +212,7 @@ fn a_machine_that_is_destroyed_while_it_drains_counts_until_it_is_removed() {
         scene.world.pass(30 * SECOND);
         assert_eq!(scene.world.configured_voters(), 5);
         scene.world.recover_unaided();
-        assert_eq!(scene.world.configured_voters(), 3);
+        assert_eq!(scene.world.configured_voters(), 4);
     });
 }
 
@@ -268,8 +288,8 @@ fn the_machine_that_a_disk_has_left_for_that_of_a_lost_one_counts_until_it_is_re
         assert_eq!(left.machine, format!("m{}", moved.0));
         let node = left.id;
         scene.world.call(Request::Remove { node }).unwrap();
-        scene.world.until("three vote, and none is down", |it| {
-            it.configured_voters() == 3 && it.ledger().members.iter().all(|it| it.is_alive())
+        scene.world.until("four vote, and none is down", |it| {
+            it.configured_voters() == 4 && it.ledger().members.iter().all(|it| it.is_alive())
         });
     });
 }
@@ -277,12 +297,12 @@ fn the_machine_that_a_disk_has_left_for_that_of_a_lost_one_counts_until_it_is_re
 #[test]
 fn a_voter_that_cannot_write_its_log_loses_its_seat_to_a_free_machine() {
     each_seed(|seed| {
-        let mut scene = Scene::new(seed, 7, |_| {});
+        let mut scene = Scene::new(seed, 9, |_| {});
         let (spare, leader) = (scene.non_voter(), scene.world.leader());
         let voter = voters(&scene).into_iter().find(|&it| Some(it) != leader).unwrap();
         [voter, spare].into_iter().for_each(|host| scene.world.block_log(host));
         scene.world.until("it is replaced", |it| {
-            it.ledger().voters.len() == 5 && !it.ledger().voters.contains(&voter.address())
+            it.ledger().voters.len() == 7 && !it.ledger().voters.contains(&voter.address())
         });
     });
 }
@@ -290,7 +310,7 @@ fn a_voter_that_cannot_write_its_log_loses_its_seat_to_a_free_machine() {
 #[test]
 fn a_voter_that_cannot_write_its_log_loses_its_seat_however_often_it_restarts() {
     each_seed(|seed| {
-        let mut scene = Scene::new(seed, 6, |_| {});
+        let mut scene = Scene::new(seed, 8, |_| {});
         let leader = scene.world.leader();
         let voter = voters(&scene).into_iter().find(|&it| Some(it) != leader).unwrap();
         scene.world.block_log(voter);
@@ -299,7 +319,7 @@ fn a_voter_that_cannot_write_its_log_loses_its_seat_however_often_it_restarts() 
             scene.world.start(voter);
             scene.world.pass(5 * SECOND);
         }
-        assert_eq!(voters(&scene).len(), 5);
+        assert_eq!(voters(&scene).len(), 7);
         assert!(!voters(&scene).contains(&voter));
     });
 }
@@ -307,9 +327,9 @@ fn a_voter_that_cannot_write_its_log_loses_its_seat_however_often_it_restarts() 
 #[test]
 fn two_restarting_nodes_that_cannot_write_a_log_leave_the_seat_to_a_third() {
     each_seed(|seed| {
-        let mut scene = Scene::new(seed, 7, |_| {});
+        let mut scene = Scene::new(seed, 9, |_| {});
         let (leader, before) = (scene.world.leader(), voters(&scene));
-        let spares = Vec::from_iter((0..7).map(HostId).filter(|it| !before.contains(it)));
+        let spares = Vec::from_iter((0..9).map(HostId).filter(|it| !before.contains(it)));
         let voter = before.into_iter().find(|&it| Some(it) != leader).unwrap();
         let broken = [voter, spares[seed as usize % 2]];
         broken.into_iter().for_each(|node| scene.world.block_log(node));
@@ -320,7 +340,7 @@ fn two_restarting_nodes_that_cannot_write_a_log_leave_the_seat_to_a_third() {
             }
             scene.world.pass(5 * SECOND);
         }
-        assert_eq!(voters(&scene).len(), 5);
+        assert_eq!(voters(&scene).len(), 7);
         assert!(voters(&scene).iter().all(|it| !broken.contains(it)));
     });
 }
