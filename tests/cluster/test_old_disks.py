@@ -221,8 +221,8 @@ def test_a_copy_from_when_the_founder_was_alone_erases_nothing_and_is_refilled(t
         founder.start()
         eventually(lambda: "may be an old copy" in complaint(founder))
         with (
-            stratus.connect(founder.url, cluster.token, discover=False, timeout_s=2) as client,
             pytest.raises(stratus.UnavailableError, match="may be an old copy"),
+            stratus.connect(founder.url, cluster.token, discover=False, timeout_s=2) as client,
         ):
             client.open("cycle")
         start(others)
