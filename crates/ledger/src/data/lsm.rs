@@ -80,10 +80,10 @@ pub enum LsmChange {
     SealBatches { sequences: Range<u64>, ids: NewSegment, batches: NewSegment },
     /// Takes these expired commits out of the ledger.
     SealCommits { iterations: Range<Iteration>, commits: NewSegment },
-    /// Takes the readings of these commits out of the ledger.
-    SealReadings { iterations: Range<Iteration>, readings: NewSegment },
     /// Replaces two adjacent segments.
     Merge { table: Table, inputs: [FileId; 2], output: NewSegment },
+    /// Takes the readings of these commits out of the ledger.
+    SealReadings { iterations: Range<Iteration>, readings: NewSegment },
 }
 
 /// A segment that has been stored, and is to be recorded in the ledger.
