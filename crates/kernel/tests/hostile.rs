@@ -198,16 +198,33 @@ fn fail_when_interrupted_often(was_interrupted: bool, _: usize) -> Result<(), Fa
 
 #[test]
 fn every_call_of_the_host_is_a_safepoint() {
-    let exp = r#"(import "env" "exp" (func $exp (param f64) (result f64)))"#;
+    let imports = r#"(import "env" "exp" (func $exp (param f64) (result f64)))
+        (import "env" "row" (func $row (param i32) (result i32)))
+        (import "env" "linear_algebra" (func $matrices (param i32 i32 i32 i32 i32 i32 i32) (result i32)))"#;
     for call in [
         &format!("(call $flush {OUTPUT})"),
         "(drop (call $interpolate (i32.const 0) (i32.const 1)))",
         "(drop (call $exp (f64.const 1)))",
+        "(drop (call $row (i32.const 0)))",
+        &format!("(drop (call $matrices {}))", "(i32.const 0)".repeat(7)),
     ] {
-        let model = module(exp, &(call.repeat(30) + "unreachable"), "");
+        let model = module(imports, &(call.repeat(30) + "unreachable"), "");
         let failure = stopped_by(&model, fail_when_interrupted_often);
         assert!(failure.message.contains("was cancelled"), "{call}: {failure:?}");
     }
+}
+
+#[test]
+fn the_hosts_copies_of_matrices_are_reserved_before_they_are_made() {
+    let import = r#"(import "env" "linear_algebra"
+        (func $matrices (param i32 i32 i32 i32 i32 i32 i32) (result i32)))"#;
+    let arguments = [0, 0, 0, 0, 2000, 2000, 1].map(|it| format!("(i32.const {it})")).concat();
+    let model = module(import, &format!("(call $matrices {arguments}) unreachable"), "");
+    let failure = stopped_by(&model, |_, bytes| match bytes < 20 << 20 {
+        true => Ok(()),
+        false => Err(Failure::postponed()),
+    });
+    assert!(failure.is_postponed, "{failure:?}");
 }
 
 #[test]

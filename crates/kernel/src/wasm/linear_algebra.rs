@@ -57,6 +57,15 @@ impl Workspace {
     pub fn bytes(&self) -> usize {
         [&self.a, &self.b, &self.out].iter().map(|it| 8 * it.values.capacity()).sum()
     }
+
+    /// About how much it grows in an operation of these lengths, which may be refused.
+    pub fn missing_bytes(&self, [m, k, n]: [usize; 3]) -> usize {
+        let missing = |(matrix, rows, columns): (&Matrix, usize, usize)| {
+            let values = rows.saturating_mul(columns.next_multiple_of(WIDTH)).min(2 * MAX_VALUES);
+            8 * values.saturating_sub(matrix.values.capacity())
+        };
+        [(&self.a, m, k), (&self.b, k, n), (&self.out, m, n)].map(missing).iter().sum()
+    }
 }
 
 impl Matrix {
@@ -64,6 +73,7 @@ impl Matrix {
     fn reset(&mut self, rows: usize, columns: usize) {
         self.stride = columns.next_multiple_of(WIDTH).max(WIDTH);
         self.values.clear();
+        self.values.reserve_exact(rows * self.stride);
         self.values.resize(rows * self.stride, 0.0);
     }
 

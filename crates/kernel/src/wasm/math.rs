@@ -1,22 +1,16 @@
 //! The math functions that a module may call. They come from the `libm` crate, which gives the
 //! same bits on every processor; a system's own library does not.
 
-use wasmtime::{Caller, Func, Store};
+use wasmtime::{Func, Store};
+
+use super::host_function::{Interruptible, host_function};
 
 /// A function of one or two doubles. The former ignores its second argument.
 pub(super) type OnDoubles = fn(f64, f64) -> f64;
 
-/// The data of a store whose module can be stopped where it calls the host.
-pub(super) trait Interruptible: Sized + 'static {
-    /// Reaches a safepoint, if steps have been interrupted since the last one.
-    fn poll(caller: &mut Caller<'_, Self>) -> wasmtime::Result<()>;
-}
-
 macro_rules! wrap {
     ($store:ident, $name:ident($($argument:ident),+)) => {
-        Func::wrap($store, |mut caller: Caller<'_, T>, $($argument),+| {
-            T::poll(&mut caller).map(|()| libm::$name($($argument),+))
-        })
+        host_function!($store, T, |caller, $($argument),+| Ok(libm::$name($($argument),+)))
     };
 }
 
