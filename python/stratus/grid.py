@@ -35,6 +35,12 @@ TOLERANCE = 0.01
 _MAX_LONGITUDE = 720
 
 
+class Spacing(tuple[Any, ...]):
+    """The distance between cells along each axis, with each axis's units if they are known."""
+
+    units: tuple[str | None, ...] = ()
+
+
 class Grid:
     """A grid of 1 to 3 dimensions: (x), (y, x) or (z, y, x). Only its levels may be uneven.
 
@@ -75,11 +81,13 @@ class Grid:
         #: The coordinate of each level, or `None` if the origin and spacing give them.
         self.levels = None if levels is None else _checked_levels(levels, self.shape, units)
         self.origin = self._with_z("origin", origin, self.levels and self.levels[0])
-        self.spacing = self._with_z("spacing", spacing, self.levels and _mean_step(self.levels))
+        self.mean_spacing = self._with_z(
+            "spacing", spacing, self.levels and _mean_step(self.levels)
+        )
         if not all(wraps in (False, True) for wraps in self._each("periodic", periodic)):
             raise InvalidError(f"`periodic` is True or False for each axis, not {periodic!r}.")
         self.periodic = tuple(map(bool, self._each("periodic", periodic)))
-        if not all(self.spacing) or not np.isfinite([*self.origin, *self.spacing]).all():
+        if not all(self.mean_spacing) or not np.isfinite([*self.origin, *self.mean_spacing]).all():
             raise InvalidError("A grid's origin and spacing must be finite, and spacing not 0.")
         if self.levels and self.periodic[0]:
             raise InvalidError("An axis with `levels` cannot be periodic.")
@@ -90,6 +98,15 @@ class Grid:
         self.vertical = dict(vertical) if vertical and has_vertical else None
         #: Each axis's units, if they are known.
         self.units = {axis: self._meaning(axis).get("units") for axis in self.axes}
+
+    @property
+    def spacing(self) -> Spacing:
+        """The distance between cells along each axis. For uneven levels, z has each of the gaps."""
+        first, gaps = self.mean_spacing[0], np.diff(self.levels or ())
+        is_even = np.allclose(gaps, first, rtol=1e-9, atol=0)
+        spacing = Spacing((first if is_even else tuple(gaps.tolist()), *self.mean_spacing[1:]))
+        spacing.units = tuple(self.units.values())
+        return spacing
 
     @classmethod
     def around(
@@ -110,7 +127,7 @@ class Grid:
         plain = cls(shape, spacing=spacing, levels=levels)
         origin = [
             bottom if axis == "z" else -(cells - 1) * step / 2
-            for axis, cells, step in zip(plain.axes, plain.shape, plain.spacing, strict=True)
+            for axis, cells, step in zip(plain.axes, plain.shape, plain.mean_spacing, strict=True)
         ]
         projection = f"+proj=aeqd +lat_0={latitude} +lon_0={longitude} +datum=WGS84"
         return cls(shape, origin=origin, spacing=spacing, projection=projection, levels=levels)
@@ -143,14 +160,14 @@ class Grid:
 
     def replace(self, **changes: Any) -> Self:
         """A copy of this grid with the given arguments changed."""
-        kept = {key: getattr(self, key) for key in ("origin", "spacing", "periodic", "vertical")}
-        kept |= {"shape": self.shape, "levels": self.levels, "projection": self.crs}
+        kept = {key: getattr(self, key) for key in ("origin", "shape", "periodic", "vertical")}
+        kept |= {"spacing": self.mean_spacing, "levels": self.levels, "projection": self.crs}
         return type(self)(**kept | changes)
 
     def coordinates(self) -> dict[str, NDArray[np.float64]]:
         """The cells' centres along each axis."""
         regular = {
-            axis: self.origin[at] + self.spacing[at] * np.arange(self.shape[at])
+            axis: self.origin[at] + self.mean_spacing[at] * np.arange(self.shape[at])
             for at, axis in enumerate(self.axes)
         }
         return regular | ({"z": np.array(self.levels)} if self.levels else {})
@@ -175,8 +192,8 @@ class Grid:
         name, units = ("level", self.units["z"]) if self.vertical else ("height", "m")
         given = in_units(name, level, units or split_units(level)[1] or "1")
         if not self.levels:
-            return (given - self.origin[0]) / self.spacing[0]
-        sign = np.sign(self.spacing[0])
+            return (given - self.origin[0]) / self.mean_spacing[0]
+        sign = np.sign(self.mean_spacing[0])
         given, levels = sign * given, sign * np.array(self.levels)
         # The end layers are extended, so that a position beyond them stays off the grid.
         below = np.clip(np.searchsorted(levels, given, "right") - 1, 0, len(levels) - 2)
@@ -194,11 +211,12 @@ class Grid:
         if self.crs is not None and self.crs.is_geographic:
             # Longitudes from -180 and from 0 name the same places.
             x = self.origin[-1] + np.copysign(
-                (np.sign(self.spacing[-1]) * (x - self.origin[-1])) % 360, self.spacing[-1]
+                (np.sign(self.mean_spacing[-1]) * (x - self.origin[-1])) % 360,
+                self.mean_spacing[-1],
             )
         return {
-            "y": (np.asarray(y) - self.origin[-2]) / self.spacing[-2],
-            "x": (np.asarray(x) - self.origin[-1]) / self.spacing[-1],
+            "y": (np.asarray(y) - self.origin[-2]) / self.mean_spacing[-2],
+            "x": (np.asarray(x) - self.origin[-1]) / self.mean_spacing[-1],
         }
 
     def contains(self, cells: Mapping[str, ArrayLike]) -> NDArray[np.bool_]:
@@ -222,7 +240,11 @@ class Grid:
         """The grid as CF coordinates, in the form that is stored with a simulation."""
         coordinates: dict[str, Any] = {}
         for at, (axis, values) in enumerate(self.coordinates().items()):
-            attributes = {"axis": axis.upper(), "spacing": self.spacing[at], **self._meaning(axis)}
+            attributes = {
+                "axis": axis.upper(),
+                "spacing": self.mean_spacing[at],
+                **self._meaning(axis),
+            }
             if axis == "z" and self.levels:
                 del attributes["spacing"]
             coordinates[axis] = {
@@ -263,7 +285,7 @@ class Grid:
         return hash(self.shape)
 
     def __repr__(self) -> str:
-        parts = [f"{self.shape}", f"origin={self.origin}", f"spacing={self.spacing}"]
+        parts = [f"{self.shape}", f"origin={self.origin}", f"spacing={self.mean_spacing}"]
         if self.crs is not None:
             operation = self.crs.coordinate_operation
             parts.append(f"projection=<{operation.method_name if operation else self.crs.name}>")
@@ -276,18 +298,20 @@ class Grid:
         return f"Grid({', '.join(parts)})"
 
     def _identity(self) -> tuple[Any, ...]:
-        placement = self.origin, self.spacing, self.levels, self.crs, self.vertical
+        placement = self.origin, self.mean_spacing, self.levels, self.crs, self.vertical
         return self.shape, self.periodic, *placement
 
     def _with_z(self, name: str, value: Any, of_levels: Any) -> tuple[float, ...]:
         """An origin or a spacing for each axis. If there are levels, that of z is `of_levels`."""
-        if self.levels and np.shape(value) == (2,):
-            value = (of_levels, *value)
-        each = tuple(map(float, self._each(name, value)))
+        if self.levels and np.iterable(value) and len(value) in (2, 3):
+            value = (of_levels, *value[-2:])
+        if any(map(np.ndim, given := self._each(name, value))):
+            raise InvalidError(f"`{name}` has one number for an axis. Give uneven z as `levels`.")
+        each = tuple(map(float, given))
         return (of_levels, *each[1:]) if self.levels else each
 
     def _each(self, name: str, value: Any) -> Sequence[Any]:
-        if np.ndim(value) == 0:
+        if isinstance(value, str) or not np.iterable(value):
             return [value] * len(self.axes)
         if len(value) != len(self.axes):
             raise InvalidError(f"Give `{name}` once, or for each of {', '.join(self.axes)}.")

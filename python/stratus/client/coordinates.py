@@ -63,7 +63,7 @@ def described_grid(fields: Mapping[str, Any], shape: Sequence[int], crs: Any) ->
 def fitted(name: str, field: Any, grid: Grid, box: Sequence[slice], crs: Any) -> Any:
     """Reorders a DataArray to match a box of the grid. Its coordinates must be the box's."""
     centres = {a: c[side] for (a, c), side in zip(grid.coordinates().items(), box, strict=True)}
-    for axis, spacing in zip(grid.axes, grid.spacing, strict=True):
+    for axis, spacing in zip(grid.axes, grid.mean_spacing, strict=True):
         if not _has(field, axis):
             continue
         if axis == "z":

@@ -7,7 +7,10 @@ come at any time. `w` keeps its first guess at the bottom and the top.
 
 import math
 
+import numpy as np
+
 from stratus import Below, Model, Sum
+from stratus.models.spacing import OTHER_LEVELS, distances
 
 #: The rule for `run(stop=)`: the cost's RMS gradient is below 0.001 m/s.
 CONVERGED = Below("gradient_squared", 1e-6)
@@ -35,8 +38,16 @@ def multi_doppler(spacing, continuity=0.5, smoothness=0.01, scale_height=10_000.
     Against one miss, `continuity` weighs a cell's divergence times `dx`, and `smoothness` a
     difference between neighbours. The air's density falls by e in `scale_height` metres.
     """
-    dz, dy, dx = spacing if hasattr(spacing, "__len__") else [spacing] * 3
+    (dz, dy, dx), heights = distances(spacing)
     scales, thinning = (dx / dz, dx / dy, 1.0), dx / scale_height
+    stretch = None if heights is None else np.pad(dz / np.gradient(heights), 1, "edge")
+
+    def weight_of(axis, index, length):
+        if axis > 0 or stretch is None:
+            return share(index, length)
+        assert length == len(heights), OTHER_LEVELS
+        return share(index, length) * stretch[index + 1]
+
     model = Model(
         state=dict.fromkeys(WIND + P + R + Q, "f4"),
         observation=dict.fromkeys(["ez", "ey", "ex", "vr"], "f4"),
@@ -58,7 +69,7 @@ def multi_doppler(spacing, continuity=0.5, smoothness=0.01, scale_height=10_000.
     def diverge(cell, state):
         cell.div, cell.pdiv = -thinning * cell.w, -thinning * cell.pw
         for axis, (index, length, before, after) in enumerate(sides(cell, state)):
-            weight, wind, p = share(index, length) * scales[axis], WIND[axis], P[axis]
+            weight, wind, p = weight_of(axis, index, length) * scales[axis], WIND[axis], P[axis]
             cell.div += weight * (getattr(after, wind) - getattr(before, wind))
             cell.pdiv += weight * (getattr(after, p) - getattr(before, p))
 
@@ -75,8 +86,8 @@ def multi_doppler(spacing, continuity=0.5, smoothness=0.01, scale_height=10_000.
 
         def penalty(axis, field, div):
             index, length, before, after = around[axis]
-            flux = share(index - 1, length) * getattr(before, div)
-            flux -= share(index + 1, length) * getattr(after, div)
+            flux = weight_of(axis, index - 1, length) * getattr(before, div)
+            flux -= weight_of(axis, index + 1, length) * getattr(after, div)
             flux = flux * scales[axis] - (axis == 0) * thinning * getattr(cell, div)
             others = sum(getattr(a, field) + getattr(b, field) for _, _, a, b in around)
             return continuity * flux + smoothness * (6 * getattr(cell, field) - others)
