@@ -1,6 +1,5 @@
 """A constant expression has the bits that a node computes, whatever the client would compute."""
 
-import hashlib
 import math
 import operator
 
@@ -9,7 +8,7 @@ import pytest
 from scipy import special
 
 from model.test_like_python import run
-from stratus import Model, ModelError
+from stratus import ModelError
 from stratus.model.compiler import unrolling
 
 ROWS = np.random.default_rng(0).normal(size=(16, 40))
@@ -48,30 +47,3 @@ def test_a_product_of_tables_is_added_from_left_to_right(product):
 def test_a_constant_that_only_the_client_could_compute_is_refused(function):
     with pytest.raises(ModelError, match="Compute the constant outside"):
         run(function, [(0.0, 0)])
-
-
-def _module(source, as_in_0_2=True):
-    function, model = eval(f"lambda n: {source}"), Model({"n": "i8", "t": "f8"})
-    model.aggregate(lambda cell, total: setattr(cell, "t", function(cell.n)))
-    return (model._compile_as_in_0_2 if as_in_0_2 else model.compile)(1).module
-
-
-def test_the_compiler_of_0_2_makes_that_releases_module_for_a_range_of_singles():
-    module = _module("np.arange(0, np.float32(n), 0.1).sum()")
-    assert hashlib.sha256(module).hexdigest().startswith("ca6f0aad212eac33")
-
-
-def test_the_compiler_of_0_2_does_not_examine_what_it_rounds():
-    assert _module("np.round([n > 0])[0]")
-
-
-@pytest.mark.parametrize(
-    "source",
-    [
-        "np.quantile(np.array([n > 0, n > 1]), 0.5)",
-        "round(np.float64(n) > 0)",
-        "np.arange(2, 5 if n else None).sum()",
-    ],
-)
-def test_the_compiler_of_0_2_has_none_of_the_later_fixes(source):
-    assert _module(source) != _module(source, as_in_0_2=False)

@@ -319,3 +319,17 @@ def test_the_time_limit_is_not_lost_in_a_generator_that_is_being_closed(offset):
 
     with pytest.raises(OutOfTime):
         time_limit(stratus.Model(state={"t": "f4"}), -1)(work)
+
+
+def test_a_stage_is_checked_with_the_constants_that_it_was_compiled_with(recwarn):
+    model, gain = stratus.Model(state={"t": "f8"}), [2.0]
+    model.stage(lambda cell: setattr(cell, "t", cell.t * gain[0]))
+    check, gain[0] = CrossCheck(model, stratus.Grid((9,))), 3.0
+    check.run(0, np.arange(9.0).view([("t", "f8")]).__getitem__)
+    assert not recwarn
+
+
+def test_no_window_is_read_that_a_node_would_refuse():
+    model = stratus.models.letkf(40, (8, 25, 25), fields=list("abcdefgh"), dtype="f4")
+    with pytest.warns(stratus.CrossCheckWarning, match="not checked"):
+        CrossCheck(model, stratus.Grid((30, 96, 96))).run(0, lambda box: pytest.fail(str(box)))

@@ -153,6 +153,10 @@ pub struct Model {
     /// The key of its random numbers. A fork may change this without another module.
     #[serde(default)]
     pub seed: u64,
+    /// The version of the kernel interface that its client compiled it for, or 0 if none was stated.
+    /// A client needs this to recognise the model. Nodes go by the module's own word.
+    #[serde(default)]
+    pub interface: u32,
     /// The WebAssembly module.
     #[serde(with = "base64_in_text")]
     pub module: Bytes,

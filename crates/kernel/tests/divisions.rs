@@ -174,6 +174,16 @@ fn every_fold_type_and_reach_is_independent_of_the_division() {
 }
 
 #[test]
+fn stored_modules_of_interface_2_give_the_same_bits() {
+    for name in ["storm", "wary", "storm_with_a_stencil", "ordered"] {
+        let [stored, new] = [&format!("interface_2/{name}"), name].map(Specimen::named);
+        proptest!(ProptestConfig::with_cases(48), |(case in cases(60))| {
+            prop_assert_eq!(stored.divided(&case).ok(), new.whole(&case).ok());
+        });
+    }
+}
+
+#[test]
 fn stencils_do_not_depend_on_the_division() {
     ["acoustic", "upwind", "wandering"].into_iter().for_each(assert_division_changes_nothing);
 }

@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING, Any, Self
 from stratus import errors, unreleased
 from stratus.client.archive import Archive
 from stratus.client.proof import verifier_for
+from stratus.client.stored_model import explaining_conflict
 from stratus.client.transport import DEFAULT_TIMEOUT_S, Request, Transport, segment
 from stratus.folder import ClusterFolder, StrPath, read_token
 
@@ -211,7 +212,8 @@ class Cluster:
         definition = define(model, source, existing, grid, shape, periodic, options, notes)
         definition = retained(definition, existing, retention)
         definition = fingerprinted(definition, existing, source, is_shared)
-        description = self._transport.change("PUT", path, definition, kind="create")
+        with explaining_conflict(existing):
+            description = self._transport.change("PUT", path, definition, kind="create")
         simulation = Simulation(self._transport, description)
         if source is not None and description["committed"] is None:
             simulation._load(source, part, is_fully_hashed(definition), progress)

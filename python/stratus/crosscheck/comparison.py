@@ -13,7 +13,7 @@ import numpy as np
 
 from stratus import binary
 from stratus.client.diagnostics import diagnosis_dtype
-from stratus.crosscheck.sample import MAX_WINDOW_CELLS, Sample, describe
+from stratus.crosscheck.sample import Sample, describe
 from stratus.crosscheck.trial import Box, Trial, made_up_statistics, within
 from stratus.errors import Error, ModelError
 from stratus.grid import for_kernel
@@ -46,7 +46,7 @@ def require_agreement(sample: Sample, trials: list[Trial]) -> list[Trial]:
     for trial in failed:
         window_cells = sum(cells.size for _, cells in trial.cells.parts)
         parts += itertools.islice(
-            trial.by_cell(sample.counts_cells), max(MAX_WINDOW_CELLS // window_cells, 1)
+            trial.by_cell(sample.counts_cells), max(sample.max_window_cells // window_cells, 1)
         )
     return compared + _compare(sample, parts)[0]
 

@@ -10,6 +10,7 @@ from stratus.crosscheck.trial import Box, Trial, Window
 from stratus.grid import Grid
 from stratus.model import CompiledModel, Model
 from stratus.model.plain import Batches, Index
+from stratus.model.resolved import record_dtype
 
 #: Gives the packed cells of a box.
 Reader = Callable[[Box], np.ndarray]
@@ -21,7 +22,7 @@ CELLS_PER_TRIAL = 32
 MAX_COUNTED_CELLS = 128
 COMPLETE_TRIALS = 8
 #: A model whose reaches need a larger window than this is not checked.
-MAX_WINDOW_CELLS = 1 << 20
+MAX_WINDOW_CELLS, MAX_WINDOW_BYTES = 1 << 20, 32 << 20
 
 
 class Sample:
@@ -39,6 +40,8 @@ class Sample:
         self.model, self.grid, self.compiled, self._read = model, grid, compiled, read
         #: Whether the aggregate adds to the statistics, which then need every cell of a region.
         self.counts_cells = model.aggregate_function.__code__.co_argcount == 4  # type: ignore[union-attr]
+        cell_bytes = record_dtype(model.state).itemsize
+        self.max_window_cells = min(MAX_WINDOW_CELLS, MAX_WINDOW_BYTES // cell_bytes)
         self.random = np.random.default_rng(0)
         resolved, ndim, lifetime = compiled.resolved, len(grid.shape), model.lifetime or math.inf
         self.reach = np.array(resolved.emit[-ndim:])
@@ -88,7 +91,7 @@ class Sample:
 
     def _is_too_wide(self) -> bool:
         sides = np.minimum(2 * (np.maximum(self.reach, 2) + self._halo) + 1, self.grid.shape)
-        return math.prod(sides.tolist()) > MAX_WINDOW_CELLS
+        return math.prod(sides.tolist()) > self.max_window_cells
 
     def _trials_at_a_random_place(self) -> Iterator[Trial]:
         """One observation alone, and then several in the next iteration. The second trial starts

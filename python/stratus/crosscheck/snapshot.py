@@ -30,10 +30,8 @@ def snapshot(model: Model) -> Model:
     made, copier = copy.copy(model), _Copier()
     # A user's object may refuse to be copied in any way.
     with contextlib.suppress(Exception):
-        parts = map(
-            copier.copy, (model.trigger_function, model.aggregate_function, model.parameters)
-        )
-        made.trigger_function, made.aggregate_function, made.parameters = parts
+        names = "trigger_function", "aggregate_function", "stages", "parameters"
+        vars(made).update({name: copier.copy(getattr(model, name)) for name in names})
     return made
 
 

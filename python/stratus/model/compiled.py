@@ -15,6 +15,7 @@ from typing import TYPE_CHECKING, Any
 
 from stratus.errors import ModelError, SpeedWarning
 from stratus.model import vectors
+from stratus.model.compiler.abi import VERSION
 from stratus.model.compiler.errors import UserCodeError
 from stratus.model.folds import Fold, Sum
 from stratus.model.resolved import Margin, ResolvedModel
@@ -52,6 +53,8 @@ class CompiledModel:
     reads_statistics: bool
     #: Whether it uses `np.linalg.eigh`, whose eigenvectors differ from NumPy's.
     uses_eigh: bool = field(repr=False, compare=False)
+    #: The version of the kernel interface.
+    interface: int
     #: How nodes divide an iteration, if it has several sweeps.
     stages: dict[str, Any] | None = None
 
@@ -77,6 +80,7 @@ class CompiledModel:
             "reads_statistics": self.reads_statistics,
             "diagnostics": vectors.described(model.diagnostics, ()),
             "stages": self.stages,
+            "interface": self.interface,
             "module": base64.b64encode(self.module).decode(),
             "source": self.source,
         }
@@ -88,16 +92,18 @@ def _fold(fold: Fold) -> Any:
     return type(fold).__name__.lower()
 
 
-def compile_model(model: ResolvedModel, lifetime: int | None, **code: Any) -> CompiledModel:
+def compile_model(
+    model: ResolvedModel, lifetime: int | None, interface: int, **code: Any
+) -> CompiledModel:
     """Compiles a model's `code`, or raises a `ModelError` that cites the line at fault."""
     # LLVM is slow to import, and most users of this package never compile anything.
     from stratus.model.compiler.backend import to_webassembly
     from stratus.model.compiler.parameters import fill
 
     with _explaining():
-        translation = _translate(model, code)
+        translation = _translate(model, code, interface)
         key = _key(model, translation)
-        module = _MODULES.pop(key, None) or to_webassembly(translation.text)
+        module = _MODULES.pop(key, None) or to_webassembly(translation.text, interface)
     _MODULES[key] = module
     for oldest in list(_MODULES)[:-MAX_KEPT_MODULES]:
         _MODULES.pop(oldest, None)
@@ -121,13 +127,14 @@ def compile_model(model: ResolvedModel, lifetime: int | None, **code: Any) -> Co
         translation.obstacles,
         translation.reads_statistics,
         translation.uses_eigh,
+        interface,
     )
 
 
 def cache_key(model: ResolvedModel, **code: Any) -> str:
     """The `key` that `compile_model` would give now."""
     with _explaining():
-        return _key(model, _translate(model, code))
+        return _key(model, _translate(model, code, VERSION))
 
 
 def cache_folder() -> Path:
@@ -137,10 +144,10 @@ def cache_folder() -> Path:
     return Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "stratus" / "models"
 
 
-def _translate(model: ResolvedModel, code: dict[str, Any]) -> "Translation":
+def _translate(model: ResolvedModel, code: dict[str, Any], interface: int) -> "Translation":
     from stratus.model.compiler.translate import translate
 
-    return translate(model, **code)
+    return translate(model, interface=interface, **code)
 
 
 @contextlib.contextmanager

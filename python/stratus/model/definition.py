@@ -15,6 +15,7 @@ from stratus.errors import ModelError
 from stratus.grid import AXES
 from stratus.model import stages, vectors
 from stratus.model.compiled import CompiledModel, cache_key, compile_model
+from stratus.model.compiler.abi import VERSION
 from stratus.model.fast_path import FastPath, examine
 from stratus.model.folds import Fold, Ordered, Sum
 from stratus.model.resolved import MAX_REACH, Margin, ResolvedModel
@@ -179,15 +180,15 @@ class Model:
             missing_observation=self.missing_observation,
         )
 
-    def compile(self, ndim: int = 3) -> CompiledModel:
+    def compile(self, ndim: int = 3, *, interface: int = VERSION) -> CompiledModel:
         """Compiles the model for a grid of `ndim` dimensions.
 
         Whatever the functions take from outside, such as constants, tables and helper functions,
-        is frozen as it is now.
+        is frozen as it is now. A stored model is recognised by compiling for its own `interface`.
         """
         if self.is_staged:
             return stages.join(self.resolve(ndim), [it.compile(ndim) for it in self.sweeps()])
-        return compile_model(self.resolve(ndim), self.lifetime, **self._code())
+        return compile_model(self.resolve(ndim), self.lifetime, interface, **self._code())
 
     def fast_path(self, ndim: int = 3) -> FastPath:
         """Whether nodes take the fast path for this model, and if not, which lines prevent it.

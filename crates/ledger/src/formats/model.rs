@@ -49,6 +49,7 @@ impl From<OldModel> for Model {
             ordered: old.ordered,
             statistics: old.statistics,
             reads_statistics: false,
+            interface: 2,
             diagnostics: Schema::default(),
             stages: None,
             seed: 0,

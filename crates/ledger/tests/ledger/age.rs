@@ -190,6 +190,7 @@ pub fn definition(module_bytes: usize) -> Definition {
         ordered: false,
         statistics: Vec::new(),
         reads_statistics: false,
+        interface: 3,
         diagnostics: Schema::default(),
         stages: None,
         seed: 0,

@@ -4,6 +4,9 @@ from enum import IntEnum
 
 #: A module says in a custom section which version of this contract it was compiled for.
 VERSION = 3
+#: The oldest version that nodes run. Its aggregate works in the grid's own indices, with the end of
+#: its cells in `EXTENT`, and its parameters are constants.
+ABSOLUTE_VERSION = 2
 VERSION_SECTION = b"stratus"
 
 

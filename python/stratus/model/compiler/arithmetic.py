@@ -251,7 +251,7 @@ def _on_floats(flow: Flow, symbol: str, a: Any, b: Any, dtype: str, origin: Orig
         result = power(flow, x, y)
         if origin is not Origin.NUMPY:
             require_in_domain(flow, result, x, y)
-        if type_of(flow, b).dtype[0] in "iu" and not (is_constant(b)):
+        if type_of(flow, b).dtype[0] in "iu" and not is_constant(b):
             return _multiplied_if_small(x, convert(b, I64), result)
         return result
     remainder = flow.call_math("fmod", x, y)

@@ -76,8 +76,7 @@ def from_table(flow: Flow, table: np.ndarray) -> Array:
 
 def marked(flow: Flow, of: Array, marks: Mark) -> Array:
     """The same array, with more marks."""
-    is_same = marks in of.marks
-    return of if is_same else dataclasses.replace(of, marks=of.marks | marks)
+    return of if marks in of.marks else dataclasses.replace(of, marks=of.marks | marks)
 
 
 def allocate(flow: Flow, shape: tuple[Any, ...], dtype: np.dtype, permuted: bool = False) -> Array:
@@ -504,7 +503,7 @@ def for_each(flow: Flow, views: list[Array], visit: Any) -> None:
 def transpose(flow: Flow, source: Any, axes: Any = None) -> Array:
     of = as_array(flow, source)
     order = range(of.ndim)[::-1] if axes is None else lists.known_items(flow, axes)
-    if order is None or not _are_axes(flow, order) or sorted(order) != list(range(of.ndim)):
+    if order is None or not _are_axes(order) or sorted(order) != list(range(of.ndim)):
         raise UserCodeError(
             "the axes must be constant integers, and must name each dimension once."
         )
@@ -513,9 +512,9 @@ def transpose(flow: Flow, source: Any, axes: Any = None) -> Array:
     return view(of, of.pointer, shape, strides, permuted=permuted)
 
 
-def _are_axes(flow: Flow, order: Any) -> bool:
+def _are_axes(order: Any) -> bool:
     kinds = int | np.integer
-    return all(isinstance(it, kinds) and (type(it) is not bool) for it in order)
+    return all(isinstance(it, kinds) and type(it) is not bool for it in order)
 
 
 def is_contiguous(flow: Flow, of: Array) -> Any:

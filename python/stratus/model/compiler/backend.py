@@ -11,7 +11,7 @@ from pathlib import Path
 
 from llvmlite import binding as llvm
 
-from stratus.model.compiler.abi import MAX_MODULE_BYTES, VERSION, VERSION_SECTION
+from stratus.model.compiler.abi import MAX_MODULE_BYTES, VERSION_SECTION
 from stratus.model.compiler.errors import TOO_LARGE, UserCodeError
 
 HERE = Path(__file__).parent
@@ -21,13 +21,13 @@ FEATURES = "+simd128,+nontrapping-fptoint,+bulk-memory,+sign-ext,+mutable-global
 _LOCK = threading.Lock()
 
 
-def to_webassembly(text: str) -> bytes:
+def to_webassembly(text: str, interface: int) -> bytes:
     """Adds the runtime to the text of a module, optimises it, and compiles it."""
     with _LOCK:
         machine, context = _target_machine(), llvm.create_context()
         module = _parse((HERE / "runtime.ll").read_text() + text, machine, context)
         code = _emit(_optimise(module, machine, context), machine, context)
-    code = _without_custom_sections(code) + _version_section()
+    code = _without_custom_sections(code) + _version_section(interface)
     if len(code) > MAX_MODULE_BYTES:
         raise UserCodeError(TOO_LARGE)
     return code
@@ -81,8 +81,8 @@ def _without_custom_sections(code: bytes) -> bytes:
     return code[:8] + b"".join(section for section in _sections(code) if section[0] != 0)
 
 
-def _version_section() -> bytes:
-    content = bytes([len(VERSION_SECTION), *VERSION_SECTION]) + VERSION.to_bytes(4, "little")
+def _version_section(interface: int) -> bytes:
+    content = bytes([len(VERSION_SECTION), *VERSION_SECTION]) + interface.to_bytes(4, "little")
     return bytes([0, len(content)]) + content
 
 

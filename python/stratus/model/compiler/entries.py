@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Any
 from stratus.model.compiler import arrays, views
 from stratus.model.compiler.abi import ITEM_HEADER_BYTES, Fault, Slot
 from stratus.model.compiler.errors import Unreachable, UserCodeError
+from stratus.model.compiler.flow import Flow
 from stratus.model.compiler.ir import F64, I32, I64, VOID, Value
 from stratus.model.compiler.objects import widened_copy
 from stratus.model.compiler.records import STORED, groups, vector_at, widened
@@ -54,37 +55,62 @@ def add_trigger(flow: "ModelFlow", trigger: Any, diagnoses: bool = False) -> Mar
     return state.read
 
 
-def add_aggregate(flow: "ModelFlow", aggregate: Any) -> Margin:
+def add_aggregate(flow: "ModelFlow", aggregate: Any, is_absolute: bool) -> Margin:
     """Returns how far the aggregate, or the stage that takes its place, can read."""
     model, state = flow.model, views.State(flow.model.neighbours)
     cell_bytes = record_dtype(model.state).itemsize
     with _export(flow, "aggregate", VOID) as scope:
-        scope.is_padded = True
-        for axis in range(3):
-            scope[f"shift.{axis}"] = -scope.frame(Slot.FIRST + axis)
-        scope["centre.0"], scope.log_start = scope.frame(Slot.FIRST), Slot.LOG
-        scope["log"] = scope.frame(Slot.LOG)
-        items, output = scope.frame(Slot.ITEMS), scope.frame(Slot.OUTPUT)
-        width = scope.frame(Slot.EXTENT + 2)
-        with _each(flow, scope.word(0), scope.frame(Slot.EXTENT + 1)) as y:
-            scope["centre.1"], scope["local.1"] = scope.frame(Slot.FIRST + 1) + y, y
-            row = scope.frame(Slot.PLANES) + y * scope.frame(Slot.WINDOW_ROW_BYTES)
-            before = y * width
-            with _each(flow, scope.word(0), width) as x:
-                scope["centre.2"], scope["local.2"] = scope.frame(Slot.FIRST + 2) + x, x
-                number = before + x
-                _begin_item(scope, number)
-                for name, value in scope.load_record(row + x * cell_bytes, model.state).items():
-                    scope[f"cell.{name}"] = _held(widened_copy(flow, value))
-                total = (_transitions if model.ordered else _total)(scope, items, number)
-                rest = [state] if model.stage else [total, state, views.CellEmitter()]
-                arguments = [views.Cell(model), *rest]
-                _call(flow, aggregate, *arguments[: aggregate.__code__.co_argcount])
-                _store_cell(flow, output + number * cell_bytes)
+        each_cell = _each_absolute_cell if is_absolute else _each_cell
+        with each_cell(scope) as (items, output, row, x, number):
+            _begin_item(scope, number)
+            for name, value in scope.load_record(row + x * cell_bytes, model.state).items():
+                scope[f"cell.{name}"] = _held(widened_copy(flow, value))
+            total = (_transitions if model.ordered else _total)(scope, items, number)
+            rest = [state] if model.stage else [total, state, views.CellEmitter()]
+            arguments = [views.Cell(model), *rest]
+            _call(flow, aggregate, *arguments[: aggregate.__code__.co_argcount])
+            _store_cell(flow, output + number * cell_bytes)
         if aggregate.__code__.co_argcount == 4:
             flow.call("flush", scope["log"].to(I32), op="flush")
         flow.end("ret void")
     return state.read
+
+
+@contextlib.contextmanager
+def _each_cell(scope: Scope) -> Iterator[tuple[Value, ...]]:
+    """Gives the addresses of the totals, of the new cells and of the cell's old row; then the
+    cell's place in that row, and its number in the call."""
+    scope.is_padded = True
+    for axis in range(3):
+        scope[f"shift.{axis}"] = -scope.frame(Slot.FIRST + axis)
+    scope["centre.0"], scope.log_start = scope.frame(Slot.FIRST), Slot.LOG
+    scope["log"] = scope.frame(Slot.LOG)
+    items, output = scope.frame(Slot.ITEMS), scope.frame(Slot.OUTPUT)
+    width = scope.frame(Slot.EXTENT + 2)
+    with _each(scope.builder, scope.word(0), scope.frame(Slot.EXTENT + 1)) as y:
+        scope["centre.1"], scope["local.1"] = scope.frame(Slot.FIRST + 1) + y, y
+        row = scope.frame(Slot.PLANES) + y * scope.frame(Slot.WINDOW_ROW_BYTES)
+        before = y * width
+        with _each(scope.builder, scope.word(0), width) as x:
+            scope["centre.2"], scope["local.2"] = scope.frame(Slot.FIRST + 2) + x, x
+            yield items, output, row, x, before + x
+
+
+@contextlib.contextmanager
+def _each_absolute_cell(scope: Scope) -> Iterator[tuple[Value, ...]]:
+    """The same for `ABSOLUTE_VERSION`."""
+    for axis in range(3):
+        scope[f"shift.{axis}"] = scope.word(0)
+    scope["centre.0"] = scope.frame(Slot.FIRST)
+    items, output = scope.frame(Slot.ITEMS), scope.frame(Slot.OUTPUT)
+    left, right = scope.frame(Slot.FIRST + 2), scope.frame(Slot.EXTENT + 2)
+    with _each(scope.builder, scope.frame(Slot.FIRST + 1), scope.frame(Slot.EXTENT + 1)) as y:
+        scope["centre.1"] = y
+        row = scope.frame(Slot.PLANES) + scope.address_part(1, y)
+        before = (y - scope.frame(Slot.FIRST + 1)) * (right - left) - left
+        with _each(scope.builder, left, right) as x:
+            scope["centre.2"], number = x, before + x
+            yield items, output, row, x, number
 
 
 @contextlib.contextmanager
@@ -96,7 +122,7 @@ def _export(flow: "ModelFlow", name: str, result: str) -> Iterator[Scope]:
 
 
 @contextlib.contextmanager
-def _each(flow: "ModelFlow", start: Value, stop: Value) -> Iterator[Value]:
+def _each(flow: Flow, start: Value, stop: Value) -> Iterator[Value]:
     """A loop with a 32-bit counter. None of the user's variables lasts across its iterations."""
     before, start, stop = flow.block, start.to(I32), stop.to(I32)
     header = flow.start_block(before)

@@ -89,7 +89,7 @@ def fold(flow: Flow, function: Callable[..., Any], /, *arguments: Any, **keyword
         return NotImplemented
     except (ArithmeticError, LookupError, ValueError) as error:
         flow.fail(f"{type(error).__name__}: {error}")
-    if not _is_data(result) or (_sees_a_nans_sign(function, given)):
+    if not _is_data(result) or _sees_a_nans_sign(function, given):
         return NotImplemented
     if not _is_rounded(result):
         return result

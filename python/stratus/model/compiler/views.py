@@ -1,7 +1,6 @@
 """The objects that a model's functions are given: `obs`, `state`, `emit`, `cell` and `total`."""
 
 import math
-from collections.abc import Iterable
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -276,13 +275,13 @@ class Emitter(CellEmitter):
         model, scope = flow.model, flow.scope
         if not _is_observation(obs) or len(windows) not in (1, model.ndim):
             raise UserCodeError("emit.spread takes `obs`, then one function or one for each axis.")
-        scope.write_values(values := _values(flow, "transition", given, model.transition))
+        scope.write_values(_values(flow, "transition", given, model.transition))
         for axis, window in zip(model.axes, windows * model.ndim, strict=False):
             if count_weights(flow) > MAX_UNROLLED_WEIGHTS:
-                _weigh_in_a_loop(flow, axis, window, values)
+                _weigh_in_a_loop(flow, axis, window)
                 continue
             for offset, distance in enumerate(scope.distances(axis), -model.emit[axis]):
-                weight = _weigh(flow, window, distance, values)
+                weight = _weigh(flow, window, distance)
                 scope.weight_address(axis, offset).store(weight)
         scope.finish_spread(flow.site())
 
@@ -334,23 +333,23 @@ def _diagnostics(flow: "ModelFlow", given: dict[str, Any]) -> dict[str, Value]:
                 number = as_float(flow, item)
                 values[member] = number.where(number.equals(number), math.nan)
             else:
-                values[member] = cast(flow, as_index(flow, item), dtype)
+                values[member] = cast(flow, as_integer(flow, item), dtype)
     return values
 
 
-def _weigh_in_a_loop(flow: "ModelFlow", axis: int, window: Any, fields: Iterable[str]) -> None:
+def _weigh_in_a_loop(flow: "ModelFlow", axis: int, window: Any) -> None:
     scope, reach = flow.scope, flow.model.emit[axis]
 
     def visit(loop: Any) -> None:
         offset = loop.counter - reach
         distance = ((scope[f"centre.{axis}"] + offset).to(F64) - scope.position(axis)).abs()
-        weight = _weigh(flow, window, distance, fields)
+        weight = _weigh(flow, window, distance)
         scope.weight_address(axis, offset).store(weight)
 
     flow.repeat(flow.place("window", axis), lambda loop: loop.counter <= 2 * reach, visit)
 
 
-def _weigh(flow: "ModelFlow", window: Any, distance: Value, fields: Iterable[str]) -> Value:
+def _weigh(flow: "ModelFlow", window: Any, distance: Value) -> Value:
     """Python calls a window once for each cell, so a window must have no effects."""
     older, assigned = set(flow.variables), len(flow.assignments)
     flow.start_block(flow.block)

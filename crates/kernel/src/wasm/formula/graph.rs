@@ -43,6 +43,9 @@ impl Source {
 pub(super) enum Node {
     Constant(u64),
     Input(Source),
+    /// `[c, a, b, d]` stands for `c + a * z + b * y + d * x`, at the aggregated cell's indices. Loop
+    /// counters and addresses have this form in kernel interface 2. No result may depend on one.
+    Place([i64; 4]),
     Unknown,
     Apply(Operation, [Id; 3]),
 }
@@ -117,7 +120,7 @@ impl Graph {
             [Node::Constant(a), Node::Constant(b), Node::Constant(c)] => {
                 self.constant(operation.apply([&[a], &[b], &[c]], &self.tables)[0])
             }
-            nodes if nodes.contains(&Node::Unknown) => UNKNOWN,
+            nodes if nodes.iter().any(|it| matches!(it, Node::Unknown | Node::Place(_))) => UNKNOWN,
             _ => self.add(Node::Apply(operation, operands)),
         }
     }

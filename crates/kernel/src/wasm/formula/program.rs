@@ -203,7 +203,7 @@ impl Program {
                         self.row_sources.push(source);
                     }
                 }
-                Node::Unknown => return Err(NO_FORMULA.into()),
+                Node::Unknown | Node::Place(_) => return Err(NO_FORMULA.into()),
             }
         }
         self.row_indices = [0, 1].map(|axis| self.input(Source::Index(axis)));

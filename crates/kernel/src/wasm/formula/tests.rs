@@ -108,7 +108,7 @@ fn assert_same_as_sandbox(name: &str) {
             // The module must not have to take over.
             let found = inputs.map(|input| {
                 let (stencil, mut cells) = (sandbox.stencil.as_ref(), Vec::new());
-                let statistics = sandbox.fill(&input, &[], stencil, &mut cells, &mut |_, _| ());
+                let statistics = sandbox.fill(&input, &[], 1 << 20, stencil, &mut cells, &mut |_, _| ());
                 let statistics = statistics.ok().flatten()?;
                 Some(Outcome { cells: Cells::new(region, cells), statistics })
             });
@@ -125,6 +125,11 @@ fn assert_same_as_sandbox(name: &str) {
 #[test]
 fn the_storm_has_the_bits_of_the_sandbox() {
     assert_same_as_sandbox("storm");
+}
+
+#[test]
+fn stored_modules_of_interface_2_keep_the_fast_path() {
+    ["interface_2/storm", "interface_2/wary"].into_iter().for_each(assert_same_as_sandbox);
 }
 
 #[test]

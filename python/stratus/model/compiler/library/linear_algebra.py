@@ -3,9 +3,8 @@
 All but the smallest are computed by the host, in `crates/kernel/src/wasm/linear_algebra.rs`.
 """
 
-from typing import Any, NamedTuple
-
 import math
+from typing import Any, NamedTuple
 
 import numpy as np
 

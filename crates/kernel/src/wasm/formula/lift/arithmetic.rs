@@ -4,7 +4,7 @@ use std::array::from_fn;
 
 use wasmtime::wasmparser::Operator;
 
-use super::super::graph::{Id, Node, ONE, ZERO};
+use super::super::graph::{Id, Node, ONE, UNKNOWN, ZERO};
 use super::super::operation::Operation;
 use super::bytes::{Byte, Form, Value, Values, ZEROS};
 
@@ -243,13 +243,18 @@ impl Values {
             Rule::Unary(operation) => self.graph.unary(operation, a),
             Rule::Binary(operation) => self.graph.binary(operation, a, b),
             Rule::Masked(operation, bits) => self.graph.with_constant(operation, a, bits),
-            Rule::Integer(operation) if is_narrow => self.on_narrow_integers(operation, a, b),
-            Rule::Integer(operation) => self.graph.binary(operation, a, b),
+            Rule::Integer(operation) => match self.on_places(operation, is_narrow, a, b) {
+                Some(place) => place,
+                None if is_narrow => self.on_narrow_integers(operation, a, b),
+                None => self.graph.binary(operation, a, b),
+            },
             Rule::Compare(operation, swap, negate) => {
                 let (a, b) = if swap { (b, a) } else { (a, b) };
                 let answer = self.compare(operation, is_narrow, a, b);
                 if negate { self.graph.binary(Operation::Xor, answer, ONE) } else { answer }
             }
+            Rule::Convert | Rule::ExtendSigned if self.is_index(a) => a,
+            Rule::Convert if matches!(self.graph.node(a), Node::Place(_)) => UNKNOWN,
             Rule::Convert => a,
             Rule::ExtendSigned => self.graph.unary(Operation::Widen, a),
             Rule::ExtendFrom(bits) => {
@@ -294,9 +299,55 @@ impl Values {
     }
 
     fn compare(&mut self, operation: Operation, is_narrow: bool, mut a: Id, mut b: Id) -> Id {
+        if let (Node::Place([p, on_a @ ..]), Node::Place([q, on_b @ ..])) =
+            (self.graph.node(a), self.graph.node(b))
+        {
+            let truth = |holds| if holds { ONE } else { ZERO };
+            return match operation {
+                _ if on_a != on_b => UNKNOWN,
+                Operation::SameBits => truth(p == q),
+                Operation::LessSigned | Operation::LessUnsigned
+                    if self.is_index(a) && self.is_index(b) =>
+                {
+                    truth(p < q)
+                }
+                _ => UNKNOWN,
+            };
+        }
         if is_narrow && operation == Operation::LessSigned {
             [a, b] = [a, b].map(|id| self.graph.unary(Operation::Widen, id));
         }
         self.graph.binary(operation, a, b)
+    }
+
+    /// Whether `id` is the cell's index along one axis, or that plus one. Both are in `0..=2^30`.
+    fn is_index(&self, id: Id) -> bool {
+        matches!(
+            self.graph.node(id),
+            Node::Place([0 | 1, 1, 0, 0] | [0 | 1, 0, 1, 0] | [0 | 1, 0, 0, 1])
+        )
+    }
+
+    /// The result of an integer operation, if it is again an affine function of the indices.
+    fn on_places(&mut self, operation: Operation, is_narrow: bool, a: Id, b: Id) -> Option<Id> {
+        let terms = |id| match self.graph.node(id) {
+            Node::Place(terms) => Some(terms),
+            Node::Constant(bits) => Some([bits as i64, 0, 0, 0]),
+            _ => None,
+        };
+        let times = |terms: [i64; 4], by: i64| terms.map(|term| term.wrapping_mul(by));
+        let terms = match (operation, terms(a)?, terms(b)?) {
+            (Operation::AddIntegers, p, q) => from_fn(|n| p[n].wrapping_add(q[n])),
+            (Operation::SubtractIntegers, p, q) => from_fn(|n| p[n].wrapping_sub(q[n])),
+            (Operation::MultiplyIntegers, p, [by, 0, 0, 0]) => times(p, by),
+            (Operation::MultiplyIntegers, [by, 0, 0, 0], q) => times(q, by),
+            (Operation::ShiftLeft, p, [by @ 0..32, 0, 0, 0]) => times(p, 1 << by),
+            (Operation::And, p, [0x7fff_ffff | 0xffff_ffff, 0, 0, 0]) if self.is_index(a) => p,
+            _ => return None,
+        };
+        Some(self.place(
+            if is_narrow { terms.map(|term| i64::from(term as i32)) } else { terms },
+            is_narrow,
+        ))
     }
 }

@@ -7,7 +7,7 @@ use std::collections::HashMap;
 
 use stratus_grid::Dtype;
 
-use super::super::graph::{Graph, Id, UNKNOWN};
+use super::super::graph::{Graph, Id, Node, UNKNOWN};
 use super::super::operation::Operation;
 use super::Fuel;
 
@@ -147,6 +147,18 @@ impl Values {
 
     /// An integer modulo 2^32.
     pub fn low_half(&mut self, id: Id) -> Id {
-        self.graph.with_constant(Operation::And, id, u32::MAX.into())
+        match self.graph.node(id) {
+            Node::Place(terms) => self.place(terms.map(|term| i64::from(term as i32)), true),
+            _ => self.graph.with_constant(Operation::And, id, u32::MAX.into()),
+        }
+    }
+
+    /// A [`Node::Place`], or a constant if no term depends on the cell.
+    pub fn place(&mut self, terms: [i64; 4], is_narrow: bool) -> Id {
+        match terms {
+            [constant, 0, 0, 0] if is_narrow => self.graph.constant((constant as u32).into()),
+            [constant, 0, 0, 0] => self.graph.constant(constant as u64),
+            _ => self.graph.add(Node::Place(terms)),
+        }
     }
 }

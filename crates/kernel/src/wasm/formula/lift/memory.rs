@@ -116,7 +116,8 @@ impl Machine<'_> {
         let is_in_window =
             |node| matches!(node, Node::Constant(at) if address::WINDOW.contains(&at));
         let is_state = self.find_in_address(base, 0, &is_in_window).is_some();
-        (!is_state && self.values.graph.node(base) != Node::Unknown).then_some(())?;
+        (!is_state && !matches!(self.values.graph.node(base), Node::Unknown | Node::Place(_)))
+            .then_some(())?;
         Some(padded(&self.look_up(state, base, memarg.offset, bytes)?))
     }
 

@@ -19,7 +19,8 @@ use stratus_grid::{Dtype, Field, Origin};
 
 use super::graph::{Graph, Id, Node, ONE, Source, ZERO};
 use super::operation::Operation;
-use crate::wasm::abi::{record, slot};
+use crate::wasm::abi::{ABSOLUTE_VERSION, record, slot};
+use crate::wasm::validate::version;
 use crate::{Fold, Model};
 use bytes::{Byte, Form, Values};
 use machine::{Machine, State};
@@ -197,6 +198,21 @@ pub(super) fn lift_aggregate(model: &Model) -> Result<Aggregate, String> {
         let at =
             address::WINDOW.start + (z * (2 * ny + 1) + ny) * row_bytes + nx * cell_bytes as u64;
         set(slot::PLANES + z as usize - nz as usize, Node::Constant(at));
+    }
+    if version(&model.module) == ABSOLUTE_VERSION {
+        if model.reach.neighbours != [0; 3] {
+            return Err("reads its neighbours, and an earlier release compiled it".into());
+        }
+        for axis in 0..3 {
+            for (slot, offset) in [(slot::FIRST, 0), (slot::EXTENT, 1)] {
+                let mut terms = [offset, 0, 0, 0];
+                terms[1 + axis] = 1;
+                set(slot + axis, Node::Place(terms));
+            }
+        }
+        // With this plane address and row size, the cell's indices cancel out of its address.
+        set(slot::PLANES, Node::Place([address::WINDOW.start as i64, 0, 0, -(cell_bytes as i64)]));
+        set(slot::WINDOW_ROW_BYTES, Node::Constant(0));
     }
     let window_end = address::WINDOW.start + (2 * nz + 1) * (2 * ny + 1) * row_bytes;
     if model.ordered || window_end > address::WINDOW.end {

@@ -1,0 +1,63 @@
+"""Compiles a model so that the cluster can compare it with a stored one."""
+
+import contextlib
+import math
+from collections.abc import Iterator
+from typing import TYPE_CHECKING, Any
+
+from stratus.errors import ConflictError
+
+if TYPE_CHECKING:
+    from stratus.model import Model
+
+WAYS_ON = (
+    "`cluster.open({0!r})` goes on with the stored model, and "
+    "`cluster.open({0!r}).fork(name, model=model, later_batches=True)` with this one."
+)
+
+
+def compiled(model: "Model", ndim: int, existing: dict[str, Any] | None) -> dict[str, Any]:
+    """The JSON that is sent to a node. `existing` describes the simulation, if there is one."""
+    if not (existing and existing["model"]["interface"]):
+        return model.compile(ndim).to_json()
+    made = model.compile(ndim, interface=existing["model"]["interface"]).to_json()
+    stored, given = _quanta(existing["model"]), _quanta(made)
+    if changed := [key for key, quantum in stored.items() if quantum and given.get(key) == 0]:
+        sums = ", ".join(f"{key} as Sum(quantum={_written(stored[key])})" for key in changed)
+        raise ConflictError(
+            f"A simulation named {existing['name']!r} exists with another model, which rounds sums "
+            f"that are exact in this one. To resume it, declare {sums}. Or else "
+            + WAYS_ON.format(existing["name"])
+        )
+    return made
+
+
+@contextlib.contextmanager
+def explaining_conflict(existing: dict[str, Any] | None) -> Iterator[None]:
+    """Adds advice to a refusal to resume a simulation that an earlier release compiled."""
+    try:
+        yield
+    except ConflictError as conflict:
+        from stratus.model.compiler.abi import VERSION
+
+        if existing and 0 < existing["model"]["interface"] < VERSION:
+            raise ConflictError(
+                f"{conflict}\nAn earlier release compiled its model. If the models differ though "
+                "yours is unchanged, the compiler has been corrected since, and the stored model's "
+                "results may be wrong. " + WAYS_ON.format(existing["name"])
+            ) from None
+        raise
+
+
+def _quanta(model: dict[str, Any]) -> dict[str, float]:
+    """The quantum of each sum, which is 0 for an exact one."""
+    quanta = {}
+    for field in model["transition"]:
+        if (fold := field["fold"]) == "exact" or isinstance(fold, dict):
+            quanta[f"`{field['name']}`"] = 0 if fold == "exact" else fold["sum"]
+    return quanta | {f"the statistic `{it['name']}`": it["quantum"] for it in model["statistics"]}
+
+
+def _written(quantum: float) -> str:
+    mantissa, exponent = math.frexp(quantum)
+    return f"2**{exponent - 1}" if mantissa == 0.5 else repr(quantum)
