@@ -45,7 +45,10 @@ class Fuzzer:
         self.signature = Verifier(clients[0].token, [], None)._sign("challenge-a-127.0.0.1:1")
         coordinates = {"x": {"dimensions": ["x"], "values": [*range(SHAPE[1])], "dtype": "i4"}}
         metadata = {"dimensions": ["y", "x"], "coordinates": coordinates, "deadline_s": 9}
-        self.definition = definition(periodic=[False, True], retention=2, metadata=metadata)
+        metadata["time"] = {"start_ns": 0, "step_ns": 1}
+        options = {"periodic": [False, True], "retention": 2, "keep_every": 60, "seed": 1}
+        self.definition = definition(metadata=metadata, **options)
+        self.digest = "0"
 
     def value(self):
         return self.random.choice(self.random.choice([NUMBERS, NUMBERS, ODDITIES]))
@@ -82,8 +85,26 @@ class Fuzzer:
         challenge = f"nonce={maybe('a')}&dialled={maybe('127.0.0.1:1')}"
         challenge += f"&signature={maybe(self.signature)}"
         fork = {"name": f"fork-{small}", "iteration": small, "without": pick([[], ["0"]])}
+        assignment = f"{sim}/assignments/{maybe(f'assignment-{small % 2}')}"
+        fields = f"fields={maybe('t,seen')}&source={maybe(1)}"
+        booking = f"at={maybe(20 * small)}&lifetime={maybe(2)}&invalid={maybe('drop')}"
+        confirmation = {"digests": [self.digest], "first_piece": 0, "at": None}
+        probe = {"positions": [[0.5, 2]], "fields": ["t"], "attributes": ""}
+        page = f"from_iteration={maybe(small)}&commits={maybe(9)}"
+        stop = {"statistic": "miss", "below": 1}
         method, path, body = pick(
             [
+                ("GET", f"{assignment}/pieces?{fields}", None),
+                ("PUT", f"{assignment}/pieces/{maybe(0)}?{fields}", initial(SHAPE).tobytes()),
+                ("POST", f"{assignment}?{fields}", confirmation),
+                ("DELETE", assignment, None),
+                ("POST", f"{sim}/batches/booked-{small}?{booking}", pick(self.tables)),
+                ("GET", f"{sim}/batches/{maybe(0)}/diagnostics?iteration={maybe(1)}", None),
+                ("PUT", f"{sim}/probes/{maybe('a')}", probe),
+                ("GET", f"{sim}/probes/{maybe('a')}/readings?{page}", None),
+                ("PUT", f"{sim}/readers", {"readers": ["ada"]}),
+                ("POST", f"{sim}/run", {"until": small, "stop": stop}),
+                ("GET", f"{commit}/cells?{window}&earlier={maybe(0)},{maybe(1)}", None),
                 ("PUT", sim, self.definition),
                 ("PUT", f"{sim}/pieces/{maybe(0)}", initial(SHAPE).tobytes()),
                 *3
@@ -95,7 +116,7 @@ class Fuzzer:
                 ("POST", f"{sim}/fork", fork | pick([{}, {"model": self.definition["model"]}])),
                 (pick(["PUT", "DELETE"]), f"{sim}/tags/{maybe('a')}", {"iteration": small}),
                 ("GET", f"{sim}/wait?until={maybe(small)}&timeout_s={pick([0, -1, '-inf'])}", None),
-                ("GET", sim + pick(["", "/history", "/blocks", "/pieces"]), None),
+                ("GET", sim + pick(["", "/history", "/blocks", "/pieces", "/probes"]), None),
                 ("GET", f"{sim}/acknowledgments/{maybe(self.random.randrange(99))}", None),
                 ("GET", f"/v1/whoami?key={maybe(self.key)}&{challenge}", None),
                 ("POST", "/v1/lost-voters", {"code": "0", "voters": ["0:1.1"]}),

@@ -213,7 +213,7 @@ async fn delete_old_copies(server: &Shared, caller: &Caller) -> Result<()> {
         Ok(Vec::from_iter(unused.map(|sim| sim.id)))
     });
     for sim in unused.await? {
-        server.cluster.ask_for(&caller, Request::Delete { sim }).await?;
+        server.cluster.ask_for(caller, Request::Delete { sim }).await?;
     }
     Ok(())
 }
