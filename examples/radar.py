@@ -1,6 +1,6 @@
 """Grid a real radar scan: rain over Alabama, seen from Birmingham on 2 January 2015.
 
-Needs `pip install xradar arm_pyart`. Py-ART is here only because it ships the scan.
+Needs `pip install arm_pyart`. Py-ART is here only because it ships the scan.
 """
 
 import matplotlib.pyplot as plt
@@ -9,7 +9,7 @@ import pyart
 import stratus
 from stratus import plot, radar
 
-# Level II, CfRadial and ODIM files go straight in. This one is Level III, so it is converted.
+# The formats of docs/formats.md go straight in. This one is Level III, so it is converted.
 scan = pyart.io.read(pyart.testing.NEXRAD_LEVEL3_MSG19)
 pyart.io.write_cfradial("kbmx.nc", scan)
 

@@ -1,6 +1,6 @@
 # 48. Radar files: one adapter, judged by Py-ART
 
-Status: current
+Status: current, but its reading of files is replaced by [1460](1460-a-reader-for-each-radar-format.md)
 
 **Choice.** xradar reads the formats, and `stratus.radar` only places gates. The tests compare with
 Py-ART's independent reading of a file that it ships. That found three traps, each of which gives a

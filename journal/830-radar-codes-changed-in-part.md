@@ -1,6 +1,6 @@
 # 830. Radar codes that were changed in part were kept as measurements
 
-Status: current
+Status: replaced by [1461](1461-the-file-says-which-gates-are-empty.md)
 
 ## How it showed
 

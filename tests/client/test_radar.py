@@ -83,11 +83,18 @@ def test_nexrad_codes_for_no_echo_are_dropped_and_every_gate_is_counted():
     assert narrow.dropped["no_echo"] == wide.dropped["no_echo"]
 
 
-def test_an_old_nexrad_file_gives_reflectivity_only():
-    grid = Grid.around(*CHICAGO[:2], shape=(10, 201, 201), spacing=1000)
-    gates = radar.read(pyart.testing.NEXRAD_ARCHIVE_MSG1_FILE, grid, site=CHICAGO)
-    assert gates.without_velocity == len(gates.table) > 0
-    assert gates.dropped["velocity_only"] > 0
+def test_an_old_nexrad_file_gives_the_velocities_that_pyart_reads():
+    path = pyart.testing.NEXRAD_ARCHIVE_MSG1_FILE
+    theirs = pyart.io.read_nexrad_archive(path, linear_interp=False)
+    dbz, vr = (theirs.fields[name]["data"] for name in ("reflectivity", "velocity"))
+    grid = Grid.around(*CHICAGO[:2], shape=(30, 101, 101), spacing=1e4)
+    ours, both = columns(radar.read(path, grid, site=CHICAGO)), ~dbz.mask & ~vr.mask
+    doppler = ours["ez"] > 0
+    assert doppler.sum() > 1000
+    assert np.array_equal(np.sort(ours["dbz"][doppler]), np.sort(dbz.data[both]))
+    assert np.array_equal(np.sort(ours["vr"][doppler]), np.sort(vr.data[both]))
+    east_m = np.sort(1e4 * (ours["x"][doppler] - 50))
+    assert east_m == pytest.approx(np.sort(theirs.gate_x["data"][both]), abs=2)
 
 
 def test_beams_point_away_from_the_radar_on_a_grid_that_is_turned_from_north():
@@ -120,7 +127,7 @@ def test_what_cannot_be_read_or_placed_is_explained(tmp_path):
     (tmp_path / "noise").write_bytes(bz2.compress(b"not a radar volume"))
     cfradial = pyart.testing.CFRADIAL_PPI_FILE
     for advice, call in {
-        "open it with xradar": lambda: radar.read(tmp_path / "noise", OKLAHOMA),
+        "not a radar volume": lambda: radar.read(tmp_path / "noise", OKLAHOMA),
         "site=": lambda: radar.read(pyart.testing.NEXRAD_ARCHIVE_MSG1_FILE, OKLAHOMA),
         "Grid.around": lambda: radar.read(cfradial, Grid((4, 4, 4))),
         "reflectivity_horizontal": lambda: radar.read(cfradial, OKLAHOMA, reflectivity="Z"),
@@ -155,17 +162,6 @@ def test_unfolded_nexrad_keeps_its_inbound_velocities_and_drops_no_echo():
     volume["sweep_0/VRADH"] = wind.where(dbz >= 0).drop_attrs()
     del volume["sweep_0"]["VRADDH"]
     assert radar.read(volume, SEATTLE).table == expected.table
-
-
-@pytest.mark.parametrize("in_place", [False, True])
-def test_nexrad_whose_codes_were_changed_is_refused_unless_they_were_masked(in_place):
-    volume = nexrad()
-    dbz, expected = volume["sweep_0/DBZH"], len(radar.read(volume, SEATTLE).table)
-    volume["sweep_0/DBZH"] = dbz.copy(data=dbz.data + 2) if in_place else dbz + 0.25
-    with pytest.raises(stratus.InvalidError, match="Set those gates to NaN"):
-        radar.read(volume, SEATTLE)
-    volume["sweep_0/DBZH"] = dbz.where(dbz > -32.5) + 0.25
-    assert len(radar.read(volume, SEATTLE).table) == expected
 
 
 def test_undetect_in_an_odim_file_of_floats_is_no_echo(tmp_path):
@@ -210,40 +206,3 @@ def test_unfolded_velocities_are_kept_beyond_the_range_of_the_folded_ones():
     assert radar.read(volume, OKLAHOMA).without_velocity == 0
     volume["sweep_0/VRADH"].values = np.where(abs(wind) > 10, -999, wind)
     assert columns(radar.read(volume, OKLAHOMA))["vr"].min() >= -10
-
-
-@pytest.mark.parametrize("change", [lambda vr: vr + 40, lambda vr: -vr])
-def test_velocities_that_were_changed_in_place_with_their_codes_are_refused(change):
-    volume = nexrad_with_wind()
-    moment, expected = volume["sweep_0/VRADH"], radar.read(volume, SEATTLE).without_velocity
-    volume["sweep_0/VRADH"] = moment.copy(data=change(moment.data))
-    with pytest.raises(stratus.InvalidError, match="Set those gates to NaN"):
-        radar.read(volume, SEATTLE)
-    volume["sweep_0/VRADH"] = moment.copy(data=change(moment.where(moment > -64).data))
-    assert radar.read(volume, SEATTLE).without_velocity == expected
-
-
-@pytest.mark.parametrize("is_filtered", [False, True])
-@pytest.mark.parametrize(
-    ("name", "rays", "gates", "shift"),
-    [
-        ("DBZH", slice(0, 30), slice(None), 2),
-        ("DBZH", slice(0, 1), slice(500, None), 0.3),
-        ("VRADH", slice(0, 30), slice(None), -20),
-        ("VRADH", slice(0, 30), slice(None), 53.2),
-    ],
-)
-def test_a_moment_that_was_changed_in_part_with_its_codes_is_refused(
-    name, rays, gates, shift, is_filtered
-):
-    volume = nexrad_with_wind()
-    moment = volume[f"sweep_0/{name}"]
-    if is_filtered:
-        moment.values[:, :3] = np.nan
-    expected, is_code = radar.read(volume, SEATTLE), moment.values <= moment.values[0, -1] + 0.5
-    moment.values[rays, gates] += shift
-    with pytest.raises(stratus.InvalidError, match="Set those gates to NaN"):
-        radar.read(volume, SEATTLE)
-    moment.values[is_code] = np.nan
-    found = radar.read(volume, SEATTLE)
-    assert (found.dropped, found.without_velocity) == (expected.dropped, expected.without_velocity)

@@ -1,0 +1,18 @@
+"""Weather radar volumes as observations.
+
+    gates = stratus.radar.read("KTLX20130520_201643_V06", grid)
+    sim.observe(gates.table, id="KTLX20130520_201643")
+    print(gates.dropped)        # {'no_echo': 5218034, 'off_grid': 912330}
+
+The columns are those of `stratus.models.storm`. A gate with reflectivity but no velocity is kept,
+with a zero beam vector and a zero `vr`, so it says nothing about the wind.
+
+Velocities are taken as they are. To unfold, filter or calibrate a volume first, change the DataTree
+that `open_volume` returns, and pass that to `read`.
+"""
+
+from stratus.radar.editing import open_volume
+from stratus.radar.gates import Gates, read
+from stratus.radar.volume import Site
+
+__all__ = ["Gates", "Site", "open_volume", "read"]

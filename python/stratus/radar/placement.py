@@ -1,0 +1,94 @@
+"""Where an antenna and its gates lie on a grid, and which way the beam points at each gate."""
+
+from collections import Counter
+
+import numpy as np
+import pyarrow as pa
+import pyproj
+
+from stratus.errors import InvalidError
+from stratus.grid import Grid
+from stratus.radar.volume import Floats, Site, Volume
+
+_SCHEMA = pa.schema([(n, pa.float32()) for n in ("z", "y", "x", "ez", "ey", "ex", "vr", "dbz")])
+# The standard model of refraction: a straight beam over an earth with 4/3 of the true radius.
+_EFFECTIVE_EARTH_RADIUS_M = 6_371_000 * 4 / 3
+_EARTH = pyproj.Geod(ellps="WGS84")
+#: More than the GPS fix of a parked radar wanders, and less than a beam is wide at 3 km.
+_MAX_WANDER_M = 50
+_GIVE_SITE = "`site=(latitude, longitude, altitude)`"
+
+
+def fixed_site(volume: Volume) -> Site:
+    """The median of the positions that a volume gives for its antenna."""
+    fixes = np.atleast_2d(np.asarray(volume.positions, "f8"))
+    # A radar that does not know its position records zeros.
+    fixes = fixes[np.isfinite(fixes).all(1) & fixes[:, :2].any(1) & (abs(fixes[:, 0]) <= 90)]
+    if not len(fixes):
+        raise InvalidError(f"The file does not say where the radar is. Give {_GIVE_SITE}.")
+    site = Site(*np.median(fixes, axis=0).tolist())
+    centre = np.full(len(fixes), site.longitude), np.full(len(fixes), site.latitude)
+    wander_m = np.max(_EARTH.inv(*centre, fixes[:, 1], fixes[:, 0])[2])
+    if wander_m > _MAX_WANDER_M:
+        raise InvalidError(
+            f"This radar moves: it is up to {wander_m:,.0f} m from its median position. Only a "
+            f"fixed site is supported. If the radar stood still, give {_GIVE_SITE}."
+        )
+    return site
+
+
+def place(
+    rays: list[Floats],
+    dbz: Floats,
+    vr: Floats,
+    site: Site,
+    grid: Grid,
+) -> tuple[pa.Table, Counter[str]]:
+    """A sweep's gates that have reflectivity and lie on the grid, and how many could not be placed.
+
+    `rays` holds each ray's azimuth, each ray's elevation and each gate's range.
+    """
+    measured = np.isfinite(dbz)
+    aimed = np.isfinite(rays[0] + rays[1])[:, None]
+    dropped = Counter(no_direction=int(np.count_nonzero(measured & ~aimed)))
+    ray, gate = np.nonzero(measured & aimed)
+    azimuth, elevation, range_m = rays[0][ray], np.radians(rays[1])[ray], rays[2][gate]
+
+    out_m, up_m = range_m * np.cos(elevation), range_m * np.sin(elevation)
+    arc = np.arctan2(out_m, _EFFECTIVE_EARTH_RADIUS_M + up_m)
+    height = np.hypot(out_m, _EFFECTIVE_EARTH_RADIUS_M + up_m) - _EFFECTIVE_EARTH_RADIUS_M
+    start = np.full_like(arc, site.longitude), np.full_like(arc, site.latitude)
+    longitude, latitude, back = _EARTH.fwd(*start, azimuth, arc * _EFFECTIVE_EARTH_RADIUS_M)
+    cells = grid.cells(latitude, longitude, height + site.altitude)
+    inside = grid.contains(cells)
+    dropped["off_grid"] += int(np.count_nonzero(~inside))
+
+    columns = {**cells, "dbz": dbz[ray, gate], "vr": vr[ray, gate]}
+    columns |= {name: np.zeros_like(arc) for name in ("ez", "ey", "ex")}
+    doppler = inside & np.isfinite(columns["vr"])
+    along_y, along_x = _heading(grid, latitude[doppler], longitude[doppler], back[doppler] + 180)
+    slope = (elevation + arc)[doppler]
+    columns["ez"][doppler] = np.sin(slope)
+    columns["ey"][doppler] = np.cos(slope) * along_y
+    columns["ex"][doppler] = np.cos(slope) * along_x
+    columns["vr"][~doppler] = 0
+    return pa.table(
+        [columns[n][inside].astype("f4") for n in _SCHEMA.names], schema=_SCHEMA
+    ), dropped
+
+
+def _heading(
+    grid: Grid, latitude: Floats, longitude: Floats, bearing: Floats
+) -> tuple[Floats, Floats]:
+    """Compass bearings as unit vectors in the grid's y and x, which need not point north."""
+    if grid.units["x"] == "degrees_east":
+        return np.cos(np.radians(bearing)), np.sin(np.radians(bearing))
+    ahead_longitude, ahead_latitude, _ = _EARTH.fwd(
+        longitude, latitude, bearing, np.ones_like(bearing)
+    )
+    here, ahead = grid.cells(latitude, longitude, 0), grid.cells(ahead_latitude, ahead_longitude, 0)
+    dy, dx = ((ahead[a] - here[a]) * step for a, step in zip("yx", grid.spacing[1:], strict=True))
+    if grid.units["x"] == "degrees":
+        # Around a rotated pole, too, a degree of x shrinks away from the equator.
+        dx *= np.cos(np.radians(grid.origin[1] + here["y"] * grid.spacing[1]))
+    return dy / np.hypot(dy, dx), dx / np.hypot(dy, dx)

@@ -1,0 +1,27 @@
+"""Which of a sweep's moments are the reflectivity and the radial velocity."""
+
+from stratus.errors import InvalidError
+from stratus.radar.volume import Moment, Sweep
+from stratus.units import conversion
+
+_OUTWARD = "radial_velocity_of_scatterers_away_from_instrument"
+# In order of preference. The short names are ODIM's and xradar's, and the long ones CfRadial's.
+REFLECTIVITY = ("DBZH", "DBZ", "DBZV", "equivalent_reflectivity_factor", "DBZC", "DBTH", "TH")
+VELOCITY = ("VRADDH", "VRADH", "VRAD", "VEL", f"corrected_{_OUTWARD}", _OUTWARD, "VRADV")
+
+
+def find(sweep: Sweep, chosen: str | None, usual: tuple[str, ...]) -> str | None:
+    """The moment whose name or standard name is `chosen`; with no choice, the first of `usual`."""
+    for wanted in (chosen,) if chosen else usual:
+        for name, moment in sweep.moments.items():
+            if wanted in (name, moment.attributes.get("standard_name")):
+                return name
+    return None
+
+
+def to_outward_m_s(name: str, velocity: Moment) -> float:
+    """The factor that gives a velocity in metres a second away from the radar."""
+    units = velocity.attributes.get("units") or "m s-1"
+    if (factor := conversion(units, "m s-1")) is None:
+        raise InvalidError(f"The velocity {name} is in {units}, which is not a speed.")
+    return -factor if "toward" in velocity.attributes.get("standard_name", "") else factor
