@@ -11,7 +11,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use stratus_kernel::{Fold, Model};
 
-use crate::{Decision, Ledger, Simulation};
+use crate::{Decision, Ledger, Simulation, Summary};
 
 /// The totals of the large values, of the small values and of their rounding, and two counts.
 const PARTS: usize = 5;
@@ -144,12 +144,19 @@ pub(crate) fn without_gauges(model: &Model) -> Model {
     Model { statistics: emitted.cloned().collect(), ..model.clone() }
 }
 
+impl Summary {
+    /// Keeps only the statistics of `model`. A block that format 7 stored has its gauges' too, and
+    /// may be used again after the upgrade.
+    pub fn drop_gauges(&mut self, model: &Model) {
+        self.statistics.truncate(model.statistic_words());
+    }
+}
+
 impl Simulation {
     /// Removes the gauges from the model, and from the records that a replay is compared with.
     pub(super) fn drop_gauges(&mut self) {
         let model = without_gauges(&self.definition.model);
-        let words = model.statistics.len();
-        self.history.values_mut().for_each(|it| it.summary.statistics.truncate(words));
+        self.history.values_mut().for_each(|it| it.summary.drop_gauges(&model));
         Arc::make_mut(&mut self.definition).model = model;
         self.large_sums = LargeSums::default();
     }
