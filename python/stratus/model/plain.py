@@ -152,7 +152,7 @@ class _Emit:
         declared = self._step.model.diagnostics
         fields, given = vectors.flattened(declared), self._step.diagnostics[self._origin]
         for name, value in _members(values, declared).items():
-            value = bool(value) if isinstance(value, np.bool_) else value
+            value = value.item() if isinstance(value, np.generic | np.ndarray) else value
             number = float(value) if fields[name].startswith("f") else operator.index(value)
             with np.errstate(over="ignore"):
                 given[name] = np.dtype(fields[name]).type(number)

@@ -347,7 +347,7 @@ def unary(flow: Flow, function: Callable[[Any], Any], value: Any) -> Any:
             raise UserCodeError(UNKNOWN_BOOLEAN)
         type = NumberType("i8", type.origin)
     if type.dtype == "u8":
-        raise narrow_refusal(type.dtype)
+        return unsigned.unary(function, cast(flow, value, "u8"), type.origin)
     x = cast(flow, value, type.dtype)
     result = x.abs() if function is operator.abs else x if function is operator.pos else function(x)
     if type.dtype == "f8" and function is operator.neg:

@@ -127,6 +127,8 @@ def _marked(flow: Flow, name: str, result: Any, last: Any, marks: Mark) -> Any:
     """The result of the function or operator `name`, whose last argument was `last`."""
     if isinstance(result, Choice):
         return flow.cases(result, lambda option: _marked(flow, name, option, last, marks))
+    if name == "eigh":
+        return result._replace(eigenvectors=arrays.marked(flow, result.eigenvectors, marks))
     if not isinstance(result, Array | np.ndarray):
         return result
     result = flow.stand_in(result)

@@ -5,6 +5,8 @@ computed from it, until a shift, a mask or a remainder makes it smaller. Like ev
 wraps round at 64 bits.
 """
 
+import operator
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -62,10 +64,21 @@ def binary(flow: Flow, symbol: str, a: Any, b: Any, origin: Origin) -> Any:
     return typed(result, NumberType("i8" if fits and origin is Origin.PYTHON else "u8", origin))
 
 
+def unary(function: Callable[[Any], Any], x: Value, origin: Origin) -> Any:
+    """`-` and `~` make Python's integer negative, and wrap NumPy's round."""
+    if function in (operator.abs, operator.pos):
+        return typed(x, NumberType("u8", origin))
+    if origin is Origin.EITHER:
+        raise UserCodeError("this is an `np.uint64` on some paths only. Use `int(...)`.")
+    return typed(function(x), NumberType("i8" if origin is Origin.PYTHON else "u8", origin))
+
+
 def _check_numpy_operands(flow: Flow, *operands: Any) -> None:
     """NumPy makes a float of an `np.uint64` and a signed integer of its own."""
-    for operand in operands:
-        kind: Any = number_type(operand)
+    kinds: list[Any] = [number_type(it) for it in operands]
+    if not any(it.dtype == "u8" and it.origin is not Origin.PYTHON for it in kinds):
+        raise UserCodeError("it mixes a 64-bit hash with a number of NumPy. Use `int(...)`.")
+    for operand, kind in zip(operands, kinds, strict=True):
         if kind.origin is not Origin.PYTHON and not np.can_cast(kind.dtype, "u8"):
             raise UserCodeError("it mixes `np.uint64` with a signed integer. Use `int(...)`.")
         if not _is_unsigned(operand):
