@@ -31,6 +31,11 @@ impl Requester {
     /// revoked, so it must never stand in for a client with a named token.
     pub const CLUSTER: Requester = Requester { call: None, token: None, user: None };
 
+    /// The priority of what is computed for this reader of a simulation.
+    pub(crate) fn priority_of_reading(&self, of: &Definition) -> i32 {
+        if self.user.is_some() { of.priority.min(0) } else { of.priority }
+    }
+
     /// A proposal of `command` in this name.
     pub fn proposal(&self, command: Command) -> Proposal {
         Proposal { call: self.call, command, token: self.token }

@@ -53,19 +53,16 @@ pub(super) async fn diagnose(
     let plan = |ledger: &Ledger| {
         let simulation = ledger.simulation(sim)?;
         let (_, parcel) = simulation.diagnosed(&ack, Some(iteration))?;
+        let definition = &simulation.definition;
+        let rank = requester.priority_of_reading(definition);
         Ok(Work {
             requester: requester.clone(),
             sim,
             iteration,
             parcel,
             parcel_rows: ledger.parcels[&parcel].rows as usize,
-            definition: simulation.definition.clone(),
-            priority: recompute::priority_for(
-                ledger,
-                simulation,
-                iteration - 1,
-                requester.user.is_some(),
-            ),
+            definition: definition.clone(),
+            priority: recompute::priority(ledger, definition, (sim, iteration - 1), Some(rank)),
             statistics: simulation.statistics_before(iteration),
             assignments: simulation.assigned(iteration),
             overlays: Overlays::default(),
