@@ -137,15 +137,10 @@ impl World {
         self.run_writes(id);
     }
 
-    /// The driver's periodic check. A node whose files are gone or unreadable stops, and is started
-    /// again.
+    /// The driver's periodic check. A node whose files are gone stops, and is started again.
     pub(crate) fn check_folder(&mut self, id: ProcessId) {
         if self.process(id).is_some_and(|process| process.store.check().is_err()) {
-            let is_emptied = self.process(id).is_some_and(|process| process.is_unlinked);
-            self.marks.insert(match is_emptied {
-                true => "a node found its folder emptied",
-                false => "a node found its disk unreadable",
-            });
+            self.marks.insert("a node found its folder emptied");
             self.kill(id.host);
             let delay = self.between(20..20_480);
             self.after(delay, move |world| world.start(id.host));

@@ -129,10 +129,6 @@ impl World {
     pub fn fail_disk(&mut self, host: HostId, failure: Option<Failure>) {
         if failure == Some(Failure::Reads) {
             self.leave_ghost(host);
-            if let Some(id) = self[host].process.as_ref().map(|process| process.id) {
-                let delay = self.between(10..1280);
-                self.after(delay, move |world| world.check_folder(id));
-            }
         }
         self[host].disk.fail(failure);
     }

@@ -199,6 +199,10 @@ impl World {
         let id = ProcessId { host, start: self[host].starts };
         self.trace(format_args!("{id} starts with {} records", entries.len()));
         self.oracle.disks.reopened(host);
+        // A blank disk has nothing to read at the start, so the damage shows only later.
+        if self[host].disk.failure() == Some(Failure::Reads) {
+            self.leave_ghost(host);
+        }
         let processor = Processor::new(self.rng.usize(1..4));
         let number = self.rng.u64(..);
         let config = Config {

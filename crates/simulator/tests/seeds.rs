@@ -22,7 +22,6 @@ fn every_promise_is_kept_and_the_rare_paths_are_reached() {
         "a folder of an abandoned history was refused",
         "a model failed",
         "a node drained and left",
-        "a node found its disk unreadable",
         "a node found its folder emptied",
         "a node that was cut off lost its share",
         "a node was cut off",

@@ -157,7 +157,9 @@ fn a_piece_that_is_too_large_for_a_node_is_read_in_slices_or_refused() {
     scene.world.capture_trace();
     scene.world.run(sim, 1).unwrap();
     let trace = scene.world.captured_trace();
-    let reads = trace.iter().filter_map(|line| line.split_once(" bytes of (Parcel"));
-    let sizes = reads.map(|(start, _)| start.rsplit(' ').next().unwrap().parse::<u64>().unwrap());
+    let reads = trace.iter().filter(|line| line.contains(" Read (Parcel"));
+    let ranges = reads.map(|line| line.rsplit(' ').next().unwrap().split_once("..").unwrap());
+    let sizes =
+        ranges.map(|(start, end)| end.parse::<u64>().unwrap() - start.parse::<u64>().unwrap());
     assert!(sizes.max().unwrap() <= MEMORY_BYTES / 16);
 }

@@ -256,5 +256,8 @@ fn two_damaged_copies_are_outlasted_after_a_fourth_is_given_up() {
 #[test]
 #[should_panic(expected = "the only sound copy was given up")]
 fn a_fourth_copy_is_kept_if_the_other_three_are_damaged() {
-    assert!(is_read_after_a_fourth_holder_returns(0, 3), "the only sound copy was given up");
+    // The loss depends on the timing.
+    for seed in 0..12 {
+        assert!(is_read_after_a_fourth_holder_returns(seed, 3), "the only sound copy was given up");
+    }
 }

@@ -292,8 +292,7 @@ fn the_records_of_an_edge_are_read_together() {
     each_seed(|seed| {
         let (_, trace) = traced_rebuild(seed, 8);
         // The lines of one node's effects are adjacent unless an event lies between them.
-        let reads =
-            trace.chunk_by(|one, next| [one, next].iter().all(|it| it.contains(" bytes of (")));
+        let reads = trace.chunk_by(|one, next| [one, next].iter().all(|it| it.contains(" Read (")));
         // A chain that is read for a copy ends at the commit, and an edge ends before it.
         let is_edge = |reads: &[String]| {
             let has = |k| reads.iter().any(|it| it.contains(&format!("iteration: {k} ")));
