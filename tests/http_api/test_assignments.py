@@ -39,5 +39,7 @@ def test_clients_that_share_the_pieces_must_name_one_source(admin):
 
     assert confirm("", digests=[first]).error == (400, "invalid")
     assert confirm("&source=1", digests=[first]).json == {}
-    assert confirm("&source=2", digests=rest, first_piece=1).error == (409, "conflict")
+    assert confirm("&source=2", digests=rest, first_piece=1).error == (404, "not_found")
+    with pytest.raises(AssertionError, match="conflict"):
+        admin.send_pieces(assignment, "fields=t&source=2")
     assert confirm("&source=1", digests=rest, first_piece=1).json["is_assignment"]

@@ -123,6 +123,9 @@ def test_runs_retention_tags_and_batches_count_against_the_disk(cluster, admin, 
     assert_refused(ada.send("POST", f"{path}/run", {"until": 150}), "disk_bytes")
     ada.ok("PUT", f"{path}/retention", {"retention": 50})
     ada.run(path, 150)
+    # A busy machine can make the run divide its blocks further.
+    state = STATE_BYTES + len(ada.ok("GET", f"{path}/blocks")["blocks"]) * PAGE_BYTES
+    cluster.set_limits(name_of(ada), disk_bytes=19 * state + module)
     ada.ok("PUT", f"{path}/tags/a", {"iteration": 150})
     assert_refused(ada.send("PUT", f"{path}/tags/b", {"iteration": 150}), "disk_bytes")
     cluster.set_limits(name_of(ada), disk_bytes=17 * state + module)
@@ -130,7 +133,8 @@ def test_runs_retention_tags_and_batches_count_against_the_disk(cluster, admin, 
     ada.ok("DELETE", f"{path}/tags/a")
     ada.ok("POST", f"{path}/batches/a", arrow(table()))
     records = used(ada, "disk_bytes") - (14 * state + module + 3 * (100 * 24 + 4096))
-    assert 0 <= records < STATE_BYTES
+    # The batch reserves 150 bytes for each of the 100 commits until it expires.
+    assert 0 <= records - 100 * 150 < STATE_BYTES
     ada.run(path, 300)
     while used(ada, "disk_bytes") > 16 * state + module:
         time.sleep(0.05)

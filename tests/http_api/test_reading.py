@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 import xarray as xr
 
+import stratus
 from http_api.client import definition, initial
 
 
@@ -26,6 +27,19 @@ def test_a_store_and_a_window_hold_the_cells_that_were_loaded(admin, shape):
     assert admin.send("GET", f"{path}/iterations/0/cells").body == cells.tobytes()
     answer = admin.send("GET", f"{path}/iterations/0/cells?{corners}&field=seen")
     assert answer.body == window["seen"].tobytes()
+
+
+def test_a_vector_and_the_field_after_it_can_each_be_read_alone(admin, cluster):
+    model = stratus.Model(state={"u": ("f4", 3), "p": "f8"})
+
+    @model.aggregate
+    def aggregate(cell, total):
+        cell.p += 1
+
+    cells = {"u": np.arange(60.0).reshape(4, 5, 3), "p": np.arange(20.0).reshape(4, 5)}
+    path = f"/v1/simulations/~{cluster.simulation('vector', model, cells).id}"
+    for name, values in cells.items():
+        assert np.array_equal(open_store(admin, path, 0)[name], values)
 
 
 def test_a_store_shows_its_names_coordinates_and_attributes(admin, cluster):

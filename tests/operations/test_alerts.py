@@ -27,7 +27,9 @@ def cluster():
 
 @pytest.fixture
 def forecast(cluster):
-    return cluster.simulation("forecast", nudging(), CASE.initial, priority=1, readers=["prometheus"])
+    return cluster.simulation(
+        "forecast", nudging(), CASE.initial, priority=1, readers=["prometheus"]
+    )
 
 
 @pytest.fixture

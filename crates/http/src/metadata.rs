@@ -162,8 +162,9 @@ impl Metadata {
                 return Err(format!("'{name}' is needed for the dimension of a vector field"));
             }
         }
-        if self.time.is_some() && self.is_taken("time", state) {
-            return Err("'time' is needed for a coordinate of every commit".into());
+        let taken = ["time", "iteration"].into_iter().find(|name| self.is_taken(name, state));
+        if let Some(name) = taken.filter(|_| self.time.is_some()) {
+            return Err(format!("'{name}' is needed for a coordinate of the time axis"));
         }
         if let Some(name) = self.fields.keys().find(|name| !is_field(name)) {
             return Err(format!("'{name}' has attributes, but is not a field of the state"));
