@@ -1,5 +1,6 @@
 """What jobs leave to each other in the cluster folder. These need neither Slurm nor Ray."""
 
+import socket
 import threading
 from types import SimpleNamespace
 
@@ -186,3 +187,20 @@ def test_a_job_drains_if_for_lack_of_a_leader_nobody_knows_which_nodes_are_up(su
     first.stop()
     eventually(lambda: all(node["status"] != "up" for node in cluster.status()["nodes"]))
     assert second.deployment.has_others(second.ips)
+
+
+def test_host_names_become_addresses_that_every_machine_can_reach(monkeypatch):
+    known = {"a": ["2001:db8::1", "192.0.2.1"], "b": ["2001:db8::2"], "own": ["127.0.1.1"]}
+
+    def look_up(host, *_, **__):
+        if host not in known:
+            raise socket.gaierror("Name or service not known")
+        families = {True: socket.AF_INET6, False: socket.AF_INET}
+        return [(families[":" in ip], 0, 0, "", (ip, 0)) for ip in known[host]]
+
+    monkeypatch.setattr(socket, "getaddrinfo", look_up)
+    assert deployment.resolve({"m1": "a", "m2": "b"}) == {"m1": "192.0.2.1", "m2": "2001:db8::2"}
+    with pytest.raises(stratus.LaunchError, match=r"own has the address 127\.0\.1\.1"):
+        deployment.resolve({"m1": "a", "m2": "own"})
+    with pytest.raises(stratus.LaunchError, match="address of c"):
+        deployment.resolve({"m1": "c"})

@@ -1,6 +1,7 @@
 """A private Ray cluster, with a raylet on an address of its own for each machine."""
 
 import secrets
+import socket
 import subprocess
 import sys
 import tempfile
@@ -83,3 +84,21 @@ def test_a_cycle_survives_a_crashed_node_a_crashed_actor_and_a_lost_machine(mach
         machines.add(f"{NETWORK}.6")
         eventually(lambda: cycle.machines(cluster, "up") == machines.machines.keys())
     eventually(lambda: not cycle.nodes_in(disks))
+
+
+def test_machines_that_ray_lists_by_host_name_get_nodes(machines, tmp_path, monkeypatch):
+    import ray
+
+    ips = {f"host-{number}": ip for number, ip in enumerate(machines.machines)}
+    names = {ip: name for name, ip in ips.items()}
+    listed = [it | {"NodeManagerAddress": names[it["NodeManagerAddress"]]} for it in ray.nodes()]
+    look_up = socket.getaddrinfo
+    monkeypatch.setattr(ray, "nodes", lambda: listed)
+    monkeypatch.setattr(
+        socket, "getaddrinfo", lambda host, *rest, **more: look_up(ips.get(host, host), *rest, **more)
+    )
+    with stratus.RayCluster(
+        tmp_path / "cluster", scratch=str(tmp_path / "disks"), port=machines.port
+    ) as cluster:
+        assert cycle.machines(cluster, "up") == ips.keys()
+        cycle.finish(cycle.start(cluster))

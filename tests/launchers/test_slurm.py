@@ -73,13 +73,13 @@ class Slurm:
         options |= {"env": self.environment, "cwd": self.home, "text": True}
         return subprocess.check_output(command, **options).strip()
 
-    def submit(self, folder, machines, *command):
+    def submit(self, folder, machines, *command, sbatch=()):
         """Submits the script that `stratus slurm script` prints, edited as a user would."""
         options = ["-n", str(len(machines)), "--cluster", folder, "--scratch", folder / "disks"]
         script = self.run(sys.executable, "-m", "stratus", "slurm", "script", *options, *command)
         script = script.replace(" slurm start ", f" slurm start --port {self.port} ")
         where = [f"--nodelist={','.join(machines)}", f"--output={folder.parent}/job-%j.log"]
-        return self.run("sbatch", "--parsable", *where, input=script)
+        return self.run("sbatch", "--parsable", *where, *sbatch, input=script)
 
     def await_end(self, job):
         eventually(lambda: not self.run("squeue", "-h", "-j", job))
@@ -155,6 +155,32 @@ def test_a_job_runs_its_command_and_the_next_job_finds_the_data(slurm, tmp_path)
         job = slurm.submit(folder, MACHINES[:3], "--", *tokens, verb, "ada")
         assert slurm.await_end(job) == state
         assert not cycle.nodes_in(folder)
+
+
+def test_the_task_that_has_its_arrays_id_stops_only_its_own_nodes(slurm, tmp_path):
+    start = f"{sys.executable} -m stratus slurm start --port {slurm.port}"
+    script = f"#!/bin/sh\nown={tmp_path}/$SLURM_ARRAY_TASK_ID\n"
+    script += f"exec {start} --cluster $own --scratch $own/disks\n"
+    options = ["--array=1-3", "--nodes=2", f"--output={tmp_path}/job-%j.log"]
+    array = slurm.run("sbatch", "--parsable", *options, input=script)
+    clusters = {task: connect(tmp_path / task) for task in "123"}
+    assert slurm.run("squeue", "-h", "-j", f"{array}_3", "-o", "%A") == array
+    survivors = cycle.nodes_in(tmp_path / "1")
+    for task in "32":
+        slurm.run("scontrol", "update", f"JobId={array}_{task}", "TimeLimit=2")
+    for task in "32":
+        assert slurm.await_end(f"{array}_{task}") == "COMPLETED"
+        assert not cycle.nodes_in(tmp_path / task)
+    assert cycle.nodes_in(tmp_path / "1") == survivors
+    assert cycle.machines(clusters["1"], "up") == survivors.keys()
+
+
+def test_a_job_ends_with_its_command_whatever_the_users_default_options(slurm, tmp_path):
+    folder = tmp_path / "cluster"
+    defaults = "SQUEUE_PARTITION=debug,SQUEUE_USERS=nobody,SQUEUE_STATES=PD,SCANCEL_PARTITION=debug"
+    job = slurm.submit(folder, MACHINES[:2], "--", "true", sbatch=[f"--export=ALL,{defaults}"])
+    assert slurm.await_end(job) == "COMPLETED"
+    assert not cycle.nodes_in(folder)
 
 
 @pytest.mark.parametrize("slurm", [[f"m{number}" for number in range(1, 25)]], indirect=True)

@@ -9,7 +9,7 @@ from typing import Any
 from stratus.client.cluster import Cluster
 from stratus.errors import LaunchError
 from stratus.folder import StrPath, make_private
-from stratus.launch.deployment import DEFAULT_PORT, DEFAULT_SCRATCH, Deployment
+from stratus.launch.deployment import DEFAULT_PORT, DEFAULT_SCRATCH, Deployment, resolve
 from stratus.launch.supervisor import Supervisor
 
 try:
@@ -100,19 +100,19 @@ class RayCluster(Cluster):
         }
         self._actors = {id: actor for id, actor in self._actors.items() if id in alive}
         kept = {alive[id] for id in self._actors}
-        new = {ip: id for id, ip in alive.items() if ip not in kept}
+        new = {host: id for id, host in alive.items() if host not in kept}
         if not new:
             return []
-        founder = self._deployment.enrol({ip: ip for ip in new}, self._port)
+        founder = self._deployment.enrol(resolve({host: host for host in new}), self._port)
         secrets = {name: (self.dir / name).read_text() for name in ("ca.pem", "ca.key", "token")}
-        for ip, id in sorted(new.items(), key=lambda it: it[0] != founder):
-            arguments = self._deployment.arguments(ip, self._scratch) + self._arguments
+        for host, id in sorted(new.items(), key=lambda it: it[0] != founder):
+            arguments = self._deployment.arguments(host, self._scratch) + self._arguments
             place = NodeAffinitySchedulingStrategy(id, soft=False)
             actor = ray.remote(_NodeActor).options(
                 num_cpus=0, max_restarts=-1, scheduling_strategy=place
             )
-            self._actors[id] = actor.remote(arguments, secrets, ip == founder)
-            if ip == founder:
+            self._actors[id] = actor.remote(arguments, secrets, host == founder)
+            if host == founder:
                 ray.get(self._actors[id].ready.remote())
                 self._deployment.await_founder(lambda: None)
         return list(new)

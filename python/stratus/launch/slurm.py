@@ -20,12 +20,14 @@ import psutil
 
 from stratus import binary
 from stratus.errors import LaunchError
-from stratus.launch.deployment import Deployment
+from stratus.launch.deployment import Deployment, resolve
 from stratus.launch.supervisor import Supervisor
 
 STEP_NAME = "stratus-nodes"
 ASK_TIME_LEFT_EVERY_S = 30.0
 SIGNAL_EVERY_S = 10.0
+#: Variables that hold a user's default options, which filter and reformat what commands report.
+USER_DEFAULTS = ("SQUEUE_", "SCANCEL_", "SCONTROL_")
 
 _SCRIPT = """\
 #!/bin/bash
@@ -157,8 +159,7 @@ def _stay(job: str, drain_s: float, done: Callable[[], bool]) -> None:
 
 def _time_left_s(job: str) -> float | None:
     """The job's remaining time, or `None` if Slurm's controller does not respond."""
-    asked = subprocess.run(["squeue", "-h", "-j", job, "-o", "%L"], capture_output=True, text=True)
-    if (left := asked.stdout.strip()) == "UNLIMITED":
+    if (left := _job_field(job, "%L")) == "UNLIMITED":
         return float("inf")
     if not (parts := re.fullmatch(r"(?:(\d+)-)?(?:(\d+):)?(\d+):(\d+)", left)):
         return None
@@ -167,17 +168,25 @@ def _time_left_s(job: str) -> float | None:
 
 
 def _signal_step(job: str, name: str) -> None:
-    command = ["squeue", "-h", "--steps", "-j", job, "-o", "%i %j"]
-    for line in subprocess.run(command, capture_output=True, text=True).stdout.splitlines():
-        if line.split()[1:] == [STEP_NAME]:
-            # `scancel` fails if Slurm is already ending the step, which is harmless.
-            subprocess.run(["scancel", f"--signal={name}", line.split()[0]], capture_output=True)
+    # A step is listed as `700.0`, or as `700_3.0` in a task of a job array.
+    if not (listed_as := _job_field(job, "%i")):
+        return
+    steps = _run("squeue", "-h", "--steps", "-j", listed_as, "-o", "%i %j").stdout
+    for step in re.findall(rf"^({re.escape(listed_as)}\.\d+) {STEP_NAME}$", steps, re.MULTILINE):
+        # `scancel` fails if Slurm is already ending the step, which is harmless.
+        _run("scancel", f"--signal={name}", step)
+
+
+def _job_field(job: str, field: str) -> str:
+    """One field of `squeue` for this job, or nothing if Slurm's controller does not respond."""
+    # One task of a job array has the id of the array, for which `squeue` lists every task.
+    lines = _run("squeue", "-h", "-j", job, "-o", f"%A {field}").stdout
+    return next(iter(re.findall(rf"^{job} (\S+)", lines, re.MULTILINE)), "")
 
 
 def _slurm_ips() -> dict[str, str]:
     nodes = _output("scontrol", "--oneliner", "show", "node", os.environ["SLURM_JOB_NODELIST"])
-    hosts = re.findall(r"^NodeName=(\S+).* NodeAddr=(\S+)", nodes, re.MULTILINE)
-    return {machine: socket.gethostbyname(host) for machine, host in hosts}
+    return resolve(dict(re.findall(r"^NodeName=(\S+).* NodeAddr=(\S+)", nodes, re.MULTILINE)))
 
 
 def _interface_ips(interface: str) -> dict[str, str]:
@@ -202,7 +211,13 @@ def _stratus() -> list[str]:
 
 
 def _output(*command: str) -> str:
-    done = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True)
-    if done.returncode:
+    if (done := _run(*command)).returncode:
         raise LaunchError(f"`{shlex.join(command)}` failed: {done.stderr.strip()}")
     return done.stdout
+
+
+def _run(*command: str) -> subprocess.CompletedProcess[str]:
+    plain = {k: v for k, v in os.environ.items() if not k.startswith(USER_DEFAULTS)}
+    return subprocess.run(
+        command, env=plain, stdin=subprocess.DEVNULL, capture_output=True, text=True
+    )
