@@ -1,5 +1,6 @@
 //! Turns a client's table into packed observations, or says exactly why not.
 
+mod decimals;
 mod formats;
 mod isolation;
 mod packer;

@@ -9,6 +9,7 @@ use arrow_schema::{DataType, Schema};
 use num_traits::AsPrimitive;
 use stratus_grid::{Dtype, Field, RowFormat};
 
+use super::decimals::without_scale;
 use super::times::{in_seconds, is_date};
 use super::{BadRows, Defect, InvalidRows, Refusal, Target};
 
@@ -93,7 +94,7 @@ impl<'a> Packer<'a> {
                 missing,
                 end: end.map(f64::from),
             };
-            slots.fill(&in_seconds(column, field.dtype), &mut |row, defect| {
+            slots.fill(&without_scale(in_seconds(column, field.dtype)), &mut |row, defect| {
                 if *invalid == InvalidRows::Drop && !dropped.insert(row) {
                     return;
                 }
@@ -120,6 +121,7 @@ fn check_column(field: &Field, implied: bool, columns: &Schema) -> Result<(), Re
         }
         (_, Some(_)) => format!("the table has two columns named '{name}'"),
         (Some(found), _) if found.is_integer() || found.is_floating() && floating => return Ok(()),
+        (Some(DataType::Decimal128(_, scale)), _) if floating || *scale == 0 => return Ok(()),
         (Some(DataType::Duration(_)), _) => return Ok(()),
         (Some(found), _) if is_date(found) && dtype.bytes() == 8 => return Ok(()),
         (Some(found), _) if is_date(found) => format!(
@@ -147,6 +149,7 @@ impl Slots<'_> {
             DataType::UInt16 => self.cast::<UInt16Type>(column, note),
             DataType::UInt32 => self.cast::<UInt32Type>(column, note),
             DataType::UInt64 => self.cast::<UInt64Type>(column, note),
+            DataType::Decimal128(_, 0) => self.cast::<Decimal128Type>(column, note),
             other => unreachable!("a column of {other} passed the check of its type"),
         }
     }
