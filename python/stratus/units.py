@@ -11,6 +11,20 @@ from numpy.typing import NDArray
 from stratus.decoding import decoded, is_labelled, without_stale_range
 from stratus.errors import InvalidError
 
+#: Spellings of radar files, pint and astropy, which UDUNITS does not know or takes for other units.
+_SPELLINGS = {
+    r"_per_": " per ",
+    r" \*\* ": "^",
+    r"^deg(?:ree)?s? (C|F|K|Celsius)$": r"degree_\1",
+    r"^degs?_?(north|east|N|E)$|\bdegs?\b": "degree",
+    r"(?i)^dbz$": "dBZ",
+    r"^dimensionless$": "1",
+    r"^mb$": "mbar",
+    r"^mph$": "mile/hour",
+    r"^kph$": "km/hour",
+    r"^nmi$": "nautical_mile",
+}
+
 
 def split_units(values: Any) -> tuple[Any, str | None]:
     """The plain values, and their units if they have any."""
@@ -19,7 +33,13 @@ def split_units(values: Any) -> tuple[Any, str | None]:
     if isinstance(values, np.ndarray) and hasattr(values, "unit"):
         return values.view(np.ndarray), str(values.unit)
     if not is_labelled(values):
-        return values, getattr(values, "units", None) if hasattr(values, "dtype") else None
+        # netCDF4 has a variable's attributes as its own. Zarr and h5py have them in `attrs`.
+        stored = (
+            values.attrs.get("units")
+            if hasattr(values, "chunks") and hasattr(values, "attrs")
+            else None
+        )
+        return values, getattr(values, "units", stored) if hasattr(values, "dtype") else None
     # Use `_data`, because `data` would load a lazy array.
     inner = getattr(values, "variable", values)._data
     if hasattr(inner, "magnitude"):
@@ -45,37 +65,36 @@ def in_units(name: str, values: Any, wanted: str) -> NDArray[np.float64]:
 
 def conversion(units: str, wanted: str) -> float | None:
     """The factor from `units` to `wanted`; `None` if there is none, as from degC to K."""
-    units, wanted = _spelled_for_pint(units), _spelled_for_pint(wanted)
-    if units == wanted:
+    if str(units).strip() == str(wanted).strip():
         return 1
     try:
-        (size, source), (wanted_size, target) = _scaled(units), _scaled(wanted)
-        zero, one = _registry().Quantity(np.array([0, size / wanted_size]), source).m_as(target)
-    except Exception:  # The parser of units fails in many ways.
+        source, target = _parsed(str(units)), _parsed(str(wanted))
+        zero, one = (0, 1) if source == target else source.convert(np.array([0.0, 1.0]), target)
+    except ValueError:
         return None
-    if zero != 0:
-        return None
-    return 1 if math.isclose(one, 1) else float(one)
+    if zero == 0 and math.isclose(one, 1):
+        return 1
+    # UDUNITS takes a plain number for an angle in radians.
+    is_same_kind = ("rad" in source.definition) == ("rad" in target.definition)
+    return float(one) if zero == 0 and is_same_kind else None
 
 
-def _scaled(units: str) -> tuple[float, str]:
-    """Splits off a leading factor, which CF allows, as in `0.3048 m`."""
-    found = re.fullmatch(r"([\d.]+) +([a-zA-Z].*)", units)
-    return (float(found[1]), found[2]) if found else (1, units)
-
-
-def _spelled_for_pint(units: str) -> str:
-    """CF writes `m s-1` and `degrees_north`, where pint writes `m s**-1` and `degree`."""
-    units = str(units).strip()
-    if re.fullmatch(r"deg(ree)?s?(_?(north|east|N|E))?", units):
-        return "degree"
-    units = re.sub(r"(?i)^dbz$", "dBZ", units.replace("_per_", " per "))
-    return re.sub(r"(?<=[a-zA-Z])(-?\d+)", r"**\1", units)
+def in_seconds(values: NDArray[np.float64], units: str) -> NDArray[np.float64]:
+    """Converts durations to seconds, and CF's `days since ...` to seconds since 1970."""
+    try:
+        source = _parsed(units)
+        target = _parsed("seconds since 1970-01-01" if source.is_time_reference() else "s")
+        return source.convert(values, target)
+    except ValueError as error:
+        raise InvalidError(f"{units!r} is neither a format with % nor a unit of time.") from error
 
 
 @functools.cache
-def _registry() -> Any:
-    # Loading pint takes half a second, so `conversion` skips it when the units are equal.
-    import pint
+def _parsed(units: str) -> Any:
+    import cf_units
 
-    return pint.UnitRegistry()
+    units = units.strip()
+    for spelling, meaning in _SPELLINGS.items():
+        units = re.sub(spelling, meaning, units)
+    with cf_units.suppress_errors():
+        return cf_units.Unit(units)
