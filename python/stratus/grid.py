@@ -182,7 +182,10 @@ class Grid:
         if "z" not in self.axes:
             return self.horizontal_cells(latitude, longitude)
         if self.vertical:
-            raise InvalidError("This grid's levels are not heights. Give `level`, or `z` in cells.")
+            raise InvalidError(
+                f"This grid's levels are not heights above sea level, but {self.vertical}. "
+                "Give `level`, or `z` in cells."
+            )
         if height is None:
             raise InvalidError("A grid of three dimensions needs each observation's height.")
         return {"z": self.vertical_cells(height)} | self.horizontal_cells(latitude, longitude)
@@ -210,10 +213,13 @@ class Grid:
         x, y = self._projector.transform(np.where(abs(east) <= _MAX_LONGITUDE, east, np.nan), north)
         if self.crs is not None and self.crs.is_geographic:
             # Longitudes from -180 and from 0 name the same places.
-            x = self.origin[-1] + np.copysign(
-                (np.sign(self.mean_spacing[-1]) * (x - self.origin[-1])) % 360,
-                self.mean_spacing[-1],
-            )
+            step = self.mean_spacing[-1]
+            sign, span = np.sign(step), abs(step) * (self.shape[-1] - 1)
+            along = (sign * (x - self.origin[-1])) % 360
+            if not self.periodic[-1]:
+                # A place off the grid is counted from the nearer edge.
+                along = np.where(along > 180 + span / 2, along - 360, along)
+            x = self.origin[-1] + sign * along
         return {
             "y": (np.asarray(y) - self.origin[-2]) / self.mean_spacing[-2],
             "x": (np.asarray(x) - self.origin[-1]) / self.mean_spacing[-1],

@@ -5,6 +5,8 @@ from typing import Any
 
 import numpy as np
 
+from stratus.client import altitudes
+from stratus.decoding import decoded
 from stratus.errors import InvalidError
 from stratus.grid import AXES, TOLERANCE, Grid
 from stratus.units import conversion, in_units, split_units
@@ -12,6 +14,8 @@ from stratus.units import conversion, in_units, split_units
 _HEIGHTS = {"z", "height", "altitude", "alt"}
 _LATITUDES = {"lat", "latitude", "xlat", "degrees_north", "degree_north"}
 _LONGITUDES = {"lon", "longitude", "xlong", "degrees_east", "degree_east"}
+#: The units of a true longitude and of a rotated one.
+_DEGREES = ("degrees_east", "degrees")
 #: The names, standard names and units that identify each axis.
 _LABELS = {
     "z": _HEIGHTS | {"level", "lev", "plev", "depth", "pressure", "air_pressure", "bottom_top"},
@@ -37,18 +41,20 @@ def described_grid(fields: Mapping[str, Any], shape: Sequence[int], crs: Any) ->
         return None
     if "y" not in found or "x" not in found:
         crs = None
-    elif crs is None and _labels(found["y"]) & _LATITUDES and _labels(found["x"]) & _LONGITUDES:
+    elif crs is None and _are_geographic(found["y"], found["x"]):
         crs = "EPSG:4326"
-    vertical = _vertical(found.get("z")) if len(shape) == 3 and crs is not None else None
+    vertical = _vertical(found.get("z")) if len(shape) == 3 else None
     units = Grid(shape, projection=crs, vertical=vertical).units
     centres = [_centres(found[a], units[a]) if a in found else np.arange(2.0) for a in axes]
+    if crs is not None and units["x"] in _DEGREES:
+        centres[-1] = _continuous(centres[-1])
     steps = [_step(found.get(a), centre) for a, centre in zip(axes, centres, strict=True)]
     levels = None
     for axis, centre, step in zip(axes, centres, steps, strict=True):
         if _close(centre, centre[0] + step * np.arange(len(centre)), step):
             continue
         if axis == "z":
-            levels = centre
+            levels = centre if vertical else _centres(found[axis], "m")
         else:
             raise InvalidError(
                 f"The initial state's `{axis}` is unevenly spaced. Interpolate it to a "
@@ -68,35 +74,31 @@ def fitted(name: str, field: Any, grid: Grid, box: Sequence[slice], crs: Any) ->
             continue
         if axis == "z":
             _check_direction(name, field[axis], grid)
-        own, wanted = _centres(field[axis], grid.units[axis]), centres[axis]
+            _check_datum(name, field[axis], grid)
+        has_heights = axis == "z" and grid.levels and not grid.vertical
+        is_length = has_heights and altitudes.is_altitude(field[axis])
+        own, wanted = _centres(field[axis], "m" if is_length else grid.units[axis]), centres[axis]
         step = abs(np.diff(grid.levels)).min() if axis == "z" and grid.levels else spacing
-        period = 360 if axis == "x" and grid.units[axis] == "degrees_east" else None
+        period = 360 if axis == "x" and grid.units[axis] in _DEGREES else None
         if _close(own, wanted, step, period):
             continue
-        if not _close(own[::-1], wanted, step, period):
+        orders = [slice(None, None, -1), *(_rotations(own, wanted[0]) if period else ())]
+        order = next((it for it in orders if _close(own[it], wanted, step, period)), None)
+        if order is None:
             raise InvalidError(
                 f"Field `{name}` has {axis} at {_listed(own)}, but the grid has it at "
                 f"{_listed(wanted)}. Interpolate it to `grid.coordinates()`, or drop that "
                 "coordinate to take the cells as they come."
             )
-        field = field.isel({axis: slice(None, None, -1)})
+        field = field.isel({axis: order})
     if grid.crs is not None and {"y", "x"} <= set(field.dims):
         _check_corners(name, field, grid, box, crs)
     return field
 
 
-def projection(holders: Sequence[Any]) -> Any:
-    """The projection in a CF grid mapping of some Dataset or DataArray, if any has one."""
-    for holder in holders:
-        for variable in getattr(holder, "variables", getattr(holder, "coords", {})).values():
-            if {"crs_wkt", "grid_mapping_name"} & set(variable.attrs):
-                import pyproj
-
-                try:
-                    return pyproj.CRS.from_cf(variable.attrs)
-                except (pyproj.exceptions.CRSError, KeyError) as error:
-                    raise InvalidError(f"Cannot read the grid mapping: {error}") from error
-    return None
+def has_geographic_axes(field: Any) -> bool:
+    """Whether a field's y and x are true latitudes and longitudes."""
+    return _has(field, "y") and _has(field, "x") and _are_geographic(field["y"], field["x"])
 
 
 def periodic_label(shape: Sequence[int], periodic: Sequence[bool]) -> dict[str, str]:
@@ -132,6 +134,36 @@ def placing_variable(dataset: Any, axis: str, fields: Collection[str]) -> str | 
     return next((name for name in found if name not in fields and dataset[name].ndim), None)
 
 
+def _are_geographic(y: Any, x: Any) -> bool:
+    is_rotated = _labels(y) & {"grid_latitude", "rlat"}
+    return bool(_labels(y) & _LATITUDES and _labels(x) & _LONGITUDES and not is_rotated)
+
+
+def _continuous(longitudes: np.ndarray) -> np.ndarray:
+    """Longitudes with no jump where a region crosses 0 or 180 degrees.
+
+    A region that was selected from a global field has its two sides swapped: 0, 1, 358, 359.
+    """
+    steps = np.diff(longitudes)
+    if len(steps) == 0 or (len(steps) > 1 and _is_even(longitudes)):
+        return longitudes
+    for start in 0, abs(steps).argmax() + 1:
+        if _is_even(unwrapped := np.unwrap(np.roll(longitudes, -start), period=360)):
+            return unwrapped
+    return longitudes
+
+
+def _is_even(centres: np.ndarray) -> bool:
+    even, step = np.linspace(centres[0], centres[-1], len(centres), retstep=True)
+    return _close(centres, even, float(step))
+
+
+def _rotations(longitudes: np.ndarray, first: float) -> list[Any]:
+    """The two orders that go round the circle from the longitude nearest to `first`."""
+    start, count = abs((longitudes - first + 180) % 360 - 180).argmin(), len(longitudes)
+    return [(start + sign * np.arange(count)) % count for sign in (1, -1)]
+
+
 def _step(coordinate: Any, centres: np.ndarray) -> float:
     """An axis's spacing. That which Stratus recorded is exact, and is known for one cell too."""
     stated: Any = getattr(coordinate, "attrs", {}).get("spacing")
@@ -154,6 +186,17 @@ def _check_direction(name: str, z: Any, grid: Grid) -> None:
                 f"Field `{name}` has {words} for z, unlike the grid. Convert them, or leave out "
                 "`grid=` to use its own."
             )
+
+
+def _check_datum(name: str, z: Any, grid: Grid) -> None:
+    """Equal lengths are different levels if only some count from sea level."""
+    is_length = conversion(split_units(z)[1] or "m", "m")
+    if grid.crs and not grid.vertical and is_length and (meaning := altitudes.other_meaning(z)):
+        raise InvalidError(
+            f"The z of field `{name}` is not above sea level, as the grid's is: its label is "
+            f"'{meaning}'. Convert it, or leave out `grid=` to use its own. If it is above sea "
+            "level, set its `standard_name` to 'altitude'."
+        )
 
 
 def _renamed(name: str, field: Any, known: dict[Any, str]) -> Any:
@@ -202,12 +245,10 @@ def _has(field: Any, axis: str) -> bool:
 
 
 def _vertical(z: Any) -> dict[str, str] | None:
-    """The CF attributes of the vertical axis, or `None` if its levels are heights."""
+    """The CF attributes of the vertical axis, or `None` if its levels are altitudes."""
     if z is None:
         return {"long_name": "level"}
-    units = split_units(z)[1]
-    is_length = conversion(units, "m") if units else _labels(z) & _HEIGHTS
-    if is_length and z.attrs.get("positive") != "down" and "depth" not in _labels(z):
+    if altitudes.is_altitude(z):
         return None
     if "spacing" in z.attrs and z.attrs.get("axis") == "Z":
         # Stratus wrote these.
@@ -242,21 +283,33 @@ def _check_corners(name: str, field: Any, grid: Grid, box: Sequence[slice], crs:
     if crs is not None and _has(field, "y") and _has(field, "x"):
         own = Grid(grid.shape[-2:], origin=grid.origin[-2:], spacing=grid.spacing[-2:])
         places = own.replace(projection=crs).latitude_longitude(rows, columns)
-    elif latitude is not None and longitude is not None:
-        sizes = {"y": 2, "x": 2}
-        places = latitude.variable.set_dims(sizes).data, longitude.variable.set_dims(sizes).data
-    else:
+        if not _lie_at(places, grid, rows, columns):
+            raise InvalidError(
+                f"Field `{name}` lies elsewhere than the grid: its projection differs. "
+                "Interpolate it to the grid, or leave out `grid=` to use its own."
+            )
+    if latitude is None or longitude is None or (crs is not None and latitude.ndim < 2):
         return
-    cells = grid.horizontal_cells(*places)
+    sizes = {"y": 2, "x": 2}
+    places = latitude.variable.set_dims(sizes), longitude.variable.set_dims(sizes)
+    if not _lie_at(places, grid, rows, columns):
+        raise InvalidError(
+            f"Field `{name}` lies elsewhere than the grid, by its `{latitude.name}` and "
+            f"`{longitude.name}`. Interpolate it to the grid, correct its grid mapping, or drop "
+            "those coordinates."
+        )
+
+
+def _lie_at(places: Sequence[Any], grid: Grid, rows: np.ndarray, columns: np.ndarray) -> bool:
+    """Whether these latitudes and longitudes, but for missing ones, are those of these cells."""
+    north, east = (np.ma.filled(decoded("place", it).astype("f8"), np.nan) for it in places)
+    cells = grid.horizontal_cells(north, east)
     apart_x = cells["x"] - columns
-    if grid.units["x"] == "degrees_east":
+    if grid.units["x"] in _DEGREES:
         period = 360 / abs(grid.spacing[-1])
         apart_x = (apart_x + period / 2) % period - period / 2
-    if not (np.hypot(cells["y"] - rows[:, None], apart_x) < 0.5).all():
-        raise InvalidError(
-            f"Field `{name}` lies elsewhere than the grid: its projection or its latitudes and "
-            "longitudes differ. Interpolate it to the grid, or leave out `grid=` to use its own."
-        )
+    is_near = np.hypot(cells["y"] - rows[:, None], apart_x) < 0.5
+    return bool((is_near | ~np.isfinite(north + east)).all())
 
 
 def _listed(values: np.ndarray) -> str:

@@ -299,6 +299,8 @@ def _open(path: StrPath, fields: Sequence[str]) -> tuple[Any, bool]:
         raise InvalidError(
             f"Cannot open {path}: {error} (NetCDF needs `pip install netcdf4`.)"
         ) from error
+    if isinstance(dataset, dict):
+        return dataset, False
     return dataset.squeeze(
         [d for d, n in dataset.sizes.items() if n == 1 and d not in AXES]
     ), is_export
@@ -315,7 +317,11 @@ def _open_zarr(path: StrPath, fields: Sequence[str], options: dict[str, Any]) ->
         exports.put_back(local_path(path).resolve())
     store = export_store.zarr_store(path)
     export = export_store.open_export(store, fields)
-    dataset = xr.open_dataset(export or store, engine="zarr", **options)  # type: ignore[arg-type]
+    try:
+        dataset = xr.open_dataset(export or store, engine="zarr", **options)  # type: ignore[arg-type]
+    except KeyError:
+        # xarray needs names for the dimensions of every array, and Zarr does not.
+        return _unnamed_arrays(path, zarr.open_group(store, mode="r"), fields), False
     for name in dataset.variables.keys() & {*fields}:
         field = dataset.variables[name]
         if zarr_fill(field) is not None and (
@@ -323,6 +329,22 @@ def _open_zarr(path: StrPath, fields: Sequence[str], options: dict[str, Any]) ->
         ):
             del field.encoding["fill_value"]
     return dataset, export is not None
+
+
+def _unnamed_arrays(path: StrPath, group: Any, fields: Sequence[str]) -> dict[str, Any]:
+    """The fields of a Zarr group as plain arrays, whose axes go by their positions."""
+    arrays = dict(group.arrays())
+    unnamed = {
+        name
+        for name, array in arrays.items()
+        if not getattr(array.metadata, "dimension_names", array.attrs.get("_ARRAY_DIMENSIONS"))
+    }
+    if not arrays.keys() & {*fields} <= unnamed:
+        raise InvalidError(
+            f"In {path}, {sorted(unnamed)} have no names for their dimensions, though other arrays "
+            "have. Give them `dimension_names`, or remove them."
+        )
+    return {name: arrays[name] for name in fields if name in arrays}
 
 
 def _lacks_chunks(array: Any) -> bool:

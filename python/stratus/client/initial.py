@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple, Self
 
 import numpy as np
 
-from stratus.client import coordinates, fields, members
+from stratus.client import altitudes, coordinates, fields, grid_mappings, members
 from stratus.client.bounded_map import bounded_map
 from stratus.client.fields import Declaration
 from stratus.client.rechunk import unchunked
@@ -109,7 +109,7 @@ class Initial:
         self.shape = Grid(shape).shape
         self.size_bytes = math.prod(self.shape) * self._dtype.itemsize
         self._check_shapes(given, self.shape)
-        self._crs = coordinates.projection([opened, *given.split.values()])
+        self._crs = grid_mappings.projection(opened, given.split)
         if grid is None and existing and tuple(existing["shape"]) == self.shape:
             placed = existing["metadata"].get("coordinates")
             grid = Grid.from_metadata(self.shape, existing["periodic"], placed) if placed else None
@@ -220,7 +220,9 @@ class Initial:
                 split |= zip(vectors.member_names(name, declared), parts, strict=True)
             else:
                 split[name] = field
-        return _Given(whole, coordinates.with_grid_axes(split), fills)
+        split = coordinates.with_grid_axes(split)
+        split = {name: altitudes.above_sea_level(field, source) for name, field in split.items()}
+        return _Given(whole, split, fills)
 
     def _check_shapes(self, given: _Given, shape: tuple[int, ...]) -> None:
         for name, field in given.whole.items():

@@ -1,0 +1,191 @@
+"""A state's grid lies where its file says."""
+
+import numpy as np
+import pytest
+import xarray as xr
+import zarr
+
+import stratus
+from stratus.client.fields import Declaration
+from stratus.client.initial import Initial
+
+MODEL = Declaration({"t": "f4"}, (), {"t": {"units": "K"}})
+SPHERE = {"grid_mapping_name": "azimuthal_equidistant", "earth_radius": 6_371_000.0}
+HERE = SPHERE | {"latitude_of_projection_origin": 52.0, "longitude_of_projection_origin": 5.0}
+THERE = HERE | {"longitude_of_projection_origin": 10.0}
+
+
+def load(source, grid=None):
+    return Initial(source, MODEL, grid, None)
+
+
+def projected(mapping=HERE, centre=0.0, units="m"):
+    axes = {axis: (axis, centre + np.arange(-1, 2), {"units": units}) for axis in "yx"}
+    t = ("y", "x"), np.zeros((3, 3)), {"grid_mapping": "own"}
+    return xr.Dataset({"other": ((), 0, THERE), "own": ((), 0, mapping), "t": t}, axes)
+
+
+def middle(source):
+    return tuple(degrees[1, 1] for degrees in load(source).grid.latitude_longitude())
+
+
+def with_levels(name, attributes, values=(0, 100)):
+    state = projected()
+    return state.assign(t=state.t.expand_dims({name: len(values)})).assign_coords(
+        {name: (name, list(values), {"units": "m"} | attributes)}
+    )
+
+
+@pytest.mark.parametrize("attribute", ["own", "other: lat lon own: x y"])
+def test_the_mapping_is_the_one_that_the_field_names(attribute):
+    state = projected()
+    state.t.attrs["grid_mapping"] = attribute
+    assert middle(state) == pytest.approx((52, 5))
+    state.t.encoding["grid_mapping"] = state.t.attrs.pop("grid_mapping")
+    assert middle({"t": state.set_coords(["other", "own"]).t}) == pytest.approx((52, 5))
+
+
+def test_no_other_mapping_stands_in_for_a_fields_own():
+    assert load(projected().drop_vars("own")).grid.crs is None
+    (state := projected()).t.attrs.clear()
+    with pytest.raises(stratus.InvalidError, match="which of the grid mappings"):
+        load(state)
+    assert middle(state.assign(u=("n", [0], {"grid_mapping": "other"}))) == pytest.approx((52, 5))
+    both = projected().assign(u=state.t.assign_attrs(grid_mapping="other"))
+    with pytest.raises(stratus.InvalidError, match="different grid mappings"):
+        Initial(both, Declaration({"t": "f4", "u": "f4"}, (), {}), None, None)
+
+
+@pytest.mark.parametrize("units", ["m", "km", "US_survey_foot"])
+@pytest.mark.parametrize(
+    "kind",
+    [
+        {},
+        {"grid_mapping_name": "transverse_mercator"},
+        {"grid_mapping_name": "lambert_conformal_conic", "standard_parallel": 40.0},
+        {"grid_mapping_name": "lambert_conformal_conic", "standard_parallel": [46.0, 49.0]},
+    ],
+)
+def test_the_origin_lies_at_the_false_easting_in_the_units_of_the_coordinates(kind, units):
+    mapping = HERE | kind | {"false_easting": 400.0, "false_northing": 400.0}
+    assert middle(projected(mapping, 400, units)) == pytest.approx((52, 5))
+
+
+def test_a_lone_axis_is_the_radius_of_a_sphere():
+    mapping = {"grid_mapping_name": "mercator", "semi_major_axis": 6.37e6}
+    assert middle(projected(mapping, 6.37e6))[1] == pytest.approx(np.degrees(1))
+
+
+def test_a_mapping_that_the_files_own_latitudes_contradict_is_refused():
+    def stating(latitude):
+        places = {"lat": latitude, "lon": 5.0}
+        state = projected(units="km").isel(y=[1], x=[1]).assign_coords(y=[0.0], x=[0.0])
+        return state.assign_coords({name: (("y", "x"), [[it]]) for name, it in places.items()})
+
+    assert load(stating(52.0)).grid == load(stating(9.969209968386869e36)).grid
+    with pytest.raises(stratus.InvalidError, match="by its `lat` and `lon`"):
+        load(stating(53.0))
+
+
+@pytest.mark.parametrize(
+    ("name", "attributes"),
+    [
+        ("z", {}),
+        ("altitude", {}),
+        ("lev", {"standard_name": "altitude"}),
+        ("level", {"long_name": "Height above mean sea level"}),
+    ],
+)
+def test_an_altitude_places_heights(name, attributes):
+    assert load(with_levels(name, attributes)).grid.cells([52], [5], [25])["z"] == [0.25]
+
+
+@pytest.mark.parametrize(
+    ("name", "attributes"),
+    [
+        ("height", {"standard_name": "height"}),
+        ("z", {"long_name": "height above ground"}),
+        ("z", {"standard_name": "projection_z_coordinate"}),
+        ("lev", {"standard_name": "atmosphere_hybrid_height_coordinate"}),
+        ("height_above_ground1", {"positive": "up"}),
+        ("z", {"positive": "DOWN"}),
+    ],
+)
+def test_no_other_length_is_taken_for_an_altitude(name, attributes):
+    grid = load(state := with_levels(name, attributes)).grid
+    assert grid.vertical_cells([25]) == [0.25]
+    with pytest.raises(stratus.InvalidError, match="not heights above sea level"):
+        grid.cells([52], [5], [25])
+    with pytest.raises(stratus.InvalidError, match=r"not above sea level|has depths"):
+        load(state, grid.replace(vertical=None))
+
+
+def test_uneven_levels_keep_their_units_with_no_projection():
+    def grid(name, units):
+        return load(with_levels(name, {"units": units}, (1, 2, 4)).drop_vars("own")).grid
+
+    assert grid("altitude", "km").vertical_cells([3000]) == [1.5]
+    assert grid("level", "hPa").vertical["units"] == "hPa"
+
+
+@pytest.mark.parametrize("is_file", [True, False])
+def test_a_grid_of_py_art_lies_where_py_art_puts_it(tmp_path, is_file):
+    import pyart
+
+    theirs = pyart.testing.make_empty_grid((3, 4, 5), ((0, 2000), (-2e5, 2e5), (-2e5, 2e5)))
+    theirs.origin_altitude["data"][:] = 1500
+    theirs.add_field("t", {"data": np.zeros((3, 4, 5), "f4")})
+    pyart.io.write_grid(str(path := tmp_path / "grid.nc"), theirs)
+    places = theirs.point_latitude, theirs.point_longitude, theirs.point_altitude
+    cells = load(path if is_file else theirs.to_xarray()).grid.cells(*(it["data"] for it in places))
+    assert np.allclose([cells[axis] for axis in "zyx"], np.indices((3, 4, 5)), atol=1e-5)
+
+
+@pytest.mark.parametrize(
+    "longitudes",
+    [
+        [358, 359, 0, 1],
+        [0, 1, 358, 359],
+        [1, 0, 359],
+        [359, 0],
+        [179, -180, -179],
+        [-180, 178, 179],
+    ],
+)
+def test_a_region_across_0_or_180_degrees_has_each_value_at_its_longitude(longitudes):
+    state = xr.Dataset(
+        {"t": (("lat", "lon"), [longitudes] * 2)}, {"lat": [1, 0], "lon": longitudes}
+    )
+    loaded = load(state)
+    columns = loaded.grid.cells(np.zeros(len(longitudes)), longitudes)["x"]
+    assert abs(loaded.grid.spacing[1]) == 1
+    assert loaded.all_cells()["t"][0, columns.round().astype(int)].tolist() == longitudes
+
+
+def test_a_global_field_is_turned_to_a_grid_that_begins_elsewhere():
+    longitudes = [0, 90, 180, 270]
+    state = xr.Dataset(
+        {"t": (("lat", "lon"), [longitudes] * 2)}, {"lat": [0, 1], "lon": longitudes}
+    )
+    grid = stratus.Grid.geographic([0, 1], [-180, -90, 0, 90])
+    assert load(state, grid).all_cells()["t"][0].tolist() == [180, 270, 0, 90]
+
+
+@pytest.mark.parametrize("longitudes", [[359.02, 360.02, 361.02], [359.02, 0.02, 1.02]])
+def test_a_rotated_grid_may_count_its_longitudes_from_anywhere(longitudes):
+    pole = {"grid_north_pole_latitude": 37.5, "grid_north_pole_longitude": 177.5}
+    state = projected(pole | {"grid_mapping_name": "rotated_latitude_longitude"}, units="degrees")
+    state = state.assign_coords(x=("x", np.float32(longitudes), state.x.attrs))
+    cells = load(state).grid.cells([52.5], [-2.5])
+    assert (cells["y"][0], cells["x"][0]) == pytest.approx((1, 0.98), abs=1e-4)
+
+
+@pytest.mark.parametrize("version", [2, 3])
+def test_zarr_with_no_names_for_its_dimensions_goes_by_position(tmp_path, version):
+    cells = np.arange(6, dtype="f4").reshape(2, 3)
+    group = zarr.open_group(tmp_path, mode="w", zarr_format=version)
+    array = group.create_array("t", data=cells, attributes={"scale_factor": 2.0})
+    assert np.array_equal(load(tmp_path).all_cells()["t"], 2 * cells)
+    array.attrs["units"] = "degC"
+    with pytest.raises(stratus.InvalidError, match="is in degC"):
+        load(tmp_path)
