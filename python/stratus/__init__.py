@@ -23,6 +23,7 @@ from stratus.errors import (
     ModelError,
     NotFoundError,
     RoundingWarning,
+    SkippedFilesWarning,
     SpeedWarning,
     UnavailableError,
 )
@@ -32,6 +33,7 @@ if TYPE_CHECKING:
     from stratus.client.cluster import Cluster, connect
     from stratus.client.history import Ack
     from stratus.client.simulation import Simulation
+    from stratus.csv_options import Csv
     from stratus.grid import Grid
     from stratus.launch.ray import RayCluster as RayCluster
     from stratus.local import LocalCluster
@@ -52,6 +54,7 @@ __all__ = [
     "Cluster",
     "ConflictError",
     "CrossCheckWarning",
+    "Csv",
     "Error",
     "ExpiredError",
     "Grid",
@@ -66,6 +69,7 @@ __all__ = [
     "Ordered",
     "RoundingWarning",
     "Simulation",
+    "SkippedFilesWarning",
     "SpeedWarning",
     "Sum",
     "TimeAxis",
@@ -85,6 +89,7 @@ _HOMES = {
     "client.history": ["Ack"],
     "time_axis": ["TimeAxis"],
     "client.simulation": ["Simulation"],
+    "csv_options": ["Csv"],
     "grid": ["Grid"],
     "launch.ray": ["RayCluster"],
     "local": ["LocalCluster"],

@@ -20,6 +20,10 @@ class RoundingWarning(UserWarning):
     """Rounding values to a `Sum`'s quantum changes some cell by more than 0.1%."""
 
 
+class SkippedFilesWarning(UserWarning):
+    """Some of a folder's files were not taken as observations. The message names each."""
+
+
 class SpeedWarning(UserWarning):
     """A line of a model makes it several times slower than it need be."""
 

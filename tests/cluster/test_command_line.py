@@ -157,11 +157,11 @@ def test_run_uses_the_cluster_that_the_other_commands_use(cluster, name, tmp_pat
     ("arguments", "status", "advice"),
     [
         ("run storm --until 1 -o out.nc", 2, "Zarr folder"),
-        ("run storm --until 1 -o table.csv", 2, "not an export"),
+        ("run storm --until 1 -o table.xlsx", 2, "not an export"),
         ("run storm --until 1 --plot nowhere/out.png", 2, "nowhere is not a folder"),
-        ("run table.csv", 1, "nor a stock model (storm)"),
-        ("run job.py table.csv --nodes 2", 1, "does not end in .parquet"),
-        ("up --dir table.csv", 1, "Cannot make the folder"),
+        ("run table.xlsx", 1, "nor a stock model (storm)"),
+        ("run job.py table.xlsx --nodes 2", 1, "does not end in .parquet"),
+        ("up --dir table.xlsx", 1, "Cannot make the folder"),
         ("up --dir https://a-node:7471", 1, "needs a cluster folder"),
     ],
 )
@@ -169,10 +169,10 @@ def test_a_wrong_turn_gets_advice_and_leaves_nothing(
     arguments, status, advice, tmp_path, monkeypatch
 ):
     monkeypatch.chdir(tmp_path)
-    Path("table.csv").write_text("x,t")
+    Path("table.xlsx").write_text("x,t")
     Path("job.py").write_text(RADAR_JOB)
     assert advice in command(*arguments.split(), status=status)
-    assert {path.name for path in tmp_path.iterdir()} == {"table.csv", "job.py"}
+    assert {path.name for path in tmp_path.iterdir()} == {"table.xlsx", "job.py"}
 
 
 def test_a_node_refuses_a_token_that_could_be_guessed(tmp_path):

@@ -95,7 +95,9 @@ def test_machines_that_ray_lists_by_host_name_get_nodes(machines, tmp_path, monk
     look_up = socket.getaddrinfo
     monkeypatch.setattr(ray, "nodes", lambda: listed)
     monkeypatch.setattr(
-        socket, "getaddrinfo", lambda host, *rest, **more: look_up(ips.get(host, host), *rest, **more)
+        socket,
+        "getaddrinfo",
+        lambda host, *rest, **more: look_up(ips.get(host, host), *rest, **more),
     )
     with stratus.RayCluster(
         tmp_path / "cluster", scratch=str(tmp_path / "disks"), port=machines.port

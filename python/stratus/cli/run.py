@@ -6,13 +6,14 @@ import runpy
 import sys
 from collections import Counter
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, Self
 
 import click
 
 from stratus.cli import login
+from stratus.cli.csv_options import csv_options
 from stratus.cli.login import DEFAULT_FOLDER
 from stratus.cli.paths import Export, Picture
 from stratus.client.cluster import Cluster
@@ -23,6 +24,7 @@ from stratus.stop import Below
 if TYPE_CHECKING:
     from stratus.client.history import Ack
     from stratus.client.simulation import Simulation
+    from stratus.client.table_files import InputFile
     from stratus.grid import Grid
     from stratus.model import Model
 
@@ -87,6 +89,7 @@ class Job:
     help="Stop at the first iteration in which this statistic is below this value.",
 )
 @click.option("--drop-invalid", is_flag=True, help="Leave out bad rows, and count them by reason.")
+@csv_options
 @login.credentials
 def run(
     model_file: str,
@@ -102,9 +105,10 @@ def run(
     seed: int | None,
     stop_below: tuple[str, float] | None,
     drop_invalid: bool,
+    csv: dict[str, Any],
     **credentials: Any,
 ) -> None:
-    """Run a model on Parquet or radar files, or folders of them.
+    """Run a model on Parquet, CSV or radar files, or folders of them.
 
     MODEL_FILE is Python that defines `model`, and may define `grid` and `initial`; or the name of
     a stock model, such as `storm`. Each file is a batch named after it, so on a cluster that
@@ -115,7 +119,7 @@ def run(
     job = Job.load(model_file)
     if until is None and (not observations or job.model.lifetime is None):
         raise click.UsageError("Give --until: no batch's lifetime says when to stop.")
-    paths = [path for source in observations for path in _files(source)]
+    files = _files(observations, csv)
     with _cluster(where, nodes, credentials) as cluster:
         simulation = cluster.simulation(
             name or job.name,
@@ -125,7 +129,7 @@ def run(
             priority=priority,
             seed=seed,
         )
-        acks, refusals = _ingest(simulation, paths, "drop" if drop_invalid else "raise")
+        acks, refusals = _ingest(simulation, files, "drop" if drop_invalid else "raise")
         if until is None:
             until = max(ack.first_iteration for ack in acks) + (job.model.lifetime or 0) - 1
         stop = Below(*stop_below) if stop_below else None
@@ -160,44 +164,41 @@ def _cluster(
 
 
 def _ingest(
-    simulation: "Simulation", paths: Sequence[Path], invalid: Literal["raise", "drop"]
+    simulation: "Simulation", files: Sequence["InputFile"], invalid: Literal["raise", "drop"]
 ) -> tuple[list["Ack"], list[str]]:
     """Sends the files. Returns their acknowledgments, and the reason for each that is refused."""
-    from stratus.client.batches import SUFFIXES
     from stratus.client.bounded_map import bounded_map
 
     is_ordered = simulation.is_ordered
     # One bad file must not stop a forecast for good. Before the first run it can still be mended.
     goes_on = simulation.committed > 0 and not is_ordered
-    tables = [path for path in paths if path.suffix in SUFFIXES]
-    scans = [path for path in paths if path.suffix not in SUFFIXES]
+    tables = [file for file in files if file.is_table]
+    scans = [file for file in files if not file.is_table]
     dropped: Counter[str] = Counter()
     acks: list[Ack] = []
     refusals: list[str] = []
 
-    def send(path: Path) -> list["Ack"]:
+    def send(file: "InputFile") -> list["Ack"]:
         try:
-            if path.is_dir():
-                raise InvalidError(f"{path} is a folder. To send its files, name it by itself.")
-            if path.suffix in SUFFIXES:
+            if file.is_table:
                 return simulation.ingest(
-                    path, threads=PART_THREADS, invalid=invalid, progress=False
+                    file, threads=PART_THREADS, invalid=invalid, progress=False
                 )
-            return [_send_scan(simulation, path, dropped)]
+            return [_send_scan(simulation, file, dropped)]
         except (InvalidError, ConflictError) as refusal:
             if not goes_on:
                 raise
             refusals.append(str(refusal))
             return []
 
-    with bar(None, "ingest", len(paths), " files") as shown:
+    with bar(None, "ingest", len(files), " files") as shown:
         for group, threads in (tables, 1 if is_ordered else FILE_THREADS), (scans, 1):
             for sent in bounded_map(send, group, threads):
                 acks += sent
                 shown.update()
     if refusals and not acks:
         raise InvalidError("\n".join(sorted(refusals)))
-    if paths:
+    if files:
         rows = sum(ack.rows for ack in acks)
         batches = "1 batch" if len(acks) == 1 else f"{len(acks)} batches"
         click.echo(f"{simulation.name}: {rows:,} observations in {batches}.")
@@ -208,25 +209,22 @@ def _ingest(
     return acks, sorted(refusals)
 
 
-def _files(source: Path) -> list[Path]:
-    from stratus.client.batches import SUFFIXES, visible
+def _files(sources: Sequence[Path], csv: dict[str, Any]) -> list["InputFile"]:
+    from stratus.client.listing import Listing
 
-    if not source.is_dir():
-        return [source]
-    # A folder or a broken link with a table's name is refused by that name, and not passed over.
-    found = [path for path in visible(source) if path.is_file() or path.suffix in SUFFIXES]
-    if not found:
-        raise InvalidError(f"There are no files in {source}.")
-    return found
+    listing = Listing(sources, only_tables=False)
+    for sentence in listing.left_out:
+        click.echo(sentence, err=True)
+    return [replace(file, csv=file.csv and replace(file.csv, **csv)) for file in listing.files]
 
 
-def _send_scan(simulation: "Simulation", path: Path, dropped: Counter[str]) -> "Ack":
+def _send_scan(simulation: "Simulation", file: "InputFile", dropped: Counter[str]) -> "Ack":
     from stratus import radar
 
     try:
-        gates = radar.read(path, simulation.grid)
+        gates = radar.read(file.path, simulation.grid)
     except InvalidError as error:
-        lead = f"{path} does not end in .parquet, so it was taken for a radar volume."
+        lead = f"{file.path} does not end in .parquet or .csv, so it was taken for a radar volume."
         raise InvalidError(f"{lead} {error}") from error
     dropped.update(gates.dropped)
-    return simulation._sender().send_again(path.name, gates.table)
+    return simulation._sender().send_file(file, gates.table)

@@ -9,20 +9,29 @@ import io
 import itertools
 import os
 import re
-from collections import Counter
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
 
-from stratus.client import coordinates, members
 from stratus.client.batch_ids import default_id
-from stratus.decoding import coding_of, decoded, is_labelled, without_range, without_stale_range
+from stratus.client.columns import (
+    PLACE,
+    as_dataset,
+    column_pairs,
+    flattened,
+    model_table,
+    named_columns,
+    usable_types,
+    vector_sizes,
+)
+from stratus.client.table_files import InputFile, Rows, open_parquet, reading
+from stratus.decoding import coding_of
 from stratus.errors import InvalidError
 from stratus.grid import AXES, Grid
-from stratus.units import conversion, in_units, split_units
+from stratus.units import in_units, split_units
 
 MAX_ROWS = 1 << 24
 MAX_BYTES = 256 << 20
@@ -32,10 +41,6 @@ ANY_NODE_BYTES = 15 << 20
 MAX_VALUE_BYTES = 8
 #: A node counts a shorter row as this long.
 MIN_ROW_BYTES = 16
-PLACE = ("latitude", "longitude", "height")
-#: The columns that can give a vertical position in the units of the grid's levels.
-VERTICAL = ("height", "level")
-SUFFIXES = (".parquet", ".pq")
 #: A smaller table is copied into one buffer, which is cheaper than one send for each column.
 MIN_UNCOPIED_BYTES = 256 << 10
 
@@ -60,27 +65,32 @@ class _Collector(io.RawIOBase):
 def encode(observations: Any, fields: Collection[str], grid: Grid) -> Pieces:
     """Encodes one batch's body, without copying the columns. `fields` may map names to types."""
     if isinstance(observations, str | os.PathLike):
-        path = Path(observations)
-        _check_size(open_parquet(path).metadata.num_rows, path.stat().st_size)
+        rows = _rows_of_batch(observations, fields, grid)
         # The file is read once, so that the batch stays the same if the file changes.
-        content = path.read_bytes()
-        file = open_parquet(path, content)
-        if _is_ready(file.schema_arrow, fields, grid):
+        content = None if rows.file.csv else rows.file.path.read_bytes()
+        if content and _is_ready(rows.file, content, fields, grid):
             return (memoryview(content),)
-        with reading(path):
-            observations = file.read()
-    return _serialized(_table(observations, fields, grid))
+        observations = rows.table(content)
+    return _serialized(model_table(observations, fields, grid))
 
 
-def _is_ready(schema: pa.Schema, fields: Collection[str], grid: Grid) -> bool:
-    """Whether a node can take a Parquet file with these columns as it is."""
+def _rows_of_batch(path: str | os.PathLike[str], fields: Collection[str], grid: Grid) -> Rows:
+    rows = Rows(InputFile.of(path), usable_types(fields, grid))
+    _check_size(rows.count, 0 if rows.file.csv else rows.file.path.stat().st_size)
+    return rows
+
+
+def _is_ready(file: InputFile, content: bytes | None, fields: Collection[str], grid: Grid) -> bool:
+    """Whether a node can take a file as it is."""
+    if file.csv or not file.partitions().keys().isdisjoint(fields):
+        return False
+    schema = open_parquet(file.path, content).schema_arrow
+    used = [column.type for column in schema if column.name in fields]
+    # A node would take Parquet's durations for plain integers, and knows only some decimals.
+    needs_cast = any(pa.types.is_duration(it) or pa.types.is_decimal(it) for it in used)
     names = {*schema.names}
-    lacks_z = "z" in grid.axes and "z" not in names
-    # A node would take Parquet's durations for plain integers.
-    has_durations = any(pa.types.is_duration(it.type) for it in schema if it.name in fields)
-    return (
-        "x" in names and names.isdisjoint(_vector_sizes(fields)) and not (lacks_z or has_durations)
-    )
+    is_placed = "x" in names and ("z" in names or "z" not in grid.axes)
+    return is_placed and names.isdisjoint(vector_sizes(fields)) and not needs_cast
 
 
 def _serialized(table: pa.Table) -> Pieces:
@@ -98,11 +108,9 @@ def rereadable(observations: Any, fields: Collection[str], grid: Grid) -> Any:
     A file that is not sent as it is may be replaced between two reads.
     """
     if isinstance(observations, str | os.PathLike):
-        path = Path(observations)
-        if not _is_ready((file := open_parquet(path)).schema_arrow, fields, grid):
-            _check_size(file.metadata.num_rows, path.stat().st_size)
-            with reading(path):
-                return file.read()
+        rows = _rows_of_batch(observations, fields, grid)
+        if not _is_ready(rows.file, None, fields, grid):
+            return rows.table()
     is_stream = hasattr(observations, "__arrow_c_stream__") and not hasattr(observations, "items")
     if is_stream and not isinstance(observations, pa.Table | pa.RecordBatch):
         return pa.table(observations)
@@ -120,9 +128,9 @@ def all_columns(
     if isinstance(observations, pa.Table | pa.RecordBatch):
         observations = _with_pandas_types(observations)
     if hasattr(observations, "coords"):
-        pairs = list(_flattened(_dataset(observations), fields, grid).items())
+        pairs = list(flattened(as_dataset(observations), fields, grid).items())
     else:
-        pairs = _pairs(observations)
+        pairs = column_pairs(observations)
     is_dict = isinstance(observations, Mapping) and not hasattr(observations, "coords")
     holders = (
         [observations[key] for key in sorted(observations, key=str)] if is_dict else [observations]
@@ -234,12 +242,11 @@ def undecoded(observations: Any, fields: Collection[str], grid: Grid) -> Pieces 
 def positions(table: Any, grid: Grid) -> tuple[np.ndarray, dict[str, Any]]:
     """A table's positions in cells, with a row for each, and all its other columns."""
     if isinstance(table, str | os.PathLike):
-        with reading(path := Path(table)):
-            table = open_parquet(path).read()
+        table = Rows(InputFile.of(table), usable_types(grid.axes, grid)).table()
     table = rereadable(table, grid.axes, grid)
-    placed = _table(table, grid.axes, grid)
+    placed = model_table(table, grid.axes, grid)
     cells = [in_units(axis, np.asarray(placed[axis]), "1") for axis in grid.axes]
-    others = {k: v for k, v in _columns(table, grid.axes, grid).items() if k not in AXES}
+    others = {k: v for k, v in named_columns(table, grid.axes, grid).items() if k not in AXES}
     return np.stack(cells, axis=1), others
 
 
@@ -274,30 +281,6 @@ def first_rows(body: Pieces, count: int) -> pa.Table:
     return pa.Table.from_batches(itertools.islice(file.iter_batches(count), 1), file.schema_arrow)
 
 
-def files(source: Any) -> list[Path] | None:
-    """The Parquet files named by a path, a folder or a list of those. Otherwise `None`."""
-    paths = [source] if isinstance(source, str | os.PathLike) else source
-    if not isinstance(paths, Sequence) or not all(isinstance(p, str | os.PathLike) for p in paths):
-        return None
-    found: list[Path] = []
-    for path in map(Path, paths):
-        inside = [p for p in visible(path) if p.suffix in SUFFIXES] if path.is_dir() else []
-        if path.is_dir() and not inside:
-            raise InvalidError(f"There are no Parquet files in {path}.")
-        found += inside or [path]
-    return found
-
-
-def visible(folder: Path) -> list[Path]:
-    """A folder's entries, but for those that a writer hides until they are complete."""
-    return sorted(path for path in folder.iterdir() if path.name[0] not in "._")
-
-
-def count_rows(paths: Iterable[Path]) -> int:
-    """The number of observations in these files."""
-    return sum(open_parquet(path).metadata.num_rows for path in paths)
-
-
 def rows_for_any_node(fields: Collection[str]) -> int:
     """The most rows in a batch that no node is too small for. Stored ids depend on it."""
     return ANY_NODE_BYTES // max(len(fields) * MAX_VALUE_BYTES, MIN_ROW_BYTES)
@@ -309,7 +292,10 @@ def is_too_large(refusal: Exception) -> bool:
 
 
 def explained(refusal: InvalidError, grid: Grid) -> InvalidError:
-    """A node's refusal, with the grid's valid range added if a position was outside it."""
+    """A node's refusal, with what it needs to know of the grid if a position was refused."""
+    unplaced = (it["reason"] == "not_finite" and it["column"] in AXES for it in refusal.reasons)
+    if grid.crs and any(unplaced):
+        refusal.args = (f"{refusal}. A missing latitude, longitude or height gives no position",)
     if not any(reason["reason"] == "off_grid" for reason in refusal.reasons):
         return refusal
     axes = zip(AXES[-len(grid.shape) :], grid.shape, grid.periodic, strict=True)
@@ -320,217 +306,9 @@ def explained(refusal: InvalidError, grid: Grid) -> InvalidError:
     return refusal
 
 
-def open_parquet(path: Path, content: Any = None) -> Any:
-    """A Parquet file, or this content of it, whose checksums are checked as it is read."""
-    import pyarrow.parquet as pq
-
-    with reading(path):
-        source = path if content is None else pa.BufferReader(content)
-        return pq.ParquetFile(source, page_checksum_verification=True)
-
-
-@contextlib.contextmanager
-def reading(path: Path) -> Iterator[None]:
-    """Turns a failure to read a Parquet file into a refusal that names it."""
-    try:
-        yield
-    except (OSError, UnicodeError, pa.ArrowException) as error:
-        advice = " Use `sim.ingest` for a folder." if path.is_dir() else ""
-        raise InvalidError(f"{path} is not a readable Parquet file: {error}{advice}") from error
-
-
 def _check_size(rows: int, size_bytes: int) -> None:
     if rows > MAX_ROWS or size_bytes > MAX_BYTES:
         raise InvalidError(
             f"A batch holds at most {MAX_ROWS:,} rows and {MAX_BYTES >> 20} MiB, and this has "
             f"{rows:,} rows and {size_bytes >> 20} MiB. `sim.ingest` sends it as many batches."
         )
-
-
-def _table(observations: Any, fields: Collection[str], grid: Grid) -> pa.Table:
-    columns = _columns(observations, fields, grid)
-    for name, size in _vector_sizes(fields).items():
-        if name in columns:
-            _check_units(name, columns[name], grid)
-            columns |= members.columns(name, columns[name], size)
-    for name in columns.keys() & fields:
-        _check_units(name, columns[name], grid)
-    columns |= _positions(columns, grid)
-    # Report a missing column here. Only the client can list the other columns, one of which may be
-    # a misspelling.
-    for name in fields:
-        if name not in columns and name not in AXES[: -len(grid.shape)]:
-            other = " Or give `latitude` and `longitude`." if name in AXES else ""
-            raise InvalidError(f"The batch has no column `{name}`. It has {list(columns)}.{other}")
-    arrays = {n: _array(n, columns[n], _is_integer(n, fields)) for n in fields if n in columns}
-    if len({len(array) for array in arrays.values()}) > 1:
-        lengths = ", ".join(f"{name} has {len(array)}" for name, array in arrays.items())
-        raise InvalidError(f"A batch's columns must be equally long, but {lengths}.")
-    return pa.Table.from_arrays(list(arrays.values()), list(arrays))
-
-
-def _positions(columns: dict[str, Any], grid: Grid) -> dict[str, Any]:
-    """The positions in cells that follow from a table's geographic and vertical columns."""
-    is_geographic = "x" not in columns and "longitude" in columns
-    if is_geographic and "latitude" not in columns:
-        raise InvalidError("The batch has a column `longitude` but no `latitude`.")
-    uses_height = "z" in grid.axes and (is_geographic or "z" not in columns)
-    if uses_height and coordinates.points_down(columns.get("height")):
-        raise InvalidError("Column `height` is a depth. Give metres above sea level.")
-    has_level = "level" in columns and (grid.levels or grid.vertical)
-    if "z" in grid.axes and "z" not in columns and has_level:
-        vertical = {"z": grid.vertical_cells(columns["level"])}
-    elif "z" not in columns and "height" in columns and grid.levels and not grid.vertical:
-        vertical = {"z": grid.vertical_cells(columns["height"])}
-    elif "z" in columns and "height" not in columns and (grid.vertical or grid.levels):
-        vertical = {}
-    elif is_geographic:
-        return grid.cells(columns["latitude"], columns["longitude"], columns.get("height"))
-    else:
-        return {}
-    if is_geographic:
-        return vertical | grid.horizontal_cells(columns["latitude"], columns["longitude"])
-    return vertical
-
-
-def _vector_sizes(fields: Collection[str]) -> Counter[str]:
-    return Counter(name.partition("[")[0] for name in fields if "[" in name)
-
-
-def _is_integer(name: str, fields: Collection[str]) -> bool:
-    return isinstance(fields, Mapping) and str(fields.get(name)).startswith("i")
-
-
-def _check_units(name: str, column: Any, grid: Grid) -> None:
-    """Refuses a column that would need converting: a model declares no units to convert to."""
-    plain, units = split_units(column)
-    if name in AXES and (meaning := _physical_meaning(name, column, units, grid)):
-        raise InvalidError(
-            f"Column `{name}` is {meaning}, but positions count in cells. Convert it, or give "
-            "`latitude`, `longitude` and `height` instead."
-        )
-    if plain is not column:
-        raise InvalidError(
-            f"Column `{name}` is a quantity in {units}. Give plain numbers in the units that the "
-            "model expects, for example with `.m_as(...)`."
-        )
-
-
-def _physical_meaning(axis: str, column: Any, units: str | None, grid: Grid) -> str | None:
-    """What a position's labels say that it is, unless it may be a number of cells."""
-    if units and (
-        re.match(r"(?i)\s*(deg|rad|°)", str(units))
-        or any(conversion(units, kind) for kind in ("m", "Pa", "K"))
-    ):
-        return f"in {units}"
-    attributes = column.attrs if is_labelled(column) else {}
-    if coordinates.names_a_place(name := attributes.get("standard_name")):
-        return f"a {name}"
-    at = AXES.index(axis) - 3
-    if "spacing" in attributes and axis in grid.axes:
-        is_in_cells = (grid.origin[at], grid.spacing[at], attributes["spacing"]) == (0, 1, 1)
-        return None if is_in_cells else "a grid's coordinate"
-    return None
-
-
-def _columns(observations: Any, fields: Collection[str], grid: Grid) -> dict[str, Any]:
-    if hasattr(observations, "to_dataframe") and hasattr(observations, "coords"):
-        return _flattened(_dataset(observations), fields, grid)
-    pairs = _pairs(observations)
-    for name, count in Counter(name for name, _ in pairs).items():
-        if count > 1 and name in (*fields, *PLACE, *VERTICAL):
-            raise InvalidError(f"The batch has two columns named `{name}`.")
-    return dict(pairs)
-
-
-def _pairs(observations: Any) -> list[tuple[str, Any]]:
-    if isinstance(observations, pa.Table | pa.RecordBatch):
-        return list(zip(observations.schema.names, observations.columns, strict=True))
-    if isinstance(observations, np.ndarray) and observations.dtype.names:
-        return [(name, observations[name]) for name in observations.dtype.names]
-    if hasattr(observations, "items"):
-        return [(str(name), column) for name, column in observations.items()]
-    if hasattr(observations, "__arrow_c_stream__"):
-        return _pairs(pa.table(observations))
-    raise InvalidError(
-        f"A {type(observations).__name__} is not a batch. Give an Arrow table, a DataFrame, "
-        "a dict of columns, a structured array or the path of a Parquet file."
-    )
-
-
-def _dataset(labelled: Any) -> Any:
-    return labelled if hasattr(labelled, "data_vars") else labelled.to_dataset()
-
-
-def _flattened(dataset: Any, fields: Collection[str], grid: Grid) -> dict[str, Any]:
-    """A Dataset's variables as columns, with their labels.
-
-    Only the variables that the model uses are broadcast. An extra dimension of an unused variable
-    would otherwise repeat every observation.
-    """
-    import xarray as xr
-
-    for name, size in _vector_sizes(fields).items():
-        if name in dataset.variables:
-            dataset = dataset.drop_vars(name).assign(members.columns(name, dataset[name], size))
-    # A dimension without coordinates gives positions in cells, unless there are longitudes.
-    placed = "x" not in dataset.variables and "longitude" in dataset.variables
-    known = {*dataset.variables, *(() if placed else dataset.dims)}
-    for axis in known.intersection(grid.axes).difference(dataset.variables) if grid.crs else ():
-        if other := coordinates.placing_variable(dataset, axis, fields):
-            raise InvalidError(
-                f"The batch's `{axis}` only numbers its rows, and `{other}` says where they are. "
-                f"Name its places `latitude`, `longitude` and `height`, or give `{axis}` in cells."
-            )
-    wanted = [*fields, *(PLACE if placed else ())]
-    if "z" in grid.axes and "z" not in known:
-        wanted += [name for name in VERTICAL if name in dataset.variables]
-    used = {name: dataset[name].variable for name in wanted if name in known}
-    sizes = {d: n for d, n in dataset.sizes.items() if any(d in v.dims for v in used.values())}
-    columns = {str(name): variable for name, variable in dataset.variables.items()}
-    for name, variable in used.items():
-        # Broadcasting would drop the mask of a lazy array. Loading turns it into NaN.
-        loaded = variable.copy(data=variable.data.compute()) if variable.chunks else variable
-        values = loaded.set_dims(sizes).data.ravel()
-        columns[name] = xr.Variable("row", values, variable.attrs, variable.encoding)
-    return columns
-
-
-def _is_nullable(column: Any) -> bool:
-    """Whether this is a pandas column of numbers that marks its missing values with `pd.NA`."""
-    return hasattr(getattr(column, "dtype", None), "numpy_dtype")
-
-
-def _array(name: str, column: Any, is_integer: bool) -> pa.Array | pa.ChunkedArray:
-    if isinstance(column, pa.Array | pa.ChunkedArray):
-        return column
-    try:
-        # NumPy has no time zones, and Arrow has no units of time above a second.
-        if getattr(getattr(column, "dtype", None), "tz", None) or _is_nullable(column):
-            return pa.array(column.data if is_labelled(column) else column)
-        values = decoded(name, without_stale_range(name, column), exact=is_integer)
-        if values.dtype.kind in "mM" and np.datetime_data(values.dtype)[0] in "YMWDhm":
-            values = values.astype(f"{values.dtype.kind}8[s]")
-        if values.ndim != 1 or isinstance(column, Mapping):
-            raise ValueError(f"its shape is {values.shape}")
-        if np.ma.is_masked(values) and _is_masked_by_range(name, column):
-            raise InvalidError(
-                f"Column `{name}` has values that count as missing, since they are beyond its "
-                "`valid_range`. Drop those rows, or that attribute if it no longer applies."
-            )
-        values = values.astype(values.dtype.newbyteorder("="), copy=False)
-        if values.dtype.kind not in "iuf" or np.ma.isMaskedArray(values):
-            return pa.array(values)
-        # Avoid `pa.array`: it imports pandas, which delays the first batch by a second.
-        buffer = pa.py_buffer(np.ascontiguousarray(values))
-        return pa.Array.from_buffers(pa.from_numpy_dtype(values.dtype), len(values), [None, buffer])
-    except InvalidError:
-        raise
-    except (TypeError, ValueError, pa.ArrowException) as error:
-        raise InvalidError(f"Column `{name}` is not one row of numbers: {error}") from error
-
-
-def _is_masked_by_range(name: str, column: Any) -> bool:
-    """Whether nothing but its valid range makes a column's values missing."""
-    plain = without_range(column)
-    return plain is not column and not np.ma.is_masked(decoded(name, plain, exact=True))

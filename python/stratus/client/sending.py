@@ -1,12 +1,12 @@
 """Sends batches so that each row counts once, however often and in whatever parts it is sent."""
 
+import contextlib
 import json
 import subprocess
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
 from dataclasses import dataclass, replace
 from functools import partial
-from pathlib import Path
 from typing import Any, Self
 from urllib.parse import urlencode
 
@@ -14,10 +14,12 @@ from stratus import binary, errors
 from stratus.client import batches
 from stratus.client.batch_ids import default_id
 from stratus.client.bounded_map import bounded_map
+from stratus.client.columns import usable_types
 from stratus.client.division import Division, Known, Parts, Sizes, division
 from stratus.client.history import Ack
 from stratus.client.iterations import first_iteration, positive
 from stratus.client.members import Labels
+from stratus.client.table_files import InputFile, Rows
 from stratus.client.transport import Request, Transport, segment
 from stratus.grid import Grid, for_kernel
 from stratus.time_axis import TimeAxis
@@ -124,6 +126,11 @@ class Sender:
         """Sends a table that the simulation may have already."""
         return _naming(id, partial(self._send_table, id, table, self.find(id)))
 
+    def send_file(self, file: InputFile, table: Any) -> Ack:
+        """Sends the table of a file, which may have been sent through another folder."""
+        sent = (name for name in file.aliases if self._has_rows(self.find(name), table))
+        return self.send_again(next(sent, file.name), table)
+
     def find(self, id: str) -> Known | None:
         """The batch with this id, if the simulation has it."""
         path = f"{self._path}/acknowledgments/{segment(id)}"
@@ -147,7 +154,7 @@ class Sender:
 
     def jobs_of_files(
         self,
-        paths: Iterable[Path],
+        files: Iterable[InputFile],
         batch_rows: int,
         threads: int,
         parts: Parts,
@@ -163,20 +170,32 @@ class Sender:
         """
         sizes = Sizes(batch_rows, self.small_rows, small)
         divide = partial(self._divide, sizes=sizes, parts=parts)
-        for file in bounded_map(divide, paths, threads):
+        for file in bounded_map(divide, files, threads):
             if file.is_half_sent:
                 self._compare_stored(file)
             yield from self._jobs_of_file(file)
 
-    def _divide(self, path: Path, sizes: Sizes, parts: Parts) -> Division:
+    def _divide(self, file: InputFile, sizes: Sizes, parts: Parts) -> Division:
+        rows = Rows(file, usable_types(self._fields, self._grid))
         parts.update(self._batches_from)
-        return division(path, sizes, self.find, parts)
+        for alias in filter(self.find, parts.possible_aliases(file)):
+            # Another file may have that name.
+            with contextlib.suppress(errors.ConflictError):
+                sent = division(rows, alias, sizes, self.find, parts)
+                if self._has_rows(sent.known, next(sent.batches())[1]):
+                    return sent
+        return division(rows, file.name, sizes, self.find, parts)
+
+    def _has_rows(self, known: Known | None, table: Any) -> bool:
+        return known is not None and known.fingerprint == self._fingerprint(
+            self.prepare(table, known.ack.id).body
+        )
 
     def _jobs_of_file(self, file: Division) -> Iterator[Job]:
         before: Future[Ack] = Future()
         may_be_known = file.known is not None or bool(file.gaps)
         for start, table in file.batches():
-            id = f"{file.path.name}#{start}" if start else file.first_id
+            id = f"{file.name}#{start}" if start else file.first_id
             if start == 0:
                 send = partial(_naming, id, partial(self._send_table, id, table, file.known))
             else:
@@ -190,7 +209,7 @@ class Sender:
     def _compare_stored(self, file: Division) -> None:
         """Raises if the stored batches are of another file, whose gaps this one must not fill."""
         for start, table in file.batches():
-            id = f"{file.path.name}#{start}"
+            id = f"{file.name}#{start}"
             if start not in file.gaps and (known := self.find(id)):
                 batch = _naming(id, partial(self.prepare, table, id))
                 if not self._is_same(known, batch):
@@ -237,7 +256,12 @@ class Sender:
     def _fingerprint(self, body: batches.Pieces) -> str | None:
         """The hash that a node would make of a table's rows, or `None` if it would refuse them."""
         dimensions = len(self._grid.shape)
-        target = {"grid": for_kernel(self._grid), "dimensions": dimensions, "schema": self._schema}
+        target = {
+            "grid": for_kernel(self._grid),
+            "dimensions": dimensions,
+            "schema": self._schema,
+            "invalid": self._booking.invalid,
+        }
         given = b"".join([json.dumps(target).encode(), b"\n", *body])
         try:
             done = subprocess.run([binary.path(), "fingerprint"], input=given, capture_output=True)

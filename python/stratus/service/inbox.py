@@ -8,8 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from stratus.client.batches import SUFFIXES
 from stratus.client.simulation import Simulation
+from stratus.client.table_files import InputFile
 from stratus.errors import CapacityError, ConflictError, InvalidError
 
 #: Programs give these endings to files that they are still writing.
@@ -66,14 +66,14 @@ class Inbox:
         log.info("%s: %d rows from iteration %d", path.name, ack.rows, ack.first_iteration)
 
     def _read(self, path: Path) -> Any:
-        if path.suffix in SUFFIXES:
+        if InputFile.of(path).is_table:
             return path
         from stratus import radar
 
         try:
             return radar.read(path, self._simulation.grid).table
         except InvalidError as error:
-            lead = "It does not end in .parquet, so it was taken for a radar volume."
+            lead = "It does not end in .parquet or .csv, so it was taken for a radar volume."
             raise InvalidError(f"{lead} {error}") from error
 
     def _set_aside(self, path: Path, refusal: Exception) -> None:

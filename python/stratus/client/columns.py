@@ -1,0 +1,248 @@
+"""Finds a model's columns in any kind of table, and converts its places to cells."""
+
+import re
+from collections import Counter
+from collections.abc import Collection, Mapping
+from decimal import Decimal
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+
+from stratus.client import coordinates, members
+from stratus.decoding import decoded, is_labelled, without_range, without_stale_range
+from stratus.errors import InvalidError
+from stratus.grid import AXES, Grid
+from stratus.units import conversion, split_units
+
+PLACE = ("latitude", "longitude", "height")
+#: The columns that can give a vertical position in the units of the grid's levels.
+VERTICAL = ("height", "level")
+
+
+def usable_types(fields: Collection[str], grid: Grid) -> dict[str, str]:
+    """The type of each column that a table may give. `fields` may map names to types."""
+    places = ["latitude", "longitude"] if grid.crs else []
+    if "z" in grid.axes:
+        places += ["height"] if (grid.crs or grid.levels) and not grid.vertical else []
+        places += ["level"] if grid.levels or grid.vertical else []
+    types = fields if isinstance(fields, Mapping) else dict.fromkeys(fields, "f8")
+    return dict.fromkeys(places, "f8") | dict(types)
+
+
+def model_table(observations: Any, fields: Collection[str], grid: Grid) -> pa.Table:
+    columns = named_columns(observations, fields, grid)
+    for name, size in vector_sizes(fields).items():
+        if name in columns:
+            _check_units(name, columns[name], grid)
+            columns |= members.columns(name, columns[name], size)
+    for name in columns.keys() & fields:
+        _check_units(name, columns[name], grid)
+    for name in columns.keys() & {*PLACE, *VERTICAL}:
+        if _has_decimals(columns[name]):
+            columns[name] = _array(name, columns[name], _is_integer(name, fields))
+    columns |= _positions(columns, grid)
+    # Report a missing column here. Only the client can list the other columns, one of which may be
+    # a misspelling.
+    for name in fields:
+        if name not in columns and name not in AXES[: -len(grid.shape)]:
+            other = " Or give `latitude` and `longitude`." if name in AXES else ""
+            raise InvalidError(f"The batch has no column `{name}`. It has {list(columns)}.{other}")
+    arrays = {n: _array(n, columns[n], _is_integer(n, fields)) for n in fields if n in columns}
+    if len({len(array) for array in arrays.values()}) > 1:
+        lengths = ", ".join(f"{name} has {len(array)}" for name, array in arrays.items())
+        raise InvalidError(f"A batch's columns must be equally long, but {lengths}.")
+    return pa.Table.from_arrays(list(arrays.values()), list(arrays))
+
+
+def _positions(columns: dict[str, Any], grid: Grid) -> dict[str, Any]:
+    """The positions in cells that follow from a table's geographic and vertical columns."""
+    is_geographic = "x" not in columns and "longitude" in columns
+    if is_geographic and "latitude" not in columns:
+        raise InvalidError("The batch has a column `longitude` but no `latitude`.")
+    uses_height = "z" in grid.axes and (is_geographic or "z" not in columns)
+    if uses_height and coordinates.points_down(columns.get("height")):
+        raise InvalidError("Column `height` is a depth. Give metres above sea level.")
+    has_level = "level" in columns and (grid.levels or grid.vertical)
+    if "z" in grid.axes and "z" not in columns and has_level:
+        vertical = {"z": grid.vertical_cells(columns["level"])}
+    elif "z" not in columns and "height" in columns and grid.levels and not grid.vertical:
+        vertical = {"z": grid.vertical_cells(columns["height"])}
+    elif "z" in columns and "height" not in columns and (grid.vertical or grid.levels):
+        vertical = {}
+    elif is_geographic:
+        return grid.cells(columns["latitude"], columns["longitude"], columns.get("height"))
+    else:
+        return {}
+    if is_geographic:
+        return vertical | grid.horizontal_cells(columns["latitude"], columns["longitude"])
+    return vertical
+
+
+def vector_sizes(fields: Collection[str]) -> Counter[str]:
+    return Counter(name.partition("[")[0] for name in fields if "[" in name)
+
+
+def _is_integer(name: str, fields: Collection[str]) -> bool:
+    return isinstance(fields, Mapping) and str(fields.get(name)).startswith("i")
+
+
+def _check_units(name: str, column: Any, grid: Grid) -> None:
+    """Refuses a column that would need converting: a model declares no units to convert to."""
+    plain, units = split_units(column)
+    if name in AXES and (meaning := _physical_meaning(name, column, units, grid)):
+        raise InvalidError(
+            f"Column `{name}` is {meaning}, but positions count in cells. Convert it, or give "
+            "`latitude`, `longitude` and `height` instead."
+        )
+    if plain is not column:
+        raise InvalidError(
+            f"Column `{name}` is a quantity in {units}. Give plain numbers in the units that the "
+            "model expects, for example with `.m_as(...)`."
+        )
+
+
+def _physical_meaning(axis: str, column: Any, units: str | None, grid: Grid) -> str | None:
+    """What a position's labels say that it is, unless it may be a number of cells."""
+    if units and (
+        re.match(r"(?i)\s*(deg|rad|°)", str(units))
+        or any(conversion(units, kind) for kind in ("m", "Pa", "K"))
+    ):
+        return f"in {units}"
+    attributes = column.attrs if is_labelled(column) else {}
+    if coordinates.names_a_place(name := attributes.get("standard_name")):
+        return f"a {name}"
+    at = AXES.index(axis) - 3
+    if "spacing" in attributes and axis in grid.axes:
+        is_in_cells = (grid.origin[at], grid.spacing[at], attributes["spacing"]) == (0, 1, 1)
+        return None if is_in_cells else "a grid's coordinate"
+    return None
+
+
+def named_columns(observations: Any, fields: Collection[str], grid: Grid) -> dict[str, Any]:
+    if hasattr(observations, "to_dataframe") and hasattr(observations, "coords"):
+        return flattened(as_dataset(observations), fields, grid)
+    pairs = column_pairs(observations)
+    for name, count in Counter(name for name, _ in pairs).items():
+        if count > 1 and name in (*fields, *PLACE, *VERTICAL):
+            raise InvalidError(f"The batch has two columns named `{name}`.")
+    return dict(pairs)
+
+
+def column_pairs(observations: Any) -> list[tuple[str, Any]]:
+    if isinstance(observations, pa.Table | pa.RecordBatch):
+        return list(zip(observations.schema.names, observations.columns, strict=True))
+    if isinstance(observations, np.ndarray) and observations.dtype.names:
+        return [(name, observations[name]) for name in observations.dtype.names]
+    if hasattr(observations, "items"):
+        return [(str(name), column) for name, column in observations.items()]
+    if hasattr(observations, "__arrow_c_stream__"):
+        return column_pairs(pa.table(observations))
+    raise InvalidError(
+        f"A {type(observations).__name__} is not a batch. Give an Arrow table, a DataFrame, "
+        "a dict of columns, a structured array or the path of a Parquet or CSV file."
+    )
+
+
+def as_dataset(labelled: Any) -> Any:
+    return labelled if hasattr(labelled, "data_vars") else labelled.to_dataset()
+
+
+def flattened(dataset: Any, fields: Collection[str], grid: Grid) -> dict[str, Any]:
+    """A Dataset's variables as columns, with their labels.
+
+    Only the variables that the model uses are broadcast. An extra dimension of an unused variable
+    would otherwise repeat every observation.
+    """
+    import xarray as xr
+
+    for name, size in vector_sizes(fields).items():
+        if name in dataset.variables:
+            dataset = dataset.drop_vars(name).assign(members.columns(name, dataset[name], size))
+    # A dimension without coordinates gives positions in cells, unless there are longitudes.
+    placed = "x" not in dataset.variables and "longitude" in dataset.variables
+    known = {*dataset.variables, *(() if placed else dataset.dims)}
+    for axis in known.intersection(grid.axes).difference(dataset.variables) if grid.crs else ():
+        if other := coordinates.placing_variable(dataset, axis, fields):
+            raise InvalidError(
+                f"The batch's `{axis}` only numbers its rows, and `{other}` says where they are. "
+                f"Name its places `latitude`, `longitude` and `height`, or give `{axis}` in cells."
+            )
+    wanted = [*fields, *(PLACE if placed else ())]
+    if "z" in grid.axes and "z" not in known:
+        wanted += [name for name in VERTICAL if name in dataset.variables]
+    used = {name: dataset[name].variable for name in wanted if name in known}
+    sizes = {d: n for d, n in dataset.sizes.items() if any(d in v.dims for v in used.values())}
+    columns = {str(name): variable for name, variable in dataset.variables.items()}
+    for name, variable in used.items():
+        # Broadcasting would drop the mask of a lazy array. Loading turns it into NaN.
+        loaded = variable.copy(data=variable.data.compute()) if variable.chunks else variable
+        values = loaded.set_dims(sizes).data.ravel()
+        columns[name] = xr.Variable("row", values, variable.attrs, variable.encoding)
+    return columns
+
+
+def _is_nullable(column: Any) -> bool:
+    """Whether this is a pandas column of numbers that marks its missing values with `pd.NA`."""
+    return hasattr(getattr(column, "dtype", None), "numpy_dtype")
+
+
+def _array(name: str, column: Any, is_integer: bool) -> pa.Array | pa.ChunkedArray:
+    return _plain_numbers(name, _in_arrow(name, column, is_integer), is_integer)
+
+
+def _in_arrow(name: str, column: Any, is_integer: bool) -> pa.Array | pa.ChunkedArray:
+    if isinstance(column, pa.Array | pa.ChunkedArray):
+        return column
+    try:
+        # NumPy has no time zones, and Arrow has no units of time above a second.
+        if getattr(getattr(column, "dtype", None), "tz", None) or _is_nullable(column):
+            return pa.array(column.data if is_labelled(column) else column)
+        values = decoded(name, without_stale_range(name, column), exact=is_integer)
+        if values.dtype.kind in "mM" and np.datetime_data(values.dtype)[0] in "YMWDhm":
+            values = values.astype(f"{values.dtype.kind}8[s]")
+        if values.ndim != 1 or isinstance(column, Mapping):
+            raise ValueError(f"its shape is {values.shape}")
+        if np.ma.is_masked(values) and _is_masked_by_range(name, column):
+            raise InvalidError(
+                f"Column `{name}` has values that count as missing, since they are beyond its "
+                "`valid_range`. Drop those rows, or that attribute if it no longer applies."
+            )
+        values = values.astype(values.dtype.newbyteorder("="), copy=False)
+        if values.dtype.kind not in "iuf" or np.ma.isMaskedArray(values):
+            return pa.array(values)
+        # Avoid `pa.array`: it imports pandas, which delays the first batch by a second.
+        buffer = pa.py_buffer(np.ascontiguousarray(values))
+        return pa.Array.from_buffers(pa.from_numpy_dtype(values.dtype), len(values), [None, buffer])
+    except InvalidError:
+        raise
+    except (TypeError, ValueError, pa.ArrowException) as error:
+        raise InvalidError(f"Column `{name}` is not one row of numbers: {error}") from error
+
+
+def _is_masked_by_range(name: str, column: Any) -> bool:
+    """Whether nothing but its valid range makes a column's values missing."""
+    plain = without_range(column)
+    return plain is not column and not np.ma.is_masked(decoded(name, plain, exact=True))
+
+
+def _plain_numbers(name: str, column: Any, is_integer: bool) -> Any:
+    """An Arrow column, with the values of its categories, and its decimals as plain numbers."""
+    if pa.types.is_dictionary(column.type):
+        column = column.cast(column.type.value_type)
+    if not pa.types.is_decimal(column.type):
+        return column
+    if not is_integer:
+        # Arrow's direct cast does not always give the nearest float.
+        return column.cast(pa.string()).cast(pa.float64())
+    try:
+        return column.cast(pa.decimal256(76, column.type.scale)).cast(pa.int64())
+    except pa.ArrowInvalid as error:
+        raise InvalidError(f"Column `{name}` needs whole numbers of 64 bits: {error}") from error
+
+
+def _has_decimals(column: Any) -> bool:
+    if isinstance(column, pa.Array | pa.ChunkedArray):
+        return pa.types.is_decimal(column.type)
+    has_objects = isinstance(column, list) or getattr(getattr(column, "dtype", 0), "kind", 0) == "O"
+    return has_objects and any(isinstance(value, Decimal) for value in column)

@@ -1,0 +1,169 @@
+"""Parquet and CSV files: their names as batches, and their rows."""
+
+import contextlib
+import itertools
+import os
+import re
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, replace
+from pathlib import Path
+from typing import Any, NamedTuple, Self
+from urllib.parse import unquote
+
+import pyarrow as pa
+
+from stratus.csv_options import Csv
+from stratus.errors import InvalidError
+
+PARQUET_ENDING = re.compile(r"(?i)\.(parquet|parq|pq)$")
+CSV_ENDING = re.compile(r"(?i:\.[ct]sv)(\.gz|\.bz2|\.zst)?$")
+_NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
+
+
+@dataclass(frozen=True)
+class InputFile:
+    """A file of observations."""
+
+    path: Path
+    #: The id of its batch: its path from the folder that was given, or from above its partitions.
+    name: str
+    #: How to read it, if it is a CSV file.
+    csv: Csv | None = None
+    #: The names that it has if it is found through other folders.
+    aliases: tuple[str, ...] = ()
+
+    @classmethod
+    def of(cls, given: str | os.PathLike[str], inside: Path | None = None) -> Self:
+        """The file that is given, or the one at the relative path `inside` a given folder."""
+        if isinstance(given, cls):
+            return given
+        path = Path(given) / (inside or "")
+        own = inside.parts if inside else (path.name,)
+        above = absolute(path).parts[: -len(own)]
+        partitions = list(itertools.takewhile(lambda folder: "=" in folder, reversed(above)))
+        options = given if isinstance(given, Csv) else Csv(path)
+        is_stated = not inside and (options is given or path.suffix.lower() == ".txt")
+        is_csv = CSV_ENDING.search(path.name) or (
+            is_stated and not PARQUET_ENDING.search(path.name)
+        )
+        name = "/".join([*reversed(partitions), *own])
+        return cls(path, name, replace(options, path=path) if is_csv else None)
+
+    def __fspath__(self) -> str:
+        return str(self.path)
+
+    @property
+    def is_table(self) -> bool:
+        """Whether it is known to be a CSV or Parquet file."""
+        return bool(self.csv or PARQUET_ENDING.search(self.name))
+
+    def partitions(self) -> dict[str, str]:
+        """The values that its folders, such as `day=3`, give to all its rows."""
+        pairs = (folder.split("=", 1) for folder in self.name.split("/")[:-1] if "=" in folder)
+        return {unquote(key): unquote(value) for key, value in pairs}
+
+
+class _Version(NamedTuple):
+    """What changes when a file is written or replaced."""
+
+    inode: int
+    size_bytes: int
+    written_ns: int
+
+
+def _version(path: Path) -> _Version | None:
+    with contextlib.suppress(OSError):
+        found = path.stat()
+        return _Version(found.st_ino, found.st_size, found.st_mtime_ns)
+    return None
+
+
+class Rows:
+    """A file's rows. A CSV file is read at once, and a Parquet file when its rows are asked for.
+
+    `types` has the type of each column that the simulation can use.
+    """
+
+    def __init__(self, file: InputFile, types: Mapping[str, str]) -> None:
+        self.file, self._types, self._parsed = file, types, None
+        self._version = _version(file.path)
+        if file.csv:
+            from stratus.client import csv_files
+
+            self._parsed = csv_files.read(file.csv, types)
+            self._check_unchanged()
+        self.count: int = len(self._parsed) if self._parsed is not None else count_rows(file.path)
+
+    def table(self, content: Any = None) -> pa.Table:
+        """All the rows. `content` is that of a Parquet file, if it has been read."""
+        if self._parsed is not None:
+            return self._with_partitions(self._parsed)
+        with reading(self.file.path):
+            return self._with_partitions(open_parquet(self.file.path, content).read())
+
+    def parts(self, max_rows: int) -> Iterator[pa.RecordBatch]:
+        """Opens the file, and gives its rows a part at a time."""
+        if self._parsed is not None:
+            return map(self._with_partitions, self._parsed.to_batches(max_rows))
+        opened = open_parquet(self.file.path)
+        self._check_unchanged()
+        return map(self._with_partitions, opened.iter_batches(max_rows))
+
+    def check_not_written_over(self) -> None:
+        """An open file stays the same if it is only removed, or another is moved to its path."""
+        now, then = _version(self.file.path), self._version
+        if now and then and now.inode == then.inode:
+            self._check_unchanged()
+
+    def _check_unchanged(self) -> None:
+        if _version(self.file.path) != self._version:
+            raise InvalidError(f"{self.file.path} changed while it was read. Send it again.")
+
+    def _with_partitions(self, rows: Any) -> Any:
+        for name, text in self.file.partitions().items():
+            if name in self._types and name not in rows.schema.names:
+                rows = rows.append_column(name, pa.repeat(self._value(name, text), len(rows)))
+        return rows
+
+    def _value(self, name: str, text: str) -> pa.Scalar:
+        from stratus.client import text_values
+
+        column = pa.array([None if text == _NULL_PARTITION else text], pa.string())
+        try:
+            if text_values.is_iso_date(text):
+                return text_values.iso_dates(column, text)[0]
+            return text_values.numbers(column, self._types[name])[0]
+        except ValueError as error:
+            raise InvalidError(
+                f"{self.file.path} is in a partition whose `{name}` is {text!r}, which is neither "
+                "a date nor a number that the model's field can hold."
+            ) from error
+
+
+def absolute(path: Path) -> Path:
+    """The path from the root, with no `..`. Links keep their own names."""
+    return Path(os.path.normpath(path.absolute()))
+
+
+def count_rows(path: Path) -> int:
+    """The number of rows in a Parquet file."""
+    return open_parquet(path).metadata.num_rows
+
+
+def open_parquet(path: Path, content: Any = None) -> Any:
+    """A Parquet file, or this content of it, whose checksums are checked as it is read."""
+    import pyarrow.parquet as pq
+
+    with reading(path):
+        source = path if content is None else pa.BufferReader(content)
+        return pq.ParquetFile(source, page_checksum_verification=True)
+
+
+@contextlib.contextmanager
+def reading(path: Path) -> Iterator[None]:
+    """Turns a failure to read a Parquet file into a refusal that names it."""
+    try:
+        yield
+    except (OSError, UnicodeError, pa.ArrowException) as error:
+        advice = " Use `sim.ingest` for a folder." if path.is_dir() else ""
+        raise InvalidError(f"{path} is not a readable Parquet file: {error}{advice}") from error

@@ -1,0 +1,63 @@
+"""Converts text to numbers and dates: the cells of a CSV file, and the values of partitions."""
+
+import re
+from collections.abc import Callable
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from stratus.units import in_seconds
+
+#: Converts a column of text. It raises a `ValueError` if any value does not fit.
+Parser = Callable[[pa.Array], pa.Array]
+
+
+def is_iso_date(text: str) -> bool:
+    """Whether a value begins as a date of ISO 8601 does."""
+    return bool(re.match(r"\d{4}-\d\d-\d\d", text))
+
+
+def numbers(text: pa.Array, dtype: str, decimal: str = ".") -> pa.Array:
+    """The numbers for a field of this type. An integer may be written as 12.0."""
+    if decimal != ".":
+        # A point then separates thousands, or the decimal mark was stated wrongly.
+        if pc.any(pc.match_substring(text, ".")).as_py():
+            raise ValueError("a number has a point")
+        text = pc.replace_substring(text, decimal, ".")
+    if not dtype.startswith("i"):
+        return text.cast(pa.float64())
+    if not pc.all(pc.ascii_is_decimal(text)).as_py():
+        text = pc.replace_substring_regex(text, r"^(?:\+|(-))?(\d+)(?:\.0*)?$", r"\1\2")
+    return text.cast(pa.int64())
+
+
+def iso_dates(text: pa.Array, like: str) -> pa.Array:
+    """Dates of ISO 8601. All have a time zone if `like` has one, and otherwise all are in UTC."""
+    has_zone = re.search(r"[Z+-]", like[len("2026-05-01") :])
+    return text.cast(pa.timestamp("ns", "UTC" if has_zone else None)).cast(pa.timestamp("ns"))
+
+
+def stated_times(text: pa.Array, form: str, dtype: str, decimal: str) -> pa.Array:
+    """Times in a format of `strptime`, or in CF units such as `days since 1899-12-30`."""
+    if "%" in form:
+        import pandas as pd
+
+        dates = pd.to_datetime(text.to_pandas(), format=form, utc=True)
+        return pa.array(dates).cast(pa.timestamp("ns"))
+    given = numbers(text, "f8", decimal).to_numpy(zero_copy_only=False)
+    seconds = pa.array(in_seconds(given, form), from_pandas=True)
+    # A spreadsheet rounds its fractions of a day, so 08:00 may be just before 08:00.
+    return pc.round(seconds).cast(pa.int64()) if dtype.startswith("i") else seconds
+
+
+def first_refused(text: pa.Array, parse: Parser) -> int:
+    """The position of the first value that `parse` refuses, given that it refuses some."""
+    good, bad = 0, len(text)
+    while bad - good > 1:
+        middle = (good + bad) // 2
+        try:
+            parse(text[good:middle])
+            good = middle
+        except ValueError:
+            bad = middle
+    return good

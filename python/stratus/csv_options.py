@@ -1,0 +1,62 @@
+"""What a user can state about a CSV file."""
+
+import codecs
+import os
+from collections.abc import Mapping, Sequence
+from dataclasses import KW_ONLY, dataclass, field
+
+from stratus.errors import InvalidError
+
+
+@dataclass(frozen=True)
+class Csv:
+    """A CSV file, or a folder with some, and how to read it. It can stand wherever a path can.
+
+    Args:
+        path: The file, whatever its name ends in, or the folder.
+        separator: The character between values, if it is not a comma, semicolon, tab or bar.
+        decimal: The decimal mark.
+        encoding: The text's encoding, such as "cp1252" or "utf-16".
+        columns: The header's name for each column that it names otherwise: `{"t": "TMP"}`.
+        times: For each column of times that are not ISO 8601, a format of `strptime` or CF units:
+            `{"time": "%d/%m/%Y %H:%M"}`, `"days since 1899-12-30"` or `"seconds"`.
+        missing: What stands for a missing value, beside an empty cell, `NA`, `NaN` and the like.
+        skip_after_header: How many rows below the header are not data, such as a row of units.
+    """
+
+    path: str | os.PathLike[str]
+    _: KW_ONLY
+    separator: str | None = None
+    decimal: str = "."
+    encoding: str = "utf-8"
+    columns: Mapping[str, str] = field(default_factory=dict)
+    times: Mapping[str, str] = field(default_factory=dict)
+    missing: Sequence[str | float] = ()
+    skip_after_header: int = 0
+
+    def __post_init__(self) -> None:
+        for name, mark in ("separator", self.separator), ("decimal", self.decimal):
+            if mark is not None and not (len(mark) == 1 and mark.isascii() and mark not in '"\r\n'):
+                raise InvalidError(f"A CSV file's `{name}` is one character, not {mark!r}.")
+        if not (isinstance(self.columns, Mapping) and isinstance(self.times, Mapping)):
+            raise InvalidError("`columns` and `times` are dicts, whose keys are the model's names.")
+        if isinstance(self.missing, str | float | int):
+            raise InvalidError(f"`missing` is a list, such as [{self.missing!r}].")
+        try:
+            codecs.lookup(self.encoding)
+        except LookupError as error:
+            raise InvalidError(f"Python knows no encoding {self.encoding!r}.") from error
+
+    def __fspath__(self) -> str:
+        return os.fspath(self.path)
+
+
+def advice(option: str, value: object, column: str | None = None) -> str:
+    """How to give an option, in Python and on the command line."""
+    in_python = {column: value} if column else value
+    words = (
+        f"{column} {value!r}" if column else repr(value[0] if isinstance(value, list) else value)
+    )
+    return (
+        f"`stratus.Csv(path, {option}={in_python!r})` or `--csv-{option.replace('_', '-')} {words}`"
+    )

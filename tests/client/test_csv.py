@@ -1,0 +1,149 @@
+"""A CSV file gives the same batch however it was saved, or a refusal that names the cause."""
+
+import gzip
+from datetime import datetime
+
+import pyarrow as pa
+import pytest
+
+import stratus
+from stratus.client import batches, csv_files
+
+GRID = stratus.Grid.geographic([44, 45, 46], [4, 5, 6])
+FIELDS = {"z": "f4", "y": "f4", "x": "f4", "time": "f8", "t": "f4", "n": "i8"}
+HEADER = "station,time,latitude,longitude,t,n\n"
+FIRST = "00123,2026-05-01T12:00,45.5,5.25,12.25,9007199254740993\n"
+SECOND = "Étel,2026-05-13T06:00,44,4.5,-0.75,-3\n"
+CLEAN = HEADER + FIRST + SECOND
+ROWS = {
+    "y": [1.5, 0],
+    "x": [1.25, 0.5],
+    "time": [datetime(2026, 5, 1, 12), datetime(2026, 5, 13, 6)],
+    "t": [12.25, -0.75],
+    "n": [2**53 + 1, -3],
+}
+
+
+def with_times(first, second):
+    return CLEAN.replace("2026-05-01T12:00", first).replace("2026-05-13T06:00", second)
+
+
+@pytest.fixture
+def read(tmp_path):
+    def read(content, name="a.csv", fields=FIELDS, **options):
+        (path := tmp_path / name).write_bytes(
+            content.encode() if isinstance(content, str) else content
+        )
+        body = batches.encode(stratus.Csv(path, **options) if options else path, fields, GRID)
+        return pa.ipc.open_stream(b"".join(body)).read_all().to_pydict()
+
+    return read
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        CLEAN,
+        *(CLEAN.replace(",", separator) for separator in (";", "\t", "|", " , ")),
+        *(CLEAN.replace("\n", end) for end in ("\r\n", "\r", ",\n", "\n\n  \n,,,,,\n,,\n")),
+        "\ufeff" + CLEAN.strip(),
+        "# " + CLEAN,
+        HEADER.upper() + FIRST + SECOND,
+        CLEAN.replace("latitude,longitude", "Lat,Lon").replace("station", "X"),
+        'Values of t, by "station\n\nlatitude,longitude\n45,5\n\n' + CLEAN,
+        ("Stations\n\n" + CLEAN).replace("\n", "\r\n"),
+        "".join(f'"{line.replace(",", chr(34) + "," + chr(34))}"\n' for line in CLEAN.splitlines()),
+        CLEAN.replace("Étel", '"Lyon,\n""Bron"""'),
+        CLEAN.replace("-3\n", "-3.0\n").replace("12.25", "+1.225E1"),
+        with_times("2026-05-01 14:00:00+02:00", "2026-05-13T06:00:00.000Z"),
+    ],
+)
+def test_ordinary_variants_give_the_same_rows(read, content):
+    assert read(content) == ROWS
+
+
+@pytest.mark.parametrize("name", ["A.CSV", "a.tsv", "a.txt", "a.csv.gz"])
+def test_a_file_is_known_by_its_ending(read, name):
+    assert read(gzip.compress(CLEAN.encode()) if name.endswith("gz") else CLEAN, name) == ROWS
+
+
+@pytest.mark.parametrize(
+    ("content", "complaint", "options"),
+    [
+        (CLEAN.replace(",", ";").replace(".", ","), "line 2: '45,5'.* decimal", {"decimal": ","}),
+        (CLEAN.replace(",", " "), "no header.* separator", {"separator": " "}),
+        (CLEAN.encode("cp1252"), "not utf-8 text", {"encoding": "cp1252"}),
+        (CLEAN.encode("utf-16"), "not utf-8 text", {"encoding": "utf-16"}),
+        (
+            CLEAN.replace(",t,", ",Temp (C),"),
+            r"no column `t`.*Temp",
+            {"columns": {"t": "Temp (C)"}},
+        ),
+        (HEADER + "-,UTC,deg,deg,K,1\n" + FIRST + SECOND, "row of units", {"skip_after_header": 1}),
+        (
+            with_times("01/05/2026 12:00", "13/05/2026 06:00"),
+            "line 2: '01/05/2026 12:00' in column `time` is not a date",
+            {"times": {"time": "%d/%m/%Y %H:%M"}},
+        ),
+        (with_times("2026050112", "2026051306"), "not a date", {"times": {"time": "%Y%m%d%H"}}),
+    ],
+)
+def test_what_cannot_be_known_is_refused_until_it_is_stated(read, content, complaint, options):
+    with pytest.raises(stratus.InvalidError, match=complaint):
+        read(content)
+    assert read(content, **options) == ROWS
+
+
+def test_a_spreadsheets_days_become_seconds_since_1970(read):
+    content, times = with_times("46143.5", "46155.3333333333"), {"time": "days since 1899-12-30"}
+    rows = read(content, fields=FIELDS | {"time": "i8"}, times=times)
+    assert rows["time"] == [1_777_636_800, 1_778_659_200]
+    assert read(with_times("1.5", "60"), times={"time": "seconds"})["time"] == [1.5, 60]
+
+
+@pytest.mark.parametrize(
+    ("content", "complaint"),
+    [
+        ("", "is empty"),
+        (FIRST + SECOND, "has no header"),
+        ("Title\n" + CLEAN + "\n" + FIRST.replace("12.25", "M"), "line 6: 'M' in column `t`"),
+        (CLEAN.replace("-3\n", "3.5\n"), "line 3: '3.5' in column `n` is not a plain whole"),
+        (CLEAN.replace("05-13", "02-30"), "line 3: .* is not a valid date"),
+        (CLEAN.replace("06:00", "06:00+02"), "line 3: .* in the form of the column's first"),
+        (CLEAN + "00124,2026-05-01T12:00,45", "line 4: .* 6 columns, but this row into 3"),
+        (CLEAN.replace("\n", ",a\n").replace("993,a", '993,"a'), "line 2: a quote is not closed"),
+        (CLEAN.replace(",n\n", ",t\n"), "two columns named `t`"),
+    ],
+)
+def test_a_refusal_names_the_line_and_the_cause(read, content, complaint):
+    with pytest.raises(stratus.InvalidError, match=complaint):
+        read(content)
+
+
+def test_a_point_is_no_decimal_mark_beside_a_decimal_comma(read):
+    with pytest.raises(stratus.InvalidError, match=r"line 3: '1\.200'"):
+        read(CLEAN.replace(",", ";").replace(".", ",").replace("-0,75", "1.200"), decimal=",")
+
+
+def test_letter_case_tells_two_fields_apart(read):
+    fields = dict.fromkeys(["z", "y", "x", "t", "T"], "f4")
+    assert read("T,t,Y,X\n1,2,0,1\n", fields=fields) == {"y": [0], "x": [1], "t": [2], "T": [1]}
+
+
+def test_missing_values_and_lines_are_right_across_blocks(read, monkeypatch):
+    monkeypatch.setattr(csv_files, "BLOCK_BYTES", 256)
+    codes = ["", "NA", "M"] * 10 + ["-999.0"]
+    content = HEADER + "".join(FIRST.replace("12.25", code) for code in codes) + SECOND
+    assert read(content, missing=["M", -999])["t"] == [None] * 31 + [-0.75]
+    with pytest.raises(stratus.InvalidError, match="line 34: 'T'"):
+        read(content + FIRST.replace("12.25", "T"), missing=["M"])
+
+
+def test_a_header_alone_is_a_batch_with_no_rows(read):
+    assert read(HEADER.strip()) == {name: [] for name in ROWS}
+
+
+def test_station_ids_stay_text(tmp_path):
+    (path := tmp_path / "a.csv").write_text(HEADER + FIRST)
+    cells, labels = batches.positions(path, GRID)
+    assert (cells.tolist(), labels["station"].to_pylist()) == ([[1.5, 1.25]], ["00123"])

@@ -1,0 +1,115 @@
+"""Folders of Parquet and CSV files: every row counts once, or its file is named."""
+
+import subprocess
+import sys
+from decimal import Decimal
+
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import stratus
+from stratus.client.transport import Request
+
+model = stratus.Model({"t": "f8"}, {"t": "f8", "day": "i4"}, {"t": stratus.Max()}, lifetime=1)
+
+
+@model.trigger
+def trigger(obs, state, emit):
+    emit(int(obs.y), int(obs.x), t=obs.t + obs.day)
+
+
+@model.aggregate
+def aggregate(cell, total):
+    cell.t = max(cell.t, total.t)
+
+
+grid = stratus.Grid.geographic([0, 1], [0, 1, 2, 3])
+initial = {"t": 0.0}
+TABLE = pd.DataFrame({"y": 0.0, "x": [0.0, 1, 2, 3], "t": 0.5, "day": [1, 1, 2, 2]})
+RESULT = [1.5, 1.5, 2.5, 2.5]
+
+
+@pytest.fixture
+def simulation(cluster, name):
+    return cluster.simulation(name, model, initial, grid=grid)
+
+
+def outcome(simulation):
+    return sum(ack.rows for ack in simulation.batches()), simulation.run(1).t[0].values.tolist()
+
+
+@pytest.mark.parametrize("batch_rows", [1, 100])
+def test_partitions_give_their_columns_and_count_once(simulation, tmp_path, batch_rows):
+    TABLE.to_parquet(tmp_path, partition_cols=["day"], basename_template="part-{i}.parquet")
+    (tmp_path / "_SUCCESS").touch()
+    acks = simulation.ingest(tmp_path, batch_rows=batch_rows)
+    assert acks[0].id == "day=1/part-0.parquet"
+    assert simulation.ingest(sorted(tmp_path.glob("*/*"))) == acks
+    assert outcome(simulation) == (4, RESULT)
+
+
+@pytest.mark.parametrize("folders", [["a", "."], [".", "a"]])
+def test_a_file_counts_once_through_whichever_folder_it_is_found(simulation, tmp_path, folders):
+    for folder, rows in ("a", TABLE[:2]), ("b", TABLE[2:]):
+        (tmp_path / folder).mkdir()
+        rows.to_parquet(tmp_path / folder / "obs.parquet")
+    for folder in folders:
+        simulation.ingest(tmp_path / folder, batch_rows=1)
+    assert outcome(simulation) == (4, RESULT)
+
+
+def test_each_file_of_a_folder_is_taken_or_named(simulation, tmp_path):
+    (deep := tmp_path / "2026" / "05").mkdir(parents=True)
+    TABLE[:1].to_parquet(tmp_path / "a.PARQUET")
+    TABLE[1:].to_csv(deep / "b.csv")
+    for name in "a.csv", "_early.csv", "notes.txt":
+        TABLE.to_csv(tmp_path / name)
+    (tmp_path / "0-latest").symlink_to(deep)
+    (deep / "loop").symlink_to(tmp_path)
+    with pytest.warns(stratus.SkippedFilesWarning) as warned:
+        acks = simulation.ingest(tmp_path, batch_rows=2)
+    assert [ack.id for ack in acks] == ["2026/05/b.csv", "2026/05/b.csv#2", "a.PARQUET"]
+    named = {line.split()[0].rpartition("/")[2] for line in str(warned[0].message).splitlines()}
+    assert named == {"a.csv", "_early.csv", "notes.txt", "0-latest", "loop"}
+    assert outcome(simulation) == (4, RESULT)
+
+
+def test_no_row_is_sent_of_a_csv_file_that_cannot_be_read_to_its_end(simulation, tmp_path):
+    (path := tmp_path / "a.csv").write_text(TABLE.to_csv(sep=";", decimal=",") + "4;0;0;warm;1\n")
+    with pytest.raises(stratus.InvalidError, match="line 6: 'warm'"):
+        simulation.ingest(stratus.Csv(tmp_path, decimal=","), batch_rows=1)
+    TABLE.to_csv(path)
+    assert simulation.observe(path) == simulation.observe(path)
+    assert outcome(simulation) == (4, RESULT)
+
+
+@pytest.mark.parametrize("form", ["file", "frame", "places", "request"])
+def test_decimals_become_the_nearest_floats(simulation, tmp_path, form):
+    texts = ["0.3", "12.35", "1234567.000000000001", "0.000000000007"]
+    decimals = {"t": (texts, 12), "day": ("0000", 0), "y": ("0000", 2), "x": ("0123", 0)}
+    table = pa.table(
+        {k: pa.array(map(Decimal, v), pa.decimal128(20, s)) for k, (v, s) in decimals.items()}
+    )
+    pq.write_table(table, path := tmp_path / "a.parquet")
+    places = table.rename_columns(["t", "day", "latitude", "longitude"])
+    if form == "request":
+        simulation._transport.send(
+            Request("POST", f"{simulation._path}/batches/a", path.read_bytes())
+        )
+    else:
+        simulation.observe({"file": path, "frame": places.to_pandas(), "places": places}[form])
+    assert outcome(simulation) == (4, list(map(float, texts)))
+
+
+def test_the_command_reads_subfolders_and_takes_the_options_of_csv(cluster, name, tmp_path):
+    TABLE[:3].to_parquet(tmp_path, partition_cols=["day"])
+    TABLE[3:].rename(columns={"t": "TMP"}).to_csv(tmp_path / "late.csv", sep=";", decimal=",")
+    (tmp_path / ".unfinished.csv").touch()
+    command = [sys.executable, "-m", "stratus", "run", __file__, tmp_path, "--name", name]
+    command += ["--cluster", cluster.dir, "--csv-decimal", ",", "--csv-columns", "t", "TMP"]
+    done = subprocess.run(command, capture_output=True, text=True)
+    assert "4 observations in 3 batches" in done.stdout, done.stderr
+    assert ".unfinished.csv is left out" in done.stderr
+    assert outcome(cluster.open(name)) == (4, RESULT)
