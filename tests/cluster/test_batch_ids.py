@@ -23,6 +23,7 @@ from stratus.client import batches
 from stratus.client.connections import Attempt
 from stratus.client.division import Parts
 from stratus.client.sending import Sender
+from stratus.client.table_files import InputFile
 from stratus.client.transport import segment
 
 SHAPE = (2, 4, 4)
@@ -211,7 +212,7 @@ def test_two_clients_that_finish_a_file_in_two_ways_count_no_row_twice(simulatio
     write_uneven(path := tmp_path / "a.parquet")
     total, parts = half_sent(simulation, path, [0]), Parts()
     parts.update(simulation.batches)
-    late = list(simulation._sender().jobs_of_files([path], 700, 1, parts))
+    late = list(simulation._sender().jobs_of_files([InputFile.of(path)], 700, 1, parts))
     simulation.ingest(path, batch_rows=1000)
     for job in late:
         with contextlib.suppress(stratus.ConflictError):
@@ -521,7 +522,9 @@ def test_a_folder_with_a_parquet_files_name_is_not_passed_over(cluster, name, tm
         pq.write_table(rows(10), path)
     words = ["run", tmp_path / "job.py", dataset.parent, "--name", name, "--cluster", cluster.dir]
     done = subprocess.run([sys.executable, "-m", "stratus", *words], capture_output=True)
-    assert (done.returncode, b"b.parquet" in done.stderr) == (1, True)
+    assert done.returncode == 0, done.stderr
+    rows_by_id = {ack.id: ack.rows for ack in cluster.open(name).batches()}
+    assert rows_by_id == {"a.parquet": 10, "b.parquet/part-0.parquet": 10}
 
 
 @pytest.mark.parametrize("is_old", [False, True])
@@ -610,7 +613,7 @@ def test_two_clients_that_send_a_span_whole_and_cut_count_no_row_twice(
     pq.write_table(table := rows(1200), path := tmp_path / "a.parquet")
     send_parts(simulation, table, {0: 400})
     late, early = (
-        list(simulation._sender().jobs_of_files([path], 400, 1, Parts(), small=small))
+        list(simulation._sender().jobs_of_files([InputFile.of(path)], 400, 1, Parts(), small=small))
         for small in (is_late_small, not is_late_small)
     )
     for job in [*early[:overtaking], *late, *early[overtaking:]]:
