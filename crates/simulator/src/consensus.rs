@@ -113,13 +113,13 @@ impl Consensus {
         }
     }
 
-    /// Whether the voters are those that the leader wants, each with its disk.
+    /// Whether the voters are those that the leader wants, each with its disk or else demoted.
     pub fn is_whole(&self) -> bool {
         self.wanted.iter().map(|it| it.address).eq(self.configured()) && !self.has_lost_voter()
     }
 
     pub fn has_lost_voter(&self) -> bool {
-        self.voters.values().any(|voter| !voter.has_disk)
+        self.voters.values().any(|voter| !voter.has_disk && !voter.is_demoted)
     }
 
     fn configured(&self) -> Vec<SocketAddr> {

@@ -12,7 +12,7 @@ fn total(scene: &Scene, count: impl Fn(Counters) -> u64) -> u64 {
 /// Counts the backup steps in a few iterations with `observations` rows and one slow node.
 fn backups_beside_a_slow_node(seed: u64, observations: usize) -> u64 {
     let mut scene = Scene::new(seed, 7, |_| {});
-    let (sim, host, rows) = (scene.sim, scene.non_voter(), scene.rows(observations));
+    let (sim, host, rows) = (scene.sim, scene.last_follower(), scene.rows(observations));
     if observations > 0 {
         scene.world.observe(sim, "batch", rows).unwrap();
     }

@@ -206,7 +206,7 @@ fn a_node_that_is_heard_but_cannot_hear_is_given_no_more_work() {
 fn a_silent_node_that_is_then_heard_but_cannot_hear_is_given_no_more_work() {
     let scenario = |seed, silence| {
         let mut scene = Scene::new(seed, 4, |_| {});
-        let (host, mut others) = (scene.non_voter(), scene.world.hosts());
+        let (host, mut others) = (scene.last_follower(), scene.world.hosts());
         others.retain(|&it| it != host);
         scene.world.pass(5 * SECOND);
         scene.world.cut(&[host], &others);
@@ -243,9 +243,8 @@ fn a_node_is_found_again_though_it_was_removed_and_all_that_it_knew_have_been_re
 fn replace_all_but_a_paused_node(seed: u64, awaits_successors: bool, is_removed: bool) {
     let mut scene = Scene::new(seed, 4, |_| {});
     let mut old = scene.world.hosts();
-    let lost = old.remove(
-        old.iter().position(|it| !scene.world.ledger().voters.contains(&it.address())).unwrap(),
-    );
+    let lost = scene.last_follower();
+    old.retain(|&host| host != lost);
     scene.world.set_paused(lost, true);
     for (host, machine) in old.into_iter().zip(10..) {
         let new = scene.world.add_host(machine);

@@ -52,7 +52,7 @@ struct SparePiece {
 
 impl SparePiece {
     fn new(seed: u64) -> SparePiece {
-        let mut scene = Scene::new(seed, 7, |_| {});
+        let mut scene = Scene::new(seed, 9, |_| {});
         scene.world.set_times(SECOND / 100, SECOND / 1_000_000);
         scene.world.set_message_time(SECOND / 1000);
         let definition = scene.world.definition(scene.sim);

@@ -303,7 +303,7 @@ fn where_memory_is_short_a_node_that_returns_waits_for_the_open_iterations() {
         let mut scene = Scene::new(seed, 4, |_| {});
         set_memory(&mut scene, Scene::STATE_BYTES * 4);
         scene.world.set_times(SECOND / 100, SECOND / 1000);
-        let (sim, host) = (scene.sim, scene.non_voter());
+        let (sim, host) = (scene.sim, scene.last_follower());
         scene.world.kill(host);
         scene.start_running(1_000_000);
         scene.world.until("several are open", |it| it.ledger().head(sim).unwrap().1.open.len() > 1);
@@ -348,7 +348,7 @@ fn a_node_that_fails_while_steps_and_plans_wait_for_memory_stops_no_run() {
             let mut scene = Scene::new(seed, 4, |_| {});
             set_memory(&mut scene, Scene::STATE_BYTES * [2, 4][seed as usize % 2]);
             scene.world.set_times(SECOND / 20, SECOND / 1000);
-            let (sim, returning) = (scene.sim, scene.non_voter());
+            let (sim, returning) = (scene.sim, scene.last_follower());
             scene.world.kill(returning);
             scene.start_running(1_000_000);
             scene.world.call(Request::Wait { sim, iteration: 2 }).unwrap();

@@ -67,7 +67,7 @@ fn a_leader_that_reaches_only_the_voters_hands_over() {
 #[test]
 fn a_leader_that_only_its_own_rack_can_call_does_not_move_the_votes_there() {
     each_seed(|seed| {
-        let mut scene = scene(seed, 9, 0);
+        let mut scene = scene(seed, 13, 0);
         let rack = [workers(&scene), vec![scene.world.leader().unwrap()]].concat();
         let others = hosts_but(&scene, &rack);
         scene.world.lose(Loss::Calls, &others, &rack);
@@ -243,7 +243,7 @@ fn a_new_node_joins_although_its_first_seed_hangs() {
 #[test]
 fn a_node_that_cannot_be_called_finds_the_successor_of_a_leader_that_hangs() {
     each_seed(|seed| {
-        let mut scene = scene(seed, 7, 0);
+        let mut scene = scene(seed, 9, 0);
         let (leader, worker) = (scene.world.leader().unwrap(), workers(&scene)[0]);
         scene.world.lose(Loss::Calls, &scene.world.hosts(), &[worker]);
         scene.world.hang(leader);
@@ -317,7 +317,7 @@ fn holders_that_cannot_be_called_are_awaited_no_longer_than_dead_ones() {
 #[test]
 fn a_cut_after_a_calm_is_not_delayed_by_the_handovers_for_earlier_cuts() {
     each_seed(|seed| {
-        let mut scene = scene(seed, 6, 0);
+        let mut scene = scene(seed, 8, 0);
         for _ in 0..14 {
             let (leader, worker) = (scene.world.leader().unwrap(), workers(&scene)[0]);
             separate(&mut scene, &[leader], &[worker]);
@@ -332,7 +332,7 @@ fn a_cut_after_a_calm_is_not_delayed_by_the_handovers_for_earlier_cuts() {
 #[test]
 fn a_long_iteration_does_not_keep_voters_handing_over_as_if_work_waited() {
     each_seed(|seed| {
-        let mut scene = scene(seed, 7, 0);
+        let mut scene = scene(seed, 9, 0);
         let (sim, workers) = (scene.sim, workers(&scene));
         for (&voter, &worker) in hosts_but(&scene, &workers).iter().zip(workers.iter().cycle()) {
             separate(&mut scene, &[voter], &[worker]);
@@ -353,7 +353,7 @@ fn a_long_iteration_does_not_keep_voters_handing_over_as_if_work_waited() {
 #[test]
 fn work_goes_on_through_cuts_that_leave_no_calm_and_the_node_returns_when_they_end() {
     each_seed(|seed| {
-        let mut scene = scene(seed, 6, 2);
+        let mut scene = scene(seed, 8, 2);
         for round in 0..16 {
             let (leader, worker) = (scene.world.leader().unwrap(), workers(&scene)[0]);
             let follower = hosts_but(&scene, &[leader, worker])[0];

@@ -375,7 +375,7 @@ fn a_batch_that_is_larger_than_the_room_on_any_disk_takes_no_node_out_of_work() 
 fn a_machine_that_replaces_a_lost_one_takes_over_the_copies_that_filled_the_others() {
     each_seed(|seed| {
         let mut scene = Scene::with_disk(seed, 4, 4 * DISK_BYTES, |it| it.retention = 100);
-        let (sim, lost, hosts) = (scene.sim, scene.non_voter(), scene.world.hosts());
+        let (sim, lost, hosts) = (scene.sim, scene.last_follower(), scene.world.hosts());
         hosts.iter().for_each(|&host| scene.world.set_disk_capacity(host, 4 * DISK_BYTES));
         let idle = scene.world.create(scene.world.definition(sim));
         scene.world.run(sim, 20).unwrap();

@@ -102,6 +102,11 @@ impl Scene {
         self.world.hosts().into_iter().find(|&host| Some(host) != self.world.leader()).unwrap()
     }
 
+    pub fn last_follower(&self) -> HostId {
+        self.world.hosts().into_iter().rfind(|&host| Some(host) != self.world.leader()).unwrap()
+    }
+
+    /// There is one only among eight or more nodes, or if two share a machine.
     pub fn non_voter(&self) -> HostId {
         let is_voter = |host: &HostId| self.world.ledger().voters.contains(&host.address());
         self.world.hosts().into_iter().rfind(|host| !is_voter(host)).unwrap()

@@ -13,7 +13,7 @@ fn stall_a_node(seed: u64) -> (Scene, HostId) {
     scene.world.set_times(SECOND / 1000, SECOND / 10_000);
     scene.world.run(scene.sim, 1).unwrap();
     scene.world.pass(SECOND);
-    let host = scene.non_voter();
+    let host = scene.last_follower();
     scene.world.set_slowness(host, Slowness { processor: 100_000, ..Slowness::NONE });
     scene.world.capture_trace();
     scene.start_running(20);
@@ -64,7 +64,7 @@ fn speeds_are_not_measured_while_blocks_move() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 7, |_| {});
         scene.world.set_times(SECOND / 1000, SECOND / 500);
-        let slow = scene.non_voter();
+        let slow = scene.last_follower();
         scene.world.set_slowness(slow, Slowness { processor: 2, ..Slowness::NONE });
         scene.start_running(1_000_000);
         scene.world.capture_trace();

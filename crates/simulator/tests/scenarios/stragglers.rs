@@ -55,7 +55,7 @@ fn a_slow_leader_of_many_sheds_its_work_at_once_and_its_office_only_later() {
 #[test]
 fn pauses_that_keep_ending_by_themselves_are_waited_out() {
     each_seed(|seed| {
-        let mut scene = Scene::new(seed, 12, |_| {});
+        let mut scene = Scene::new(seed, 14, |_| {});
         let voters = scene.world.ledger().voters.clone();
         let mut hosts = scene.world.hosts();
         hosts.retain(|host| !voters.contains(&host.address()));
@@ -92,9 +92,7 @@ fn a_node_that_keeps_falling_silent_is_not_given_its_work_back_at_once() {
 fn a_slow_disk_is_found_by_its_uploads_before_any_iteration_waits_for_it() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 7, |_| {});
-        let voters = scene.world.ledger().voters.clone();
-        let hosts = scene.world.hosts();
-        let host = hosts.into_iter().rfind(|it| !voters.contains(&it.address())).unwrap();
+        let host = scene.last_follower();
         scene.world.set_times(SECOND / 50, SECOND / 100_000);
         scene.world.set_slowness(host, Slowness { disk: 1000, ..Slowness::NONE });
         for batch in 0..20 {
@@ -114,7 +112,7 @@ fn a_slow_disk_is_found_by_its_uploads_before_any_iteration_waits_for_it() {
 fn a_slow_link_is_found_by_its_late_uploads_before_any_iteration_waits_for_it() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 7, |_| {});
-        let (sim, host) = (scene.sim, scene.non_voter());
+        let (sim, host) = (scene.sim, scene.last_follower());
         scene.world.set_slowness(host, Slowness { link_byte: SECOND / 20_000, ..Slowness::NONE });
         for batch in 0..10 {
             let (id, rows) = (format!("batch {batch}"), scene.rows(2000).into());
@@ -135,7 +133,7 @@ fn a_slow_link_is_found_by_its_late_uploads_before_any_iteration_waits_for_it() 
 fn a_node_whose_requests_fail_under_load_returns_with_a_small_share() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 7, |_| {});
-        let (host, leader) = (scene.non_voter(), scene.world.leader().unwrap());
+        let (host, leader) = (scene.last_follower(), scene.world.leader().unwrap());
         let (node, mut others) = (scene.member(host).id, scene.world.hosts());
         others.retain(|&other| other != leader);
         scene.world.set_times(SECOND / 100, SECOND / 1000);
@@ -174,7 +172,7 @@ fn rows_that_were_requested_from_a_node_come_from_another_once_it_is_found_slow(
 fn blocks_are_not_moved_for_a_slow_node_just_before_the_observations_expire() {
     let is_corrected = |seed, lifetime| {
         let mut scene = Scene::new(seed, 7, |it| it.model.lifetime = lifetime);
-        let host = scene.non_voter();
+        let host = scene.last_follower();
         scene.observe("batch");
         scene.world.set_times(SECOND / 1000, SECOND / 200);
         scene.world.set_slowness(host, Slowness { processor: 2, ..Slowness::NONE });
@@ -220,7 +218,7 @@ fn a_mended_disk_gets_its_share_back_where_speeds_cannot_be_compared() {
 fn a_node_whose_link_stays_slow_is_not_tried_with_work_and_returns_once_it_is_mended() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 7, |_| {});
-        let host = scene.non_voter();
+        let host = scene.last_follower();
         scene.world.set_times(SECOND / 1000, SECOND / 1000);
         scene.world.set_slowness(host, Slowness { link_byte: SECOND / 2000, ..Slowness::NONE });
         stutter_until_slow(&mut scene, host);

@@ -11,7 +11,7 @@ use crate::scene::{SECOND, Scene, each_seed};
 #[test]
 fn a_node_takes_over_blocks_when_other_nodes_are_absent_though_as_many() {
     each_seed(|seed| {
-        let mut scene = Scene::new(seed, 7, |_| {});
+        let mut scene = Scene::new(seed, 9, |_| {});
         let (sim, leader) = (scene.sim, scene.world.leader().unwrap());
         let followers = scene.world.hosts().into_iter().filter(|&host| host != leader);
         let (voters, others): (Vec<_>, Vec<_>) =

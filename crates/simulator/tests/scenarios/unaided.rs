@@ -108,7 +108,7 @@ fn a_new_node_drains_while_the_lost_voter_of_its_host_keeps_its_seat() {
 #[test]
 fn an_idle_leader_has_few_calls_open_to_many_removed_nodes() {
     each_seed(|seed| {
-        let mut scene = Scene::new(seed, 15, |_| {});
+        let mut scene = Scene::new(seed, 17, |_| {});
         for _ in 0..10 {
             let host = scene.non_voter();
             let node = scene.member(host).id;
