@@ -19,6 +19,7 @@ from cluster.voting import (
     put_back,
     start,
     voting,
+    wait_for_one_declaration,
 )
 from stratus.folder import ClusterFolder
 from stratus.launch.deployment import Deployment
@@ -228,8 +229,7 @@ def test_a_copy_from_when_the_founder_was_alone_erases_nothing_and_is_refilled(t
         start(others)
         eventually(lambda: not founder.running)
         assert "is an old copy" in founder.log.read_text()
-        founder.start()
-        cluster.wait()
+        wait_for_one_declaration(cluster, others[0], founder)
         assert_same_bits(simulation.read(3), before)
 
 
