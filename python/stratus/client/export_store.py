@@ -146,7 +146,9 @@ def _digest(arrays: Sequence[Any]) -> str:
 
     def part(box: tuple[slice, ...]) -> int:
         index = np.ravel_multi_index(np.ix_(*(range(s.start, s.stop) for s in box)), shape)
-        cells = np.rec.fromarrays([array[box] for array in arrays], dtype, np.shape(index))
+        cells = np.empty(np.shape(index), dtype)
+        for n, array in enumerate(arrays):
+            cells[f"f{n}"] = array[box]
         number = (index.reshape(-1, 1) * per_cell + np.arange(1, per_cell + 1)).astype("u8").ravel()
         mixed = np.frombuffer(cells.tobytes(), word) + number * np.uint64(0x9E3779B97F4A7C15)
         mixed = (mixed ^ mixed >> 30) * np.uint64(0xBF58476D1CE4E5B9)

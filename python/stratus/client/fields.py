@@ -59,7 +59,7 @@ class Declaration:
 def opened(source: Any, model: Declaration) -> Any:
     """The source, opened if it is a path. A state that Stratus gave is taken bit for bit."""
     is_path = isinstance(source, str | os.PathLike)
-    found, is_export = _open(source, list(model.state)) if is_path else (source, False)
+    found, is_export = _open(source, model.state) if is_path else (source, False)
     if not _is_commit(found):
         return found
     found = found.copy()
@@ -280,11 +280,12 @@ def _check_values(name: str, values: np.ndarray, dtype: np.dtype) -> None:
         raise InvalidError(f"Field `{name}` has fractions, but the model declares it {dtype}.")
 
 
-def _open(path: StrPath, fields: Sequence[str]) -> tuple[Any, bool]:
+def _open(path: StrPath, fields: Mapping[str, str]) -> tuple[Any, bool]:
     """The fields at a path or a URL, and whether that is an export's."""
     import xarray as xr
 
     options: dict[str, Any] = {"cache": False, "decode_times": False, "decode_timedelta": False}
+    kept = set(AXES).union(*vectors.member_dimensions(fields).values())
     options["mask_and_scale"] = dict.fromkeys(fields, False)
     try:
         if Path(path).suffix == ".npz":
@@ -292,7 +293,7 @@ def _open(path: StrPath, fields: Sequence[str]) -> tuple[Any, bool]:
         if local_path(path).is_file():
             dataset, is_export = xr.open_dataset(local_path(path), **options), False
         else:
-            dataset, is_export = _open_zarr(path, fields, options)
+            dataset, is_export = _open_zarr(path, list(fields), options)
     except InvalidError:
         raise
     except (OSError, TypeError, ValueError) as error:
@@ -302,7 +303,7 @@ def _open(path: StrPath, fields: Sequence[str]) -> tuple[Any, bool]:
     if isinstance(dataset, dict):
         return dataset, False
     return dataset.squeeze(
-        [d for d, n in dataset.sizes.items() if n == 1 and d not in AXES]
+        [d for d, n in dataset.sizes.items() if n == 1 and d not in kept]
     ), is_export
 
 

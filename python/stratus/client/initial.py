@@ -206,7 +206,7 @@ class Initial:
         cells = np.zeros(extent, self._dtype)
         for name, field in given.split.items():
             cells[name] = fields.read(name, field, shape, window, self._model, given.fills)
-        if fields.version(self._source) != self._version:
+        if self._version and fields.version(self._source) != self._version:
             raise _replaced(self._source)
         return cells
 

@@ -68,7 +68,7 @@ class Labels:
         if (dimension := _member_dimension(name, field, size)) not in field.coords:
             return {}
         values = field[dimension].to_numpy()
-        own = (values if values.dtype.kind in "iuf" else values.astype(str)).tolist()
+        own = values.tolist() if values.dtype.kind in "iuf" else list(map(_text, values))
         lead = f"`{name}` has the members {own}"
         advice = f"or drop the coordinate `{dimension}` to take them by position"
         if len(set(own)) < size:
@@ -165,6 +165,13 @@ def _member_dimension(name: str, field: Any, size: int) -> Any:
 def _names_members(field: Any, dim: Any) -> bool:
     names = dim, field[dim].attrs.get("standard_name", "")
     return any(_MEMBER_NAME.fullmatch(str(name)) for name in names)
+
+
+def _text(label: Any) -> str:
+    """A label as the same text, whichever format or unit of time it was stored in."""
+    if isinstance(label, np.datetime64 | np.timedelta64):
+        label = label.astype(f"{label.dtype.kind}8[s]")
+    return label.decode() if isinstance(label, bytes) else str(label)
 
 
 def _counting_order(label: Any) -> Any:
