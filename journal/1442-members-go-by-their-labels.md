@@ -17,7 +17,7 @@ gave wrong covariances with no error. And an array of 40 levels was taken for 40
 | **keep the first labels as an attribute of the simulation** | chosen |
 
 Every labelled input is put in that order, and forks and exports keep it. Where there is nothing to match against, the client does not guess: a simulation
-without labels takes labelled members only in counting order. The cost is that the Zarr store of a node has the labels only as an attribute.
+without labels takes labelled members only in counting order. The cost is that the Zarr store of a node has names only as an attribute; numbers become a coordinate there too.
 
 For levels, the rule is that an array which also fits the grid as one field is refused, unless a dimension is named for the members. Requiring every axis
 would be simpler, but would refuse one number for each member.

@@ -34,7 +34,7 @@ def test_forty_members_of_ten_variables_can_be_read_in_every_way(cluster, name, 
     initial = xr.Dataset(fields, {"member": np.arange(40)}).assign(t=1.0)
     simulation = cluster.simulation(name, model, initial)
     simulation.run(2)
-    expected = 4 * initial.v7.transpose(..., "member").drop_vars("member")
+    expected = 4 * initial.v7.transpose(..., "member")
     expected.coords["iteration"] = 2
     simulation.export(tmp_path / "out.zarr")
     served = xr.open_zarr(simulation.url(2), storage_options=cluster.storage_options)

@@ -246,7 +246,8 @@ def test_an_interrupted_overwrite_leaves_no_partly_deleted_export(played, tmp_pa
 
 def test_a_repeated_export_removes_the_draft_of_one_that_was_killed(played, tmp_path):
     path = played[0].export(tmp_path / "out.zarr")
-    (tmp_path / "out.zarr.partial").mkdir()
+    (draft := tmp_path / ".out.zarr.killed.partial").mkdir()
+    (draft / "lock").touch()
     played[0].export(path)
     assert list(tmp_path.iterdir()) == [path]
 

@@ -341,7 +341,7 @@ def test_noise_so_sparse_that_one_read_has_it_is_loaded_as_it_was_hashed(cluster
 @pytest.mark.parametrize("second", [(), range(1, 1000), range(1, 1000, 2)])
 def test_a_resumed_load_never_mixes_two_draws_of_noise(cluster, name, monkeypatch, first, second):
     with monkeypatch.context() as halved, contextlib.suppress(stratus.ConflictError):
-        halved.setattr("stratus.client.simulation._share", lambda pieces, _: pieces[:1])
+        halved.setattr("stratus.client.pieces.share_of", lambda pieces, _: pieces[:1])
         cluster.simulation(name, nudging(), specks(first), shape=SPARSE, part=(0, 1))
     assert cluster.open(name).committed == -1
     with contextlib.suppress(stratus.ConflictError):

@@ -12,6 +12,8 @@ use crate::json_size::JsonSize;
 
 /// A response holds the parsed metadata, a copy of its attributes, and the document with both.
 const COPIES_IN_A_RESPONSE: usize = 3;
+/// Longer labels of members are not parsed, since a response reserves no memory for them.
+const MAX_LABELS_BYTES: usize = 32 << 10;
 
 /// Free-form attributes, such as those of the CF conventions.
 pub(crate) type Attributes = Map<String, Value>;
@@ -210,11 +212,30 @@ impl Metadata {
                 }
             })
         });
+        self.coordinates.extend(self.member_coordinates(state));
         self.coordinates.extend(time.map(|time| ("time".into(), time)));
         if !self.is_taken("iteration", state) {
             self.coordinates.insert("iteration".into(), scalar(iteration.into(), &[]));
         }
         self
+    }
+
+    /// The labels that the Python client has recorded for each vector's members, if they are numbers.
+    fn member_coordinates(&self, state: &Schema) -> Vec<(String, Coordinate)> {
+        let text = self.attributes.get("stratus_members").and_then(Value::as_str);
+        let lists = text.filter(|it| it.len() <= MAX_LABELS_BYTES).map(serde_json::from_str);
+        let lists: Vec<Vec<Plain>> = lists.and_then(Result::ok).unwrap_or_default();
+        let variables = state.variables();
+        let coordinate = |labels: &Vec<Plain>| {
+            let vector = variables.iter().find(|it| it.size == Some(labels.len()))?;
+            let name = member_dimension(&variables, vector)?;
+            let values: Vec<Number> =
+                labels.iter().map(|it| it.0.as_number().cloned()).collect::<Option<_>>()?;
+            let dtype = if values.iter().all(Number::is_i64) { Dtype::I8 } else { Dtype::F8 };
+            let (dimensions, attributes) = (vec![name.clone()], Attributes::new());
+            Some((name, Coordinate { dimensions, values, dtype, attributes }))
+        };
+        lists.iter().filter_map(coordinate).collect()
     }
 
     /// The shape of `coordinate` on a grid of `shape`, if its dimensions are the grid's.

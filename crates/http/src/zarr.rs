@@ -158,13 +158,15 @@ impl Store<'_> {
                 .map(|cells| [seen(cells), members.clone()].concat());
             (field.name.to_owned(), array(field.dtype, &dimensions, &shape, &chunk, attributes))
         });
-        let coordinates = metadata.coordinates.iter().filter_map(|(name, coordinate)| {
-            let (shape, attributes) =
-                (metadata.shape_of(coordinate, &shape)?, coordinate.attributes.clone());
-            Some((
+        let coordinates = metadata.coordinates.iter().map(|(name, coordinate)| {
+            // A coordinate that does not lie along the grid labels the members of a vector.
+            let members = || vec![coordinate.values.len() as u32];
+            let shape = metadata.shape_of(coordinate, &shape).unwrap_or_else(members);
+            let attributes = coordinate.attributes.clone();
+            (
                 name.clone(),
                 array(coordinate.dtype, &coordinate.dimensions, &shape, &shape, attributes),
-            ))
+            )
         });
         fields.chain(coordinates).collect()
     }
