@@ -1,8 +1,7 @@
 //! Flipped bits in the chains of commits that only leases keep.
 //!
-//! Every holder of a block may be damaged, which the nemesis never allows. The limit here is that the
-//! sound records of each commit's holders still yield it. Of more than three holders, any three must
-//! do so, since the others have to give their copies up.
+//! Every holder of a block may be damaged, which the nemesis never allows. Only the durable commit
+//! from which the leased ones can be recomputed keeps a sound copy.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -16,33 +15,8 @@ use crate::{World, model};
 /// How long a lease lasts, less a margin for the time of its renewal.
 const LEASE_TIME: Duration = Duration::from_secs(55);
 
-/// A holder must give up its copy if this many others have one.
-const MAX_COPIES: usize = 3;
-
 /// A record of a block: where it is, its iteration, and how many iterations it was coded against.
 type Link = (HostId, Iteration, u8);
-
-/// Whether the `links` of a block decode its iteration `end`.
-fn yields(links: impl Iterator<Item = Link>, end: Iteration) -> bool {
-    let mut known = BTreeSet::new();
-    for (iteration, past_len) in BTreeSet::from_iter(links.map(|link| (link.1, link.2))) {
-        if (1..=past_len.into()).all(|back: u64| known.contains(&(iteration - back))) {
-            known.insert(iteration);
-        }
-    }
-    known.contains(&end)
-}
-
-/// Whether the `sound` links decode `end` on whichever three of the `holders` keep their copies.
-fn any_three_yield(holders: &[HostId], sound: &[Link], end: Iteration) -> bool {
-    if holders.len() <= MAX_COPIES {
-        return yields(sound.iter().copied().filter(|link| holders.contains(&link.0)), end);
-    }
-    holders.iter().all(|&spare| {
-        let others = Vec::from_iter(holders.iter().copied().filter(|&host| host != spare));
-        any_three_yield(&others, sound, end)
-    })
-}
 
 impl World {
     /// A phase of a random run: leased commits of a new simulation expire, and their chains break.
@@ -119,8 +93,7 @@ impl World {
         self.call(Request::TakeLease { sim, iteration, reader: None, user: None }).ok();
     }
 
-    /// As many as three records on each holder of one leased block, such that every leased commit
-    /// can still be decoded.
+    /// As many as three records on each holder of one leased block.
     fn choose_links(&mut self, sim: SimId) -> Vec<(HostId, BlockId)> {
         let simulation = self.ledger().simulations[&sim].clone();
         let leased = Vec::from_iter(simulation.leases.range(..simulation.oldest()).map(|it| *it.0));
@@ -129,21 +102,16 @@ impl World {
         };
         let blocks = Vec::from_iter(self.ledger().checkpoints[&state].plan().blocks());
         let end = state.block(self.pick(blocks).expect("a plan has blocks"));
-        let chains = leased.iter().map(|&iteration| BlockId { iteration, ..end });
-        let chains = chains.filter(|&id| self.ledger().keeps(Name::Block(id)));
-        let chains = Vec::from_iter(chains.map(|id| (id.iteration, self.chains_of(id))));
         let (links, mut damaged) = (self.chains_of(end), BTreeSet::new());
         for host in self.hosts().repeat(self.rng.usize(1..4)) {
             let mut own = Vec::from_iter(links.iter().filter(|link| link.0 == host));
             self.rng.shuffle(&mut own);
-            let is_spare = |link: &&Link| {
-                let is_sound = |it: &Link| it != *link && !damaged.contains(&(it.0, it.1));
-                chains.iter().all(|(k, links)| {
-                    let mut holders = Vec::from_iter(links.iter().map(|link| link.0));
-                    holders.dedup();
-                    let sound = Vec::from_iter(links.iter().copied().filter(is_sound));
-                    any_three_yield(&holders, &sound, *k)
-                })
+            let is_spare = |&&(_, iteration, _): &&Link| {
+                let (ledger, id) = (self.ledger(), BlockId { iteration, ..end });
+                let holders = ledger.holders(Name::Block(id)).into_iter();
+                let mut others = holders.map(|it| HostId::of(ledger.member(it)));
+                !ledger.is_durable(id.state())
+                    || others.any(|other| other != host && !damaged.contains(&(other, iteration)))
             };
             let chosen = own.into_iter().find(is_spare);
             damaged.extend(chosen.map(|link| (link.0, link.1)));
@@ -172,20 +140,5 @@ impl World {
             }
         }
         links
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_link_that_only_a_fourth_holder_has_does_not_count() {
-        let holders = [0, 1, 2, 3].map(HostId);
-        let (base, end) = ((holders[0], 14, 0), (holders[1], 15, 1));
-        assert!(any_three_yield(&holders[..3], &[base, end], 15));
-        assert!(!any_three_yield(&holders, &[base, end], 15));
-        let again = [base, end, (holders[2], 14, 0), (holders[3], 15, 1)];
-        assert!(any_three_yield(&holders, &again, 15));
     }
 }

@@ -248,7 +248,11 @@ impl Simulation {
     /// Drops the records of sealed commits, except those that can still be read.
     pub(crate) fn drop_sealed_commits(&mut self) {
         let mut history = std::mem::take(&mut self.history);
-        let is_kept = |k: &Iteration| self.leases.contains_key(k) || self.is_pinned(*k);
+        let is_kept = |k: &Iteration| {
+            self.leases.contains_key(k)
+                || self.is_pinned(*k)
+                || self.leased_spans.start_of(*k).is_some()
+        };
         history.retain(|k, _| *k >= self.lsm.commits_end || is_kept(k));
         self.history = history;
     }

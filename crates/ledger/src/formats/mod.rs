@@ -9,6 +9,7 @@
 //! rules that only old entries need are frozen in this folder's other files.
 
 pub(crate) mod gauges;
+mod leases;
 pub(crate) mod model;
 pub(crate) mod rivals;
 

@@ -15,6 +15,7 @@ impl Ledger {
             if self.simulations.contains_key(&id) {
                 self.finish_loading(id);
                 self.expire(id);
+                self.trim_spans(id);
                 self.reserve_records(id);
                 owners.extend(self.update_fork_base(id));
             }

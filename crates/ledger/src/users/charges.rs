@@ -238,8 +238,12 @@ impl Simulation {
         let definition = &self.definition;
         let [_, (_, ledger_bytes), (_, disk_bytes)] = definition.initial_usage();
         let mut usage = Usage::of(sum([ledger_bytes, self.probe_bytes()]), disk_bytes);
-        self.assigned_parcels().for_each(|(_, bytes)| usage.add(piece_usage(bytes, None)));
-        for ParcelRef { rows, sequences, .. } in self.cohorts.values().flatten() {
+        // Readers must not be able to use up the owner's quota.
+        let leased = self.leased_parcels();
+        let pieces = self.assigned_parcels().filter(|(parcel, _)| !leased.contains_key(parcel));
+        pieces.for_each(|(_, bytes)| usage.add(piece_usage(bytes, None)));
+        let batches = self.cohorts.values().flatten().filter(|it| !leased.contains_key(&it.parcel));
+        for ParcelRef { rows, sequences, .. } in batches {
             usage.add(self.parcel_usage(*rows, sequences.len(), std::iter::empty()));
         }
         if let Some(file_bytes) = self.module_file_bytes {

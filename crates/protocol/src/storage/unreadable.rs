@@ -91,15 +91,6 @@ fn next_to_read(cx: &Rc<LocalStore>, last: Option<Name>) -> Option<Name> {
     later.find(|&(&name, entry)| catalog.can_restore(name, entry)).map(|(&name, _)| name)
 }
 
-/// Reads a record again if it is withdrawn and its chain is here. Returns whether it counts again.
-pub(crate) async fn restore_if_readable(cx: &Rc<LocalStore>, name: Name) -> bool {
-    let can_restore = {
-        let catalog = cx.catalog.borrow();
-        catalog.withdrawn.get(&name).is_some_and(|entry| catalog.can_restore(name, entry))
-    };
-    can_restore && read_again(cx, name).await
-}
-
 /// Returns whether the record counts again.
 async fn read_again(cx: &Rc<LocalStore>, name: Name) -> bool {
     let old = cx.catalog.borrow().withdrawn[&name].clone();
@@ -147,6 +138,5 @@ pub(super) fn review(cx: &Rc<LocalStore>) {
             unneeded.push(name);
         }
     }
-    unneeded.retain(|&name| !catalog.may_be_hidden_base(cx, &ledger, name));
-    unneeded.into_iter().for_each(|name| catalog.retire_withdrawn(cx, &ledger, name));
+    unneeded.into_iter().for_each(|name| catalog.release_withdrawn(cx, name));
 }

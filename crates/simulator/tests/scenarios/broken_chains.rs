@@ -20,8 +20,8 @@ fn expire(scene: &mut Scene) {
     scene.world.until("0 expires", |it| it.ledger().simulations[&sim].oldest() == 50);
 }
 
-/// Lets more leased commits expire than have room for a third copy. Returns a block of one that has
-/// none, and its two holders. Their chains have at least the three iterations before it.
+/// Lets many leased commits expire. Returns a block of one of the last,
+/// and its two holders. Their chains have at least the three iterations before it.
 fn with_two_chains(seed: u64) -> (Scene, BlockId, [HostId; 2]) {
     with_two_chains_but(seed, &[])
 }
@@ -62,9 +62,11 @@ fn start_all(world: &mut World) {
 }
 
 #[test]
-fn a_leased_commit_outlasts_flipped_bits_in_different_links_of_its_chains() {
+fn a_leased_commit_outlasts_flipped_bits_in_any_links_of_its_chains() {
     each_seed(|seed| {
-        for damage in [[&[1][..], &[2]], [&[0], &[3]], [&[0, 2], &[1, 3]]] {
+        for damage in
+            [[&[1][..], &[2]], [&[0], &[3]], [&[0, 2], &[1, 3]], [&[1], &[1]], [&[0], &[0]]]
+        {
             let (mut scene, end, hosts) = with_two_chains(seed);
             kill_all(&mut scene.world);
             for (host, links) in hosts.into_iter().zip(damage) {
@@ -117,28 +119,13 @@ fn a_leased_commit_outlasts_lasting_bad_sectors_in_different_links_of_its_chains
 }
 
 #[test]
-fn leased_commits_outlast_any_damage_that_leaves_a_way_to_decode_them() {
+fn leased_commits_outlast_random_damage_to_their_chains() {
     each_seed(|seed| {
         let disk_bytes = 1 << [20, 30][seed as usize / 4 % 2];
         let mut scene = Scene::with_disk(seed, 2 + seed as usize % 4, disk_bytes, |_| {});
         scene.world.lease_at_random(scene.sim);
         scene.world.damage_leased_chains(scene.sim);
         scene.world.recover();
-    });
-}
-
-#[test]
-fn consecutive_commits_are_mended_as_differences() {
-    each_seed(|seed| {
-        let (mut scene, end, hosts) = with_two_chains(seed);
-        kill_all(&mut scene.world);
-        for (host, back) in hosts.into_iter().zip([1, 2]) {
-            scene.world.flip_bit_of(host, before(end, back));
-        }
-        start_all(&mut scene.world);
-        scene.world.read(scene.sim, end.iteration).unwrap();
-        let links = scene.world.chains_of(end);
-        assert!(links.iter().any(|link| link.1 == end.iteration && link.2 > 0), "{links:?}");
     });
 }
 
@@ -170,7 +157,7 @@ fn a_replay_before_a_leased_commit_that_lacks_copies_does_not_fill_the_disks() {
 }
 
 #[test]
-fn a_node_does_not_leave_with_links_that_a_broken_chain_needs() {
+fn a_leased_commit_outlasts_a_drain_that_finds_both_chains_broken() {
     each_seed(|seed| {
         let (mut scene, end, [first, second]) = with_two_chains_but(3 * seed + 2, &[46, 47]);
         assert_eq!(end.iteration, 49);
@@ -187,7 +174,7 @@ fn a_node_does_not_leave_with_links_that_a_broken_chain_needs() {
 }
 
 #[test]
-fn another_node_mends_a_chain_whose_holders_cannot_write() {
+fn other_nodes_recompute_a_commit_whose_holders_cannot_write() {
     each_seed(|seed| {
         let (mut scene, end, [first, second]) = with_two_chains(3 * seed + 2);
         kill_all(&mut scene.world);
@@ -202,7 +189,7 @@ fn another_node_mends_a_chain_whose_holders_cannot_write() {
 }
 
 #[test]
-fn no_remnant_outlasts_its_lease_or_its_simulation() {
+fn nothing_of_a_broken_chain_outlasts_its_lease_or_its_simulation() {
     each_seed(|seed| {
         let (mut scene, end, hosts) = with_two_chains_but(seed, &[46, 47]);
         let (sim, fork) = (scene.sim, scene.fork(50));
@@ -219,42 +206,85 @@ fn no_remnant_outlasts_its_lease_or_its_simulation() {
     });
 }
 
-/// Lets a leased commit expire. One holder of a block stays away until three others have it, and
-/// returns just after bits have flipped in `damaged` of their copies. Returns whether it can be read.
-fn is_read_after_a_fourth_holder_returns(seed: u64, damaged: usize) -> bool {
-    let mut scene = Scene::with_disk(seed, 5, 1 << 30, |_| {});
+/// A scene in which only a lease keeps commit 70, and the batches before it have ended.
+fn with_inputs_before_a_lease(seed: u64) -> Scene {
+    let mut scene = Scene::new(seed, 3 + seed as usize % 3, |it| it.model.lifetime = Some(12));
     scene.world.set_times(SECOND / 1000, SECOND / 1_000_000);
-    lease(&mut scene, 15);
-    expire(&mut scene);
-    let name = Name::Block(blocks_of(&scene, 15..16)[0]);
-    let fourth = scene.world.ledger().holders(name)[0];
-    let away = scene.host_of(fourth);
-    scene.world.kill(away);
-    scene.world.until("three others have it", |it| {
-        it.ledger().holders(name).iter().filter(|&&node| node != fourth).count() == 3
-    });
-    let (sim, iteration) = (scene.sim, Some(15));
-    scene.world.call(Request::TakeLease { sim, iteration, reader: None, user: None }).unwrap();
-    for node in scene.world.ledger().holders(name).into_iter().take(damaged) {
-        scene.world.flip_bit_of(scene.host_of(node), name);
+    for iteration in [10, 45, 60, 66] {
+        scene.world.run(scene.sim, iteration).unwrap();
+        scene.observe(&format!("before {iteration}"));
     }
-    scene.world.start(away);
-    scene.world.until("it is back", |it| it.is_ready(away));
-    scene.world.pass(SECOND);
-    // Otherwise the block is read from memory.
-    kill_all(&mut scene.world);
-    start_all(&mut scene.world);
-    scene.world.read(sim, 15).is_ok()
+    let (sim, simulation) = (scene.sim, scene.simulation().clone());
+    let assignment = scene.world.new_assignment(&simulation, 2, None);
+    scene.world.assign(sim, &assignment).unwrap();
+    lease(&mut scene, 70);
+    scene.observe("after");
+    scene.world.run(sim, 400).unwrap();
+    scene.world.until("they expire", |it| it.ledger().simulations[&sim].oldest() == 400);
+    scene
 }
 
 #[test]
-fn two_damaged_copies_are_outlasted_after_a_fourth_is_given_up() {
-    each_seed(|seed| assert!(is_read_after_a_fourth_holder_returns(seed, 2)));
+fn a_lease_keeps_one_anchor_and_the_inputs_after_it_and_nothing_once_it_lapses() {
+    each_seed(|seed| {
+        let mut scene = with_inputs_before_a_lease(seed);
+        let sim = scene.sim;
+        let stored =
+            |it: &World| Vec::from_iter(it.ledger().checkpoints.keys().map(|it| it.iteration));
+        assert_eq!(stored(&scene.world), [50, 70, 400]);
+        assert!(scene.simulation().cohorts.keys().map(|it| it.first).eq([46, 61, 67]));
+        scene.world.until("it lapses", |it| it.ledger().simulations[&sim].leases.is_empty());
+        assert_eq!(stored(&scene.world), [400]);
+        assert!(scene.world.ledger().parcels.is_empty());
+        scene.world.check_disk_accounts();
+    });
 }
 
-/// A known issue. See the README.
 #[test]
-#[should_panic(expected = "the only sound copy was given up")]
-fn a_fourth_copy_is_kept_if_the_other_three_are_damaged() {
-    assert!(is_read_after_a_fourth_holder_returns(0, 3), "the only sound copy was given up");
+fn a_leased_commit_with_no_sound_record_is_recomputed_long_after_its_retention() {
+    each_seed(|seed| {
+        let mut scene = with_inputs_before_a_lease(seed);
+        kill_all(&mut scene.world);
+        for name in blocks_of(&scene, 70..71).into_iter().map(Name::Block) {
+            scene.world.hosts().into_iter().for_each(|host| scene.world.flip_bit_of(host, name));
+        }
+        start_all(&mut scene.world);
+        assert!(!scene.world.ledger().is_readable(scene.simulation().state(70)));
+        scene.world.read(scene.sim, 70).unwrap();
+        scene.world.recover();
+    });
+}
+
+/// One holder of a value stays away until three others have it, and returns just after bits have
+/// flipped in some of their copies.
+#[test]
+fn a_fourth_copy_is_given_up_only_beside_a_sound_one() {
+    each_seed(|seed| {
+        for (damaged, is_batch) in [(2, false), (3, false), (2, true), (3, true)] {
+            let mut scene = Scene::new(seed, 5, |_| {});
+            scene.observe("batch");
+            scene.world.await_repair();
+            let name = match is_batch {
+                true => Name::Parcel(*scene.world.ledger().parcels.keys().next().unwrap()),
+                false => Name::Block(blocks_of(&scene, 0..1)[0]),
+            };
+            let fourth = scene.world.ledger().holders(name)[0];
+            let away = scene.host_of(fourth);
+            scene.world.kill(away);
+            scene.world.until("three others have it", |it| {
+                it.ledger().holders(name).iter().filter(|&&node| node != fourth).count() == 3
+            });
+            for node in scene.world.ledger().holders(name).into_iter().take(damaged) {
+                scene.world.flip_bit_of(scene.host_of(node), name);
+            }
+            scene.world.start(away);
+            scene.world.until("it is back", |it| it.is_ready(away));
+            scene.world.pass(SECOND);
+            // Otherwise the value is read from memory.
+            kill_all(&mut scene.world);
+            start_all(&mut scene.world);
+            scene.world.run(scene.sim, 2).unwrap();
+            scene.world.recover();
+        }
+    });
 }

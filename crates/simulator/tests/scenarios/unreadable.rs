@@ -325,7 +325,6 @@ fn outgrow_the_room_for_third_copies(seed: u64, machines: usize) -> Scene {
     }
     scene.world.run(sim, 50).unwrap();
     scene.world.until("0 expires", |it| it.ledger().simulations[&sim].oldest() == 50);
-    assert!(scene.world.ledger().lasting_leases_end(scene.simulation()) <= 46);
     scene
 }
 

@@ -1,0 +1,138 @@
+//! What a leased commit can be recomputed from, once its retention has passed.
+//!
+//! A leased commit has two copies, each the end of a chain of differences, and is not repaired. So
+//! its lease also keeps a *span*: an earlier durable commit, and the inputs and records of the
+//! iterations between the two. The rest of the history expires as usual.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::disk_space::MAX_COPIES;
+use super::settings::{OWN_SPANS_DIVISOR, SPANS_DIVISOR};
+use crate::{Format, Iteration, Ledger, ParcelId, SimId, Simulation};
+
+/// Disjoint ranges of expired commits. Each leads from a durable commit to the last that needs it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LeasedSpans(BTreeMap<Iteration, Iteration>);
+
+impl LeasedSpans {
+    pub fn starts(&self) -> impl Iterator<Item = Iteration> {
+        self.0.keys().copied()
+    }
+
+    /// The start of the span that contains `commit`.
+    pub fn start_of(&self, commit: Iteration) -> Option<Iteration> {
+        self.needing(commit, commit.saturating_add(1))
+    }
+
+    /// The start of the last span that needs an input of the iterations from `first` to `last`.
+    pub fn needing(&self, first: Iteration, last: Iteration) -> Option<Iteration> {
+        let (&start, &end) = self.0.range(..last).next_back()?;
+        (first <= end).then_some(start)
+    }
+
+    fn extend(&mut self, start: Iteration, commit: Iteration) {
+        let end = self.0.entry(start).or_default();
+        *end = commit.max(*end);
+    }
+}
+
+impl Simulation {
+    /// The earliest commit from which `iteration` can be recomputed.
+    pub fn earliest_source(&self, iteration: Iteration) -> Iteration {
+        self.leased_spans.start_of(iteration).unwrap_or(self.oldest())
+    }
+
+    /// The parcels that only leases keep, each with the start of a span that needs it.
+    pub(crate) fn leased_parcels(&self) -> BTreeMap<ParcelId, Iteration> {
+        let Some((_, &end)) = self.leased_spans.0.last_key_value() else { return BTreeMap::new() };
+        let (is_retained, mut parcels) = (self.retained_cohorts(), BTreeMap::new());
+        for (&cohort, refs) in self.cohorts.iter().take_while(|(it, _)| it.first <= end) {
+            let last = self.definition.last_iteration(cohort);
+            let start = self.leased_spans.needing(cohort.first, last);
+            if let Some(start) = start.filter(|_| !is_retained(cohort)) {
+                parcels.extend(refs.iter().map(|it| (it.parcel, start)));
+            }
+        }
+        for (&(iteration, _), assignment) in self.assignments.range(..(end + 1, 0)) {
+            if let Some(start) = self.leased_spans.needing(iteration, iteration) {
+                parcels.extend(assignment.pieces.iter().map(|&(_, parcel)| (parcel, start)));
+            }
+        }
+        parcels
+    }
+}
+
+impl Ledger {
+    /// Gives a span to each leased commit that expires when `next` becomes the oldest anchor.
+    pub(crate) fn add_spans(&mut self, id: SimId, next: Iteration) {
+        let sim = &self.simulations[&id];
+        let leased = sim.leases.range(sim.oldest()..next).map(|(&k, _)| k);
+        let Some(last) = leased.clone().next_back().filter(|_| self.format() >= Format::V9) else {
+            return;
+        };
+        let is_copied = |&k: &Iteration| self.has_copies(sim.state(k), self.copies_wanted());
+        let durable = sim.anchors.iter().copied().chain(sim.pinned());
+        let earlier = durable.filter(|k| (sim.oldest()..=last).contains(k));
+        let copied = BTreeSet::from_iter(earlier.filter(is_copied));
+        let mut spans = sim.leased_spans.clone();
+        for k in leased {
+            spans.extend(copied.range(..=k).next_back().copied().unwrap_or(sim.oldest()), k);
+        }
+        self.simulations.get_mut(&id).expect("it was just found").leased_spans = spans;
+    }
+
+    /// Cuts the spans to what leases and replays still need. A commit that is leased while a tag
+    /// keeps it has nothing to be recomputed from, so it is its own span, and stays durable.
+    pub(crate) fn trim_spans(&mut self, id: SimId) {
+        let sim = &self.simulations[&id];
+        let leased = sim.leases.range(..sim.oldest()).map(|(&k, _)| k);
+        let replayed = self.runs_of(id).filter_map(|(_, run)| run.replay_to);
+        let mut spans = LeasedSpans::default();
+        for k in leased.chain(replayed.filter(|&k| k < sim.oldest())) {
+            let itself = self.checkpoints.contains_key(&sim.state(k)).then_some(k);
+            if let Some(start) = sim.leased_spans.start_of(k).or(itself) {
+                spans.extend(start, k);
+            }
+        }
+        if spans != sim.leased_spans && self.format() >= Format::V9 {
+            self.simulations.get_mut(&id).expect("it was just found").leased_spans = spans;
+            self.drop_unused_batches(id);
+        }
+    }
+
+    /// The leases that must end, because the disks have no room for their spans. Exempt readers
+    /// keep theirs longest, and then those who have read most recently.
+    pub fn leases_without_room(&self, sim: &Simulation) -> Vec<Iteration> {
+        if sim.leased_spans.0.is_empty() {
+            return Vec::new();
+        }
+        let own_bytes = |start| if sim.is_pinned(start) { 0 } else { sim.commit_bytes() };
+        let mut bytes = BTreeMap::from_iter(sim.leased_spans.starts().map(|k| (k, own_bytes(k))));
+        for (parcel, start) in sim.leased_parcels() {
+            *bytes.entry(start).or_default() += self.parcels.get(&parcel).map_or(0, |it| it.bytes);
+        }
+        let mut spans = Vec::from_iter(sim.leased_spans.0.iter().map(|(&start, &end)| start..=end));
+        spans.sort_by_cached_key(|span| {
+            let leases = sim.leases.range(span.clone());
+            Reverse(leases.map(|(_, lease)| (!lease.is_ordinary(), lease.renewed)).max())
+        });
+        let mut room = self.room_for_spans(sim) / MAX_COPIES;
+        spans.retain(|span| room.checked_sub(bytes[span.start()]).map(|it| room = it).is_none());
+        spans.into_iter().flat_map(|span| sim.leases.range(span).map(|(&k, _)| k)).collect()
+    }
+
+    /// The disk that a simulation's spans may take. It is a part of what is unreserved, so leases
+    /// end before they could cause a batch to be refused.
+    fn room_for_spans(&self, sim: &Simulation) -> u64 {
+        if self.under_disk_pressure() && !self.has_room_beside_full_disks() {
+            return 0;
+        }
+        let free = self.usable_bytes().saturating_sub(self.reserved_bytes(0));
+        let states = self.simulations.footprint().state_bytes.max(sim.commit_bytes());
+        let share = u128::from(free) * u128::from(sim.commit_bytes()) / u128::from(states);
+        (share as u64 / SPANS_DIVISOR).max(free / OWN_SPANS_DIVISOR)
+    }
+}
