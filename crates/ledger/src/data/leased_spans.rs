@@ -125,11 +125,9 @@ impl Ledger {
     }
 
     /// The disk that a simulation's spans may take. It is a part of what is unreserved, so leases
-    /// end before they could cause a batch to be refused.
+    /// end before they could cause a batch to be refused. A disk that fails takes none of it, and
+    /// one that others fill reports its new size.
     fn room_for_spans(&self, sim: &Simulation) -> u64 {
-        if self.under_disk_pressure() && !self.has_room_beside_full_disks() {
-            return 0;
-        }
         let free = self.usable_bytes().saturating_sub(self.reserved_bytes(0));
         let states = self.simulations.footprint().state_bytes.max(sim.commit_bytes());
         let share = u128::from(free) * u128::from(sim.commit_bytes()) / u128::from(states);

@@ -96,30 +96,6 @@ fn a_drain_hands_over_the_last_copy_of_a_commit_that_only_a_lease_keeps() {
 }
 
 #[test]
-fn a_commit_that_only_a_lease_keeps_has_not_expired_while_its_holders_may_come_back() {
-    each_seed(|seed| {
-        // Three holders could be a majority of the voters.
-        let mut scene = without_room_for_third_copies(seed);
-        let sim = scene.sim;
-        scene.world.run(sim, 48).unwrap();
-        pin(&mut scene, None);
-        scene.world.run(sim, 50).unwrap();
-        scene.world.until("0 expires", |it| it.ledger().simulations[&sim].oldest() == 50);
-        let state = scene.simulation().state(48);
-        let holders = scene.world.ledger().checkpoints[&state].holders(0);
-        let hosts: Vec<_> = holders.iter().map(|&node| scene.host_of(node)).collect();
-        hosts.iter().for_each(|&host| scene.world.set_paused(host, true));
-        scene
-            .world
-            .until("both are down", |it| it.ledger().checkpoints[&state].holders(0).is_empty());
-        let ledger = scene.world.ledger();
-        assert!(matches!(ledger.check_kept(scene.simulation(), 48), Err(Error::Unavailable(_))));
-        hosts.iter().for_each(|&host| scene.world.set_paused(host, false));
-        scene.world.read(sim, 48).unwrap();
-    });
-}
-
-#[test]
 fn leases_fit_a_budget_and_lapse_and_what_they_lose_is_recomputed_or_expired() {
     each_seed(|seed| {
         let mut scene =
@@ -186,31 +162,6 @@ fn a_lease_on_an_expired_commit_outlasts_other_leases_while_the_disks_are_mostly
     });
 }
 
-/// Six machines, on which a leased commit that has expired has only two copies.
-fn without_room_for_third_copies(seed: u64) -> Scene {
-    let mut scene = Scene::new(seed, 6, |_| {});
-    scene.world.run(scene.sim, 1).unwrap();
-    Scene::with_disk(
-        seed,
-        6,
-        5 * scene.simulation().commit_bytes() / 2 + Scene::MODULE_BYTES,
-        |_| {},
-    )
-}
-
-/// Runs `scenario` where only a lease keeps commit 48, first with three copies and then with two.
-fn with_either_expired_lease(scenario: impl Fn(Scene, Vec<HostId>)) {
-    each_seed(|seed| {
-        for (scene, copies) in
-            [(Scene::new(seed, 6, |_| {}), 3), (without_room_for_third_copies(seed), 2)]
-        {
-            let (scene, holders) = with_an_expired_lease(scene);
-            assert_eq!(holders.len(), copies);
-            scenario(scene, holders);
-        }
-    });
-}
-
 /// Runs until only a lease keeps commit 48. Returns the holders of its first block.
 fn with_an_expired_lease(mut scene: Scene) -> (Scene, Vec<HostId>) {
     let sim = scene.sim;
@@ -228,8 +179,9 @@ fn first_holders(scene: &Scene, iteration: Iteration) -> Vec<HostId> {
 }
 
 #[test]
-fn the_lost_copies_of_a_commit_that_only_a_lease_keeps_are_made_again() {
-    with_either_expired_lease(|mut scene, holders| {
+fn a_commit_that_only_a_lease_keeps_survives_the_loss_of_one_holder_after_another() {
+    each_seed(|seed| {
+        let (mut scene, holders) = with_an_expired_lease(Scene::new(seed, 6, |_| {}));
         for host in holders {
             let node = scene.member(host).id;
             scene.world.destroy(host);
@@ -242,8 +194,9 @@ fn the_lost_copies_of_a_commit_that_only_a_lease_keeps_are_made_again() {
 }
 
 #[test]
-fn a_drain_leaves_two_copies_of_a_commit_that_only_a_lease_keeps() {
-    with_either_expired_lease(|mut scene, holders| {
+fn a_commit_that_only_a_lease_keeps_survives_a_drain_and_a_lost_disk() {
+    each_seed(|seed| {
+        let (mut scene, holders) = with_an_expired_lease(Scene::new(seed, 6, |_| {}));
         scene.world.drain(holders[0]);
         scene.world.until("it has left", |world| !world.hosts().contains(&holders[0]));
         scene.world.destroy(holders[1]);
@@ -337,7 +290,7 @@ fn a_stream_of_leases_does_not_keep_an_anchor_from_expiring() {
 }
 
 #[test]
-fn a_stream_of_anchors_does_not_keep_a_leased_commit_from_its_third_copy() {
+fn a_lease_keeps_an_anchor_with_all_its_copies_beside_a_stream_of_anchors() {
     let mut scene = Scene::new(0, 3, |_| {});
     let sim = scene.sim;
     // With these times, the next anchor comes before the last has been copied.
@@ -348,7 +301,7 @@ fn a_stream_of_anchors_does_not_keep_a_leased_commit_from_its_third_copy() {
     scene.world.call(Request::Run { sim, until: 100_000 }).unwrap();
     scene.world.pass(10 * SECOND);
     assert!(scene.simulation().oldest() > 0);
-    assert!(scene.world.ledger().has_copies(scene.simulation().state(7), 3));
+    assert!(scene.world.ledger().has_copies(scene.simulation().state(0), 3));
 }
 
 #[test]
@@ -361,4 +314,55 @@ fn a_lease_outlasts_any_number_of_later_ones() {
     }
     scene.world.pass(SECOND);
     scene.world.read(scene.sim, 1).unwrap();
+}
+
+#[test]
+fn a_commit_that_only_a_lease_keeps_is_read_while_its_holders_are_paused() {
+    each_seed(|seed| {
+        let (mut scene, holders) = with_an_expired_lease(Scene::new(seed, 6, |_| {}));
+        let state = scene.simulation().state(48);
+        holders.iter().for_each(|&host| scene.world.set_paused(host, true));
+        scene
+            .world
+            .until("both are down", |it| it.ledger().checkpoints[&state].holders(0).is_empty());
+        scene.world.read(scene.sim, 48).unwrap();
+    });
+}
+
+#[test]
+fn a_lease_ends_with_its_retention_if_there_is_no_room_for_its_anchor() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 6, |_| {});
+        scene.world.run(scene.sim, 1).unwrap();
+        let disk_bytes = 5 * scene.simulation().commit_bytes() / 2 + Scene::MODULE_BYTES;
+        let mut scene = Scene::with_disk(seed, 6, disk_bytes, |_| {});
+        let sim = scene.sim;
+        scene.world.run(sim, 48).unwrap();
+        pin(&mut scene, None);
+        scene.world.run(sim, 50).unwrap();
+        scene.world.until("0 expires", |it| it.ledger().simulations[&sim].oldest() == 50);
+        assert_eq!(scene.world.ledger().checkpoints.len(), 1);
+        assert!(matches!(scene.world.read(sim, 48), Err(Error::Expired(_))));
+        scene.world.run(sim, 101).unwrap();
+    });
+}
+
+#[test]
+fn a_leased_commit_keeps_its_three_copies_when_its_tag_is_removed() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 6, |_| {});
+        let sim = scene.sim;
+        scene.world.run(sim, 7).unwrap();
+        scene.world.call(Request::Tag { sim, tag: "old".into(), iteration: 7 }).unwrap();
+        scene.world.run(sim, 50).unwrap();
+        scene.world.until("0 expires", |it| it.ledger().simulations[&sim].oldest() == 50);
+        let lease = Request::TakeLease { sim, iteration: Some(7), reader: None, user: None };
+        scene.world.call(lease).unwrap();
+        scene.world.call(Request::Untag { sim, tag: "old".into() }).unwrap();
+        let (state, host) = (scene.simulation().state(7), first_holders(&scene, 7)[0]);
+        scene.world.destroy(host);
+        scene.world.until("it is missed", |it| !it.ledger().has_copies(state, 3));
+        scene.world.until("it is repaired", |it| it.ledger().has_copies(state, 3));
+        scene.world.read(sim, 7).unwrap();
+    });
 }

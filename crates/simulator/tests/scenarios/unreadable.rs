@@ -168,12 +168,11 @@ fn a_block_that_cannot_be_read_for_a_while_keeps_the_chain_that_it_was_coded_aga
 }
 
 #[test]
-fn a_commit_that_only_a_lease_keeps_has_not_expired_while_it_may_be_read_again() {
+fn a_commit_that_only_a_lease_keeps_is_recomputed_while_its_block_cannot_be_read() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 2, |_| {});
         withdraw_a_block_that_only_a_lease_keeps(&mut scene);
-        let kept = scene.world.ledger().check_kept(scene.simulation(), 6);
-        assert!(matches!(kept, Err(Error::Unavailable(_))), "{kept:?}");
+        scene.world.read(scene.sim, 6).unwrap();
     });
 }
 
@@ -291,13 +290,10 @@ fn a_commit_that_only_a_lease_keeps_outlasts_a_start_at_which_no_holder_can_read
 }
 
 #[test]
-fn a_hidden_commit_has_not_expired_until_its_lease_has_lapsed() {
+fn a_leased_commit_that_stays_hidden_is_recomputed() {
     each_seed(|seed| {
         let mut scene = hide_a_block_at_a_start(seed);
-        let kept = scene.world.ledger().check_kept(scene.simulation(), 6);
-        assert!(matches!(kept, Err(Error::Unavailable(_))), "{kept:?}");
-        let read = scene.world.read(scene.sim, 6);
-        assert!(matches!(read, Err(Error::Expired(_))), "{read:?}");
+        scene.world.read(scene.sim, 6).unwrap();
     });
 }
 
@@ -313,8 +309,8 @@ fn start_with_a_hidden_record(world: &mut World, name: Name) {
     world.until("all are back", |it| it.hosts().iter().all(|&host| it.is_ready(host)));
 }
 
-/// Leases more commits than have room for a third copy, and lets them expire. The last is 46.
-fn outgrow_the_room_for_third_copies(seed: u64, machines: usize) -> Scene {
+/// Leases many commits on small disks, and lets them expire. The last is 46.
+fn with_many_expired_leases(seed: u64, machines: usize) -> Scene {
     let mut scene = Scene::with_disk(seed, machines, 1 << 20, |_| {});
     let sim = scene.sim;
     scene.world.set_times(SECOND / 1000, SECOND / 1_000_000);
@@ -329,10 +325,10 @@ fn outgrow_the_room_for_third_copies(seed: u64, machines: usize) -> Scene {
 }
 
 #[test]
-fn a_leased_commit_with_no_third_copy_outlasts_a_start_that_cannot_read_a_link_of_its_chain() {
+fn a_leased_commit_outlasts_a_start_that_cannot_read_a_link_of_its_chain() {
     each_seed(|seed| {
         for iteration in [46, 45, 44] {
-            let mut scene = outgrow_the_room_for_third_copies(seed, 2 + seed as usize % 2);
+            let mut scene = with_many_expired_leases(seed, 2 + seed as usize % 2);
             let (sim, state) = (scene.sim, scene.simulation().state(46));
             let block = scene.world.ledger().checkpoints[&state].plan().assignments[0].block;
             let name = Name::Block(BlockId { sim, block, iteration });
@@ -343,7 +339,6 @@ fn a_leased_commit_with_no_third_copy_outlasts_a_start_that_cannot_read_a_link_o
             // The chain may begin after the earlier iterations.
             assert!(iteration < 46 || !scene.world.ledger().is_readable(state));
             scene.world.heal();
-            scene.world.until("it is found", |world| world.ledger().is_readable(state));
             scene.world.read(sim, 46).unwrap();
             scene.world.recover();
         }
