@@ -9,7 +9,7 @@ import pytest
 
 import stratus
 from cluster.cases import eventually
-from known_issues.scripts._records import flip, payloads_of
+from cluster.records import flip, payloads_of
 
 counting = stratus.Model(state={"n": "i4"})
 
@@ -49,8 +49,8 @@ def test_two_machines_keep_leased_commits_that_fit_only_as_differences():
         assert np.array_equal(sim.read(7).n, initial + 7)
 
 
-@pytest.mark.parametrize("damage", [([29], [28]), ([30, 27], [29, 26])])
-def test_a_leased_commit_outlasts_flipped_bits_in_different_links_of_its_chains(damage):
+@pytest.mark.parametrize("damage", [([29], [28]), ([30, 27], [29, 26]), ([29], [29])])
+def test_a_leased_commit_outlasts_flipped_bits_in_any_links_of_its_chains(damage):
     def are_pinned(last):
         return all(pin(cluster, k) == 200 for k in range(1, last + 1))
 
