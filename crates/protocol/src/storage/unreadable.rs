@@ -50,7 +50,9 @@ pub(crate) fn on_found(cx: &Rc<LocalStore>, mut found: Vec<RecoveredRecord>) {
     }
     for RecoveredRecord { name: disk_name, label, bytes } in found {
         match (postcard::from_bytes::<(Name, u8)>(&disk_name), postcard::from_bytes(&label)) {
-            (Ok((name, _)), Ok(label)) => cx.catalog.borrow_mut().add_withdrawn(name, label, bytes),
+            (Ok((name, _)), Ok(label)) => {
+                cx.catalog.borrow_mut().add_withdrawn(cx, name, label, bytes)
+            }
             _ => cx.rt.emit(Effect::Release(disk_name)),
         }
     }

@@ -325,7 +325,9 @@ fn a_commit_that_only_a_lease_keeps_is_read_while_its_holders_are_paused() {
         scene
             .world
             .until("both are down", |it| it.ledger().checkpoints[&state].holders(0).is_empty());
-        scene.world.read(scene.sim, 48).unwrap();
+        let (sim, region) = (scene.sim, scene.simulation().definition.grid.whole());
+        let read = Request::Read { sim, iteration: 48, region, field: None, if_stored: false };
+        scene.world.call_once(scene.world.leader().unwrap(), read, 30 * SECOND).unwrap().unwrap();
     });
 }
 
@@ -342,6 +344,8 @@ fn a_lease_ends_with_its_retention_if_there_is_no_room_for_its_anchor() {
         scene.world.run(sim, 50).unwrap();
         scene.world.until("0 expires", |it| it.ledger().simulations[&sim].oldest() == 50);
         assert_eq!(scene.world.ledger().checkpoints.len(), 1);
+        // A node serves the commit until it has heard that.
+        scene.world.pass(SECOND);
         assert!(matches!(scene.world.read(sim, 48), Err(Error::Expired(_))));
         scene.world.run(sim, 101).unwrap();
     });
