@@ -48,7 +48,6 @@ class Fuzzer:
         metadata["time"] = {"start_ns": 0, "step_ns": 1}
         options = {"periodic": [False, True], "retention": 2, "keep_every": 60, "seed": 1}
         self.definition = definition(metadata=metadata, **options)
-        self.digest = "0"
 
     def value(self):
         return self.random.choice(self.random.choice([NUMBERS, NUMBERS, ODDITIES]))
@@ -88,7 +87,7 @@ class Fuzzer:
         assignment = f"{sim}/assignments/{maybe(f'assignment-{small % 2}')}"
         fields = f"fields={maybe('t,seen')}&source={maybe(1)}"
         booking = f"at={maybe(20 * small)}&lifetime={maybe(2)}&invalid={maybe('drop')}"
-        confirmation = {"digests": [self.digest], "first_piece": 0, "at": None}
+        confirmation = {"digests": ["0"], "first_piece": 0, "at": None}
         probe = {"positions": [[0.5, 2]], "fields": ["t"], "attributes": ""}
         page = f"from_iteration={maybe(small)}&commits={maybe(9)}"
         stop = {"statistic": "miss", "below": 1}
