@@ -100,7 +100,7 @@ def join(model: ResolvedModel, parts: list[CompiledModel]) -> CompiledModel:
 
 
 def joined_key(keys: list[str]) -> str:
-    return hashlib.sha256(repr(keys).encode()).hexdigest()
+    return keys[0] if len(keys) == 1 else hashlib.sha256(repr(keys).encode()).hexdigest()
 
 
 def _joined(parts: list[CompiledModel], key: str) -> list[str]:
