@@ -50,7 +50,9 @@ pub(crate) fn on_found(cx: &Rc<LocalStore>, mut found: Vec<RecoveredRecord>) {
     }
     for RecoveredRecord { name: disk_name, label, bytes } in found {
         match (postcard::from_bytes::<(Name, u8)>(&disk_name), postcard::from_bytes(&label)) {
-            (Ok((name, _)), Ok(label)) => cx.catalog.borrow_mut().add_withdrawn(name, label, bytes),
+            (Ok((name, _)), Ok(label)) => {
+                cx.catalog.borrow_mut().add_withdrawn(cx, name, label, bytes)
+            }
             _ => cx.rt.emit(Effect::Release(disk_name)),
         }
     }
@@ -89,15 +91,6 @@ fn next_to_read(cx: &Rc<LocalStore>, last: Option<Name>) -> Option<Name> {
     let catalog = cx.catalog.borrow();
     let mut later = catalog.withdrawn.range((last.map_or(Unbounded, Excluded), Unbounded));
     later.find(|&(&name, entry)| catalog.can_restore(name, entry)).map(|(&name, _)| name)
-}
-
-/// Reads a record again if it is withdrawn and its chain is here. Returns whether it counts again.
-pub(crate) async fn restore_if_readable(cx: &Rc<LocalStore>, name: Name) -> bool {
-    let can_restore = {
-        let catalog = cx.catalog.borrow();
-        catalog.withdrawn.get(&name).is_some_and(|entry| catalog.can_restore(name, entry))
-    };
-    can_restore && read_again(cx, name).await
 }
 
 /// Returns whether the record counts again.
@@ -147,6 +140,5 @@ pub(super) fn review(cx: &Rc<LocalStore>) {
             unneeded.push(name);
         }
     }
-    unneeded.retain(|&name| !catalog.may_be_hidden_base(cx, &ledger, name));
-    unneeded.into_iter().for_each(|name| catalog.retire_withdrawn(cx, &ledger, name));
+    unneeded.into_iter().for_each(|name| catalog.release_withdrawn(cx, name));
 }
