@@ -216,6 +216,11 @@ fn a_reader_of_many_old_commits_cannot_fill_the_disks_with_the_forecasts_anchors
         let most = 3 + DISK_BYTES / 8 / anchor_bytes;
         for until in (150..=50 * (most + 2)).step_by(50) {
             scene.world.run(sim, until).unwrap();
+            // This run can outpace repair, and an anchor that lacks a copy keeps the one before it.
+            scene.world.until("the anchors have their copies", |world| {
+                let (ledger, sim) = (world.ledger(), &world.ledger().simulations[&sim]);
+                sim.anchors.iter().all(|&k| ledger.has_copies(sim.state(k), ledger.copies_wanted()))
+            });
             assert!(scene.simulation().anchors.len() as u64 <= most);
         }
     });
