@@ -28,3 +28,7 @@ reached the same upgraded ledger from that as from the replay.
 
 **What failed.** The first replay differed at its first simulation. Two fields of `Ledger` had changed places, and both are zero until
 then. Several readings of the merged source had missed it. So the checksums in old logs stay verified: they are the test.
+
+The ledger was not the only place with gauges. A block's label has its statistics, and a replay reports a stored block instead of
+computing it. A folder with a short simulation of format 8 showed this: reading its first commit failed it, with two equal digests in
+the message. Receipts and rebuilds now drop the extra words, and that folder is a golden one, `format-6-then-8`.

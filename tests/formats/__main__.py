@@ -1,19 +1,20 @@
-"""Writes the golden folder of the present version: `make golden`.
+"""Writes the golden folder of the present version, with its recording: `make golden`.
 
-The file has the cluster folder, its archive, and `expected.json` with what clients saw last.
 The key and the tokens in it belong to this test cluster alone.
 """
 
-import json
-import tarfile
+import sys
 import tempfile
 from pathlib import Path
 
-import stratus
-from formats import contents
+import pyarrow as pa
+import pyarrow.parquet as pq
 
-#: Each cycle adds 10 batches and 30 commits. Six cycles move the oldest batch ids and commit
-#: records out of the ledger and into the batch and commit tables, whose files have formats too.
+import stratus
+from formats import contents, recording
+
+#: Each cycle adds 10 batches and 30 commits. Six cycles move the oldest batch ids, commit records
+#: and readings out of the ledger and into the tables, whose files have formats too.
 CYCLES = 6
 BATCHES_PER_CYCLE = 10
 ITERATIONS_PER_CYCLE = 30
@@ -21,18 +22,21 @@ RETENTION = 20
 #: Voters replace their log by a snapshot of the ledger when the log exceeds 8 MiB.
 PADDING_BYTES = 1_000_000
 PADDING_ENTRIES = 9
+ROLES = {"ada": "write", "ada:laptop": "read", "boss": "admin", "gone": "write"}
 
 
-def fill(cluster: stratus.Cluster) -> dict:
-    """Creates the simulations, and returns the facts that a later version must find again."""
+def observe(sim: stratus.Simulation, number: int, **booking: int) -> None:
+    sim.observe(
+        recording.batch(number), id=f"{'booked' if booking else 'scan'}-{number}", **booking
+    )
 
-    def observe(sim: stratus.Simulation, number: int) -> None:
-        sim.observe(contents.batch(f"scan-{number}"), id=f"scan-{number}")
 
-    token = cluster.create_token("ada", role="write")
-    cluster.set_limits("ada", simulations=7)
+def run_cycles(cluster: stratus.Cluster) -> stratus.Simulation:
+    grid = stratus.Grid.around(35.3, -97.3, shape=contents.SHAPE, spacing=500)
     options = {"retention": RETENTION, "readers": ["ada"], "attributes": {"title": "golden"}}
-    main = cluster.simulation("main", contents.pulled, contents.initial(), **options)
+    main = cluster.simulation(
+        "main", contents.pulled, contents.initial(), grid=grid, priority=1, **options
+    )
     for cycle in range(CYCLES):
         for index in range(BATCHES_PER_CYCLE):
             observe(main, cycle * BATCHES_PER_CYCLE + index)
@@ -41,26 +45,40 @@ def fill(cluster: stratus.Cluster) -> dict:
             main.tag("early", 25)
         if cycle == CYCLES - 2:
             force_snapshot(cluster)
+    return main
+
+
+def fill(cluster: stratus.Cluster, root: Path) -> dict[str, str]:
+    """Creates the simulations and an export, and returns the tokens."""
+    tokens = {name: cluster.create_token(name, role=role) for name, role in ROLES.items()}
+    cluster.set_limits("ada", simulations=7)
+    main = run_cycles(cluster)
+    pq.write_table(pa.table(recording.batch(310, 50)), root / "volume.parquet")
+    recording.send_unnamed(main, root)
+    main.run(until=184)
+    main.tag("late", 183)
+    main.export(root / "export.zarr", 184)
 
     # The fork starts while batches of its parent are live, and then gets a batch of its own.
-    observe(main, 100)
-    main.run(until=main.committed + 4)
-    fork = main.fork("fork")
-    observe(fork, 101)
-    fork.run(until=fork.committed + 3)
-    # This batch is acknowledged, and has taken part in no iteration.
+    with stratus.connect(cluster.url, tokens["ada"]) as ada:
+        fork = ada.open("main").fork("fork")
+        observe(fork, 101)
+        fork.run(until=187)
+        fork.fork("denial", without=["scan-101"]).run(until=190)
+    # These are acknowledged, and have taken part in no iteration.
     observe(main, 102)
+    observe(main, 103, at=190, lifetime=3)
+    main.assign({"t": contents.initial()["t"]}, id="forecast", at=192)
 
-    ordered = cluster.simulation("ordered", contents.ordered, contents.initial())
+    ordered = cluster.simulation(
+        "ordered", contents.ordered, contents.initial(), periodic=True, retention=None
+    )
     for number in 1, 0:
         observe(ordered, number)
-    ordered.run(until=3)
+    ordered.run(until=12)
     ordered.fork("deleted").delete()
-    cluster.archive.wait()
-    return {
-        "token": token,
-        "simulations": {sim.name: contents.facts(sim) for sim in (main, fork, ordered)},
-    }
+    cluster.revoke_token("gone")
+    return tokens
 
 
 def force_snapshot(cluster: stratus.Cluster) -> None:
@@ -73,28 +91,15 @@ def force_snapshot(cluster: stratus.Cluster) -> None:
         ).delete()
 
 
-def main() -> None:
-    target = contents.FOLDER / f"{stratus.__version__}.tar.xz"
+def write(target: Path) -> None:
     with tempfile.TemporaryDirectory() as scratch:
-        folder = Path(scratch, "cluster")
-        with contents.local_cluster(folder) as cluster:
-            Path(scratch, "archive").mkdir()
-            cluster.archive.set(Path(scratch, "archive"))
-            expected = fill(cluster)
-        # The processes and paths in nodes.json mean nothing on another machine.
-        record = json.loads((folder / "nodes.json").read_text())
-        for node in record["nodes"]:
-            node.update(pid=None, dir=None)
-        (folder / "nodes.json").write_text(json.dumps(record))
-        Path(scratch, "expected.json").write_text(json.dumps(expected))
-        with tarfile.open(target, "w:xz") as archive:
-            for path in sorted(folder.iterdir()):
-                if path.name != "logs":
-                    archive.add(path, f"cluster/{path.name}")
-            archive.add(Path(scratch, "archive"), "archive")
-            archive.add(Path(scratch, "expected.json"), "expected.json")
+        with contents.local_cluster(Path(scratch, "cluster")) as cluster:
+            tokens = fill(cluster, Path(scratch))
+        recording.pack(Path(scratch), target, tokens)
     print(f"Wrote {target}: {target.stat().st_size:,} bytes.")
 
 
 if __name__ == "__main__":
-    main()
+    if (target := contents.FOLDER / f"{stratus.__version__}.tar.xz").exists():
+        sys.exit(f"{target.name} exists, and a release's folder is never written again.")
+    write(target)

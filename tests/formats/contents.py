@@ -5,8 +5,8 @@ something new, add it beside them.
 """
 
 import contextlib
-import dataclasses
 import fcntl
+import json
 import os
 from collections.abc import Iterator
 from pathlib import Path
@@ -90,23 +90,27 @@ def facts(sim: stratus.Simulation) -> dict:
     """What a client sees of one simulation, as JSON."""
     status = sim.status()
     found = {key: status[key] for key in ("committed", "oldest", "retention", "tags")}
-    found["batches"] = [dataclasses.asdict(ack) for ack in sim.batches()]
+    keys = "id", "sequence", "first_iteration", "rows"
+    found["batches"] = [{key: getattr(ack, key) for key in keys} for ack in sim.batches()]
     found["commits"] = [[c.iteration, c.digest, c.statistics] for c in sim.history().commits]
     return found
 
 
 @contextlib.contextmanager
 def local_cluster(folder: Path) -> Iterator[stratus.LocalCluster]:
-    """Starts a cluster at the fixed addresses, once no other process is using them."""
+    """Starts a cluster at its fixed addresses, once no other process is using them."""
     with contextlib.ExitStack() as stack:
         # Not $TMPDIR, which may differ between the processes that share these addresses.
         lock = os.open("/tmp/stratus-golden.lock", os.O_RDONLY | os.O_CREAT | os.O_NOFOLLOW, 0o644)
         stack.callback(os.close, lock)
         fcntl.flock(lock, fcntl.LOCK_EX)
         http_ports = iter(ports.claim(folder.parent, NODES, ()))
+        addresses = [(NODE_IP.format(index + 1), NODE_PORT) for index in range(NODES)]
+        if (record := folder / "nodes.json").exists():
+            addresses = [(it["ip"], it["port"]) for it in json.loads(record.read_text())["nodes"]]
 
         def configure(node: LocalNode) -> None:
-            node.ip, node.port = NODE_IP.format(node.index + 1), NODE_PORT
+            node.ip, node.port = addresses[node.index]
             node.http_port = next(http_ports)
 
         limits = {"threads": 1, "memory": "1GiB", "disk": "1GiB"}
