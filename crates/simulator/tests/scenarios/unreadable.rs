@@ -1,7 +1,7 @@
 //! Disks whose reads fail or hang, while their writes go on.
 
 use stratus_protocol::ledger::{Cause, NodeHealth};
-use stratus_protocol::{BlockId, Error, Name, Request, SimId};
+use stratus_protocol::{BlockId, Name, Request, SimId};
 use stratus_simulator::{HostId, World};
 use stratus_store::Failure;
 
