@@ -17,10 +17,9 @@ const HASH_DIGITS: usize = 32;
 /// Refuses any request of a client that states an old version.
 pub(crate) fn check(headers: &HeaderMap) -> Result<()> {
     match stated(headers)? {
-        Some(version) if version < MIN_VERSION => Err(Kind::Conflict.with_message(format!(
-            "this client is too old for the cluster, which runs Stratus {}; upgrade the client",
-            env!("CARGO_PKG_VERSION")
-        ))),
+        Some(version) if version < MIN_VERSION => Err(Kind::Conflict.with_message(
+            "this client is too old for the cluster; upgrade the client to the nodes' release",
+        )),
         _ => Ok(()),
     }
 }
