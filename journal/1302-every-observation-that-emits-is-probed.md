@@ -1,6 +1,6 @@
 # 1302. A small source was lost if only unsampled rows had it
 
-Status: current. It replaces the probes with other fields of journal 947, 1102, 1105 and 1133.
+Status: replaced by [1421](1421-exact-sums-replace-the-gauges.md)
 
 ## How it showed
 

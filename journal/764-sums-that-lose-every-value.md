@@ -1,6 +1,6 @@
 # 764. A `Sum()` that would lose all its values is refused
 
-Status: current for values that depend on the state or the iteration. [Journal 765](765-gauges-of-small-sums.md) has the others.
+Status: replaced by [1421](1421-exact-sums-replace-the-gauges.md)
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # 765. Nodes stop a run that would lose a steady source
 
-Status: current
+Status: replaced by [1421](1421-exact-sums-replace-the-gauges.md)
 
 Journal 774 and 775 change what a fork inherits, and what a gauge counts. [Journal 941](941-nodes-probe-small-values.md) judges the other sums too.
 

@@ -1,6 +1,6 @@
 # 775. Sources that were taken for rounded zeros, and a rounded zero that was refused
 
-Status: current
+Status: replaced by [1421](1421-exact-sums-replace-the-gauges.md)
 
 ## How it showed
 

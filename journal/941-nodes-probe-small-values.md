@@ -1,6 +1,6 @@
 # 941. Nodes tell a small source from a value that is small only for now
 
-Status: current, and extended by [1302](1302-every-observation-that-emits-is-probed.md)
+Status: replaced by [1421](1421-exact-sums-replace-the-gauges.md)
 
 [Journal 944](944-probes-stopped-sound-models.md) adds two excuses, for sound models that this fix stopped.
 

@@ -1,6 +1,6 @@
 # 944. The probes of small sums stopped sound models
 
-Status: current, and extended by [1302](1302-every-observation-that-emits-is-probed.md)
+Status: replaced by [1421](1421-exact-sums-replace-the-gauges.md)
 
 ## How it showed
 

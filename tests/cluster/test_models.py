@@ -157,7 +157,7 @@ def test_a_window_of_a_forks_old_commit_equals_the_reference_without_a_replay(
 
 @pytest.mark.parametrize("rate", [1e-8, 1e-30])
 def test_nodes_lose_no_source_of_a_default_sum_however_small(cluster, name, rate):
-    model = stratus.Model({"q": "f8"}, {"rate": "f8"}, {"q": stratus.Sum()})
+    model = stratus.Model({"q": "f8"}, {"rate": "f8"}, {"q": stratus.Sum()}, lifetime=None)
 
     @model.trigger
     def trigger(obs, state, emit):
