@@ -10,8 +10,8 @@ import pytest
 
 import stratus
 from cluster.cases import Case, nudging
-from cluster.voting import await_demotion
 from cluster.test_https import install_certificate, secure  # noqa: F401
+from cluster.voting import await_demotion
 from operations.prometheus import ALERTS, Prometheus
 
 pytestmark = pytest.mark.alerts
