@@ -9,11 +9,10 @@
 //!   to the log at `OUTPUT`, calls `flush(end)` and starts again whenever it has passed
 //!   `LOG_LIMIT`, and returns the log's end.
 //! - `aggregate` runs the cells from `FIRST` on, over `EXTENT`, and packs them at `OUTPUT`. Its
-//!   window repeats the grid's edges beyond them, so it clamps no index.
-//!   `ITEMS` holds
-//!   each cell's totals as f64; for an ordered model, the address where each cell's transitions
-//!   start, and where the last end, as i64. To add to the statistics, it appends records to the log
-//!   at `LOG`, and calls `flush(end)` for all of them.
+//!   window repeats the grid's edges beyond them, so it clamps no index. `ITEMS` holds each cell's
+//!   totals as f64; for an ordered model, the address where each cell's transitions start, and where
+//!   the last end, as i64. To add to the statistics, it appends records to the log at `LOG`, and
+//!   calls `flush(end)` for all of them.
 //!
 //! A model with diagnostics also exports `diagnose`. It takes items as `trigger` does, and writes each
 //! one's diagnostics at `OUTPUT`, followed by a 1 for each that it gave. It returns `OUTPUT`.
@@ -23,8 +22,8 @@
 //! Its custom section `stratus` holds the [`VERSION`] that it was compiled for, as a u32.
 //!
 //! `trigger` may call `interpolate(first, count)`, for 1, 2 or 4 consecutive fields of the state
-//! that have one type and take at most 16 bytes (integers go singly), or for a whole vector. It returns the address of
-//! those fields at each item's position, as f64.
+//! that have one type and take at most 16 bytes (integers go singly), or for a whole vector. It
+//! returns the address of those fields at each item's position, as f64.
 //!
 //! Either function may call `fail(fault, site, z, y, x)`, which does not return, and
 //! [`linear_algebra`](super::linear_algebra).
