@@ -22,7 +22,7 @@ Admission gained four terms. They are read from the kernel's and the worker's al
 | an assignment | the assigned cells that the largest step reads, and a copy of that step's input |
 | stages | three copies of what a step reads, with the scratch fields |
 | exact totals | 32 bytes a field in a step, and 48 in a shard, instead of 8. Sums that spill need more, which `crowding.rs` corrects |
-| the ledger's replica | once for all runs, like the largest workspace |
+| the ledger's replica | once for all runs, like the largest workspace. Its first MiB counts as a part of the process: counting all of it left two scenarios' tiny nodes one open iteration |
 
 **One source.** A draft names a hash of the whole assigned state, and refuses a part with another. That was not enough: once the
 assignment was complete, a client with other values and the same id got its acknowledgment, since a part cannot be compared with the

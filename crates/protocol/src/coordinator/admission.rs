@@ -27,7 +27,7 @@ use super::footprint::{Excess, Footprint, Inputs, Need, RowShares, inputs, share
 use super::overstays::Overstays;
 use super::priority::PriorityThrottle;
 use super::run_limits::RunLimits;
-use super::settings::{MAX_WINDOW, MEMORY_TURN, OVERRUN_DIVISOR};
+use super::settings::{MAX_WINDOW, MEMORY_TURN, OVERRUN_DIVISOR, SMALL_LEDGER_BYTES};
 use crate::ledger::{Decision, Run};
 use crate::{Index, Iteration, Ledger, Name, RunId, SimId, Time};
 
@@ -220,6 +220,7 @@ impl Admission {
         now: Time,
     ) -> Vec<Claim<'a>> {
         let (mut previous, mut claims) = (std::mem::take(&mut self.places), Vec::new());
+        let ledger_bytes = ledger.memory_bytes().saturating_sub(SMALL_LEDGER_BYTES);
         for (id, run) in ledger.active_runs() {
             let held = (run.open.len() as u64).max(run.is_prefetching.into());
             if held == 0 && !ledger.can_advance(run) {
@@ -227,7 +228,7 @@ impl Admission {
             }
             let mut need = self.need(ledger, id, row_shares(id));
             // Each pool also holds a replica of the ledger, once for all runs.
-            need.workspace_bytes += self.nodes.len() as u64 * ledger.memory_bytes();
+            need.workspace_bytes += self.nodes.len() as u64 * ledger_bytes;
             self.crowding.correct(run, &mut need, self.capacity_bytes);
             let (old, inputs) = (previous.remove(&id), inputs(ledger, run));
             self.is_disturbed |= old.as_ref().is_some_and(|it| it.inputs != inputs);

@@ -234,6 +234,18 @@ fn runs_take_turns_although_each_term_is_shorter_than_a_turn() {
 }
 
 #[test]
+fn a_large_ledger_leaves_memory_for_fewer_iterations() {
+    for (ledger_bytes, has_several) in [(0, true), (4 << 20, false)] {
+        let mut scene = Scene::new(0, 3, |it| it.attributes = "x".repeat(ledger_bytes));
+        set_memory(&mut scene, 4 << 20);
+        scene.world.set_times(SECOND / 100, 10 * SECOND);
+        scene.start_running(100);
+        scene.world.until("an iteration is open", |world| world.ledger().is_under_way());
+        assert_eq!(scene.head().open.len() > 1, has_several);
+    }
+}
+
+#[test]
 fn a_takeover_restarts_a_run_whose_open_iterations_no_longer_fit() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 3, |_| {});
