@@ -50,3 +50,26 @@ fn every_nth_commit_outlasts_the_retention_with_all_its_copies() {
         assert!(scene.world.read(scene.sim, 50).is_err());
     });
 }
+
+#[test]
+fn readings_survive_the_loss_of_each_node_in_turn_and_then_of_all() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 4, |_| {});
+        let (sim, simulation, hosts) = (scene.sim, scene.simulation().clone(), scene.world.hosts());
+        let probe = scene.world.new_probe(&simulation);
+        scene.world.call(probe).unwrap();
+        for (&host, until) in hosts.iter().zip([25, 50, 75]) {
+            scene.start_running(until);
+            scene.world.call(Request::Wait { sim, iteration: until - 20 }).unwrap();
+            scene.world.kill(host);
+            scene.world.run(sim, until).unwrap();
+            scene.world.start(host);
+            scene.world.until("it is back", |world| world.is_ready(host));
+        }
+        hosts.iter().for_each(|&host| scene.world.kill(host));
+        hosts.iter().for_each(|&host| scene.world.start(host));
+        let probe = scene.simulation().recorders[0].probe.name.clone();
+        let page = scene.world.call(Request::Readings { sim, probe, from: 0, limit: 999 });
+        assert!(matches!(page, Ok(Response::Readings(page)) if page.items.len() == 75));
+    });
+}
