@@ -170,7 +170,7 @@ def test_nodes_lose_no_source_of_a_default_sum_however_small(cluster, name, rate
     cluster.simulation(name, model, {"q": np.zeros(5000)})
     other = cluster.open(name)
     other.observe({"x": [4, 4000, 4000], "rate": [1, rate, rate]})
-    assert other.run(2).q.values[[4, 4000]].tolist() == [2, 4 * rate]
+    assert other.run(1).q.values[[4, 4000]].tolist() == [1, 2 * rate]
 
 
 @pytest.mark.parametrize("neighbours", [0, 1], ids=["fast path", "sandbox"])

@@ -82,7 +82,7 @@ def test_four_of_seven_voters_are_wiped(restarted, tmp_path):
         if not restarted:
             failed = command(cluster, "export", "cycle", tmp_path / "a.zarr")
             assert failed.returncode
-            assert "`stratus rescue`" in failed.stderr
+            assert "The cluster gave no answer" in failed.stderr
         report, code = rescue(cluster)
         assert "cycle: the newest commit is 3, and 1 batches" in report
         assert all(node.url in report for node in voters[:2])
