@@ -309,8 +309,8 @@ class Grid:
 
     def _with_z(self, name: str, value: Any, of_levels: Any) -> tuple[float, ...]:
         """An origin or a spacing for each axis. If there are levels, that of z is `of_levels`."""
-        if self.levels and np.iterable(value) and len(value) in (2, 3):
-            value = (of_levels, *value[-2:])
+        if self.levels and np.iterable(value) and len(parts := tuple(value)) in (2, 3):
+            value = (of_levels, *parts[-2:])
         if any(map(np.ndim, given := self._each(name, value))):
             raise InvalidError(f"`{name}` has one number for an axis. Give uneven z as `levels`.")
         each = tuple(map(float, given))
@@ -319,9 +319,9 @@ class Grid:
     def _each(self, name: str, value: Any) -> Sequence[Any]:
         if isinstance(value, str) or not np.iterable(value):
             return [value] * len(self.axes)
-        if len(value) != len(self.axes):
+        if len(each := tuple(value)) != len(self.axes):
             raise InvalidError(f"Give `{name}` once, or for each of {', '.join(self.axes)}.")
-        return value
+        return each
 
     def _meaning(self, axis: str) -> dict[str, str]:
         if axis == "z" and self.vertical:

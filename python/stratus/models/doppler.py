@@ -45,7 +45,7 @@ def multi_doppler(spacing, continuity=0.5, smoothness=0.01, scale_height=10_000.
     def weight_of(axis, index, length):
         if axis > 0 or stretch is None:
             return share(index, length)
-        assert length == len(heights), OTHER_LEVELS
+        assert length + 2 == len(stretch), OTHER_LEVELS
         return share(index, length) * stretch[index + 1]
 
     model = Model(

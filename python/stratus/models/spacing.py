@@ -28,7 +28,7 @@ def distances(spacing: SpacingLike) -> Distances:
             "Give `spacing` as numbers in one unit of length."
         )
     try:
-        z, y, x = spacing if np.iterable(spacing) else [spacing] * 3  # type: ignore[misc]
+        z, y, x = spacing if np.iterable(spacing) else [spacing] * 3
         gaps = np.array(z, float, ndmin=1)
         steps = float(gaps.mean()), float(y), float(x)
     except (TypeError, ValueError):
