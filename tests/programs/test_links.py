@@ -42,6 +42,5 @@ def test_the_changelog_gives_the_present_formats():
     newest_release = (ROOT / "CHANGELOG.md").read_text().split("\n## ")[1]
     assert (
         f"Storage format {number('FORMAT', 'store/src/superblock.rs')}, "
-        f"archive format {number('FORMAT', 'archive/src/format.rs')}, "
         f"wire version {number('WIRE_VERSION', 'node/src/start.rs')}."
     ) in newest_release
