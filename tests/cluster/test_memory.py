@@ -900,8 +900,8 @@ def test_the_ledger_takes_its_memory_from_the_pool(cluster):
         time.sleep(0.05)
 
 
-@pytest.mark.parametrize("rows", [220_000, 1_000_000])
-def test_ordered_transitions_take_their_memory_from_the_pool(cluster, rows):
+@pytest.mark.parametrize(("rows", "is_paused"), [(220_000, False), (1_000_000, True)])
+def test_ordered_transitions_take_their_memory_from_the_pool(cluster, rows, is_paused):
     model = stratus.Model({"t": "f8"}, {}, {"t": stratus.Ordered()}, reach=40, cross_check=False)
 
     @model.trigger
@@ -913,8 +913,13 @@ def test_ordered_transitions_take_their_memory_from_the_pool(cluster, rows):
     def _(cell, total):
         cell.t = len(total)
 
-    # The smaller crowd fits a node until it is sorted.
+    # The smaller crowd fits a node until it is sorted. The lists of the larger one stop fitting
+    # beside its rows before they alone exceed the pool.
     simulation = cluster.simulation("crowd", model, {"t": np.zeros(64)})
     simulation.observe({"x": np.full(rows, 30.0)})
-    with pytest.raises(stratus.ModelError, match="ran out of memory"):
-        simulation.run(1)
+    if is_paused:
+        simulation.run(1, wait=False)
+        await_pause(cluster, "crowd")
+    else:
+        with pytest.raises(stratus.ModelError, match="ran out of memory"):
+            simulation.run(1)
