@@ -1,6 +1,6 @@
 # 1244. The simulator's damage relied on a fourth copy
 
-Status: current
+Status: replaced by 1490
 
 **How it showed.** Seed 884838135 ended with "leased commit 15 is lost", in the phase that [1240](1240-a-broken-chain-is-mended-from-both-holders.md) added.
 

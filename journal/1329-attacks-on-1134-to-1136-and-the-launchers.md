@@ -1,6 +1,6 @@
 # 1329. Attacks on 1134 to 1136, and a whole run of the launchers
 
-Status: current
+Status: replaced by 1431
 
 The attacks were made by someone who wrote none of these fixes, on real nodes.
 

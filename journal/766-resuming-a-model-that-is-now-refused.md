@@ -1,6 +1,6 @@
 # 766. A script of 0.2 resumes a model that is now refused
 
-Status: replaced by [1420](1420-a-stored-model-is-recognised-by-its-bytes.md)
+Status: replaced by 1420
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # 797. Unfolded NEXRAD lost every inbound velocity
 
-Status: replaced by [1461](1461-the-file-says-which-gates-are-empty.md)
+Status: replaced by 1461
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # 801. A copied radar moment kept its codes for no echo as measurements
 
-Status: replaced by [1461](1461-the-file-says-which-gates-are-empty.md)
+Status: replaced by 1461
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # 830. Radar codes that were changed in part were kept as measurements
 
-Status: replaced by [1461](1461-the-file-says-which-gates-are-empty.md)
+Status: replaced by 1461
 
 ## How it showed
 

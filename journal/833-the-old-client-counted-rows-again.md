@@ -1,6 +1,6 @@
 # 833. The client of 0.2.0 counted rows again
 
-Status: current
+Status: replaced by 1431
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # 910. A leased commit gets a third copy before it expires
 
-Status: current; the order of repairs is changed by 916
+Status: replaced by 1490
 
 **How it showed.** A commit was pinned, and its retention passed. Two of five disks were then emptied at once, and it answered 410 within its lease.
 

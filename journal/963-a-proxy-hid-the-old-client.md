@@ -1,6 +1,6 @@
 # 963. A proxy hid the client of 0.2.0, or made the present one look old
 
-Status: current
+Status: replaced by 1431
 
 ## How it showed
 

@@ -270,6 +270,25 @@ These ten entries explain today's design.
 - [242](242-the-site.md) The site is built from the repository's Markdown files where they lie
 - [327](327-what-an-operator-can-see.md) Metrics that tell the truth without a leader, and alerts that are fired in a test
 
+## Rules in place of detectors, ensembles, and files
+
+- [1400](1400-the-protocol-after-two-lines-of-work.md) The protocol after two lines of work
+- [1410](1410-old-logs-after-the-merge.md) Old logs, after assignments, probes and exact sums
+- [1411](1411-one-accounting-for-the-new-data.md) Charging assignments, probes and exact sums
+- [1412](1412-two-false-signs-of-slowness.md) Two false signs of slowness
+- [1420](1420-a-stored-model-is-recognised-by-its-bytes.md) A stored model is recognised by compiling for its interface
+- [1421](1421-exact-sums-replace-the-gauges.md) Exact sums replace the gauges
+- [1422](1422-uneven-levels-have-no-one-spacing.md) Uneven levels have no one spacing
+- [1430](1430-the-archive-and-the-rescue-are-switched-off.md) The archive and the rescue are switched off
+- [1431](1431-clients-state-their-version.md) Clients state their version
+- [1440](1440-an-export-is-checked-as-it-is-read.md) An export is checked as it is read, and a fill value is missing
+- [1441](1441-a-time-names-one-iteration.md) A time names one iteration, for every input
+- [1442](1442-members-go-by-their-labels.md) Members go by their labels
+- [1443](1443-unreleased-features-in-the-client.md) Unreleased features are absent from the client
+- [1460](1460-a-reader-for-each-radar-format.md) Each radar format is read from its own headers
+- [1461](1461-the-file-says-which-gates-are-empty.md) The file says which radar gates are empty
+- [1490](1490-a-lease-keeps-its-anchor.md) A lease keeps what its commit is recomputed from, and a copy is checked before another is given up
+
 ## Bugs of 0.2.0
 
 Each entry says how a bug showed, what caused it, how it was fixed and which test shows it.
@@ -418,7 +437,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [861](861-a-read-waits-only-if-there-is-no-room.md) A read waits for the run only if there is no room for both
 - [862](862-a-second-look-at-four-changed-checks.md) A second look at four changed checks
 - [863](863-two-ways-to-lose-a-lease-that-stay.md) Two ways to lose a lease that stay
-- [910](910-a-leased-commit-gets-a-third-copy-before-it-expires.md) A leased commit gets a third copy before it expires
+- [910](910-a-leased-commit-gets-a-third-copy-before-it-expires.md) A leased commit gets a third copy before it expires *(replaced by 1490)*
 - [911](911-a-lease-is-refused-and-not-ended-for-their-number.md) Too many leases refuse the next, and do not end the oldest
 - [912](912-a-start-keeps-the-pages-that-it-could-not-read.md) A start keeps the pages that it could not read
 - [913](913-an-anchor-is-charged-for-its-own-blocks.md) An anchor is charged for its own blocks
@@ -435,11 +454,11 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [1046](1046-a-full-disk-wrote-over-a-hidden-block.md) A full disk wrote over a hidden block
 - [1047](1047-a-start-released-the-chain-of-a-hidden-block.md) A start released the chain of a hidden block
 - [1048](1048-a-node-kept-differences-without-their-base.md) A node kept differences without their base
-- [1240](1240-a-broken-chain-is-mended-from-both-holders.md) A leased commit was lost to two different damaged links
+- [1240](1240-a-broken-chain-is-mended-from-both-holders.md) A leased commit was lost to two different damaged links *(replaced by 1490)*
 - [1241](1241-a-found-record-outlived-its-replacement.md) A record that scrubbing found outlived its replacement
 - [1242](1242-leases-on-replayed-commits-can-fill-the-disks.md) Leases on replayed commits can fill the disks
 - [1243](1243-mended-blocks-filled-the-disks.md) Mended blocks filled the disks
-- [1244](1244-damage-that-relied-on-a-fourth-copy.md) The simulator's damage relied on a fourth copy
+- [1244](1244-damage-that-relied-on-a-fourth-copy.md) The simulator's damage relied on a fourth copy *(replaced by 1490)*
 - [1250](1250-a-replay-left-every-iteration-as-a-remnant.md) A replay left every iteration as a remnant
 - [1251](1251-a-node-left-with-the-links-of-a-broken-chain.md) A node left with the links of a broken chain
 - [1252](1252-only-a-node-with-remnants-mended-a-chain.md) Only a node with remnants mended a chain
@@ -573,7 +592,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [763](763-large-statistics.md) The reference gives a statistic as a float64
 - [764](764-sums-that-lose-every-value.md) A `Sum()` that would lose all its values is refused
 - [765](765-gauges-of-small-sums.md) Nodes stop a run that would lose a steady source
-- [766](766-resuming-a-model-that-is-now-refused.md) A script of 0.2 resumes a model that is now refused
+- [766](766-resuming-a-model-that-is-now-refused.md) A script of 0.2 resumes a model that is now refused *(replaced by 1420)*
 - [767](767-false-alarms-about-a-pulse.md) The client's sample refused a pulse outside its batch's lifetime
 - [768](768-reductions-of-no-rows.md) A reduction along an axis knows its type, even of no rows
 - [769](769-misfit-of-a-tiny-field.md) The misfit of a tiny field is refused
@@ -635,11 +654,11 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [794](794-a-restore-is-exact.md) A restored export differed from its commit
 - [795](795-one-decoder.md) Missing values were taken as numbers on some routes
 - [796](796-labels-that-were-misread.md) Labelled data landed in the wrong place
-- [797](797-radar-codes-after-arithmetic.md) Unfolded NEXRAD lost every inbound velocity
+- [797](797-radar-codes-after-arithmetic.md) Unfolded NEXRAD lost every inbound velocity *(replaced by 1461)*
 - [798](798-a-resumed-load.md) A resumed load mixed two initial states
 - [799](799-running-a-script-again.md) A script that had succeeded failed when it was run again
 - [800](800-stale-valid-ranges.md) A valid range was applied to values that it no longer described
-- [801](801-copied-radar-moments.md) A copied radar moment kept its codes for no echo as measurements
+- [801](801-copied-radar-moments.md) A copied radar moment kept its codes for no echo as measurements *(replaced by 1461)*
 - [802](802-other-columns-in-a-default-id.md) Columns that the model does not name were decoded for the default id
 - [803](803-an-export-replaced-during-a-restore.md) A restore mixed two exports
 - [804](804-a-late-part.md) A load in parts mixed two initial states in silence
@@ -658,10 +677,10 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [817](817-damage-that-a-restore-missed.md) A restore missed a changed chunk on three routes
 - [818](818-gaps-in-a-half-sent-file.md) A half-sent file of 0.2.0 counted rows twice
 - [819](819-a-source-that-changed-after-its-hash.md) A source that changed after it was hashed was loaded
-- [830](830-radar-codes-changed-in-part.md) Radar codes that were changed in part were kept as measurements
+- [830](830-radar-codes-changed-in-part.md) Radar codes that were changed in part were kept as measurements *(replaced by 1461)*
 - [831](831-racing-exports-without-locks.md) Racing exports without locks raised a bare OSError
 - [832](832-review-of-changed-client-tests.md) A review of the tests that changed with 810 to 817
-- [833](833-the-old-client-counted-rows-again.md) The client of 0.2.0 counted rows again
+- [833](833-the-old-client-counted-rows-again.md) The client of 0.2.0 counted rows again *(replaced by 1431)*
 - [834](834-labels-that-the-default-id-missed.md) The default id missed the labels of a dict's columns
 - [835](835-another-file-filled-the-gaps.md) Another file of the same name filled a half-sent file's gaps
 - [836](836-a-review-of-the-test-of-parts.md) A review of the test of loads in parts
@@ -673,7 +692,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [960](960-a-folder-among-the-files.md) `stratus run` passed over a folder with a table's name
 - [961](961-a-fork-without-a-divided-file.md) A fork without a file kept all but its first batch
 - [962](962-the-clients-tests-without-their-fixes.md) The client's tests without their fixes
-- [963](963-a-proxy-hid-the-old-client.md) A proxy hid the client of 0.2.0, or made the present one look old
+- [963](963-a-proxy-hid-the-old-client.md) A proxy hid the client of 0.2.0, or made the present one look old *(replaced by 1431)*
 - [964](964-noise-with-few-outcomes.md) Noise with few outcomes was loaded under the hash of another draw
 - [965](965-an-export-in-the-users-store.md) An export in a store that the user opened was not checked
 - [966](966-a-fork-refused-a-users-own-id.md) A fork refused an id that only looked like a file's
@@ -706,7 +725,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [1326](1326-a-refused-batch-and-a-cleared-failure.md) A batch that was refused for a failed model was recorded
 - [1327](1327-a-saved-commit-of-integers-was-refused.md) A sound commit of integers that xarray had saved was refused as damaged
 - [1328](1328-an-export-copied-over-during-its-restore.md) Two commits were mixed when one export was copied over another during a restore
-- [1329](1329-attacks-on-1134-to-1136-and-the-launchers.md) Attacks on 1134 to 1136, and a whole run of the launchers
+- [1329](1329-attacks-on-1134-to-1136-and-the-launchers.md) Attacks on 1134 to 1136, and a whole run of the launchers *(replaced by 1431)*
 - [1330](1330-sound-states-were-refused-as-damaged-exports.md) Sound states were refused as damaged exports of 0.2.0
 - [1331](1331-a-bad-token-beside-a-node-that-hangs.md) A bad token beside a node that hangs was reported only at the timeout
 - [1332](1332-a-range-of-singles-did-not-resume.md) A simulation of 0.2.0 with a range of float32 did not resume
