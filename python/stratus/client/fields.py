@@ -312,10 +312,8 @@ def _open_zarr(path: StrPath, fields: Sequence[str], options: dict[str, Any]) ->
     import xarray as xr
     import zarr
 
-    from stratus.client import export_store, exports
+    from stratus.client import export_store
 
-    if not local_path(path).exists():
-        exports.put_back(local_path(path).resolve())
     store = export_store.zarr_store(path)
     export = export_store.open_export(store, fields)
     try:
