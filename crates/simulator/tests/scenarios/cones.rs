@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use stratus_grid::{Grid, Region};
+use stratus_grid::{Dtype, Field, Grid, Region};
 use stratus_protocol::ledger::{Definition, Member};
 use stratus_protocol::{Iteration, NodeId, Request, Response, SimId};
 use stratus_simulator::{HostId, World, model};
@@ -299,5 +299,25 @@ fn the_records_of_an_edge_are_read_together() {
             has(10) && has(11) && !has(12)
         };
         assert!(reads.into_iter().any(is_edge));
+    });
+}
+
+#[test]
+fn a_model_with_many_fields_is_read_on_full_disks_by_a_node_with_little_memory() {
+    each_seed(|seed| {
+        let mut world = World::new(seed);
+        world.set_budgets(4 << 20, 1 << 30);
+        let mut scene = Scene::in_world(world, seed, 5, |it| {
+            (it.retention, it.grid) = (60, Grid::new([1, 32, 32], [false; 3]).unwrap());
+            it.model.state.0 = (0..12).map(|n| Field::new(&format!("f{n}"), Dtype::I8)).collect();
+        });
+        let (sim, world) = (scene.sim, &mut scene.world);
+        world.run(sim, 5).unwrap();
+        world.hosts().into_iter().for_each(|host| world.fail_disk(host, Some(Failure::Writes)));
+        world.call(Request::Run { sim, until: 6 }).unwrap();
+        world.until("some have failed", |it| it.ledger().full_disks() > 0);
+        world.pass(5 * SECOND);
+        let reply = world.call_once(HostId(0), read_in_memory(sim, 2, 32), 60 * SECOND);
+        assert!(matches!(reply, Some(Ok(Response::Cells(_)))), "{reply:?}");
     });
 }
