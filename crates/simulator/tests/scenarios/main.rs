@@ -31,6 +31,7 @@ mod room;
 mod scene;
 mod sharing;
 mod slack;
+mod spans;
 mod starting;
 mod statistics;
 mod stopping;
