@@ -76,14 +76,15 @@ impl World {
         leased.into_iter().for_each(|it| self.require_leased(sim, it, renewed_at + LEASE_TIME));
     }
 
-    /// A read of a lost commit waits until its lease lapses. If the lease has ended for lack of disk
-    /// space, the read fails at once.
+    /// A read of a lost commit waits until its lease lapses. It may fail sooner only if the lease
+    /// has ended for lack of disk space.
     fn require_leased(&mut self, sim: SimId, iteration: Iteration, lapses_at: Duration) {
         let state = self.ledger().simulations[&sim].state(iteration);
         let is_early = self.now + Duration::from_secs(10) < lapses_at;
         let has_no_holder = !self.ledger().is_readable(state);
         let is_read = self.read(sim, iteration).is_ok();
-        let is_lost = !is_read && is_early && self.now >= lapses_at;
+        let is_leased = self.ledger().simulations[&sim].leases.contains_key(&iteration);
+        let is_lost = !is_read && (is_leased || is_early && self.now >= lapses_at);
         Promise::Durable.require(!is_lost, format_args!("leased commit {iteration} is lost"));
         self.marks.extend((has_no_holder && is_read).then_some("a broken chain was read"));
     }

@@ -288,3 +288,24 @@ fn a_fourth_copy_is_given_up_only_beside_a_sound_one() {
         }
     });
 }
+
+#[test]
+fn a_drain_hands_over_the_only_sound_copy_of_four() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 5, |_| {});
+        scene.observe("batch");
+        scene.world.await_repair();
+        let name = Name::Parcel(*scene.world.ledger().parcels.keys().next().unwrap());
+        let node = scene.world.ledger().holders(name)[0];
+        let leaving = scene.host_of(node);
+        scene.world.drain(leaving);
+        scene.world.until("four have it", |it| it.ledger().holders(name).len() == 4);
+        for host in scene.world.hosts().into_iter().filter(|&host| host != leaving) {
+            scene.world.flip_bit_of(host, name);
+        }
+        scene.world.until("it has left", |it| !it.hosts().contains(&leaving));
+        kill_all(&mut scene.world);
+        start_all(&mut scene.world);
+        scene.world.run(scene.sim, 2).unwrap();
+    });
+}

@@ -561,3 +561,25 @@ fn a_commit_that_cannot_be_computed_again_is_kept_while_its_failing_holders_are_
         scene.world.recover();
     });
 }
+
+#[test]
+fn a_failed_link_to_the_last_holder_ends_no_lease_on_full_disks() {
+    each_seed(|seed| {
+        let mut scene = scene(seed, 8, 1);
+        let (sim, ([lost, last], cut_off)) = (scene.sim, lease_an_old_commit(&mut scene));
+        let other = scene.world.create(scene.world.definition(sim));
+        for host in scene.world.hosts() {
+            scene.world.fail_disk(host, Some(stratus_store::Failure::Writes));
+        }
+        scene.world.call(Request::Run { sim: other, until: 1 }).unwrap();
+        scene.world.until("all but one are full", |it| it.ledger().full_disks() >= 7);
+        scene.world.kill(lost);
+        separate(&mut scene, &[cut_off], &[last]);
+        let leader = scene.world.leader().unwrap();
+        for _ in 0..10 {
+            scene.world.call_and_forget(cut_off, read_of_4(&scene, false), 30 * SECOND);
+            scene.world.pass(4 * SECOND);
+            scene.world.call_once(leader, read_of_4(&scene, true), 60 * SECOND).unwrap().unwrap();
+        }
+    });
+}
