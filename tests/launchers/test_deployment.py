@@ -2,6 +2,7 @@
 
 import socket
 import threading
+import time
 from types import SimpleNamespace
 
 import pytest
@@ -9,7 +10,7 @@ import pytest
 import stratus
 from cluster.cases import Case, eventually, nudging
 from stratus.client.transport import Transport
-from stratus.launch import deployment, slurm
+from stratus.launch import deployment, slurm, supervisor
 from stratus.launch.deployment import Deployment
 from stratus.launch.supervisor import Supervisor
 from stratus.local import ports
@@ -204,3 +205,16 @@ def test_host_names_become_addresses_that_every_machine_can_reach(monkeypatch):
         deployment.resolve({"m1": "a", "m2": "own"})
     with pytest.raises(stratus.LaunchError, match="address of c"):
         deployment.resolve({"m1": "c"})
+
+
+def test_a_founder_waits_for_its_port_since_only_its_first_start_may_found(submit, monkeypatch):
+    job = submit(1, 2)
+    with socket.create_server((job.ips[job.founder], job.port + 1)) as taken:
+        with monkeypatch.context() as impatient:
+            impatient.setattr(supervisor, "PORT_TIMEOUT_S", 0)
+            with pytest.raises(stratus.LaunchError, match=f"listen on .*:{job.port + 1}"):
+                job.start()
+        clock = SimpleNamespace(monotonic=time.monotonic, sleep=lambda _: taken.close())
+        monkeypatch.setattr(supervisor, "time", clock)
+        job.start()
+    assert len(job.join().status()["nodes"]) == 2
