@@ -66,13 +66,14 @@ def test_each_file_of_a_folder_is_taken_or_named(simulation, tmp_path):
     TABLE[1:].to_csv(deep / "b.csv")
     for name in "a.csv", "_early.csv", "notes.txt":
         TABLE.to_csv(tmp_path / name)
+    (tmp_path / "scan.zarr").mkdir()
     (tmp_path / "0-latest").symlink_to(deep)
     (deep / "loop").symlink_to(tmp_path)
     with pytest.warns(stratus.SkippedFilesWarning) as warned:
         acks = simulation.ingest(tmp_path, batch_rows=2)
     assert [ack.id for ack in acks] == ["2026/05/b.csv", "2026/05/b.csv#2", "a.PARQUET"]
     named = {line.split()[0].rpartition("/")[2] for line in str(warned[0].message).splitlines()}
-    assert named == {"a.csv", "_early.csv", "notes.txt", "0-latest", "loop"}
+    assert named == {"a.csv", "_early.csv", "notes.txt", "scan.zarr", "0-latest", "loop"}
     assert outcome(simulation) == (4, RESULT)
 
 

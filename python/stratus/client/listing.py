@@ -42,7 +42,7 @@ class Listing:
         self.files = [file if file.aliases else _with_aliases(file, names) for file in found]
 
     def _files(self, source: str | os.PathLike[str]) -> list[InputFile]:
-        if not (folder := Path(source)).is_dir():
+        if not _is_folder(folder := Path(source)):
             return [InputFile.of(source)]
         found = [InputFile.of(source, path.relative_to(folder)) for path in self._walk(folder)]
         converted = {PARQUET_ENDING.sub("", it.name) for it in found if it.is_table and not it.csv}
@@ -67,10 +67,10 @@ class Listing:
             path = (plain or links).popleft()
             if (target := Path(os.path.realpath(path))) in seen:
                 self._leave_out(path, f"it is another name for {target}")
-            elif path.is_dir():
+            elif _is_folder(path):
                 for entry in self._visible(path):
                     (links if entry.is_symlink() else plain).append(entry)
-            elif path.exists() and not path.is_file():
+            elif path.exists() and not (path.is_file() or path.is_dir()):
                 self._leave_out(path, "it is not a regular file")
             else:
                 # A broken link is refused by its name when it is read.
@@ -93,6 +93,11 @@ class Listing:
 
     def _leave_out(self, path: Path, reason: str) -> None:
         self.left_out.append(f"{path} is left out: {reason}.")
+
+
+def _is_folder(path: Path) -> bool:
+    """Whether a path holds files of their own. A Zarr store is one radar volume."""
+    return path.is_dir() and path.suffix != ".zarr"
 
 
 def _with_aliases(file: InputFile, taken: set[str]) -> InputFile:
