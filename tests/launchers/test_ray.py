@@ -16,6 +16,9 @@ from stratus.local import ports
 
 pytestmark = pytest.mark.launchers
 
+#: Ray reads its token once in a process.
+TOKEN = secrets.token_hex(32)
+
 
 class Ray:
     def __init__(self, home):
@@ -49,7 +52,7 @@ class Ray:
 def machines(monkeypatch):
     # Ray requires a token. Without this one it would look for one in the home folder.
     monkeypatch.setenv("RAY_AUTH_MODE", "token")
-    monkeypatch.setenv("RAY_AUTH_TOKEN", secrets.token_hex(32))
+    monkeypatch.setenv("RAY_AUTH_TOKEN", TOKEN)
     import ray
 
     monkeypatch.setenv("RAY_USAGE_STATS_ENABLED", "0")
