@@ -63,12 +63,10 @@ fn a_restarted_pair_with_an_empty_disk_waits_for_a_declaration() {
 }
 
 #[test]
-fn a_node_with_a_new_disk_and_address_drains_once_its_former_node_is_removed() {
+fn a_node_with_a_new_disk_and_address_drains_although_its_former_node_is_not_removed() {
     each_seed(|seed| {
         let mut world = successor_of_a_voter_drains(seed).world;
-        world.pass(60 * SECOND);
-        assert!(world.hosts().contains(&HostId(1)));
-        world.recover();
+        world.recover_unaided();
         assert!(!world.hosts().contains(&HostId(1)));
     });
 }
