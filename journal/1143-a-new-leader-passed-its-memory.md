@@ -12,4 +12,4 @@ Status: current
 
 **Cost.** With thousands of parcels, a new leader's first plans may lack some samples. That changes no bit. It was not timed.
 
-**What remains.** Requests whose holders are all away still add up, by 256 in each 1.5 s.
+**What remained.** Requests whose holders were all away still added up, by 256 in each 1.5 s, until [1486](1486-suspicions-staged.md).

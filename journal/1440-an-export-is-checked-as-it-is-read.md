@@ -1,6 +1,6 @@
 # 1440. An export is checked as it is read, and a fill value is missing
 
-Status: current
+Status: current; its overwrite is replaced by 1485
 
 ## The problem
 
