@@ -10,11 +10,11 @@ import select
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager, suppress
-from urllib.parse import urlsplit
 
 import stratus
 from bench import costly_models
 from bench.costly_models import SLOW_TURNS, spinning, spinning_state
+from stratus.client.connections import connection_to
 
 #: Far more than a user's quota.
 _MAX_FORKS = 1000
@@ -73,7 +73,7 @@ def greedy_simulations(cluster: stratus.Cluster, name: str, hold: Hold) -> None:
     def delete_one(sim_id: int) -> None:
         # The client repeats a slow request, and the repeat finds the simulation already deleted.
         with suppress(stratus.NotFoundError, stratus.ExpiredError):
-            cluster._transport.json("DELETE", f"/v1/simulations/~{sim_id}")
+            cluster._transport.change("DELETE", f"/v1/simulations/~{sim_id}")
 
     def delete(count: int) -> None:
         with ThreadPoolExecutor(_FORKS_AT_ONCE) as pool:
@@ -129,6 +129,4 @@ def _until_refused(what: str) -> Iterator[None]:
 
 
 def _connect(cluster: stratus.Cluster, url: str) -> http.client.HTTPConnection:
-    if tls := cluster._transport.tls:
-        return http.client.HTTPSConnection(urlsplit(url).netloc, context=tls)
-    return http.client.HTTPConnection(urlsplit(url).netloc)
+    return connection_to(url, cluster._transport.trust, timeout_s=600)

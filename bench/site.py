@@ -1,7 +1,6 @@
 """The nodes that this machine runs: the whole cluster, or one node of a larger cluster."""
 
 import contextlib
-import ipaddress
 import shutil
 import signal
 import subprocess
@@ -17,7 +16,8 @@ import psutil
 import stratus
 from bench.ranks import Ranks
 from stratus import binary
-from stratus.folder import ClusterFolder
+from stratus.client.trust import node_url
+from stratus.folder import ClusterFolder, permit_founding
 from stratus.local import LocalNode
 from stratus.process_group import ProcessGroupGuard
 from stratus.status import has_its_voters
@@ -51,10 +51,11 @@ class HostNode:
 
     def start(self, *, found: bool = False) -> None:
         self.dir.mkdir(exist_ok=True)
+        if found:
+            permit_founding(self.dir)
         with self._log.open("ab") as log:
-            command = self._command + ["--found"] * found
             self._process = subprocess.Popen(
-                command, stdout=log, stderr=log, process_group=self._group
+                self._command, stdout=log, stderr=log, process_group=self._group
             )
 
     def wait(self) -> None:
@@ -142,8 +143,7 @@ def on_this_host(args: Namespace, ranks: Ranks, ips: Sequence[str]) -> Iterator[
 
 
 def _url(ip: str, port: int) -> str:
-    scheme = "http" if ipaddress.ip_address(ip).is_loopback else "https"
-    return f"{scheme}://{ip}:{port + 1}"
+    return node_url(f"http://{ip}:{port + 1}")
 
 
 def _connect(url: str, path: Path, **options) -> stratus.Cluster:

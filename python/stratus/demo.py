@@ -31,6 +31,7 @@ def run(nodes: int, seed: int, picture: Path) -> None:
     batches = [storm.batch(0, index) for index in range(storm.batches)]
     print(f"Starting {nodes} nodes, each a process that plays a machine.")
     with stratus.LocalCluster(nodes) as cluster, ThreadPoolExecutor(1) as pool:
+        print(f"While it runs, its dashboard is at {cluster.dashboard()}")
         sim = cluster.simulation("storm", stratus.models.storm, initial=initial)
         print(f"Analysing {OBSERVATIONS:,} observations from four synthetic radars.")
         start = time.monotonic()

@@ -8,7 +8,7 @@ import os
 import secrets
 import stat
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -26,23 +26,33 @@ class ClusterFolder:
             raise InvalidError(f"{path} is a URL, and this needs a cluster folder.")
         self.path = Path(path).expanduser().resolve()
         self.ca = self.path / "ca.pem"
+        self.token_file = self.path / "token"
         self._nodes = self.path / "nodes.json"
 
-    def init(self) -> None:
-        """Creates the certificate, the key and the token, if they do not exist."""
+    def init(self, domains: Iterable[str] = ()) -> None:
+        """Creates the certificate, the key and the token, if they do not exist.
+
+        A new certificate vouches for IP addresses, and for host names only in `domains`.
+        """
         try:
             self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
         except OSError as error:
             raise LaunchError(f"Cannot make the folder {self.path}: {error.strerror}.") from error
         with self.locked():
             command: list[StrPath] = [binary.path(), "init", self.path]
+            command += [f"--domain={domain}" for domain in domains]
             made = subprocess.run(command, capture_output=True, text=True)
         if made.returncode:
             raise LaunchError(made.stderr.strip())
 
     def token(self) -> str:
         """The administrator's token."""
-        return read_token(self.path / "token")
+        return read_token(self.token_file)
+
+    def identity(self) -> str:
+        """Tells this folder from its copies, which have the same secrets."""
+        found = self.path.stat()
+        return f"{found.st_dev}:{found.st_ino}"
 
     def read(self) -> dict[str, Any]:
         """The contents of `nodes.json`. Each of its `nodes` has at least a `url`."""
@@ -77,6 +87,17 @@ class ClusterFolder:
     def urls(self) -> list[str]:
         """The HTTP addresses of the recorded nodes."""
         return [node["url"] for node in self.read()["nodes"]]
+
+
+def state_folder() -> Path:
+    """Where this account's clients and nodes leave things for its other processes."""
+    home = os.path.expanduser("~/.local/state")  # noqa: PTH111  (`Path` raises without a home.)
+    return Path(os.environ.get("XDG_STATE_HOME") or home, "stratus")
+
+
+def permit_founding(node_dir: Path) -> None:
+    """Does what `stratus-node found` does. A node whose folder has a cluster ignores it."""
+    (node_dir / "may-found").touch(0o600)
 
 
 def local_path(where: StrPath) -> Path:

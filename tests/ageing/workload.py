@@ -125,11 +125,12 @@ class Forecast:
         with pa.ipc.new_stream(sink, BATCH.schema) as writer:
             writer.write_table(BATCH)
         body, waiting = sink.getvalue().to_pybytes(), iter(numbers)
+        trust = self.cluster.storage_options["ssl"]
         login = self.cluster.storage_options["headers"]["Authorization"]
         headers = f"Host: stratus\r\nAuthorization: {login}\r\nContent-Length: {len(body)}\r\n\r\n"
 
         async def sender(port: int) -> None:
-            reader, writer = await asyncio.open_connection("127.0.0.1", port)
+            reader, writer = await asyncio.open_connection("127.0.0.1", port, ssl=trust)
             for number in waiting:
                 line = f"POST /v1/simulations/forecast/batches/{batch_id(number)} HTTP/1.1\r\n"
                 status = 503

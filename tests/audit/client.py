@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import secrets
 import ssl
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -18,6 +19,7 @@ from zarr.core.buffer.cpu import Buffer
 from zarr.storage import MemoryStore
 
 import stratus
+from stratus.client.trust import trusting_own_nodes
 
 from . import workload
 from .arithmetic import FIELDS
@@ -61,16 +63,26 @@ class Client:
         return self.recorder.add(Event(kind, start_s, end_s, sent, node, status, got))
 
     def _exchange(self, node: str, method: str, path: str, body: bytes | None) -> tuple[int, bytes]:
-        url = urlsplit(node)
-        connection = (
-            http.client.HTTPSConnection(
-                url.netloc, timeout=self.timeout_s, context=trusting(self.ca)
-            )
-            if url.scheme == "https"
-            else http.client.HTTPConnection(url.netloc, timeout=self.timeout_s)
+        if self.call_id or not (method == "DELETE" or path.endswith("/retention")):
+            return self._request(node, method, path, body, self.call_id)
+        # Such a change must name a call. A caller of its own orders it after no other, and a stale
+        # call executes nothing.
+        index = 0
+        while True:
+            call_id = f"{secrets.token_hex(8)} 1 {index}"
+            status, answer = self._request(node, method, path, body, call_id)
+            if status != 412:
+                return status, answer
+            index = json.loads(answer)["error"]["index"]
+
+    def _request(
+        self, node: str, method: str, path: str, body: bytes | None, call_id: str | None
+    ) -> tuple[int, bytes]:
+        connection = http.client.HTTPSConnection(
+            urlsplit(node).netloc, timeout=self.timeout_s, context=trusting(self.ca, node)
         )
         headers = {"Authorization": f"Bearer {self.token}"}
-        headers |= {"Stratus-Call": self.call_id} if self.call_id else {}
+        headers |= {"Stratus-Call": call_id} if call_id else {}
         try:
             connection.request(method, path, body, headers)
             response = connection.getresponse()
@@ -245,6 +257,7 @@ class Client:
         def exchange(node: str, method: str, path: str, body: bytes | None) -> tuple[int, bytes]:
             options = {
                 "headers": {"Authorization": f"Bearer {self.token}"},
+                "ssl": trusting(self.ca, node),
                 "client_kwargs": {"timeout": aiohttp.ClientTimeout(total=self.timeout_s)},
             }
             try:
@@ -262,9 +275,8 @@ class Client:
         return self.call("read", node, route, None, decode, exchange, field=None, zarr=True, **sent)
 
 
-@cache
-def trusting(ca: Path | None) -> ssl.SSLContext:
-    return ssl.create_default_context(cafile=ca)
+def trusting(ca: Path | None, node: str) -> ssl.SSLContext:
+    return ssl.create_default_context(cafile=ca) if ca else trusting_own_nodes([node])
 
 
 @cache

@@ -1,14 +1,11 @@
 """Chromium watches a real cluster. Screenshots go to $STRATUS_SCREENSHOTS, if it is set."""
 
-import base64
-import hashlib
-import hmac
 import os
 import random
 import re
 import shutil
-import socket
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import pytest
 
@@ -19,6 +16,8 @@ from stratus.synthetic import SyntheticStorm
 
 pytestmark = pytest.mark.browser
 TIMEOUT_MS = 120_000
+FLAGS = ["--disable-gpu", "--disable-quic", "--no-first-run", "--disable-sync"]
+FLAGS += ["--disable-background-networking", "--disable-component-update"]
 
 
 @pytest.fixture(scope="module")
@@ -52,14 +51,16 @@ def expect():
 
 
 @pytest.fixture
-def page():
+def page(request):
     """A page that must raise no script error, and send no request to another host."""
     from playwright.sync_api import sync_playwright
 
     found = filter(None, map(shutil.which, ["chromium", "chromium-browser", "google-chrome"]))
     with sync_playwright() as playwright:
-        browser = playwright.chromium.launch(executable_path=next(found, None))
-        page = browser.new_page(viewport={"width": 1440, "height": 1100})
+        browser = playwright.chromium.launch(executable_path=next(found, None), args=FLAGS)
+        page = browser.new_page(
+            viewport={"width": 1440, "height": 1100}, **getattr(request, "param", {})
+        )
         page.set_default_timeout(TIMEOUT_MS)
         errors, urls = [], []
         page.on("pageerror", lambda error: errors.append(error))
@@ -68,7 +69,7 @@ def page():
         yield page
         browser.close()
     assert not errors
-    assert all(url.startswith("http://127.0.0.1:") and "stratus_" not in url for url in urls)
+    assert all(re.match(r"https?://127\.0\.0\.1:", url) and "stratus_" not in url for url in urls)
 
 
 def sign_in(page, url, token):
@@ -90,6 +91,8 @@ def colours(page, canvas):
     return page.eval_on_selector(canvas, script)
 
 
+# This stands for a browser that trusts the lab's certificate.
+@pytest.mark.parametrize("page", [{"ignore_https_errors": True}], indirect=True)
 def test_a_token_shows_only_its_own_simulations_until_it_is_revoked(
     cluster, forecast, page, expect
 ):
@@ -102,76 +105,21 @@ def test_a_token_shows_only_its_own_simulations_until_it_is_revoked(
     expect(page.locator("#board")).to_be_hidden()
 
 
-def test_whoever_has_a_stopped_nodes_port_gets_no_pasted_token(page, expect):
-    with stratus.LocalCluster(2, threads=1) as cluster:
-        node = cluster.nodes[0]
-        sign_in(page, node.url, cluster.token)
+def test_the_link_opens_with_no_warning_and_its_page_stops_asking_once_it_has_ended(
+    cluster, page, expect
+):
+    with stratus.connect(cluster.dir) as client:
+        page.goto(link := client.dashboard())
         expect(page.locator("#board")).to_be_visible()
-        node.kill()
-        with socket.create_server(("127.0.0.1", node.http_port)) as stranger:
-            heard = ""
-            while "Bearer" not in heard:
-                with stranger.accept()[0] as victim:
-                    heard = victim.recv(1 << 16).decode()
-        assert cluster.token not in heard
-        assert cluster.token not in page.evaluate("JSON.stringify(sessionStorage)")
-
-
-def test_a_token_that_is_pasted_once_a_stranger_has_the_port_is_not_sent(page, expect):
-    with stratus.LocalCluster(2, threads=1) as cluster:
-        node = cluster.nodes[0]
-        page.goto(node.url)
-        page.fill("#token", cluster.token)
-        node.kill()
-        with listening(node.http_port) as (_, heard):
-            page.click("#login button")
-            expect(page.locator("#refusal")).to_contain_text("did not prove")
-        assert cluster.token not in str(heard)
-
-
-def test_a_relay_that_takes_the_port_of_a_node_that_has_left_gets_no_login(page, expect):
-    with stratus.LocalCluster(4, threads=1) as cluster:
-        node, running = cluster.nodes[3], cluster.nodes[0]
-        page.goto(node.url, wait_until="networkidle")
-        page.fill("#token", cluster.token)
-        node.stop(drain=True)
-        key, heard = hashlib.sha256(cluster.token.encode()).digest(), []
-
-        def relay(route):
-            heard.append(route.request.headers.get("authorization"))
-            url = route.request.url.replace(node.url, running.url)
-            if "/v1/whoami?" not in url:
-                return route.fulfill(response=route.fetch(url=url))
-            # This is what a node would sign for a relay of another account.
-            signed = route.fetch(url=url).json()["signed"]
-            signed = f"{signed.rpartition(' ')[0]} {os.geteuid() + 1}"
-            proof = base64.urlsafe_b64encode(hmac.digest(key, signed.encode(), "sha256"))
-            return route.fulfill(json={"signed": signed, "proof": proof.decode().rstrip("=")})
-
-        page.route("**/*", relay)
-        page.click("#login button")
-        expect(page.locator("#refusal")).not_to_be_empty()
-        assert not any(heard)
-        expect(page.locator("#refusal")).to_contain_text("another account")
-
-
-def test_a_page_under_another_name_for_loopback_sends_no_pasted_token(cluster, page, expect):
-    alias, heard = "http://login-node.example", []
-
-    def resolve(route):
-        heard.append(route.request.headers.get("authorization"))
-        route.fulfill(response=route.fetch(url=route.request.url.replace(alias, cluster.url)))
-
-    with page.context.browser.new_page() as tab:
-        tab.route("**/*", resolve)
-        sign_in(tab, alias, cluster.token)
-        expect(tab.locator("#refusal:not(:empty), #board:visible")).to_have_count(1)
-        assert not any(heard)
-        expect(tab.locator("#refusal")).to_contain_text("stratus token login")
+    expect(page.locator("#trouble")).to_contain_text("This link has ended")
+    expect(page.locator("#login")).to_be_hidden()
+    with listening(urlsplit(link).port) as (_, heard):
+        page.wait_for_timeout(3000)
+    assert not heard
 
 
 def test_a_storm_with_a_paused_node_names_the_node(cluster, forecast, weather, page, expect):
-    sign_in(page, cluster.nodes[0].url, cluster.token)
+    page.goto(cluster.dashboard())
     page.select_option("#field", "dbz")
     expect(page.locator("#slice-legend")).to_contain_text("dBZ")
     assert colours(page, "#slice") > 50
@@ -218,7 +166,7 @@ def test_a_thousand_nodes_fit_on_the_screen_with_the_culprit_first(cluster, fore
         route.fulfill(json=status)
 
     page.route("**/v1/status", enlarge)
-    sign_in(page, cluster.url, cluster.token)
+    page.goto(cluster.dashboard())
     expect(page.locator(".tile")).to_have_count(1000)
     expect(page.locator("#verdict")).to_contain_text("node 731 on rack18-11: it is waiting for its")
     expect(page.locator("#node-table tr").nth(1)).to_contain_text("rack18-11")
@@ -232,6 +180,6 @@ def test_a_thousand_nodes_fit_on_the_screen_with_the_culprit_first(cluster, fore
 
 def test_markup_in_a_label_is_shown_as_text(page, expect):
     with stratus.LocalCluster(nodes=2, machines=["<i>a</i>", "b"]) as small:
-        sign_in(page, small.url, small.token)
+        page.goto(small.dashboard())
         expect(page.locator("#node-table")).to_contain_text("<i>a</i>")
         expect(page.locator("#empty")).to_be_visible()

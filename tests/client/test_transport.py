@@ -9,12 +9,14 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import pytest
 
 import stratus
+from stratus.client.credential import Credential
 from stratus.client.endpoints import REGULARS, Endpoints, LatencyTracker
 from stratus.client.transport import MIN_LARGE_BODY_BYTES, Request, Transport
 
 
 @pytest.fixture
-def stack():
+def stack(monkeypatch):
+    monkeypatch.setenv("STRATUS_PLAIN_HTTP", "1")  # These servers speak raw HTTP.
     with ExitStack() as stack:
         yield stack
 
@@ -55,7 +57,7 @@ def silent(stack, *, listening):
 
 
 def post(urls, times=1, timeout_s=300, body=b"{}", **expectations):
-    transport = Transport(urls, "token", timeout_s=timeout_s, discover=False)
+    transport = Transport(urls, Credential.of("token"), timeout_s=timeout_s, discover=False)
     return {transport.send(Request("POST", "/", body, **expectations))[0] for _ in range(times)}
 
 

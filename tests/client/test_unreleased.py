@@ -6,6 +6,7 @@ import sys
 import pytest
 
 import stratus
+from stratus.client.credential import Credential
 from stratus.client.transport import Transport
 
 
@@ -14,4 +15,4 @@ def test_unreleased_commands_and_methods_need_the_switch(monkeypatch, is_on):
     monkeypatch.setenv("STRATUS_UNRELEASED", str(int(is_on)))
     listing = subprocess.check_output([sys.executable, "-m", "stratus", "--help"], text=True)
     assert [f"  {it} " in listing for it in ("archive", "cycle", "rescue")] == [is_on] * 3
-    assert hasattr(stratus.Cluster(Transport([], "token")), "archive") == is_on
+    assert hasattr(stratus.Cluster(Transport([], Credential.of("token"))), "archive") == is_on

@@ -6,9 +6,9 @@ import numpy as np
 
 import stratus
 from cluster.cases import eventually
+from cluster.records import flip, payloads_of
 from cluster.test_leased_chains import counting, pin
 from cluster.test_memory import send
-from cluster.records import flip, payloads_of
 
 # Fails the reads of the first page that holds a record, for as long as a file exists.
 BAD_PAGE = r"""

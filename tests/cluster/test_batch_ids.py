@@ -20,7 +20,7 @@ import xarray as xr
 import stratus
 from cluster.cases import counting, nudging
 from stratus.client import batches
-from stratus.client.connections import Attempt
+from stratus.client.connections import VERSION_HEADERS, Attempt
 from stratus.client.division import Parts
 from stratus.client.sending import Sender
 from stratus.client.table_files import InputFile
@@ -376,7 +376,7 @@ def test_a_booking_is_part_of_the_default_id_and_of_a_files_identity(simulation,
 def test_a_proxy_that_drops_the_agent_does_not_make_this_client_old(
     simulation, tmp_path, monkeypatch
 ):
-    monkeypatch.delitem(simulation._transport.headers, "User-Agent")
+    monkeypatch.delitem(VERSION_HEADERS, "User-Agent")
     pq.write_table(rows(1000), tmp_path / "a.parquet")
     simulation.ingest(tmp_path, batch_rows=400)
     assert counted(simulation) == 1000

@@ -124,11 +124,12 @@ def test_a_token_works_until_it_is_revoked(cluster):
 def test_nodes_started_by_hand_join_by_an_address_and_can_be_drained_or_removed(tmp_path):
     free, folder, nodes = ports.claim(tmp_path, 8, ()), tmp_path / "cluster", []
     command("init", folder, "--url", f"http://127.0.0.1:{free[4]}")
+    command("found", tmp_path / "0")
     try:
         for n in range(4):
             words = ["node", "--dir", tmp_path / str(n), "--cluster", folder, "--machine", f"m{n}"]
             words += ["--listen", f"127.0.0.1:{free[n]}", "--http", f"127.0.0.1:{free[4 + n]}"]
-            words += ["--join", f"127.0.0.1:{free[n - 1]}"] if n else ["--found"]
+            words += ["--join", f"127.0.0.1:{free[n - 1]}"] if n else []
             nodes.append(subprocess.Popen([STRATUS, *words]))
         eventually(lambda: "4 up" in command("status", "--cluster", folder))
         assert "draining" in command("drain", "m3", "--cluster", folder)
@@ -175,9 +176,17 @@ def test_a_wrong_turn_gets_advice_and_leaves_nothing(
     assert {path.name for path in tmp_path.iterdir()} == {"table.xlsx", "job.py"}
 
 
+def test_founding_is_a_step_of_its_own_that_cannot_be_repeated(cluster, tmp_path):
+    words = ["--cluster", cluster.dir, "--dir", tmp_path / "node", "--found"]
+    words += ["--listen", "127.0.0.1:0", "--http", "127.0.0.1:0"]
+    assert "stratus found" in command("node", *words, status=1)
+    assert "belongs to a cluster" in command("found", cluster.nodes[0].dir, status=1)
+    assert not (cluster.nodes[0].dir / "may-found").exists()
+
+
 def test_a_node_refuses_a_token_that_could_be_guessed(tmp_path):
     command("init", tmp_path)
     (tmp_path / "token").write_text("secret\n")
-    words = ["--cluster", tmp_path, "--dir", tmp_path / "node", "--found"]
+    words = ["--cluster", tmp_path, "--dir", tmp_path / "node"]
     words += ["--listen", "127.0.0.1:0", "--http", "127.0.0.1:0"]
     assert "short enough to guess" in command("node", *words, status=1)

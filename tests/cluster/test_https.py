@@ -27,7 +27,9 @@ def secure(tmp_path):
     lab.cert_pem.write_to_path(tmp_path / "lab.pem")
     install_certificate(lab.issue_cert("127.0.0.1"), tmp_path)
     nodes = []
-    for n, role in enumerate(["--found", f"--join=127.0.0.1:{free[0]}"]):
+    subprocess.run([binary.path(), "found", tmp_path / "0"], check=True)
+    for n in range(2):
+        role = f"--join=127.0.0.1:{free[0]}"
         words = [binary.path(), "run", role, "--cluster=.", f"--dir={n}", f"--machine={n}"]
         words += [f"--listen=127.0.0.1:{free[n]}", f"--http=127.0.0.1:{free[2 + n]}"]
         nodes.append(subprocess.Popen([*words, "--tls-cert=chain", "--tls-key=key"], cwd=tmp_path))

@@ -1,7 +1,6 @@
 """Leased commits for which the disks have room only as chains of differences."""
 
 import contextlib
-import http.client
 import time
 
 import numpy as np
@@ -10,6 +9,7 @@ import pytest
 import stratus
 from cluster.cases import eventually
 from cluster.records import flip, payloads_of
+from http_api.client import Client
 
 counting = stratus.Model(state={"n": "i4"})
 
@@ -20,7 +20,7 @@ def _(cell, total):
 
 
 def pin(cluster, iteration):
-    connection = http.client.HTTPConnection("127.0.0.1", cluster.nodes[0].http_port)
+    connection = Client(cluster.nodes[0].url, None).connect(None)
     with contextlib.closing(connection):
         path = f"/v1/simulations/forecast/iterations/{iteration}/pin"
         connection.request("POST", path, headers={"Authorization": f"Bearer {cluster.token}"})

@@ -43,7 +43,7 @@ def add(cell, total):
 def health(node):
     """The body of the node's answer, unless that is 200."""
     try:
-        urllib.request.urlopen(node.url + "/v1/health", timeout=5).close()
+        urllib.request.urlopen(node.url + "/v1/health", timeout=5, context=node._home.trust).close()
     except urllib.error.HTTPError as error:
         return error.read().decode()
     except OSError as error:

@@ -1,7 +1,6 @@
 """`--memory` bounds a node, whatever its users run. Work waits or is refused, and never fails."""
 
 import contextlib
-import http.client
 import io
 import itertools
 import os
@@ -107,7 +106,7 @@ def user(cluster, name):
 
 def send(cluster, method, path, body=None, node=0):
     """The status and the body of the answer to one request."""
-    connection = http.client.HTTPConnection("127.0.0.1", cluster.nodes[node].http_port)
+    connection = Client(cluster.nodes[node].url, None).connect(None)
     with contextlib.closing(connection):
         connection.request(method, path, body, {"Authorization": f"Bearer {cluster.token}"})
         response = connection.getresponse()

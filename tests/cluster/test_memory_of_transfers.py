@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import http.client
 import io
 import re
 import resource
@@ -33,6 +32,7 @@ from cluster.test_memory import (
     turbulent,
     zeros,
 )
+from http_api.client import Client
 from stratus import binary
 
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="it reads /proc")
@@ -251,7 +251,7 @@ def test_windows_that_together_outgrow_the_headroom_take_turns_beside_a_run():
     values, path = noise(940, 4400), "/v1/simulations/idle/iterations/0/cells"
 
     def begin_to_read(node):
-        connection = http.client.HTTPConnection("127.0.0.1", node.http_port)
+        connection = Client(node.url, None).connect(None)
         connection.request("GET", path, headers={"Authorization": f"Bearer {cluster.token}"})
         return connection
 

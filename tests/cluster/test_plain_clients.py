@@ -13,8 +13,9 @@ import stratus
 from cluster.cases import Case, assert_same_bits, nudging
 
 READ_WITH_XARRAY = """
-import json, sys, xarray
-url, options, out = json.load(sys.stdin)
+import json, ssl, sys, xarray
+url, headers, ca, out = json.load(sys.stdin)
+options = {"headers": headers, "ssl": ssl.create_default_context(cafile=ca)}
 state = xarray.open_zarr(url, storage_options=options)
 state.t.to_numpy().tofile(out)
 assert not any(name.startswith("stratus") for name in sys.modules)
@@ -28,9 +29,21 @@ def test_curl_sends_a_batch_and_xarray_reads_the_commit(cluster, name, tmp_path)
     pq.write_table(pa.table(case.batch(0)), tmp_path / "radar.parquet")
     (tmp_path / "login").write_text(f"Authorization: Bearer {cluster.token}")
 
+    ca, headers = str(cluster.dir / "ca.pem"), cluster.storage_options["headers"]
+
     def curl(node, route, *arguments):
         url = f"{cluster.nodes[node].url}/v1/simulations/{name}/{route}"
-        command = ["curl", "-sS", "--fail-with-body", "-H", "@login", *arguments, url]
+        command = [
+            "curl",
+            "-sS",
+            "--fail-with-body",
+            "--cacert",
+            ca,
+            "-H",
+            "@login",
+            *arguments,
+            url,
+        ]
         return json.loads(subprocess.check_output(command, cwd=tmp_path))
 
     ack = stratus.Ack(**curl(1, "batches/radar-1", "--data-binary", "@radar.parquet"))
@@ -38,7 +51,7 @@ def test_curl_sends_a_batch_and_xarray_reads_the_commit(cluster, name, tmp_path)
     simulation.wait(4)
     assert curl(3, "wait?until=4")["committed"] == 4
 
-    request = json.dumps([simulation.url(4), cluster.storage_options, str(tmp_path / "t")])
+    request = json.dumps([simulation.url(4), headers, ca, str(tmp_path / "t")])
     digest = subprocess.check_output(
         [sys.executable, "-c", READ_WITH_XARRAY], input=request.encode()
     )

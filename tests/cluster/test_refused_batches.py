@@ -188,13 +188,10 @@ def test_a_batch_is_not_refused_for_room_after_another_thread_gave_it_up(uneven,
     assert refusal.type is stratus.UnavailableError
 
 
-@pytest.mark.parametrize("is_proved", [True, False])
 def test_a_recorded_batch_is_not_refused_for_a_token_that_was_revoked_since(
-    uneven, name, monkeypatch, is_proved
+    uneven, name, monkeypatch
 ):
     simulation = opened(uneven, name, uneven.nodes[:1])
-    if not is_proved:
-        simulation._transport.pool.verifier = None
     revoker = stratus.connect(uneven.nodes[0].url, uneven.token, discover=False)
     exchange = Attempt._exchange
 

@@ -11,6 +11,7 @@ import pytest
 import stratus
 from cluster.cases import Case, assert_same_bits, eventually, nudging
 from cluster.voting import complaint
+from stratus.client.credential import Credential
 from stratus.client.transport import Transport
 
 pytestmark = pytest.mark.usefixtures("unreleased")
@@ -24,7 +25,9 @@ def command(cluster, *arguments):
 
 
 def ask(cluster, node, method, path, content=None):
-    return Transport([node.url], cluster.token, discover=False).json(method, path, content)
+    return Transport([node.url], Credential.of(cluster.token), discover=False).json(
+        method, path, content
+    )
 
 
 def rescue(cluster):

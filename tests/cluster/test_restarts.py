@@ -217,10 +217,11 @@ def test_a_restored_cluster_ignores_a_folder_that_is_newer_than_the_backup(tmp_p
             node.stop()
         for node, copy in copies.items():
             shutil.rmtree(node.dir)
-            shutil.copytree(copy, node.dir)
-        if is_marked:
-            command = [sys.executable, "-m", "stratus", "restore", "--name", "first"]
-            subprocess.run([*command, *(node.dir for node in copies)], check=True)
+            if is_marked:
+                command = [sys.executable, "-m", "stratus", "restore", "--name", "first"]
+                subprocess.run([*command, "--from", copy, node.dir], check=True)
+            else:
+                shutil.copytree(copy, node.dir)
         for node in copies:
             node.start()
         cluster.wait()

@@ -21,41 +21,20 @@ from cluster.voting import (
 )
 
 
-def restore(node):
-    command = [sys.executable, "-m", "stratus", "restore", "--name", "first", node.dir]
-    return subprocess.run(command, capture_output=True, text=True)
+def restore(node, backup=None):
+    """Restores a backup, by default one that is made now."""
+    backup = backup or node.dir.rename(node.dir.parent.with_name(f"backup-{node.index}"))
+    command = [sys.executable, "-m", "stratus", "restore", "--name", "first"]
+    return subprocess.run([*command, "--from", backup, node.dir], capture_output=True, text=True)
 
 
-def test_a_restore_is_refused_if_a_log_from_after_the_backup_is_left_in_the_folder(tmp_path):
+def test_a_restore_needs_empty_folders_and_undoes_a_deletion_after_a_change_of_voters(tmp_path):
     with stratus.LocalCluster(3, threads=1) as cluster:
         spare = cluster.add_node(cluster.nodes[1].machine)
+        before = cluster.simulation("cycle", nudging(), CASE.initial).run(3).load()
         cluster.wait()
-        copy_folder(spare, tmp_path / "backup")
-        cluster.nodes[1].kill()
-        eventually(lambda: spare in voting(cluster))
-        spare.kill()
-        shutil.copytree(tmp_path / "backup", spare.dir, dirs_exist_ok=True)
-        refused = restore(spare)
-        assert refused.returncode
-        assert "from after the backup" in refused.stderr
-        spare.wipe()
-        shutil.copytree(tmp_path / "backup", spare.dir)
-        assert restore(spare).returncode == 0
-
-
-def stop_without_labels(cluster):
-    for node in cluster.nodes:
-        node.stop()
-        (node.dir / "raft.label").unlink()
-
-
-def test_a_later_log_is_also_found_in_a_folder_of_0_2_which_has_no_label(tmp_path):
-    with stratus.LocalCluster(3, threads=1) as cluster:
-        eventually(lambda: len(voting(cluster)) == 3)
-        spare = cluster.add_node(cluster.nodes[1].machine)
-        cluster.simulation("cycle", nudging(), CASE.initial).run(3)
-        cluster.wait()
-        stop_without_labels(cluster)
+        for node in cluster.nodes:
+            node.stop()
         for node in cluster.nodes:
             shutil.copytree(node.dir, tmp_path / str(node.index))
         start(cluster.nodes)
@@ -63,17 +42,25 @@ def test_a_later_log_is_also_found_in_a_folder_of_0_2_which_has_no_label(tmp_pat
         cluster.nodes[1].kill()
         eventually(lambda: spare in voting(cluster))
         cluster.open("cycle").delete()
-        stop_without_labels(cluster)
         for node in cluster.nodes:
-            shutil.copytree(tmp_path / str(node.index), node.dir, dirs_exist_ok=True)
-        assert "from after the backup" in restore(spare).stderr
-
-        put_back(spare, tmp_path / str(spare.index))
+            node.stop()
         for node in cluster.nodes:
-            assert restore(node).returncode == 0
-        start(cluster.nodes)
+            assert "is not empty" in restore(node, tmp_path / str(node.index)).stderr
+            node.wipe()
+            assert restore(node, tmp_path / str(node.index)).returncode == 0
+        start(reversed(cluster.nodes))
         cluster.wait()
-        assert cluster.open("cycle").committed == 3
+        assert_same_bits(cluster.open("cycle").read(3), before)
+
+
+def test_no_node_starts_on_a_restore_that_did_not_finish(tmp_path):
+    with stratus.LocalCluster(2, threads=1) as cluster:
+        (node := cluster.nodes[0]).stop()
+        backup = shutil.move(node.dir, tmp_path / "backup")
+        (backup / "unreadable").symlink_to("missing")
+        assert restore(node, backup).returncode
+        with pytest.raises(stratus.LaunchError, match="two clusters"):
+            node.start()
 
 
 def move_vote(cluster, source, target):
@@ -89,31 +76,7 @@ def await_retirement(node):
     eventually(lambda: node.health() == 200)
 
 
-def test_a_voter_that_came_and_went_after_a_backup_of_0_2_does_not_stall_its_restore(tmp_path):
-    with stratus.LocalCluster(3, threads=1) as cluster:
-        eventually(lambda: len(voting(cluster)) == 3)
-        voter, spare = cluster.nodes[-1], cluster.add_node(cluster.nodes[-1].machine)
-        before = cluster.simulation("cycle", nudging(), CASE.initial).run(3).load()
-        cluster.wait()
-        stop_without_labels(cluster)
-        for node in cluster.nodes:
-            shutil.copytree(node.dir, tmp_path / str(node.index))
-        start(cluster.nodes)
-        cluster.wait()
-        move_vote(cluster, voter, spare)
-        move_vote(cluster, spare, voter)
-        await_retirement(spare)
-        cluster.open("cycle").delete()
-        stop_without_labels(cluster)
-        for node in cluster.nodes:
-            shutil.copytree(tmp_path / str(node.index), node.dir, dirs_exist_ok=True)
-            assert restore(node).returncode == 0
-        start(reversed(cluster.nodes))
-        cluster.wait()
-        assert_same_bits(cluster.open("cycle").read(3), before)
-
-
-def test_a_retired_voter_in_a_backup_of_0_2_does_not_help_an_old_disk_to_lead(tmp_path):
+def test_a_retired_voter_in_a_backup_does_not_help_an_old_disk_to_lead(tmp_path):
     with stratus.LocalCluster(3, threads=1) as cluster:
         eventually(lambda: len(voting(cluster)) == 3)
         old, retired, lagging = cluster.nodes
@@ -131,8 +94,6 @@ def test_a_retired_voter_in_a_backup_of_0_2_does_not_help_an_old_disk_to_lead(tm
             node.stop()
         put_back(old, tmp_path / "old")
         for node in cluster.nodes:
-            put_back(node, node.dir.rename(cluster.dir / f"backup-{node.index}"))
-            (node.dir / "raft.label").unlink()
             assert restore(node).returncode == 0
         start((old, retired, lagging))
         declaration(lagging, retired)

@@ -17,7 +17,7 @@ CASE = Case((4, 20, 30))
 
 def complaint(node):
     try:
-        urllib.request.urlopen(node.url + "/v1/health", timeout=5).close()
+        urllib.request.urlopen(node.url + "/v1/health", timeout=5, context=node._home.trust).close()
     except urllib.error.HTTPError as error:
         return error.read().decode()
     return ""

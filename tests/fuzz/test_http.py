@@ -8,21 +8,18 @@ values.
 import base64
 import contextlib
 import copy
-import hashlib
 import json
 import math
-import os
 import random
-import socket
+import ssl
 import time
 from collections import Counter
-from urllib.parse import quote, urlsplit
+from urllib.parse import quote
 
 import pytest
 
 from fuzz import SECONDS, live_cluster, seeds
 from http_api.client import SHAPE, Client, definition, initial
-from stratus.client.proof import Verifier
 
 pytestmark = [pytest.mark.fuzz, pytest.mark.timeout(SECONDS + 900)]
 
@@ -41,8 +38,6 @@ class Fuzzer:
         self.bombs = seeds.hostile_tables()
         self.modules = seeds.hostile_modules([*seeds.DEEDS, seeds.ENDLESS])
         self.hostile = Counter()
-        self.key = int.from_bytes(hashlib.sha256(clients[0].token.encode()).digest()[:8])
-        self.signature = Verifier(clients[0].token, [], None)._sign("challenge-a-127.0.0.1:1")
         coordinates = {"x": {"dimensions": ["x"], "values": [*range(SHAPE[1])], "dtype": "i4"}}
         metadata = {"dimensions": ["y", "x"], "coordinates": coordinates, "deadline_s": 9}
         metadata["time"] = {"start_ns": 0, "step_ns": 1}
@@ -81,8 +76,6 @@ class Fuzzer:
         commit = f"{sim}/iterations/{maybe(small)}"
         window = f"low={maybe(0)},{maybe(1)}&high={maybe(5)},{maybe(9)}&field={maybe('t')}"
         key = pick(["zarr.json", "t/zarr.json", "x/c/0", f"t/c/{maybe(0)}/{maybe(0)}"])
-        challenge = f"nonce={maybe('a')}&dialled={maybe('127.0.0.1:1')}"
-        challenge += f"&signature={maybe(self.signature)}"
         fork = {"name": f"fork-{small}", "iteration": small, "without": pick([[], ["0"]])}
         assignment = f"{sim}/assignments/{maybe(f'assignment-{small % 2}')}"
         fields = f"fields={maybe('t,seen')}&source={maybe(1)}"
@@ -117,7 +110,7 @@ class Fuzzer:
                 ("GET", f"{sim}/wait?until={maybe(small)}&timeout_s={pick([0, -1, '-inf'])}", None),
                 ("GET", sim + pick(["", "/history", "/blocks", "/pieces", "/probes"]), None),
                 ("GET", f"{sim}/acknowledgments/{maybe(self.random.randrange(99))}", None),
-                ("GET", f"/v1/whoami?key={maybe(self.key)}&{challenge}", None),
+                ("GET", "/v1/whoami", None),
                 ("POST", "/v1/lost-voters", {"code": "0", "voters": ["0:1.1"]}),
                 ("POST", f"{commit}/pin", None),
                 ("POST", f"{commit}/pin?reader={maybe(small)}", None),
@@ -142,12 +135,11 @@ class Fuzzer:
 
     def garble(self):
         """Sends malformed HTTP, from a client with no token."""
-        place = urlsplit(self.random.choice(self.clients).url)
-        login = f"Authorization: Bearer stratus-login.{self.key}.{os.geteuid()}.AAAA\r\n"
+        login = "Authorization: Bearer stratus_made-up\r\n"
         head = f"POST /v1/tokens HTTP/1.1\r\n{self.random.choice(['', login])}".encode()
         sound = head + b"Transfer-Encoding: chunked\r\n\r\n2\r\n{}\r\n0\r\n\r\n"
-        raw = socket.create_connection((place.hostname, place.port))
-        with raw, contextlib.suppress(ConnectionError):
+        raw = self.random.choice(self.clients).open_socket()
+        with raw, contextlib.suppress(ConnectionError, ssl.SSLEOFError):
             raw.sendall(self.scramble(sound))
 
     def episode(self):

@@ -3,6 +3,7 @@
 import http.client
 import io
 import json
+import secrets
 import socket
 import ssl
 from dataclasses import dataclass
@@ -14,6 +15,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 import stratus
+from stratus.client.trust import trusting_own_nodes
 
 SHAPE = [40, 50]
 
@@ -59,13 +61,35 @@ class Client:
     token: str | None
     trust: ssl.SSLContext | None = None
 
-    def connect(self) -> http.client.HTTPConnection:
+    def __post_init__(self) -> None:
+        self.trust = self.trust or trusting_own_nodes([self.url])
+
+    def connect(self, timeout_s: float | None = 120) -> http.client.HTTPConnection:
         place = urlsplit(self.url)
         if place.scheme == "https":
-            return http.client.HTTPSConnection(place.netloc, timeout=120, context=self.trust)
-        return http.client.HTTPConnection(place.netloc, timeout=120)
+            return http.client.HTTPSConnection(place.netloc, timeout=timeout_s, context=self.trust)
+        return http.client.HTTPConnection(place.netloc, timeout=timeout_s)
+
+    def open_socket(self) -> socket.socket:
+        connection = self.connect(None)
+        connection.connect()
+        return connection.sock
 
     def send(self, method: str, path: str, body: Any = None, **headers: str) -> Answer:
+        """One request. A change that must name its call is given a caller of its own."""
+        is_destructive = path.endswith("/retention") or (
+            method == "DELETE" and "/simulations/" in path
+        )
+        if not is_destructive or "Stratus-Call" in headers:
+            return self.send_as_is(method, path, body, **headers)
+        index = 0
+        while True:
+            headers["Stratus-Call"] = f"{secrets.token_hex(8)} 1 {index}"
+            if (answer := self.send_as_is(method, path, body, **headers)).status != 412:
+                return answer
+            index = answer.json["error"]["index"]
+
+    def send_as_is(self, method: str, path: str, body: Any = None, **headers: str) -> Answer:
         if self.token:
             headers["Authorization"] = f"Bearer {self.token}"
         connection = self.connect()
@@ -84,8 +108,7 @@ class Client:
 
     def announce(self, path: str, length: int, method: str = "POST") -> tuple[socket.socket, bytes]:
         """Starts an upload, and returns its socket and the status that it gets before any body."""
-        place = urlsplit(self.url)
-        upload = socket.create_connection((place.hostname, place.port))
+        upload = self.open_socket()
         upload.sendall(
             f"{method} {path} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {self.token}\r\n"
             f"Expect: 100-continue\r\nContent-Length: {length}\r\n\r\n".encode()

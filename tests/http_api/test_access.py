@@ -4,13 +4,11 @@ import re
 import time
 from dataclasses import replace
 from pathlib import Path
-from urllib.parse import quote
 
 import pytest
 
 import stratus
 from http_api.client import Client, arrow, definition, table
-from stratus.client.proof import Verifier
 
 SIM = "/v1/simulations/{sim}"
 PROBE = {"positions": [[0, 0]], "fields": ["t"]}
@@ -138,37 +136,6 @@ def test_the_archive_and_the_rescue_have_no_routes_without_their_switch():
         messages = [send(admin, route, "plain").json["error"]["message"] for route in unreleased]
         assert messages == ["there is no such route; see docs/http.md"] * 9
         assert b"archive" not in admin.send("GET", "/metrics").body
-
-
-def challenge(secret):
-    return Verifier(secret, [], None).challenge("127.0.0.1:1")[1]
-
-
-def test_a_proof_needs_a_valid_token_and_not_only_its_key(admin):
-    def ask(path):
-        return replace(admin, token=None).send("GET", path)
-
-    secret = admin.grant("prover", "read").token
-    path = challenge(secret)
-    assert ask(path).status == 200
-    for forged in path.replace("nonce=", "nonce=a"), path.partition("&signature")[0]:
-        assert ask(forged).error == UNAUTHENTICATED
-    admin.ok("DELETE", "/v1/tokens/prover")
-    assert admin.send("GET", "/v1/simulations").status == 200
-    assert ask(path).error == ask(challenge("stratus_made-up")).error == UNAUTHENTICATED
-
-
-def test_an_overheard_challenge_cannot_ask_which_addresses_are_members(cluster, admin):
-    stranger, path = replace(admin, token=None), challenge(cluster.token)
-    for address in "127.0.0.1:2", *(node.url.removeprefix("http://") for node in cluster.nodes):
-        altered = path.replace(quote("127.0.0.1:1"), quote(address))
-        assert stranger.send("GET", altered).error == UNAUTHENTICATED
-
-
-def test_a_proof_does_not_show_the_nodes_folder(cluster, admin):
-    signed = replace(admin, token=None).ok("GET", challenge(cluster.token))["signed"]
-    folder = cluster.dir.stat()
-    assert f"{folder.st_dev}:{folder.st_ino}" not in signed
 
 
 @pytest.mark.parametrize("token", [None, "stratus_made-up"])

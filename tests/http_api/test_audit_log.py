@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import socket
 import time
 
 import pytest
@@ -23,11 +22,12 @@ def test_a_change_is_logged_with_its_outcome_though_its_client_hangs_up(cluster,
     ada, node = admin.grant("ada", "write"), cluster.nodes[0]
     for path in (f"/v1/simulations/victim-{number}-" for number in range(3)):
         ada.ok("PUT", path, definition())
-        request = f"DELETE {path} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {ada.token}\r\n\r\n"
+        request = f"DELETE {path} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {ada.token}\r\n"
+        request += f"Stratus-Call: {path} 1 0\r\n\r\n"
         # Hang up a little later each time, until the deletion has taken effect.
         delay_s = 0.0002
         while (status := ada.send("GET", path).status) == 200:
-            with socket.create_connection(("127.0.0.1", node.http_port)) as connection:
+            with Client(node.url, None).open_socket() as connection:
                 connection.sendall(request.encode())
                 time.sleep(delay_s := delay_s * 1.3)
         assert status == 404
@@ -55,7 +55,7 @@ def test_a_wrong_token_is_logged_though_it_is_never_sent_or_its_client_hangs_up(
     guess = b"GET /v1/whoami HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer guess\r\n\r\n"
 
     def guess_and_look():
-        with socket.create_connection(("127.0.0.1", node.http_port)) as connection:
+        with Client(node.url, None).open_socket() as connection:
             connection.sendall(guess)
             time.sleep(0.1)
         return "/v1/whoami" in node.log.read_text()

@@ -177,3 +177,14 @@ def test_deleting_a_simulation_that_is_gone_ends_the_callers_earlier_calls(admin
     caller.call("DELETE", gone, status=410 if by_id else 404)
     assert given_up().status == 409
     assert admin.ok("GET", path)["tags"] == {"kept": 1}
+
+
+def test_a_change_that_can_destroy_commits_must_name_its_call(admin):
+    path = admin.simulation("unnamed")
+    admin.ok("PUT", f"{path}/tags/kept", {"iteration": 0})
+    before = admin.ok("GET", path)
+    for method, route in ("DELETE", ""), ("DELETE", "/tags/kept"), ("PUT", "/retention"):
+        refusal = admin.send_as_is(method, path + route, {"retention": 0})
+        assert (refusal.status, b"Stratus-Call" in refusal.body) == (400, True)
+    after = admin.ok("GET", path)
+    assert (after["tags"], after["retention"]) == (before["tags"], before["retention"])

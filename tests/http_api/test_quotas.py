@@ -4,7 +4,6 @@ import base64
 import contextlib
 import itertools
 import resource
-import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
@@ -526,14 +525,14 @@ def test_clients_with_no_token_hold_little_and_keep_nobody_out(cluster):
     _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
     node = cluster.nodes[2]
-    address = "127.0.0.1", node.http_port
-    with socket.create_connection(address) as long:
+    open_socket = Client(node.url, None).open_socket
+    with open_socket() as long:
         long.sendall(b"GET /v1/health HTTP/1.1\r\nPadding: " + b"a" * 20_000)
         assert long.recv(12) == b"HTTP/1.1 431"
     # Each of these requests waits for the ledger, and a connection serves them one after another.
     wrong = b"GET /v1/status HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer wrong\r\n\r\n" * 200
     with contextlib.ExitStack() as stack:
-        strangers = [stack.enter_context(socket.create_connection(address)) for _ in range(2100)]
+        strangers = [stack.enter_context(open_socket()) for _ in range(2100)]
         for stranger in strangers:
             with contextlib.suppress(ConnectionError):
                 stranger.sendall(wrong)
@@ -546,8 +545,8 @@ def test_idle_connections_keep_nobody_out(cluster):
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
     node = cluster.nodes[1]
     with contextlib.ExitStack() as stack:
-        address = "127.0.0.1", node.http_port
-        idle = [stack.enter_context(socket.create_connection(address)) for _ in range(2100)]
+        open_socket = Client(node.url, None).open_socket
+        idle = [stack.enter_context(open_socket()) for _ in range(2100)]
         Client(node.url, cluster.token).ok("GET", "/v1/simulations")
         assert idle[0].recv(1) == b""
         idle[-1].sendall(b"GET /v1/health HTTP/1.1\r\nHost: a\r\n\r\n")

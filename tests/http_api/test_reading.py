@@ -10,7 +10,7 @@ from http_api.client import definition, initial
 
 def open_store(client, path, k):
     store = client.url + client.ok("POST", f"{path}/iterations/{k}/pin")["zarr"]
-    login = {"headers": {"Authorization": f"Bearer {client.token}"}}
+    login = {"headers": {"Authorization": f"Bearer {client.token}"}, "ssl": client.trust}
     return xr.open_zarr(store, storage_options=login, chunks=None)
 
 

@@ -3,7 +3,6 @@
 import contextlib
 import json
 import re
-import socket
 import struct
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
@@ -41,8 +40,8 @@ def test_a_connection_with_no_token_keeps_only_a_small_buffer(cluster):
     check = b"GET /v1/health HTTP/1.1\r\nHost: a\r\nPadding: " + b"a" * 15_000 + b"\r\n\r\n"
     before = memory_mib(node, "RssAnon")
     with contextlib.ExitStack() as stack:
-        address = "127.0.0.1", node.http_port
-        strangers = [stack.enter_context(socket.create_connection(address)) for _ in range(500)]
+        open_socket = Client(node.url, None).open_socket
+        strangers = [stack.enter_context(open_socket()) for _ in range(500)]
         for stranger in strangers:
             stranger.sendall(check * 100)
         for stranger in strangers:

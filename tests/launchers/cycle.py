@@ -8,7 +8,6 @@ import psutil
 import stratus
 from cluster.cases import assert_same_bits, eventually
 from http_api.client import Client
-from launchers import NETWORK
 from stratus.synthetic import SyntheticStorm
 
 STORM = SyntheticStorm(shape=(20, 90, 140), observations=60_000, seed=3, batch_rows=20_000)
@@ -46,7 +45,7 @@ def crash_and_await_return(cluster, scratch, machine, victim=lambda node: node):
     eventually(lambda: machine in machines(cluster, "up"))
     # "up" may still describe the process that died. Only the node itself knows that it is back.
     (url,) = (node["url"] for node in cluster.status()["nodes"] if node["machine"] == machine)
-    assert url.startswith("http:" if NETWORK.startswith("127.") else "https:")
+    assert url.startswith("https:")
     trust = cluster.storage_options.get("ssl")
     eventually(lambda: is_healthy(Client(url, None, trust)))
 

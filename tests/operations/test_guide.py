@@ -74,7 +74,7 @@ class Lab:
         def address(found):
             return f"127.0.0.1:{self._ports[2 * int(found[1]) - 2 + int(found[2])]}"
 
-        line = re.sub(r"10\.0\.0\.(\d):747(\d)", address, line).replace("https:", "http:")
+        line = re.sub(r"10\.0\.0\.(\d):747(\d)", address, line)
         line = line.replace("/etc/stratus", f"{self.root}/etc")
         line = line.replace("/data/stratus", f"{self.root}/data-{machine}")
         return line.replace("/backup", str(self.root))
@@ -95,6 +95,7 @@ def statuses(cluster):
 
 def test_the_guides_commands_work_in_turn(lab):
     lab.run("init")
+    lab.run("found")
     lab.start(1, lab.take("node"))
     lab.start(2, lab.take("node"))
     for machine in range(3, MACHINES + 1):
@@ -127,6 +128,7 @@ def test_the_guides_commands_work_in_turn(lab):
     lab.stop()
     files = [path for path in lab.root.glob("data-*/*") if path.is_file()]
     assert [path for path in files if path.stat().st_mode & 0o077] == []
+    (lab.root / "data-1").rename(lab.root / "node")
     lab.run("restore")
     assert lab.left == []
 

@@ -21,7 +21,7 @@ def test_metrics_show_the_forecast_and_the_loss_of_the_leader(cluster):
 
     def scrape():
         request = urllib.request.Request(f"{cluster.nodes[0].url}/metrics", headers=headers)
-        with urllib.request.urlopen(request) as response:
+        with urllib.request.urlopen(request, context=cluster.storage_options["ssl"]) as response:
             return response.read().decode()
 
     eventually(lambda: 'stratus_simulation_committed{simulation="forecast"} 5' in scrape())

@@ -1,9 +1,8 @@
 // Signs in, asks for the cluster's status once a second, and shows it.
 
 import { cycleOf, showCycle } from "./cycle.js";
-import { loginFor } from "./login.js";
 import { Maps } from "./maps.js";
-import { Refusal, json, token } from "./node.js";
+import { Refusal, isRelayed, json, token } from "./node.js";
 import { showNodes } from "./nodes.js";
 import { $, html, percent } from "./page.js";
 import { showStatistics } from "./statistics.js";
@@ -13,8 +12,10 @@ const STATUS_TIMEOUT_MS = 6000;
 
 let maps;
 let latest;
+let isWatching = isRelayed || Boolean(token.get());
 
 function signIn(refusal = "") {
+  isWatching = false;
   token.forget();
   $("board").hidden = $("leave").hidden = true;
   $("login").hidden = false;
@@ -24,7 +25,7 @@ function signIn(refusal = "") {
 }
 
 async function watch() {
-  while (token.get()) {
+  while (isWatching) {
     if (!document.hidden) await refresh().catch(complain);
     await new Promise((resolve) => setTimeout(resolve, STATUS_EVERY_MS));
   }
@@ -32,8 +33,9 @@ async function watch() {
 
 async function refresh() {
   latest = await json("status", { timeoutMs: STATUS_TIMEOUT_MS });
-  if ($("leave").hidden) $("leave").textContent = `Sign out ${(await json("whoami")).name}`;
-  $("board").hidden = $("leave").hidden = false;
+  if ($("board").hidden) $("leave").textContent = `Sign out ${(await json("whoami")).name}`;
+  $("board").hidden = false;
+  $("leave").hidden = isRelayed;
   $("board").classList.remove("stale");
   const leaderless = "This node reaches no leader. Nothing commits until most voters are up.";
   $("trouble").textContent = latest.leader === null ? leaderless : "";
@@ -41,9 +43,17 @@ async function refresh() {
 }
 
 function complain(error) {
-  if (error.kind === "unauthenticated") return signIn(error.message);
+  if (error.kind === "unauthenticated" && !isRelayed) return signIn(error.message);
   $("board").classList.add("stale");
   if (error instanceof Refusal) return void ($("trouble").textContent = error.message);
+  if (isRelayed) {
+    // Once the relay has ended, anybody can listen at its port.
+    isWatching = error.name === "TimeoutError";
+    $("trouble").textContent = isWatching
+      ? "The cluster does not answer."
+      : "This link has ended. Run `stratus dashboard` for a new one.";
+    return;
+  }
   console.warn(error);
   const other = latest?.nodes.find((node) => node.status === "up" && node.id !== latest.node);
   const advice = other ? [" Try ", html("a", { href: other.url }, `node ${other.id}`), "."] : [];
@@ -93,13 +103,9 @@ function link(sim, current) {
   );
 }
 
-$("login").onsubmit = async (event) => {
+$("login").onsubmit = (event) => {
   event.preventDefault();
-  try {
-    token.set(await loginFor($("token").value.trim()));
-  } catch (error) {
-    return signIn(error.message);
-  }
+  token.set($("token").value.trim());
   location.reload();
 };
 $("leave").onclick = () => {
@@ -107,5 +113,5 @@ $("leave").onclick = () => {
   location.reload();
 };
 window.onhashchange = window.onresize = () => latest && show();
-if (token.get()) watch();
+if (isWatching) watch();
 else signIn();

@@ -1,7 +1,10 @@
 // Asks the node that served this page. The token lasts as long as the tab, and is never in a URL.
 
-const TOKEN = "stratus-login";
+const TOKEN = "stratus-secret";
 const REQUEST_TIMEOUT_MS = 20_000;
+
+/** Whether `stratus dashboard` serves this page. It adds the token, so the page needs none. */
+export const isRelayed = location.pathname.startsWith("/relay/");
 
 export class Refusal extends Error {
   constructor({ kind, message }) {

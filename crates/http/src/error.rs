@@ -27,6 +27,7 @@ pub(crate) enum Kind {
     StaleCall = 412,
     TooLarge = 413,
     BadRange = 416,
+    Misdirected = 421,
     Failed = 422,
     Busy = 429,
     Unavailable = 503,

@@ -113,11 +113,12 @@ impl Certificate {
         let parsed = chain.iter().filter_map(|it| x509_parser::parse_x509_certificate(it).ok());
         let expiry_s = parsed.map(|(_, it)| it.validity().not_after.timestamp()).min();
         let expiry_s = expiry_s.ok_or(TlsError::Pem("certificate"))?;
-        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-        let config = ServerConfig::builder_with_provider(provider)
+        let mut config = ServerConfig::builder_with_provider(stratus_rpc::provider())
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
             .with_single_cert(chain.clone(), key)?;
+        config.ignore_client_order = true;
+        config.send_tls13_tickets = 0;
         Ok(Certificate { acceptor: Arc::new(config).into(), chain, expiry_s })
     }
 }

@@ -1,6 +1,6 @@
 //! Binds a node's folder to one cluster, and rejects messages from any other cluster.
 //!
-//! Certificates are not enough: a second `--found` with the same cluster folder makes an empty
+//! Certificates are not enough: a second founding with the same cluster folder makes an empty
 //! ledger, and a node that followed it would release all its records. So every message between
 //! nodes begins with its sender's cluster id, and a message with another id is dropped.
 //!
@@ -276,7 +276,8 @@ impl ClusterIdentity {
     }
 }
 
-pub(crate) fn cluster_ids(dir: &Path) -> io::Result<Vec<NonZeroU64>> {
+/// The clusters that a folder is bound to. A node opens no folder that has several.
+pub fn cluster_ids(dir: &Path) -> io::Result<Vec<NonZeroU64>> {
     ids_named(dir, FILE_PREFIX)
 }
 
@@ -317,7 +318,7 @@ fn with_header(header: &Header, parts: impl IntoIterator<Item = Bytes>) -> Paylo
 fn describe_conflict(with: SocketAddr) -> String {
     format!(
         "the node at {with} belongs to another cluster, which has the same certificates, and is \
-         ignored. If --found was given by mistake, stop the nodes of the new cluster, empty their \
+         ignored. If `stratus found` was run by mistake, stop the nodes of the new cluster, empty their \
          folders and start them with --join. If the cluster was restored from a backup, do the \
          same for the nodes whose folders were not restored"
     )

@@ -321,15 +321,18 @@ async fn voters_added_after_a_backup_get_no_vote_from_the_restored_cluster() {
 async fn folders_marked_as_restored_ignore_newer_voters_that_were_started_first() {
     let dir = tempfile::tempdir().unwrap();
     let (restored, newer) = restored_and_newer_folders(dir.path()).await;
-    let mark = |config: &Config| stratus_node::mark_restored(&config.dir, "first");
-    restored.iter().chain(&restored).for_each(|config| mark(config).unwrap());
+    for Config { dir, .. } in &restored {
+        std::fs::rename(dir, dir.with_extension("saved")).unwrap();
+        stratus_node::restore(&dir.with_extension("saved"), dir, "first").unwrap();
+    }
     let newer = restart_all(&newer).await;
     // These two cannot elect a leader yet, but would complete a quorum of the five newer voters.
     let mut nodes = restart_all(&restored[..2]).await;
     assert_ignored(&newer).await;
     nodes.extend(restart_all(&restored[2..]).await);
     assert_three_members(&nodes).await;
-    assert!(matches!(mark(&restored[0]), Err(StartError::Folder(..))), "its node is running");
+    let refusal = stratus_node::restore(&restored[0].dir, &dir.path().join("copy"), "second");
+    assert!(refusal.unwrap_err().to_string().contains("in use"));
 }
 
 #[tokio::test]

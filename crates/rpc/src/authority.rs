@@ -3,14 +3,21 @@
 use aws_lc_rs::digest::{SHA256, digest};
 use bytes::Buf;
 use rcgen::{
-    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
-    Issuer, KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, SignatureAlgorithm, date_time_ymd,
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose,
+    GeneralSubtree, IsCa, Issuer, KeyPair, KeyUsagePurpose, NameConstraints,
+    PKCS_ECDSA_P256_SHA256, SignatureAlgorithm, date_time_ymd,
 };
+use rustls::RootCertStore;
+use rustls::client::verify_server_cert_signed_by_trust_anchor;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, PrivatePkcs8KeyDer};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, PrivatePkcs8KeyDer, UnixTime};
+use rustls::server::ParsedCertificate;
 
 /// The signature algorithm: the cheapest to verify of those that browsers accept.
 const FOR_BROWSERS: &SignatureAlgorithm = &PKCS_ECDSA_P256_SHA256;
+
+/// Every authority may vouch for these domains, in which no public site has its name.
+const OWN_DOMAINS: [&str; 2] = ["localhost", "stratus.internal"];
 
 /// The cluster's certificate or key cannot be made or used.
 #[derive(Debug, thiserror::Error)]
@@ -41,12 +48,23 @@ pub struct Issued {
 }
 
 impl Authority {
-    /// Makes the identity of a new cluster.
+    /// Makes the identity of a new cluster, whose clients reach it by IP address.
     pub fn generate() -> Result<Self, IdentityError> {
+        Self::generate_for(&[])
+    }
+
+    /// Makes an authority that may also vouch for host names in `domains`, and for no others. Every
+    /// node has its key, and could otherwise pose as any site to whoever trusts it.
+    pub fn generate_for(domains: &[String]) -> Result<Self, IdentityError> {
         let key = KeyPair::generate_for(FOR_BROWSERS).map_err(IdentityError::new)?;
         let mut params = timeless(Vec::new(), "Stratus cluster")?;
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+        let domains = OWN_DOMAINS.map(String::from).into_iter().chain(domains.iter().cloned());
+        params.name_constraints = Some(NameConstraints {
+            permitted_subtrees: domains.map(GeneralSubtree::DnsName).collect(),
+            excluded_subtrees: Vec::new(),
+        });
         let certificate = params.self_signed(&key).map_err(IdentityError::new)?;
         Ok(Self { certificate_pem: certificate.pem(), key_pem: key.serialize_pem() })
     }
@@ -54,6 +72,18 @@ impl Authority {
     /// Issues a certificate, with a fresh key, for these host names or IP addresses.
     pub fn issue(&self, names: Vec<String>) -> Result<Issued, IdentityError> {
         self.issue_with(FOR_BROWSERS, names)
+    }
+
+    /// Whether clients accept this authority's certificates for a host name or an IP address.
+    pub fn may_vouch_for(&self, host: &str) -> Result<bool, IdentityError> {
+        let mut roots = RootCertStore::empty();
+        roots.add(self.certificate()?).map_err(IdentityError::new)?;
+        let trial = self.issue(vec![host.into()])?.certificate;
+        let trial = ParsedCertificate::try_from(&trial).map_err(IdentityError::new)?;
+        let (now, algorithms) =
+            (UnixTime::now(), crate::provider().signature_verification_algorithms);
+        Ok(verify_server_cert_signed_by_trust_anchor(&trial, &roots, &[], now, algorithms.all)
+            .is_ok())
     }
 
     pub(crate) fn issue_with(

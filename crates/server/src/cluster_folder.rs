@@ -15,7 +15,7 @@ const TOKEN: &str = "token";
 const MIN_TOKEN_LENGTH: usize = 16;
 
 /// Creates the folder's missing files. It never replaces the authority, which would lock out nodes.
-pub fn init(dir: &Path) -> Result<()> {
+pub fn init(dir: &Path, domains: &[String]) -> Result<()> {
     DirBuilder::new()
         .recursive(true)
         .mode(0o700)
@@ -23,7 +23,13 @@ pub fn init(dir: &Path) -> Result<()> {
         .with_context(|| format!("cannot make {}", dir.display()))?;
     // The certificate is written after the key, so if it exists, the key does too.
     if !dir.join(CERTIFICATE).exists() {
-        let authority = Authority::generate()?;
+        let authority = Authority::generate_for(domains)?;
+        for domain in domains {
+            ensure!(
+                authority.may_vouch_for(domain)?,
+                "{domain:?} is not a domain, like lab.example"
+            );
+        }
         write(dir, KEY, &authority.key_pem, 0o600)?;
         write(dir, CERTIFICATE, &authority.certificate_pem, 0o644)?;
     }

@@ -1,15 +1,15 @@
 //! Where and how a node listens for clients.
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use stratus_http::Tls;
 use stratus_http::batch::Decoder;
-use stratus_http::{Identity, Tls};
 use stratus_rpc::Authority;
 use tokio::net::{TcpListener, TcpSocket};
 
-use crate::logs;
+use crate::{local_trust, logs};
 
 /// The hidden subcommand on which this program decodes one batch.
 pub const DECODE: &str = "decode-batch";
@@ -20,7 +20,7 @@ const BACKLOG: u32 = 1024;
 #[derive(clap::Args)]
 #[group(id = "clients")]
 pub struct Options {
-    /// Where to listen for clients. Beyond loopback, only HTTPS is served.
+    /// Where to listen for clients, with HTTPS.
     #[arg(long, value_name = "IP:PORT")]
     http: SocketAddr,
     /// The name by which clients reach this node [default: the IP of --http; if that is 0.0.0.0,
@@ -54,27 +54,47 @@ impl Options {
     ) -> Result<HttpListener> {
         let listener =
             bind(self.http).with_context(|| format!("cannot listen on {}", self.http))?;
-        let host = self.host(advertise);
+        let (mut host, address) = (self.host(advertise), listener.local_addr()?);
         let tls = match self.tls_cert.as_ref().zip(self.tls_key.as_ref()) {
             Some((chain, key)) => Some(Tls::from_files(chain, key)?),
-            None if self.http.ip().is_loopback() => None,
+            None if self.has_opted_out() => None,
             None => {
-                // The loopback names are for tunnels.
-                let names = [&host, &stratus_node::host_name(), "localhost", "127.0.0.1", "::1"];
-                Some(Tls::issue(authority, names.map(String::from).into())?)
+                host = self.certifiable(authority, host)?;
+                Some(issue(authority, &host, address)?)
             }
         };
         let scheme = if tls.is_some() { "https" } else { "http" };
         let host = if host.contains(':') { format!("[{host}]") } else { host };
-        let address = listener.local_addr()?;
         let url = format!("{scheme}://{host}:{}", address.port());
-        let identity = Identity { cluster: authority.cluster_id()?, folder, address };
         let (decoder, log_backlog_bytes) = (Decoder::this_program(DECODE), logs::backlog_bytes);
         Ok(HttpListener {
             listener,
             url,
-            config: stratus_http::Config { admin_token, tls, decoder, identity, log_backlog_bytes },
+            config: stratus_http::Config { admin_token, tls, decoder, folder, log_backlog_bytes },
         })
+    }
+
+    /// Whether this is a node for tests, on loopback, whose user has chosen plain HTTP. That lets
+    /// tools read and relay its traffic, and gives tokens to whoever takes its port (journal 1480).
+    pub fn has_opted_out(&self) -> bool {
+        self.http.ip().is_loopback()
+            && std::env::var("STRATUS_PLAIN_HTTP").is_ok_and(|it| it == "1")
+    }
+
+    /// `host`, or its IP address if the authority may not vouch for the name.
+    fn certifiable(&self, authority: &Authority, host: String) -> Result<String> {
+        if authority.may_vouch_for(&host)? {
+            return Ok(host);
+        }
+        ensure!(
+            self.http_host.is_none(),
+            "ca.pem may not vouch for {host}. Give --http-host an IP address, or give --tls-cert, \
+             or make a new cluster's folder with `stratus init --domain`"
+        );
+        let addresses = (host.as_str(), 0).to_socket_addrs().into_iter().flatten();
+        let best = addresses.min_by_key(|it| it.is_ipv4() != self.http.is_ipv4());
+        let best = best.with_context(|| format!("{host} has no address; give --http-host"))?;
+        Ok(best.ip().to_string())
     }
 
     fn host(&self, advertise: Option<&str>) -> String {
@@ -85,6 +105,20 @@ impl Options {
             (None, None) => stratus_node::host_name(),
         }
     }
+}
+
+fn issue(authority: &Authority, host: &str, address: SocketAddr) -> Result<Tls> {
+    if address.ip().is_loopback()
+        && let Err(error) = local_trust::record(address, authority)
+    {
+        tracing::info!(%error, "clients that name this node by its URL will need ca.pem");
+    }
+    // The loopback names are for tunnels.
+    let mut names = Vec::from([host, "localhost", "127.0.0.1", "::1"].map(String::from));
+    if authority.may_vouch_for(&stratus_node::host_name())? {
+        names.push(stratus_node::host_name());
+    }
+    Ok(Tls::issue(authority, names)?)
 }
 
 fn bind(address: SocketAddr) -> std::io::Result<TcpListener> {

@@ -5,7 +5,9 @@ mod cluster_folder;
 mod cross_check;
 mod explain;
 mod fingerprint;
+mod founding;
 mod http_listener;
+mod local_trust;
 mod log_queue;
 mod logs;
 mod private;
@@ -25,17 +27,27 @@ enum Command {
     Init {
         /// The folder to make. One that is already complete is left as it is.
         dir: PathBuf,
+        /// A host name or a domain that ca.pem may vouch for, beside IP addresses.
+        #[arg(long = "domain", value_name = "DOMAIN")]
+        domains: Vec<String>,
+    },
+    /// Let a node start a new cluster. Run it once, on one machine, before that node first starts.
+    Found {
+        /// The node's own folder, as given to --dir.
+        dir: PathBuf,
     },
     /// Run a node. SIGTERM drains it first; SIGINT stops it at once.
     Run(Box<run::Options>),
-    /// Mark node folders that were put back from a backup, so that they ignore all newer ones.
+    /// Copy a node's folder back from a backup, and mark it so that it ignores all newer folders.
     Restore {
         /// A name for this restore: the same for all its folders, and never used before.
         #[arg(long)]
         name: String,
-        /// The folders, whose nodes must be stopped.
-        #[arg(required = true)]
-        dirs: Vec<PathBuf>,
+        /// The backup of the node's folder. It is only read.
+        #[arg(long, value_name = "BACKUP_DIR")]
+        from: PathBuf,
+        /// The node's own folder, which must be empty.
+        dir: PathBuf,
     },
     /// Compile a model for the node that started this process.
     #[command(name = stratus_node::COMPILE_SUBCOMMAND, hide = true)]
@@ -59,11 +71,15 @@ enum Command {
 fn main() -> ExitCode {
     allocator::keep_large_runs();
     let outcome = match Command::parse() {
-        Command::Init { dir } => cluster_folder::init(&dir),
-        Command::Run(options) => run::run(*options),
-        Command::Restore { name, dirs } => {
+        Command::Init { dir, domains } => cluster_folder::init(&dir, &domains),
+        Command::Found { dir } => {
             private::create_only_private_files();
-            dirs.iter().try_for_each(|dir| Ok(stratus_node::mark_restored(dir, &name)?))
+            founding::permit(&dir)
+        }
+        Command::Run(options) => run::run(*options),
+        Command::Restore { name, from, dir } => {
+            private::create_only_private_files();
+            stratus_node::restore(&from, &dir, &name).map_err(Into::into)
         }
         Command::Compile => stratus_node::run_compiler().map_err(Into::into),
         Command::Decode => stratus_http::batch::run_decoder().map_err(Into::into),

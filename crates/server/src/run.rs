@@ -5,11 +5,11 @@ use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Command, ExitCode};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use stratus_node::{Handle, Quit};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
-use crate::{cluster_folder, http_listener, logs, private};
+use crate::{cluster_folder, founding, http_listener, logs, private};
 
 /// How to run a node.
 #[derive(clap::Args)]
@@ -34,9 +34,8 @@ pub struct Options {
     /// The addresses of some nodes of the cluster.
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
     join: Vec<String>,
-    /// Start a new cluster. Give it to one node, on the cluster's very first start only. It is
-    /// ignored if --dir, or a running node named by --join, belongs to a cluster already.
-    #[arg(long)]
+    /// Found and run in one step. Only a node for tests may, under STRATUS_PLAIN_HTTP=1.
+    #[arg(long, hide = true)]
     found: bool,
     /// Compute threads [default: the cores that this process may use].
     #[arg(long, value_name = "N")]
@@ -79,6 +78,11 @@ pub fn exit_code(error: &anyhow::Error) -> ExitCode {
 /// Runs a node until it is drained, is interrupted, or cannot go on.
 pub fn run(options: Options) -> Result<()> {
     logs::init(options.log_format)?;
+    ensure!(
+        !options.found || options.clients.has_opted_out(),
+        "leave out --found. To start a new cluster, first run `stratus found {}`, once",
+        options.dir.display()
+    );
     private::create_only_private_files();
     private::close_folder(&options.dir);
     let runtime = stratus_node::runtime(options.threads)?;
@@ -98,20 +102,21 @@ async fn serve(options: Options) -> Result<()> {
     let http_listener = options.clients.open(&authority, token, folder, advertise)?;
     let drained = options.dir.join(DRAINED_FILE);
     let (driver, handle) = stratus_node::start(stratus_node::Config {
-        dir: options.dir,
+        dir: options.dir.clone(),
         authority,
         listen: options.listen,
         advertise: options.advertise,
         url: http_listener.url,
         machine: options.machine,
         join: options.join,
-        found: options.found,
+        found: options.found || founding::is_permitted(&options.dir),
         threads: options.threads,
         memory_bytes: options.memory,
         disk_bytes: options.disk,
         disk_slack_bytes: options.disk_slack,
     })
     .await?;
+    founding::use_up(&options.dir)?;
     crate::allocator::monitor(handle.memory().clone())?;
     if std::fs::remove_file(&drained).is_ok() {
         tracing::warn!("this node had drained, and is joining again");

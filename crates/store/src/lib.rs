@@ -61,4 +61,4 @@ pub use record::{Entry, MAX_LABEL_BYTES, MAX_NAME_BYTES, Record};
 #[cfg(feature = "simulated")]
 pub use simulated::{Failure, SimulatedDisk};
 pub use store::{Scrubbed, Store, Usage};
-pub use superblock::{MAGIC, has_format_6};
+pub use superblock::MAGIC;

@@ -9,10 +9,11 @@ from typing import Any
 import click
 
 from stratus.client.cluster import Cluster, connect
-from stratus.client.proof import verifier_for
+from stratus.client.credential import Credential
 from stratus.client.transport import DEFAULT_TIMEOUT_S, Request, Transport
-from stratus.errors import InvalidError
-from stratus.folder import ClusterFolder, read_token
+from stratus.client.trust import node_url, trusting
+from stratus.errors import InvalidError, UnavailableError
+from stratus.folder import ClusterFolder
 from stratus.local import processes
 
 DEFAULT_FOLDER = "stratus-cluster"
@@ -53,8 +54,10 @@ def log_in(
 ) -> Cluster:
     """Connects as a command's options say."""
     token = token_file or os.environ.get("STRATUS_TOKEN")
-    # The nodes appear to be stopped, but they may run in another container, so try briefly.
     if _seems_stopped(where):
+        # They may run in another container, so try briefly, but only where they prove themselves.
+        if any(node_url(url).startswith("http:") for url in ClusterFolder(where).urls()):
+            raise UnavailableError(f"The nodes of {where} are stopped. `stratus up` starts them.")
         connect(where, token, ca=ca, timeout_s=BRIEF_S).close()
     return connect(where, token, ca=ca, timeout_s=timeout_s)
 
@@ -64,11 +67,9 @@ def one_node(url: str, where: str, token_file: Path | None, ca: str | None) -> T
     if not url.startswith(("http://", "https://")):
         raise InvalidError(f"A node's URL starts with http:// or https://, unlike {url}.")
     folder = ClusterFolder(where)
-    token = read_token(token_file) if token_file else os.environ.get("STRATUS_TOKEN")
-    trusted = Path(ca) if ca else folder.ca
-    token = token or folder.token()
-    verifier = verifier_for(token, tunnels=[url], home=None)
-    return Transport([url], token, trusted, IMPATIENT_S, discover=False, verifier=verifier)
+    credential = Credential.of(token_file or os.environ.get("STRATUS_TOKEN") or folder.token_file)
+    trust = trusting(Path(ca or folder.ca))
+    return Transport([url], credential, trust, IMPATIENT_S, discover=False)
 
 
 def _seems_stopped(where: str) -> bool:

@@ -1,7 +1,11 @@
 """Commands that start, stop and show nodes."""
 
+import contextlib
+import ipaddress
 import json
 import os
+import threading
+from urllib.parse import urlsplit
 
 import click
 
@@ -44,7 +48,8 @@ def up(
     click.echo(
         f"{len(cluster.nodes)} nodes are up, on loopback only. Their {len(labels)} machines are "
         "simulated: all copies share this disk.\n"
-        f"  dashboard   {url}  (to log in: stratus token login{option})\n"
+        f"  one node    {url}\n"
+        f"  to watch    stratus dashboard{option}\n"
         f"  in Python   stratus.connect({where!r})\n"
         f"  to stop     stratus down{option}"
     )
@@ -72,8 +77,16 @@ def node(arguments: tuple[str, ...]) -> None:
 
 @click.command(add_help_option=False, context_settings={"ignore_unknown_options": True})
 @click.argument("arguments", nargs=-1, type=click.UNPROCESSED)
+def found(arguments: tuple[str, ...]) -> None:
+    """Let one node start a new cluster, once."""
+    program = str(binary.path())
+    os.execv(program, [program, "found", *arguments])
+
+
+@click.command(add_help_option=False, context_settings={"ignore_unknown_options": True})
+@click.argument("arguments", nargs=-1, type=click.UNPROCESSED)
 def restore(arguments: tuple[str, ...]) -> None:
-    """Mark node folders that were put back from a backup."""
+    """Copy a node's folder back from a backup, and mark it."""
     program = str(binary.path())
     os.execv(program, [program, "restore", *arguments])
 
@@ -81,10 +94,11 @@ def restore(arguments: tuple[str, ...]) -> None:
 @click.command()
 @click.argument("folder")
 @click.option("--url", "urls", multiple=True, help="A node's URL, for clients of this folder.")
-def init(folder: str, urls: tuple[str, ...]) -> None:
+@click.option("--domain", "domains", multiple=True, help="The domain of the nodes' host names.")
+def init(folder: str, urls: tuple[str, ...], domains: tuple[str, ...]) -> None:
     """Make the cluster folder that `stratus node` needs. Its secrets are never replaced."""
     made = ClusterFolder(folder)
-    made.init()
+    made.init([*domains, *filter(None, map(_host_name, urls))])
     with made.locked():
         if new := [url for url in urls if url not in made.urls()]:
             record = made.read()
@@ -100,6 +114,17 @@ def status(cluster: Cluster, as_json: bool, every_node: bool) -> None:
     """Show nodes, simulations, and what holds up each commit."""
     now = cluster.status()
     click.echo(json.dumps(now, indent=2) if as_json else render(now, every_node=every_node))
+
+
+@click.command()
+@click.option("--port", type=click.IntRange(0, 65535), default=0, help="[default: any free one]")
+@login.connected()
+def dashboard(cluster: Cluster, port: int) -> None:
+    """Print a link to the dashboard, and serve it until Ctrl-C."""
+    click.echo(cluster.dashboard(port))
+    click.echo("Open this link on this machine, and keep it to yourself. Ctrl-C ends it.", err=True)
+    with contextlib.suppress(KeyboardInterrupt):
+        threading.Event().wait()
 
 
 @click.command()
@@ -122,6 +147,15 @@ def remove(cluster: Cluster, which: str) -> None:
         click.echo(f"Node {node_id} is removed.")
 
 
+def _host_name(url: str) -> str | None:
+    host = urlsplit(url).hostname or ""
+    try:
+        ipaddress.ip_address(host)
+    except ValueError:
+        return host
+    return None
+
+
 def _named(cluster: Cluster, which: str) -> list[int]:
     nodes = cluster.status()["nodes"]
     for key in "id", "machine":
@@ -130,4 +164,4 @@ def _named(cluster: Cluster, which: str) -> list[int]:
     raise NotFoundError(f"There is no node or machine {which!r}. See `stratus status --all`.")
 
 
-COMMANDS = (up, down, node, init, status, drain, remove, declare_lost, restore)
+COMMANDS = (up, down, node, init, found, status, dashboard, drain, remove, declare_lost, restore)

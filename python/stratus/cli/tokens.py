@@ -23,17 +23,6 @@ def create(cluster: Cluster, name: str, role: str) -> None:
     click.echo(cluster.create_token(name, role))
 
 
-@token.command("login")
-@login.connected()
-def login_(cluster: Cluster) -> None:
-    """Print what to give curl or Prometheus in place of your token.
-
-    Over plain HTTP on loopback it works only from your account, so it is of no use to somebody who
-    listens at a stopped node's port. Over HTTPS it is the token itself.
-    """
-    click.echo(cluster.storage_options["headers"]["Authorization"].removeprefix("Bearer "))
-
-
 @token.command("list")
 @login.connected()
 def list_(cluster: Cluster) -> None:

@@ -12,10 +12,12 @@ from typing import TYPE_CHECKING, Any, Self
 
 from stratus import errors, unreleased
 from stratus.client.archive import Archive
-from stratus.client.proof import verifier_for
+from stratus.client.credential import Authorization, Credential
+from stratus.client.dashboard import Relay
 from stratus.client.stored_model import explaining_conflict
 from stratus.client.transport import DEFAULT_TIMEOUT_S, Request, Transport, segment
-from stratus.folder import ClusterFolder, StrPath, read_token
+from stratus.client.trust import trusting
+from stratus.folder import ClusterFolder, StrPath
 
 if TYPE_CHECKING:
     from stratus.client.initial import InitialLike
@@ -41,12 +43,11 @@ def connect(
         token: A secret, or the `Path` of a file that holds one. The default for a folder is its
             administrator's token, and otherwise `$STRATUS_TOKEN`.
         ca: The certificate to trust for HTTPS, beside the system's. The default is the folder's
-            `ca.pem`, or `$STRATUS_CA`.
+            `ca.pem`, or `$STRATUS_CA`. A node that this account runs on loopback needs none.
         timeout_s: How long a call keeps trying nodes before it raises `UnavailableError`.
             Waiting for a commit and reading cells get ten times as long.
         discover: Whether to use the cluster's other nodes too. Turn it off behind a tunnel.
     """
-    token = read_token(token) if isinstance(token, Path) else token
     if isinstance(where, os.PathLike) or (isinstance(where, str) and "://" not in where):
         folder = ClusterFolder(where)
         if not (urls := folder.urls()):
@@ -54,24 +55,16 @@ def connect(
                 f"{where} is neither a URL nor the folder of a cluster with nodes. "
                 "A URL starts with http:// or https://, and `stratus up` starts a local cluster."
             )
-        token, ca = token or folder.token(), ca or folder.ca
+        token, ca = token or folder.token_file, ca or folder.ca
     else:
         folder = None
         urls = where.split(",") if isinstance(where, str) else list(where or ())
         token, ca = token or os.environ.get("STRATUS_TOKEN"), ca or os.environ.get("STRATUS_CA")
     if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
         raise errors.InvalidError(f"A node's URL starts with http:// or https://, unlike {where}.")
-    if not token or not (token := token.strip()).isprintable():
-        raise errors.AccessError(
-            "No usable token was given. Set $STRATUS_TOKEN, or pass `token=`. "
-            "An administrator makes one with `stratus token create`."
-        )
-    record = folder.read() if folder else {}
-    # A launcher records the nodes' own addresses. Any other URL is the user's choice.
-    tunnels = () if {"founded", "disks"} & record.keys() else urls
-    verifier = verifier_for(token, tunnels, folder.path if folder and "founded" in record else None)
-    trusted = Path(ca) if ca else None
-    transport = Transport(urls, token, trusted, timeout_s, discover, folder, verifier)
+    home = folder.identity() if folder and "founded" in folder.read() else None
+    trust = trusting(Path(ca)) if ca else None
+    transport = Transport(urls, Credential.of(token), trust, timeout_s, discover, folder, home)
     try:
         transport.discover(min(timeout_s, CONNECT_TIMEOUT_S))
     except errors.UnavailableError as error:
@@ -87,8 +80,12 @@ class Cluster:
 
     def __init__(self, transport: Transport) -> None:
         self._transport = transport
+        self._relay: Relay | None = None
         if unreleased.is_enabled():
             self.archive = Archive(transport)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Cluster, (self._transport,)
 
     def __enter__(self) -> Self:
         return self
@@ -97,28 +94,37 @@ class Cluster:
         self.close()
 
     def close(self) -> None:
-        """Closes idle connections. The cluster and its simulations keep running."""
+        """Closes idle connections and the dashboard's link. The cluster keeps running."""
         self._transport.pool.close()
+        if self._relay:
+            self._relay.close()
+            self._relay = None
+
+    def dashboard(self, port: int = 0) -> str:
+        """A link to the dashboard, for a browser on this machine. It works until `close`.
+
+        Whoever has the link sees what this token may read. By default it uses any free `port`.
+        """
+        self._relay = self._relay or Relay(self._transport, port)
+        return self._relay.url
 
     @property
     def url(self) -> str:
-        """The URL of a node that is responding. Its front page is the dashboard."""
+        """The URL of a node that is responding."""
         return self._transport.send(Request("GET", "/v1/whoami"))[0]
 
     @property
     def token(self) -> str:
         """The secret that this connection logs in with."""
-        return self._transport.token
+        return self._transport.credential.secret
 
     @property
     def storage_options(self) -> dict[str, Any]:
-        """What `xarray.open_zarr(sim.url(k), storage_options=...)` needs to log in.
-
-        Over plain HTTP on loopback it has a login that works only from this account, in place of
-        the token, because xarray sends it to whoever listens at the URL.
-        """
-        trust = {"ssl": self._transport.tls} if self._transport.tls else {}
-        return {"headers": {"Authorization": f"Bearer {self._transport.login()}"}, **trust}
+        """What `xarray.open_zarr(sim.url(k), storage_options=...)` needs: token and trust."""
+        transport = self._transport
+        is_secure = any(url.startswith("https:") for url in transport.endpoints.urls)
+        trust = {"ssl": transport.trust} if is_secure else {}
+        return {"headers": Authorization(transport.credential), **trust}
 
     def simulation(
         self,
@@ -290,7 +296,7 @@ class Cluster:
             return "out of reach"
         counts = Counter(node["status"] for node in json.loads(body)["nodes"])
         nodes = ", ".join(f"{count} {status}" for status, count in counts.most_common())
-        return f"nodes {nodes}; dashboard at {url}"
+        return f"nodes {nodes}; one is {url}"
 
 
 def _limits_path(user_or_token: str) -> str:

@@ -15,12 +15,11 @@ import sys
 import threading
 from collections import deque
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 from urllib.parse import urlsplit
 
 from stratus import __version__
-from stratus.client.proof import CLUSTER_HEADER, RejectedError, Verifier, check_tunnel, ends_of
 
 #: Every request states these, so that a node can refuse a client that it would misunderstand.
 VERSION_HEADERS = {"Stratus-Client": "3", "User-Agent": f"stratus-python/{__version__}"}
@@ -28,7 +27,6 @@ MAX_IDLE = 64
 AVOID_HEADER = "Stratus-Avoid"
 #: The statuses of a node that may succeed later, or whose request another node may serve.
 RETRIED = {408, 429, 500, 502, 503, 504}
-MAX_PROOF_BYTES = 1 << 16
 
 #: Bytes, or several runs of bytes that are sent one after another.
 Body = bytes | memoryview | tuple[memoryview, ...]
@@ -59,6 +57,7 @@ class Answer:
     body: bytes
     #: The URLs of nodes that are degraded, or whose machines are busy sending batches.
     avoid: tuple[str, ...] = ()
+    headers: dict[str, str] = field(default_factory=dict)
 
     @property
     def complaint(self) -> dict[str, Any]:
@@ -72,8 +71,8 @@ class Answer:
 class Pool:
     """Idle connections. Beyond `MAX_IDLE`, the one unused for longest is closed."""
 
-    def __init__(self, tls: ssl.SSLContext | None, verifier: Verifier | None) -> None:
-        self._tls, self.verifier = tls, verifier
+    def __init__(self, tls: ssl.SSLContext) -> None:
+        self._tls = tls
         self._idle: deque[tuple[str, http.client.HTTPConnection]] = deque()
         self._lock = threading.Lock()
         self._pid = os.getpid()
@@ -96,18 +95,9 @@ class Pool:
 
     def open(self, url: str, timeout_s: float) -> http.client.HTTPConnection:
         """A new connection to `url`."""
-        parts = urlsplit(url)
-        if (parts.scheme, parts.hostname) == ("http", "localhost") and parts.port:
-            # The name may mean ::1 first, where anybody can listen beside a node at 127.0.0.1.
-            with contextlib.suppress(ConnectionRefusedError):
-                return self.open(f"http://127.0.0.1:{parts.port}", timeout_s)
-        connection = (
-            http.client.HTTPSConnection(parts.netloc, timeout=timeout_s, context=self._tls)
-            if parts.scheme == "https"
-            else http.client.HTTPConnection(parts.netloc, timeout=timeout_s)
-        )
+        connection = connection_to(url, self._tls, timeout_s)
         connection.connect()
-        # A connection that reopened by itself would not have been proved.
+        # A connection that reopened by itself could not be abandoned.
         connection.auto_open = 0
         connection.sock.settimeout(None)
         return connection
@@ -124,6 +114,14 @@ class Pool:
         with self._lock:
             while self._idle:
                 self._idle.pop()[1].close()
+
+
+def connection_to(url: str, tls: ssl.SSLContext, timeout_s: float) -> http.client.HTTPConnection:
+    """A connection that is not open yet."""
+    parts = urlsplit(url)
+    if parts.scheme == "https":
+        return http.client.HTTPSConnection(parts.netloc, timeout=timeout_s, context=tls)
+    return http.client.HTTPConnection(parts.netloc, timeout=timeout_s)
 
 
 def _has_ended(idle: http.client.HTTPConnection) -> bool:
@@ -150,34 +148,18 @@ class Attempt:
         self._pool = pool
         self._socket: socket.socket | None = None
         self._abandoned = False
-        #: What this attempt's proof showed. See `_confirm`.
-        self._account: str | None = None
-        self._seems_proxy = False
         self._lock = threading.Lock()
 
     def send(
         self, method: str, path: str, headers: dict[str, str], body: Body | None, *, reuse: bool
     ) -> Answer:
-        """Returns the node's answer, or raises `OSError`, `HTTPException` or `RejectedError`."""
+        """Returns the node's answer, or raises `OSError` or `HTTPException`."""
         if reuse and (kept := self._pool.take(self.url)):
             # The node may have closed the idle connection. If so, retry on a new connection.
             with contextlib.suppress(OSError, http.client.HTTPException):
                 return self._exchange(kept, method, path, headers, body)
             self.has_lost_copy = self.sent and not self.is_cut_short
-        verifier = self._pool.verifier
-        is_known_proxy = verifier is not None and self.url in verifier.proxies
-        connection = self._open(is_checked=is_known_proxy)
-        if verifier and not is_known_proxy:
-            if refusal := self._challenge(connection, verifier):
-                return refusal
-            if self._seems_proxy:
-                # That connection is closed, so its owner is unknown. Ask again, on one whose owner
-                # is checked first, or a stranger's relay could choose the account of the login.
-                connection.close()
-                with contextlib.closing(self._open(is_checked=True)) as checked:
-                    if refusal := self._challenge(checked, verifier):
-                        return refusal
-                connection = self._open(is_checked=True)
+        connection = self._pool.open(self.url, self.CONNECT_TIMEOUT_S)
         return self._exchange(connection, method, path, headers, body)
 
     def abandon(self) -> None:
@@ -187,61 +169,6 @@ class Attempt:
             if self._socket is not None:
                 # Bypass `SSLSocket.shutdown`, which discards state that the sending thread uses.
                 socket.socket.shutdown(self._socket, socket.SHUT_RDWR)
-
-    def _open(self, *, is_checked: bool) -> http.client.HTTPConnection:
-        """A new connection. If it `is_checked`, it does not end at another user's program."""
-        connection = self._pool.open(self.url, self.CONNECT_TIMEOUT_S)
-        if is_checked:
-            with contextlib.ExitStack() as unless_checked:
-                unless_checked.callback(connection.close)
-                check_tunnel(self.url, connection.sock)
-                unless_checked.pop_all()
-        return connection
-
-    def _challenge(
-        self, connection: http.client.HTTPConnection, verifier: Verifier
-    ) -> Answer | None:
-        """Has the node prove itself. Returns its answer if it cannot do so yet."""
-        is_proved = False
-        try:
-            self._use(connection)
-            ends = ends_of(connection.sock)
-            nonce, path = verifier.challenge(dialled=ends[1])
-            connection.request("GET", urlsplit(self.url).path + path, headers=VERSION_HEADERS)
-            response = connection.getresponse()
-            answer = Answer(response.status, response.read(MAX_PROOF_BYTES))
-            cluster = response.getheader(CLUSTER_HEADER)
-            if answer.status in RETRIED:
-                return answer
-            if answer.status != 200:
-                is_ours = answer.status == 401 and bool(cluster) and cluster == verifier.cluster
-                message = f"{self.url} says: {answer.complaint['message']}"
-                if answer.status == 401 and not cluster:
-                    message += ". It gave no proof: if it is a node of 0.2.0, upgrade the cluster"
-                raise RejectedError(message, by_own_cluster=is_ours)
-            is_indirect, self._account = verifier.check(self.url, nonce, ends, answer.body)
-            if is_indirect and response.will_close:
-                self._seems_proxy = True
-            elif is_indirect:
-                check_tunnel(self.url, connection.sock)
-            verifier.cluster, is_proved = cluster, True
-            return None
-        finally:
-            with self._lock:
-                self._socket = None
-                if not is_proved:
-                    connection.close()
-
-    def _confirm(self, response: http.client.HTTPResponse) -> None:
-        """Records what the proof showed, now that the request after it has been answered.
-
-        Until then it may have come from a stranger's relay, whose closed socket has no owner.
-        """
-        if verifier := self._pool.verifier:
-            if self._account is not None:
-                verifier.accounts.add(self._account)
-            if self._seems_proxy and response.status == 200 and response.will_close:
-                verifier.proxies.add(self.url)
 
     def _use(self, connection: http.client.HTTPConnection) -> None:
         with self._lock:
@@ -271,9 +198,9 @@ class Attempt:
                 self.is_cut_short = True
             response = connection.getresponse()
             avoid = tuple(response.getheader(AVOID_HEADER, "").split())
-            answer = Answer(response.status, response.read(), avoid)
-            self._confirm(response)
-            reusable = response.status == 200 and not (response.will_close or self._seems_proxy)
+            received = {name.lower(): value for name, value in response.getheaders()}
+            answer = Answer(response.status, response.read(), avoid, received)
+            reusable = response.status == 200 and not response.will_close
             return answer
         finally:
             with self._lock:

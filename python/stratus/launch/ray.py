@@ -80,9 +80,7 @@ class RayCluster(Cluster):
             ray.kill(actor)
         if hasattr(self, "_transport"):
             self._transport.stop("its `RayCluster` has been closed")
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        return Cluster, (self._transport,)
+            super().close()
 
     def _watch(self) -> None:
         while not self._closed.wait(LOOK_FOR_MACHINES_EVERY_S):

@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from stratus import binary
-from stratus.folder import make_private
+from stratus.folder import make_private, permit_founding
 from stratus.process_group import ProcessGroupGuard
 
 MAX_BACKOFF_S = 30.0
@@ -25,9 +25,9 @@ class Supervisor:
         self._guard = ProcessGroupGuard()
         self._stopping = threading.Event()
         self._lock = threading.RLock()
-        # Only the first start may found a cluster. After a lost disk, a restart would found a
-        # second one.
-        self._process = self._spawn(["--found"] if found else [])
+        if found:
+            permit_founding(dir)
+        self._process = self._spawn()
 
     def run(self) -> int:
         """Returns the node's exit status, once it has been stopped or has ended a drain."""
@@ -42,7 +42,7 @@ class Supervisor:
             backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
             with self._lock:
                 if not self._stopping.is_set():
-                    self._process = self._spawn([])
+                    self._process = self._spawn()
 
     def stop(self, *, drain: bool) -> None:
         """Signals the node to stop, and does not restart it."""
@@ -50,6 +50,7 @@ class Supervisor:
             self._stopping.set()
             self._process.send_signal(signal.SIGTERM if drain else signal.SIGINT)
 
-    def _spawn(self, extra: list[str]) -> subprocess.Popen[bytes]:
-        command = [*self._command, *extra]
-        return subprocess.Popen(command, stdin=subprocess.DEVNULL, process_group=self._guard.group)
+    def _spawn(self) -> subprocess.Popen[bytes]:
+        return subprocess.Popen(
+            self._command, stdin=subprocess.DEVNULL, process_group=self._guard.group
+        )

@@ -10,11 +10,14 @@ import time
 import warnings
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import cached_property
 from pathlib import Path
 from typing import Any
 
+from stratus.client.connections import connection_to
+from stratus.client.trust import Trust, node_url, trusting
 from stratus.errors import InvalidError, LaunchError
-from stratus.folder import make_private, open_private
+from stratus.folder import ClusterFolder, make_private, open_private, permit_founding
 
 JOIN_TIMEOUT_S = 300.0
 LOG_TAIL_BYTES = 2000
@@ -31,6 +34,11 @@ class Home:
     #: Records the nodes' processes in `dir`, where `stratus down` finds them.
     save: Callable[[], None]
     status: Callable[[], dict[str, Any]]
+
+    @cached_property
+    def trust(self) -> Trust:
+        """Trusts this cluster's nodes, and nobody else."""
+        return trusting(ClusterFolder(self.dir).ca, with_system=False)
 
 
 @dataclass(eq=False, repr=False)
@@ -67,7 +75,7 @@ class LocalNode:
     @property
     def url(self) -> str:
         """The node's HTTP address, for clients."""
-        return f"http://127.0.0.1:{self.http_port}"
+        return node_url(f"http://127.0.0.1:{self.http_port}")
 
     @property
     def listen(self) -> str:
@@ -165,7 +173,7 @@ class LocalNode:
 
     def health(self) -> int | None:
         """The HTTP status of the node's health check, or `None` if there is no response."""
-        connection = http.client.HTTPConnection("127.0.0.1", self.http_port, timeout=2)
+        connection = connection_to(self.url, self._home.trust, timeout_s=2)
         try:
             connection.request("GET", "/v1/health")
             return connection.getresponse().status
@@ -178,9 +186,11 @@ class LocalNode:
         """Starts the node's process, and returns at once."""
         if not ipaddress.ip_address(self.ip).is_loopback:
             raise InvalidError(f"A local node listens on loopback only, not on {self.ip}.")
-        command = [*self.wrapper, *self._home.command(self), *(["--found"] if found else [])]
+        command = [*self.wrapper, *self._home.command(self)]
         for folder in self.dir.parent, self.dir, self.log.parent:
             make_private(folder)
+        if found:
+            permit_founding(self.dir)
         with open(self.log, "ab", opener=open_private) as log:
             self._process = subprocess.Popen(
                 command,

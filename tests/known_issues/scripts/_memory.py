@@ -46,7 +46,9 @@ def ones(rows):
 
 def send(node, token, method, path, body=None):
     """The status of the answer to one request about a simulation."""
-    with contextlib.closing(http.client.HTTPConnection("127.0.0.1", node.http_port)) as connection:
+    with contextlib.closing(
+        http.client.HTTPSConnection("127.0.0.1", node.http_port, context=node._home.trust)
+    ) as connection:
         headers = {"Authorization": f"Bearer {token}"}
         connection.request(method, f"/v1/simulations/{path}", body, headers)
         response = connection.getresponse()

@@ -49,7 +49,9 @@ def read_on_full_disks(cluster):
     cluster.simulation("forecast", model, initial, periodic=True, retention=100).run(50)
     for node in cluster.nodes:
         fill_disk(node)
-    connection = http.client.HTTPConnection("127.0.0.1", cluster.nodes[0].http_port)
+    connection = http.client.HTTPSConnection(
+        "127.0.0.1", cluster.nodes[0].http_port, context=cluster.nodes[0]._home.trust
+    )
     path = "/v1/simulations/forecast/iterations/20/cells?low=900,900&high=901,901"
     connection.request("GET", path, headers={"Authorization": f"Bearer {cluster.token}"})
     response = connection.getresponse()

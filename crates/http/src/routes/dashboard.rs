@@ -1,14 +1,10 @@
 //! The dashboard's files, built into the binary. They hold no data, so they need no token.
 
+use axum::Router;
 use axum::http::header;
 use axum::routing::get;
-use axum::{Extension, Router};
 
 use crate::Shared;
-use crate::connections::Connection;
-
-/// In the files, this stands for the account that asks for them, as a proof would name it.
-const ACCOUNT: &str = "{{account}}";
 
 /// The page can load from, and send its token to, nothing but the node that served it.
 const POLICY: &str = "default-src 'self'; base-uri 'none'; form-action 'none'; \
@@ -27,7 +23,6 @@ const FILES: &[(&str, &str, &str)] = &[
     asset!("canvas.js", "text/javascript"),
     asset!("cycle.js", "text/javascript"),
     asset!("logo.svg", "image/svg+xml"),
-    asset!("login.js", "text/javascript"),
     asset!("main.js", "text/javascript"),
     asset!("maps.js", "text/javascript"),
     asset!("node.js", "text/javascript"),
@@ -46,13 +41,6 @@ pub(super) fn routes() -> Router<Shared> {
             (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
             (header::CACHE_CONTROL, "no-cache"),
         ];
-        let Some((before, after)) = content.split_once(ACCOUNT) else {
-            return routes.route(path, get((headers, content)));
-        };
-        let serve = move |Extension(connection): Extension<Connection>| async move {
-            let account = connection.account().map_or("-".into(), |id| id.to_string());
-            (headers, format!("{before}{account}{after}"))
-        };
-        routes.route(path, get(serve))
+        routes.route(path, get((headers, content)))
     })
 }

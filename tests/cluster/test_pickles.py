@@ -1,0 +1,43 @@
+"""A pickle holds no token. It works for its maker's processes, and for nobody else's."""
+
+import os
+import pickle
+import subprocess
+import sys
+
+import pytest
+import xarray as xr
+
+import stratus
+from cluster.cases import nudging
+
+LOAD = "import pickle, sys; print(float(pickle.load(sys.stdin.buffer).t.sum()))"
+
+
+def load(saved, **environment):
+    how = {"env": os.environ | environment, "stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
+    return subprocess.run([sys.executable, "-c", LOAD], input=saved, **how).stdout.decode()
+
+
+@pytest.mark.parametrize("through_zarr", [False, True])
+def test_a_saved_dataset_needs_its_makers_token(cluster, name, tmp_path, monkeypatch, through_zarr):
+    ada = stratus.connect(cluster.url, token=cluster.create_token(name))
+    sim = ada.simulation(name, nudging(), {"t": 3}, shape=(2, 2, 2))
+    state = sim.read()
+    if through_zarr:
+        state = xr.open_zarr(sim.url(), storage_options=ada.storage_options)
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "ada"))
+    assert ada.token.encode() not in (saved := pickle.dumps(state))
+    assert [path.stat().st_mode & 0o077 for path in tmp_path.glob("ada/stratus/tokens/*")] == [0]
+    assert "24.0" in load(saved)
+    elsewhere = str(tmp_path / "bo")
+    assert "AccessError: A pickle holds no token" in load(saved, XDG_STATE_HOME=elsewhere)
+    assert "24.0" in load(saved, XDG_STATE_HOME=elsewhere, STRATUS_TOKEN=ada.token)
+
+
+def test_a_token_from_a_file_is_copied_nowhere(cluster, name, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
+    state = cluster.simulation(name, nudging(), {"t": 3}, shape=(2, 2, 2)).read()
+    assert cluster.token.encode() not in pickle.dumps((cluster, state))
+    assert "24.0" in load(pickle.dumps(state))
+    assert not list(tmp_path.iterdir())
