@@ -11,10 +11,10 @@ import stratus
 from cluster.cases import assert_same_bits, eventually, nudging
 from cluster.voting import (
     CASE,
+    assert_unavailable,
     commit_and_cut_power,
     complaint,
     copy_folder,
-    declaration,
     put_back,
     start,
     voting,
@@ -96,7 +96,8 @@ def test_a_retired_voter_in_a_backup_does_not_help_an_old_disk_to_lead(tmp_path)
         for node in cluster.nodes:
             assert restore(node).returncode == 0
         start((old, retired, lagging))
-        declaration(lagging, retired)
+        for node in old, retired, lagging:
+            assert_unavailable(cluster, node)
 
         start(newer)
         cluster.wait()

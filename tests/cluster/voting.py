@@ -97,7 +97,7 @@ def wait_for_one_declaration(cluster, node, *gone):
     start(cluster.nodes)
     declared = declaration(node, *gone)
     assert_unavailable(cluster, node)
-    assert not declare_lost(cluster, node, *declared)
+    assert not (refusal := declare_lost(cluster, node, *declared)), refusal
     cluster.wait()
 
 

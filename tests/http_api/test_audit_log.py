@@ -46,11 +46,11 @@ def test_refusals_are_logged_and_secrets_are_not(cluster, admin):
     assert not any(secret in node.log.read_text() for secret in (eve.token, "a-wrong-secret"))
 
 
-def test_a_wrong_token_is_logged_though_it_is_never_sent_or_its_client_hangs_up(cluster):
+def test_a_wrong_token_is_logged_though_its_client_hangs_up(cluster):
     node = cluster.nodes[1]
     with pytest.raises(stratus.AccessError):
         stratus.connect(node.url, "a-wrong-secret")
-    wait_for_line(node, "/v1/whoami", "status=401")
+    wait_for_line(node, "/v1/nodes", "status=401")
     # An unknown token is refused only after a delay, so a guesser need not wait for that.
     guess = b"GET /v1/whoami HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer guess\r\n\r\n"
 
