@@ -207,7 +207,7 @@ def test_host_names_become_addresses_that_every_machine_can_reach(monkeypatch):
         deployment.resolve({"m1": "c"})
 
 
-def test_a_founder_waits_for_its_port_since_only_its_first_start_may_found(submit, monkeypatch):
+def test_a_founder_waits_for_its_port(submit, monkeypatch):
     job = submit(1, 2)
     with socket.create_server((job.ips[job.founder], job.port + 1)) as taken:
         with monkeypatch.context() as impatient:

@@ -22,7 +22,6 @@ pub const TARGETS: &[(&str, Target)] = &[
     ("block", disk::block),
     ("formulas", kernel::formulas),
     ("frames", wire::frames),
-    ("label", voter::label),
     ("messages", wire::messages),
     ("model", kernel::model),
     ("module", kernel::module),

@@ -41,20 +41,7 @@ pub(crate) fn file(input: &[u8]) {
     let mut image = SOUND_FILE.clone();
     let _ = crate::damage(&mut image, &mut Unstructured::new(input));
     block_on(async {
-        let (voter, _events) = start(false, Memory(Some(image), None)).await.expect("it starts");
-        voter.stop().await;
-    });
-}
-
-/// Starts a voter whose label has these bytes: as they are or with a valid checksum, and with or
-/// without a log.
-pub(crate) fn label(input: &[u8]) {
-    let Some((&choice, label)) = input.split_first() else { return };
-    let checksum = (choice & 1 == 0).then(|| crc32fast::hash(label).to_le_bytes());
-    let label = label.iter().copied().chain(checksum.into_iter().flatten()).collect();
-    let disk = Memory((choice & 2 != 0).then(|| SOUND_FILE.clone()), Some(label));
-    block_on(async {
-        let (voter, _events) = start(false, disk).await.expect("it starts");
+        let (voter, _events) = start(false, Memory(Some(image))).await.expect("it starts");
         voter.stop().await;
     });
 }
@@ -62,7 +49,7 @@ pub(crate) fn label(input: &[u8]) {
 /// Sends the bytes, as another node's request, to a node that is not a voter.
 pub(crate) fn votes(input: &[u8]) {
     block_on(async {
-        let (voter, _events) = start(false, Memory(None, None)).await.expect("it starts");
+        let (voter, _events) = start(false, Memory(None)).await.expect("it starts");
         let answer = voter.handle(Bytes::copy_from_slice(input));
         let _ = tokio::time::timeout(Duration::from_millis(10), answer).await;
         voter.stop().await;
@@ -97,8 +84,8 @@ impl Transport for Alone {
     }
 }
 
-/// A disk with a log and a label.
-struct Memory(Option<Vec<u8>>, Option<Vec<u8>>);
+/// A disk with a log.
+struct Memory(Option<Vec<u8>>);
 
 impl Disk for Memory {
     fn read(&self) -> io::Result<Option<Vec<u8>>> {
@@ -114,14 +101,6 @@ impl Disk for Memory {
     }
 
     fn set_aside(&self) -> io::Result<()> {
-        Ok(())
-    }
-
-    fn read_label(&self) -> io::Result<Option<Vec<u8>>> {
-        Ok(self.1.clone())
-    }
-
-    fn write_label(&self, _: &[u8]) -> io::Result<()> {
         Ok(())
     }
 

@@ -8,7 +8,7 @@ import re
 import sys
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 
@@ -81,7 +81,7 @@ def declare_lost(
         names = ", ".join(first.missing)
         raise ConflictError(f"The node does not wait for {unknown[0]}, but for {names}.")
     lost = {first.missing[voter] for voter in voters}
-    members = sorted(first.members + _only_in_folder(where, first.members))
+    members = sorted(_with_folder(where, first.members))
     with ThreadPoolExecutor(MAX_THREADS) as pool:
         waits = dict(zip(members, pool.map(partial(_ask, connect), members), strict=True))
     click.echo(_describe(waits, lost))
@@ -113,11 +113,15 @@ def _ask(connect: Connect, member: Member) -> Wait | None:
         return None
 
 
-def _only_in_folder(where: str, members: list[Member]) -> list[Member]:
-    """The machines that a launcher has recorded and the log lacks, as an old copy of it would."""
+def _with_folder(where: str, members: list[Member]) -> list[Member]:
+    """Adds what a launcher has recorded and an old log lacks: newer URLs, and other machines."""
+    recorded = ClusterFolder(where).read()["nodes"]
+    urls = {it.get("address"): it["url"] for it in recorded}
     known = {None, *(member.machine for member in members)}
-    others = [it for it in ClusterFolder(where).read()["nodes"] if it.get("machine") not in known]
-    return [Member(it["machine"], it["url"], address="") for it in others]
+    others = [
+        Member(it["machine"], it["url"], "") for it in recorded if it.get("machine") not in known
+    ]
+    return [replace(it, url=urls.get(it.address, it.url)) for it in members] + others
 
 
 def _describe(waits: dict[Member, Wait | None], lost: set[str]) -> str:

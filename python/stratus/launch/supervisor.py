@@ -1,6 +1,7 @@
 """Keeping one node running on this machine."""
 
 import signal
+import socket
 import subprocess
 import threading
 import time
@@ -8,10 +9,13 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from stratus import binary
+from stratus.errors import LaunchError
 from stratus.folder import make_private, permit_founding
 from stratus.process_group import ProcessGroupGuard
 
 MAX_BACKOFF_S = 30.0
+#: Linux keeps the port of a closed connection for 60 s.
+PORT_TIMEOUT_S = 90.0
 
 
 class Supervisor:
@@ -25,6 +29,9 @@ class Supervisor:
         self._guard = ProcessGroupGuard()
         self._stopping = threading.Event()
         self._lock = threading.RLock()
+        # Every other node waits for the founder, so a port that stays taken is reported early.
+        for option in ("--listen", "--http") if found else ():
+            _await_free(arguments[arguments.index(option) + 1])
         if found:
             permit_founding(dir)
         self._process = self._spawn()
@@ -54,3 +61,16 @@ class Supervisor:
         return subprocess.Popen(
             self._command, stdin=subprocess.DEVNULL, process_group=self._guard.group
         )
+
+
+def _await_free(address: str) -> None:
+    host, _, port = address.rpartition(":")
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    deadline = time.monotonic() + PORT_TIMEOUT_S
+    while True:
+        try:
+            return socket.create_server((host.strip("[]"), int(port)), family=family).close()
+        except OSError as error:
+            if time.monotonic() > deadline:
+                raise LaunchError(f"Cannot listen on {address}: {error}") from error
+            time.sleep(0.2)
