@@ -1,6 +1,6 @@
 # 1001. A copy that is written into the existing files is noticed
 
-Status: current
+Status: replaced by [1450](1450-one-fault-model-for-the-voters.md)
 
 [1202](1202-the-witness-on-a-full-file-system.md) has since made it work on a full file system.
 

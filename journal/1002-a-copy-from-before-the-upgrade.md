@@ -1,6 +1,6 @@
 # 1002. A folder from before the upgrade lost commits beside an empty one
 
-Status: current
+Status: replaced by [1450](1450-one-fault-model-for-the-voters.md)
 
 [1023](1023-an-upgraded-log-is-not-a-restored-one.md) has since given such a log a mark of its own, because this fix lost commits beside a later copy.
 

@@ -1,6 +1,6 @@
 # 1008. A recruit waited for a voter that had lost its label
 
-Status: current
+Status: replaced by [1451](1451-a-silent-voter-gives-up-its-vote.md)
 
 [1009](1009-a-recruit-took-the-wrong-seat.md) mends what stayed.
 

@@ -1,6 +1,6 @@
 # 1211. A stale witness outlasted its cause
 
-Status: current
+Status: replaced by [1450](1450-one-fault-model-for-the-voters.md)
 
 **How it showed.** An attack on [1202](1202-the-witness-on-a-full-file-system.md), on three real nodes. A's file system took no new file for a second, and was mended. The cluster was idle, and later restarted with one empty disk.
 It waited for `stratus declare-lost`, though A's folder was sound. This broke P42.

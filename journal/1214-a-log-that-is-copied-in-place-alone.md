@@ -1,6 +1,6 @@
 # 1214. A log that is copied in place alone
 
-Status: current
+Status: replaced by [1450](1450-one-fault-model-for-the-voters.md)
 
 [1215](1215-the-witness-knows-how-far-the-log-got.md) has since built the first rule below.
 

@@ -1,6 +1,6 @@
 # 1215. The witness knows how far the log got
 
-Status: current
+Status: replaced by [1450](1450-one-fault-model-for-the-voters.md)
 
 **How it showed.** [1214](1214-a-log-that-is-copied-in-place-alone.md): an old `raft.redb` alone was written into its own file, and commits were lost beside an empty disk.
 

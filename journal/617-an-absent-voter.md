@@ -1,6 +1,6 @@
 # 617. Two of three voters may restart once the third has stopped
 
-Status: current
+Status: replaced by [1451](1451-a-silent-voter-gives-up-its-vote.md)
 
 As first built, this could lose commits. [624](624-a-mislaid-folder-during-an-absence.md) narrows the quorum, and changes how a lost disk is replaced.
 

@@ -1,6 +1,6 @@
 # 624. A folder that is mislaid while a voter is absent
 
-Status: current
+Status: replaced by [1451](1451-a-silent-voter-gives-up-its-vote.md)
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # 872. A log knows that it was copied
 
-Status: current
+Status: replaced by [1450](1450-one-fault-model-for-the-voters.md)
 
 [1001](1001-a-copy-that-is-written-in-place.md) and [1002](1002-a-copy-from-before-the-upgrade.md) have since removed two of the cases that stay.
 

@@ -80,9 +80,7 @@ def test_four_of_seven_voters_are_wiped(restarted, tmp_path):
         for node in [*voters[2:], *others]:
             node.start()
         if not restarted:
-            failed = command(cluster, "export", "cycle", tmp_path / "a.zarr")
-            assert failed.returncode
-            assert "The cluster gave no answer" in failed.stderr
+            eventually(lambda: "3 of 7 voters answer" in complaint(voters[-1]))
         report, code = rescue(cluster)
         assert "cycle: the newest commit is 3, and 1 batches" in report
         assert all(node.url in report for node in voters[:2])

@@ -81,7 +81,7 @@ def declare_lost(
         names = ", ".join(first.missing)
         raise ConflictError(f"The node does not wait for {unknown[0]}, but for {names}.")
     lost = {first.missing[voter] for voter in voters}
-    members = sorted(first.members + _only_in_folder(where, first.members))
+    members = sorted(_with_folder(where, first.members))
     with ThreadPoolExecutor(MAX_THREADS) as pool:
         waits = dict(zip(members, pool.map(partial(_ask, connect), members), strict=True))
     click.echo(_describe(waits, lost))
@@ -113,11 +113,14 @@ def _ask(connect: Connect, member: Member) -> Wait | None:
         return None
 
 
-def _only_in_folder(where: str, members: list[Member]) -> list[Member]:
-    """The machines that a launcher has recorded and the log lacks, as an old copy of it would."""
-    known = {None, *(member.machine for member in members)}
-    others = [it for it in ClusterFolder(where).read()["nodes"] if it.get("machine") not in known]
-    return [Member(it["machine"], it["url"], address="") for it in others]
+def _with_folder(where: str, members: list[Member]) -> list[Member]:
+    """Adds what a launcher has recorded: newer URLs, and machines that an old log lacks."""
+    nodes = [node for node in ClusterFolder(where).read()["nodes"] if "machine" in node]
+    recorded = [Member(node["machine"], node["url"], node.get("address", "")) for node in nodes]
+    by_place = {(it.machine, it.address): it for it in recorded}
+    known = {member.machine for member in members}
+    updated = [by_place.get((it.machine, it.address), it) for it in members]
+    return updated + [it for it in recorded if it.machine not in known]
 
 
 def _describe(waits: dict[Member, Wait | None], lost: set[str]) -> str:
