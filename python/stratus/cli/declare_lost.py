@@ -8,7 +8,7 @@ import re
 import sys
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
@@ -114,14 +114,13 @@ def _ask(connect: Connect, member: Member) -> Wait | None:
 
 
 def _with_folder(where: str, members: list[Member]) -> list[Member]:
-    """Adds what a launcher has recorded and an old log lacks: newer URLs, and other machines."""
-    recorded = ClusterFolder(where).read()["nodes"]
-    urls = {it.get("address"): it["url"] for it in recorded}
-    known = {None, *(member.machine for member in members)}
-    others = [
-        Member(it["machine"], it["url"], "") for it in recorded if it.get("machine") not in known
-    ]
-    return [replace(it, url=urls.get(it.address, it.url)) for it in members] + others
+    """Adds what a launcher has recorded: newer URLs, and machines that an old log lacks."""
+    nodes = [node for node in ClusterFolder(where).read()["nodes"] if "machine" in node]
+    recorded = [Member(node["machine"], node["url"], node.get("address", "")) for node in nodes]
+    by_place = {(it.machine, it.address): it for it in recorded}
+    known = {member.machine for member in members}
+    updated = [by_place.get((it.machine, it.address), it) for it in members]
+    return updated + [it for it in recorded if it.machine not in known]
 
 
 def _describe(waits: dict[Member, Wait | None], lost: set[str]) -> str:
