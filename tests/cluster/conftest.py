@@ -19,9 +19,3 @@ def cluster():
 def name():
     """A simulation's name that no other test uses."""
     return f"test-{next(_numbers)}"
-
-
-@pytest.fixture
-def unreleased(monkeypatch):
-    """Lets this test, and the nodes and commands that it starts, reach the unreleased features."""
-    monkeypatch.setenv("STRATUS_UNRELEASED", "1")
