@@ -75,10 +75,14 @@ def test_ranges_and_velocities_are_read_in_the_units_that_the_file_gives():
 def test_nexrad_codes_for_no_echo_are_dropped_and_every_gate_is_counted():
     path = pyart.testing.NEXRAD_ARCHIVE_MSG31_COMPRESSED_FILE
     theirs = pyart.io.read(path).fields["reflectivity"]["data"]
-    wide = radar.read(path, Grid.around(48.2, -122.5, shape=(30, 101, 101), spacing=1e4))
+    wide = radar.read(
+        path, Grid.around(48.2, -122.5, shape=(30, 101, 101), spacing=1e4), partial=True
+    )
     assert np.array_equal(np.sort(columns(wide)["dbz"]), np.sort(theirs.compressed()))
 
-    narrow = radar.read(path, Grid.around(48.2, -122.5, shape=(30, 101, 101), spacing=1e3))
+    narrow = radar.read(
+        path, Grid.around(48.2, -122.5, shape=(30, 101, 101), spacing=1e3), partial=True
+    )
     assert narrow.dropped["off_grid"] == len(wide.table) - len(narrow.table) > 0
     assert narrow.dropped["no_echo"] == wide.dropped["no_echo"]
 

@@ -96,6 +96,21 @@ def test_a_damaged_record_of_nexrad_is_refused(tmp_path):
             radar.read(tmp_path / name, GRID)
 
 
+@pytest.mark.parametrize(("first", "lacking"), [(0, "the start"), (12, "ray 13"), (30, "the end")])
+def test_nexrad_that_lacks_whole_records_is_read_only_on_request(first, lacking, tmp_path):
+    path = write.nexrad(tmp_path / "volume", [("REF", 2125, 250, np.array([126, 0]))])
+    content = bytearray(path.read_bytes())
+    head = write.nexrad(tmp_path / "head", [], rays=0).stat().st_size
+    ray_bytes = (len(content) - head) // 36
+    del content[head + first * ray_bytes : head + (first + 6) * ray_bytes]
+    path.write_bytes(content)
+    for read in radar.open_volume, lambda path: radar.read(path, GRID):
+        with pytest.raises(stratus.InvalidError, match=f"lacks {lacking} .*partial=True"):
+            read(path)
+    assert len(radar.read(path, GRID, partial=True).table) == 30
+    assert len(radar.read(radar.open_volume(path, partial=True), GRID).table) == 30
+
+
 def test_iris_that_ends_between_two_sweeps_is_refused(tmp_path):
     path = write.iris(tmp_path / "raw", {2: echo(124)}, sweeps=2)
     assert len(polar(path)) == 2

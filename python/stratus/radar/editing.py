@@ -15,15 +15,18 @@ _UNITS = dict.fromkeys(REFLECTIVITY, "dBZ") | dict.fromkeys(VELOCITY, "m s-1")
 
 
 def open_volume(
-    path: str | os.PathLike[str], *, site: tuple[float, float, float] | None = None
+    path: str | os.PathLike[str],
+    *,
+    site: tuple[float, float, float] | None = None,
+    partial: bool = False,
 ) -> xr.DataTree:
     """Reads a radar file into a DataTree, to be changed and then passed to `read`.
 
     The tree is laid out like xradar's, with the groups `sweep_0`, `sweep_1` and so on. Every gate
     with no data is NaN, so arithmetic cannot turn it into a measurement. All rays of a sweep have
-    the time of its start. `site` is as for `read`.
+    the time of its start. `site` and `partial` are as for `read`.
     """
-    with files.opened(path) as volume:
+    with files.opened(path, partial=partial) as volume:
         antenna = fixed_site(volume) if site is None else Site(*site)
         sweeps = [sweep for sweep in volume.sweeps if sweep.moments]
         groups = {f"sweep_{n}": _dataset(n, sweep) for n, sweep in enumerate(sweeps)}

@@ -46,7 +46,7 @@ _READERS: dict[str, Callable[[Any], Volume]] = {
 
 
 @contextmanager
-def opened(path: str | os.PathLike[str]) -> Iterator[Volume]:
+def opened(path: str | os.PathLike[str], *, partial: bool) -> Iterator[Volume]:
     """A file's volume. Moments are decoded within the block, so damage may show only there."""
     kind: str = "a radar volume"
     try:
@@ -60,6 +60,11 @@ def opened(path: str | os.PathLike[str]) -> Iterator[Volume]:
                 volume = _READERS[kind](source)
             if not any(sweep.moments for sweep in volume.sweeps):
                 raise NotImplementedError("it holds no sweeps of rays and gates")
+            if volume.lacking and not partial:
+                raise InvalidError(
+                    f"{path} lacks {volume.lacking}, so it is incomplete or still being written. "
+                    "To take the rays that it has, give `radar.read` the option `partial=True`."
+                )
             yield volume
     except InvalidError:
         raise

@@ -43,6 +43,7 @@ def read(
     reflectivity: str | None = None,
     velocity: str | None = None,
     site: tuple[float, float, float] | None = None,
+    partial: bool = False,
 ) -> Gates:
     """Places a radar volume's gates on a grid of three dimensions that has a projection.
 
@@ -52,6 +53,7 @@ def read(
         reflectivity: The variable that holds the reflectivity, if it has no usual name.
         velocity: The variable that holds the radial velocity, if it has no usual name.
         site: The antenna's latitude, longitude and altitude, if the file lacks them.
+        partial: Whether to take a NEXRAD file that lacks some rays, such as a volume in progress.
 
     Gates are dropped as `no_echo`, `range_folded`, `velocity_only`, `no_direction` or `off_grid`.
     """
@@ -63,7 +65,7 @@ def read(
     if isinstance(source, xr.DataTree):
         opened = trees.opened(source, reflectivity, velocity)
     else:
-        opened = files.opened(source)
+        opened = files.opened(source, partial=partial)
     dropped: Counter[str] = Counter()
     placing = []
     # Most of the time goes to geodesics, for which pyproj releases the GIL, so threads help.

@@ -42,7 +42,8 @@ def opened(tree: xr.DataTree, reflectivity: str | None, velocity: str | None) ->
         yield volume
         return
     with ExitStack() as stack:
-        open_file = functools.cache(lambda path: stack.enter_context(files.opened(path)))
+        # The user has chosen the tree's rays, so the file needs only those.
+        open_file = functools.cache(lambda it: stack.enter_context(files.opened(it, partial=True)))
         sweeps = []
         for node in cfradial.sweep_nodes(tree):
             for sweep in cfradial.sweeps(node, tree):

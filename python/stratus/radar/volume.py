@@ -78,6 +78,8 @@ class Volume:
 
     sweeps: list[Sweep]
     positions: ArrayLike
+    #: What the file's own headers show that it lacks, as when the radar is still scanning.
+    lacking: str | None = None
 
 
 def packed(stored: Any, packing: Packing, first_m: float, length_m: float) -> Moment:

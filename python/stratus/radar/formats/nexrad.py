@@ -4,6 +4,8 @@ import bz2
 import struct
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+from typing import NamedTuple
 
 import numpy as np
 
@@ -16,13 +18,34 @@ _FRAME_BYTES = 2432
 _BELOW_THRESHOLD, _RANGE_FOLDED = 0, 1
 #: The statuses of the first ray of an elevation, of a volume, and of a volume's last elevation.
 _STARTS = (0, 3, 5)
+_ELEVATION_END, _VOLUME_START, _VOLUME_END = 2, 3, 4
 _NAMES = {"REF": "DBZH", "VEL": "VRADH", "SW ": "WRADH", "PHI": "PHIDP", "RHO": "RHOHV"}
 _NOWHERE = (np.nan, np.nan, np.nan)
 _THREADS = 8
 
 
+class _Radial(NamedTuple):
+    status: int
+    #: It counts from 1 in each elevation.
+    number: int
+    ray: Ray
+
+
 def read(content: bytes) -> Volume:
-    return volume_of(_rays(_unpacked(memoryview(content)[_VOLUME_HEADER_BYTES:])))
+    radials = list(_radials(_unpacked(memoryview(content)[_VOLUME_HEADER_BYTES:])))
+    return replace(volume_of(it.ray for it in radials), lacking=_lacking(radials))
+
+
+def _lacking(radials: list[_Radial]) -> str | None:
+    """The first gap in the rays. A live feed sends a volume in chunks, and any may be lost."""
+    if not radials or radials[0].status != _VOLUME_START:
+        return "the start of its volume"
+    due = 1
+    for status, number, ray in radials:
+        if number != due:
+            return f"ray {due} of an elevation, which is due before {ray.time}"
+        due = 1 if status in (_ELEVATION_END, _VOLUME_END) else number + 1
+    return None if radials[-1].status == _VOLUME_END else "the end of its volume"
 
 
 def _unpacked(rest: memoryview) -> memoryview:
@@ -40,7 +63,7 @@ def _unpacked(rest: memoryview) -> memoryview:
         return memoryview(b"".join(pool.map(bz2.decompress, records)))
 
 
-def _rays(rest: memoryview) -> Iterator[Ray]:
+def _radials(rest: memoryview) -> Iterator[_Radial]:
     sweep = -1
     while rest:
         words, kind, long_size = struct.unpack_from(">HxB8xI", rest, _LINK_HEADER_BYTES)
@@ -50,14 +73,15 @@ def _rays(rest: memoryview) -> Iterator[Ray]:
         if size > len(rest):
             raise EOFError(f"its last message lacks {size - len(rest):,} bytes")
         if kind in (1, 31):
-            status, ray = (_message_1 if kind == 1 else _message_31)(rest[_HEADERS_BYTES:size])
-            sweep += status in _STARTS
-            yield ray._replace(sweep=sweep)
+            radial = (_message_1 if kind == 1 else _message_31)(rest[_HEADERS_BYTES:size])
+            sweep += radial.status in _STARTS
+            yield radial._replace(ray=radial.ray._replace(sweep=sweep))
         rest = rest[size:]
 
 
-def _message_31(body: memoryview) -> tuple[int, Ray]:
-    time_ms, day, azimuth, status, elevation, blocks = struct.unpack_from(">4xIH2xf5xB2xf2xH", body)
+def _message_31(body: memoryview) -> _Radial:
+    time_ms, day, number, azimuth = struct.unpack_from(">4xIHHf", body)
+    status, elevation, blocks = struct.unpack_from(">B2xf2xH", body, 21)
     position, nyquist_m_s, layouts, stored = _NOWHERE, np.nan, {}, {}
     for at in filter(None, struct.unpack_from(f">{blocks}I", body, 32)):
         label = struct.unpack_from("4s", body, at)[0].decode()
@@ -75,11 +99,12 @@ def _message_31(body: memoryview) -> tuple[int, Ray]:
                 layouts[name] = Layout(_packing(*scaling), first_m, length_m)
                 stored[name] = np.frombuffer(body, f">u{bits // 8}", gates, at + 28)
     time = _time(day, time_ms)
-    return status, Ray(0, azimuth, elevation, time, position, nyquist_m_s, layouts, stored)
+    ray = Ray(0, azimuth, elevation, time, position, nyquist_m_s, layouts, stored)
+    return _Radial(status, number, ray)
 
 
-def _message_1(body: memoryview) -> tuple[int, Ray]:
-    time_ms, day, azimuth, status, elevation = struct.unpack_from(">IH2xH2xHh", body)
+def _message_1(body: memoryview) -> _Radial:
+    time_ms, day, azimuth, number, status, elevation = struct.unpack_from(">IH2x3Hh", body)
     # The range of the first gate, the length and the count: of reflectivity and Doppler in turn.
     geometry = struct.unpack_from(">2h4H", body, 18)
     *pointers, resolution, nyquist = struct.unpack_from(">4H16xh", body, 36)
@@ -95,7 +120,8 @@ def _message_1(body: memoryview) -> tuple[int, Ray]:
             layouts[name] = Layout(packing, first_m, length_m)
             stored[name] = np.frombuffer(body, "u1", gates, at)
     angles = azimuth * 360 / 2**16, elevation * 360 / 2**16
-    return status, Ray(0, *angles, _time(day, time_ms), _NOWHERE, nyquist / 100, layouts, stored)
+    ray = Ray(0, *angles, _time(day, time_ms), _NOWHERE, nyquist / 100, layouts, stored)
+    return _Radial(status, number, ray)
 
 
 def _packing(scale: float, zero: float) -> Packing:
