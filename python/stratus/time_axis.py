@@ -1,8 +1,10 @@
 """The time of each iteration."""
 
 import datetime
+import re
 from collections.abc import Mapping
 from dataclasses import dataclass
+from fractions import Fraction
 from numbers import Real
 from typing import TYPE_CHECKING, Any, Self
 
@@ -14,6 +16,13 @@ if TYPE_CHECKING:
     import xarray as xr
 
 _MAX_NS = 2**63 - 1
+#: pandas guesses at other text. It takes "1.2.2026" for January, "12:00" for today, "1,5h" for 15
+#: hours and "PT0.5H" for 5 hours, and gives "UTC+2" the opposite sign.
+_DATE = re.compile(r"\d{4}-?\d\d-?\d\d([T ]\d\d(:?\d\d(:?\d\d(\.\d+)?)?)? ?(Z|UTC|[+-][\d:]+)?)?")
+_DURATION = re.compile(
+    r"(\d+(\.\d+)? ?[a-zA-Zµ]+ ?)*(\d+:\d\d:\d\d(\.\d+)?)?"
+    r"|P(\d+W)?(\d+D)?(T(\d+H)?(\d+M)?(\d+(\.\d+)?S)?)?"
+)
 
 
 @dataclass(frozen=True)
@@ -29,9 +38,9 @@ class TimeAxis:
         """From a date such as "2026-05-01" or `None`, and a duration such as "2s" or in seconds."""
         if step is None:
             raise InvalidError('A time axis needs `step`, such as step="2s".')
-        if (step_ns := _duration_ns("step", step)) <= 0:
+        if (step_ns := _duration_ns("step", scalar(step))) <= 0:
             raise InvalidError(f"`step` must be at least a nanosecond, unlike {step!r}.")
-        return cls(None if start is None else _date_ns("start", start), step_ns)
+        return cls(None if start is None else _date_ns("start", scalar(start)), step_ns)
 
     @classmethod
     def from_metadata(cls, metadata: Mapping[str, Any]) -> Self | None:
@@ -47,6 +56,7 @@ class TimeAxis:
 
     def locate(self, time: Any) -> tuple[int, bool]:
         """The first iteration at or after a date or a duration, and whether it is exactly then."""
+        time = scalar(time)
         if self.start_ns is None or isinstance(time, datetime.timedelta | np.timedelta64):
             elapsed_ns = _duration_ns("time", time)
         else:
@@ -54,10 +64,15 @@ class TimeAxis:
         return -(-elapsed_ns // self.step_ns), elapsed_ns % self.step_ns == 0
 
 
+def scalar(value: Any) -> Any:
+    """The value, or that of an array with no dimensions, such as a Dataset's `time`."""
+    return np.asarray(value)[()] if getattr(value, "shape", None) == () else value
+
+
 def is_time(value: Any) -> bool:
     """Whether this is a date or a duration, and not the number of an iteration."""
     return isinstance(
-        value, str | datetime.date | datetime.timedelta | np.datetime64 | np.timedelta64
+        scalar(value), str | datetime.date | datetime.timedelta | np.datetime64 | np.timedelta64
     )
 
 
@@ -86,12 +101,15 @@ def _date_ns(name: str, value: Any) -> int:
     import pandas as pd
 
     try:
+        if isinstance(value, str) and not _DATE.fullmatch(value := str(value).strip()):
+            raise ValueError("it is not in ISO 8601")
         if isinstance(value, Real) or pd.isna(stamp := pd.Timestamp(value)):
             raise ValueError("it is not a date")
         return stamp.as_unit("ns").value
     except (TypeError, ValueError, OverflowError) as error:
         raise InvalidError(
-            f'`{name}` is a date from 1678 to 2261, such as "2026-05-01T12:00", not {value!r}.'
+            f"`{name}` is a date from 1678 to 2261, in a form of ISO 8601 such as "
+            f'"2026-05-01T12:00", not {value!r}.'
         ) from error
 
 
@@ -99,11 +117,15 @@ def _duration_ns(name: str, value: Any) -> int:
     import pandas as pd
 
     try:
-        # pandas would take a number without a unit for nanoseconds.
-        if isinstance(value, str) and not any(map(str.isalpha, value)) and ":" not in value:
+        if isinstance(value, str) and not _DURATION.fullmatch(value := str(value).strip()):
+            raise ValueError("it is not numbers with units")
+        if isinstance(value, np.timedelta64) and np.datetime_data(value.dtype)[0] == "generic":
             raise ValueError("it has no unit")
         is_seconds = isinstance(value, Real) and not isinstance(value, np.timedelta64)
-        duration = pd.Timedelta(round(value * 10**9) if is_seconds else value)
+        # A file's 32-bit number would overflow or be rounded if it were multiplied as it is.
+        duration = pd.Timedelta(round(Fraction(str(value)) * 10**9) if is_seconds else value)
+        if pd.isna(duration):
+            raise ValueError("it is missing")
         return duration.as_unit("ns").value
     except (AttributeError, TypeError, ValueError, OverflowError) as error:
         raise InvalidError(

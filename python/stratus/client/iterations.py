@@ -3,17 +3,18 @@
 import contextlib
 import operator
 from collections.abc import Mapping, Sequence
+from numbers import Integral
 from typing import Any
 
 from stratus.client.transport import segment
 from stratus.errors import InvalidError
-from stratus.time_axis import TimeAxis, is_time, locate
+from stratus.time_axis import TimeAxis, is_time, locate, scalar
 
 
 def whole(iteration: Any) -> int:
     """The number of a commit."""
     with contextlib.suppress(TypeError):
-        if (number := operator.index(iteration)) >= 0:
+        if (number := operator.index(scalar(iteration))) >= 0:
             return number
     raise InvalidError(f"An iteration is a whole number from 0 up, not {iteration!r}.")
 
@@ -21,7 +22,7 @@ def whole(iteration: Any) -> int:
 def positive(name: str, count: Any) -> int:
     """The argument `name`, which counts from 1."""
     with contextlib.suppress(TypeError):
-        if (number := operator.index(count)) >= 1:
+        if (number := operator.index(scalar(count))) >= 1:
             return number
     raise InvalidError(f"`{name}` is a whole number from 1 up, not {count!r}.")
 
@@ -63,7 +64,8 @@ def selected(many: Any, status: Mapping[str, Any], axis: TimeAxis | None) -> Seq
             # As in xarray, a slice of times includes its end.
             iteration, is_exact = locate(axis, given)
             return max(iteration + (is_stop and is_exact), 0)
-        return max(end + given, 0) if isinstance(given, int) and given < 0 else whole(given)
+        is_from_end = isinstance(given, Integral) and int(given) < 0
+        return max(end + int(given), 0) if is_from_end else whole(given)
 
     if many.start is None:
         is_kept = status["keep_every"] and step % status["keep_every"] == 0
