@@ -329,7 +329,21 @@ def test_a_stage_is_checked_with_the_constants_that_it_was_compiled_with(recwarn
     assert not recwarn
 
 
-def test_no_window_is_read_that_a_node_would_refuse():
+@pytest.mark.filterwarnings("error::stratus.CrossCheckWarning")
+def test_no_window_is_read_that_a_node_would_refuse(tmp_path):
     model = stratus.models.letkf(40, (8, 25, 25), fields=list("abcdefgh"), dtype="f4")
-    with pytest.warns(stratus.CrossCheckWarning, match="not checked"):
-        CrossCheck(model, stratus.Grid((30, 96, 96))).run(0, lambda box: pytest.fail(str(box)))
+    check = CrossCheck(model, stratus.Grid((30, 96, 96), periodic=(False, True, True)))
+    cells = np.broadcast_to(np.arange(320, dtype="f4").view(check.cell_dtype), (30, 96, 96))
+    row = {"z": [9.5], "y": [95.7], "x": [50.2], "value": [3.0], "variance": [1.0], "field": [2]}
+    check.keep_table(0, 1, pa.table(row))
+    check.run(0, lambda box: cells[box] if cells[box].nbytes < 32 << 20 else pytest.fail(str(box)))
+    assert list(tmp_path.glob("*.checked-observations"))
+
+
+def test_a_disagreement_is_found_on_a_cropped_grid(monkeypatch):
+    monkeypatch.setattr("stratus.crosscheck.sample.MAX_WINDOW_CELLS", 125)
+    model = stratus.Model({"t": "f8"}, {"id": "i8"}, {"t": Sum()}, reach=100)
+    model.trigger(lambda obs, state, emit: emit(int(obs.x), t=(obs.id << 62) / 2**62))
+    model.aggregate(lambda cell, total: setattr(cell, "t", total.t))
+    with pytest.raises(stratus.ModelError, match=r"differs from plain .* from cell \(x=438\)"):
+        stratus.reference(model, {"t": np.zeros(999)}, [(1, {"x": [500], "id": [8]})])

@@ -60,6 +60,9 @@ def _compare(sample: Sample, trials: list[Trial]) -> tuple[list[Trial], list[Tri
             rows = ", ".join(f"row {row} of batch {batch}" for batch, row in origins)
             given = f"only the observations in {rows}" if rows else "no observations"
             given += f", moved to {describe(sample.grid, trial.chosen[0])}" * trial.moved
+            if sample.corner:
+                start = describe(sample.grid, sample.corner)
+                given += f", on a grid of only the {sample.grid.shape} cells from {start}"
             raise ModelError(
                 f"The compiled model differs from plain Python on a sample of its input: "
                 f"iteration {trial.iteration}, with {given}.\n{found}\n{ADVICE}"

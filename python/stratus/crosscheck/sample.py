@@ -21,8 +21,10 @@ CELLS_PER_TRIAL = 32
 #: The same, if the aggregate adds to the statistics. They are compared only for a whole region.
 MAX_COUNTED_CELLS = 128
 COMPLETE_TRIALS = 8
-#: A model whose reaches need a larger window than this is not checked.
+#: A model whose reaches need a larger window than this is checked on a cropped grid.
 MAX_WINDOW_CELLS, MAX_WINDOW_BYTES = 1 << 20, 32 << 20
+#: The side of a cropped grid, by its number of axes. Python can emit to all its cells in time.
+CROPPED_SIDES = {1: 125, 2: 11, 3: 5}
 
 
 class Sample:
@@ -38,6 +40,8 @@ class Sample:
         batches: Batches,
     ) -> None:
         self.model, self.grid, self.compiled, self._read = model, grid, compiled, read
+        #: The real grid's cell at which this one begins, if it is cropped.
+        self.corner: Index | None = None
         #: Whether the aggregate adds to the statistics, which then need every cell of a region.
         self.counts_cells = model.aggregate_function.__code__.co_argcount == 4  # type: ignore[union-attr]
         cell_bytes = record_dtype(model.state).itemsize
@@ -57,6 +61,32 @@ class Sample:
         for number, axis in enumerate(grid.axes if live else ()):
             self.centres[number] = np.add(self.rows[axis], 0.5, dtype="f8")
             self.centres[number][self.centres[number] == grid.shape[number]] = 0
+
+    def cropped(self) -> "Sample | None":
+        """The cells and observations around one place, as a small grid of their own, whose edges
+        bound any reach. `None` if the grid is that small already."""
+        whole = np.array(self.grid.shape)
+        shape = np.minimum(whole, CROPPED_SIDES[len(whole)])
+        if (shape == whole).all():
+            return None
+        corner = np.clip(self._place()[0] - shape // 2, 0, whole - shape).tolist()
+        offsets = self.centres.T - corner
+        rows = self.rows[((offsets >= 0) & (offsets < shape)).all(axis=1)]
+        for axis, low, length, is_cut in zip(
+            self.grid.axes, corner, shape, shape < whole, strict=True
+        ):
+            if is_cut and len(rows):
+                rows[axis] = np.clip(rows[axis] - low, 0, length - 1)
+
+        def read(box: Box) -> np.ndarray:
+            sides = zip(box, corner, strict=True)
+            return self._read(tuple(slice(it.start + low, it.stop + low) for it, low in sides))
+
+        grid = Grid(shape.tolist(), periodic=((shape == whole) & self.grid.periodic).tolist())
+        batches = [(self.iteration, rows)] if len(rows) else []
+        part = Sample(self.model, grid, self.compiled, self.iteration - 1, read, batches)
+        part.corner = tuple(corner)
+        return part
 
     def trials(self) -> Iterator[Trial]:
         """The trials, most important first, since time may run out.
