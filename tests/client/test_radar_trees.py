@@ -136,3 +136,25 @@ def test_a_tree_of_a_format_that_cannot_be_checked_is_refused_by_name(engine, na
     tree["sweep_0"].encoding = {"engine": engine}
     with pytest.raises(stratus.InvalidError, match=name):
         radar.read(tree, GRID)
+
+
+@pytest.mark.parametrize("kind", ["odim", "nexradlevel2"])
+def test_odim_that_xradar_wrote_keeps_the_gaps_of_its_source(kind, tmp_path):
+    path, codes = tmp_path / "volume", np.resize(np.array([126, 0, 1, 0], "u1"), (36, 40))
+    if kind == "odim":
+        write.odim(path, [[(write.ODIM_DBZH, codes)]])
+    else:
+        write.nexrad(path, [("REF", 2125, 250, codes), ("VEL", 2125, 250, np.roll(codes, 2))])
+    tree = getattr(xradar.io, f"open_{kind}_datatree")(str(path))
+    xradar.io.to_odim(tree, tmp_path / "copy", source="NOD:here")
+    original, copy = (radar.read(it, GRID) for it in (path, tmp_path / "copy"))
+    assert copy.dropped == original.dropped
+    assert copy.table.select(["dbz", "vr"]) == original.table.select(["dbz", "vr"])
+
+
+def test_odim_that_xradar_wrote_with_unpacked_codes_is_refused(tmp_path):
+    what = {"quantity": "DBZH", "nodata": np.inf, "undetect": np.inf}
+    dbz = np.resize(np.array([30, -327.68, -327.68], "f4"), (36, 40))
+    how = {"how": {"_modification_program": "xradar"}}
+    with pytest.raises(stratus.InvalidError, match=r"as measurements of -327\.68 dBZ"):
+        radar.read(write.odim(tmp_path / "volume", [[(what, dbz)]], how), GRID)

@@ -4,16 +4,19 @@ An attribute may stand in the root, in a dataset or beside the data. The innermo
 """
 
 from dataclasses import replace
+from functools import partial
 from typing import Any
 
 import numpy as np
 
 from stratus.radar.formats.hdf5 import attributes, numbered, own_attributes
+from stratus.radar.quantities import REFLECTIVITY
 from stratus.radar.volume import (
     Floats,
     Moment,
     Packing,
     Sweep,
+    Values,
     Volume,
     instant,
     midway,
@@ -22,6 +25,10 @@ from stratus.radar.volume import (
 )
 
 _POLAR_OBJECTS = ("PVOL", "SCAN", "AZIM", "ELEV", "RAY")
+#: The gains and offsets of NEXRAD's reflectivity and velocities, whose code 1 is "range folded".
+_NEXRAD_PACKINGS = ((0.5, -33), (0.5, -64.5), (1, -129))
+#: The reflectivities as which xradar shows IRIS's code for no data, in one byte and in two.
+_IRIS_EMPTY_DBZ = (-32, -327.68)
 
 
 def read(file: Any) -> Volume:
@@ -74,11 +81,31 @@ def _moment(file: Any, dataset: Any, data: Any, rays: int) -> tuple[str, Moment]
     if stored.ndim != 2 or len(stored) != rays:
         raise ValueError(f"{stored.name} has the shape {stored.shape}, but there are {rays} rays")
     empty = [what[code] for code in ("nodata", "undetect") if code in what]
-    if "undetect" not in what and stored.dtype.kind == "u":
-        empty.append(0)
     packing = Packing(what.get("gain", 1), what.get("offset", 0), tuple(empty))
+    # xradar writes the type's largest number for `undetect`, and leaves the source's codes.
+    is_converted = attributes("how", file).get("_modification_program") == "xradar"
+    has_lost_codes = is_converted and what.get("undetect") == np.ma.minimum_fill_value(stored.dtype)
+    if stored.dtype.kind == "u" and (has_lost_codes or "undetect" not in what):
+        packing = packing._replace(empty=(*empty, 0))
+        if has_lost_codes and packing[:2] in _NEXRAD_PACKINGS:
+            packing = packing._replace(empty=(*empty, 0, 1), folded=1)
     first_m = where.get("rstart", 0) * _rstart_unit_m(file) + where["rscale"] / 2
-    return what["quantity"], packed(stored, packing, first_m, where["rscale"])
+    moment = packed(stored, packing, first_m, where["rscale"])
+    if has_lost_codes and stored.dtype.kind == "f" and what["quantity"] in REFLECTIVITY:
+        moment = replace(moment, decode=partial(_without_unpacked_codes, moment))
+    return what["quantity"], moment
+
+
+def _without_unpacked_codes(reflectivity: Moment) -> Values:
+    """Refuses floats that are mostly a code, since the velocity's codes could not be told."""
+    values = reflectivity.decode()
+    dbz, counts = np.unique(values.measured[np.isfinite(values.measured)], return_counts=True)
+    if len(dbz) and np.isclose(commonest := dbz[counts.argmax()], _IRIS_EMPTY_DBZ).any():
+        raise NotImplementedError(
+            f"xradar wrote its empty gates as measurements of {commonest:g} dBZ. Give the path of "
+            "the file that it was made from"
+        )
+    return values
 
 
 def _rstart_unit_m(file: Any) -> int:
