@@ -1,5 +1,6 @@
 """A state's grid lies where its file says."""
 
+import dask.array
 import numpy as np
 import pytest
 import xarray as xr
@@ -189,3 +190,27 @@ def test_zarr_with_no_names_for_its_dimensions_goes_by_position(tmp_path, versio
     array.attrs["units"] = "degC"
     with pytest.raises(stratus.InvalidError, match="is in degC"):
         load(tmp_path)
+
+
+@pytest.mark.parametrize("azimuth", [30.0, 90.0])
+def test_y_of_an_oblique_mercator_grid_points_north(azimuth):
+    mapping = HERE | {"grid_mapping_name": "oblique_mercator", "azimuth_of_central_line": azimuth}
+    latitude, longitude = load(projected(mapping, units="km")).grid.latitude_longitude()
+    assert (latitude[2, 1], longitude[2, 1]) == pytest.approx((52.009, 5), abs=1e-4)
+
+
+def test_arrays_whose_labels_would_be_lost_are_refused():
+    t = projected().t
+    for field, advice in (list(t), "xarray.concat"), (t.to_pandas(), "DataArray"):
+        with pytest.raises(stratus.InvalidError, match=advice):
+            load({"t": field})
+
+
+@pytest.mark.filterwarnings("ignore:Failed to open Zarr")
+def test_zeros_of_zarr_2_do_not_become_missing(tmp_path):
+    group, model = zarr.open_group(tmp_path, zarr_format=2), Declaration({"t": "f4"}, ("t",), {})
+    group.create_array("t", data=np.array([0.0, 1]), attributes={"_ARRAY_DIMENSIONS": ["x"]})
+    with pytest.raises(stratus.InvalidError, match="For Zarr 2"):
+        Initial(tmp_path, model, None, None).all_cells()
+    for advised in group["t"][...], dask.array.from_zarr(tmp_path, "t"):
+        assert Initial({"t": advised}, model, None, None).all_cells()["t"].tolist() == [0, 1]

@@ -2,6 +2,7 @@
 
 import netCDF4
 import numpy as np
+import pandas as pd
 import pytest
 import xarray as xr
 import zarr
@@ -127,3 +128,18 @@ def test_packed_members_of_a_zarr_array_are_unpacked(tmp_path):
     values, packing = np.full((5, SIZE), 4, "i2"), {"scale_factor": 0.5}
     stored = zarr.create_array(tmp_path / "t", data=values, attributes=packing)
     assert (stratus.reference(model, {"t": stored, "twin": 0}, until=0).t == 2).all()
+
+
+def test_the_labels_of_pandas_place_members_too():
+    t = ensemble(["control", "b", "a", "c"])
+    mixed = pd.Series({"c": 4.0, "control": 1.0, "a": 3.0, "b": 2.0})
+    batch = {"x": [0], "add": pd.DataFrame([10 * mixed])}
+    state = stratus.reference(
+        model, {"t": t, "twin": 0}, [(1, batch)], assignments=[(1, {"t": mixed})]
+    )
+    assert state.t[0].values.tolist() == [11, 22, 33, 44]
+
+
+def test_members_of_different_shapes_are_refused():
+    with pytest.raises(stratus.InvalidError, match="members of `t` differ in shape"):
+        stratus.reference(model, {"t": [np.zeros(5), 1, 2, 3], "twin": 0})

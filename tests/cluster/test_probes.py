@@ -86,3 +86,9 @@ def test_readings_survive_kills_and_a_restart_and_outlast_the_retention(tmp_path
         probes = {"line": (line, ["u"])}
         wanted = stratus.reference(model, initial(shape), until=450, probes=probes).probes["line"]
         xr.testing.assert_identical(sim.probes["line"], wanted)
+
+
+def test_a_named_index_labels_the_points():
+    table = pd.DataFrame({"station": ["007", "B"], "y": [1, 2], "x": [3, 4]}).set_index("station")
+    state = stratus.reference(model, initial((6, 7)), probes={"gauges": (table, ["u"])})
+    assert state.probes["gauges"].station.values.tolist() == ["007", "B"]

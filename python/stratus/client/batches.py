@@ -240,13 +240,14 @@ def undecoded(observations: Any, fields: Collection[str], grid: Grid) -> Pieces 
 
 
 def positions(table: Any, grid: Grid) -> tuple[np.ndarray, dict[str, Any]]:
-    """A table's positions in cells, with a row for each, and all its other columns."""
+    """A table's positions in cells, with a row for each, and its other columns and named index."""
     if isinstance(table, str | os.PathLike):
         table = Rows(InputFile.of(table), usable_types(grid.axes, grid)).table()
     table = rereadable(table, grid.axes, grid)
     placed = model_table(table, grid.axes, grid)
     cells = [in_units(axis, np.asarray(placed[axis]), "1") for axis in grid.axes]
-    others = {k: v for k, v in named_columns(table, grid.axes, grid).items() if k not in AXES}
+    columns = dict(_labels(table, with_coords=False)) | named_columns(table, grid.axes, grid)
+    others = {k: v for k, v in columns.items() if k not in AXES and not k.startswith("__index_")}
     return np.stack(cells, axis=1), others
 
 

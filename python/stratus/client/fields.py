@@ -170,7 +170,8 @@ def read(
             raise InvalidError(
                 f"Field `{name}` holds {fills[whole]}, the fill value of its Zarr store, so that "
                 "store may be incomplete or damaged. Give an export by its path or URL. If these "
-                "values are real, give `xarray.open_zarr(path).drop_encoding()`."
+                "values are real, give `xarray.open_zarr(path).drop_encoding()`. For Zarr 2, "
+                f"or dimensions with no names, give `zarr.open_group(path)[{whole!r}][...]`."
             )
         values = np.ma.masked_where(is_fill, values)
     if not may_be_missing or values.dtype.kind not in "iuf":
@@ -233,6 +234,13 @@ def _supported(name: str, field: Any) -> Any:
             f"Field `{name}` is a variable of an open file, which several threads cannot read. "
             "Give the file's path, or open it with xarray."
         )
+    elif isinstance(field, list | tuple) and any(is_labelled(it) and it.ndim for it in field):
+        raise InvalidError(
+            f"Field `{name}` is a list of labelled arrays. Join them with `xarray.concat`, so "
+            "that their coordinates, units and fill values count."
+        )
+    elif hasattr(field, "columns"):
+        raise InvalidError(f"Field `{name}` is a table. Give a DataArray or a plain array.")
     return field
 
 
@@ -325,7 +333,10 @@ def _open_zarr(path: StrPath, fields: Sequence[str], options: dict[str, Any]) ->
         return _unnamed_arrays(path, zarr.open_group(store, mode="r"), fields), False
     for name in dataset.variables.keys() & {*fields}:
         field = dataset.variables[name]
-        if zarr_fill(field) is not None and (
+        # Zarr 2 has one fill value for missing cells and absent chunks, and 0 is its default.
+        if "fill_value" not in field.encoding and coding_of(field) == {"_FillValue": 0}:
+            field.encoding["fill_value"] = field.attrs.pop("_FillValue")
+        elif zarr_fill(field) is not None and (
             export or not _lacks_chunks(zarr.open_array(store, path=str(name), mode="r"))
         ):
             del field.encoding["fill_value"]

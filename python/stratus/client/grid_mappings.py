@@ -101,7 +101,16 @@ def _crs(name: str, mapping: dict[str, Any]) -> Any:
     import pyproj
 
     try:
-        return pyproj.CRS.from_cf(_for_pyproj(mapping))
+        crs = pyproj.CRS.from_cf(_for_pyproj(mapping))
+        is_oblique = mapping.get("grid_mapping_name") == "oblique_mercator"
+        if not is_oblique or {"crs_wkt", "spatial_ref"} & {*mapping}:
+            return crs
+        # CF has no such angle. In PROJ and Cartopy it is the azimuth, so that y points north.
+        definition = crs.to_json_dict()
+        for parameter in definition.get("source_crs", definition)["conversion"]["parameters"]:
+            if parameter["name"] == "Angle from Rectified to Skew Grid":
+                parameter["value"] = float(mapping["azimuth_of_central_line"])
+        return pyproj.CRS.from_json_dict(definition)
     except (pyproj.exceptions.CRSError, KeyError, TypeError, ValueError) as error:
         raise InvalidError(f"Cannot read the grid mapping of `{name}`: {error}") from error
 

@@ -48,6 +48,8 @@ class Labels:
 
     def aligned(self, name: str, field: Any, size: int) -> Any:
         """A vector field, with its members in the simulation's order if they have labels."""
+        if hasattr(field, "iloc"):
+            return self._of_pandas(field, size)
         return field.isel(order) if (order := self._order(name, field, size)) else field
 
     def aligned_table(self, table: Any, fields: Collection[str]) -> Any:
@@ -56,10 +58,18 @@ class Labels:
             if hasattr(table, "coords") and not isinstance(table, Mapping):
                 table = table.to_dataset()
             is_there = isinstance(table, Mapping) and name in table
-            if is_there and (order := self._order(name, table[name], size)):
+            if is_there and hasattr(table[name], "iloc") and table[name].ndim == 2:
+                table = {**table, name: self._of_pandas(table[name], size)}
+            elif is_there and (order := self._order(name, table[name], size)):
                 is_dataset = hasattr(table, "isel")
                 table = table.isel(order) if is_dataset else {**table, name: table[name][order]}
         return table
+
+    def _of_pandas(self, given: Any, size: int) -> np.ndarray:
+        """A Series' entries or a DataFrame's columns, by name if they have the members' labels."""
+        own, wanted = given.axes[-1].tolist(), self._by_size.get(size, [])
+        is_labelled = Counter(own) == Counter(wanted)
+        return given.to_numpy()[..., list(map(own.index, wanted)) if is_labelled else slice(None)]
 
     def _order(self, name: str, field: Any, size: int) -> dict[Any, list[int]]:
         """The selection that puts a field's members in order. It is empty if they are."""
@@ -90,7 +100,10 @@ def split(name: str, field: Any, size: int, shape: Sequence[int] | None) -> list
     first. A single number stands for every member.
     """
     if not hasattr(field, "shape"):
-        field = np.ma.asarray(field)
+        try:
+            field = np.ma.asarray(field)
+        except ValueError as error:
+            raise InvalidError(f"The members of `{name}` differ in shape: {error}") from error
     if field.shape == ():
         return [field] * size
     if hasattr(field, "dims"):
