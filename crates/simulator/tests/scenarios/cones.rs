@@ -309,7 +309,7 @@ fn a_model_with_many_fields_is_read_on_full_disks_by_a_node_with_little_memory()
         world.set_budgets(4 << 20, 1 << 30);
         let mut scene = Scene::in_world(world, seed, 5, |it| {
             (it.retention, it.grid) = (60, Grid::new([1, 32, 32], [false; 3]).unwrap());
-            it.model.state.0 = (0..12).map(|n| Field::new(&format!("f{n}"), Dtype::I8)).collect();
+            it.model.state.0 = (0..12).map(|n| Field::new(format!("f{n}"), Dtype::I8)).collect();
         });
         let (sim, world) = (scene.sim, &mut scene.world);
         world.run(sim, 5).unwrap();
