@@ -179,3 +179,28 @@ fn a_declaration_while_newer_machines_are_off_is_beyond_the_model() {
     world.declare_lost(world.missing_voters(0));
     world.run_for(WATCH_MS);
 }
+
+#[test]
+fn voters_that_are_demoted_do_not_spare_the_rest_a_declaration_when_they_return() {
+    for (voters, off, lost) in [(4, 1, 1), (6, 1, 2), (7, 2, 2)] {
+        let mut world = World::new(0, voters);
+        (voters - off..voters).for_each(|node| world.cut_power(node));
+        world.run_for(10_000);
+        world.cut_all_power();
+        (0..lost).for_each(|node| world.swap_disk(node, None));
+        world.heal_after_one_declaration();
+    }
+}
+
+#[test]
+fn a_majority_of_the_machines_waits_if_it_has_only_half_of_the_remaining_votes() {
+    for voters in [5, 6, 7] {
+        let mut world = World::new(0, voters);
+        world.isolate(&Vec::from_iter(4..voters));
+        world.run_for(10_000);
+        world.network.heal();
+        world.isolate(&[0, 1]);
+        world.assert_stalls();
+        world.heal();
+    }
+}
