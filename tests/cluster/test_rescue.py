@@ -11,6 +11,7 @@ import pytest
 import stratus
 from cluster.cases import Case, assert_same_bits, eventually, nudging
 from cluster.voting import complaint
+from stratus.client.credential import Credential
 from stratus.client.transport import Transport
 
 pytestmark = pytest.mark.usefixtures("unreleased")
@@ -24,7 +25,9 @@ def command(cluster, *arguments):
 
 
 def ask(cluster, node, method, path, content=None):
-    return Transport([node.url], cluster.token, discover=False).json(method, path, content)
+    return Transport([node.url], Credential.of(cluster.token), discover=False).json(
+        method, path, content
+    )
 
 
 def rescue(cluster):
@@ -80,9 +83,7 @@ def test_four_of_seven_voters_are_wiped(restarted, tmp_path):
         for node in [*voters[2:], *others]:
             node.start()
         if not restarted:
-            failed = command(cluster, "export", "cycle", tmp_path / "a.zarr")
-            assert failed.returncode
-            assert "The cluster gave no answer" in failed.stderr
+            eventually(lambda: "3 of 7 voters answer" in complaint(voters[-1]))
         report, code = rescue(cluster)
         assert "cycle: the newest commit is 3, and 1 batches" in report
         assert all(node.url in report for node in voters[:2])

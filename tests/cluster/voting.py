@@ -17,7 +17,7 @@ CASE = Case((4, 20, 30))
 
 def complaint(node):
     try:
-        urllib.request.urlopen(node.url + "/v1/health", timeout=5).close()
+        urllib.request.urlopen(node.url + "/v1/health", timeout=5, context=node._home.trust).close()
     except urllib.error.HTTPError as error:
         return error.read().decode()
     return ""
@@ -97,7 +97,7 @@ def wait_for_one_declaration(cluster, node, *gone):
     start(cluster.nodes)
     declared = declaration(node, *gone)
     assert_unavailable(cluster, node)
-    assert not declare_lost(cluster, node, *declared)
+    assert not (refusal := declare_lost(cluster, node, *declared)), refusal
     cluster.wait()
 
 
