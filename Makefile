@@ -70,6 +70,7 @@ bench: setup
 soak: random-models
 	cargo run --locked --profile soak -p stratus-simulator -- --seeds 10000
 	STRATUS_SEEDS=10000 STRATUS_FIRST_SEED=$$(date +%s) cargo simulate-consensus random_faults
+	STRATUS_SEEDS=2000 STRATUS_FIRST_SEED=$$(date +%s) cargo simulate-consensus churn
 	STRATUS_SEEDS=500 STRATUS_FIRST_SEED=$$(date +%s) cargo simulate-consensus a_seed_replays
 	cargo test --locked -p stratus-consensus --lib larger_models -- --ignored --nocapture
 	cargo test --locked --profile soak -p stratus-ledger -- --ignored --nocapture

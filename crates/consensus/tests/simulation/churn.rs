@@ -1,5 +1,5 @@
 //! Voters fall silent and return just as their votes change, and then as many disks go bad as the
-//! fault model allows. The general nemesis seldom waits that long, or hits those moments.
+//! fault model allows.
 
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -58,7 +58,6 @@ fn bad_disks_lose_nothing_at_any_moment_of_repeated_demotions_and_promotions() {
             world.swap_disk(bad[1], None);
         }
         (0..world.rng.random_range(0..=2)).for_each(|_| churn(&mut world));
-        let d = world.heal_with_operator();
-        println!("RESULT {voters} {d}");
+        world.heal_with_operator();
     });
 }
