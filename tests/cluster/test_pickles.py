@@ -31,8 +31,10 @@ def test_a_saved_dataset_needs_its_makers_token(cluster, name, tmp_path, monkeyp
     assert [path.stat().st_mode & 0o077 for path in tmp_path.glob("ada/stratus/tokens/*")] == [0]
     assert "24.0" in load(saved)
     elsewhere = str(tmp_path / "bo")
-    assert "AccessError: A pickle holds no token" in load(saved, XDG_STATE_HOME=elsewhere)
+    refusal = "401" if through_zarr else "AccessError: A pickle holds no token"
+    assert refusal in load(saved, XDG_STATE_HOME=elsewhere)
     assert "24.0" in load(saved, XDG_STATE_HOME=elsewhere, STRATUS_TOKEN=ada.token)
+    assert "24.0" in load(pickle.dumps(state.load()), XDG_STATE_HOME=elsewhere)
 
 
 def test_a_token_from_a_file_is_copied_nowhere(cluster, name, tmp_path, monkeypatch):

@@ -109,9 +109,10 @@ class Client:
     def announce(self, path: str, length: int, method: str = "POST") -> tuple[socket.socket, bytes]:
         """Starts an upload, and returns its socket and the status that it gets before any body."""
         upload = self.open_socket()
+        call = f"Stratus-Call: {secrets.token_hex(8)} 1 0\r\n" * path.endswith("/retention")
         upload.sendall(
             f"{method} {path} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {self.token}\r\n"
-            f"Expect: 100-continue\r\nContent-Length: {length}\r\n\r\n".encode()
+            f"{call}Expect: 100-continue\r\nContent-Length: {length}\r\n\r\n".encode()
         )
         return upload, upload.recv(4096)
 

@@ -63,7 +63,7 @@ def connect(
     if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
         raise errors.InvalidError(f"A node's URL starts with http:// or https://, unlike {where}.")
     home = folder.identity() if folder and "founded" in folder.read() else None
-    trust = trusting(Path(ca)) if ca else None
+    trust = trusting(Path(ca), with_system=home is None) if ca else None
     transport = Transport(urls, Credential.of(token), trust, timeout_s, discover, folder, home)
     try:
         transport.discover(min(timeout_s, CONNECT_TIMEOUT_S))

@@ -76,7 +76,9 @@ class Authorization(dict[str, str]):
     """The header with a token, for other libraries. It is pickled as its `Credential`."""
 
     def __init__(self, credential: Credential) -> None:
-        super().__init__(Authorization=f"Bearer {credential.secret}")
+        # A pickled Dataset whose cells are loaded must open without the token.
+        with contextlib.suppress(AccessError):
+            self["Authorization"] = f"Bearer {credential.secret}"
         self._credential = credential
 
     def __reduce__(self) -> tuple[Any, ...]:
