@@ -255,3 +255,11 @@ def test_what_is_not_read_is_refused_by_name(tmp_path):
         radar.read(pyart.testing.NEXRAD_LEVEL3_MSG19, GRID)
     with pytest.raises(stratus.InvalidError, match=r"as a radar volume: .*No such file"):
         radar.read(tmp_path / "absent", GRID)
+
+
+def test_total_power_does_not_stand_in_for_the_filtered_reflectivity(tmp_path):
+    scan = pyart.testing.make_empty_ppi_radar(4, 36, 1)
+    for name, dbz in ("total_power", 60.0), ("reflectivity", 30.0):
+        scan.add_field(name, pyart.config.get_metadata(name) | {"data": np.full((36, 4), dbz)})
+    pyart.io.write_cfradial(path := str(tmp_path / "volume"), scan)
+    assert set(radar.read(path, GRID, site=SITE).table["dbz"].to_pylist()) == {30}

@@ -8,12 +8,15 @@ _OUTWARD = "radial_velocity_of_scatterers_away_from_instrument"
 # In order of preference. The short names are ODIM's and xradar's, and the long ones CfRadial's.
 REFLECTIVITY = ("DBZH", "DBZ", "DBZV", "equivalent_reflectivity_factor", "DBZC", "DBTH", "TH")
 VELOCITY = ("VRADDH", "VRADH", "VRAD", "VEL", f"corrected_{_OUTWARD}", _OUTWARD, "VRADV")
+#: These include ground clutter, but Py-ART and others give them the reflectivity's standard name.
+_UNFILTERED = ("total_power", "DBT", "DBZ_TOT", "DBTH", "TH")
 
 
 def find(sweep: Sweep, chosen: str | None, usual: tuple[str, ...]) -> str | None:
     """The moment whose name or standard name is `chosen`; with no choice, the first of `usual`."""
+    moments = sorted(sweep.moments.items(), key=lambda it: it[0] in _UNFILTERED)
     for wanted in (chosen,) if chosen else usual:
-        for name, moment in sweep.moments.items():
+        for name, moment in moments:
             if wanted in (name, moment.attributes.get("standard_name")):
                 return name
     return None
