@@ -12,6 +12,7 @@ Tests of deleted code, the radar tests and the planted patches were checked by n
 | an interrupted `overwrite=` | It accepted an absent path after a kill, where folders cannot be exchanged. A reader other than Stratus then found no export. The switch by links and its tests are back, which costs 170 lines. This reverses the last section of [1440](1440-an-export-is-checked-as-it-is-read.md) |
 | a drain beside the node's former self | An expected failure had become a test that requires the wait. The fault model forces none, since two voters stay. The system is fixed ([1486](1486-suspicions-staged.md)), and the test requires the drain |
 | `require_leased` | It now also fails a read that is refused while its lease stands |
+| `a_node_that_never_voted...` | Its fourth node had become a voter. It needs a larger cluster |
 
 ## Changed while they failed
 
@@ -31,6 +32,7 @@ Tests of deleted code, the radar tests and the planted patches were checked by n
 - **Leases.** Tests of third copies and mending now require the read itself, under the same or worse damage. One case is weaker: on disks with no room for a span,
   a lease used to outlast its retention on two copies, and now ends ([1490](1490-a-lease-keeps-its-anchor.md)).
 - **Exports.** Only a path or URL is compared with its manifest. An export that is replaced under a Dataset which the user opened is no longer noticed, and neither is a lost chunk in plain arrays.
+- **TLS.** Tests of proofs, logins and labels went with their code. Their successors still require that a stranger hears no token. Only the mock servers of `test_transport.py`, and the switch's own test, use plain HTTP.
 - Gauges, rivals, the witness, `as_in_0_2`, the read guard, provenance and `preempt` are gone with their tests. Every other test of c66de0be that is gone was renamed, or was of the archive's release.
 
 The shared models of the cluster and power-cut tests now state a quantum, so they keep their bits. They therefore do not exercise the default, exact sum.

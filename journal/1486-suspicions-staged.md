@@ -12,6 +12,7 @@ Somebody who wrote none of this code staged each case in the simulator, on six s
 | [1143](1143-a-new-leader-passed-its-memory.md): holders do not answer, with 900 parcels and one seed | 576 requests for samples were open | each lane has one new request and one overdue. Other overdue ones are cancelled, and wait. Retrying in the first lane would put new parcels behind absent ones, and never finish a read of over 1.5 s |
 | 1230: many fields, little memory and full disks | every seed was refused, since no piece under 1,024 cells was tried | a piece is halved until its answers fit |
 | a node drains while its former self is down | the drain waited for an operator. The former node took the machine's seat, so the voters could not become fewer | a member that is down stands for its machine's voter only if that voter is not running |
+| seed 148500019, the one failure in 200 random seeds: nobody can call a leased block's last holder | the read never ended. The holder failed every trial, so it stayed "slow", and only nodes that are up were blamed for links | a slow node with a failed link to a node that is up is partitioned |
 
 ## What did not
 

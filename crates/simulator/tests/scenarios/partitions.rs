@@ -3,7 +3,7 @@
 use crate::scene::{SECOND, Scene, each_seed};
 use stratus_protocol::ledger::{Cause, Holders, NodeHealth};
 use stratus_protocol::{Error, Request};
-use stratus_simulator::{HostId, Loss, World};
+use stratus_simulator::{HostId, Loss, Slowness, World};
 
 const PARTITIONED: NodeHealth = NodeHealth::Degraded(Cause::Partitioned);
 
@@ -581,5 +581,21 @@ fn a_failed_link_to_the_last_holder_ends_no_lease_on_full_disks() {
             scene.world.pass(4 * SECOND);
             scene.world.call_once(leader, read_of_4(&scene, true), 60 * SECOND).unwrap().unwrap();
         }
+    });
+}
+
+#[test]
+fn a_last_holder_that_is_slow_and_that_nobody_can_call_is_not_awaited() {
+    each_seed(|seed| {
+        let mut scene = scene(seed, 8, 1);
+        let ([lost, last], reader) = lease_an_old_commit(&mut scene);
+        let node = scene.member(last).id;
+        scene.world.set_slowness(last, Slowness { disk: 2000, ..Slowness::NONE });
+        scene.start_running(45);
+        let slow = NodeHealth::Degraded(Cause::Slow);
+        scene.world.until("it is slow", |it| it.ledger().member(node).health == slow);
+        scene.world.lose(Loss::Calls, &scene.world.hosts(), &[last]);
+        scene.world.kill(lost);
+        assert!(is_read_within_three_attempts(&mut scene, reader), "it is not computed again");
     });
 }

@@ -57,11 +57,14 @@ impl FailedLinks {
     }
 
     /// The excluded nodes that must stay so. Any other could return without a failed link to a node
-    /// that is up, or that returns before it.
+    /// that is up, or that returns before it. Slow nodes are judged too, since a node that cannot be
+    /// called fails every trial, and would never be up to take the blame.
     pub fn still_cut_off(&self, ledger: &Ledger) -> BTreeSet<NodeId> {
         let with = |health| self.0.keys().filter(move |&&id| ledger.member(id).health == health);
         let mut working = BTreeSet::from_iter(with(NodeHealth::Up).copied());
         let mut excluded = Vec::from_iter(with(NodeHealth::Degraded(Cause::Partitioned)).copied());
+        let slow = with(NodeHealth::Degraded(Cause::Slow));
+        excluded.extend(slow.filter(|&&node| self.separate(node, &working)));
         excluded.sort_by_key(|&node| self.count(node));
         excluded.retain(|&node| self.separate(node, &working) || !working.insert(node));
         excluded.into_iter().collect()
