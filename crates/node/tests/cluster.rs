@@ -91,14 +91,15 @@ impl Node {
     }
 }
 
-/// Nodes that have all joined, the first three of them as voters.
+/// Nodes that have all joined, on three machines. So the first three are the voters.
 async fn cluster(dir: &Path, count: usize) -> Vec<Node> {
     let authority = Authority::generate().unwrap();
     let founder = Config { found: true, ..config(dir, "0", &authority) };
     let mut nodes = vec![Node::start(founder).await.unwrap()];
     let join = vec![nodes[0].address().await.to_string()];
     for number in 1..count {
-        let joiner = Config { join: join.clone(), ..config(dir, &number.to_string(), &authority) };
+        let (join, machine) = (join.clone(), Some((number % 3).to_string()));
+        let joiner = Config { join, machine, ..config(dir, &number.to_string(), &authority) };
         let node = Node::start(joiner).await.unwrap();
         node.address().await;
         nodes.push(node);
