@@ -10,7 +10,7 @@ from pathlib import Path
 
 from stratus import binary
 from stratus.errors import LaunchError
-from stratus.folder import make_private
+from stratus.folder import make_private, permit_founding
 from stratus.process_group import ProcessGroupGuard
 
 MAX_BACKOFF_S = 30.0
@@ -29,11 +29,12 @@ class Supervisor:
         self._guard = ProcessGroupGuard()
         self._stopping = threading.Event()
         self._lock = threading.RLock()
-        # Only the first start may found a cluster. After a lost disk, a restart would found a
-        # second one. So that start must not fail for a port that is about to be free.
+        # Every other node waits for the founder, so a port that stays taken is reported early.
         for option in ("--listen", "--http") if found else ():
             _await_free(arguments[arguments.index(option) + 1])
-        self._process = self._spawn(["--found"] if found else [])
+        if found:
+            permit_founding(dir)
+        self._process = self._spawn()
 
     def run(self) -> int:
         """Returns the node's exit status, once it has been stopped or has ended a drain."""
@@ -48,7 +49,7 @@ class Supervisor:
             backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
             with self._lock:
                 if not self._stopping.is_set():
-                    self._process = self._spawn([])
+                    self._process = self._spawn()
 
     def stop(self, *, drain: bool) -> None:
         """Signals the node to stop, and does not restart it."""
@@ -56,9 +57,10 @@ class Supervisor:
             self._stopping.set()
             self._process.send_signal(signal.SIGTERM if drain else signal.SIGINT)
 
-    def _spawn(self, extra: list[str]) -> subprocess.Popen[bytes]:
-        command = [*self._command, *extra]
-        return subprocess.Popen(command, stdin=subprocess.DEVNULL, process_group=self._guard.group)
+    def _spawn(self) -> subprocess.Popen[bytes]:
+        return subprocess.Popen(
+            self._command, stdin=subprocess.DEVNULL, process_group=self._guard.group
+        )
 
 
 def _await_free(address: str) -> None:
