@@ -11,13 +11,17 @@ from random import Random
 import pytest
 
 import stratus
+from cluster.voting import wait_for_one_declaration
 from power_cut import workload
 from power_cut.supply import PowerSupply
+from stratus.local.node import LocalNode
 
 #: Turns a cluster that never recovers into a failure. It is no claim about speed.
 PROGRESS_TIMEOUT_S = 90
 #: A power cut is no damage, so a node that logs one of these has lost something that it flushed.
 ALARM = re.compile("(?:log is damaged|panicked|ledger differs).*")
+#: The numbers of machines and of lost disks at which docs/consensus.md asks for an operator.
+NEED_A_DECLARATION = {(3, 1), (5, 2)}
 
 
 def wait_until(what: str, condition: Callable[[], bool]) -> None:
@@ -30,6 +34,13 @@ def wait_until(what: str, condition: Callable[[], bool]) -> None:
 def start_all(cluster: stratus.LocalCluster) -> None:
     for node in cluster.nodes:
         node.spawn(found=False)
+
+
+def declare(cluster: stratus.LocalCluster, lost: list[LocalNode]) -> None:
+    for node in cluster.nodes:
+        node.wait_to_listen()
+    survivor = next(node for node in cluster.nodes if node not in lost)
+    wait_for_one_declaration(cluster, survivor, *lost)
 
 
 def check_recovery(cluster: stratus.LocalCluster, clients: workload.Clients) -> None:
@@ -85,13 +96,15 @@ def cut_power_repeatedly(folder: Path, seed: int, nodes: int, cuts: int, lost_di
                 time.sleep(random.uniform(0, 0.5))
                 power.fail_after(random.randrange(200))
                 power.cut(cluster.nodes, loses_all=cut % 2 == 0)
-            for node in random.sample(cluster.nodes, lost_disks * random.randrange(2)):
+            for node in (lost := random.sample(cluster.nodes, lost_disks * random.randrange(2))):
                 node.wipe()
             if random.random() < 0.5:
                 power.fail_after(random.randrange(40 * nodes))
                 start_all(cluster)
                 power.cut(cluster.nodes, loses_all=random.random() < 0.5)
             start_all(cluster)
+            if (nodes, len(lost)) in NEED_A_DECLARATION:
+                declare(cluster, lost)
             check_recovery(cluster, clients)
             assert not power.early_flushes, "a file was relied on before its name was flushed"
             if lost_disks:
@@ -107,12 +120,13 @@ def test_power_cuts_lose_nothing_that_was_confirmed(tmp_path: Path) -> None:
     cut_power_repeatedly(tmp_path.resolve(), seed=1, nodes=5, cuts=6, lost_disks=0)
 
 
-def test_power_cuts_that_also_destroy_a_disk_lose_nothing(tmp_path: Path) -> None:
-    cut_power_repeatedly(tmp_path.resolve(), seed=2, nodes=3, cuts=4, lost_disks=1)
+@pytest.mark.parametrize("nodes", [3, 4])
+def test_power_cuts_that_also_destroy_a_disk_lose_nothing(tmp_path: Path, nodes: int) -> None:
+    cut_power_repeatedly(tmp_path.resolve(), seed=2, nodes=nodes, cuts=4, lost_disks=1)
 
 
 @pytest.mark.soak
-@pytest.mark.parametrize(("nodes", "lost_disks"), [(3, 0), (3, 1), (5, 0), (5, 2)])
+@pytest.mark.parametrize(("nodes", "lost_disks"), [(3, 0), (3, 1), (5, 0), (5, 2), (6, 2)])
 def test_many_power_cuts_lose_nothing(tmp_path: Path, nodes: int, lost_disks: int) -> None:
     """`STRATUS_SEED` repeats the random choices. It cannot repeat the processes' timing."""
     seed = int(os.environ.get("STRATUS_SEED", secrets.randbits(32)))
