@@ -93,19 +93,23 @@ impl Node {
 
 /// Nodes that have all joined, on three machines. So the first three are the voters.
 async fn cluster(dir: &Path, count: usize) -> Vec<Node> {
+    cluster_on(dir, count, 3).await
+}
+
+async fn cluster_on(dir: &Path, count: usize, machines: usize) -> Vec<Node> {
     let authority = Authority::generate().unwrap();
     let founder = Config { found: true, ..config(dir, "0", &authority) };
     let mut nodes = vec![Node::start(founder).await.unwrap()];
     let join = vec![nodes[0].address().await.to_string()];
     for number in 1..count {
-        let (join, machine) = (join.clone(), Some((number % 3).to_string()));
+        let (join, machine) = (join.clone(), Some((number % machines).to_string()));
         let joiner = Config { join, machine, ..config(dir, &number.to_string(), &authority) };
         let node = Node::start(joiner).await.unwrap();
         node.address().await;
         nodes.push(node);
     }
     for node in &nodes {
-        node.until(|view| (view.ledger.voters.len() == 3).then_some(())).await;
+        node.until(|view| (view.ledger.voters.len() == machines).then_some(())).await;
         assert!(node.handle.ready());
     }
     nodes
@@ -198,7 +202,7 @@ async fn found_is_ignored_if_the_folder_or_a_seed_belongs_to_a_cluster() {
 async fn a_node_does_not_follow_a_second_cluster_with_the_same_certificates() {
     let dir = tempfile::tempdir().unwrap();
     let mut configs = Vec::new();
-    for node in cluster(dir.path(), 4).await.into_iter().rev() {
+    for node in cluster_on(dir.path(), 4, 4).await.into_iter().rev() {
         configs.insert(0, node.crash().await);
     }
     let stray = Config { dir: dir.path().join("stray"), found: true, ..configs[0].clone() };
