@@ -57,7 +57,10 @@ impl Node {
         Ok(Node { config, handle: handle.await.unwrap()?, crash, thread })
     }
 
-    async fn until<T: Send + 'static>(&self, find: fn(&View<'_>) -> Option<T>) -> T {
+    async fn until<T: Send + 'static>(
+        &self,
+        find: impl Fn(&View<'_>) -> Option<T> + Copy + Send + 'static,
+    ) -> T {
         loop {
             if let Some(found) = self.handle.inspect(find).await.unwrap() {
                 return found;
