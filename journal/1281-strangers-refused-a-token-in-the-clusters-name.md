@@ -1,6 +1,6 @@
 # 1281. Strangers refused a token in the cluster's name
 
-Status: current, and extended by [1331](1331-a-bad-token-beside-a-node-that-hangs.md)
+Status: superseded by 1480, and extended by [1331](1331-a-bad-token-beside-a-node-that-hangs.md)
 
 **How it showed.** Two of five nodes were stopped, and a program at each of their ports answered a challenge with 401 and the cluster's id. The client raised `AccessError`, though its token was valid and three nodes were up.
 

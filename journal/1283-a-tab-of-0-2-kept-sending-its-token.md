@@ -1,6 +1,6 @@
 # 1283. A dashboard tab of 0.2.0 kept sending its token
 
-Status: current
+Status: superseded by 1480
 
 **How it showed.** A tab had the stored token of 0.2.0's page, and was reloaded at an upgraded node. The new page sent that token itself every second, so whoever took the port next would have got it.
 

@@ -1,6 +1,6 @@
 # 1331. A bad token beside a node that hangs was reported only at the timeout
 
-Status: current
+Status: superseded by 1480
 
 **How it showed.** One of five nodes was paused. `stratus.connect` with a wrong token raised `UnavailableError` at its timeout, where 0.2.0 raised `AccessError` in 0.3 s.
 Since [1281](1281-strangers-refused-a-token-in-the-clusters-name.md), so did `create_token` with a revoked token, and any call with one if half of the nodes hung.

@@ -36,3 +36,6 @@ Large reads on loopback take 30 to 65% longer. Clusters beyond loopback already 
 
 **Limits.** A lab's certificate proves a host, so two clusters with that host's key can get each other's tokens. A page that is loaded from the relay's
 port after it has ended is a stranger's, though it learns no token.
+
+Among the older reproductions, only the one that copies a backup over used folders calls a deleted interface: `restore` with no `--from`.
+The ones that hang up on a raw deletion, or found a cluster by hand, need the opt-out.

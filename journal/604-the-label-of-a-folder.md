@@ -1,6 +1,6 @@
 # 604. A label says which voter a folder holds
 
-Status: current
+Status: superseded by 1481
 
 [870](870-a-pair-names-a-successor.md) changes how the survivor of a pair replaces its partner.
 

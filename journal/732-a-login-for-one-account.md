@@ -1,6 +1,6 @@
 # 732. xarray gave the token to whoever had a stopped node's port
 
-Status: current
+Status: superseded by 1480
 
 **How it showed.** A program listened at a stopped local node's port, and `xarray.open_zarr` sent it the administrator's token.
 

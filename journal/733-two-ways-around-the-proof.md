@@ -1,6 +1,6 @@
 # 733. Two ways around the proof
 
-Status: current
+Status: superseded by 1480
 
 | how it showed | cause | fix | test |
 |---|---|---|---|

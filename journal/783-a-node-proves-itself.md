@@ -1,6 +1,6 @@
 # 783. The token went to whoever had a stopped node's port
 
-Status: current
+Status: superseded by 1480
 
 ## How it showed
 

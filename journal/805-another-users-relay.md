@@ -1,6 +1,6 @@
 # 805. A relay at a drained node's URL got the token
 
-Status: current
+Status: superseded by 1480
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # 926. Behind a proxy that closes each connection, the login was the token
 
-Status: current
+Status: superseded by 1480
 
 **How it showed.** `storage_options` and `stratus token login` gave the token itself behind such a proxy. They did the same for a client that nodes saw under
 two accounts, such as one that was given a proxy's URL and then found the nodes.

@@ -1,6 +1,6 @@
 # 927. A pasted token went to whoever had a stopped node's port
 
-Status: current
+Status: superseded by 1480
 
 **How it showed.** The dashboard took a token, and sent it every second. Once its node had stopped, any account could listen at the port and get it. curl does the same, once.
 
