@@ -46,7 +46,7 @@ def test_a_copy_of_the_folder_does_not_act_on_the_running_original(folder, tmp_p
         for copy in stopped, running:
             assert command("delete", "kept", "--yes", "--cluster", copy).returncode == 1
             assert "No local node" in command("down", "--dir", copy).stdout
-            with pytest.raises(stratus.AccessError, match="which is a copy"):
+            with pytest.raises(stratus.AccessError, match="which may be a copy"):
                 stratus.connect(copy)
             with pytest.raises(stratus.LaunchError, match="is a copy of a cluster"):
                 stratus.LocalCluster(dir=copy)
