@@ -112,7 +112,7 @@ async fn cluster_on(dir: &Path, count: usize, machines: usize) -> Vec<Node> {
         nodes.push(node);
     }
     for node in &nodes {
-        node.until(|view| (view.ledger.voters.len() == machines).then_some(())).await;
+        node.until(move |view| (view.ledger.voters.len() == machines).then_some(())).await;
         assert!(node.handle.ready());
     }
     nodes
