@@ -33,6 +33,7 @@ Tests of deleted code, the radar tests and the planted patches were checked by n
   a lease used to outlast its retention on two copies, and now ends ([1490](1490-a-lease-keeps-its-anchor.md)).
 - **Exports.** Only a path or URL is compared with its manifest. An export that is replaced under a Dataset which the user opened is no longer noticed, and neither is a lost chunk in plain arrays.
 - **TLS.** Tests of proofs, logins and labels went with their code. Their successors still require that a stranger hears no token. Only the mock servers of `test_transport.py`, and the switch's own test, use plain HTTP.
+- **Racks.** Two tests of cones now count by sender, and one of wrong bits waits for its receipt; all three are as strict. With labels, the simulator takes the number of voters from the ledger that it checks, so only the scenarios of racks pin that number.
 - Gauges, rivals, the witness, `as_in_0_2`, the read guard, provenance and `preempt` are gone with their tests. Every other test of c66de0be that is gone was renamed, or was of the archive's release.
 
 The shared models of the cluster and power-cut tests now state a quantum, so they keep their bits. They therefore do not exercise the default, exact sum.
