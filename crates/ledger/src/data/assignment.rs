@@ -19,7 +19,6 @@ use twox_hash::XxHash3_64;
 
 use super::disk_space::PAGE_BYTES;
 use super::settings::MAX_DRAFTS;
-use crate::users::charges::piece_usage;
 use crate::{
     Ack, Booking, Definition, Error, Index, Iteration, Ledger, NodeIncarnation, Parcel, ParcelId,
     SimId, Simulation,
@@ -177,7 +176,10 @@ impl Ledger {
         if draft.is_some_and(|it| it.is_of(to) && it.pieces.contains_key(&block)) {
             return Ok(());
         }
-        self.check_quota(&sim.definition, piece_usage(bytes, draft.is_none().then_some(&to.id)))?;
+        self.check_quota(
+            &sim.definition,
+            Simulation::piece_usage(bytes, draft.is_none().then_some(&to.id)),
+        )?;
         self.check_space(bytes)
     }
 
@@ -201,7 +203,8 @@ impl Ledger {
         self.upload_bytes += bytes;
         self.parcels.insert(parcel, Parcel { holders, rows: 0, bytes });
         let (changed_at, sim) = (self.index, self.simulation_mut(to.sim)?);
-        let usage = piece_usage(bytes, (!sim.drafts.contains_key(&to.id)).then_some(&to.id));
+        let usage =
+            Simulation::piece_usage(bytes, (!sim.drafts.contains_key(&to.id)).then_some(&to.id));
         let new =
             Draft { fields: to.fields, source: to.source, pieces: BTreeMap::new(), changed_at };
         let draft = sim.drafts.entry(to.id).or_insert(new);

@@ -241,7 +241,7 @@ impl Simulation {
         // Readers must not be able to use up the owner's quota.
         let leased = self.leased_parcels();
         let pieces = self.assigned_parcels().filter(|(parcel, _)| !leased.contains_key(parcel));
-        pieces.for_each(|(_, bytes)| usage.add(piece_usage(bytes, None)));
+        pieces.for_each(|(_, bytes)| usage.add(Self::piece_usage(bytes, None)));
         let batches = self.cohorts.values().flatten().filter(|it| !leased.contains_key(&it.parcel));
         for ParcelRef { rows, sequences, .. } in batches {
             usage.add(self.parcel_usage(*rows, sequences.len(), std::iter::empty()));
@@ -286,13 +286,13 @@ impl Simulation {
             Resource::Priority | Resource::RequestsPerS => 0,
         }
     }
-}
 
-/// What a piece of an assignment takes, if one copy has `bytes`. The first piece pays for the `id`.
-pub(crate) fn piece_usage(bytes: u64, id: Option<&String>) -> [(Resource, u64); 2] {
-    let mut usage = Usage::of(LEDGER_BYTES_PER_PARCEL, bytes * MAX_COPIES);
-    id.into_iter().for_each(|id| usage.add(id_usage(id)));
-    usage.amounts()
+    /// What a piece of an assignment takes, if one copy has `bytes`. The first piece pays for the `id`.
+    pub(crate) fn piece_usage(bytes: u64, id: Option<&String>) -> [(Resource, u64); 2] {
+        let mut usage = Usage::of(LEDGER_BYTES_PER_PARCEL, bytes * MAX_COPIES);
+        id.into_iter().for_each(|id| usage.add(id_usage(id)));
+        usage.amounts()
+    }
 }
 
 fn encoded_bytes(value: &impl Serialize) -> u64 {
