@@ -285,9 +285,22 @@ These ten entries explain today's design.
 - [1441](1441-a-time-names-one-iteration.md) A time names one iteration, for every input
 - [1442](1442-members-go-by-their-labels.md) Members go by their labels
 - [1443](1443-unreleased-features-in-the-client.md) Unreleased features are absent from the client
+- [1450](1450-one-fault-model-for-the-voters.md) Only a voter's own log answers for it
+- [1451](1451-a-silent-voter-gives-up-its-vote.md) Every machine votes, and a silent voter gives up its vote
 - [1460](1460-a-reader-for-each-radar-format.md) Each radar format is read from its own headers
 - [1461](1461-the-file-says-which-gates-are-empty.md) The file says which radar gates are empty
+- [1465](1465-csv-is-read-by-the-models-types.md) CSV is read by the model's types
+- [1466](1466-only-a-stated-altitude-is-an-altitude.md) A state lies where its file says
+- [1467](1467-the-sandbox-under-a-limit-on-addresses.md) The sandbox under a limit on addresses
+- [1480](1480-tls-on-every-listener.md) TLS on every listener
+- [1481](1481-five-warnings-became-defaults.md) Five warnings became defaults
+- [1485](1485-a-second-reading-after-the-merge.md) A second reading of the tests that changed since bce1a305
+- [1486](1486-suspicions-staged.md) Spans, surplus copies and the older suspicions, staged
 - [1490](1490-a-lease-keeps-its-anchor.md) A lease keeps what its commit is recomputed from, and a copy is checked before another is given up
+- [1491](1491-the-founders-first-copy-beside-an-empty-folder.md) The founder's first copy, beside an empty folder
+- [1495](1495-what-a-radar-file-does-not-state.md) A radar file that is incomplete, or has lost its codes
+- [1496](1496-a-wide-reach-is-checked-on-a-cropped-grid.md) A wide reach is checked on a cropped grid
+- [1499](1499-what-the-merge-cost.md) What the merge and the new rules cost the main job
 
 ## Bugs of 0.2.0
 
