@@ -12,7 +12,7 @@ Tests of deleted code, the radar tests and the planted patches were checked by n
 | an interrupted `overwrite=` | It accepted an absent path after a kill, where folders cannot be exchanged. A reader other than Stratus then found no export. The switch by links and its tests are back, which costs 170 lines. This reverses the last section of [1440](1440-an-export-is-checked-as-it-is-read.md) |
 | a drain beside the node's former self | An expected failure had become a test that requires the wait. The fault model forces none, since two voters stay. The system is fixed ([1486](1486-suspicions-staged.md)), and the test requires the drain |
 | `require_leased` | It now also fails a read that is refused while its lease stands |
-| `a_node_that_never_voted...` | Its fourth node had become a voter. It needs a larger cluster |
+| `a_node_that_never_voted...` | Its fourth node had become a voter. That node now shares a machine, and so does not vote |
 
 ## Changed while they failed
 
