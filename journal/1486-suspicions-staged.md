@@ -24,3 +24,9 @@ Somebody who wrote none of this code staged each case in the simulator, on six s
 - The code of **1251** (remnants) and **941** (the growth of small sums) is gone, but for what reads old entries.
 
 A lease across an upgrade was only read, since the simulator runs one format.
+
+## Still open
+
+Seed 148600056 failed, of 100 more, before the racks changed the seeds' histories. A machine had two nodes. Its voter lost its disk and is no longer a member, and its other node is down.
+`down_on_voting_machines` takes that node for the voter at a new address, so the leader wants one address and the log keeps the other. The six live machines all vote.
+A drain may then wait, since the old address is not accounted for; that was only read. Neither the rule nor the check has been changed for it.
