@@ -28,6 +28,7 @@ fn config(dir: &Path, name: &str, authority: &Authority) -> Config {
         advertise: None,
         url: format!("http://{name}"),
         machine: Some(name.into()),
+        rack: None,
         join: Vec::new(),
         found: false,
         threads: Some(NonZeroUsize::MIN),

@@ -31,6 +31,10 @@ pub struct Options {
     /// Nodes that can fail together share a label [default: the host name].
     #[arg(long, value_name = "LABEL")]
     machine: Option<String>,
+    /// Machines that share power or a switch share a label. On three racks or more, any one can be
+    /// lost [default: machines with neighbouring names may share a rack].
+    #[arg(long, value_name = "NAME", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    rack: Option<String>,
     /// The addresses of some nodes of the cluster.
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
     join: Vec<String>,
@@ -108,6 +112,7 @@ async fn serve(options: Options) -> Result<()> {
         advertise: options.advertise,
         url: http_listener.url,
         machine: options.machine,
+        rack: options.rack,
         join: options.join,
         found: options.found || founding::is_permitted(&options.dir),
         threads: options.threads,

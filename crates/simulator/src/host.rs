@@ -209,6 +209,7 @@ impl World {
             address: self[host].address,
             url: id.to_string(),
             machine: format!("m{}", self[host].machine),
+            rack: self.racks.label(self[host].machine),
             disk: DiskId(store.disk_id()),
             epoch: self[host].epoch,
             process: number,

@@ -16,6 +16,7 @@ use crate::consensus::Consensus;
 use crate::host::Host;
 use crate::ids::HostId;
 use crate::network::Network;
+use crate::racks::Racks;
 
 const AUDIT_PERIOD: Duration = Duration::from_secs(4);
 
@@ -34,6 +35,8 @@ pub struct World {
     pub(crate) pace: HardwareProfile,
     /// What nodes are told of relays, from their next start.
     pub relays: RelayConfig,
+    /// Where the machines stand, and what nodes are told of that from their next start.
+    pub racks: Racks,
     pub(crate) hosts: Vec<Host>,
     pub(crate) network: Network,
     pub(crate) consensus: Consensus,
@@ -84,6 +87,7 @@ impl World {
             rng,
             pace,
             relays: RelayConfig::default(),
+            racks: Racks::default(),
             hosts: Vec::new(),
             network: Network::default(),
             consensus: Consensus::default(),

@@ -159,6 +159,7 @@ impl Ledger {
                 }
                 Format::V9 => unreachable!("no format is later"),
             };
+            self.locate_members();
             self.recount_in_full();
         }
     }

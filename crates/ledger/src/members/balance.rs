@@ -59,7 +59,10 @@ impl<'a> Balance<'a> {
         let from = self.giver(name, holders).filter(|&it| self.fullness(it, 0) > MIN_FULLNESS);
         let (from, size) = (from.filter(|_| is_settled)?, self.ledger.copy_bytes(name) as i64);
         let can_take = |&node: &NodeId| {
-            self.ledger.member(node).is_schedulable() && !self.ledger.shares_machine(node, holders)
+            let after = holders.iter().map(|&holder| if holder == from { node } else { holder });
+            self.ledger.member(node).is_schedulable()
+                && !self.ledger.shares_machine(node, holders)
+                && self.ledger.copies_lacking(&Holders::from_iter(after), holders.len()) == 0
         };
         let targets = self.bytes.keys().copied().filter(can_take);
         let targets = targets.filter(|&node| self.ledger.has_memory_for(node, name));

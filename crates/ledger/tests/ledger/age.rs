@@ -34,12 +34,7 @@ impl Forecast {
         let mut forecast = Forecast { cluster, sim: SimId(0), uploads: 0, sealed: 0, merged: 0 };
         let definition = Box::new(definition(module_bytes));
         let nodes = forecast.cluster.ledger().members.iter();
-        let nodes = nodes.map(|it| Capacity {
-            node: it.id,
-            machine: it.machine_id,
-            threads: 1,
-            speed: 1.0,
-        });
+        let nodes = nodes.map(|it| it.capacity(1.0));
         let plan = stratus_planner::plan(&definition.problem("a", &Vec::from_iter(nodes))).unwrap();
         let (pieces, module) = (plan.assignments.len(), forecast.file());
         let create =

@@ -73,6 +73,7 @@ impl Cluster {
             address: address(port),
             url: format!("http://{}", address(port)),
             machine: format!("machine-{machine}"),
+            rack: None,
             threads: 1,
             memory_bytes: 1 << 40,
             disk_bytes: 1 << 40,

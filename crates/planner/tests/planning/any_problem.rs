@@ -5,7 +5,9 @@ use std::collections::BTreeSet;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use stratus_grid::Grid;
-use stratus_planner::{Capacity, MachineId, NodeId, Plan, PlanDelta, Problem, Sample, plan};
+use stratus_planner::{
+    Capacity, Location, MachineId, NodeId, Plan, PlanDelta, Problem, Sample, plan,
+};
 
 /// One planning step: each node's speed if it is present, and clusters of observations.
 type Step = (Vec<Option<f64>>, Vec<([u32; 3], f32, usize)>);
@@ -25,7 +27,13 @@ fn assert_valid(plan: &Plan, problem: &Problem<'_>) {
     assert!(volumes.clone().all(|cells| cells > 0));
     assert_eq!(volumes.sum::<usize>(), problem.grid.whole().volume());
     assert!(plan.assignments.windows(2).all(|p| *p[0].block.keys().end() < p[1].block.first_key()));
+    let location = |id| problem.nodes.iter().find(|n| n.node == id).unwrap().location;
     for assignment in &plan.assignments {
+        let is_with_runner = |other: Location| other.shares_rack(location(assignment.nodes[0]));
+        let is_one_rack = problem.nodes.iter().all(|node| is_with_runner(node.location));
+        assert!(
+            machines.len() < 2 || is_one_rack || !is_with_runner(location(assignment.nodes[1]))
+        );
         assert!(assignment.nodes.iter().chain(&assignment.shards).all(|n| machine(n).is_some()));
         let apart: BTreeSet<_> = assignment.nodes.iter().map(machine).collect();
         assert_eq!(apart.len(), assignment.nodes.len());
@@ -44,12 +52,16 @@ proptest! {
         (periodic, divisible, reach) in (any::<[bool; 3]>(), any::<bool>(), 0..4u32),
         count in prop_oneof![3 => Just(12), 1 => 20..=MAX_NODES],
         machines in vec(0..6u32, MAX_NODES),
+        racks in vec(proptest::option::weighted(0.7, 0..3u32), 6),
         steps in vec(step(), 1..5),
     ) {
         let (grid, mut current) = (Grid::new(shape, periodic)?, None);
         for (speeds, heaps) in steps {
             let member = |((id, speed), &machine): ((u32, Option<f64>), &u32)| {
-                Some(Capacity { node: NodeId(id), machine: MachineId(machine), threads: 1, speed: speed? })
+                let place = machine * Location::RACK_WIDTH / 2;
+                let location = Location { rack: racks[machine as usize], place };
+                let typical = Capacity::new(NodeId(id), MachineId(machine));
+                Some(Capacity { location, speed: speed?, ..typical })
             };
             let members = (0..count as u32).zip(speeds).zip(&machines);
             let nodes: &Vec<_> = &members.filter_map(member).collect();
@@ -66,7 +78,7 @@ proptest! {
                 halo: [reach + 1; 3],
                 overlap: [if divisible { 0 } else { reach / 2 }; 3],
                 divisible,
-ordered: !divisible && reach % 2 == 0,
+                ordered: !divisible && reach % 2 == 0,
                 seed: 0,
                 nodes,
                 samples: &samples,

@@ -32,14 +32,7 @@ fn a_node_that_leaves_joins_slows_or_recovers_moves_about_its_share() {
     let weather = Weather::stand_in(Shape::Storm(0), 2);
     let changes: [fn(&mut Vec<Capacity>); 4] = [
         |nodes| nodes.retain(|member| member.node != NodeId(3)),
-        |nodes| {
-            nodes.push(Capacity {
-                node: NodeId(999),
-                machine: MachineId(999),
-                threads: 1,
-                speed: 1.0,
-            })
-        },
+        |nodes| nodes.push(Capacity::new(NodeId(999), MachineId(999))),
         |nodes| nodes[1].speed = 0.1,
         |nodes| nodes[1].speed = 1.0,
     ];

@@ -130,6 +130,6 @@ fn draw(lengths: [u32; 3], shape: Shape, centres: &[[f64; 2]], random: &mut Rand
 
 /// Nodes of equal speed, each on a machine of its own.
 pub fn nodes(count: usize) -> Vec<Capacity> {
-    let node = |n| Capacity { node: NodeId(n), machine: MachineId(n), threads: 1, speed: 1.0 };
+    let node = |n| Capacity::new(NodeId(n), MachineId(n));
     (0..count as u32).map(node).collect()
 }

@@ -1,0 +1,61 @@
+//! Where the machines stand, and what their nodes are told of that.
+
+use std::collections::BTreeSet;
+
+use crate::{HostId, World};
+
+/// The racks of a world. By default each machine stands alone, and has no label.
+#[derive(Clone, Debug, Default)]
+pub struct Racks {
+    /// The rack of each machine. Later machines repeat the pattern.
+    of_machines: Vec<usize>,
+    /// The positions in `of_machines` whose nodes are given no label.
+    pub unlabelled: BTreeSet<usize>,
+}
+
+impl Racks {
+    /// Labelled racks of these sizes, each with consecutive machines.
+    pub fn of(sizes: &[usize]) -> Racks {
+        let racks = sizes.iter().enumerate().flat_map(|(rack, &size)| vec![rack; size]);
+        Racks::by_machine(racks.collect())
+    }
+
+    /// Labelled racks, given for each machine.
+    pub fn by_machine(of_machines: Vec<usize>) -> Racks {
+        Racks { of_machines, unlabelled: BTreeSet::new() }
+    }
+
+    /// The same racks, of which no node is told.
+    pub fn without_labels(self) -> Racks {
+        Racks { unlabelled: (0..self.of_machines.len()).collect(), ..self }
+    }
+
+    /// The rack in which `machine` stands.
+    pub fn rack_of(&self, machine: usize) -> usize {
+        machine.checked_rem(self.of_machines.len()).map_or(machine, |at| self.of_machines[at])
+    }
+
+    pub(crate) fn label(&self, machine: usize) -> Option<String> {
+        let at = machine.checked_rem(self.of_machines.len())?;
+        (!self.unlabelled.contains(&at)).then(|| format!("r{}", self.of_machines[at]))
+    }
+}
+
+impl World {
+    /// The hosts in `rack`.
+    pub fn in_rack(&self, rack: usize) -> Vec<HostId> {
+        let hosts = self.hosts().into_iter();
+        hosts.filter(|&it| self.racks.rack_of(self[it].machine) == rack).collect()
+    }
+
+    /// Deals `machines` among a few racks at random, so that sizes are uneven and names say nothing.
+    pub(crate) fn draw_racks(&mut self, machines: usize) {
+        let count = self.rng.usize(2..6);
+        let mut rack = |machine| if machine < count { machine } else { self.rng.usize(..count) };
+        self.racks = Racks::by_machine((0..machines).map(&mut rack).collect());
+        if self.one_in(4) {
+            self.racks.unlabelled = (0..machines).filter(|_| self.one_in(3)).collect();
+        }
+        self.trace(format_args!("{:?}", self.racks));
+    }
+}
