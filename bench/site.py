@@ -135,7 +135,7 @@ def on_this_host(args: Namespace, ranks: Ranks, ips: Sequence[str]) -> Iterator[
             ranks.barrier()
         url = _url(ips[ranks.rank % args.nodes], args.port)
         cluster = stack.enter_context(_connect(url, args.cluster, timeout_s=args.timeout_s))
-        while ranks.leads and not has_its_voters(cluster.status()["nodes"]):
+        while ranks.leads and not has_its_voters(cluster.status()):
             time.sleep(0.1)
         ranks.barrier()
         yield Site(cluster, nodes, [f"{ip}:{args.port}" for ip in ips[: args.nodes]])

@@ -26,6 +26,7 @@ TWO_OR_MORE = click.IntRange(min=2)
 @click.option(
     "--machines", type=TWO_OR_MORE, help="Machines to simulate.  [default: one for each node]"
 )
+@click.option("--racks", type=int, help="Racks to simulate.  [default: as before, or none]")
 @login.where("The cluster folder. On the same one, the cluster comes back with its data.")
 @click.option("--threads", type=int, help="For each node.  [default: 1.5 equal shares]")
 @click.option("--memory", metavar="BYTES", help="For each node, such as 4GiB.")
@@ -33,6 +34,7 @@ TWO_OR_MORE = click.IntRange(min=2)
 def up(
     nodes: int | None,
     machines: int | None,
+    racks: int | None,
     where: str,
     threads: int | None,
     memory: str | None,
@@ -41,7 +43,9 @@ def up(
     """Start a local cluster, and leave it running."""
     from stratus.local import LocalCluster
 
-    cluster = LocalCluster(nodes, where, machines, threads=threads, memory=memory, disk=disk)
+    cluster = LocalCluster(
+        nodes, where, machines, racks=racks, threads=threads, memory=memory, disk=disk
+    )
     url, labels = cluster.url, {node.machine for node in cluster.nodes}
     cluster.detach()
     option = "" if where == login.DEFAULT_FOLDER else f" --dir {where}"

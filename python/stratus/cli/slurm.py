@@ -7,6 +7,7 @@ import click
 
 from stratus.cli import login
 from stratus.launch.deployment import DEFAULT_PORT, DEFAULT_SCRATCH, Deployment
+from stratus.launch.racks import read_racks
 
 _folder = login.where("The cluster folder, which every machine must be able to read.")
 _scratch = click.option(
@@ -41,6 +42,9 @@ def script(nodes: int, time: str, where: str, scratch: str, command: tuple[str, 
 @_scratch
 @click.option("--port", default=DEFAULT_PORT, show_default=True, help="Clients use the next one.")
 @click.option("--interface", help="The network to use, such as ib0.  [default: Slurm's own]")
+@click.option(
+    "--racks", metavar="FILE", help="Lines of `MACHINE RACK`.  [default: Slurm's topology]"
+)
 @click.option("--drain-s", default=120, show_default=True, help="Leave this long before the limit.")
 @_command
 def start(
@@ -48,6 +52,7 @@ def start(
     scratch: str,
     port: int,
     interface: str | None,
+    racks: str | None,
     drain_s: int,
     command: tuple[str, ...],
 ) -> None:
@@ -67,6 +72,7 @@ def start(
         interface=interface,
         drain_s=drain_s,
         say=click.echo,
+        racks=None if racks is None else read_racks(racks),
     )
     sys.exit(status)
 

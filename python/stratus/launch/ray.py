@@ -10,6 +10,7 @@ from stratus.client.cluster import Cluster
 from stratus.errors import LaunchError
 from stratus.folder import StrPath, make_private
 from stratus.launch.deployment import DEFAULT_PORT, DEFAULT_SCRATCH, Deployment, resolve
+from stratus.launch.racks import read_racks
 from stratus.launch.supervisor import Supervisor
 
 try:
@@ -35,6 +36,8 @@ class RayCluster(Cluster):
         scratch: A folder on each machine's own disk.
         port: Where nodes talk to each other. Clients use the next port.
         resource: Use only machines that have this Ray resource.
+        racks: A file with lines of `MACHINE RACK`, which names machines by their addresses in
+            Ray. The default is each machine's Ray label `rack`.
         arguments: More for `stratus-node run`, such as `["--threads", "8"]`. Ray's scheduler is
             not told of the cores that a node uses.
     """
@@ -47,8 +50,10 @@ class RayCluster(Cluster):
         scratch: str = DEFAULT_SCRATCH,
         port: int = DEFAULT_PORT,
         resource: str | None = None,
+        racks: StrPath | None = None,
         arguments: Sequence[str] = (),
     ) -> None:
+        self._racks = None if racks is None else read_racks(racks)
         if not ray.is_initialized():
             ray.init(address=address)
         self._deployment = Deployment(dir)
@@ -91,9 +96,11 @@ class RayCluster(Cluster):
 
     def _populate(self) -> list[str]:
         """Puts an actor on each machine that lacks one, and returns those machines."""
+        listed = ray.nodes()
+        racks = {it["NodeID"]: it["Labels"].get("rack") for it in listed}
         alive = {
             machine["NodeID"]: machine["NodeManagerAddress"]
-            for machine in ray.nodes()
+            for machine in listed
             if machine["Alive"] and self._resource in (None, *machine["Resources"])
         }
         self._actors = {id: actor for id, actor in self._actors.items() if id in alive}
@@ -101,10 +108,11 @@ class RayCluster(Cluster):
         new = {host: id for id, host in alive.items() if host not in kept}
         if not new:
             return []
-        founder = self._deployment.enrol(resolve({host: host for host in new}), self._port)
+        ips = resolve({host: host for host in new})
+        founder = self._deployment.enrol(ips, self._port, self._racks)
         secrets = {name: (self.dir / name).read_text() for name in ("ca.pem", "ca.key", "token")}
         for host, id in sorted(new.items(), key=lambda it: it[0] != founder):
-            arguments = self._deployment.arguments(host, self._scratch) + self._arguments
+            arguments = self._deployment.arguments(host, self._scratch, racks[id]) + self._arguments
             place = NodeAffinitySchedulingStrategy(id, soft=False)
             actor = ray.remote(_NodeActor).options(
                 num_cpus=0, max_restarts=-1, scheduling_strategy=place

@@ -13,7 +13,7 @@ import subprocess
 import sys
 import threading
 import time
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
 
 import psutil
@@ -67,12 +67,13 @@ def serve(
     interface: str | None,
     drain_s: float,
     say: Callable[[str], None],
+    racks: Mapping[str, str] | None = None,
 ) -> int:
     """Runs the nodes until `command` ends or the time limit is near. Returns the exit status."""
     if not (job := os.environ.get("SLURM_JOB_ID")):
         raise LaunchError("This is not a Slurm allocation. Try `stratus slurm script`, or salloc.")
     ips = _interface_ips(interface) if interface else _slurm_ips()
-    founder = deployment.enrol(ips, port)
+    founder = deployment.enrol(ips, port, racks)
     task = ["slurm", "task", str(deployment.folder.path), scratch, founder or ""]
     step = subprocess.Popen([*_srun(STEP_NAME), *_stratus(), *task], stdin=subprocess.DEVNULL)
     ending = threading.Event()
@@ -125,7 +126,7 @@ def supervise(deployment: Deployment, scratch: str, founder: str) -> int:
     machine = os.environ["SLURMD_NODENAME"]
     if machine != founder:
         deployment.await_serving()
-    arguments = deployment.arguments(machine, os.path.expandvars(scratch))
+    arguments = deployment.arguments(machine, os.path.expandvars(scratch), _rack(machine))
     arguments += ["--cluster", str(deployment.folder.path)]
     supervisor = Supervisor(arguments, found=machine == founder)
     signal.signal(signal.SIGTERM, lambda *_: supervisor.stop(drain=True))
@@ -133,6 +134,13 @@ def supervise(deployment: Deployment, scratch: str, founder: str) -> int:
     status = supervisor.run()
     # Cancelling a job sends SIGTERM to every node, so none can drain. That is not a failure.
     return 0 if status == binary.NOT_DRAINED else status
+
+
+def _rack(machine: str) -> str:
+    """This task's leaf switch or block, or nothing if Slurm has no topology."""
+    # The address is like `spine.leaf.machine`.
+    above = os.environ.get("SLURM_TOPOLOGY_ADDR", "").rpartition(f".{machine}")[0]
+    return above.rpartition(".")[2]
 
 
 def interface_ip(interface: str) -> str:

@@ -51,6 +51,8 @@ class LocalNode:
     machine: str
     port: int
     http_port: int
+    #: On three racks or more, no rack holds every copy of anything, or half of the votes.
+    rack: str | None = None
     #: The loopback address for connections between nodes. Clients always use 127.0.0.1.
     ip: str = "127.0.0.1"
     #: The address that other nodes use, if there is a proxy in front of `listen`.
@@ -203,7 +205,7 @@ class LocalNode:
 
     def record(self) -> dict[str, Any]:
         """The node's entry in `nodes.json`."""
-        kept = ("machine", "url", "address", "ip", "port", "http_port", "advertise")
+        kept = ("machine", "rack", "url", "address", "ip", "port", "http_port", "advertise")
         entry = {name: getattr(self, name) for name in kept}
         return entry | {"dir": str(self.dir), "pid": self.pid if self.running else None}
 

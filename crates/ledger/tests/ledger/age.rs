@@ -9,7 +9,6 @@ use stratus_ledger::{
     NewBatch, NewFile, NewSegment, NodeIncarnation, ParcelId, Segment, SimId, Simulation, Summary,
     Table,
 };
-use stratus_planner::Capacity;
 
 use crate::cluster::Cluster;
 
