@@ -157,10 +157,17 @@ impl Consensus {
     }
 }
 
-/// The number of machines with a member that `counts`, capped at [`MAX_VOTERS`].
+/// The number of machines with a member that `counts`, capped at the seats for voters.
 fn count_machines(ledger: &Ledger, counts: impl Fn(&Member) -> bool) -> usize {
     let machines = ledger.members.iter().filter(|it| counts(it)).map(|it| &it.machine);
-    machines.collect::<BTreeSet<_>>().len().min(MAX_VOTERS)
+    machines.collect::<BTreeSet<_>>().len().min(seats_in_racks(ledger, &counts))
+}
+
+/// How many of the members that `count` may vote. Only labels lower that, and `scenarios/racks.rs`
+/// checks by how much.
+pub(crate) fn seats_in_racks(ledger: &Ledger, counts: impl Fn(&Member) -> bool) -> usize {
+    let has_labels = ledger.members.iter().any(|it| it.rack.is_some());
+    if has_labels { ledger.voters_for(counts) } else { MAX_VOTERS }
 }
 
 impl World {

@@ -5,6 +5,7 @@
 //! reckless nemesis passes that limit, and no progress is required after it.
 
 mod links;
+mod racks;
 mod shrink;
 
 use std::collections::BTreeSet;
@@ -19,6 +20,7 @@ use crate::host::Slowness;
 use crate::ids::{CLUSTER, HostId, ProcessId};
 
 pub(crate) use links::afflict_network;
+pub(crate) use racks::{afflict_rack, choose_rack};
 
 pub(crate) const MAX_HOSTS: usize = 24;
 

@@ -10,7 +10,10 @@ use stratus_protocol::{Error, Request, SimId};
 
 use crate::World;
 use crate::check::Promise;
-use crate::nemesis::{Nemesis, afflict, afflict_network, staying_machines};
+use crate::consensus::seats_in_racks;
+use crate::nemesis::{
+    Nemesis, afflict, afflict_network, afflict_rack, choose_rack, staying_machines,
+};
 
 /// An idle period that is longer than any time for which a node caches data.
 const QUIET: Duration = Duration::from_secs(70);
@@ -48,8 +51,7 @@ enum Operator {
 pub fn simulate(seed: u64, tracing: bool) -> Result<Report, Violation> {
     let mut world = World::new(seed);
     world.tracing = tracing;
-    let Err(panic) = catch_unwind(AssertUnwindSafe(|| world.live_through_faults(seed % 8 == 3)))
-    else {
+    let Err(panic) = catch_unwind(AssertUnwindSafe(|| world.live_through_faults(seed))) else {
         return Ok(Report {
             marks: std::mem::take(&mut world.marks),
             fingerprint: world.fingerprint,
@@ -64,13 +66,17 @@ pub fn simulate(seed: u64, tracing: bool) -> Result<Report, Violation> {
 }
 
 impl World {
-    fn live_through_faults(&mut self, is_rescued: bool) {
-        let usual = [2, 3, 3, 4, 5, 5, 6, 7][self.rng.usize(..8)];
+    fn live_through_faults(&mut self, seed: u64) {
+        let (is_rescued, has_labels) = (seed % 8 == 3, seed % 5 == 1);
+        let usual = [2, 3, 3, 4, 5, 5, 6, 7][self.rng.usize(..8)] + 2 * usize::from(has_labels);
         let machines = if self.one_in(40) { self.rng.usize(9..20) } else { usual };
         let extra: Vec<_> = (0..self.rng.u32(..3)).map(|_| self.rng.usize(..machines)).collect();
         if !self.one_in(4) {
             let group_size = [3, 4, 20][self.rng.usize(..3)];
             self.relays = RelayConfig { group_size, min_members: 0 };
+        }
+        if has_labels {
+            self.draw_racks(machines);
         }
         self.found((0..machines).chain(extra));
         self.start_clients();
@@ -165,6 +171,7 @@ impl World {
                 self.work_through_a_partial_partition();
             }
         }
+        self.work_without_a_rack(operator);
         loop {
             self.simulations().into_iter().for_each(|sim| drop(self.call(Request::Delete { sim })));
             self.pass(QUIET);
@@ -185,6 +192,25 @@ impl World {
         self.exercise_all();
         let has_committed = self.ledger().commits > commits;
         self.marks.extend(has_committed.then_some("work went on during a partial partition"));
+        self.clients.shunned.clear();
+        self.heal();
+        self.hear_from_every_node();
+    }
+
+    /// Requires batches, commits, reads and repair while a whole rack is away or destroyed.
+    fn work_without_a_rack(&mut self, operator: Operator) {
+        let Some(rack) = choose_rack(self) else { return };
+        // A machine that is destroyed and still enrolled counts when racks are judged by name.
+        self.remove_destroyed_machines(usize::MAX, operator);
+        self.await_repair();
+        self.until("the rack has a minority of the votes", |world| {
+            world.has_all_its_voters() && world.consensus.survives(&rack)
+        });
+        self.perhaps_begin_work();
+        afflict_rack(self, &rack);
+        self.clients.shunned = rack;
+        self.exercise_all();
+        self.await_repair();
         self.clients.shunned.clear();
         self.heal();
         self.hear_from_every_node();
@@ -266,10 +292,10 @@ impl World {
             .broken(format_args!("copies were not rebuilt in {}", self.describe_ledger()));
     }
 
-    /// Whether every machine has one voter, up to seven.
-    pub(crate) fn has_all_its_voters(&self) -> bool {
+    /// Whether every machine has one voter, up to seven, as far as its rack allows.
+    pub fn has_all_its_voters(&self) -> bool {
         let machines: BTreeSet<_> = self.hosts().into_iter().map(|it| self[it].machine).collect();
-        let expected = machines.len().min(crate::consensus::MAX_VOTERS);
+        let expected = machines.len().min(seats_in_racks(self.ledger(), Member::is_staying));
         let voting: BTreeSet<_> =
             self.consensus.voters_with_disks().map(|it| self[it].machine).collect();
         self.consensus.is_whole()

@@ -26,9 +26,7 @@ impl Ledger {
 
     fn risk_to_votes(&self) -> Option<String> {
         let voters = Vec::from_iter(self.ready_voters());
-        // Silent voters keep their votes, up to four in all.
-        let kept = if self.voters_for(|_| true) >= 5 { 4 } else { 2 };
-        let all = voters.len().max(kept);
+        let all = voters.len().max(self.min_voters(|_| true));
         self.members.iter().find_map(|first| {
             let left = voters.iter().filter(|it| !may_fail_with(first, it)).count();
             (2 * left <= all)

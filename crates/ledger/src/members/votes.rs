@@ -20,6 +20,12 @@ impl Ledger {
         self.seats(self.votes_per_rack(), counts).max(2)
     }
 
+    /// How many voters keep their votes however long they are silent. With two, an entry is on two
+    /// disks. With four it is on three, as five machines that `count` promise if their racks allow.
+    pub fn min_voters(&self, counts: impl Fn(&Member) -> bool) -> usize {
+        if self.has_machines(5, counts) { self.voters_for(|_| true).min(4) } else { 2 }
+    }
+
     /// The most votes that one label may have. There is no limit if none keeps every rack below half.
     pub fn votes_per_rack(&self) -> usize {
         let is_minority =
@@ -82,7 +88,8 @@ impl Ledger {
     pub fn are_votes_spread(&self, leader: Option<NodeId>) -> bool {
         let voters = Vec::from_iter(self.ready_voters().map(|it| it.id));
         let working = self.members.iter().filter(|it| it.is_schedulable()).map(|it| it.id);
-        let per_rack = self.votes_per_rack();
+        let has_choice = self.voters_for(Member::is_staying) >= self.min_voters(|_| true);
+        let per_rack = if has_choice { self.votes_per_rack() } else { MAX_VOTERS };
         (1..voters.len()).all(|at| self.may_vote_beside(voters[at], &voters[..at], per_rack))
             && self.spread_votes(&voters, &Vec::from_iter(working), leader).is_none()
     }

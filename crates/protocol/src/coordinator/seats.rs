@@ -1,6 +1,7 @@
 //! Which members should vote: a pure function of the ledger and of the candidates' order.
 //!
-//! Every enrolled machine has one seat, up to seven. A machine that is down or draining is still
+//! Every enrolled machine has one seat, up to seven, as far as its rack allows.
+//! A machine that is down or draining is still
 //! enrolled, and keeps its seat until a live one can take it. The consensus layer meanwhile demotes
 //! a silent voter to a learner, and promotes it when it returns.
 
@@ -11,19 +12,23 @@ use crate::{Ledger, NodeId};
 pub(super) struct Seats {
     /// No two are on one machine.
     pub voters: Vec<NodeId>,
-    /// How many keep their votes however long they are silent. With two, a commit is on two disks.
-    /// With four it is on three, as five machines promise.
+    /// See [`Ledger::min_voters`].
     pub min_voters: usize,
 }
 
 /// Fills the seats from `ranked`, the best first. The voters in `leaving` have handed over all else,
 /// and stay only while too few would remain.
 pub(super) fn choose(ledger: &Ledger, ranked: &[&Member], leaving: &[&Member]) -> Seats {
-    let min_voters = if ledger.has_machines(5, |it| !is_leaving(ledger, it)) { 4 } else { 2 };
+    let min_voters = ledger.min_voters(|it| !is_leaving(ledger, it));
     let mut voters = Vec::new();
-    for (members, seats) in [(ranked, ledger.voters_for(|_| true)), (leaving, min_voters)] {
+    // While other racks are down, a rack may pass its limit so that enough disks have the log.
+    for (members, seats, per_rack) in [
+        (ranked, ledger.voters_for(|_| true), ledger.votes_per_rack()),
+        (ranked, min_voters, usize::MAX),
+        (leaving, min_voters, usize::MAX),
+    ] {
         for member in members {
-            if voters.len() < seats && !ledger.shares_machine(member.id, &voters) {
+            if voters.len() < seats && ledger.may_vote_beside(member.id, &voters, per_rack) {
                 voters.push(member.id);
             }
         }

@@ -23,6 +23,7 @@ impl World {
         let ledger = log.ledger();
         super::bounds::check_settled(ledger);
         self.check_drains(ledger);
+        self.check_racks(ledger);
         self.oracle.check_fork_copies(ledger);
         // One entry can rely on a node's copies and also begin or end its incarnation.
         let known: BTreeSet<_> = self.oracle.members.iter().map(|it| it.incarnation).collect();

@@ -5,6 +5,7 @@
 //! | `log.rs` | every entry: commits against the reference and the disks, batches, retention |
 //! | `disks.rs` | what each disk has flushed, and whether listed holders really hold |
 //! | `drains.rs` | the copies that are left when a node has drained |
+//! | `racks.rs` | whether any entry leaves all the copies of a value in one rack |
 //! | `leaderless.rs` | how long a node had no leader, when it gives up a drain |
 //! | `accounts.rs` | the bytes on each disk, against what is reserved |
 //! | `replies.rs` | every reply to a client, against what was true when it asked |
@@ -26,11 +27,12 @@ mod history;
 mod leaderless;
 mod log;
 mod probes;
+mod racks;
 mod reference;
 mod replies;
 mod surplus;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use bytes::Bytes;
@@ -38,7 +40,7 @@ use stratus_grid::Cells;
 use stratus_protocol::ledger::{
     Ack, Booking, Definition, Fork, Member, Probe, Simulation, StopRule, StoredModule,
 };
-use stratus_protocol::{Iteration, SimId, StateId};
+use stratus_protocol::{Iteration, Name, SimId, StateId};
 
 pub(crate) use changes::{GUEST, Settings, newest_statistic};
 pub(crate) use leaderless::Contact;
@@ -103,6 +105,8 @@ pub(crate) struct Oracle {
     fork_copies: BTreeMap<StateId, forks::Copies>,
     /// The copies that the entry being checked gave up while three others were kept.
     surplus: surplus::GivenUp,
+    /// The values that had all their holders in one rack, as of the entry before.
+    confined: BTreeSet<Name>,
     /// The members that the entry being checked has added.
     joined: Vec<Member>,
     /// The members and simulations as of the entry before.

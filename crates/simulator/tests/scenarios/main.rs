@@ -23,6 +23,7 @@ mod memory;
 mod partitions;
 mod prefetching;
 mod probes;
+mod racks;
 mod relays;
 mod requesters;
 mod rescue;

@@ -65,9 +65,8 @@ impl Scene {
     ) -> Scene {
         let mut rng = Rng::with_seed(seed);
         world.found(0..machines);
-        let voters = machines.min(7);
         world.until("the cluster has formed", |world| {
-            world.ledger().voters.len() == voters
+            world.ledger().voters.len() == machines.min(world.ledger().voters_for(|_| true))
                 && world.hosts().iter().all(|&it| world.is_ready(it))
         });
         let mut definition = model::random_definition(&mut rng);

@@ -1,0 +1,67 @@
+//! No entry may leave a value with all its holders in one rack, unless a member's fate does that.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use stratus_protocol::ledger::{Holders, Member};
+use stratus_protocol::{Ledger, Name};
+
+use super::Promise;
+use crate::World;
+
+impl World {
+    pub(super) fn check_racks(&mut self, ledger: &Ledger) {
+        let (confined, before) = (confined(ledger), &self.oracle.confined);
+        if ledger.members_changed_at < ledger.index {
+            let new = confined.difference(before).find(|&&it| !is_excused(ledger, it));
+            let how = format_args!("one rack has every copy of {new:?}");
+            Promise::Durable.require(new.is_none(), how);
+        }
+        self.oracle.confined = confined;
+    }
+
+    /// The values that have no listed holder outside one rack.
+    pub fn values_in_one_rack(&self) -> BTreeSet<Name> {
+        confined(self.ledger())
+    }
+}
+
+fn confined(ledger: &Ledger) -> BTreeSet<Name> {
+    let Some((places, width)) = places(ledger) else { return BTreeSet::new() };
+    let is_confined = |holders: &Holders| {
+        let places = holders.iter().map(|&it| places[ledger.member(it).machine.as_str()]);
+        places.clone().max().zip(places.min()).is_none_or(|(last, first)| last - first < width)
+    };
+    let parcels = ledger.parcels.iter().map(|(&id, it)| (Name::Parcel(id), it.holders.clone()));
+    let files = ledger.files.iter().map(|(&id, it)| (Name::Page(id, 0), it.holders.clone()));
+    let blocks = ledger.checkpoints.iter().flat_map(|(&state, it)| {
+        it.plan().blocks().map(move |block| Name::Block(state.block(block))).zip(it.all_holders())
+    });
+    parcels.chain(files).chain(blocks).filter(|it| is_confined(&it.1)).map(|it| it.0).collect()
+}
+
+/// A number for each machine, and how many consecutive numbers a rack may cover. Something is promised
+/// for three labels or more on all machines, and for no labels on six machines or more.
+fn places(ledger: &Ledger) -> Option<(BTreeMap<&str, usize>, usize)> {
+    let labels = BTreeSet::from_iter(ledger.members.iter().map(|it| &it.rack));
+    if labels.len() >= 3 && !labels.contains(&None) {
+        let place = |it: &Member| labels.iter().take_while(|&&label| *label != it.rack).count();
+        return Some((ledger.members.iter().map(|it| (&*it.machine, place(it))).collect(), 1));
+    }
+    let names =
+        BTreeSet::from_iter(ledger.members.iter().map(|it| (it.machine.len(), &it.machine)));
+    let width = names.len() / 3;
+    (width > 1 && labels.into_iter().all(Option::is_none))
+        .then(|| (names.into_iter().map(|(_, name)| name.as_str()).zip(0..).collect(), width))
+}
+
+fn is_excused(ledger: &Ledger, name: Name) -> bool {
+    let Some(&holder) = ledger.holders(name).first() else { return true };
+    let (rack, mut members) = (&ledger.member(holder).rack, ledger.members.iter());
+    match (rack, name) {
+        // Without labels, a takeover may put both copies of a commit on neighbours.
+        (None, Name::Block(_)) => true,
+        (None, _) => 3 * members.filter(|it| !it.is_staying()).count() > ledger.members.len(),
+        (_, Name::Block(_)) => members.all(|it| it.rack == *rack || !it.is_schedulable()),
+        _ => members.all(|it| it.rack == *rack || !it.is_staying()),
+    }
+}

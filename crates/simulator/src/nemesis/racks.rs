@@ -1,0 +1,46 @@
+//! Faults that take a whole rack, and do not end by themselves.
+
+use std::collections::BTreeSet;
+
+use super::staying_machines;
+use crate::World;
+use crate::ids::HostId;
+
+/// The hosts of a rack whose loss is promised to stop no work: one of three labels or more, or else a
+/// third of the machines, consecutive by name. Three machines must be left, for three copies.
+pub(crate) fn choose_rack(world: &mut World) -> Option<Vec<HostId>> {
+    let machines = BTreeSet::from_iter(world.hosts().into_iter().map(|it| world[it].machine));
+    let labels = BTreeSet::from_iter(machines.iter().map(|&it| world.racks.label(it)));
+    let hosts = if labels.len() >= 3 && !labels.contains(&None) {
+        let machine = world.pick(machines)?;
+        world.in_rack(world.racks.rack_of(machine))
+    } else {
+        (labels == BTreeSet::from([None]) && machines.len() >= 6).then_some(())?;
+        let machines = Vec::from_iter(machines);
+        let third = world.pick(machines.windows(machines.len() / 3))?;
+        world.hosts().into_iter().filter(|&it| third.contains(&world[it].machine)).collect()
+    };
+    (staying_machines(world, &hosts) >= 3).then_some(hosts)
+}
+
+/// Destroys `rack`, or else cuts its power or its links.
+pub(crate) fn afflict_rack(world: &mut World, rack: &[HostId]) {
+    let kind = world.rng.u32(..4);
+    world.trace(format_args!("fault: rack fault {kind} at {rack:?}"));
+    match kind {
+        0 => rack.iter().for_each(|&host| world.cut_power(host)),
+        1 => {
+            let others = Vec::from_iter(world.hosts().into_iter().filter(|it| !rack.contains(it)));
+            world.cut(rack, &others);
+            world.cut(&others, rack);
+        }
+        _ => {
+            let is_labelled = world.racks.label(world[rack[0]].machine).is_some();
+            world.marks.insert(match is_labelled {
+                true => "a labelled rack was destroyed",
+                false => "an unlabelled rack was destroyed",
+            });
+            rack.iter().for_each(|&host| world.destroy(host));
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! Any one rack can be lost. The checkers also judge the racks of every copy, at every entry.
+
+use std::collections::BTreeSet;
+
+use stratus_protocol::Request;
+use stratus_protocol::ledger::NodeHealth;
+use stratus_simulator::{HostId, Racks, Slowness, World};
+
+use crate::scene::{SECOND, Scene, each_seed};
+
+fn scene_on(seed: u64, machines: usize, racks: Racks) -> Scene {
+    let mut world = World::new(seed);
+    world.set_budgets(1 << 30, 1 << 30);
+    world.racks = racks;
+    let mut scene = Scene::in_world(world, seed, machines, |_| {});
+    (0..12).for_each(|number| _ = scene.observe(&format!("early {number}")));
+    let sim = scene.simulation().clone();
+    let assigned = scene.world.new_assignment(&sim, 2, None);
+    scene.world.assign(sim.id, &assigned).unwrap();
+    scene
+}
+
+fn await_safety(scene: &mut Scene) {
+    scene.world.until("a rack can be lost", |world| {
+        world.pass(SECOND / 10);
+        world.has_all_its_voters() && world.ledger().rack_risk().is_none()
+    });
+}
+
+fn votes_of(world: &World, hosts: &[HostId]) -> usize {
+    hosts.iter().filter(|it| world.ledger().voters.contains(&it.address())).count()
+}
+
+fn work_without(scene: &mut Scene, lost: &[HostId]) {
+    let until = scene.simulation().until + 8;
+    scene.start_running(until);
+    lost.iter().for_each(|&host| scene.world.destroy(host));
+    scene.observe("late");
+    scene.world.run(scene.sim, until + 2).unwrap();
+    scene.world.read(scene.sim, scene.simulation().oldest()).unwrap();
+    scene.world.await_repair();
+}
+
+#[test]
+fn work_goes_on_without_any_one_labelled_rack_however_uneven_they_are() {
+    let layouts: [(&[usize], usize); 6] = [
+        (&[4, 4, 4], 6),
+        (&[3, 3, 3, 3, 3], 7),
+        (&[8, 2, 1], 5),
+        (&[2, 2, 2], 6),
+        (&[6, 1, 1, 1], 5),
+        (&[1, 1, 1, 1], 4),
+    ];
+    each_seed(|seed| {
+        let (sizes, voters) = layouts[seed as usize % layouts.len()];
+        for rack in [0, sizes.len() - 1] {
+            let mut scene = scene_on(seed, sizes.iter().sum(), Racks::of(sizes));
+            await_safety(&mut scene);
+            let lost = scene.world.in_rack(rack);
+            assert_eq!(scene.world.configured_voters(), voters);
+            assert!(votes_of(&scene.world, &lost) <= 2);
+            work_without(&mut scene, &lost);
+        }
+    });
+}
+
+#[test]
+fn without_labels_work_goes_on_without_any_third_of_the_names() {
+    each_seed(|seed| {
+        let machines = [12, 15, 20][seed as usize % 3];
+        let mut scene = scene_on(seed, machines, Racks::default());
+        await_safety(&mut scene);
+        scene.world.pass(5 * SECOND);
+        let hosts = scene.world.hosts();
+        assert!(hosts.windows(machines / 4).all(|it| votes_of(&scene.world, it) <= 2));
+        let mut thirds = hosts.windows(machines / 3).cycle();
+        work_without(&mut scene, thirds.nth(seed as usize % 64 * 2).unwrap());
+    });
+}
+
+#[test]
+fn labelled_and_unlabelled_racks_can_be_lost_in_one_cluster() {
+    each_seed(|seed| {
+        let mut racks = Racks::of(&[3, 3, 3, 3]);
+        racks.unlabelled = BTreeSet::from([1, 6, 7, 8, 11]);
+        let mut scene = scene_on(seed, 12, racks);
+        await_safety(&mut scene);
+        let lost = scene.world.in_rack(seed as usize % 4);
+        work_without(&mut scene, &lost);
+    });
+}
+
+#[test]
+fn stored_data_and_votes_move_when_nodes_restart_with_labels() {
+    each_seed(|seed| {
+        // Each rack has the machines that are furthest apart by name.
+        let racks = Racks::by_machine(vec![0, 1, 2, 3]);
+        let mut scene = scene_on(seed, 12, racks.clone().without_labels());
+        scene.world.run(scene.sim, 3).unwrap();
+        let ledger = scene.world.ledger();
+        let rack_of = |&node: &_| racks.rack_of(scene.host_of(node).0);
+        let mut held = ledger.parcels.values().map(|it| it.holders.iter().map(rack_of).collect());
+        let confined: BTreeSet<_> = held.find(|it: &BTreeSet<_>| it.len() == 1).unwrap();
+        scene.world.racks = racks;
+        for host in scene.world.hosts() {
+            scene.world.kill(host);
+            scene.world.start(host);
+            scene.world.until("it is back", |world| world.is_ready(host));
+        }
+        await_safety(&mut scene);
+        assert_eq!(scene.world.values_in_one_rack(), BTreeSet::new());
+        scene.world.until("fourth copies are given up", |world| {
+            world.ledger().parcels.values().all(|it| it.holders.len() == 3)
+        });
+        let lost = scene.world.in_rack(*confined.first().unwrap());
+        work_without(&mut scene, &lost);
+    });
+}
+
+#[test]
+fn takeovers_and_hedged_uploads_use_both_racks_that_are_left() {
+    each_seed(|seed| {
+        let mut scene = scene_on(seed, 12, Racks::of(&[3, 6, 3]));
+        await_safety(&mut scene);
+        let lost = scene.world.in_rack(0);
+        work_without(&mut scene, &lost);
+        for host in scene.world.in_rack(2) {
+            let until = scene.simulation().until + 6;
+            scene.start_running(until);
+            scene.world.set_disk_hung(host, true);
+            (0..4).for_each(|number| _ = scene.observe(&format!("{host} {number}")));
+            scene.world.run(scene.sim, until).unwrap();
+            assert_eq!(scene.world.values_in_one_rack(), BTreeSet::new());
+            scene.world.set_disk_hung(host, false);
+            let node = scene.member(host).id;
+            scene.world.until("it works", |it| it.ledger().member(node).health == NodeHealth::Up);
+        }
+    });
+}
+
+#[test]
+fn a_drain_hands_its_copies_to_another_rack_than_the_other_holders() {
+    each_seed(|seed| {
+        let mut scene = scene_on(seed, 12, Racks::of(&[7, 3, 2]));
+        for host in scene.world.in_rack(1).split_off(1) {
+            let node = scene.member(host).id;
+            scene.world.call(Request::Drain { node }).unwrap();
+            scene.world.until("it has left", |world| world.ledger().members.get(node).is_none());
+            assert_eq!(scene.world.values_in_one_rack(), BTreeSet::new());
+        }
+    });
+}
+
+#[test]
+fn slow_nodes_that_are_alone_outside_a_rack_still_take_the_copies_of_anchors() {
+    each_seed(|seed| {
+        let mut scene = scene_on(seed, 7, Racks::of(&[5, 1, 1]));
+        let risk = scene.world.ledger().rack_risk().unwrap();
+        assert_eq!(risk, "fewer than 3 machines are outside rack r0");
+        for host in scene.world.hosts().split_off(5) {
+            scene.world.set_slowness(host, Slowness { processor: 30, ..Slowness::NONE });
+        }
+        (1..=6).for_each(|tens| scene.world.run(scene.sim, 10 * tens).unwrap());
+        let sim = scene.sim;
+        scene.world.until("an anchor expires", |it| it.ledger().simulations[&sim].oldest() == 50);
+        assert_eq!(scene.world.values_in_one_rack(), BTreeSet::new());
+        assert_eq!(scene.world.configured_voters(), 3);
+    });
+}
+
+#[test]
+fn fewer_than_three_racks_keep_every_vote_and_are_reported() {
+    let layouts: [(&[usize], &str); 3] = [
+        (&[8], "most machines are in rack r0"),
+        (&[7, 1], "most machines are in rack r0"),
+        (&[4, 4], "only 3 of 7 votes are outside rack r"),
+    ];
+    for (sizes, risk) in layouts {
+        let mut scene = scene_on(0, 8, Racks::of(sizes));
+        scene.world.run(scene.sim, 3).unwrap();
+        assert_eq!(scene.world.configured_voters(), 7);
+        assert!(scene.world.ledger().rack_risk().unwrap().starts_with(risk));
+    }
+}
