@@ -7,13 +7,14 @@ def test_a_ledger_that_has_diverged_is_an_alarm():
     node = {
         "version": "0.2.0",
         "machine": "a",
+        "rack": None,
         "url": "",
         "status": "up",
         "voter": False,
         "leader": False,
     }
     nodes = [node | {"id": 0, "counters": {}}, node | {"id": 1, "counters": {}}]
-    status = {"nodes": nodes, "leader": 0, "simulations": []}
+    status = {"nodes": nodes, "leader": 0, "simulations": [], "racks": {"reason": None}}
     assert "ALARM" not in render(status)
     nodes[1]["counters"] = {"ledger_mismatches": 1}
     assert "ALARM: the ledger differed from the leader's on node 1" in render(status)

@@ -12,6 +12,7 @@ from cluster.cases import Case, eventually, nudging
 from stratus.client.transport import Transport
 from stratus.launch import deployment, slurm, supervisor
 from stratus.launch.deployment import Deployment
+from stratus.launch.racks import read_racks
 from stratus.launch.supervisor import Supervisor
 from stratus.local import ports
 
@@ -218,3 +219,18 @@ def test_a_founder_waits_for_its_port(submit, monkeypatch):
         monkeypatch.setattr(supervisor, "time", clock)
         job.start()
     assert len(job.join().status()["nodes"]) == 2
+
+
+def test_a_file_of_racks_replaces_all_of_the_launchers_labels(tmp_path):
+    (tmp_path / "racks").write_text("# hall 2\n\nm1  r7  # new\nm9\tr8\n")
+    job = Deployment(tmp_path / "cluster")
+    job.enrol({"m1": "127.0.9.1", "m2": "127.0.9.2"}, 1, read_racks(tmp_path / "racks"))
+    assert "--rack=r7" in job.arguments("m1", "", "leaf")
+    assert "--rack" not in " ".join(job.arguments("m2", "", "leaf"))
+
+
+@pytest.mark.parametrize("line", ["m2", "m2 rack two", "m1 r2"])
+def test_a_mistake_in_a_file_of_racks_is_named_by_its_line(tmp_path, line):
+    (tmp_path / "racks").write_text(f"m1 r1\n{line}\n")
+    with pytest.raises(stratus.InvalidError, match="Line 2 of"):
+        read_racks(tmp_path / "racks")

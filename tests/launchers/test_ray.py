@@ -33,6 +33,7 @@ class Ray:
         role = [f"--address={self.address}"] if self.machines else ["--head", *self.head]
         command = [Path(sys.executable).with_name("ray"), "start", "--block", *role]
         command += [f"--node-ip-address={ip}", "--num-cpus=1", "--object-store-memory=100000000"]
+        command += [f"--labels=rack=of-{ip}"]
         log = self.home / f"{ip}.log"
         with log.open("w") as file:
             process = self.machines[ip] = subprocess.Popen(command, stdout=file, stderr=file)
@@ -76,6 +77,7 @@ def test_a_cycle_survives_a_crashed_node_a_crashed_actor_and_a_lost_machine(mach
         tmp_path / "cluster", scratch=str(disks), port=machines.port
     ) as cluster:
         assert cycle.machines(cluster, "up") == machines.machines.keys()
+        assert all(it["rack"] == f"of-{it['machine']}" for it in cluster.status()["nodes"])
         simulation = cycle.start(cluster)
         simulation.run(until=20, wait=False)
         cycle.crash_and_await_return(cluster, disks, f"{NETWORK}.2")

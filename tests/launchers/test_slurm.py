@@ -35,6 +35,7 @@ ProctrackType=proctrack/linuxproc
 SelectType=select/linear
 SlurmdParameters=config_overrides
 SlurmdTimeout=10
+TopologyPlugin=topology/tree
 MailProg=/bin/true
 PartitionName=all Nodes=ALL Default=YES
 """
@@ -52,6 +53,8 @@ class Slurm:
                 f"NodeName={machine} NodeHostname={host} NodeAddr={NETWORK}.{number} Port={port}\n"
             )
         (home / "slurm.conf").write_text(text)
+        leaves = [f"SwitchName=leaf{n} Nodes={','.join(machines[n::3])}\n" for n in range(3)]
+        (home / "topology.conf").write_text("".join(leaves) + "SwitchName=top Switches=leaf[0-2]\n")
 
     def start(self):
         self.run("mungekey", "--create", "--keyfile=munge.key")
@@ -124,6 +127,8 @@ def test_a_cycle_survives_a_crashed_node_and_a_lost_machine(slurm, tmp_path):
     job = slurm.submit(folder, MACHINES[:5])
     cluster = connect(folder)
     simulation = cycle.start(cluster)
+    racks = {node["machine"]: node["rack"] for node in cluster.status()["nodes"]}
+    assert racks == {machine: f"leaf{n % 3}" for n, machine in enumerate(MACHINES[:5])}
     simulation.run(until=25, wait=False)
     cycle.crash_and_await_return(cluster, folder, "m1")
     simulation.run(until=40, wait=False)

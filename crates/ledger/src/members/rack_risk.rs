@@ -27,11 +27,18 @@ impl Ledger {
     fn risk_to_votes(&self) -> Option<String> {
         let voters = Vec::from_iter(self.ready_voters());
         let all = voters.len().max(self.min_voters(|_| true));
-        self.members.iter().find_map(|first| {
-            let left = voters.iter().filter(|it| !may_fail_with(first, it)).count();
-            (2 * left <= all)
-                .then(|| format!("only {left} of {all} votes are outside {}", rack_of(first)))
-        })
+        let mut racks = vec![Vec::<&Member>::new()];
+        for &voter in &voters {
+            let fits =
+                |rack: &&Vec<&Member>| !rack.iter().any(|it| it.location.is_apart(voter.location));
+            let grown =
+                Vec::from_iter(racks.iter().filter(fits).map(|it| [&it[..], &[voter]].concat()));
+            racks.extend(grown);
+        }
+        let largest = racks.into_iter().max_by_key(Vec::len)?;
+        let (left, rack) = (voters.len() - largest.len(), largest.first().map(|it| rack_of(it)));
+        let rack = rack.unwrap_or("any rack".into());
+        (2 * left <= all).then(|| format!("only {left} of {all} votes are outside {rack}"))
     }
 }
 

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use stratus_protocol::Request;
 use stratus_protocol::ledger::NodeHealth;
 use stratus_simulator::{HostId, Racks, Slowness, World};
 
@@ -144,7 +143,7 @@ fn a_drain_hands_its_copies_to_another_rack_than_the_other_holders() {
         let mut scene = scene_on(seed, 12, Racks::of(&[7, 3, 2]));
         for host in scene.world.in_rack(1).split_off(1) {
             let node = scene.member(host).id;
-            scene.world.call(Request::Drain { node }).unwrap();
+            scene.world.drain(host);
             scene.world.until("it has left", |world| world.ledger().members.get(node).is_none());
             assert_eq!(scene.world.values_in_one_rack(), BTreeSet::new());
         }

@@ -1,0 +1,66 @@
+"""Any one rack can be lost, with labels and without."""
+
+import json
+import tarfile
+
+import pytest
+
+import stratus
+from cluster.cases import Case, assert_same_bits, eventually, nudging, observe
+from formats import contents
+from stratus.status import render
+
+SMALL = {"threads": 1, "memory": "256MiB", "disk": "1GiB"}
+
+
+def destroy(nodes):
+    for node in nodes:
+        node.pause()
+    for node in nodes:
+        node.wipe()
+
+
+def await_safety(cluster):
+    eventually(lambda: cluster.status()["racks"]["can_lose_one"])
+
+
+@pytest.mark.parametrize("racks", [3, None])
+def test_a_run_goes_on_when_the_first_rack_is_destroyed(racks):
+    case = Case()
+    with stratus.LocalCluster(12, racks=racks, **SMALL) as cluster:
+        sim = cluster.simulation("s", nudging(), case.initial)
+        sent = [observe(sim, case.batch(number, 20), f"b{number}") for number in range(30)]
+        sim.run(2)
+        status = cluster.status()
+        assert "Any one rack can be lost" in render(status)
+        assert sum(node["voter"] for node in status["nodes"]) == (6 if racks else 7)
+        destroy(cluster.nodes[:4])
+        sent.append(observe(sim, case.batch(30), "late"))
+        assert_same_bits(sim.run(5), case.expected(nudging(), sent, 5))
+
+
+def test_a_folder_keeps_its_racks_and_status_says_that_two_are_too_few(tmp_path):
+    stratus.LocalCluster(4, tmp_path, racks=2, **SMALL).close()
+    with stratus.LocalCluster(dir=tmp_path, **SMALL) as cluster:
+        assert [node.rack for node in cluster.nodes] == ["rack-0", "rack-0", "rack-1", "rack-1"]
+        assert "Racks: 2 labelled. A rack cannot be lost: " in render(cluster.status())
+
+
+@pytest.mark.parametrize("racks", [0, 4, 1.5, "abc", ["a", "b"]])
+def test_racks_that_do_not_fit_the_nodes_are_refused(racks):
+    with pytest.raises(stratus.InvalidError, match="`racks` is a number from 1 to 3"):
+        stratus.LocalCluster(3, racks=racks)
+
+
+@pytest.mark.parametrize("archive", ["0.2.0.tar.xz", "format-8.tar.xz"])
+def test_what_a_release_stored_in_one_rack_moves_to_new_ones(archive, tmp_path):
+    with tarfile.open(contents.FOLDER / archive) as file:
+        file.extractall(tmp_path, filter="tar")
+    expected = json.loads((tmp_path / "expected.json").read_text())["simulations"]
+    with contents.local_cluster(tmp_path / "cluster") as cluster:
+        old = len(cluster.nodes)
+    racks = ["old"] * old + ["a", "a", "b", "b"]
+    with stratus.LocalCluster(len(racks), tmp_path / "cluster", racks=racks, **SMALL) as cluster:
+        await_safety(cluster)
+        destroy(cluster.nodes[:old])
+        assert {name: contents.facts(cluster.open(name)) for name in expected} == expected
