@@ -227,12 +227,19 @@ fn traced_rebuild(seed: u64, machines: usize) -> (Scene, Vec<String>) {
     (scene, trace)
 }
 
+/// The sender and the holder of each request for a cone's rows. The senders are all who compute a
+/// cone. That can include the leader, whose request to itself is not in the trace.
+fn row_requests(trace: &[String]) -> Vec<[&str; 2]> {
+    let sent = trace.iter().filter(|it| it.contains(" > Op") && it.contains("Rows {"));
+    sent.map(|line| [0, 4].map(|word| line.split(' ').nth(word).unwrap())).collect()
+}
+
 #[test]
 fn edges_are_decoded_before_the_blocks_that_a_node_takes_over() {
     each_seed(|seed| {
         let (mut scene, trace) = traced_rebuild(seed, 8);
         let mut holders = receivers(&trace, "Boxes {");
-        holders.retain(|url| !receivers(&trace, "Recompute(").contains(url));
+        holders.retain(|url| row_requests(&trace).iter().all(|[sender, _]| sender != url));
         let jobs = |url| trace.iter().filter(move |it| it.starts_with(&format!("{url} > Compute")));
         assert!(!holders.is_empty());
         assert!(holders.into_iter().flat_map(jobs).all(|job| !job.contains("priority: Step")));
@@ -281,9 +288,10 @@ fn a_rebuild_goes_to_the_nodes_that_inherit_least() {
 #[test]
 fn a_rebuild_asks_each_holder_once_for_rows_that_are_sure_to_fit() {
     each_seed(|seed| {
-        let (scene, trace) = traced_rebuild(seed, 8);
-        let most = receivers(&trace, "Recompute(").len() * scene.world.hosts().len();
-        assert!((1..=most).contains(&receivers(&trace, "Rows {").len()));
+        let (_, trace) = traced_rebuild(seed, 8);
+        let mut requests = row_requests(&trace);
+        requests.sort_unstable();
+        assert!(!requests.is_empty() && requests.windows(2).all(|pair| pair[0] != pair[1]));
     });
 }
 
