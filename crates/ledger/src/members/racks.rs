@@ -7,6 +7,7 @@
 //! [`Ledger::copies_lacking`], so data that is stored in one rack moves as if it had lost a copy.
 //! Before format 9 all members have one location, and the rule asks for nothing.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use stratus_planner::{Location, MachineId, NodeId, Zone};
@@ -128,12 +129,20 @@ fn natural_key(name: &str) -> Vec<(usize, &[u8])> {
 fn ring(members: &[Member]) -> Vec<NodeId> {
     let mut zones = BTreeMap::<Zone, Vec<&Member>>::new();
     members.iter().for_each(|it| zones.entry(it.location.zone()).or_default().push(it));
-    let mut ring = Vec::new();
-    for mut zone in zones.into_values() {
-        zone.sort_by_key(|it| it.location.place);
-        let angle = |rank: u64| ((2 * rank + 1) << 32) / zone.len() as u64;
-        ring.extend(zone.iter().zip(0..).map(|(member, rank)| (angle(rank), member.id)));
+    let mut zones = Vec::from_iter(zones.into_values());
+    zones.iter_mut().for_each(|zone| zone.sort_by_key(|it| it.location.place));
+    // The largest zone is dealt among all the others together, which would otherwise form clumps.
+    let largest = (0..zones.len()).min_by_key(|&at| Reverse(zones[at].len()));
+    let largest = largest.map(|at| zones.remove(at)).unwrap_or_default();
+    interleave(vec![largest, interleave(zones)]).into_iter().map(|it| it.id).collect()
+}
+
+fn interleave<T>(groups: Vec<Vec<T>>) -> Vec<T> {
+    let mut all = Vec::new();
+    for group in groups {
+        let count = group.len() as u64;
+        all.extend(group.into_iter().zip(0u64..).map(|(it, rank)| ((rank << 32) / count, it)));
     }
-    ring.sort_by_key(|&(angle, _)| angle);
-    ring.into_iter().map(|(_, node)| node).collect()
+    all.sort_by_key(|&(angle, _)| angle);
+    all.into_iter().map(|(_, it)| it).collect()
 }

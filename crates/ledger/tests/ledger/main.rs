@@ -16,3 +16,4 @@ mod leases;
 mod members;
 mod probes;
 mod quotas;
+mod racks;

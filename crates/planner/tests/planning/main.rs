@@ -4,4 +4,5 @@ mod any_problem;
 mod balance;
 mod figures;
 mod movement;
+mod racks;
 mod weather;

@@ -1,0 +1,67 @@
+//! How the ring and the votes are spread over racks.
+
+use std::collections::BTreeMap;
+
+use stratus_ledger::Command;
+use stratus_planner::NodeId;
+
+use crate::cluster::Cluster;
+
+fn labelled(sizes: &[u16]) -> Cluster {
+    let mut cluster = Cluster::default();
+    let racks = sizes.iter().enumerate().flat_map(|(rack, &size)| vec![rack; size.into()]);
+    for (n, rack) in (0u16..).zip(racks) {
+        let Command::Join(mut join) = cluster.join_command(n.into(), n, n) else { unreachable!() };
+        join.rack = Some(rack.to_string());
+        cluster.command(Command::Join(join)).unwrap();
+    }
+    cluster
+}
+
+#[test]
+fn no_rack_may_have_over_two_votes_or_half_even_if_fewer_machines_then_vote() {
+    let layouts: [(&[u16], usize); 7] = [
+        (&[1, 1, 1], 3),
+        (&[2, 1, 1], 3),
+        (&[9, 1, 1], 3),
+        (&[9, 2, 1], 5),
+        (&[9, 9, 9], 6),
+        (&[9, 9, 9, 1], 7),
+        (&[9, 9], 7),
+    ];
+    for (sizes, voters) in layouts {
+        assert_eq!(labelled(sizes).ledger().voters_for(|_| true), voters, "{sizes:?}");
+    }
+}
+
+#[test]
+fn the_small_racks_share_the_copies_of_a_large_one_evenly() {
+    let cluster = labelled(&[80, 10, 10]);
+    let (ledger, mut copies) = (cluster.ledger(), BTreeMap::<_, u32>::new());
+    for start in 0..100 {
+        let ring = ledger.ring(f64::from(start) / 100.0 + 1e-9).map(|it| it.id);
+        *copies.entry(ledger.first_in_second_rack(&[NodeId(0)], ring).unwrap()).or_default() += 1;
+    }
+    assert!(copies.len() == 20 && copies.values().all(|&count| count <= 6), "{copies:?}");
+}
+
+#[test]
+fn without_labels_no_third_of_the_names_keeps_half_of_the_votes() {
+    let (mut cluster, first) = (Cluster::of(7), Vec::from_iter((0..7).map(NodeId)));
+    let mut grown = first.clone();
+    for count in 8..=90 {
+        cluster.join((count - 1).into(), count - 1, count - 1);
+        let all = Vec::from_iter((0..count.into()).map(NodeId));
+        for (voters, leader) in [(&mut grown, 0), (&mut first.clone(), count % 7)] {
+            let leader = Some(NodeId(leader.into()));
+            while let Some(spread) = cluster.ledger().spread_votes(voters, &all, leader) {
+                *voters = spread;
+            }
+            voters.sort_unstable();
+            let narrowest = |n| voters.windows(n).map(|it| it[n - 1].0 - it[0].0 + 1).min().unwrap();
+            assert!(voters.contains(&leader.unwrap()));
+            assert!(narrowest(4) > u32::from(count / 3), "{voters:?} of {count}");
+            assert!(narrowest(3) > u32::from(count / 4), "{voters:?} of {count}");
+        }
+    }
+}
