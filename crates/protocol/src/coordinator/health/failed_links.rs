@@ -70,11 +70,16 @@ impl FailedLinks {
         excluded.into_iter().collect()
     }
 
-    /// The nodes whose disks are full or failing, and that have a failed link to a node that is up.
-    pub fn hidden_by_disks(&self, ledger: &Ledger) -> BTreeSet<NodeId> {
+    /// The nodes that are slow or whose disks fail, and that have a failed link to a node that is up.
+    /// A node that nobody can call fails its trial, and so may be found slow first.
+    pub fn hidden_by_status(&self, ledger: &Ledger) -> BTreeSet<NodeId> {
         let with = |health| self.0.keys().filter(move |&&id| ledger.member(id).health == health);
         let working = BTreeSet::from_iter(with(NodeHealth::Up).copied());
-        let failing = with(NodeHealth::Degraded(Cause::Disk)).copied();
+        let failing = [Cause::Disk, Cause::Slow]
+            .map(NodeHealth::Degraded)
+            .into_iter()
+            .flat_map(with)
+            .copied();
         failing.filter(|&node| self.separate(node, &working)).collect()
     }
 }
