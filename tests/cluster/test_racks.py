@@ -1,13 +1,12 @@
 """Any one rack can be lost, with labels and without."""
 
-import json
 import tarfile
 
 import pytest
 
 import stratus
 from cluster.cases import Case, assert_same_bits, eventually, nudging, observe
-from formats import contents
+from formats import contents, recording
 from stratus.status import render
 
 SMALL = {"threads": 1, "memory": "256MiB", "disk": "1GiB"}
@@ -56,11 +55,12 @@ def test_racks_that_do_not_fit_the_nodes_are_refused(racks):
 def test_what_a_release_stored_in_one_rack_moves_to_new_ones(archive, tmp_path):
     with tarfile.open(contents.FOLDER / archive) as file:
         file.extractall(tmp_path, filter="tar")
-    expected = json.loads((tmp_path / "expected.json").read_text())["simulations"]
     with contents.local_cluster(tmp_path / "cluster") as cluster:
-        old = len(cluster.nodes)
+        old, (_, before) = len(cluster.nodes), recording.survey(cluster)
     racks = ["old"] * old + ["a", "a", "b", "b"]
     with stratus.LocalCluster(len(racks), tmp_path / "cluster", racks=racks, **SMALL) as cluster:
         await_safety(cluster)
         destroy(cluster.nodes[:old])
-        assert {name: contents.facts(cluster.open(name)) for name in expected} == expected
+        _, after = recording.survey(cluster)
+        assert before
+        assert [key for key in before if before[key].tobytes() != after[key].tobytes()] == []

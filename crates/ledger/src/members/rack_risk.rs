@@ -12,15 +12,15 @@ impl Ledger {
     }
 
     fn risk_to_work(&self) -> Option<String> {
+        if self.members.iter().any(|it| it.rack.is_some() && it.location.rack.is_none()) {
+            return Some("labels count only from three racks on".into());
+        }
         let wanted = if self.has_machines(4, Member::counts_toward_size) { 3 } else { 2 };
         self.members.iter().find_map(|first| {
             let is_left = |it: &Member| it.is_staying() && !may_fail_with(first, it);
-            if first.rack.is_some() && first.location.rack.is_none() {
-                Some(format!("most machines are in {}", rack_of(first)))
-            } else {
-                (!self.has_machines(wanted, is_left))
-                    .then(|| format!("fewer than {wanted} machines are outside {}", rack_of(first)))
-            }
+
+            (!self.has_machines(wanted, is_left))
+                .then(|| format!("fewer than {wanted} machines are outside {}", rack_of(first)))
         })
     }
 

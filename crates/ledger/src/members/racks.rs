@@ -1,14 +1,14 @@
 //! The rule that lets any one rack be lost: two of a value's holders must be apart.
 //!
 //! Two machines are [apart](Location::is_apart) if their rack labels differ. Where a label is missing,
-//! any third of the machines that are consecutive by name may be a rack.
+//! or there are fewer than three, any third of the machines that are consecutive by name may be a rack.
 //!
 //! Uploads, repair, drains, expiry and the release of surplus copies all ask
 //! [`Ledger::copies_lacking`], so data that is stored in one rack moves as if it had lost a copy.
 //! Before format 9 all members have one location, and the rule asks for nothing.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use stratus_planner::{Location, MachineId, NodeId, Zone};
 
@@ -79,7 +79,7 @@ impl Ledger {
         if self.format() >= Format::V9 {
             let locations = locations(self.members.as_slice());
             self.members.set_locations(|member| locations[&member.machine_id]);
-            self.members.ring = ring(self.members.as_slice());
+            self.members.set_ring(ring(self.members.as_slice()));
         }
     }
 }
@@ -97,13 +97,10 @@ fn locations(members: &[Member]) -> BTreeMap<MachineId, Location> {
     let mut machines = Vec::from_iter(machines.into_values());
     machines.sort_by_cached_key(|it| (natural_key(&it.machine), &it.machine));
 
-    let mut sizes = BTreeMap::<&str, usize>::new();
-    machines.iter().flat_map(|it| &it.rack).for_each(|it| *sizes.entry(it).or_default() += 1);
-    // Too few racks survive no loss, so a few machines are not made to hold a copy of everything.
-    if sizes.len() < MIN_RACKS {
-        sizes.retain(|_, size| 3 * *size <= 2 * machines.len());
-    }
-    let numbers = BTreeMap::from_iter(sizes.into_keys().zip(0..));
+    let labels = BTreeSet::from_iter(machines.iter().flat_map(|it| it.rack.as_deref()));
+    // Too few racks survive no loss, and are not worth fewer voters or a few overloaded machines.
+    let has_enough = labels.len() >= MIN_RACKS;
+    let numbers = BTreeMap::from_iter(labels.into_iter().filter(|_| has_enough).zip(0..));
     let rack_size = (machines.len() / MIN_RACKS).max(1) as u64;
     let locate = |(member, rank): (&Member, u64)| {
         let rack = member.rack.as_deref().and_then(|label| numbers.get(label).copied());

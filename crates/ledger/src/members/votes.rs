@@ -23,7 +23,7 @@ impl Ledger {
     /// How many voters keep their votes however long they are silent. With two, an entry is on two
     /// disks. With four it is on three, as five machines that `count` promise if their racks allow.
     pub fn min_voters(&self, counts: impl Fn(&Member) -> bool) -> usize {
-        if self.has_machines(5, counts) { self.voters_for(|_| true).min(4) } else { 2 }
+        if self.has_machines(5, counts) && self.voters_for(|_| true) >= 4 { 4 } else { 2 }
     }
 
     /// The most votes that one label may have. There is no limit if none keeps every rack below half.

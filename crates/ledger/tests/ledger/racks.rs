@@ -58,7 +58,8 @@ fn without_labels_no_third_of_the_names_keeps_half_of_the_votes() {
                 *voters = spread;
             }
             voters.sort_unstable();
-            let narrowest = |n| voters.windows(n).map(|it| it[n - 1].0 - it[0].0 + 1).min().unwrap();
+            let narrowest =
+                |n| voters.windows(n).map(|it| it[n - 1].0 - it[0].0 + 1).min().unwrap();
             assert!(voters.contains(&leader.unwrap()));
             assert!(narrowest(4) > u32::from(count / 3), "{voters:?} of {count}");
             assert!(narrowest(3) > u32::from(count / 4), "{voters:?} of {count}");

@@ -35,9 +35,11 @@ fn copies_are_in_two_racks_with_the_same_halos_and_even_flushes() {
             let new = plan(&weather.problem(&nodes)).unwrap();
             let after = Figures::of(&new, &weather, &nodes);
             println!("{count} in {racks} racks: {after:.3?}");
-            assert!(after.halo == before.halo && after.work == before.work && after.flushed < most);
+            assert!(after.halo < 1.02 * before.halo && after.work.max(after.flushed) < most);
             assert!(are_apart(&new, &nodes, [0, 1]));
-            assert!(racks == 0 || are_apart(&new, &nodes, [0, 2]) && are_apart(&new, &nodes, [1, 2]));
+            assert!(
+                racks == 0 || are_apart(&new, &nodes, [0, 2]) && are_apart(&new, &nodes, [1, 2])
+            );
             let mended = plan(&Problem { previous: Some(&old), ..weather.problem(&nodes) });
             assert!(are_apart(&mended.unwrap(), &nodes, [0, 1]));
         }

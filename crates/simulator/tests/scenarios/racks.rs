@@ -169,15 +169,10 @@ fn slow_nodes_that_are_alone_outside_a_rack_still_take_the_copies_of_anchors() {
 
 #[test]
 fn fewer_than_three_racks_keep_every_vote_and_are_reported() {
-    let layouts: [(&[usize], &str); 3] = [
-        (&[8], "most machines are in rack r0"),
-        (&[7, 1], "most machines are in rack r0"),
-        (&[4, 4], "only 3 of 7 votes are outside rack r"),
-    ];
-    for (sizes, risk) in layouts {
+    for sizes in [&[8][..], &[7, 1], &[4, 4]] {
         let mut scene = scene_on(0, 8, Racks::of(sizes));
         scene.world.run(scene.sim, 3).unwrap();
         assert_eq!(scene.world.configured_voters(), 7);
-        assert!(scene.world.ledger().rack_risk().unwrap().starts_with(risk));
+        assert!(scene.world.ledger().rack_risk().unwrap().contains("from three racks on"));
     }
 }
