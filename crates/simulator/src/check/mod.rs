@@ -105,8 +105,8 @@ pub(crate) struct Oracle {
     fork_copies: BTreeMap<StateId, forks::Copies>,
     /// The copies that the entry being checked gave up while three others were kept.
     surplus: surplus::GivenUp,
-    /// The values that had all their holders in one rack, as of the entry before.
-    confined: BTreeSet<Name>,
+    /// The index of the entry before, and the values that then had all their holders in one rack.
+    confined: (u64, BTreeSet<Name>),
     /// The members that the entry being checked has added.
     joined: Vec<Member>,
     /// The members and simulations as of the entry before.

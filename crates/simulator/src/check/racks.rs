@@ -10,13 +10,14 @@ use crate::World;
 
 impl World {
     pub(super) fn check_racks(&mut self, ledger: &Ledger) {
-        let (confined, before) = (confined(ledger), &self.oracle.confined);
-        if ledger.members_changed_at < ledger.index {
+        let (confined, (seen, before)) = (confined(ledger), &self.oracle.confined);
+        // A rescue replaces the ledger between two entries.
+        if ledger.members_changed_at < ledger.index && seen + 1 == ledger.index.0 {
             let new = confined.difference(before).find(|&&it| !is_excused(ledger, it));
             let how = format_args!("one rack has every copy of {new:?}");
             Promise::Durable.require(new.is_none(), how);
         }
-        self.oracle.confined = confined;
+        self.oracle.confined = (ledger.index.0, confined);
     }
 
     /// The values that have no listed holder outside one rack.
