@@ -27,7 +27,7 @@ fn assert_valid(plan: &Plan, problem: &Problem<'_>) {
     assert!(volumes.clone().all(|cells| cells > 0));
     assert_eq!(volumes.sum::<usize>(), problem.grid.whole().volume());
     assert!(plan.assignments.windows(2).all(|p| *p[0].block.keys().end() < p[1].block.first_key()));
-    let location = |id| problem.nodes.iter().find(|n| n.node == id).unwrap().location;
+    let location = |id| problem.nodes.iter().find(|n| n.node == id).expect("a node").location;
     for assignment in &plan.assignments {
         let is_with_runner = |other: Location| other.shares_rack(location(assignment.nodes[0]));
         let is_one_rack = problem.nodes.iter().all(|node| is_with_runner(node.location));
