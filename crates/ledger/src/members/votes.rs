@@ -61,9 +61,8 @@ impl Ledger {
         let per_rack = self.votes_per_rack();
         let changes = voters.iter().filter(|&&old| Some(old) != leader).flat_map(|old| {
             let rest = Vec::from_iter(voters.iter().copied().filter(|it| it != old));
-            free.iter().filter_map(move |&new| {
-                self.may_vote_beside(new, &rest, per_rack).then(|| [&rest[..], &[new]].concat())
-            })
+            let allowed = free.iter().filter(|&&new| self.may_vote_beside(new, &rest, per_rack));
+            Vec::from_iter(allowed.map(|&new| [&rest[..], &[new]].concat()))
         });
         changes.min_by_key(|it| self.crowding(it)).filter(|it| self.crowding(it).0 < excess)
     }

@@ -53,14 +53,14 @@ fn without_labels_no_third_of_the_names_keeps_half_of_the_votes() {
         cluster.join((count - 1).into(), count - 1, count - 1);
         let all = Vec::from_iter((0..count.into()).map(NodeId));
         for (voters, leader) in [(&mut grown, 0), (&mut first.clone(), count % 7)] {
-            let leader = Some(NodeId(leader.into()));
-            while let Some(spread) = cluster.ledger().spread_votes(voters, &all, leader) {
+            let leader = NodeId(leader.into());
+            while let Some(spread) = cluster.ledger().spread_votes(voters, &all, Some(leader)) {
                 *voters = spread;
             }
             voters.sort_unstable();
             let narrowest =
                 |n| voters.windows(n).map(|it| it[n - 1].0 - it[0].0 + 1).min().unwrap();
-            assert!(voters.contains(&leader.unwrap()));
+            assert!(voters.contains(&leader));
             assert!(narrowest(4) > u32::from(count / 3), "{voters:?} of {count}");
             assert!(narrowest(3) > u32::from(count / 4), "{voters:?} of {count}");
         }
