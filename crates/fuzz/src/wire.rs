@@ -42,6 +42,7 @@ pub(crate) fn messages(input: &[u8]) {
         address: ([127, 0, 0, 1], 1).into(),
         url: String::new(),
         machine: String::new(),
+        rack: None,
         disk: DiskId(1),
         process: 1,
         seeds: Vec::new(),
