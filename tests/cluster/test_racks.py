@@ -56,11 +56,17 @@ def test_what_a_release_stored_in_one_rack_moves_to_new_ones(archive, tmp_path):
     with tarfile.open(contents.FOLDER / archive) as file:
         file.extractall(tmp_path, filter="tar")
     with contents.local_cluster(tmp_path / "cluster") as cluster:
-        old, (_, before) = len(cluster.nodes), recording.survey(cluster)
-    racks = ["old"] * old + ["a", "a", "b", "b"]
-    with stratus.LocalCluster(len(racks), tmp_path / "cluster", racks=racks, **SMALL) as cluster:
+        old, (_, before) = list(cluster.nodes), recording.survey(cluster)
+        for node in old:
+            node.kill()
+        for node in old:
+            node.rack = "old"
+            node.start()
+        for rack in "aabb":
+            cluster.add_node(rack=rack)
+        cluster.wait()
         await_safety(cluster)
-        destroy(cluster.nodes[:old])
+        destroy(old)
         _, after = recording.survey(cluster)
         assert before
         assert [key for key in before if before[key].tobytes() != after[key].tobytes()] == []

@@ -110,8 +110,9 @@ def local_cluster(folder: Path) -> Iterator[stratus.LocalCluster]:
             addresses = [(it["ip"], it["port"]) for it in json.loads(record.read_text())["nodes"]]
 
         def configure(node: LocalNode) -> None:
-            node.ip, node.port = addresses[node.index]
-            node.http_port = next(http_ports)
+            if node.index < NODES:
+                node.ip, node.port = addresses[node.index]
+                node.http_port = next(http_ports)
 
         limits = {"threads": 1, "memory": "1GiB", "disk": "1GiB"}
         yield stack.enter_context(
