@@ -7,13 +7,17 @@ use stratus_grid::Block;
 
 use crate::balance::balance_greedily;
 use crate::layer::{Layer, loads};
-use crate::tiling::{Tiler, WorkUnit};
+use crate::tiling::{Cuts, Tiler, WorkUnit};
 
 /// Assigns a worker to every unit, starting from the previous plan. The result is in key order.
-pub fn assign_runners(tiler: &mut Tiler<'_>, inherited: Vec<WorkUnit>) -> Vec<WorkUnit> {
+pub fn assign_runners(
+    tiler: &mut Tiler<'_>,
+    inherited: Vec<WorkUnit>,
+    cuts: Cuts,
+) -> Vec<WorkUnit> {
     let units = if inherited.is_empty() { vec![tiler.unit(Block::ROOT, None)] } else { inherited };
     tiler.estimate(&units);
-    let units = tiler.refine(gather_cooled(tiler, units));
+    let units = tiler.refine(gather_cooled(tiler, units), cuts);
     let units = tiler.shard(units);
     let tiler = &*tiler;
 

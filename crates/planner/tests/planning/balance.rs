@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use stratus_grid::Region;
-use stratus_planner::{Capacity, MachineId, Plan, Problem, plan};
+use stratus_grid::{Grid, Region};
+use stratus_planner::{Capacity, MachineId, Plan, Problem, Sample, plan};
 
 use crate::figures::{Figures, block_costs_s};
 use crate::weather::{Shape, Weather, nodes};
@@ -195,5 +195,27 @@ fn a_hot_block_is_cut_for_its_threads_despite_a_wide_overlap() {
         let share_s = costs_s.iter().sum::<f64>() / (2 * count) as f64;
         let longest = costs_s.iter().fold(0.0, |most: f64, cost_s| most.max(cost_s / share_s));
         assert!(longest < 1.25, "on {count} nodes, a block takes {longest} times a thread's share");
+    }
+}
+
+#[test]
+fn a_block_with_most_of_the_work_is_split_even_if_fine_cuts_would_gain_nothing() {
+    let grid = Grid::new([6, 60, 70], [false, true, true]).expect("the shape is valid");
+    let weather = Weather::stand_in(Shape::Nothing, 1);
+    for (slow, weight) in [2, 3].into_iter().flat_map(|it| [30.0, 60.0, 120.0].map(|w| (it, w))) {
+        let mut nodes = nodes(5);
+        nodes[..slow].iter_mut().for_each(|node| node.speed = 0.05);
+        let calm = Problem { grid, reach: [1, 2, 3], halo: [3, 4, 6], ..weather.problem(&nodes) };
+        let before = first(&Problem { nodes: &nodes[1..], ..calm });
+        let regions = |plan: &Plan| Vec::from_iter(plan.blocks().map(|block| grid.region(block)));
+        let pile = regions(&before).into_iter().max_by_key(Region::volume).expect("it has blocks");
+        let [zs, ys, xs] = [0, 1, 2].map(|axis| pile.low[axis]..pile.high[axis]);
+        let rows = zs.flat_map(|z| ys.clone().map(move |y| (z, y)));
+        let cells = rows.flat_map(|(z, y)| xs.clone().map(move |x| [z, y, x]));
+        let mut samples = Vec::from_iter(cells.map(|cell| Sample { key: grid.key(cell), weight }));
+        samples.sort_by_key(|sample| sample.key);
+        let after = plan(&Problem { samples: &samples, previous: Some(&before), ..calm });
+        let is_split = after.is_some_and(|it| !regions(&it).contains(&pile));
+        assert!(is_split, "{slow} slow nodes, and {weight} observations in a cell");
     }
 }
