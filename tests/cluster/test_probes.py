@@ -6,6 +6,7 @@ import pytest
 import xarray as xr
 
 import stratus
+from cluster.cases import eventually
 
 SHAPE, PERIODIC = (12, 15), (False, True)
 GAUGES = pd.DataFrame(
@@ -82,7 +83,8 @@ def test_readings_survive_kills_and_a_restart_and_outlast_the_retention(tmp_path
             node.kill()
     with stratus.LocalCluster(dir=tmp_path) as cluster:
         sim = cluster.open("long")
-        assert sim.status()["oldest"] >= 400
+        # An anchor expires once a later one has its third copy, which repair may still be making.
+        eventually(lambda: sim.status()["oldest"] == 450, timeout_s=30)
         probes = {"line": (line, ["u"])}
         wanted = stratus.reference(model, initial(shape), until=450, probes=probes).probes["line"]
         xr.testing.assert_identical(sim.probes["line"], wanted)
