@@ -285,3 +285,28 @@ def test_a_small_holder_never_has_its_largest_parcel_in_memory_whole():
         # A parcel that was loaded would stay cached, with 30 MiB.
         for node in range(3):
             assert reserved_mib(cluster, node, "cache") + reserved_mib(cluster, node, "states") < 16
+
+
+def test_a_small_holder_answers_many_reads_at_a_large_node_a_few_at_a_time():
+    def read(_):
+        while (answer := send(cluster, "GET", path, node=caller.index))[0] in (429, 503):
+            time.sleep(0.1)
+        return answer == (200, expected)
+
+    with ThreadPoolExecutor(48) as threads, sized([128] + [16384] * 3) as cluster:
+        sim, holder = cluster.simulation("forecast", turbulent, noise(4000, 4000)), cluster.nodes[0]
+        state = sim.run(1).t.to_numpy()
+        block = next(it for it in sim.blocks() if it["node"] == holder.id)
+        caller = next(it for it in cluster.nodes[1:] if it.id != block["replica"])
+        (top, left), (bottom, right) = block["low"], block["high"]
+        path = f"/v1/simulations/forecast/iterations/1/cells?low={top},{left}&high={bottom},{right}"
+        expected = state[top:bottom, left:right].tobytes()
+        reads = [threads.submit(read, number) for number in range(192)]
+        for _ in range(5):
+            wait(reads, 0.2)
+            caller.pause()
+            time.sleep(0.2)
+            caller.resume()
+        assert all(it.result() for it in reads)
+        print(f"the peak was {peak_rss_mib(holder)} MiB")
+        assert peak_rss_mib(holder) <= 128

@@ -22,7 +22,8 @@ use serde::{Deserialize, Serialize};
 use crate::ledger::{large_step_room_bytes, pool_bytes, small_step_bytes};
 use crate::settings::{
     EVICTION_STEP_DIVISOR, HALO_MEMORY_DIVISOR, HTTP_MEMORY_DIVISOR, LOAD_MEMORY_DIVISOR,
-    MIN_EVICTION_STEP_BYTES, MIN_LOAD_BYTES, REQUEST_MEMORY_DIVISOR, WRITE_MEMORY_DIVISOR,
+    MIN_EVICTION_STEP_BYTES, MIN_LOAD_BYTES, REQUEST_MEMORY_DIVISOR, RESPONSE_MEMORY_DIVISOR,
+    WRITE_MEMORY_DIVISOR,
 };
 
 /// What memory is used for.
@@ -61,11 +62,13 @@ pub enum MemoryUse {
     /// Resident memory that has no reservation, such as messages in transit. It is measured when
     /// the node comes close to its limit.
     Other,
+    /// Cells that other nodes have asked for on behalf of readers, until they have been sent.
+    Responses,
 }
 
 impl MemoryUse {
     /// Every use, with its name in the status and the metrics.
-    const NAMES: [(MemoryUse, &str); 16] = [
+    const NAMES: [(MemoryUse, &str); 17] = [
         (MemoryUse::States, "states"),
         (MemoryUse::Observations, "observations"),
         (MemoryUse::Totals, "totals"),
@@ -82,6 +85,7 @@ impl MemoryUse {
         (MemoryUse::Helpers, "helpers"),
         (MemoryUse::Ledger, "ledger"),
         (MemoryUse::Other, "other"),
+        (MemoryUse::Responses, "responses"),
     ];
 }
 
@@ -160,6 +164,7 @@ impl MemoryPool {
             MemoryUse::Requests | MemoryUse::PriorityInput => {
                 self.limit_bytes / REQUEST_MEMORY_DIVISOR
             }
+            MemoryUse::Responses => self.limit_bytes / RESPONSE_MEMORY_DIVISOR,
             MemoryUse::Http => self.limit_bytes / HTTP_MEMORY_DIVISOR,
             MemoryUse::Halos => self.limit_bytes / HALO_MEMORY_DIVISOR,
             // The rest of what is free is for the new states, which cannot wait.

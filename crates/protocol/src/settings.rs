@@ -23,6 +23,9 @@ pub const EARLY_KERNELS_DIVISOR: u64 = 8;
 pub const REQUEST_MEMORY_DIVISOR: u64 = 8;
 /// HTTP bodies may take the node's memory divided by this: half for uploads, half for responses.
 pub const HTTP_MEMORY_DIVISOR: u64 = 2;
+/// Responses to other nodes' reads may take the node's memory divided by this. It is as much as the
+/// requests of one node of the same size, so one paused node seldom holds it all.
+pub const RESPONSE_MEMORY_DIVISOR: u64 = REQUEST_MEMORY_DIVISOR;
 /// Cached halos may take the node's memory divided by this. Beyond that, fewer iterations are kept.
 pub const HALO_MEMORY_DIVISOR: u64 = 12;
 /// However full the pool is, records that wait for the disk may take the memory divided by this.
@@ -59,3 +62,8 @@ pub const DISK_TIMEOUT: Duration = Duration::from_secs(20);
 /// The throughput assumed of the slowest working disk, so that large writes are not taken for a
 /// hang.
 pub const MIN_DISK_BYTES_PER_S: usize = 1 << 20;
+
+// Used by `send_queue.rs`.
+
+/// How often the next message looks whether there is room for it.
+pub const SEND_POLL_PERIOD: Duration = Duration::from_millis(5);

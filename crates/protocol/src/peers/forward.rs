@@ -9,20 +9,19 @@ use std::net::SocketAddr;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use futures_util::lock::Mutex;
 
 use super::Peers;
 use super::links::ask_for_another;
-use super::settings::{FORWARD_POLL_PERIOD, FORWARD_SLACK_DIVISOR, SMALL_FORWARD_BYTES};
+use super::settings::{FORWARD_SLACK_DIVISOR, SMALL_FORWARD_BYTES};
 use crate::in_flight::InFlight;
 use crate::message::{self, PeerRequest, PeerResponse};
+use crate::send_queue::SendQueue;
 use crate::settings::LOAD_MEMORY_DIVISOR;
-use crate::{Lane, MemoryUse, NodeId, Reservation};
+use crate::{Lane, MemoryUse, NodeId};
 
 #[derive(Default)]
 pub(super) struct Forwarding {
-    /// Held by the response that is next to get room here, so that smaller ones do not pass it.
-    next_response: Mutex<()>,
+    responses: SendQueue,
     /// The large requests that this node is sending through others.
     requests: InFlight,
 }
@@ -33,18 +32,6 @@ impl Forwarding {
         (bytes > SMALL_FORWARD_BYTES).then_some(())?;
         let most = cx.ledger().member(via).memory_bytes / LOAD_MEMORY_DIVISOR;
         Some(self.requests.enter(bytes as u64, move || most).await)
-    }
-
-    /// The links free the room on their own threads, so no event marks that.
-    async fn reserve(&self, cx: &Peers, bytes: u64) -> Reservation {
-        let _next = self.next_response.lock().await;
-        loop {
-            if let Some(room) = cx.pool.try_reserve(MemoryUse::Forwarded, bytes) {
-                cx.make_room();
-                return room;
-            }
-            cx.rt.sleep(FORWARD_POLL_PERIOD).await;
-        }
     }
 }
 
@@ -69,7 +56,7 @@ async fn pass_on(cx: &Rc<Peers>, to: SocketAddr, lane: Lane, request: Bytes) -> 
     }
     while let PeerResponse::NeedsRoom(bytes) = reply.answer {
         let bytes = bytes + bytes / FORWARD_SLACK_DIVISOR;
-        let room = cx.forwarding.reserve(cx, bytes).await;
+        let room = cx.forwarding.responses.reserve(cx, MemoryUse::Forwarded, bytes).await;
         let response;
         (reply, response) =
             ask_for_another(cx, to, PeerRequest::Within(lane, bytes), request.clone()).await?;

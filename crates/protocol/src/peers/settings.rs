@@ -40,8 +40,6 @@ pub const MAX_LEADER_CALL_TIMEOUT: Duration = Duration::from_secs(120);
 pub const SMALL_FORWARD_BYTES: usize = 64 << 10;
 /// A response may be larger when it is made again, so its room has its size divided by this to spare.
 pub const FORWARD_SLACK_DIVISOR: u64 = 16;
-/// How often a forwarder looks whether it has room for the next response.
-pub const FORWARD_POLL_PERIOD: Duration = Duration::from_millis(5);
 
 // Used by `links.rs`.
 
