@@ -3,7 +3,7 @@
 use crate::scene::{SECOND, Scene, each_seed};
 use stratus_protocol::ledger::{Cause, Holders, NodeHealth};
 use stratus_protocol::{Error, Request};
-use stratus_simulator::{HostId, Loss, World};
+use stratus_simulator::{HostId, Loss, Slowness, World};
 
 const PARTITIONED: NodeHealth = NodeHealth::Degraded(Cause::Partitioned);
 
@@ -559,5 +559,43 @@ fn a_commit_that_cannot_be_computed_again_is_kept_while_its_failing_holders_are_
         scene.world.heal();
         scene.world.read(sim, 4).unwrap();
         scene.world.recover();
+    });
+}
+
+#[test]
+fn a_failed_link_to_the_last_holder_ends_no_lease_on_full_disks() {
+    each_seed(|seed| {
+        let mut scene = scene(seed, 8, 1);
+        let (sim, ([lost, last], cut_off)) = (scene.sim, lease_an_old_commit(&mut scene));
+        let other = scene.world.create(scene.world.definition(sim));
+        for host in scene.world.hosts() {
+            scene.world.fail_disk(host, Some(stratus_store::Failure::Writes));
+        }
+        scene.world.call(Request::Run { sim: other, until: 1 }).unwrap();
+        scene.world.until("all but one are full", |it| it.ledger().full_disks() >= 7);
+        scene.world.kill(lost);
+        separate(&mut scene, &[cut_off], &[last]);
+        let leader = scene.world.leader().unwrap();
+        for _ in 0..10 {
+            scene.world.call_and_forget(cut_off, read_of_4(&scene, false), 30 * SECOND);
+            scene.world.pass(4 * SECOND);
+            scene.world.call_once(leader, read_of_4(&scene, true), 60 * SECOND).unwrap().unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_last_holder_that_is_slow_and_that_nobody_can_call_is_not_awaited() {
+    each_seed(|seed| {
+        let mut scene = scene(seed, 8, 1);
+        let ([lost, last], reader) = lease_an_old_commit(&mut scene);
+        let node = scene.member(last).id;
+        scene.world.set_slowness(last, Slowness { disk: 2000, ..Slowness::NONE });
+        scene.start_running(45);
+        let slow = NodeHealth::Degraded(Cause::Slow);
+        scene.world.until("it is slow", |it| it.ledger().member(node).health == slow);
+        scene.world.lose(Loss::Calls, &scene.world.hosts(), &[last]);
+        scene.world.kill(lost);
+        assert!(is_read_within_three_attempts(&mut scene, reader), "it is not computed again");
     });
 }
