@@ -2,6 +2,7 @@
 
 import socket
 import threading
+import time
 from types import SimpleNamespace
 
 import pytest
@@ -9,8 +10,9 @@ import pytest
 import stratus
 from cluster.cases import Case, eventually, nudging
 from stratus.client.transport import Transport
-from stratus.launch import deployment, slurm
+from stratus.launch import deployment, slurm, supervisor
 from stratus.launch.deployment import Deployment
+from stratus.launch.racks import read_racks
 from stratus.launch.supervisor import Supervisor
 from stratus.local import ports
 
@@ -204,3 +206,31 @@ def test_host_names_become_addresses_that_every_machine_can_reach(monkeypatch):
         deployment.resolve({"m1": "a", "m2": "own"})
     with pytest.raises(stratus.LaunchError, match="address of c"):
         deployment.resolve({"m1": "c"})
+
+
+def test_a_founder_waits_for_its_port(submit, monkeypatch):
+    job = submit(1, 2)
+    with socket.create_server((job.ips[job.founder], job.port + 1)) as taken:
+        with monkeypatch.context() as impatient:
+            impatient.setattr(supervisor, "PORT_TIMEOUT_S", 0)
+            with pytest.raises(stratus.LaunchError, match=f"listen on .*:{job.port + 1}"):
+                job.start()
+        clock = SimpleNamespace(monotonic=time.monotonic, sleep=lambda _: taken.close())
+        monkeypatch.setattr(supervisor, "time", clock)
+        job.start()
+    assert len(job.join().status()["nodes"]) == 2
+
+
+def test_a_file_of_racks_replaces_all_of_the_launchers_labels(tmp_path):
+    (tmp_path / "racks").write_text("# hall 2\n\nm1  r7  # new\nm9\tr8\n")
+    job = Deployment(tmp_path / "cluster")
+    job.enrol({"m1": "127.0.9.1", "m2": "127.0.9.2"}, 1, read_racks(tmp_path / "racks"))
+    assert "--rack=r7" in job.arguments("m1", "", "leaf")
+    assert "--rack" not in " ".join(job.arguments("m2", "", "leaf"))
+
+
+@pytest.mark.parametrize("line", ["m2", "m2 rack two", "m1 r2"])
+def test_a_mistake_in_a_file_of_racks_is_named_by_its_line(tmp_path, line):
+    (tmp_path / "racks").write_text(f"m1 r1\n{line}\n")
+    with pytest.raises(stratus.InvalidError, match="Line 2 of"):
+        read_racks(tmp_path / "racks")

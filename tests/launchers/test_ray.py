@@ -16,6 +16,9 @@ from stratus.local import ports
 
 pytestmark = pytest.mark.launchers
 
+#: Ray reads its token once in a process.
+TOKEN = secrets.token_hex(32)
+
 
 class Ray:
     def __init__(self, home):
@@ -30,6 +33,7 @@ class Ray:
         role = [f"--address={self.address}"] if self.machines else ["--head", *self.head]
         command = [Path(sys.executable).with_name("ray"), "start", "--block", *role]
         command += [f"--node-ip-address={ip}", "--num-cpus=1", "--object-store-memory=100000000"]
+        command += [f"--labels=rack=of-{ip}"]
         log = self.home / f"{ip}.log"
         with log.open("w") as file:
             process = self.machines[ip] = subprocess.Popen(command, stdout=file, stderr=file)
@@ -49,7 +53,7 @@ class Ray:
 def machines(monkeypatch):
     # Ray requires a token. Without this one it would look for one in the home folder.
     monkeypatch.setenv("RAY_AUTH_MODE", "token")
-    monkeypatch.setenv("RAY_AUTH_TOKEN", secrets.token_hex(32))
+    monkeypatch.setenv("RAY_AUTH_TOKEN", TOKEN)
     import ray
 
     monkeypatch.setenv("RAY_USAGE_STATS_ENABLED", "0")
@@ -73,6 +77,7 @@ def test_a_cycle_survives_a_crashed_node_a_crashed_actor_and_a_lost_machine(mach
         tmp_path / "cluster", scratch=str(disks), port=machines.port
     ) as cluster:
         assert cycle.machines(cluster, "up") == machines.machines.keys()
+        assert all(it["rack"] == f"of-{it['machine']}" for it in cluster.status()["nodes"])
         simulation = cycle.start(cluster)
         simulation.run(until=20, wait=False)
         cycle.crash_and_await_return(cluster, disks, f"{NETWORK}.2")

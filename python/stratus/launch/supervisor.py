@@ -1,6 +1,7 @@
 """Keeping one node running on this machine."""
 
 import signal
+import socket
 import subprocess
 import threading
 import time
@@ -8,10 +9,13 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from stratus import binary
-from stratus.folder import make_private
+from stratus.errors import LaunchError
+from stratus.folder import make_private, permit_founding
 from stratus.process_group import ProcessGroupGuard
 
 MAX_BACKOFF_S = 30.0
+#: Linux keeps the port of a closed connection for 60 s.
+PORT_TIMEOUT_S = 90.0
 
 
 class Supervisor:
@@ -25,9 +29,12 @@ class Supervisor:
         self._guard = ProcessGroupGuard()
         self._stopping = threading.Event()
         self._lock = threading.RLock()
-        # Only the first start may found a cluster. After a lost disk, a restart would found a
-        # second one.
-        self._process = self._spawn(["--found"] if found else [])
+        # Every other node waits for the founder, so a port that stays taken is reported early.
+        for option in ("--listen", "--http") if found else ():
+            _await_free(arguments[arguments.index(option) + 1])
+        if found:
+            permit_founding(dir)
+        self._process = self._spawn()
 
     def run(self) -> int:
         """Returns the node's exit status, once it has been stopped or has ended a drain."""
@@ -42,7 +49,7 @@ class Supervisor:
             backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
             with self._lock:
                 if not self._stopping.is_set():
-                    self._process = self._spawn([])
+                    self._process = self._spawn()
 
     def stop(self, *, drain: bool) -> None:
         """Signals the node to stop, and does not restart it."""
@@ -50,6 +57,20 @@ class Supervisor:
             self._stopping.set()
             self._process.send_signal(signal.SIGTERM if drain else signal.SIGINT)
 
-    def _spawn(self, extra: list[str]) -> subprocess.Popen[bytes]:
-        command = [*self._command, *extra]
-        return subprocess.Popen(command, stdin=subprocess.DEVNULL, process_group=self._guard.group)
+    def _spawn(self) -> subprocess.Popen[bytes]:
+        return subprocess.Popen(
+            self._command, stdin=subprocess.DEVNULL, process_group=self._guard.group
+        )
+
+
+def _await_free(address: str) -> None:
+    host, _, port = address.rpartition(":")
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    deadline = time.monotonic() + PORT_TIMEOUT_S
+    while True:
+        try:
+            return socket.create_server((host.strip("[]"), int(port)), family=family).close()
+        except OSError as error:
+            if time.monotonic() > deadline:
+                raise LaunchError(f"Cannot listen on {address}: {error}") from error
+            time.sleep(0.2)

@@ -10,11 +10,14 @@ import time
 import warnings
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import cached_property
 from pathlib import Path
 from typing import Any
 
+from stratus.client.connections import connection_to
+from stratus.client.trust import Trust, node_url, trusting
 from stratus.errors import InvalidError, LaunchError
-from stratus.folder import make_private, open_private
+from stratus.folder import ClusterFolder, make_private, open_private, permit_founding
 
 JOIN_TIMEOUT_S = 300.0
 LOG_TAIL_BYTES = 2000
@@ -32,6 +35,11 @@ class Home:
     save: Callable[[], None]
     status: Callable[[], dict[str, Any]]
 
+    @cached_property
+    def trust(self) -> Trust:
+        """Trusts this cluster's nodes, and nobody else."""
+        return trusting(ClusterFolder(self.dir).ca, with_system=False)
+
 
 @dataclass(eq=False, repr=False)
 class LocalNode:
@@ -43,6 +51,8 @@ class LocalNode:
     machine: str
     port: int
     http_port: int
+    #: On three racks or more, no rack holds every copy of anything, or half of the votes.
+    rack: str | None = None
     #: The loopback address for connections between nodes. Clients always use 127.0.0.1.
     ip: str = "127.0.0.1"
     #: The address that other nodes use, if there is a proxy in front of `listen`.
@@ -67,7 +77,7 @@ class LocalNode:
     @property
     def url(self) -> str:
         """The node's HTTP address, for clients."""
-        return f"http://127.0.0.1:{self.http_port}"
+        return node_url(f"http://127.0.0.1:{self.http_port}")
 
     @property
     def listen(self) -> str:
@@ -165,7 +175,7 @@ class LocalNode:
 
     def health(self) -> int | None:
         """The HTTP status of the node's health check, or `None` if there is no response."""
-        connection = http.client.HTTPConnection("127.0.0.1", self.http_port, timeout=2)
+        connection = connection_to(self.url, self._home.trust, timeout_s=2)
         try:
             connection.request("GET", "/v1/health")
             return connection.getresponse().status
@@ -178,9 +188,11 @@ class LocalNode:
         """Starts the node's process, and returns at once."""
         if not ipaddress.ip_address(self.ip).is_loopback:
             raise InvalidError(f"A local node listens on loopback only, not on {self.ip}.")
-        command = [*self.wrapper, *self._home.command(self), *(["--found"] if found else [])]
+        command = [*self.wrapper, *self._home.command(self)]
         for folder in self.dir.parent, self.dir, self.log.parent:
             make_private(folder)
+        if found:
+            permit_founding(self.dir)
         with open(self.log, "ab", opener=open_private) as log:
             self._process = subprocess.Popen(
                 command,
@@ -193,7 +205,7 @@ class LocalNode:
 
     def record(self) -> dict[str, Any]:
         """The node's entry in `nodes.json`."""
-        kept = ("machine", "url", "address", "ip", "port", "http_port", "advertise")
+        kept = ("machine", "rack", "url", "address", "ip", "port", "http_port", "advertise")
         entry = {name: getattr(self, name) for name in kept}
         return entry | {"dir": str(self.dir), "pid": self.pid if self.running else None}
 

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use stratus_grid::{Grid, Region};
+use stratus_grid::{Dtype, Field, Grid, Region};
 use stratus_protocol::ledger::{Definition, Member};
 use stratus_protocol::{Iteration, NodeId, Request, Response, SimId};
 use stratus_simulator::{HostId, World, model};
@@ -227,12 +227,19 @@ fn traced_rebuild(seed: u64, machines: usize) -> (Scene, Vec<String>) {
     (scene, trace)
 }
 
+/// The sender and the holder of each request for a cone's rows. The senders are all who compute a
+/// cone. That can include the leader, whose request to itself is not in the trace.
+fn row_requests(trace: &[String]) -> Vec<[&str; 2]> {
+    let sent = trace.iter().filter(|it| it.contains(" > Op") && it.contains("Rows {"));
+    sent.map(|line| [0, 4].map(|word| line.split(' ').nth(word).unwrap())).collect()
+}
+
 #[test]
 fn edges_are_decoded_before_the_blocks_that_a_node_takes_over() {
     each_seed(|seed| {
         let (mut scene, trace) = traced_rebuild(seed, 8);
         let mut holders = receivers(&trace, "Boxes {");
-        holders.retain(|url| !receivers(&trace, "Recompute(").contains(url));
+        holders.retain(|url| row_requests(&trace).iter().all(|[sender, _]| sender != url));
         let jobs = |url| trace.iter().filter(move |it| it.starts_with(&format!("{url} > Compute")));
         assert!(!holders.is_empty());
         assert!(holders.into_iter().flat_map(jobs).all(|job| !job.contains("priority: Step")));
@@ -281,9 +288,10 @@ fn a_rebuild_goes_to_the_nodes_that_inherit_least() {
 #[test]
 fn a_rebuild_asks_each_holder_once_for_rows_that_are_sure_to_fit() {
     each_seed(|seed| {
-        let (scene, trace) = traced_rebuild(seed, 8);
-        let most = receivers(&trace, "Recompute(").len() * scene.world.hosts().len();
-        assert!((1..=most).contains(&receivers(&trace, "Rows {").len()));
+        let (_, trace) = traced_rebuild(seed, 8);
+        let mut requests = row_requests(&trace);
+        requests.sort_unstable();
+        assert!(!requests.is_empty() && requests.windows(2).all(|pair| pair[0] != pair[1]));
     });
 }
 
@@ -299,5 +307,25 @@ fn the_records_of_an_edge_are_read_together() {
             has(10) && has(11) && !has(12)
         };
         assert!(reads.into_iter().any(is_edge));
+    });
+}
+
+#[test]
+fn a_model_with_many_fields_is_read_on_full_disks_by_a_node_with_little_memory() {
+    each_seed(|seed| {
+        let mut world = World::new(seed);
+        world.set_budgets(4 << 20, 1 << 30);
+        let mut scene = Scene::in_world(world, seed, 5, |it| {
+            (it.retention, it.grid) = (60, Grid::new([1, 32, 32], [false; 3]).unwrap());
+            it.model.state.0 = (0..12).map(|n| Field::new(format!("f{n}"), Dtype::I8)).collect();
+        });
+        let (sim, world) = (scene.sim, &mut scene.world);
+        world.run(sim, 5).unwrap();
+        world.hosts().into_iter().for_each(|host| world.fail_disk(host, Some(Failure::Writes)));
+        world.call(Request::Run { sim, until: 6 }).unwrap();
+        world.until("some have failed", |it| it.ledger().full_disks() > 0);
+        world.pass(5 * SECOND);
+        let reply = world.call_once(HostId(0), read_in_memory(sim, 2, 32), 60 * SECOND);
+        assert!(matches!(reply, Some(Ok(Response::Cells(_)))), "{reply:?}");
     });
 }
