@@ -41,10 +41,10 @@ def simulation(cluster):
     return cluster.simulation("forecast", adding(), {"t": np.zeros(8, "f4")})
 
 
-def main(nodes, find):
+def main(nodes, find, **options):
     """Runs `find(cluster)`, which returns a description of the defect or a false value."""
     try:
-        with stratus.LocalCluster(nodes, threads=1) as cluster:
+        with stratus.LocalCluster(nodes, threads=1, **options) as cluster:
             defect = find(cluster)
     except Exception:
         traceback.print_exc()
