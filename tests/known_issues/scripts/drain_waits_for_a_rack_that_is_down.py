@@ -2,7 +2,7 @@
 
 import signal
 
-from _voters import eventually, main, simulation, voters
+from _voters import eventually, main, simulation
 
 DETERMINISTIC = True
 
@@ -12,9 +12,10 @@ def find(cluster):
     leaving, down = cluster.nodes[4], cluster.nodes[6:]
     for node in down:
         node.kill()
-    voters(cluster, 4)
+    # They have given up their votes by the time that they count as down.
+    assert eventually(lambda: sum(it["status"] == "down" for it in cluster.status()["nodes"]) == 2)
     leaving.signal(signal.SIGTERM)
-    if not eventually(lambda: not leaving.running, 40):
+    if not eventually(lambda: not leaving.running):
         return "the drain does not end, although five other machines are up"
 
 
