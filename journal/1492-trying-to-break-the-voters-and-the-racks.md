@@ -37,6 +37,7 @@ Four machines without one of their three old voters waited, and named it.
 | 1056595423 | 2 | 10 | 11,603 | 0 |
 | 786840691 | 5 | 6 | 7,833 | 0 |
 | 447456229 | 7 | 2 | 9,188 | 0 |
+| 218027744 | 7 | 10 | 10,688 | 0 |
 | 820900056 | 9, in three interleaved racks | 6 | 6,038 | 0 |
 | 1043144137 | the same | 7 | 8,026 | 0 |
 | 738382246 | 9, in three racks with no labels | 5 | 7,037 | 0 |
