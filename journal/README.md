@@ -273,6 +273,9 @@ These ten entries explain today's design.
 ## Rules in place of detectors, ensembles, and files
 
 - [1400](1400-the-protocol-after-two-lines-of-work.md) The protocol after two lines of work
+- [1401](1401-responses-to-reads-had-no-account.md) Responses to reads had no account
+- [1402](1402-fine-cuts-can-gain-nothing.md) Fine cuts can gain nothing
+- [1403](1403-expiry-waits-for-repair.md) The test of probes raced with repair
 - [1410](1410-old-logs-after-the-merge.md) Old logs, after assignments, probes and exact sums
 - [1411](1411-one-accounting-for-the-new-data.md) Charging assignments, probes and exact sums
 - [1412](1412-two-false-signs-of-slowness.md) Two false signs of slowness
@@ -292,12 +295,14 @@ These ten entries explain today's design.
 - [1465](1465-csv-is-read-by-the-models-types.md) CSV is read by the model's types
 - [1466](1466-only-a-stated-altitude-is-an-altitude.md) A state lies where its file says
 - [1467](1467-the-sandbox-under-a-limit-on-addresses.md) The sandbox under a limit on addresses
+- [1475](1475-racks.md) Racks: two holders must be apart
 - [1480](1480-tls-on-every-listener.md) TLS on every listener
 - [1481](1481-five-warnings-became-defaults.md) Five warnings became defaults
 - [1485](1485-a-second-reading-after-the-merge.md) A second reading of the tests that changed since bce1a305
 - [1486](1486-suspicions-staged.md) Spans, surplus copies and the older suspicions, staged
 - [1490](1490-a-lease-keeps-its-anchor.md) A lease keeps what its commit is recomputed from, and a copy is checked before another is given up
 - [1491](1491-the-founders-first-copy-beside-an-empty-folder.md) The founder's first copy, beside an empty folder
+- [1492](1492-trying-to-break-the-voters-and-the-racks.md) Trying to break the rules for voters and racks
 - [1495](1495-what-a-radar-file-does-not-state.md) A radar file that is incomplete, or has lost its codes
 - [1496](1496-a-wide-reach-is-checked-on-a-cropped-grid.md) A wide reach is checked on a cropped grid
 - [1499](1499-what-the-merge-cost.md) What the merge and the new rules cost the main job
