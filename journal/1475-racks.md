@@ -22,7 +22,8 @@ The first five were rejected by reasoning, and not built.
 **Votes.** A label has two seats, or one if two would be half. Without labels no seat is given up: the leader swaps one voter at a time
 while that lowers a measure of crowding. Fixed target places would have moved votes at every join. From 8 to 90 machines the swaps always end
 with at most three votes in a third and two in a quarter. When silent voters are demoted, a rack can have half of the remaining four. Going down to three would
-restore that, but would put entries on two disks, and a pause is better than a loss.
+restore that, but would put entries on two disks, and a pause is better than a loss. Racks of 5, 1 and 1 keep four voters for the same reason. They first had three,
+and destroying the two lone disks then lost the whole cluster.
 
 **Cost.** 16 local nodes on four shared cores, 20 x 180 x 280 cells, 200,000 rows, 30 iterations, three alternating runs. The machine was too busy for the times to mean much.
 

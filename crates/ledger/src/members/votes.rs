@@ -27,10 +27,12 @@ impl Ledger {
     }
 
     /// The most votes that one label may have. There is no limit if none keeps every rack below half.
+    /// Five machines keep four voters even if a rack then has half, or two lost disks could lose the log.
     pub fn votes_per_rack(&self) -> usize {
-        let is_minority =
-            |&limit: &usize| 2 * limit < self.seats(limit, Member::counts_toward_size);
-        [2, 1].into_iter().find(is_minority).unwrap_or(MAX_VOTERS)
+        let seats = |limit| self.seats(limit, Member::counts_toward_size);
+        let is_large = self.has_machines(5, Member::counts_toward_size);
+        let suits = |&limit: &usize| 2 * limit < seats(limit) || is_large && seats(limit) >= 4;
+        [2, 1].into_iter().find(suits).unwrap_or(MAX_VOTERS)
     }
 
     fn seats(&self, per_rack: usize, counts: impl Fn(&Member) -> bool) -> usize {

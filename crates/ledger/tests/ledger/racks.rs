@@ -19,11 +19,11 @@ fn labelled(sizes: &[u16]) -> Cluster {
 }
 
 #[test]
-fn no_rack_may_have_over_two_votes_or_half_even_if_fewer_machines_then_vote() {
+fn no_rack_may_have_over_two_votes_or_half_unless_five_machines_need_four_voters() {
     let layouts: [(&[u16], usize); 7] = [
         (&[1, 1, 1], 3),
         (&[2, 1, 1], 3),
-        (&[9, 1, 1], 3),
+        (&[9, 1, 1], 4),
         (&[9, 2, 1], 5),
         (&[9, 9, 9], 6),
         (&[9, 9, 9, 1], 7),

@@ -163,7 +163,7 @@ fn slow_nodes_that_are_alone_outside_a_rack_still_take_the_copies_of_anchors() {
         let sim = scene.sim;
         scene.world.until("an anchor expires", |it| it.ledger().simulations[&sim].oldest() == 50);
         assert_eq!(scene.world.values_in_one_rack(), BTreeSet::new());
-        assert_eq!(scene.world.configured_voters(), 3);
+        assert_eq!(scene.world.configured_voters(), 4);
     });
 }
 
