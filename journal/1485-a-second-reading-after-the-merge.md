@@ -53,3 +53,12 @@ The shared models of the cluster and power-cut tests now state a quantum, so the
 | one open call to each removed member | **not put back.** P53 needs the calls, but not all at once. They are 64 at most |
 
 The injector of broken chains is harsher than before [1244](1244-damage-that-relied-on-a-fourth-copy.md), so it needed no change.
+
+## Read last, by another who did not change them
+
+| test | verdict |
+|---|---|
+| the probes' readings through kills ([1403](1403-expiry-waits-for-repair.md)) | accepted. It requires a later anchor, and waits for it. No document gives expiry a deadline, and the faults and the comparison are the same |
+| a rebuild asks each holder once | stricter: it checks each pair of nodes, and not a total |
+| edges are decoded first | as strict. It now also leaves out a leader that computes a cone itself |
+| two results for one block | as strict. It waits for the wrong receipt, which it assumed after 250 ms |
