@@ -19,6 +19,8 @@ import pyarrow as pa
 import stratus
 from bench import check, job, misuse
 from bench.job import Box
+from stratus.client.credential import Credential
+from stratus.client.transport import Transport
 
 MEAN_THINK_S = 1.0
 #: How long a careless user holds a resource before releasing it.
@@ -84,7 +86,8 @@ def _reference_digest(seed: int) -> str:
 
 def _login(cluster: stratus.Cluster, name: str) -> stratus.Cluster:
     secret = cluster.create_token(name, "write")
-    return stratus.connect(cluster.url, secret, ca=cluster._transport._ca)
+    own = cluster._transport
+    return stratus.Cluster(Transport(own.endpoints.urls, Credential.of(secret), own.trust))
 
 
 class _User:
