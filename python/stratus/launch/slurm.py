@@ -177,8 +177,7 @@ def _time_left_s(job: str) -> float | None:
 
 def _signal_step(job: str, name: str) -> None:
     # A step is listed as `700.0`, or as `700_3.0` in a task of a job array.
-    if not (listed_as := _job_field(job, "%i")):
-        return
+    listed_as = _job_field(job, "%i") or job
     steps = _run("squeue", "-h", "--steps", "-j", listed_as, "-o", "%i %j").stdout
     for step in re.findall(rf"^({re.escape(listed_as)}\.\d+) {STEP_NAME}$", steps, re.MULTILINE):
         # `scancel` fails if Slurm is already ending the step, which is harmless.
