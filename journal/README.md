@@ -305,6 +305,7 @@ These ten entries explain today's design.
 - [1492](1492-trying-to-break-the-voters-and-the-racks.md) Trying to break the rules for voters and racks
 - [1495](1495-what-a-radar-file-does-not-state.md) A radar file that is incomplete, or has lost its codes
 - [1496](1496-a-wide-reach-is-checked-on-a-cropped-grid.md) A wide reach is checked on a cropped grid
+- [1498](1498-old-reproductions-under-the-new-rules.md) The old reproductions under the new rules
 - [1499](1499-what-the-merge-cost.md) What the merge and the new rules cost the main job
 
 ## Bugs of 0.2.0
