@@ -62,3 +62,12 @@ def test_what_the_launcher_writes_is_private_and_an_old_folder_becomes_so(folder
         path.chmod(0o755)
     stratus.LocalCluster(dir=folder).close()
     assert not any(path.stat().st_mode & 0o077 for path in written)
+
+
+def test_a_local_cluster_is_founded_in_the_folder_that_its_arguments_give(tmp_path):
+    def move(node):
+        node.arguments += ["--dir", str(tmp_path / "disks" / str(node.index))]
+
+    with stratus.LocalCluster(2, threads=1, configure=move) as cluster:
+        assert len(cluster.status()["nodes"]) == 2
+    assert (tmp_path / "disks" / "0" / "raft.redb").exists()

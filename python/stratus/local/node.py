@@ -1,5 +1,6 @@
 """One node process of a local cluster, and the faults that it can be given."""
 
+import argparse
 import http.client
 import ipaddress
 import os
@@ -192,7 +193,12 @@ class LocalNode:
         for folder in self.dir.parent, self.dir, self.log.parent:
             make_private(folder)
         if found:
-            permit_founding(self.dir)
+            # `arguments` may give the node another folder.
+            options = argparse.ArgumentParser(add_help=False, allow_abbrev=False)
+            options.add_argument("--dir", type=Path, default=self.dir)
+            folder = options.parse_known_args([*map(str, self.arguments)])[0].dir
+            make_private(folder)
+            permit_founding(folder)
         with open(self.log, "ab", opener=open_private) as log:
             self._process = subprocess.Popen(
                 command,
