@@ -62,3 +62,4 @@ The injector of broken chains is harsher than before [1244](1244-damage-that-rel
 | a rebuild asks each holder once | stricter: it checks each pair of nodes, and not a total |
 | edges are decoded first | as strict. It now also leaves out a leader that computes a cone itself |
 | two results for one block | as strict. It waits for the wrong receipt, which it assumed after 250 ms |
+| a new leader awaits few samples | the old form was wrong: it added up two leaders' requests. The first replacement missed requests that are repeated promptly, so it now bounds those for each leader too. It fails without the limit (639 overdue), and with such repeats. Why the leader changes under hung reads was not examined |

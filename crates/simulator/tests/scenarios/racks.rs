@@ -176,3 +176,12 @@ fn fewer_than_three_racks_keep_every_vote_and_are_reported() {
         assert!(scene.world.ledger().rack_risk().unwrap().contains("from three racks on"));
     }
 }
+
+#[test]
+fn two_racks_of_one_machine_limit_the_votes_of_the_third() {
+    for (sizes, voters) in [([2, 1, 1], 3), ([3, 1, 1], 4)] {
+        let mut scene = scene_on(0, sizes.iter().sum(), Racks::of(&sizes));
+        scene.world.run(scene.sim, 3).unwrap();
+        assert_eq!(scene.world.configured_voters(), voters);
+    }
+}
