@@ -97,7 +97,7 @@ class RayCluster(Cluster):
     def _populate(self) -> list[str]:
         """Puts an actor on each machine that lacks one, and returns those machines."""
         listed = ray.nodes()
-        racks = {it["NodeID"]: it["Labels"].get("rack") for it in listed}
+        racks = {it["NodeID"]: it.get("Labels", {}).get("rack") for it in listed}
         alive = {
             machine["NodeID"]: machine["NodeManagerAddress"]
             for machine in listed
