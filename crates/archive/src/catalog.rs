@@ -1,89 +1,130 @@
-//! Sets the cluster's archive, and writes and reads its catalog.
+//! Writes and reads the catalog, and the records of the simulations that have left it.
 //!
-//! A catalog is named `RANK-EPOCH-INDEX`. An epoch that writes its first catalog takes the next
-//! rank, so the last name in order is the newest catalog, even if a paused node writes an old one.
+//! A catalog is named by its owner's term and by an index of the log. So the last name in order is
+//! the newest catalog, even if a paused node or a replaced cluster writes an old one.
 
-use stratus_protocol::ledger::{ArchiveConfig, ArchiveStep, EpochId};
-use stratus_protocol::{Error, Ledger, Request};
+use std::collections::{BTreeMap, BTreeSet};
 
-use crate::format::Catalog;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use stratus_protocol::ledger::{ArchiveStep, EpochId, Simulation};
+use stratus_protocol::{Error, Index, Ledger, Request};
+
+use crate::format::{Catalog, CatalogName, Deleted, Listing, now_s};
 use crate::store::Store;
 use crate::{Archiver, Result};
 
 const CATALOGS: &str = "catalogs";
+const DELETED: &str = "deleted";
+const RECORDS_AT_ONCE: usize = 32;
 
-/// A catalog's rank, epoch and index of the log.
-type CatalogName = [u64; 3];
+pub(crate) fn catalog_file([term, index]: CatalogName) -> String {
+    format!("{CATALOGS}/{term:010}-{index:020}.json")
+}
 
-fn file_of([rank, epoch, index]: CatalogName) -> String {
-    format!("{CATALOGS}/{rank:08x}-{epoch:016x}-{index:016x}.json")
+pub(crate) fn deleted_file(folder: &str) -> String {
+    format!("{DELETED}/{folder}.json")
+}
+
+impl Catalog {
+    /// The archive's location, and its catalog as of this ledger.
+    fn of(ledger: &Ledger) -> Option<(String, EpochId, Index, Catalog)> {
+        let config = ledger.archive.writable()?;
+        let listing = |sim: &Simulation| {
+            let lineage =
+                sim.watermark.as_ref().filter(|_| sim.restoring.is_none())?.lineage.clone();
+            let is_continued = lineage.is_continued_by(ledger.author(sim.id));
+            Some((sim.name.clone(), Listing { lineage, is_continued }))
+        };
+        let catalog = Catalog {
+            state_every: config.state_every,
+            last_sim: ledger.last_sim,
+            prunings: ledger.archive.prunings,
+            tokens: ledger.tokens.clone(),
+            limits: ledger.limits.clone(),
+            simulations: ledger.simulations.values().filter_map(listing).collect(),
+        };
+        let epoch = ledger.epochs.latest().unwrap_or_default();
+        Some((config.location.clone(), epoch, ledger.index, catalog))
+    }
+
+    fn folders(&self) -> BTreeSet<&str> {
+        self.simulations.values().map(|it| it.lineage.folder.as_str()).collect()
+    }
 }
 
 impl Store {
-    async fn catalogs(&self) -> Result<Vec<CatalogName>> {
-        let parse = |name: &String| {
-            let numbers = name.split('-').map(|it| u64::from_str_radix(it, 16).ok());
-            numbers.collect::<Option<Vec<_>>>()?.try_into().ok()
+    /// All catalogs, and when each was written.
+    pub(crate) async fn catalogs(&self) -> Result<BTreeMap<CatalogName, f64>> {
+        let parse = |(name, written_s): (String, f64)| {
+            let (term, index) = name.split_once('-')?;
+            Some(([term.parse().ok()?, index.parse().ok()?], written_s))
         };
-        Ok(self.list(CATALOGS).await?.iter().filter_map(parse).collect())
+        Ok(self.list(CATALOGS).await?.into_iter().filter_map(parse).collect())
     }
 
-    /// The newest catalog, and the epoch that wrote it.
-    pub(crate) async fn newest_catalog(&self) -> Result<(Catalog, EpochId)> {
-        let rank = self.check_marker().await?;
-        let newest = self.catalogs().await?.into_iter().max().filter(|name| name[0] >= rank);
-        let missing = || self.damaged(&format!("{CATALOGS}/{rank:08x}-*.json"), "is missing");
-        let name = newest.ok_or_else(missing)?;
-        Ok((self.get_json(&file_of(name)).await?, EpochId(name[1])))
+    /// The name of the newest catalog, also if its files have been lost.
+    pub(crate) async fn newest_catalog_name(&self) -> Result<Option<CatalogName>> {
+        let marked = self.check_marker().await?;
+        Ok(self.catalogs().await?.into_keys().next_back().max(marked))
+    }
+
+    pub(crate) async fn newest_catalog(&self) -> Result<Catalog> {
+        let name = self.newest_catalog_name().await?;
+        self.get_json(&catalog_file(name.ok_or_else(|| self.damaged(CATALOGS, "is empty"))?)).await
+    }
+
+    /// Records the simulations that the newest catalog lists and that `next` does not.
+    async fn record_deletions(&self, newest: CatalogName, next: &Catalog) -> Result<()> {
+        let previous: Catalog = match self.get_json(&catalog_file(newest)).await {
+            // A damaged catalog must not keep a sound one from being written.
+            Err(Error::Invalid(damage)) => {
+                tracing::warn!(damage, "simulations that were just deleted cannot be undeleted");
+                return Ok(());
+            }
+            previous => previous?,
+        };
+        let kept = next.folders();
+        for (name, listing) in previous.simulations {
+            let deleted = Deleted { name, deleted_s: now_s(), listing };
+            if !kept.contains(deleted.folder()) {
+                self.put_json(&deleted_file(deleted.folder()), &deleted).await?;
+            }
+        }
+        Ok(())
     }
 }
 
 impl Archiver {
-    /// Prepares a location for [`Request::SetArchive`]. Another cluster's archive is refused,
-    /// because this cluster's catalog would hide that cluster's simulations.
-    pub async fn prepare(&self, config: &ArchiveConfig) -> Result<()> {
-        let (store, location) = (self.open(&config.location).await?, &config.location);
-        let present = self.node.look(|ledger| Ok(ledger.archive.config.clone())).await?;
-        if present.is_some_and(|present| present.location == *location) {
-            return Ok(());
-        }
-        if !store.catalogs().await?.is_empty() {
-            return Err(Error::Conflict(format!(
-                "{location} already holds an archive; restore it, or choose an empty location"
-            )));
-        }
-        store.mark(0).await
-    }
-
     pub(crate) async fn write_catalog(&self) -> Result<()> {
         self.node.ask(Request::BackgroundSync).await?;
-        let Some((location, epoch, index, catalog)) = self.node.look(|it| Ok(of(it))).await? else {
+        let Some((location, epoch, index, catalog)) =
+            self.node.look(|it| Ok(Catalog::of(it))).await?
+        else {
             return Ok(());
         };
         let store = self.open(&location).await?;
-        let marked = store.check_marker().await?;
-        let all = store.catalogs().await?;
-        let own = Vec::from_iter(all.iter().copied().filter(|name| name[1] == epoch));
-        let next_rank = all.iter().map(|name| name[0] + 1).fold(marked, u64::max);
-        let name = [own.iter().map(|name| name[0]).max().unwrap_or(next_rank), epoch, index.0];
-        store.put_json(&file_of(name), &catalog).await?;
-        if store.check_marker().await? < name[0] {
-            store.mark(name[0]).await?;
+        let name = [self.term_of(&store, epoch).await?, index.0];
+        if let Some(newest) = store.newest_catalog_name().await?.filter(|&it| it < name) {
+            store.record_deletions(newest, &catalog).await?;
         }
-        for older in own.into_iter().filter(|&other| other < name) {
-            store.delete(&file_of(older)).await?;
-        }
+        store.put_json(&catalog_file(name), &catalog).await?;
+        self.check_owner(&store).await?;
+        store.mark(Some(name)).await?;
         self.node.log(ArchiveStep::CatalogWritten(index)).await
     }
-}
 
-fn of(ledger: &Ledger) -> Option<(String, u64, stratus_protocol::Index, Catalog)> {
-    let ArchiveConfig { location, state_every, .. } = ledger.archive.writable()?.clone();
-    let simulations = ledger
-        .simulations
-        .values()
-        .filter_map(|sim| Some((sim.name.clone(), sim.watermark.as_ref()?.lineage.clone())));
-    let (tokens, limits) = (ledger.tokens.clone(), ledger.limits.clone());
-    let catalog = Catalog { state_every, tokens, limits, simulations: simulations.collect() };
-    Some((location, ledger.epochs.latest().unwrap_or_default().0, ledger.index, catalog))
+    /// The simulations that have left the catalog and have not been pruned, oldest first.
+    pub async fn deleted(&self) -> Result<Vec<Deleted>> {
+        let store = &self.store().await?;
+        let catalog = store.newest_catalog().await?;
+        // The record of an undeleted simulation stays, since a bucket may forbid deleting it.
+        let (mut folders, listed) = (store.list(DELETED).await?, catalog.folders());
+        folders.retain(|folder, _| !listed.contains(folder.as_str()));
+        let read = |folder: String| async move { store.find_json(&deleted_file(&folder)).await };
+        let records = stream::iter(folders.into_keys()).map(read).buffered(RECORDS_AT_ONCE);
+        let records: Vec<Option<Deleted>> = records.try_collect().await?;
+        let mut deleted = Vec::from_iter(records.into_iter().flatten());
+        deleted.sort_by(|a, b| a.deleted_s.total_cmp(&b.deleted_s));
+        Ok(deleted)
+    }
 }

@@ -1,4 +1,4 @@
-//! States and assignments as Zarr v3 stores, whose chunks end with a CRC-32C.
+//! States and assignments as Zarr v3 stores, whose chunks are compressed and end with a CRC-32C.
 
 use std::array::from_fn;
 use std::collections::VecDeque;
@@ -12,9 +12,9 @@ use stratus_grid::{Cells, Region};
 use stratus_protocol::Iteration;
 use stratus_protocol::ledger::{Definition, Fields};
 
-use crate::Result;
 use crate::node::offload;
 use crate::store::Store;
+use crate::{Result, blosc};
 
 /// The most bytes in the chunks of all fields that have one position.
 const MAX_CHUNK_BYTES: usize = 8 << 20;
@@ -46,6 +46,7 @@ pub(crate) struct Zarr {
 struct Array {
     name: String,
     is_vector: bool,
+    value_bytes: usize,
     /// The array's place in a record of the store's fields.
     span: Range<usize>,
 }
@@ -63,7 +64,8 @@ impl Zarr {
             if fields.is_none_or(|it| it.0.iter().any(|it| it.contains(&variable.bytes.start))) {
                 let start = arrays.last().map_or(0, |last| last.span.end);
                 let (name, span) = (variable.name.into(), start..start + variable.bytes.len());
-                arrays.push(Array { name, is_vector: variable.size.is_some(), span });
+                let value_bytes = span.len() / variable.size.unwrap_or(1);
+                arrays.push(Array { name, is_vector: variable.size.is_some(), value_bytes, span });
             }
         }
         let mut chunk_shape = definition.grid.shape();
@@ -120,18 +122,18 @@ impl Zarr {
 
     fn encode(&self, array: &Array, chunk: Region, records: &[u8]) -> Vec<u8> {
         let (padded, size, stride) = (self.padded(chunk), array.span.len(), self.cell_bytes());
-        let mut values = vec![0; padded.volume() * size + size_of::<u32>()];
+        let mut values = vec![0; padded.volume() * size];
         let runs = records.chunks_exact(chunk.extent()[2] as usize * stride);
         for (first, run) in chunk.rows().zip(runs) {
             let to = &mut values[padded.index_of(first) * size..];
             copy_strided((&run[array.span.start..], stride), (to, size), size);
         }
-        let (data, checksum) = values.split_at_mut(padded.volume() * size);
-        checksum.copy_from_slice(&crc32c(data));
-        values
+        let mut file = blosc::compress(&values, array.value_bytes);
+        file.extend(crc32c(&file));
+        file
     }
 
-    async fn read_chunk(self: &Arc<Self>, chunk: Region) -> Result<Cells> {
+    pub async fn read_chunk(self: &Arc<Self>, chunk: Region) -> Result<Cells> {
         let files = Vec::from_iter(self.arrays.iter().map(|array| self.file(array, chunk)));
         let contents = try_join_all(files.iter().map(|file| self.store.get(file))).await?;
         let this = self.clone();
@@ -140,10 +142,10 @@ impl Zarr {
             let mut records = vec![0; chunk.volume() * stride];
             for ((array, file), values) in this.arrays.iter().zip(&files).zip(&contents) {
                 let size = array.span.len();
-                let parts = values.split_at_checked(padded.volume() * size);
-                if parts.is_none_or(|(data, checksum)| crc32c(data) != checksum) {
-                    return Err(this.store.damaged(file, "fails its checksum"));
-                }
+                let sound = values.split_last_chunk().filter(|(data, sum)| crc32c(data) == **sum);
+                let values = sound.and_then(|it| blosc::decompress(it.0, padded.volume() * size));
+                let values =
+                    values.ok_or_else(|| this.store.damaged(file, "fails its checksum"))?;
                 let runs = records.chunks_exact_mut(chunk.extent()[2] as usize * stride);
                 for (first, run) in chunk.rows().zip(runs) {
                     let from = &values[padded.index_of(first) * size..];
@@ -186,8 +188,10 @@ impl Zarr {
             let cells = self.chunk_shape[3 - self.definition.dimensions..].iter().copied();
             let shape = Vec::from_iter(cells.chain(variable.size.map(|size| size as u32)));
             document["chunk_grid"]["configuration"]["chunk_shape"] = json!(shape);
-            document["codecs"] = json!([document["codecs"][0], {"name": "crc32c"}]);
-            if self.arrays.iter().any(|array| array.name == variable.name) {
+            if let Some(array) = self.arrays.iter().find(|array| array.name == variable.name) {
+                let compression = blosc::describe(array.value_bytes);
+                document["codecs"] =
+                    json!([document["codecs"][0], compression, {"name": "crc32c"}]);
                 documents.insert(variable.name.into(), document);
             }
         }

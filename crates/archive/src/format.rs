@@ -5,10 +5,12 @@
 //!
 //! ```text
 //! stratus-archive.json                       the format's number
-//! catalogs/RANK-EPOCH-INDEX.json             users and simulations; the last name in order counts
+//! owners/TERM.json                           the epoch that may write; the highest term counts
+//! catalogs/TERM-INDEX.json                   users and simulations; the last name in order counts
+//! deleted/NAME-EPOCH-ID.json                 a simulation that has left the catalog
 //! simulations/NAME-EPOCH-ID/
 //!     definition.json                        the grid, the compiled model, the owner
-//!     history/EPOCH/NUMBER.json              a manifest: a stretch of commits, with their batches
+//!     history/EPOCH-ID/NUMBER.json           a manifest: a stretch of commits, with their batches
 //!     states/ITERATION-DIGEST.zarr/
 //!     batches/SEQUENCE-FINGERPRINT.parquet   positions are in cells, and a dropped row is null
 //!     assignments/SEQUENCE-FINGERPRINT.zarr/
@@ -19,42 +21,82 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::SystemTime;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratus_grid::Digest;
 use stratus_protocol::ledger::{Ack, CommitRecord, Fields, Limits, Lineage, Probe, Token};
-use stratus_protocol::{Error, Iteration};
+use stratus_protocol::{Error, Iteration, SimId};
 use twox_hash::XxHash3_64;
 
 use crate::Result;
 use crate::store::{Store, encode_json};
 
 /// Raise this with any change to these documents, or to the layout of chunks or tables.
-const FORMAT: u32 = 2;
-const MARKER_FILE: &str = "stratus-archive.json";
+const FORMAT: u32 = 3;
+pub(crate) const MARKER_FILE: &str = "stratus-archive.json";
 
 /// Marks a location as an archive.
 #[derive(Serialize, Deserialize)]
 struct Marker {
     format: u32,
-    /// A catalog of this rank has been written. It shows if only older catalogs are left.
-    rank: u64,
+    /// This catalog has been written. It shows if only older catalogs are left.
+    catalog: Option<CatalogName>,
 }
+
+/// A catalog's term, and the index of the log that it describes.
+pub(crate) type CatalogName = [u64; 2];
 
 /// The users and the simulations of a cluster.
 #[derive(Serialize, Deserialize)]
-pub struct Catalog {
-    pub(crate) state_every: Iteration,
-    pub(crate) tokens: BTreeMap<String, Token>,
-    pub(crate) limits: BTreeMap<String, Limits>,
-    pub(crate) simulations: BTreeMap<String, Lineage>,
+pub(crate) struct Catalog {
+    pub state_every: Iteration,
+    /// The highest id that the cluster had given to a simulation.
+    pub last_sim: SimId,
+    /// How often the cluster had released files for pruning.
+    pub prunings: u64,
+    pub tokens: BTreeMap<String, Token>,
+    pub limits: BTreeMap<String, Limits>,
+    pub simulations: BTreeMap<String, Listing>,
+}
+
+/// A simulation in a catalog.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Listing {
+    pub lineage: Lineage,
+    /// Whether the last author's later manifests count too.
+    pub is_continued: bool,
+}
+
+/// A simulation that was deleted, or that a restore left out.
+#[derive(Serialize, Deserialize)]
+pub struct Deleted {
+    /// The name that it had.
+    pub name: String,
+    /// When it left the catalog, counted from 1970.
+    pub deleted_s: f64,
+    pub(crate) listing: Listing,
+}
+
+impl Deleted {
+    /// The name of its folder, which no other simulation has.
+    pub fn folder(&self) -> &str {
+        &self.listing.lineage.folder
+    }
+}
+
+/// The time, counted from 1970.
+pub(crate) fn now_s() -> f64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64()
 }
 
 /// A stretch of history. It is written after all the files that it names.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Manifest {
+    /// When it was written, counted from 1970.
+    pub written_s: f64,
     pub iterations: Range<Iteration>,
     pub sequences: Range<u64>,
     pub retention: u64,
@@ -103,10 +145,11 @@ pub(crate) struct ProbeFile {
     pub first_iteration: Iteration,
 }
 
-/// The number of an epoch's manifests, as of some moment. It shows if the last ones are missing.
-#[derive(Serialize, Deserialize)]
-struct Count {
-    stretches: u64,
+impl Manifest {
+    /// The record of a commit of this stretch.
+    pub fn record(&self, iteration: Iteration) -> Option<&CommitRecord> {
+        self.commits.iter().find(|it| it.iteration == iteration).map(|it| &it.record)
+    }
 }
 
 impl Commit {
@@ -138,74 +181,23 @@ pub(crate) fn batch_file(ack: &Ack) -> String {
 }
 
 impl Store {
-    pub async fn mark(&self, rank: u64) -> Result<()> {
-        self.put_json(MARKER_FILE, &Marker { format: FORMAT, rank }).await
+    pub async fn mark(&self, catalog: Option<CatalogName>) -> Result<()> {
+        self.put_json(MARKER_FILE, &Marker { format: FORMAT, catalog }).await
     }
 
     /// An error unless this is an archive that this version understands. Without the check, a node
-    /// on which a shared folder is not mounted would write to its own disk. Returns the rank.
-    pub async fn check_marker(&self) -> Result<u64> {
+    /// on which a shared folder is not mounted would write to its own disk. Returns a catalog that
+    /// has been written.
+    pub async fn check_marker(&self) -> Result<Option<CatalogName>> {
         let location = self.location();
-        let Some(contents) = self.get_if_present(MARKER_FILE).await? else {
-            return Err(Error::Unavailable(format!(
-                "{location}/{MARKER_FILE} is missing; is this an archive, and can every node see it?"
-            )));
-        };
-        match self.decode_json(MARKER_FILE, &contents)? {
-            Marker { format: FORMAT, rank } => Ok(rank),
-            Marker { format, .. } => Err(Error::Invalid(format!(
+        match self.find_json(MARKER_FILE).await? {
+            Some(Marker { format: FORMAT, catalog }) => Ok(catalog),
+            Some(Marker { format, .. }) => Err(Error::Invalid(format!(
                 "{location}/{MARKER_FILE} has format {format}, and this version reads {FORMAT}"
             ))),
+            None => Err(Error::Unavailable(format!(
+                "{location}/{MARKER_FILE} is missing; is this an archive, and can every node see it?"
+            ))),
         }
-    }
-}
-
-/// The folder of one simulation.
-#[derive(Clone)]
-pub(crate) struct Folder {
-    pub store: Store,
-    pub lineage: Lineage,
-}
-
-impl Folder {
-    /// The path within the archive of a file of this folder.
-    pub fn path(&self, file: &str) -> String {
-        format!("simulations/{}/{file}", self.lineage.folder)
-    }
-
-    /// The folder with the manifest that has this number.
-    fn history(&self, number: u64) -> String {
-        let writer = self.lineage.writers.range(..=number).next_back();
-        self.path(&format!("history/{:016x}", writer.map_or(0, |(_, epoch)| epoch.0)))
-    }
-
-    pub fn manifest_path(&self, number: u64) -> String {
-        format!("{}/{number:010}.json", self.history(number))
-    }
-
-    pub async fn manifest(&self, number: u64) -> Result<Manifest> {
-        self.store.get_json(&self.manifest_path(number)).await
-    }
-
-    /// Writes the manifest of the next stretch.
-    pub async fn append(&self, manifest: &Manifest) -> Result<()> {
-        let number = self.lineage.stretches;
-        self.store.put_json(&self.manifest_path(number), manifest).await?;
-        let count = Count { stretches: number + 1 };
-        self.store.put_json(&format!("{}/count.json", self.history(number)), &count).await
-    }
-
-    /// How many manifests there must be. A catalog's number can be out of date.
-    pub async fn count_stretches(&self) -> Result<u64> {
-        let history = self.history(u64::MAX);
-        let listed = self.store.list(&history).await?;
-        let numbers = listed.iter().filter_map(|name| name.parse::<u64>().ok());
-        let mut count =
-            numbers.map(|it| it.saturating_add(1)).fold(self.lineage.stretches, u64::max);
-        if listed.iter().any(|name| name == "count") {
-            let Count { stretches } = self.store.get_json(&format!("{history}/count.json")).await?;
-            count = count.max(stretches);
-        }
-        Ok(count)
     }
 }

@@ -4,16 +4,23 @@
 //! `service` does this node's share of that with ordinary requests. A node keeps no state of its
 //! own, so any node can take over from another, and two nodes may do the same task.
 
+mod blosc;
+mod bucket;
 mod catalog;
 mod cells;
+mod folder;
 mod format;
 mod load;
 mod node;
+mod owner;
+mod plan;
+mod prune;
 mod restore;
 mod service;
 mod store;
 mod table;
 mod tasks;
+mod verify;
 mod write;
 
 use std::sync::{Arc, Mutex};
@@ -23,14 +30,18 @@ use stratus_node::Handle;
 use stratus_protocol::Error;
 
 pub use cells::{DescribeZarr, ZarrDescription};
-pub use format::Catalog;
-pub use restore::{Purpose, copy_name};
+pub use format::Deleted;
+pub use restore::{Choice, Purpose, copy_name};
+pub use verify::{Position, Verified};
 
 use crate::node::Node;
 use crate::store::Store;
 
 /// A damaged archive gives [`Error::Invalid`], and an unreachable one [`Error::Unavailable`].
 type Result<T> = std::result::Result<T, Error>;
+
+/// How long one request of a pruning or a verification works before it responds.
+const STEP_TIME: Duration = Duration::from_secs(2);
 
 /// A node's access to the cluster's archive.
 pub struct Archiver {

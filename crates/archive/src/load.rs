@@ -11,12 +11,15 @@ use stratus_protocol::ledger::{
 use stratus_protocol::{ArchiveRequest, Error, Request, SimId};
 
 use crate::cells::{READER_BYTES, Zarr, ZarrReader};
-use crate::format::{Batch, Commit, Folder, state_file};
-use crate::node::{Node, offload};
+use crate::folder::Folder;
+use crate::format::{Batch, Commit, state_file};
+use crate::node::Node;
 use crate::{Archiver, Result, table};
 
 /// How many manifests are fetched ahead of the one that is being logged.
-const MANIFESTS_AT_ONCE: usize = 8;
+const MANIFESTS_AT_ONCE: usize = 32;
+/// Manifests are logged together until their records are about this large.
+const COMMAND_BYTES: usize = 256 << 10;
 /// The size of the pieces of a restored assignment.
 const PIECE_BYTES: usize = 16 << 20;
 
@@ -37,9 +40,7 @@ impl<'a> Loader<'a> {
         let look = node.look_at(sim, |sim| (sim.definition.clone(), sim.restoring.clone()));
         let (definition, Some(restoring)) = look.await? else { return Ok(None) };
         let (restore, parts) = (restoring.restore, restoring.parts);
-        let store = archiver.open(&archiver.location().await?).await?;
-        store.check_marker().await?;
-        let folder = Folder { store, lineage: restore.lineage.clone() };
+        let folder = Folder { store: archiver.store().await?, lineage: restore.lineage.clone() };
         Ok(Some(Loader { node, sim, definition, folder, restore, parts }))
     }
 
@@ -61,7 +62,10 @@ impl<'a> Loader<'a> {
     }
 
     pub async fn load_part(&self, part: u32) -> Result<()> {
-        self.load_pieces(part).await?;
+        match self.load_pieces(part).await {
+            Err(Error::Invalid(why)) => return self.fail_on_state(why).await,
+            outcome => outcome?,
+        }
         let (anchor, record) = &self.restore.anchor;
         let first =
             self.folder.first_manifest(|it| record.sequences.start < it.sequences.end).await?;
@@ -82,6 +86,10 @@ impl<'a> Loader<'a> {
             }
         }
         self.node.log_restore(self.sim, RestoreStep::PartLoaded(part)).await
+    }
+
+    async fn fail_on_state(&self, why: String) -> Result<()> {
+        self.node.log_restore(self.sim, RestoreStep::FailOnState(why)).await
     }
 
     async fn load_pieces(&self, part: u32) -> Result<()> {
@@ -105,9 +113,8 @@ impl<'a> Loader<'a> {
     }
 
     async fn admit_with_reader(&self, bytes: usize) -> Result<stratus_protocol::Reservation> {
-        let mut memory = self.node.admit(self.definition.priority, bytes).await?;
-        memory.resize(memory.bytes() + self.definition.state_bytes().min(READER_BYTES as u64));
-        Ok(memory)
+        let cache_bytes = self.definition.state_bytes().min(READER_BYTES as u64);
+        self.node.admit(self.definition.priority, bytes, cache_bytes).await
     }
 
     async fn load_assignment(
@@ -135,17 +142,10 @@ impl<'a> Loader<'a> {
         if self.has(Contents::Rows(ack)).await? {
             return Ok(());
         }
-        let (definition, store) = (self.definition.clone(), self.folder.store.clone());
-        let bytes = table::packed_bytes(&definition.model.observation, &ack);
-        let _memory = self.node.admit(definition.priority, bytes).await?;
-        let file = store.get(&path).await?;
-        let packed = offload(move || {
-            store.check(&path, &file)?;
-            let packed = table::decode(&definition.model.observation, file).ok();
-            let packed = packed.filter(|packed| table::has_fingerprint(packed, &ack));
-            packed.ok_or_else(|| store.damaged(&path, "holds another batch"))
-        });
-        self.store(Contents::Rows(ack), packed.await?.into()).await
+        let bytes = table::packed_bytes(&self.definition.model.observation, &ack);
+        let _memory = self.node.admit(self.definition.priority, bytes, 0).await?;
+        let packed = table::read(&self.folder.store, path, self.definition.clone(), ack).await?;
+        self.store(Contents::Rows(ack), packed.into()).await
     }
 
     async fn has(&self, contents: Contents) -> Result<bool> {
@@ -162,8 +162,10 @@ impl<'a> Loader<'a> {
         let fetch = |number| async move { (number, self.folder.manifest(number).await) };
         let mut manifests =
             stream::iter(self.restore.stretches.clone()).map(fetch).buffered(MANIFESTS_AT_ONCE);
+        let (mut records, mut bytes) = (Records::default(), 0);
+        let mut first = self.restore.stretches.start;
         while let Some((number, manifest)) = manifests.next().await {
-            let (manifest, mut records) = (manifest?, Records::default());
+            let manifest = manifest?;
             for commit in manifest.commits {
                 let invalid =
                     || self.folder.store.damaged(&self.folder.manifest_path(number), "is invalid");
@@ -171,11 +173,20 @@ impl<'a> Loader<'a> {
                     Restored::Original(_) => commit.readings().ok_or_else(invalid)?,
                     Restored::CopyOf(_) => Default::default(),
                 };
+                bytes += size_of_val(&commit.record)
+                    + size_of_val(&*commit.record.summary.statistics)
+                    + readings.len();
                 records.commits.push((commit.iteration, commit.record, readings));
             }
-            let taken = manifest.batches.into_iter().filter(|batch| self.takes(&batch.ack));
-            records.batches.extend(taken.map(|batch| (batch.id, batch.ack)));
-            self.node.log_restore(self.sim, RestoreStep::AddRecords(number, records)).await?;
+            for batch in manifest.batches.into_iter().filter(|batch| self.takes(&batch.ack)) {
+                bytes += batch.id.len() + size_of::<Ack>();
+                records.batches.push((batch.id, batch.ack));
+            }
+            if bytes >= COMMAND_BYTES || number + 1 == self.restore.stretches.end {
+                let step = RestoreStep::AddRecords(first..number + 1, std::mem::take(&mut records));
+                self.node.log_restore(self.sim, step).await?;
+                (first, bytes) = (number + 1, 0);
+            }
         }
         Ok(())
     }
@@ -186,7 +197,8 @@ impl<'a> Loader<'a> {
             sim.committed.is_none().then(|| sim.declared.values().copied().sum::<Digest>())
         });
         if loaded.await?.is_some_and(|digest| digest != self.restore.anchor.1.summary.digest) {
-            return Err(self.folder.store.damaged(&self.state_path(), "has another digest"));
+            let damage = self.folder.store.damaged(&self.state_path(), "has another digest");
+            return self.fail_on_state(damage.to_string()).await;
         }
         self.node.log_restore(self.sim, RestoreStep::Run).await
     }

@@ -16,9 +16,6 @@ use crate::Result;
 /// A request may have to wait for a model to compile, or for a lost anchor to be recomputed.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(280);
 const BUSY_PAUSE: Duration = Duration::from_millis(50);
-/// After this long, a task takes its memory from a pool that is full. Otherwise a busy cluster
-/// would never archive, and so never free its disks.
-const MEMORY_TIMEOUT: Duration = Duration::from_secs(10);
 /// The rate of one task of an ordinary simulation, while a forecast runs.
 const BACKGROUND_BYTES_PER_S: f64 = 2e6;
 const FORECAST_POLL_PERIOD: Duration = Duration::from_millis(200);
@@ -102,9 +99,13 @@ impl Node {
         self.list(iterations, |from, limit| Request::Commits { sim, from, limit }, page_of).await
     }
 
-    /// Waits until a simulation of this `priority` may move `bytes`, and reserves memory for them:
-    /// as they are fetched, rearranged and encoded.
-    pub async fn admit(&self, priority: i32, bytes: usize) -> Result<Reservation> {
+    /// Waits until a simulation of this `priority` may move `bytes`, and reserves memory.
+    pub async fn admit(
+        &self,
+        priority: i32,
+        bytes: usize,
+        cache_bytes: u64,
+    ) -> Result<Reservation> {
         let end = Instant::now() + Duration::from_secs_f64(bytes as f64 / BACKGROUND_BYTES_PER_S);
         while priority <= 0
             && Instant::now() < end
@@ -112,14 +113,17 @@ impl Node {
         {
             sleep(FORECAST_POLL_PERIOD.min(end - Instant::now())).await;
         }
-        let (mut memory, started) =
-            (self.0.memory().reservation(MemoryUse::Writes), Instant::now());
-        let bytes = 3 * bytes as u64;
-        while !memory.try_resize(bytes) && started.elapsed() < MEMORY_TIMEOUT {
+        Ok(self.reserve(bytes, cache_bytes).await)
+    }
+
+    /// Waits for the memory to fetch, rearrange and encode `bytes`, and to keep `cache_bytes`.
+    pub async fn reserve(&self, bytes: usize, cache_bytes: u64) -> Reservation {
+        // The pool always grants a use's only reservation, so a busy node still archives.
+        let mut memory = self.0.memory().reservation(MemoryUse::Archive);
+        while !memory.try_resize(3 * bytes as u64 + cache_bytes) {
             sleep(BUSY_PAUSE).await;
         }
-        memory.resize(bytes);
-        Ok(memory)
+        memory
     }
 }
 

@@ -1,12 +1,28 @@
-//! Begins restores: of a whole cluster, or of one expired commit. `load` then does the work.
+//! Begins restores: of a whole cluster, of a deleted simulation, or of one expired commit. `load`
+//! then does the work.
 
 use stratus_protocol::ledger::{
-    ArchiveConfig, ArchiveMode, Definition, Probe, Restore, Restored, Watermark,
+    ArchiveConfig, ArchiveMode, ClusterRestore, Definition, Restore, Restored, Simulation,
 };
 use stratus_protocol::{Error, Iteration, Request, Requester, Response, SimId};
 
-use crate::format::{Catalog, DEFINITION_FILE, Folder, Manifest, ProbeFile};
+use crate::folder::Folder;
+use crate::plan::{DamagedState, Pins, not_archived};
+use crate::store::Store;
 use crate::{Archiver, Result};
+
+/// More ids than a cluster can have given out after its last catalog, even through a rescue.
+const SKIPPED_IDS: u64 = 1 << 33;
+
+/// Which simulation of the archive to restore, and how.
+#[derive(Debug, Default, serde::Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Choice {
+    /// The folder of a deleted simulation. Otherwise the catalog's simulation of the same name.
+    pub deleted: Option<String>,
+    /// The commit to restore, in place of the newest.
+    pub at: Option<Iteration>,
+}
 
 /// Why an expired commit is restored.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Deserialize)]
@@ -25,98 +41,113 @@ pub fn copy_name(sim: SimId, iteration: Iteration, purpose: Purpose, user: &str)
     format!("~{}@{iteration}:{purpose}:{user}", sim.0)
 }
 
-impl Archiver {
-    /// The newest catalog at `location`.
-    pub async fn read_catalog(&self, location: &str) -> Result<Catalog> {
-        Ok(self.open(location).await?.newest_catalog().await?.0)
-    }
+/// The state on which a restore has failed, if it has.
+fn damaged_state(sim: &Simulation) -> Option<DamagedState> {
+    let restoring = sim.restoring.as_ref().filter(|it| it.is_state_damaged)?;
+    let why = sim.failure.as_ref()?.message.clone();
+    Some(DamagedState { iteration: restoring.restore.anchor.0, why })
+}
 
-    /// Makes `location` the cluster's archive, and restores its users. Returns its
-    /// `state_every` and the names of its simulations.
+fn no_simulation(name: &str) -> Error {
+    Error::NotFound(format!("the archive has no simulation {name:?}")).shortened()
+}
+
+impl Archiver {
+    /// Begins to restore the cluster from `location`, unless that has been done. The cluster will
+    /// have this `mode` afterwards. Returns the names of the simulations in the catalog.
     pub async fn begin_restore(
         &self,
         requester: &Requester,
         location: String,
-        catalog: Catalog,
         mode: ArchiveMode,
-    ) -> Result<(Iteration, Vec<String>)> {
-        let (state_every, names) = (catalog.state_every, catalog.simulations.into_keys().collect());
-        let present = self.node.look(|ledger| Ok(ledger.archive.config.clone())).await?;
-        let present = present.filter(|present| present.location == location).map(|it| it.mode);
-        // A cluster that already writes this archive has nothing to learn from it.
-        if present != Some(ArchiveMode::Writing) {
-            let config = ArchiveConfig { location, state_every, mode };
-            self.node.ask_for(requester, Request::SetArchive(Some(config))).await?;
+        required: &[String],
+    ) -> Result<Vec<String>> {
+        let (store, place) = (self.open(&location).await?, location.clone());
+        // An archive that cannot be restored is not taken from its cluster.
+        let mut catalog = store.newest_catalog().await?;
+        if let Some(name) = required.iter().find(|it| !catalog.simulations.contains_key(*it)) {
+            return Err(no_simulation(name));
         }
-        // A repeated restore must not bring back the tokens that have been revoked since.
-        if present.is_none() {
-            // A call is one command, and the first has used it.
-            let requester = &Requester { call: None, ..requester.clone() };
-            for (user, limits) in catalog.limits {
-                let changes =
-                    limits.into_iter().map(|(resource, to)| (resource, Some(to))).collect();
-                self.node.ask_for(requester, Request::SetLimits { user, changes }).await?;
-            }
-            for (name, token) in catalog.tokens {
-                self.node.ask_for(requester, Request::Grant { name, token }).await?;
-            }
+        if self.node.look(move |ledger| ledger.awaits_restore(&place, mode)).await? {
+            let first_term = match mode {
+                ArchiveMode::ReadOnly => store.term().await? + 1,
+                _ => self.replace_owner(&store).await?,
+            };
+            // Each owner since that catalog may have given out ids.
+            let [term, _] = store.newest_catalog_name().await?.unwrap_or_default();
+            catalog = store.newest_catalog().await?;
+            let last_sim =
+                SimId(catalog.last_sim.0 + first_term.abs_diff(term).max(1) * SKIPPED_IDS);
+            let config =
+                ArchiveConfig { location, state_every: catalog.state_every, mode, first_term };
+            let step = Box::new(ClusterRestore::Begin { config, last_sim });
+            self.node.ask_for(requester, Request::RestoreCluster(step)).await?;
         }
-        Ok((state_every, names))
+        Ok(catalog.simulations.into_keys().collect())
     }
 
-    /// Creates a simulation of the catalog, unless that has been done. Returns `None` if none of
-    /// its states had reached the archive.
-    pub async fn restore(&self, requester: &Requester, name: String) -> Result<Option<SimId>> {
-        let store = self.open(&self.location().await?).await?;
-        let missing = || Error::NotFound(format!("the archive has no simulation {name:?}"));
-        let (mut catalog, epoch) = store.newest_catalog().await?;
-        let lineage = catalog.simulations.remove(&name).ok_or_else(missing)?;
-        let mut folder = Folder { store, lineage };
-        if let Some(restored) = self.find_restored(&name, &folder).await? {
-            return Ok(Some(restored));
-        }
-        if folder.lineage.is_continued_by(epoch) {
-            folder.lineage.stretches = folder.count_stretches().await?;
-        }
-        let Some(number) = folder.lineage.stretches.checked_sub(1) else { return Ok(None) };
-        let head = folder.manifest(number).await?;
-        if head.iterations.end <= folder.lineage.start {
-            return Ok(None);
-        }
-        let last = head.iterations.end - 1;
-        let mut probes = folder.probes(&head).await?;
-        // No iteration after `last` has started now, and probes must begin in their order.
-        let unchanged_probes = probes.partition_point(|it| it.1 <= last + 1);
-        probes[unchanged_probes..].iter_mut().for_each(|it| it.1 = last + 1);
-        let watermark = Watermark {
-            sequences_end: head.sequences.end,
-            probes: unchanged_probes,
-            tags: head.tags.clone().into_iter().filter(|&(_, k)| k <= last).collect(),
-            ..Watermark::new(folder.lineage.clone(), head.iterations.end)
+    /// Brings back the users, and lets them use the restored simulations.
+    pub async fn finish_restore(&self, requester: &Requester) -> Result<()> {
+        let catalog = self.store().await?.newest_catalog().await?;
+        let step = ClusterRestore::Finish { tokens: catalog.tokens, limits: catalog.limits };
+        self.node.ask_for(requester, Request::RestoreCluster(Box::new(step))).await.map(drop)
+    }
+
+    /// Begins to restore a simulation under `name`, unless that has been done. An attempt that has
+    /// failed on a damaged state is replaced by one from the state before. Returns `None` if none
+    /// of the simulation's states had reached the archive.
+    pub async fn restore(
+        &self,
+        requester: &Requester,
+        name: String,
+        choice: Choice,
+    ) -> Result<Option<SimId>> {
+        let store = self.store().await?;
+        let listing = match &choice.deleted {
+            Some(folder) => self
+                .deleted()
+                .await?
+                .into_iter()
+                .find(|it| it.folder() == folder)
+                .map(|it| it.listing),
+            None => store.newest_catalog().await?.simulations.remove(&name),
         };
-        let mut restore = folder.plan(number, last, Restored::Original(watermark.into())).await?;
-        (restore.sequences_end, restore.probes) = (head.sequences.end, probes);
-        folder.add_history(&mut restore).await?;
-        let (retention, readers) = (head.retention, head.readers);
-        let definition = Definition { retention, readers, ..folder.definition().await? };
-        self.create(requester, name, definition, restore).await.map(Some)
+        let folder = choice.deleted.or(listing.as_ref().map(|it| it.lineage.folder.clone()));
+        let attempt = self.find_attempt(&name, folder).await?;
+        if let Some((id, None)) = attempt {
+            return Ok(Some(id));
+        }
+        let missing = || no_simulation(&name);
+        let folder = Folder::open(store, listing.ok_or_else(missing)?).await?;
+        let (failed, damaged) = attempt.unzip();
+        let Some(plan) = folder.plan_original(choice.at, damaged.flatten()).await? else {
+            return Ok(None);
+        };
+        self.create(requester, name, plan, failed).await.map(Some)
     }
 
-    async fn find_restored(&self, name: &str, folder: &Folder) -> Result<Option<SimId>> {
-        let (name, folder) = (name.to_owned(), folder.lineage.folder.clone());
+    /// The simulation that has `name`, which must have this `folder` in the archive, and the state
+    /// on which its restore has failed.
+    async fn find_attempt(
+        &self,
+        name: &str,
+        folder: Option<String>,
+    ) -> Result<Option<(SimId, Option<DamagedState>)>> {
+        let name = name.to_owned();
         let find = self.node.look(move |ledger| match ledger.named(&name) {
             None => Ok(None),
-            Some(sim) if sim.watermark.as_ref().is_some_and(|it| it.lineage.folder == folder) => {
-                Ok(Some(sim.id))
+            Some(sim) if sim.watermark.as_ref().map(|it| &it.lineage.folder) == folder.as_ref() => {
+                Ok(Some((sim.id, damaged_state(sim))))
             }
             Some(_) => Err(Error::Conflict(format!(
-                "the cluster has another simulation named {name:?}; delete it first"
+                "the cluster has another simulation named {name:?}; choose another name"
             ))),
         });
         find.await
     }
 
-    /// Creates `user`'s temporary copy of an expired commit, under its [`copy_name`].
+    /// Creates `user`'s temporary copy of an expired commit, under its [`copy_name`], unless that
+    /// has been done. It gets past a damaged state as [`Self::restore`] does.
     pub async fn recall(
         &self,
         requester: &Requester,
@@ -124,15 +155,28 @@ impl Archiver {
         purpose: Purpose,
         user: &str,
     ) -> Result<SimId> {
+        let name = copy_name(sim, iteration, purpose, user);
+        let (attempt, damaged) = self.find_attempt(&name, None).await?.unzip();
+        if let Some(copy) = attempt {
+            let failure = self.node.look(move |ledger| {
+                Ok(ledger.simulations.get(&copy).and_then(|it| it.failure.clone()))
+            });
+            let Some(failure) = failure.await? else { return Ok(copy) };
+            // After an error the next recall starts again, in case the archive has been mended.
+            self.node.ask_for(requester, Request::Delete { sim: copy }).await?;
+            if let Some(None) = damaged {
+                return Err(Error::Invalid(failure.message));
+            }
+        }
         let look = self.node.look_at(sim, move |sim| {
-            let archived = sim.watermark.as_ref().filter(|it| iteration < it.commits_end);
-            archived.map(|watermark| watermark.lineage.clone())
+            let archived = sim.watermark.as_ref().filter(|it| iteration < it.commits_end)?;
+            let pins = Pins { tags: sim.all_tags(), keep_every: sim.definition.keep_every };
+            Some((archived.lineage.clone(), pins))
         });
-        let lineage = look.await?.ok_or_else(|| not_archived(iteration))?;
-        let folder = Folder { store: self.open(&self.location().await?).await?, lineage };
-        folder.store.check_marker().await?;
-        let number = folder.first_manifest(|it| iteration < it.iterations.end).await?;
-        let mut restore = folder.plan(number, iteration, Restored::CopyOf(sim)).await?;
+        let (lineage, pins) = look.await?.ok_or_else(|| not_archived(iteration))?;
+        let folder = Folder { store: self.store().await?, lineage };
+        folder.check_kept(iteration, &pins)?;
+        let mut restore = folder.plan(iteration, damaged.flatten(), Restored::CopyOf(sim)).await?;
         if purpose == Purpose::Fork {
             folder.add_history(&mut restore).await?;
         }
@@ -144,100 +188,44 @@ impl Archiver {
             readers: Vec::new(),
             ..folder.definition().await?
         };
-        self.create(requester, copy_name(sim, iteration, purpose, user), definition, restore).await
+        self.create(requester, name, (definition, restore), None).await
     }
 
-    pub(crate) async fn location(&self) -> Result<String> {
+    /// The cluster's archive.
+    pub(crate) async fn store(&self) -> Result<Store> {
         let config = self.node.look(|ledger| Ok(ledger.archive.config.clone())).await?;
         let none = || Error::NotFound("the cluster has no archive".into());
-        config.map(|config| config.location).ok_or_else(none)
+        let store = self.open(&config.ok_or_else(none)?.location).await?;
+        store.check_marker().await.map(|_| store)
     }
 
+    /// An error unless this node can read an archive at `location`.
+    pub async fn check_location(&self, location: &str) -> Result<()> {
+        self.open(location).await?.check_marker().await.map(drop)
+    }
+
+    /// Creates a simulation that is to be restored, in place of a `failed` attempt.
     async fn create(
         &self,
         requester: &Requester,
         name: String,
-        definition: Definition,
-        restore: Restore,
+        (definition, restore): (Definition, Restore),
+        failed: Option<SimId>,
     ) -> Result<SimId> {
+        if let Some(sim) = failed {
+            tracing::warn!(
+                name,
+                from = restore.anchor.0,
+                "recomputing a state that the archive cannot give"
+            );
+            // A call is one command.
+            let requester = Requester { call: None, ..requester.clone() };
+            self.node.ask_for(&requester, Request::Delete { sim }).await?;
+        }
         let request = Request::Restore { name, definition, restore: Box::new(restore) };
         let Response::Simulation(id) = self.node.ask_for(requester, request).await? else {
             unreachable!("a restore gives a simulation")
         };
         Ok(id)
-    }
-}
-
-fn not_archived(iteration: Iteration) -> Error {
-    Error::NotFound(format!("iteration {iteration} is not in the archive"))
-}
-
-impl Folder {
-    async fn definition(&self) -> Result<Definition> {
-        self.store.get_json(&self.path(DEFINITION_FILE)).await
-    }
-
-    /// The number of the first manifest that passes `test`, or else of the last. All manifests
-    /// after one that passes must pass.
-    pub(crate) async fn first_manifest(&self, test: impl Fn(&Manifest) -> bool) -> Result<u64> {
-        let (mut low, mut high) = (0, self.lineage.stretches.saturating_sub(1));
-        while low < high {
-            let middle = low + (high - low) / 2;
-            (low, high) = if test(&self.manifest(middle).await?) {
-                (low, middle)
-            } else {
-                (middle + 1, high)
-            };
-        }
-        Ok(low)
-    }
-
-    /// The restore of commit `last` without the earlier history, from the stretches up to `number`.
-    async fn plan(&self, number: u64, last: Iteration, kind: Restored) -> Result<Restore> {
-        let (mut sequences_end, mut lineage) = (None, self.lineage.clone());
-        lineage.stretches = number + 1;
-        for earlier in (0..=number).rev() {
-            let manifest = self.manifest(earlier).await?;
-            let record =
-                |k| manifest.commits.iter().find(|it| it.iteration == k).map(|it| &it.record);
-            sequences_end = sequences_end.or(record(last).map(|it| it.sequences.end));
-            let Some(state) = manifest.states.iter().rfind(|it| it.iteration <= last) else {
-                continue;
-            };
-            // The inputs that followed a tag from before the archive began are gone.
-            let is_usable = state.iteration == last || state.iteration >= lineage.start;
-            let found = record(state.iteration).zip(sequences_end).filter(|_| is_usable);
-            let Some((record, sequences_end)) = found else { break };
-            return Ok(Restore {
-                lineage,
-                anchor: (state.iteration, record.clone()),
-                statistics: state.statistic_bits.iter().copied().map(f64::from_bits).collect(),
-                first_commit: state.iteration,
-                last,
-                stretches: 0..0,
-                sequences_end,
-                probes: Vec::new(),
-                kind,
-            });
-        }
-        Err(not_archived(last))
-    }
-
-    /// Extends `restore` to all earlier commits and batch ids.
-    async fn add_history(&self, restore: &mut Restore) -> Result<()> {
-        restore.first_commit = self.manifest(0).await?.iterations.start;
-        restore.stretches = 0..restore.lineage.stretches;
-        Ok(())
-    }
-
-    /// The probes of `manifest`, each with its first iteration.
-    async fn probes(&self, manifest: &Manifest) -> Result<Vec<(Probe, Iteration)>> {
-        let mut probes = Vec::new();
-        for file in &manifest.probes {
-            let ProbeFile { probe, first_iteration } =
-                self.store.get_json(&self.path(file)).await?;
-            probes.push((probe, first_iteration));
-        }
-        Ok(probes)
     }
 }

@@ -22,8 +22,11 @@ use crate::{Archiver, Result};
 const POLL_PERIOD: Duration = Duration::from_millis(200);
 /// How often a cluster with no archive checks whether it has been given one.
 const IDLE_POLL_PERIOD: Duration = Duration::from_secs(1);
+/// Further takeovers wait longer, since the nodes may share one slow link.
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(20);
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
+/// A restore ends with its next error once it has made no progress for this long.
+const RESTORE_TIMEOUT: Duration = Duration::from_secs(300);
 /// The most parts that run at once, for the forecast and again for ordinary simulations.
 const MAX_RUNNING_PARTS: usize = 2;
 const MAX_RUNNING_OTHERS: usize = 8;
@@ -90,7 +93,18 @@ impl Archiver {
         }
     }
 
-    async fn perform(&self, task: Task) -> Result<()> {
+    /// Performs a task. If writing fails, the ledger gets the reason, so that every node knows it.
+    async fn attempt(&self, task: Task, waited: Duration) -> Result<()> {
+        let Err(error) = self.perform(task, waited).await else { return Ok(()) };
+        let is_write =
+            matches!(task, Task::WriteCatalog | Task::WritePart(..) | Task::WriteManifest(..));
+        if is_write && self.node.look(|ledger| Ok(ledger.archive.error.is_none())).await? {
+            self.node.log(ArchiveStep::Failed(error.clone().shortened().to_string())).await?;
+        }
+        Err(error)
+    }
+
+    async fn perform(&self, task: Task, waited: Duration) -> Result<()> {
         match task {
             Task::WriteCatalog => self.write_catalog().await,
             Task::Begin(sim, number) => self.node.log(ArchiveStep::Begin { sim, number }).await,
@@ -103,7 +117,7 @@ impl Archiver {
             }
             Task::LoadPart(sim, _) | Task::LogHistory(sim) | Task::Run(sim) | Task::Verify(sim) => {
                 match self.continue_restore(sim, task).await {
-                    Err(error) if !error.is_transient() => {
+                    Err(error) if !error.is_transient() || waited > RESTORE_TIMEOUT => {
                         self.node.log_restore(sim, RestoreStep::Fail(error.to_string())).await
                     }
                     outcome => outcome,
@@ -122,6 +136,12 @@ impl Archiver {
             _ => loader.verify().await,
         }
     }
+}
+
+/// How often a job has passed to the next nodes. The wait doubles four times, and then stays.
+fn takeovers(waited: Duration) -> u64 {
+    let timeouts = waited.as_secs() / TAKEOVER_TIMEOUT.as_secs() + 1;
+    u64::from(timeouts.min(15).ilog2()) + timeouts / 16
 }
 
 impl Service {
@@ -152,7 +172,7 @@ impl Service {
             else {
                 continue;
             };
-            let takeovers = waited.as_secs() / TAKEOVER_TIMEOUT.as_secs();
+            let takeovers = takeovers(waited);
             let first = job.sim.map_or(0, |sim| sim.0) + job.lagging_at.unwrap_or(0) + takeovers;
             for &task in &job.tasks {
                 let turn = first as usize + task.part().map_or(0, |part| part as usize + 1);
@@ -164,7 +184,7 @@ impl Service {
                     && self.running.values().filter(|it| it.0 == class).count() < slots
                 {
                     let archiver = archiver.clone();
-                    let work = async move { (task, archiver.perform(task).await) };
+                    let work = async move { (task, archiver.attempt(task, waited).await) };
                     self.running.insert(task, (class, self.outcomes.spawn(work)));
                 }
             }

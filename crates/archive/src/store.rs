@@ -1,30 +1,36 @@
 //! Reads and writes whole files, in a folder or a bucket. A file appears atomically.
 //!
 //! JSON and Parquet files carry their own checksum, in a string that other readers ignore. It is
-//! checked before a parser sees the file.
+//! checked before a parser sees the file. A JSON document cannot be recomputed, so it is stored twice.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use object_store::aws::AmazonS3Builder;
+use futures_util::future::try_join;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use stratus_protocol::Error;
+use tokio::time::timeout;
 use twox_hash::XxHash3_64;
 
-use crate::Result;
+use crate::{Result, bucket};
 
 /// What a writer puts near the end of a file, for [`seal`] to complete.
 pub(crate) const EMPTY_CHECKSUM: &str = "stratus-xxh3:0000000000000000";
 const CHECKSUM_DIGITS: usize = 16;
-/// A failed task is repeated anyway, so a request gives up early and its error is reported.
-const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
-const MAX_RETRIES: usize = 4;
+/// What the name of a document's second copy ends with.
+const COPY: &str = ".copy";
+/// The time limit of a request that carries no data.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+/// A transfer also gets the time that it would take at this rate.
+const MIN_BYTES_PER_S: u64 = 16 << 10;
 
 #[derive(Clone)]
 pub(crate) struct Store {
@@ -35,19 +41,15 @@ pub(crate) struct Store {
 impl Store {
     /// Opens `s3://BUCKET/PREFIX`, with the `AWS_*` variables of this process, or a folder.
     pub fn open(location: String) -> Result<Store> {
-        let unreachable = |error| unreachable_at(&location, error);
+        let unreachable = |error| failure_at(&location, error);
         let objects: Arc<dyn ObjectStore> = match location.strip_prefix("s3://") {
             Some(rest) => {
-                let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
-                let (max_retries, retry_timeout) = (MAX_RETRIES, RETRY_TIMEOUT);
-                let retry = RetryConfig { max_retries, retry_timeout, ..Default::default() };
-                let builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
-                let bucket = builder.with_retry(retry).build().map_err(unreachable)?;
-                Arc::new(PrefixStore::new(bucket, path(prefix)))
+                let (name, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+                Arc::new(PrefixStore::new(bucket::open(name).map_err(unreachable)?, path(prefix)))
             }
             None if location.starts_with('/') => {
                 let folder = LocalFileSystem::new_with_prefix(&location).map_err(unreachable)?;
-                Arc::new(folder.with_fsync(true))
+                Arc::new(folder.with_fsync(true).with_automatic_cleanup(true))
             }
             None => {
                 let message = "an archive's location is an absolute path, or s3://BUCKET/PREFIX";
@@ -66,47 +68,116 @@ impl Store {
         Error::Invalid(format!("the archive is damaged: {}/{file} {why}", self.location))
     }
 
-    pub async fn put(&self, file: &str, contents: impl Into<Bytes>) -> Result<()> {
-        let outcome = self.objects.put(&path(file), contents.into().into()).await;
-        outcome.map(drop).map_err(|error| unreachable_at(&self.location, error))
+    /// Waits for a request that moves this many `bytes`.
+    async fn within<T>(&self, bytes: usize, request: impl Future<Output = T>) -> Result<T> {
+        let limit = REQUEST_TIMEOUT + Duration::from_secs(bytes as u64 / MIN_BYTES_PER_S);
+        let silent =
+            |_| Error::Unavailable(format!("the archive {} does not answer", self.location));
+        timeout(limit, request).await.map_err(silent)
     }
 
-    pub async fn get_if_present(&self, file: &str) -> Result<Option<Bytes>> {
-        match async { self.objects.get(&path(file)).await?.bytes().await }.await {
-            Ok(contents) => Ok(Some(contents)),
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
-            Err(error) => Err(unreachable_at(&self.location, error)),
-        }
+    fn failure(&self, error: object_store::Error) -> Error {
+        failure_at(&self.location, error)
+    }
+
+    pub async fn put(&self, file: &str, contents: impl Into<Bytes>) -> Result<()> {
+        let (file, contents) = (path(file), contents.into());
+        let outcome = self.within(contents.len(), self.objects.put(&file, contents.into())).await?;
+        outcome.map(drop).map_err(|error| self.failure(error))
+    }
+
+    async fn find(&self, file: &str) -> Result<Option<Bytes>> {
+        let found = match self.within(0, self.objects.get(&path(file))).await? {
+            Err(object_store::Error::NotFound { .. }) => return Ok(None),
+            found => found.map_err(|error| self.failure(error))?,
+        };
+        let contents = self.within(found.meta.size as usize, found.bytes()).await?;
+        contents.map(Some).map_err(|error| self.failure(error))
     }
 
     pub async fn get(&self, file: &str) -> Result<Bytes> {
-        self.get_if_present(file).await?.ok_or_else(|| self.damaged(file, "is missing"))
+        self.find(file).await?.ok_or_else(|| self.damaged(file, "is missing"))
     }
 
-    pub async fn delete(&self, file: &str) -> Result<()> {
-        match self.objects.delete(&path(file)).await {
-            Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
-            Err(error) => Err(unreachable_at(&self.location, error)),
+    /// Deletes files, of which some may be gone already.
+    pub async fn delete(&self, files: Vec<String>) -> Result<()> {
+        let mut outcomes =
+            self.objects.delete_stream(stream::iter(files).map(|it| Ok(path(&it))).boxed());
+        while let Some(outcome) = self.within(0, outcomes.next()).await? {
+            match outcome {
+                Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
+                Err(error) => return Err(self.failure(error)),
+            }
         }
+        Ok(())
     }
 
-    /// The names of the JSON files in `folder`, without their endings.
-    pub async fn list(&self, folder: &str) -> Result<Vec<String>> {
-        let listed = self.objects.list_with_delimiter(Some(&path(folder))).await;
-        let files = listed.map_err(|error| unreachable_at(&self.location, error))?.objects;
-        let names = files.iter().filter_map(|it| it.location.filename()?.strip_suffix(".json"));
-        Ok(names.map(String::from).collect())
+    /// Deletes some of the files under `folder`, at any depth. Returns whether none is left.
+    pub async fn delete_some(&self, folder: &str) -> Result<bool> {
+        const MAX_FILES: usize = 1000;
+        let listed = self.objects.list(Some(&path(folder))).take(MAX_FILES);
+        let files = self.within(0, listed.map_ok(|it| it.location.into()).try_collect()).await?;
+        let files: Vec<String> = files.map_err(|error| self.failure(error))?;
+        let is_all = files.len() < MAX_FILES;
+        self.delete(files).await.map(|()| is_all)
+    }
+
+    /// The names of the JSON documents in `folder`, without their endings, and when each was
+    /// written.
+    pub async fn list(&self, folder: &str) -> Result<BTreeMap<String, f64>> {
+        let listed = self.within(0, self.objects.list_with_delimiter(Some(&path(folder)))).await?;
+        let document = |file: object_store::ObjectMeta| {
+            let name = file.location.filename()?.trim_end_matches(COPY).strip_suffix(".json")?;
+            Some((name.into(), file.last_modified.timestamp_millis() as f64 / 1e3))
+        };
+        Ok(listed
+            .map_err(|error| self.failure(error))?
+            .objects
+            .into_iter()
+            .filter_map(document)
+            .collect())
     }
 
     pub async fn put_json(&self, file: &str, document: &impl Serialize) -> Result<()> {
-        self.put(file, encode_json(document)).await
+        self.put_twice(file, encode_json(document).into()).await
+    }
+
+    /// Writes both copies of an encoded document.
+    pub async fn put_twice(&self, file: &str, contents: Bytes) -> Result<()> {
+        let [first, second] = copies(file);
+        try_join(self.put(&first, contents.clone()), self.put(&second, contents)).await.map(drop)
+    }
+
+    /// Writes a document by a conditional write, unless it exists.
+    pub async fn create_json(&self, file: &str, document: &impl Serialize) -> Result<()> {
+        let ([first, second], contents) = (copies(file), Bytes::from(encode_json(document)));
+        let first = path(&first);
+        let create = self.objects.put_opts(&first, contents.clone().into(), PutMode::Create.into());
+        match self.within(0, create).await? {
+            Ok(_) => self.put(&second, contents).await,
+            Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
+            Err(error) => Err(self.failure(error)),
+        }
+    }
+
+    /// A sound copy of a document, or `None` if it has no copy at all.
+    pub async fn find_json<T: DeserializeOwned>(&self, file: &str) -> Result<Option<T>> {
+        let mut damage = None;
+        for copy in copies(file) {
+            let Some(contents) = self.find(&copy).await? else { continue };
+            match self.decode_json(&copy, &contents) {
+                Ok(document) => return Ok(Some(document)),
+                Err(error) => damage = damage.or(Some(error)),
+            }
+        }
+        damage.map_or(Ok(None), Err)
     }
 
     pub async fn get_json<T: DeserializeOwned>(&self, file: &str) -> Result<T> {
-        self.decode_json(file, &self.get(file).await?)
+        self.find_json(file).await?.ok_or_else(|| self.damaged(file, "is missing"))
     }
 
-    pub fn decode_json<T: DeserializeOwned>(&self, file: &str, contents: &[u8]) -> Result<T> {
+    fn decode_json<T: DeserializeOwned>(&self, file: &str, contents: &[u8]) -> Result<T> {
         self.check(file, contents)?;
         let invalid = |error| self.damaged(file, format!("is invalid: {error}"));
         serde_json::from_slice(contents).map_err(invalid)
@@ -119,6 +190,11 @@ impl Store {
             _ => Err(self.damaged(file, "fails its checksum")),
         }
     }
+}
+
+/// The names of both copies of a document.
+pub(crate) fn copies(file: &str) -> [String; 2] {
+    [file.into(), format!("{file}{COPY}")]
 }
 
 /// A JSON object, with its checksum as the last key.
@@ -148,8 +224,15 @@ fn path(file: &str) -> Path {
     Path::parse(file).unwrap_or_else(|_| Path::from(file))
 }
 
-fn unreachable_at(location: &str, error: object_store::Error) -> Error {
-    Error::Unavailable(format!("the archive {location} cannot be reached: {error}"))
+/// A refusal lasts until someone acts, unlike an outage. S3 also refuses to read a cold object.
+fn failure_at(location: &str, error: object_store::Error) -> Error {
+    use object_store::Error::{PermissionDenied, Unauthenticated};
+    match error {
+        PermissionDenied { .. } | Unauthenticated { .. } => {
+            Error::Invalid(format!("the archive {location} refuses a request: {error}"))
+        }
+        _ => Error::Unavailable(format!("the archive {location} cannot be reached: {error}")),
+    }
 }
 
 #[cfg(test)]

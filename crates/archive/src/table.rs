@@ -12,15 +12,17 @@ use arrow_array::{ArrayRef, ArrowPrimitiveType, PrimitiveArray, RecordBatch};
 use bytes::Bytes;
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use parquet::basic::{Compression, Encoding, ZstdLevel};
 use parquet::errors::ParquetError;
 use parquet::file::metadata::KeyValue;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use stratus_grid::{Dtype, Origin, RowFormat, Schema};
-use stratus_protocol::ledger::Ack;
+use stratus_protocol::ledger::{Ack, Definition};
 use twox_hash::XxHash3_64;
 
 use crate::cells::copy_strided;
-use crate::store::{EMPTY_CHECKSUM, seal};
+use crate::node::offload;
+use crate::store::{EMPTY_CHECKSUM, Store, seal};
 
 pub(crate) fn packed_bytes(schema: &Schema, ack: &Ack) -> usize {
     (ack.rows + ack.dropped) as usize * schema.bytes()
@@ -63,9 +65,11 @@ pub(crate) fn encode(schema: &Schema, id: &str, ack: &Ack, packed: &[u8]) -> Vec
     let table = RecordBatch::try_from_iter_with_nullable(columns).expect("the columns match");
     let entries = [("stratus_batch", id), ("stratus_checksum", EMPTY_CHECKSUM)];
     let entries = entries.map(|(key, value)| KeyValue::new(key.into(), value.to_owned()));
-    // Dictionaries, statistics and compression cost the forecast more time than they save space.
+    // Dictionaries and statistics cost the forecast more time than they save space.
     let properties = WriterProperties::builder()
         .set_dictionary_enabled(false)
+        .set_encoding(Encoding::BYTE_STREAM_SPLIT)
+        .set_compression(Compression::ZSTD(ZstdLevel::default()))
         .set_statistics_enabled(EnabledStatistics::None)
         .set_key_value_metadata(Some(entries.into()));
     let write = || {
@@ -89,8 +93,25 @@ fn column<'a, T: ArrowPrimitiveType, const N: usize>(
     })
 }
 
+/// The packed batch in a file, which must be the batch of `ack`.
+pub(crate) async fn read(
+    store: &Store,
+    path: String,
+    definition: Arc<Definition>,
+    ack: Ack,
+) -> crate::Result<Vec<u8>> {
+    let (file, store) = (store.get(&path).await?, store.clone());
+    offload(move || {
+        store.check(&path, &file)?;
+        let packed = decode(&definition.model.observation, file).ok();
+        let packed = packed.filter(|packed| has_fingerprint(packed, &ack));
+        packed.ok_or_else(|| store.damaged(&path, "holds another batch"))
+    })
+    .await
+}
+
 /// The packed batch in a file that has passed its checksum.
-pub(crate) fn decode(schema: &Schema, file: Bytes) -> Result<Vec<u8>, ParquetError> {
+fn decode(schema: &Schema, file: Bytes) -> Result<Vec<u8>, ParquetError> {
     let (mut packed, size) = (Vec::new(), schema.bytes());
     for table in ParquetRecordBatchReaderBuilder::try_new(file)?.with_batch_size(1 << 16).build()? {
         let (table, start) = (table?, packed.len());

@@ -116,6 +116,7 @@ fn restore_tasks(ledger: &Ledger, sim: &Simulation, restoring: &Restoring) -> Ve
     match Vec::from_iter(parts.chain(history)) {
         loading if !loading.is_empty() => loading,
         _ if !restoring.is_loaded => vec![Task::Run(sim.id)],
+        _ if restoring.is_verified => Vec::new(),
         _ if sim.committed == Some(restoring.restore.last) => vec![Task::Verify(sim.id)],
         _ => Vec::new(),
     }

@@ -13,8 +13,9 @@ use stratus_protocol::ledger::{
 use stratus_protocol::{ArchiveRequest, Error, Index, Iteration, Ledger, Request, Response, SimId};
 
 use crate::cells::Zarr;
+use crate::folder::Folder;
 use crate::format::{
-    Batch, Commit, DEFINITION_FILE, Folder, Manifest, ProbeFile, State, batch_file, state_file,
+    Batch, Commit, DEFINITION_FILE, Manifest, ProbeFile, State, batch_file, now_s, state_file,
 };
 use crate::node::offload;
 use crate::{Archiver, Result, table};
@@ -82,7 +83,7 @@ impl<'a> Writer<'a> {
         let found = archiver.node.look(move |ledger| Ok(Snapshot::of(ledger, sim, begun_at)));
         let Some((location, lineage, of)) = found.await? else { return Ok(None) };
         let store = archiver.open(&location).await?;
-        store.check_marker().await?;
+        archiver.check_owner(&store).await?;
         let sequences = of.stretch.sequences.clone();
         let request = |from, limit| Request::Batches { sim, from, limit };
         let page_of = |it| if let Response::Batches(page) = it { Some(page) } else { None };
@@ -92,9 +93,9 @@ impl<'a> Writer<'a> {
         Ok(Some(Writer { archiver, folder: Folder { store, lineage }, of, batches }))
     }
 
-    /// Logs `step`, unless the files may have gone elsewhere because the folder was unmounted.
+    /// Logs `step`, unless the folder was unmounted meanwhile, or a restore may have missed the files.
     async fn report(&self, step: ArchiveStep) -> Result<()> {
-        self.folder.store.check_marker().await?;
+        self.archiver.check_owner(&self.folder.store).await?;
         self.archiver.node.log(step).await
     }
 
@@ -140,7 +141,7 @@ impl<'a> Writer<'a> {
     async fn write_chunk(&self, source: Source, zarr: &Arc<Zarr>, region: Region) -> Result<()> {
         let (node, sim) = (&self.archiver.node, self.of.sim);
         let bytes = region.volume() * zarr.cell_bytes();
-        let _memory = node.admit(self.of.definition.priority, bytes).await?;
+        let _memory = node.admit(self.of.definition.priority, bytes, 0).await?;
         let records = match source {
             Source::Assignment(ack) => {
                 let key = (ack.first_iteration, ack.sequence);
@@ -168,7 +169,7 @@ impl<'a> Writer<'a> {
         };
         let batches = BTreeMap::from_iter((0..).zip(&parcel.sequences).filter_map(batch));
         let bytes = parcel.rows as usize * definition.row_format().row_bytes();
-        let _memory = node.admit(definition.priority, bytes).await?;
+        let _memory = node.admit(definition.priority, bytes, 0).await?;
         let rows = node.bytes(Request::Archive(ArchiveRequest::ReadParcel(parcel.parcel))).await?;
         let files = offload(move || {
             let schema = &definition.model.observation;
@@ -211,6 +212,7 @@ impl<'a> Writer<'a> {
             statistic_bits: statistics.iter().map(|it| it.to_bits()).collect(),
         };
         let manifest = Manifest {
+            written_s: now_s(),
             iterations: stretch.commits.clone(),
             sequences: stretch.sequences.clone(),
             retention: definition.retention,
@@ -240,9 +242,11 @@ impl<'a> Writer<'a> {
             ProbeFile { probe: (*it.probe).clone(), first_iteration: it.first }.encode()
         };
         let recorders = self.of.recorders.clone();
-        let mut files = offload(move || Ok(Vec::from_iter(recorders.iter().map(encode)))).await?;
-        let names = files.iter().map(|(name, _)| name.clone()).collect();
-        self.put_all(files.split_off(self.of.stretch.probes.start)).await.map(|()| names)
+        let files = offload(move || Ok(Vec::from_iter(recorders.iter().map(encode)))).await?;
+        for (file, contents) in &files[self.of.stretch.probes.start..] {
+            self.folder.store.put_twice(&self.folder.path(file), contents.clone().into()).await?;
+        }
+        Ok(files.into_iter().map(|(name, _)| name).collect())
     }
 
     async fn commits(&self) -> Result<Vec<Commit>> {

@@ -18,6 +18,8 @@ use crate::{Server, Shared};
 #[derive(Clone, Debug)]
 pub(crate) struct PathSimulation {
     pub id: SimId,
+    /// The id that clients are given, which a restore keeps.
+    pub public_id: SimId,
     pub name: String,
     pub definition: Arc<Definition>,
 }
@@ -29,7 +31,12 @@ pub(crate) struct Owned(pub PathSimulation);
 
 impl PathSimulation {
     pub fn of(sim: &Simulation) -> PathSimulation {
-        PathSimulation { id: sim.id, name: sim.name.clone(), definition: sim.definition.clone() }
+        PathSimulation {
+            id: sim.id,
+            public_id: sim.public_id(),
+            name: sim.name.clone(),
+            definition: sim.definition.clone(),
+        }
     }
 
     pub fn is_readable_by(&self, caller: &Caller) -> bool {
@@ -60,15 +67,21 @@ impl PathSimulation {
     async fn find(server: &Server, caller: &Caller, name: String) -> Result<PathSimulation> {
         let cluster = &server.cluster;
         if let Some(id) = name.strip_prefix('~').and_then(|id| id.parse().ok()).map(SimId) {
-            let found = cluster
-                .find(caller.arrived, move |ledger| Ok(PathSimulation::of(ledger.simulation(id)?)));
+            let found = cluster.find(caller.arrived, move |ledger| {
+                ledger.check_not_restoring()?;
+                Ok(PathSimulation::of(ledger.with_public_id(id)?))
+            });
             return found.await.map_err(|error| error.recast(Kind::NotFound, Kind::Expired));
         }
         // Sync first: in a stale ledger, the name may still belong to a deleted simulation.
         cluster.sync(caller.arrived).await?;
         let missing =
             Kind::NotFound.with_message(format!("there is no simulation named '{name:.200}'"));
-        cluster.look(move |ledger| ledger.named(&name).map(PathSimulation::of).ok_or(missing)).await
+        let found = cluster.look(move |ledger| {
+            ledger.check_not_restoring()?;
+            ledger.named(&name).map(PathSimulation::of).ok_or(missing)
+        });
+        found.await
     }
 }
 

@@ -64,11 +64,13 @@ pub enum MemoryUse {
     Other,
     /// Cells that other nodes have asked for on behalf of readers, until they have been sent.
     Responses,
+    /// States and batches on their way to or from the archive.
+    Archive,
 }
 
 impl MemoryUse {
     /// Every use, with its name in the status and the metrics.
-    const NAMES: [(MemoryUse, &str); 17] = [
+    const NAMES: [(MemoryUse, &str); 18] = [
         (MemoryUse::States, "states"),
         (MemoryUse::Observations, "observations"),
         (MemoryUse::Totals, "totals"),
@@ -86,6 +88,7 @@ impl MemoryUse {
         (MemoryUse::Ledger, "ledger"),
         (MemoryUse::Other, "other"),
         (MemoryUse::Responses, "responses"),
+        (MemoryUse::Archive, "archive"),
     ];
 }
 
@@ -161,7 +164,7 @@ impl MemoryPool {
     /// The most that one use may take.
     pub fn max_bytes(&self, memory_use: MemoryUse) -> u64 {
         match memory_use {
-            MemoryUse::Requests | MemoryUse::PriorityInput => {
+            MemoryUse::Requests | MemoryUse::PriorityInput | MemoryUse::Archive => {
                 self.limit_bytes / REQUEST_MEMORY_DIVISOR
             }
             MemoryUse::Responses => self.limit_bytes / RESPONSE_MEMORY_DIVISOR,

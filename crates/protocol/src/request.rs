@@ -9,8 +9,9 @@ use stratus_grid::{Block, Digest, Region};
 use stratus_planner::NodeId;
 
 use crate::ledger::{
-    Ack, Applied, ArchiveConfig, ArchiveStep, Booking, Call, Command, CommitRecord, Confirmation,
-    Contents, Definition, DraftId, Fork, Probe, Proposal, Resource, Restore, StopRule, Token,
+    Ack, Applied, ArchiveConfig, ArchiveStep, Booking, Call, ClusterRestore, Command, CommitRecord,
+    Confirmation, Contents, Definition, DraftId, Fork, Probe, Proposal, Resource, Restore,
+    StopRule, Token,
 };
 use crate::{Error, Iteration, ParcelId, Reader, SimId, Status};
 
@@ -142,6 +143,8 @@ pub enum Request {
     SetArchive(Option<ArchiveConfig>),
     /// Create a simulation that the nodes then restore from the archive: [`Response::Simulation`].
     Restore { name: String, definition: Definition, restore: Box<Restore> },
+    /// Begin or finish the restore of the whole cluster.
+    RestoreCluster(Box<ClusterRestore>),
     /// Do a part of the work of archiving or restoring.
     Archive(ArchiveRequest),
     /// What the coordinator sees: [`Response::Status`].
@@ -178,6 +181,7 @@ impl Request {
             SetRetention { .. } | SetReaders { .. } | Tag { .. } | Untag { .. } => true,
             Drain { .. } | Remove { .. } | Grant { .. } | Revoke { .. } | SetLimits { .. } => true,
             DiscardDraft { .. } | AddProbe { .. } | SetArchive(_) | Restore { .. } => true,
+            RestoreCluster(_) => true,
             Load { .. } | Observe { .. } | TakeLease { .. } | Release { .. } => false,
             Sync | Wait { .. } | Read { .. } | Commits { .. } | Batches { .. } => false,
             TryRead { .. } | Replay { .. } | ReadInMemory { .. } | ReadSeries { .. } => false,

@@ -15,7 +15,8 @@ impl World {
     /// Gives the cluster an archive, which is written for as long as the run lasts.
     pub fn start_archiving(&mut self) {
         let (state_every, mode) = ([50, 100][self.rng.usize(..2)], ArchiveMode::Writing);
-        let config = ArchiveConfig { location: "/archive".into(), state_every, mode };
+        let config =
+            ArchiveConfig { location: "/archive".into(), state_every, mode, first_term: 0 };
         self.persist(Request::SetArchive(Some(config)), 3, Box::new(|_, _| {}));
         self.continue_archiving();
     }

@@ -1,9 +1,13 @@
 """Commands that manage the archive, and restore a cluster."""
 
+import time
+
 import click
 
 from stratus.cli import login
+from stratus.cli.duration import Duration
 from stratus.client.cluster import Cluster
+from stratus.errors import InvalidError
 from stratus.status import table
 
 
@@ -15,13 +19,14 @@ def archive() -> None:
 @archive.command("set")
 @click.argument("location")
 @click.option("--state-every", type=int, help="Iterations between archived states.  [default: 50]")
+@click.option("--take-over", is_flag=True, help="Go on writing after a return to a backup.")
 @login.patient
-def set_(cluster: Cluster, location: str, state_every: int | None) -> None:
+def set_(cluster: Cluster, location: str, state_every: int | None, take_over: bool) -> None:
     """Start archiving to LOCATION.
 
     It is an empty folder that every node has, or s3://BUCKET/PREFIX.
     """
-    cluster.archive.set(location, state_every=state_every)
+    cluster.archive.set(location, state_every=state_every, take_over=take_over)
     click.echo(f"The cluster archives to {location}.")
 
 
@@ -57,11 +62,64 @@ def status(cluster: Cluster, wait: bool) -> None:
 
 @archive.command()
 @click.argument("location")
-@click.option("--read-only", is_flag=True, help="Never write to it: its cluster is still running.")
+@click.option(
+    "--at", type=(str, click.IntRange(0)), multiple=True, metavar="NAME ITERATION",
+    help="Restore this commit of a simulation, and give up the later ones.",
+)
+@click.option("--without", multiple=True, metavar="NAME", help="Leave out this simulation.")
+@click.option("--read-only", is_flag=True, help="Rehearse: leave the archive to its own cluster.")
 @login.patient
-def restore(cluster: Cluster, location: str, read_only: bool) -> None:
-    """Fill a new cluster from the archive at LOCATION."""
-    restored = cluster.archive.restore(location, read_only=read_only)
+def restore(
+    cluster: Cluster, location: str, at: tuple[tuple[str, int], ...], without: tuple[str, ...], read_only: bool
+) -> None:
+    """Fill a new cluster from the archive at LOCATION.
+
+    The cluster that wrote the archive can never write to it again.
+    """
+    restored = cluster.archive.restore(location, at=dict(at), without=without, read_only=read_only)
     for sim, newest in restored.items():
         outcome = "had no archived state" if newest is None else f"is back at iteration {newest}"
         click.echo(f"{sim} {outcome}.")
+
+
+@archive.command()
+@login.patient
+def deleted(cluster: Cluster) -> None:
+    """List the deleted simulations that the archive still has."""
+    rows = [
+        [sim["name"], time.strftime("%FT%TZ", time.gmtime(sim["deleted_s"])), sim["folder"]]
+        for sim in cluster.archive.deleted()
+    ]
+    click.echo(table(["simulation", "deleted", "folder"], rows))
+
+
+@archive.command()
+@click.argument("simulation")
+@click.option("--name", help="Another name for it.")
+@click.option("--at", type=click.IntRange(0), help="The commit to restore.  [default: the newest]")
+@login.patient
+def undelete(cluster: Cluster, simulation: str, name: str | None, at: int | None) -> None:
+    """Bring back a deleted SIMULATION, by its name or its folder."""
+    newest = cluster.archive.undelete(simulation, name=name, at=at)
+    click.echo(f"{name or simulation} is back at iteration {newest}.")
+
+
+@archive.command()
+@click.option("--newer-than", type=Duration(), help="Read only what is this recent, such as 2d.")
+@login.patient
+def verify(cluster: Cluster, newer_than: float | None) -> None:
+    """Read the archive back, and name each file that is damaged or missing."""
+    found = cluster.archive.verify(newer_than)
+    if found.problems:
+        raise InvalidError("\n".join(found.problems))
+    click.echo(f"All {found.checked:,} checks passed.")
+
+
+@archive.command()
+@click.option("--older-than", type=Duration(), required=True, help="An age, such as 30d.")
+@click.confirmation_option(prompt="Older commits and deleted simulations will be lost. Prune?")
+@login.patient
+def prune(cluster: Cluster, older_than: float) -> None:
+    """Delete what only old commits and deleted simulations need. Tagged commits stay."""
+    cluster.archive.prune(older_than)
+    click.echo("The archive is pruned.")

@@ -1,6 +1,9 @@
 """The cluster's archive, and the recall of expired commits from it."""
 
 import time
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -10,10 +13,22 @@ from stratus.client.transport import Transport, segment
 from stratus.folder import StrPath
 
 POLL_PERIOD_S = 0.2
-#: How many simulations a restore creates at once. Each has its model compiled.
-RESTORE_THREADS = 4
+#: How many simulations a restore creates at once, and how many are verified at once.
+THREADS = 4
 #: How long a node may hold a recall before it responds.
 RECALL_HELD_S = 5.0
+#: How long a node works on one step of a pruning or a verification.
+STEP_HELD_S = 5.0
+
+
+@dataclass(frozen=True)
+class Verification:
+    """What reading an archive back has found."""
+
+    #: How many documents, chunks and batches were read.
+    checked: int
+    #: Each names a file that is damaged, missing or refused.
+    problems: list[str]
 
 
 class Archive:
@@ -22,15 +37,17 @@ class Archive:
     def __init__(self, transport: Transport) -> None:
         self._transport = transport
 
-    def set(self, location: StrPath, *, state_every: int | None = None) -> None:
+    def set(self, location: StrPath, *, state_every: int | None = None, take_over: bool = False) -> None:
         """Archives all simulations and users from now on. Nothing expires until it is archived.
 
         Args:
             location: An empty folder that every node has at this path, or `s3://BUCKET/PREFIX`.
             state_every: How many iterations lie between archived states: a multiple of 50, which
                 is the default. The commits between them are recomputed when they are wanted.
+            take_over: After a return to a backup of the nodes' folders, give up what the archive
+                has of the later history, and write to it again.
         """
-        request = {"location": _absolute(location), "state_every": state_every}
+        request = {"location": _absolute(location), "state_every": state_every, "take_over": take_over}
         self._transport.change("PUT", "/v1/archive", request)
 
     def unset(self) -> None:
@@ -46,50 +63,137 @@ class Archive:
         started = time.monotonic()
         while not (now := self.status())["is_current"]:
             if now["mode"] != "writing":
-                raise errors.ConflictError("The cluster does not write to an archive.")
+                why = f": {now['error']}" if now["error"] else ""
+                raise errors.ConflictError(f"The cluster does not write to an archive{why}.")
             if timeout_s is not None and time.monotonic() - started > timeout_s:
                 why = now["error"] or "it is still being written"
                 raise errors.UnavailableError(f"The archive is not up to date: {why}.")
             time.sleep(POLL_PERIOD_S)
 
-    def restore(self, location: StrPath, *, read_only: bool = False) -> dict[str, int | None]:
-        """Brings back an archive's users and simulations, and continues to write to it.
+    def restore(
+        self,
+        location: StrPath,
+        *,
+        at: Mapping[str, int] | None = None,
+        without: Iterable[str] = (),
+        read_only: bool = False,
+    ) -> dict[str, int | None]:
+        """Fills a new cluster from an archive, and takes the archive from its cluster for good.
 
-        If it is interrupted, or a damaged file has been mended, call it again.
+        The users and simulations appear all at once, at the end. A damaged state is recomputed. If
+        the call is interrupted or fails, call it again.
 
         Args:
-            read_only: Never write to the archive, because its own cluster is still running.
+            at: For some simulations, the commit to restore in place of the newest.
+            without: Simulations to leave out. They count as deleted, so `undelete` finds them.
+            read_only: Leave the archive to its own cluster, and never write to it.
 
         Returns:
             Each simulation's newest commit, or `None` if no state of it had been archived.
 
         Raises:
-            InvalidError: The archive is damaged. The message names the file.
+            InvalidError: A file that is needed cannot be read. The message names it.
         """
+        at, without = at or {}, {without} if isinstance(without, str) else {*without}
         request = {"location": _absolute(location), "read_only": read_only}
-        found = self._transport.json("POST", "/v1/archive/restore", request)
-        for sim in self.status()["simulations"]:
-            if sim["restore_failure"]:
-                self._transport.change("DELETE", f"/v1/simulations/{segment(sim['name'])}/failure")
-        names = found["simulations"]
-        failures = dict(zip(names, bounded_map(self._create, names, RESTORE_THREADS), strict=True))
-        while _is_working(sims := self.status()["simulations"]):
-            time.sleep(POLL_PERIOD_S)
-        failures |= {sim["name"]: sim["restore_failure"] for sim in sims if sim["restore_failure"]}
-        if lines := [f"{name!r} was not restored: {why}" for name, why in failures.items() if why]:
-            raise errors.InvalidError("\n".join(lines))
-        if not read_only:
-            self.set(location, state_every=found["state_every"])
-        newest = {sim["name"]: sim["archived"] for sim in sims}
-        return {name: newest.get(name) for name in names}
+        request["names"] = sorted({*at, *without})
+        found = self._transport.json("POST", "/v1/archive/restore", request, kind="archive")
+        choices = {it: {"at": at.get(it)} for it in found["simulations"] if it not in without}
+        if (now := self.status())["mode"] == "restoring":
+            for sim in now["simulations"]:
+                name = sim["name"]
+                if sim["restore_failure"] or name in without or sim["restored_at"] != at.get(name):
+                    self._discard(name)
+            self._load(choices)
+            self._transport.change("PUT", "/v1/archive/restore", kind="archive")
+        elif at or without:
+            raise errors.ConflictError("The cluster has been restored already. Start a new one.")
+        newest = {sim["name"]: sim["archived"] for sim in self.status()["simulations"]}
+        return {name: newest.get(name) for name in choices}
 
-    def _create(self, name: str) -> str | None:
-        """Begins to restore a simulation. Returns why it is refused, so that the others go on."""
+    def deleted(self) -> list[dict[str, Any]]:
+        """What `undelete` can bring back, oldest first: each `name`, `folder` and `deleted_s`."""
+        return self._transport.json("GET", "/v1/archive/deleted", kind="archive")["simulations"]
+
+    def undelete(self, which: str, *, name: str | None = None, at: int | None = None) -> int:
+        """Brings back a deleted simulation, with its id, and returns its newest commit.
+
+        Args:
+            which: Its `folder`, or else its name, which stands for the last that was deleted.
+            name: Another name for it.
+            at: The commit to restore, in place of the newest.
+        """
+        found = [it for it in self.deleted() if which in (it["name"], it["folder"])]
+        if not found:
+            raise errors.NotFoundError(f"The archive has no deleted simulation {which!r}.")
+        name = name or found[-1]["name"]
         try:
-            self._transport.json("POST", f"/v1/archive/restore/{segment(name)}", kind="create")
-        except (errors.InvalidError, errors.ConflictError, errors.CapacityError) as refusal:
-            return str(refusal)
-        return None
+            self._load({name: {"deleted": found[-1]["folder"], "at": at}})
+        except errors.InvalidError:
+            self._discard(name)
+            raise
+        for sim in self.status()["simulations"]:
+            if sim["name"] == name:
+                return sim["archived"]
+        raise errors.NotFoundError(f"No state of {which!r} had reached the archive.")
+
+    def verify(self, newer_than_s: float | None = None) -> Verification:
+        """Reads back what is archived of the cluster's simulations, or only what is this recent."""
+        since_s = 0 if newer_than_s is None else time.time() - newer_than_s
+        names = [None, *(sim["name"] for sim in self.status()["simulations"])]
+        requests = ({"simulation": name, "since_s": since_s} for name in names)
+        all_steps = bounded_map(partial(self._steps, "verify"), requests, THREADS)
+        steps = [step for each in all_steps for step in each]
+        problems = dict.fromkeys(problem for step in steps for problem in step["problems"])
+        return Verification(sum(step["checked"] for step in steps), list(problems))
+
+    def prune(self, older_than_s: float) -> None:
+        """Gives up the commits that were archived, and the simulations deleted, so long ago.
+
+        Pinned commits stay, and so do those that the cluster still has, and all the history.
+        """
+        if not older_than_s >= 0:
+            raise errors.InvalidError(f"An age cannot be {older_than_s} s.")
+        self._steps("prune", {"before_s": time.time() - older_than_s})
+
+    def _steps(self, route: str, request: dict[str, Any]) -> list[dict[str, Any]]:
+        """The answers to all the steps of a long job."""
+        send = partial(self._transport.json, "POST", f"/v1/archive/{route}", kind=route)
+        steps = [send(request, held_s=STEP_HELD_S)]
+        while steps[-1]["next"] is not None:
+            steps.append(send(request | {"from": steps[-1]["next"]}, held_s=STEP_HELD_S))
+        return steps
+
+    def _load(self, choices: Mapping[str, dict[str, Any]]) -> None:
+        """Restores simulations, and waits until each has been verified or has failed."""
+        failures: dict[str, str] = {}
+
+        def begin(name: str) -> None:
+            path = f"/v1/archive/restore/{segment(name)}"
+            try:
+                self._transport.json("POST", path, choices[name], kind="create")
+            except errors.UnavailableError:
+                raise
+            except errors.Error as refusal:
+                failures[name] = str(refusal)
+
+        due, is_working = list(choices), True
+        while is_working:
+            list(bounded_map(begin, due, THREADS))
+            time.sleep(POLL_PERIOD_S)
+            sims = [it for it in self.status()["simulations"] if it["is_restoring"]]
+            sims = [it for it in sims if it["name"] in choices and it["name"] not in failures]
+            failed = {it["name"]: it["restore_failure"] for it in sims if it["restore_failure"]}
+            due = [it["name"] for it in sims if it["is_state_damaged"]]
+            failures |= {name: why for name, why in failed.items() if name not in due}
+            is_working = any(it["name"] not in failures for it in sims)
+        if failures:
+            lines = [f"{name!r} was not restored: {why}" for name, why in sorted(failures.items())]
+            advice = "Mend that and try again, or choose an earlier commit, or leave it out."
+            raise errors.InvalidError("\n".join([*lines, advice]))
+
+    def _discard(self, name: str) -> None:
+        self._transport.change("DELETE", f"/v1/archive/restore/{segment(name)}")
 
 
 def recall(

@@ -1,39 +1,32 @@
-//! The archive: setting it, restoring from it, and recalling expired commits.
-
-use std::time::Duration;
+//! The archive: setting, verifying and pruning it, and restoring from it.
 
 use axum::Extension;
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use stratus_archive::{Purpose, copy_name};
-use stratus_protocol::ledger::{
-    ANCHOR_INTERVAL, ArchiveConfig, ArchiveMode, Simulation, Watermark,
-};
-use stratus_protocol::{Iteration, Ledger, Request, SimId};
-use tokio::time::sleep;
+use stratus_archive::{Choice, Position};
+use stratus_protocol::ledger::{ANCHOR_INTERVAL, ArchiveMode, Simulation, Watermark};
+use stratus_protocol::{Iteration, Request, SimId};
 
-use super::{HttpResult, brief, changed, commits};
+use super::{HttpResult, brief, changed};
 use crate::Shared;
 use crate::caller::Caller;
 use crate::error::{Kind, Result};
-use crate::extract::{JsonBody, Path, Query, check_length};
+use crate::extract::{JsonBody, Path, check_length, check_name};
 use crate::offload::render;
-use crate::pacing::{CREATION_BYTES, yield_to_forecast};
-use crate::path_simulation::Readable;
 
 const MAX_LOCATION_BYTES: usize = 1024;
-/// A recall spares this many of its user's newest copies, which may be about to be read.
-const KEPT_COPIES: usize = 3;
-/// How long a recall waits for its copy before it responds that the copy is not ready.
-const RECALL_TIMEOUT: Duration = Duration::from_secs(5);
-const RECALL_POLL_PERIOD: Duration = Duration::from_millis(100);
+const REPLACED: &str = "another cluster has taken the archive, so this one no longer writes to it. \
+    If this cluster was replaced, stop it. If it has gone back to a backup, run `stratus archive set \
+    --take-over`";
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Setting {
     location: String,
     state_every: Option<Iteration>,
+    #[serde(default)]
+    take_over: bool,
 }
 
 #[derive(Deserialize)]
@@ -42,13 +35,26 @@ pub(super) struct Restoring {
     location: String,
     #[serde(default)]
     read_only: bool,
+    /// Simulations that the archive must have. A misspelt name then changes nothing.
+    #[serde(default)]
+    names: Vec<String>,
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(super) struct Recalling {
+pub(super) struct Pruning {
+    before_s: f64,
+    from: Option<(SimId, u64)>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Verifying {
+    /// `None` stands for the catalog.
+    simulation: Option<String>,
     #[serde(default)]
-    purpose: Purpose,
+    since_s: f64,
+    from: Option<Position>,
 }
 
 /// How much of one simulation is in the archive.
@@ -58,20 +64,29 @@ struct Progress {
     folder: String,
     /// The newest commit that a restore would bring back.
     archived: Option<Iteration>,
+    /// Of earlier commits, the archive has only the pinned ones.
+    oldest: Iteration,
     is_current: bool,
     is_restoring: bool,
+    /// The commit that an unfinished restore was asked for, if not for the newest.
+    restored_at: Option<Iteration>,
     restore_failure: Option<String>,
+    /// Whether the failure is that of a state, which another attempt would recompute.
+    is_state_damaged: bool,
 }
 
 impl Progress {
     fn of(sim: &Simulation) -> Option<Progress> {
-        let Watermark { lineage, commits_end, .. } = sim.watermark.as_ref()?;
+        let Watermark { lineage, commits_end, has_changed, .. } = sim.watermark.as_ref()?;
         Some(Progress {
             name: sim.name.clone(),
             folder: lineage.folder.clone(),
             archived: commits_end.checked_sub(1).filter(|&k| k >= lineage.start),
             is_current: !sim.has_unarchived(),
-            is_restoring: sim.restoring.is_some(),
+            oldest: lineage.start.max(lineage.pruned.before),
+            is_restoring: sim.restoring.as_ref().is_some_and(|it| !it.is_verified),
+            restored_at: sim.restoring.as_ref().filter(|_| *has_changed).map(|it| it.restore.last),
+            is_state_damaged: sim.restoring.as_ref().is_some_and(|it| it.is_state_damaged),
             restore_failure: sim.restoring.as_ref().and(sim.failure.clone()).map(|it| it.message),
         })
     }
@@ -93,14 +108,19 @@ pub(super) async fn show(
     });
     let ((archive, simulations), health) = (look.await?, server.archiver.health());
     let is_listed = archive.writable().is_some() && archive.written_at >= archive.changed_at;
+    let is_current = is_listed && simulations.iter().all(|it| it.is_current);
+    let error = match archive.config.as_ref().map(|it| it.mode) {
+        Some(ArchiveMode::Replaced) => Some(REPLACED.into()),
+        _ => health.error.or(archive.error.clone()).filter(|_| !is_current),
+    };
     render(&server, &caller, move || {
         json!({
             "location": archive.config.as_ref().map(|it| &it.location),
             "state_every": archive.config.as_ref().map(|it| it.state_every),
             "mode": archive.config.as_ref().map(|it| it.mode),
-            "is_current": is_listed && simulations.iter().all(|it| it.is_current),
+            "is_current": is_current,
             "lag_s": health.lag.as_secs_f64(),
-            "error": health.error,
+            "error": error,
             "simulations": simulations,
         })
     })
@@ -110,15 +130,15 @@ pub(super) async fn show(
 pub(super) async fn set(
     State(server): State<Shared>,
     Extension(caller): Extension<Caller>,
-    JsonBody(Setting { location, state_every }): JsonBody<Setting>,
+    JsonBody(Setting { location, state_every, take_over }): JsonBody<Setting>,
 ) -> HttpResult {
-    server.cluster.sync(caller.arrived).await?;
-    let (location, state_every) =
-        (checked_location(&location)?, state_every.unwrap_or(ANCHOR_INTERVAL));
-    let config = ArchiveConfig { location, state_every, mode: ArchiveMode::Writing };
+    check_still_allowed(&server, &caller).await?;
+    let present = server.cluster.look(|it| Ok(it.archive.config.as_ref().map(|it| it.state_every)));
+    let state_every = state_every.or(present.await?).unwrap_or(ANCHOR_INTERVAL);
     // A location that cannot be reached now is more likely a mistake than an outage.
-    let prepared: Result<()> = server.archiver.prepare(&config).await.map_err(Into::into);
-    prepared.map_err(|error| error.recast(Kind::Unavailable, Kind::Invalid))?;
+    let prepared = server.archiver.prepare(checked_location(&location)?, state_every, take_over);
+    let prepared: Result<_> = prepared.await.map_err(Into::into);
+    let config = prepared.map_err(|error| error.recast(Kind::Unavailable, Kind::Invalid))?;
     changed(&server, &caller, Request::SetArchive(Some(config))).await
 }
 
@@ -132,102 +152,95 @@ pub(super) async fn unset(
 pub(super) async fn begin_restore(
     State(server): State<Shared>,
     Extension(caller): Extension<Caller>,
-    JsonBody(Restoring { location, read_only }): JsonBody<Restoring>,
+    JsonBody(Restoring { location, read_only, names }): JsonBody<Restoring>,
+) -> HttpResult {
+    check_still_allowed(&server, &caller).await?;
+    let location = checked_location(&location)?;
+    let read: Result<_> = server.archiver.check_location(&location).await.map_err(Into::into);
+    read.map_err(|error| error.recast(Kind::Unavailable, Kind::Invalid))?;
+    let mode = if read_only { ArchiveMode::ReadOnly } else { ArchiveMode::Writing };
+    let requester = server.cluster.submit(&caller)?;
+    let names = server.archiver.begin_restore(&requester, location, mode, &names).await?;
+    brief(json!({"simulations": names}))
+}
+
+pub(super) async fn finish_restore(
+    State(server): State<Shared>,
+    Extension(caller): Extension<Caller>,
 ) -> HttpResult {
     server.cluster.sync(caller.arrived).await?;
-    let location = checked_location(&location)?;
-    let read: Result<_> = server.archiver.read_catalog(&location).await.map_err(Into::into);
-    let catalog = read.map_err(|error| error.recast(Kind::Unavailable, Kind::Invalid))?;
-    let mode = if read_only { ArchiveMode::ReadOnly } else { ArchiveMode::Restoring };
-    let requester = server.cluster.submit(&caller)?;
-    let (state_every, names) =
-        server.archiver.begin_restore(&requester, location, catalog, mode).await?;
-    brief(json!({"state_every": state_every, "simulations": names}))
+    server.archiver.finish_restore(&server.cluster.submit(&caller)?).await?;
+    brief(json!({}))
 }
 
 pub(super) async fn restore(
     State(server): State<Shared>,
     Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
+    JsonBody(choice): JsonBody<Choice>,
 ) -> HttpResult {
+    check_name(&name)?;
     server.cluster.sync(caller.arrived).await?;
     let requester = server.cluster.submit(&caller)?;
-    brief(json!({"id": server.archiver.restore(&requester, name).await?}))
+    let restored = server.archiver.restore(&requester, name, choice).await?;
+    brief(json!({"has_state": restored.is_some()}))
 }
 
-/// Restores an expired commit as a temporary simulation. The caller repeats the request until the
-/// copy is ready.
-pub(super) async fn recall(
+/// Deletes a simulation only if its restore has not finished.
+pub(super) async fn discard(
     State(server): State<Shared>,
     Extension(caller): Extension<Caller>,
-    Readable(sim): Readable,
-    Path((_, which)): Path<(String, String)>,
-    Query(Recalling { purpose }): Query<Recalling>,
+    Path(name): Path<String>,
 ) -> HttpResult {
     server.cluster.sync(caller.arrived).await?;
-    // A recall is a read, and may take several commands, so it is no call.
-    let caller = Caller { call: None, ..caller };
-    let iteration = commits::resolve(&server, &caller, sim.id, which).await?;
-    let iteration =
-        iteration.ok_or(Kind::Invalid.with_message("the newest commit has not expired"))?;
-    let name = copy_name(sim.id, iteration, purpose, caller.user());
-    let id =
-        match server.cluster.look(move |ledger| Ok(ledger.named(&name).map(|it| it.id))).await? {
-            Some(id) => id,
-            None => {
-                yield_to_forecast(&server, &caller, 0, CREATION_BYTES).await?;
-                delete_old_copies(&server, &caller).await?;
-                server
-                    .archiver
-                    .recall(&caller.requester(), (sim.id, iteration), purpose, caller.user())
-                    .await?
-            }
-        };
-    loop {
-        let progress = move |ledger: &Ledger| {
-            let deleted =
-                |_| Kind::Unavailable.with_message("the copy was just deleted; try again");
-            let copy = ledger.simulation(id).map_err(deleted)?;
-            Ok((copy.restoring.is_none(), copy.failure.clone()))
-        };
-        let (is_ready, failure) = server.cluster.look(progress).await?;
-        if let Some(failure) = failure {
-            // The next recall starts again, in case the archive has been mended.
-            server.cluster.ask_for(&caller, Request::Delete { sim: id }).await?;
-            return Err(Kind::Invalid.with_message(failure.message));
-        }
-        if is_ready || caller.arrived.elapsed() > RECALL_TIMEOUT {
-            return brief(json!({"id": id, "iteration": iteration, "is_ready": is_ready}));
-        }
-        sleep(RECALL_POLL_PERIOD).await;
-    }
-}
-
-/// Deletes the caller's oldest unused copies, so that a loop over old commits fills no disks.
-async fn delete_old_copies(server: &Shared, caller: &Caller) -> Result<()> {
-    let user = caller.user().to_owned();
-    let unused = server.cluster.look(move |ledger| {
-        let copies = ledger.simulations.values().filter(|sim| sim.copy_of.is_some());
-        let own = copies.filter(|sim| sim.definition.owner == user).rev().skip(KEPT_COPIES);
-        let unused = own.filter(|sim| sim.restoring.is_none() && sim.leases.is_empty());
-        Ok(Vec::from_iter(unused.map(|sim| sim.id)))
+    let unfinished = server.cluster.look(move |ledger| {
+        Ok(ledger.named(&name).filter(|sim| sim.restoring.is_some()).map(|sim| sim.id))
     });
-    for sim in unused.await? {
-        server.cluster.ask_for(caller, Request::Delete { sim }).await?;
+    match unfinished.await? {
+        Some(sim) => changed(&server, &caller, Request::Delete { sim }).await,
+        None => brief(json!({})),
     }
-    Ok(())
 }
 
-/// The caller's copy of an expired commit, if one has been recalled for a fork.
-pub(super) async fn copy_to_fork(
-    server: &Shared,
-    caller: &Caller,
-    sim: SimId,
-    iteration: Iteration,
-) -> Result<Option<SimId>> {
-    let name = copy_name(sim, iteration, Purpose::Fork, caller.user());
-    let find = move |ledger: &Ledger| {
-        Ok(ledger.named(&name).filter(|copy| copy.restoring.is_none()).map(|copy| copy.id))
-    };
-    server.cluster.look(find).await
+pub(super) async fn deleted(
+    State(server): State<Shared>,
+    Extension(caller): Extension<Caller>,
+) -> HttpResult {
+    server.cluster.sync(caller.arrived).await?;
+    let all = server.archiver.deleted().await?.into_iter();
+    let entries =
+        all.map(|it| json!({"name": it.name, "folder": it.folder(), "deleted_s": it.deleted_s}));
+    render(&server, &caller, move || json!({"simulations": Vec::from_iter(entries)})).await
+}
+
+pub(super) async fn prune(
+    State(server): State<Shared>,
+    Extension(caller): Extension<Caller>,
+    JsonBody(Pruning { before_s, from }): JsonBody<Pruning>,
+) -> HttpResult {
+    check_still_allowed(&server, &caller).await?;
+    brief(json!({"next": server.archiver.prune(before_s, from.unwrap_or_default()).await?}))
+}
+
+pub(super) async fn verify(
+    State(server): State<Shared>,
+    Extension(caller): Extension<Caller>,
+    JsonBody(Verifying { simulation, since_s, from }): JsonBody<Verifying>,
+) -> HttpResult {
+    server.cluster.sync(caller.arrived).await?;
+    brief(json!(match simulation {
+        Some(name) => server.archiver.verify(name, since_s, from).await?,
+        None => server.archiver.verify_catalog().await?,
+    }))
+}
+
+/// The archive's files are not changed through the log, which would check the token again. A
+/// client can hold back its request's body, so the token may have been revoked since it arrived.
+async fn check_still_allowed(server: &Shared, caller: &Caller) -> Result<()> {
+    server.cluster.sync(std::time::Instant::now()).await?;
+    let token = caller.requester().token;
+    match server.cluster.look(move |ledger| Ok(ledger.is_revoked(token))).await? {
+        true => Err(stratus_protocol::Error::Revoked.into()),
+        false => Ok(()),
+    }
 }

@@ -5,6 +5,8 @@
 //! node writes its manifest, and then the simulation's *watermark* advances. Nothing beyond the
 //! watermark expires.
 
+pub mod lineage;
+pub mod recovery;
 pub mod restore;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     ANCHOR_INTERVAL, EpochId, Error, Index, Iteration, Ledger, ParcelRef, SimId, Simulation,
 };
+use lineage::{Author, Lineage, Pruned};
 use restore::RestoreStep;
 
 /// The most commits, and the most batches, in a stretch. A restore logs a stretch in one command.
@@ -35,6 +38,8 @@ pub struct ArchiveConfig {
     pub state_every: Iteration,
     /// What the cluster does with the archive.
     pub mode: ArchiveMode,
+    /// The number of the owner's record with which this cluster first took the archive.
+    pub first_term: u64,
 }
 
 /// What a cluster does with its archive.
@@ -47,6 +52,8 @@ pub enum ArchiveMode {
     Restoring,
     /// It only reads the archive, and commits expire as usual.
     ReadOnly,
+    /// Another cluster has become the owner. Nothing is written, and nothing more expires.
+    Replaced,
 }
 
 /// The cluster's archive, and the progress of its *catalog*, which lists users and simulations.
@@ -58,20 +65,14 @@ pub struct Archive {
     pub changed_at: Index,
     /// The catalog in the archive includes the entries up to this one.
     pub written_at: Index,
-}
-
-/// Where the manifests of a simulation are.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Lineage {
-    /// The name of the simulation's folder, which no other simulation ever has.
-    pub folder: String,
-    /// The epoch that wrote the stretches from each number on. A cluster that was restored from a
-    /// backup repeats numbers, but in another epoch, and so overwrites nothing.
-    pub writers: BTreeMap<u64, EpochId>,
-    /// The number of complete stretches.
-    pub stretches: u64,
-    /// The first anchor that was archived. Of earlier commits, only the pinned ones can be read.
-    pub start: Iteration,
+    /// Why writing failed, if nothing has been completed since.
+    pub error: Option<String>,
+    /// How often files have been released for pruning.
+    pub prunings: u64,
+    /// While the cluster is being restored, the mode that it will have.
+    mode_after_restore: Option<ArchiveMode>,
+    /// The restored simulations, by their public ids.
+    pub(crate) restored_ids: BTreeMap<SimId, SimId>,
 }
 
 /// How much of a simulation is in the archive.
@@ -89,7 +90,7 @@ pub struct Watermark {
     pub has_changed: bool,
     /// Whether the watermark holds back expiry. In a read-only archive it does not.
     pub is_active: bool,
-    /// The entry that last added to `lineage.writers`.
+    /// The entry that last added to `lineage.authors`.
     pub listed_at: Index,
     /// Restored tags. Their commits are read from the archive, and take no disk.
     pub tags: BTreeMap<String, Iteration>,
@@ -136,6 +137,12 @@ pub enum ArchiveStep {
     Finish { sim: SimId, begun_at: Index },
     /// Progress of a simulation that is being restored.
     Restore(SimId, Box<RestoreStep>),
+    /// The archive at `location` has this owner, whom the reporting node did not know.
+    OwnedBy { location: String, owner: EpochId },
+    /// Writing has failed, for this reason.
+    Failed(String),
+    /// Files are about to be pruned, or have been: of this simulation, or else of deleted ones.
+    Prune(Option<(SimId, Pruned)>),
 }
 
 impl Parts {
@@ -148,21 +155,6 @@ impl Parts {
     pub fn share(&self, part: u32, items: usize) -> std::ops::Range<usize> {
         let boundary = |part: u32| part as usize * items / self.count as usize;
         boundary(part)..boundary(part + 1)
-    }
-}
-
-impl Lineage {
-    /// Whether a catalog of `epoch` is followed by manifests that it does not count. Later
-    /// manifests of another epoch belong to a history that was abandoned.
-    pub fn is_continued_by(&self, epoch: EpochId) -> bool {
-        self.writers.values().next_back() == Some(&epoch)
-    }
-
-    /// Whether the catalog has to count the newest manifest: because a restore would not look for
-    /// it, or because it is its epoch's first, so that a missing folder would not be noticed.
-    fn must_be_counted(&self, epoch: Option<EpochId>) -> bool {
-        !self.is_continued_by(epoch.unwrap_or_default())
-            || self.writers.contains_key(&(self.stretches - 1))
     }
 }
 
@@ -250,21 +242,49 @@ impl Simulation {
 impl Ledger {
     /// Sets or removes the archive. One archive cannot be exchanged for another in one step.
     pub(crate) fn set_archive(&mut self, config: Option<ArchiveConfig>) -> Result<(), Error> {
-        if let Some(config) = &config {
-            self.check_archive_change(config)?;
-        } else if self.simulations.values().any(|sim| sim.restoring.is_some()) {
-            let message = "a simulation is being restored; wait for it, or delete it";
-            return Err(Error::Conflict(message.into()));
+        match &config {
+            Some(config) => self.check_archive_change(config)?,
+            None => self.check_archive_unused()?,
         }
-        self.archive.config = config;
+        // This abandons a restore, whose simulations no client has seen.
+        if self.archive.mode_after_restore.take().is_some() {
+            Vec::from_iter(self.simulations.keys().copied())
+                .into_iter()
+                .for_each(|it| self.delete(it));
+        }
+        self.adopt_archive(config);
+        Ok(())
+    }
+
+    fn adopt_archive(&mut self, config: Option<ArchiveConfig>) {
+        (self.archive.config, self.archive.error) = (config, None);
         self.note_catalog_change();
         for id in Vec::from_iter(self.simulations.keys().copied()) {
             self.update_watermark(id);
         }
+    }
+
+    /// An error if a simulation would lose a tag or its restore without the archive.
+    fn check_archive_unused(&self) -> Result<(), Error> {
+        for sim in self.simulations.values().filter(|_| self.archive.mode_after_restore.is_none()) {
+            let name = &sim.name;
+            if sim.restoring.is_some() {
+                let message = format!("{name:?} is being restored; wait for it, or delete it");
+                return Err(Error::Conflict(message));
+            }
+            if let Some(tag) = sim.watermark.as_ref().and_then(|it| it.tags.keys().next()) {
+                return Err(Error::Conflict(format!(
+                    "the commit of the tag {tag:?} of {name:?} is only in the archive; fork or \
+                     export it if it is wanted, and then untag it"
+                )));
+            }
+        }
         Ok(())
     }
 
-    fn check_archive_change(&self, config: &ArchiveConfig) -> Result<(), Error> {
+    /// An error unless the cluster can be given this configuration.
+    pub fn check_archive_change(&self, config: &ArchiveConfig) -> Result<(), Error> {
+        self.check_not_restoring()?;
         if config.state_every == 0 || !config.state_every.is_multiple_of(ANCHOR_INTERVAL) {
             let message = format!("`state_every` must be a multiple of {ANCHOR_INTERVAL}");
             return Err(Error::Invalid(message));
@@ -303,8 +323,8 @@ impl Ledger {
         sim.watermark.take_if(|_| mode.is_none());
         if is_active && sim.watermark.is_none() && sim.copy_of.is_none() {
             let folder = format!("{:.100}-{:016x}-{}", sim.name, epoch.0, id.0);
-            let lineage =
-                Lineage { folder, writers: BTreeMap::new(), stretches: 0, start: sim.oldest() };
+            let (id, start) = (sim.public_id(), sim.oldest());
+            let lineage = Lineage { id, folder, start, ..Lineage::default() };
             sim.watermark = Some(Watermark::new(lineage, sim.first_commit));
         }
         sim.watermark.iter_mut().for_each(|watermark| watermark.is_active = is_active);
@@ -320,6 +340,7 @@ impl Ledger {
         match step {
             ArchiveStep::CatalogWritten(index) => {
                 self.archive.written_at = self.archive.written_at.max(index);
+                self.archive.error = None;
             }
             ArchiveStep::Begin { sim, number } => self.begin_stretch(sim, number)?,
             ArchiveStep::PartWritten { sim, begun_at, part } => {
@@ -327,17 +348,44 @@ impl Ledger {
                 pending.map(|stretch| stretch.parts.remaining.remove(&part));
             }
             ArchiveStep::Finish { sim, begun_at } => {
-                let (written_at, epoch) = (self.archive.written_at, self.epochs.latest());
+                self.archive.error = None;
+                let (written_at, author) = (self.archive.written_at, self.author(sim));
                 // A manifest that no catalog leads to could not be restored.
                 let listed =
                     self.watermark_at(sim, begun_at)?.filter(|it| it.listed_at <= written_at);
-                if listed.is_some_and(|it| it.advance() && it.lineage.must_be_counted(epoch)) {
+                if listed.is_some_and(|it| it.advance() && it.lineage.must_be_counted(author)) {
                     self.note_catalog_change();
                 }
             }
             ArchiveStep::Restore(sim, step) => self.apply_restore_step(sim, *step)?,
+            ArchiveStep::OwnedBy { location, owner } => {
+                let lost = self.archive.writable().filter(|it| it.location == location).cloned();
+                if let Some(config) = lost.filter(|_| !self.epochs.includes(Some(owner))) {
+                    self.adopt_archive(Some(ArchiveConfig {
+                        mode: ArchiveMode::Replaced,
+                        ..config
+                    }));
+                }
+            }
+            ArchiveStep::Failed(why) => self.archive.error = self.archive.writable().map(|_| why),
+            ArchiveStep::Prune(progress) => {
+                self.archive.prunings += 1;
+                self.note_catalog_change();
+                if let Some((sim, new)) = progress
+                    && let Some(watermark) = &mut self.simulation_mut(sim)?.watermark
+                {
+                    let Pruned { before, stretches } = &mut watermark.lineage.pruned;
+                    (*before, *stretches) =
+                        (new.before.max(*before), new.stretches.max(*stretches));
+                }
+            }
         }
         Ok(())
+    }
+
+    /// The author of the stretches of `sim` that begin now.
+    pub fn author(&self, sim: SimId) -> Author {
+        Author { epoch: self.epochs.latest().unwrap_or_default(), sim }
     }
 
     /// A simulation's watermark, if its pending stretch began at this entry.
@@ -361,11 +409,11 @@ impl Ledger {
             return Ok(());
         };
         let stretch = sim.next_stretch(watermark, config.state_every, index);
-        let epoch = self.epochs.latest().unwrap_or_default();
+        let author = self.author(id);
         let watermark = self.simulation_mut(id)?.watermark.as_mut().expect("it was just found");
         (watermark.pending, watermark.has_changed) = (Some(stretch), false);
-        if !watermark.lineage.is_continued_by(epoch) {
-            watermark.lineage.writers.insert(number, epoch);
+        if !watermark.lineage.is_continued_by(author) {
+            watermark.lineage.authors.insert(number, author);
             watermark.listed_at = index;
             self.note_catalog_change();
         }

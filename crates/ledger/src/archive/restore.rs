@@ -4,6 +4,7 @@
 //! follow it, and one node logs the earlier history. Then the simulation runs to the wanted commit.
 //! It refuses reads and changes until every digest on the way has matched the archived one.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -35,7 +36,7 @@ pub struct Restore {
     pub last: Iteration,
     /// The stretches whose records have yet to be logged. They are empty if a commit is only to be
     /// read.
-    pub stretches: std::ops::Range<u64>,
+    pub stretches: Range<u64>,
     /// The batches with lower sequences are restored.
     pub sequences_end: u64,
     /// Each probe, with its first iteration.
@@ -64,9 +65,13 @@ pub struct Restoring {
     pub(crate) commits_end: Iteration,
     /// Whether all is loaded, so that the simulation may run.
     pub is_loaded: bool,
+    /// Whether every digest has matched. The simulation then waits for the rest of its cluster.
+    pub is_verified: bool,
+    /// Whether the restore failed on its anchor's state, so that an earlier anchor may do.
+    pub is_state_damaged: bool,
 }
 
-/// The records of one stretch.
+/// The records of consecutive stretches.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Records {
     /// The commits, each with its readings.
@@ -91,14 +96,16 @@ pub enum RestoreStep {
     AddParcel(Contents, ParcelId, Vec<NodeIncarnation>),
     /// A part has been loaded.
     PartLoaded(u32),
-    /// Adds the records of the stretch with this number.
-    AddRecords(u64, Records),
+    /// Adds the records of the stretches with these numbers.
+    AddRecords(Range<u64>, Records),
     /// Starts to run, if all is loaded.
     Run,
     /// Every digest has matched.
     Finish,
     /// The archive cannot be restored, for this reason.
     Fail(String),
+    /// The anchor's state cannot be read, for this reason.
+    FailOnState(String),
 }
 
 impl Restore {
@@ -130,15 +137,20 @@ impl Simulation {
         (self.first_commit, self.lsm.commits_end) = (restore.first_commit, restore.first_commit);
         self.base_statistics = std::mem::take(&mut restore.statistics);
         match &restore.kind {
-            Restored::Original(watermark) => self.watermark = Some(Watermark::clone(watermark)),
+            Restored::Original(watermark) => {
+                self.restored_id = Some(watermark.lineage.id);
+                self.watermark = Some(Watermark::clone(watermark));
+            }
             Restored::CopyOf(original) => self.copy_of = Some(*original),
         }
         self.has_bookings = true;
         // The size of the inputs is not known yet, so a state stands for them.
         let parts = Parts::for_bytes(2 * self.definition.state_bytes());
         let commits_end = restore.first_commit;
-        self.restoring =
-            Some(Box::new(Restoring { restore, parts, commits_end, is_loaded: false }));
+        let (is_loaded, is_verified, is_state_damaged) = Default::default();
+        let restoring =
+            Restoring { restore, parts, commits_end, is_loaded, is_verified, is_state_damaged };
+        self.restoring = Some(Box::new(restoring));
         Ok(())
     }
 
@@ -155,17 +167,17 @@ impl Simulation {
         }
     }
 
-    fn add_records(&mut self, number: u64, records: Records) -> Result<(), Error> {
+    fn add_records(&mut self, numbers: Range<u64>, records: Records) -> Result<(), Error> {
         let is_sealing_behind = self.is_sealing_behind()
             || self.history.len() >= MAX_UNSEALED_COMMITS
             || self.recent_batches.len() >= MAX_RECENT_BATCHES;
         let is_next =
-            |it: &&mut Box<Restoring>| it.restore.stretches.clone().next() == Some(number);
+            |it: &&mut Box<Restoring>| it.restore.stretches.clone().next() == Some(numbers.start);
         let Some(restoring) = self.restoring.as_mut().filter(is_next) else { return Ok(()) };
         if is_sealing_behind {
             return Err(Error::Busy("earlier records have yet to be sealed; try again".into()));
         }
-        restoring.restore.stretches.start += 1;
+        restoring.restore.stretches.start = numbers.end;
         let anchor = self.base.iteration;
         for (k, record, readings) in records.commits.into_iter().filter(|it| it.0 <= anchor) {
             self.history.extend((k < anchor).then_some((k, record)));
@@ -182,6 +194,19 @@ impl Simulation {
 }
 
 impl Ledger {
+    /// An error unless a simulation may be created now, with this restore or with none.
+    pub(crate) fn check_creation(&self, restore: Option<&Restore>) -> Result<(), Error> {
+        let Some(Restore { kind: Restored::Original(_), lineage, .. }) = restore else {
+            return self.check_not_restoring();
+        };
+        match self.with_public_id(lineage.id) {
+            Ok(sim) => {
+                Err(Error::Conflict(format!("the cluster has it already, as {:?}", sim.name)))
+            }
+            Err(_) => Ok(()),
+        }
+    }
+
     /// Deletes the temporary copies of `original` whose owners are not among its readers any more.
     /// An administrator's client recalls its copy again.
     pub(crate) fn delete_unreadable_copies(&mut self, original: SimId) {
@@ -199,15 +224,18 @@ impl Ledger {
     }
 
     pub(super) fn apply_restore_step(&mut self, id: SimId, step: RestoreStep) -> Result<(), Error> {
+        let is_alone = self.check_not_restoring().is_ok();
         let sim = self.simulation_mut(id)?;
         let Some(restoring) = &mut sim.restoring else { return Ok(()) };
         let Restore { last, sequences_end, .. } = restoring.restore;
+        restoring.is_state_damaged |= matches!(step, RestoreStep::FailOnState(_));
         match step {
+            _ if restoring.is_verified => {}
             RestoreStep::AddParcel(contents, parcel, acked_by) if !restoring.is_loaded => {
                 self.add_restored_parcel(id, contents, parcel, &acked_by)?;
             }
             RestoreStep::PartLoaded(part) => drop(restoring.parts.remaining.remove(&part)),
-            RestoreStep::AddRecords(number, records) => sim.add_records(number, records)?,
+            RestoreStep::AddRecords(numbers, records) => sim.add_records(numbers, records)?,
             RestoreStep::Run
                 if restoring.parts.remaining.is_empty()
                     && restoring.restore.stretches.is_empty() =>
@@ -215,8 +243,13 @@ impl Ledger {
                 (restoring.is_loaded, sim.until, sim.next_sequence) = (true, last, sequences_end);
                 sim.recount();
             }
-            RestoreStep::Finish if sim.committed == Some(last) => sim.restoring = None,
-            RestoreStep::Fail(message) => {
+            RestoreStep::Finish if sim.committed == Some(last) => {
+                (restoring.is_verified, sim.failure) = (true, None);
+                if is_alone && sim.restoring.take().is_some() && sim.copy_of.is_none() {
+                    self.note_catalog_change();
+                }
+            }
+            RestoreStep::Fail(message) | RestoreStep::FailOnState(message) => {
                 let iteration = sim.committed.unwrap_or(sim.base.iteration) + 1;
                 sim.failure.get_or_insert(SimulationFailure { iteration, message });
             }

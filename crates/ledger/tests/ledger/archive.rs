@@ -6,7 +6,8 @@ use crate::age::Forecast;
 
 impl Forecast {
     fn set_archive(&mut self, location: &str, mode: ArchiveMode) -> Result<(), Error> {
-        let config = ArchiveConfig { location: location.into(), state_every: 50, mode };
+        let config =
+            ArchiveConfig { location: location.into(), state_every: 50, mode, first_term: 0 };
         self.cluster.command(Command::SetArchive(Some(config))).map(drop)
     }
 

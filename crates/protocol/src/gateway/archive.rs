@@ -31,6 +31,7 @@ pub(super) async fn respond(
             read_file(&cx.transfer, file).await.map(Bytes::from)
         }
         ArchiveRequest::ReadParcel(parcel) => {
+            check_memory_for(cx, Name::Parcel(parcel))?;
             cx.rt.timeout(PROGRESS_TIMEOUT, read_parcel(cx, parcel)).await
         }
         ArchiveRequest::ReadAssignment { sim, key, region } => {
@@ -38,6 +39,18 @@ pub(super) async fn respond(
         }
     };
     bytes.map(Response::Cells).ok_or_else(read::unreachable)
+}
+
+/// A parcel is read whole, to put its rows back in the order in which they were sent. So a node
+/// that is too small for one leaves it to a larger node, if one is working.
+fn check_memory_for(cx: &Gateway, parcel: Name) -> Result<(), Error> {
+    let ledger = cx.ledger();
+    let fits = |node| ledger.has_memory_for(node, parcel);
+    let mut working = ledger.members.iter().filter(|member| member.is_schedulable());
+    match cx.id().is_some_and(fits) || !working.any(|member| fits(member.id)) {
+        true => Ok(()),
+        false => Err(Error::Unavailable("a node lacks the memory to archive a batch".into())),
+    }
 }
 
 async fn read_parcel(cx: &Rc<Gateway>, parcel: ParcelId) -> Bytes {

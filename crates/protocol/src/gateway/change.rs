@@ -73,6 +73,7 @@ async fn attempt(cx: &Rc<Gateway>, call: &Requester, request: Request) -> Client
             return create::create(cx, call, name, definition, Some(restore)).await;
         }
         Request::SetArchive(config) => Command::SetArchive(config),
+        Request::RestoreCluster(step) => Command::RestoreCluster(step),
         Request::Fork(request) => return fork(cx, call, request).await,
         Request::Resume { sim } => Command::Resume(sim),
         Request::Run { sim, until } => Command::Run { sim, until },

@@ -1,0 +1,108 @@
+//! The folder of one simulation, and the sequence of its manifests.
+
+use serde::{Deserialize, Serialize};
+use stratus_protocol::Error;
+use stratus_protocol::ledger::{Author, Cut, Definition, Lineage};
+
+use crate::Result;
+use crate::format::{DEFINITION_FILE, Listing, Manifest};
+use crate::store::Store;
+
+#[derive(Clone)]
+pub(crate) struct Folder {
+    pub store: Store,
+    pub lineage: Lineage,
+}
+
+/// The number of manifests, as of some moment. It shows if the last ones are missing.
+#[derive(Serialize, Deserialize)]
+struct Count {
+    stretches: u64,
+}
+
+impl Manifest {
+    fn apply(&mut self, Cut { commits_end, sequences_end, .. }: Cut) {
+        self.iterations =
+            self.iterations.start.min(commits_end)..self.iterations.end.min(commits_end);
+        self.sequences =
+            self.sequences.start.min(sequences_end)..self.sequences.end.min(sequences_end);
+        self.commits.retain(|it| it.iteration < commits_end);
+        self.states.retain(|it| it.iteration < commits_end);
+        self.tags.retain(|_, iteration| *iteration < commits_end);
+        self.batches.retain(|it| it.ack.sequence < sequences_end);
+    }
+}
+
+impl Folder {
+    /// The folder of a listed simulation, with the manifests that followed its catalog.
+    pub async fn open(store: Store, listing: Listing) -> Result<Folder> {
+        let mut folder = Folder { store, lineage: listing.lineage };
+        if listing.is_continued {
+            folder.lineage.stretches = folder.count_stretches().await?;
+        }
+        Ok(folder)
+    }
+
+    /// The path within the archive of a file of this folder.
+    pub fn path(&self, file: &str) -> String {
+        format!("simulations/{}/{file}", self.lineage.folder)
+    }
+
+    pub async fn definition(&self) -> Result<Definition> {
+        self.store.get_json(&self.path(DEFINITION_FILE)).await
+    }
+
+    /// The folder with the manifest that has this number.
+    fn history(&self, number: u64) -> String {
+        let author = self.lineage.authors.range(..=number).next_back();
+        let Author { epoch, sim } = author.map(|it| *it.1).unwrap_or_default();
+        self.path(&format!("history/{:016x}-{sim}", epoch.0))
+    }
+
+    pub fn manifest_path(&self, number: u64) -> String {
+        format!("{}/{number:010}.json", self.history(number))
+    }
+
+    /// A manifest, without what a restore to an earlier commit has abandoned.
+    pub async fn manifest(&self, number: u64) -> Result<Manifest> {
+        let mut manifest: Manifest = self.store.get_json(&self.manifest_path(number)).await?;
+        let cuts = self.lineage.cuts.iter().filter(|cut| number < cut.stretches);
+        cuts.for_each(|&cut| manifest.apply(cut));
+        Ok(manifest)
+    }
+
+    /// Writes the manifest of the next stretch.
+    pub async fn append(&self, manifest: &Manifest) -> Result<()> {
+        let number = self.lineage.stretches;
+        self.store.put_json(&self.manifest_path(number), manifest).await?;
+        let count = Count { stretches: number + 1 };
+        self.store.put_json(&format!("{}/count.json", self.history(number)), &count).await
+    }
+
+    /// How many manifests there must be. A catalog's number can be out of date, and so can the
+    /// count, if a paused node has written it late.
+    async fn count_stretches(&self) -> Result<u64> {
+        let file = format!("{}/count.json", self.history(u64::MAX));
+        let counted = self.store.find_json::<Count>(&file).await?;
+        let mut count = self.lineage.stretches.max(counted.map_or(0, |it| it.stretches));
+        while self.store.find_json::<Manifest>(&self.manifest_path(count)).await?.is_some() {
+            count += 1;
+        }
+        Ok(count)
+    }
+
+    /// The number of the first manifest that passes `test`, or else of the last. All manifests
+    /// after one that passes must pass. A damaged one passes, so no caller skips what it needs.
+    pub async fn first_manifest(&self, test: impl Fn(&Manifest) -> bool) -> Result<u64> {
+        let (mut low, mut high) = (0, self.lineage.stretches.saturating_sub(1));
+        while low < high {
+            let middle = low + (high - low) / 2;
+            let passes = match self.manifest(middle).await {
+                Err(Error::Invalid(_)) => true,
+                manifest => test(&manifest?),
+            };
+            (low, high) = if passes { (low, middle) } else { (middle + 1, high) };
+        }
+        Ok(low)
+    }
+}

@@ -1,0 +1,79 @@
+//! Where a simulation's manifests are in the archive, and which of their contents still count.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{EpochId, Iteration, SimId};
+
+/// Where the manifests of a simulation are.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineage {
+    /// The id by which clients know the simulation. Every restore keeps it.
+    pub id: SimId,
+    /// The name of the simulation's folder, which no other simulation ever has.
+    pub folder: String,
+    /// Who wrote the stretches from each number on. A history that goes back to an earlier point
+    /// repeats numbers, but under another author, and so overwrites nothing.
+    pub authors: BTreeMap<u64, Author>,
+    /// The number of complete stretches.
+    pub stretches: u64,
+    /// The first anchor that was archived. Of earlier commits, only the pinned ones can be read.
+    pub start: Iteration,
+    /// The restores to an earlier commit, oldest first.
+    pub cuts: Vec<Cut>,
+    /// What has been pruned.
+    pub pruned: Pruned,
+}
+
+/// One simulation of one epoch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the comment above covers the fields")]
+pub struct Author {
+    pub epoch: EpochId,
+    pub sim: SimId,
+}
+
+/// Ends a history within a stretch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cut {
+    /// It applies to the stretches with lower numbers.
+    pub stretches: u64,
+    /// Their commits from this one on were abandoned.
+    pub commits_end: Iteration,
+    /// Their batches from this sequence on were abandoned.
+    pub sequences_end: u64,
+}
+
+/// The progress of pruning.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pruned {
+    /// Of the commits before this archived state, only the pinned ones can be read.
+    pub before: Iteration,
+    /// The stretches with lower numbers have no more files to delete.
+    pub stretches: u64,
+}
+
+impl Lineage {
+    /// Whether a catalog of `author` is followed by manifests that it does not count. Later
+    /// manifests of another author belong to a history that was abandoned.
+    pub fn is_continued_by(&self, author: Author) -> bool {
+        self.authors.values().next_back() == Some(&author)
+    }
+
+    /// Whether the catalog has to count the newest manifest: because a restore would not look for
+    /// it, or because it is its author's first, so that a missing folder would not be noticed.
+    pub(super) fn must_be_counted(&self, author: Author) -> bool {
+        !self.is_continued_by(author) || self.authors.contains_key(&(self.stretches - 1))
+    }
+
+    /// Abandons all that follows `cut`.
+    pub fn cut(&mut self, cut: Cut) {
+        self.stretches = cut.stretches;
+        self.authors.split_off(&cut.stretches);
+        self.cuts.iter_mut().for_each(|it| it.stretches = it.stretches.min(cut.stretches));
+        self.cuts.push(cut);
+        self.pruned.before = self.pruned.before.min(cut.commits_end - 1);
+        self.pruned.stretches = self.pruned.stretches.min(cut.stretches);
+    }
+}
