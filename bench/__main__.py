@@ -10,7 +10,7 @@ from argparse import Namespace
 from contextlib import closing
 from pathlib import Path
 
-from bench import arguments, baselines, check, figures, job, site, users
+from bench import arguments, baselines, check, figures, job, links, site, users
 from bench.baselines import Baselines
 from bench.cycles import Day, Record
 from bench.ranks import Ranks
@@ -32,9 +32,9 @@ def run(args: Namespace, ranks: Ranks) -> dict | None:
     """Runs the benchmark. Rank 0 returns the result, and the other ranks return `None`."""
     ips = ranks.addresses(args.hosts) if args.hosts else []
     args.seed = ranks.broadcast(args.seed)
-    storm = job.workload(args.size, args.nodes, args.seed, even=args.even)
+    storm = job.workload(args.shares, args.seed, even=args.even)
     job.say(f"seed {args.seed}: {storm.observations:,} observations a cycle on {storm.shape}")
-    result = {name: getattr(args, name) for name in ("size", "scenario", "nodes", "seed")}
+    result = {name: getattr(args, name) for name in ("size", "shares", "scenario", "nodes", "seed")}
     result |= {"machines": ranks.size, "load_average_before": os.getloadavg()[0]}
     cores = sum(ranks.gather(job.cores() * (ranks.rank < args.nodes)))
     compared = baselines.measure(args, storm, cores) if ranks.leads else Baselines()
@@ -50,7 +50,7 @@ def run(args: Namespace, ranks: Ranks) -> dict | None:
 
     result["lost_machines"] = ranks.size - len(ranks.present)
     result |= record.start_up | _verdict(args, storm, record, compared)
-    if not args.hosts:
+    if args.link_mb_s or not args.hosts:
         check.settle(result)
     return figures.rounded(result | _summary(args, storm, record, compared))
 
@@ -111,6 +111,8 @@ def main() -> None:
         args.dir.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(prefix="stratus-bench-", dir=args.dir) as scratch:
         args.dir = Path(scratch).resolve()
+        if args.link_mb_s and not args.hosts:
+            sys.exit(links.run(args))
         args.logs = args.logs or args.dir / "logs"
         args.logs.mkdir(parents=True, exist_ok=True)
         with closing(_ranks(args)) as ranks:

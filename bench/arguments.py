@@ -1,6 +1,7 @@
 """The benchmark's command line."""
 
 import argparse
+import os
 import secrets
 from collections.abc import Sequence
 from pathlib import Path
@@ -29,7 +30,13 @@ def parse(argv: Sequence[str] | None = None) -> argparse.Namespace:
     args.even = scenario.even
     args.cycles = args.cycles or scenario.cycles
     args.nodes = len(args.hosts) - args.spare if args.hosts else args.nodes
-    small = args.size in job.SMALL_SIZES
+    if args.shares is None:
+        args.shares = job.sizes(args.nodes)[args.size]
+    elif args.shares < 1:
+        parser.error("--shares must be at least 1")
+    else:
+        args.size = f"{args.shares} shares"
+    small = args.shares <= job.STAND_IN
     args.check = args.check or ("whole" if small and not args.hosts else "windows")
     if args.nodes < (3 if scenario.fault or scenario.small_batches else 2):
         parser.error("a commit needs two nodes, and a fault needs one to spare")
@@ -37,6 +44,8 @@ def parse(argv: Sequence[str] | None = None) -> argparse.Namespace:
         parser.error("--hosts needs --cluster, and this machine's --rank among them")
     if scenario.fault == "kill-holders" and args.nodes < 5:
         parser.error("only five or more nodes survive two lost disks")
+    if args.link_mb_s is not None and (args.link_mb_s <= 0 or os.geteuid() != 0):
+        parser.error("--link-mb-s needs a speed above 0, and root")
     if args.spare and not args.hosts:
         parser.error("--spare needs --hosts")
     return args
@@ -44,7 +53,8 @@ def parse(argv: Sequence[str] | None = None) -> argparse.Namespace:
 
 def _describe_job(add) -> None:
     add("--nodes", type=int, default=16)
-    add("--size", choices=job.SIZES, default="stand-in")
+    add("--size", choices=job.sizes(1), default="stand-in")
+    add("--shares", type=int, help="any size, in four-hundredths of the full job; replaces --size")
     add("--scenario", choices=SCENARIOS, default="calm")
     add("--cycles", type=int, help="default: the scenario's own")
     add("--seed", type=int, default=secrets.randbelow(10**9), help="default: a new one")
@@ -57,7 +67,8 @@ def _describe_measuring(add) -> None:
     add("--dir", type=Path, help="a folder on the disk to use; default: the temporary folder")
     add("--logs", type=Path, help="a folder in which to keep the nodes' logs")
     add("--cores", type=int, help="confine everything to this many cores")
-    add("--memory", help="each node's --memory on one box; default: an equal share")
+    add("--memory", help="each node's --memory; default: an equal share of its machine")
+    add("--link-mb-s", type=float, help="cap each node's link on one box, each way; needs root")
     add("--check", choices=("whole", "windows"), help="default: whole, up to stand-in on one box")
     add(
         "--limit",

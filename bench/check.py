@@ -118,7 +118,7 @@ def first_cycle_digest(storm: SyntheticStorm, box: Box) -> str:
 def settle(result: dict) -> None:
     """Checks the window that the run recorded as `unchecked`, and updates `result`."""
     if claim := result.pop("unchecked", None):
-        storm = job.workload(result["size"], result["nodes"], result["seed"], even=claim["even"])
+        storm = job.workload(result["shares"], result["seed"], even=claim["even"])
         right = first_cycle_digest(storm, Box(*claim["box"])) == claim["digest"]
         result["checks"]["first_cycle_window"] = right
         result["correct"] = result["correct"] and right

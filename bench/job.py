@@ -24,10 +24,8 @@ OBSERVATION_BYTES = 32
 # as the observation.
 NAIVE_SHUFFLE_BYTES = 125 * OBSERVATION_BYTES
 
-SMALL_SIZES = ("tiny", "stand-in")
-SIZES = (*SMALL_SIZES, "real-load", "tenfold", "full")
-_FULL_SIZE_MACHINES = 400
-_STAND_IN_MACHINES = 4
+#: A share is one four-hundredth of the full job. The tiny size counts as none.
+TINY, STAND_IN, FULL = 0, 4, 400
 
 
 class Box(NamedTuple):
@@ -60,15 +58,24 @@ class Box(NamedTuple):
         return slice(y0 - outer.y0, y1 - outer.y0), slice(x0 - outer.x0, x1 - outer.x0)
 
 
-def workload(size: str, nodes: int, seed: int, *, even: bool = False) -> SyntheticStorm:
-    share = 0.0 if even else 0.8
-    if size == "tiny":
-        return SyntheticStorm((12, 45, 70), 6_000, seed, share, batch_rows=1_000)
-    machines = {"stand-in": _STAND_IN_MACHINES, "real-load": nodes, "full": _FULL_SIZE_MACHINES}
-    machines["tenfold"] = 10 * nodes
-    count = machines[size]
-    ny = round(180 * math.sqrt(count))
-    return SyntheticStorm((100, ny, round(180 * 280 * count / ny)), 750_000 * count, seed, share)
+def sizes(nodes: int) -> dict[str, int]:
+    """The shares of each named size."""
+    return {
+        "tiny": TINY,
+        "stand-in": STAND_IN,
+        "real-load": nodes,
+        "tenfold": 10 * nodes,
+        "full": FULL,
+    }
+
+
+def workload(shares: int, seed: int, *, even: bool = False) -> SyntheticStorm:
+    in_disc = 0.0 if even else 0.8
+    if shares == TINY:
+        return SyntheticStorm((12, 45, 70), 6_000, seed, in_disc, batch_rows=1_000)
+    ny = round(180 * math.sqrt(shares))
+    shape = (100, ny, round(180 * 280 * shares / ny))
+    return SyntheticStorm(shape, 750_000 * shares, seed, in_disc)
 
 
 def state_bytes(storm: SyntheticStorm) -> int:

@@ -27,7 +27,7 @@ COMMITS_AFTER = 12
 
 def measure(nodes: int, tries: int, seed: int, folder: Path | None) -> dict[str, Any]:
     """Runs one cycle for each trial. Trials alternately kill the leader and another node."""
-    weather, random = job.workload("stand-in", nodes, seed), Random(seed)
+    weather, random = job.workload(job.STAND_IN, seed), Random(seed)
     gaps_s: dict[str, list[float]] = {"leader": [], "other": []}
     with stratus.LocalCluster(nodes, folder) as cluster:
         sim = cluster.simulation("recovery", storm, weather.initial, shape=weather.shape)

@@ -37,6 +37,7 @@ class HostNode:
             *(binary.path(), "run", "--dir", self.dir, "--cluster", args.cluster),
             *("--listen", f"{ip}:{args.port}", "--http", f"{ip}:{args.port + 1}"),
             *("--machine", args.hosts[args.rank], "--join", ",".join(seeds)),
+            *(("--memory", args.memory) if args.memory else ()),
         ]
         self._log = args.logs / f"{args.rank}.log"
         self._folder, self._group = args.cluster, group

@@ -75,7 +75,7 @@ def are_right(experiments: Sequence[Experiment]) -> bool:
 
 
 def _reference_digest(seed: int) -> str:
-    storm = job.workload("tiny", 1, seed)
+    storm = job.workload(job.TINY, seed)
     initial = storm.initial(_ALL, _ALL, _ALL)
     batches = [(1, storm.batch(0, index)) for index in range(storm.batches)]
     right = stratus.reference(
@@ -94,7 +94,7 @@ class _User:
     def __init__(self, cluster: stratus.Cluster, number: int, seed: int) -> None:
         self._cluster, self._seed = cluster, seed
         self._misuse = misuse.CASES[number] if number < len(misuse.CASES) else None
-        storm = job.workload("tiny", 1, seed)
+        storm = job.workload(job.TINY, seed)
         self._initial, self._box = storm.initial(_ALL, _ALL, _ALL), Box.whole(storm.shape)
         self._batches = [pa.table(storm.batch(0, index)) for index in range(storm.batches)]
         self._ended: list[tuple[float, Experiment]] = []

@@ -25,6 +25,8 @@ _FLAGS = ("-O2", "-ffp-contract=off", "-pthread")
 INSTRUCTION_SETS = {"avx512dq": "-march=skylake-avx512", "avx2": "-march=haswell"}
 # With narrower strips, a rank would mostly exchange halos.
 _MIN_COLUMNS_PER_RANK = 16
+# The first run pays for memory that the machine has never used.
+_RIVAL_RUNS = 2
 
 
 @dataclass
@@ -60,8 +62,8 @@ def measure(args: Namespace, storm: SyntheticStorm, cores: int) -> Baselines:
     """
     if args.limit == "skip" or not supported():
         return Baselines()
-    instructions, fits = supported()[0], args.size in job.SMALL_SIZES
-    sample = storm if fits else job.workload("real-load", 1, args.seed, even=args.even)
+    instructions, fits = supported()[0], args.shares <= job.STAND_IN
+    sample = storm if fits else job.workload(1, args.seed, even=args.even)
     box = Box.whole(sample.shape) if args.check == "whole" else check.windows(sample, 0)["edge"]
     found = Baselines({"instructions": instructions, "cores": cores})
     with first_cycle(sample, instructions, args.dir) as programs:
@@ -91,9 +93,9 @@ class Programs:
         return self._run([self._build("cc", "arithmetic")])
 
     def rival(self, ranks: int) -> float:
-        """Runs the MPI program, and returns its wall-clock seconds."""
+        """Runs the MPI program, and returns the wall-clock seconds of its fastest run."""
         command = [_MPI / "mpiexec", "-n", ranks, self._build(_MPI / "mpicc", "mpi")]
-        return self._run(command, self._folder)
+        return min(self._run(command, self._folder) for _ in range(_RIVAL_RUNS))
 
     def digest(self, box: Box) -> str:
         """The digest of the result of the last program that ran."""

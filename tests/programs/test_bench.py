@@ -77,7 +77,7 @@ def test_a_cycle_that_loses_both_holders_of_a_block_is_right(tmp_path):
 
 @pytest.mark.parametrize("instructions", baselines.supported())
 def test_the_baselines_give_the_right_bits(instructions, tmp_path):
-    storm = job.workload("tiny", 1, seed=5)
+    storm = job.workload(job.TINY, seed=5)
     right, whole = next(check.whole_digests(storm, 1)), Box.whole(storm.shape)
     with baselines.first_cycle(storm, instructions, tmp_path) as programs:
         programs.limit()
@@ -96,7 +96,7 @@ def test_forty_users_get_right_answers_beside_the_storm(tmp_path):
 
 
 def test_an_experiment_that_failed_or_got_another_users_answer_is_not_right():
-    digest = next(check.whole_digests(job.workload("tiny", 1, seed=5), 1))
+    digest = next(check.whole_digests(job.workload(job.TINY, seed=5), 1))
     right = users.Experiment(seed=5, taken_s=1, timed=True, digest=digest, error=None)
     assert users.are_right([right])
     assert not users.are_right([right, right._replace(seed=6)])
@@ -134,7 +134,7 @@ def test_a_cone_gives_the_bits_of_the_whole_reference(iterations):
 
 
 def test_the_check_notices_one_wrong_bit():
-    storm = job.workload("tiny", 1, seed=5)
+    storm = job.workload(job.TINY, seed=5)
     box = check.windows(storm, 0)["storm"]
     before = storm.initial(ALL, *box.cone(1, storm.shape).slices)
     after = cone.advance(storm, 0, before, box, 1)
