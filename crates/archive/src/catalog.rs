@@ -30,10 +30,17 @@ impl Catalog {
     fn of(ledger: &Ledger) -> Option<(String, EpochId, Index, Catalog)> {
         let config = ledger.archive.writable()?;
         let listing = |sim: &Simulation| {
-            let lineage =
-                sim.watermark.as_ref().filter(|_| sim.restoring.is_none())?.lineage.clone();
+            let lineage = sim
+                .watermark
+                .as_ref()
+                .filter(|it| sim.restoring.is_none() && !it.awaits_predecessor)?
+                .lineage
+                .clone();
             let is_continued = lineage.is_continued_by(ledger.author(sim.id));
-            Some((sim.name.clone(), Listing { lineage, is_continued }))
+            Some((
+                ledger.with_public_id(lineage.id).ok()?.name.clone(),
+                Listing { lineage, is_continued },
+            ))
         };
         let catalog = Catalog {
             state_every: config.state_every,

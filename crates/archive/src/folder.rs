@@ -29,6 +29,7 @@ impl Manifest {
         self.commits.retain(|it| it.iteration < commits_end);
         self.states.retain(|it| it.iteration < commits_end);
         self.tags.retain(|_, iteration| *iteration < commits_end);
+        self.set_aside = self.set_aside.through(commits_end - 1);
         self.batches.retain(|it| it.ack.sequence < sequences_end);
     }
 }

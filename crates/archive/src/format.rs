@@ -27,7 +27,9 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratus_grid::Digest;
-use stratus_protocol::ledger::{Ack, CommitRecord, Fields, Limits, Lineage, Probe, Token};
+use stratus_protocol::ledger::{
+    Ack, CommitRecord, Fields, Limits, Lineage, Probe, SetAside, Token,
+};
 use stratus_protocol::{Error, Iteration, SimId};
 use twox_hash::XxHash3_64;
 
@@ -102,6 +104,7 @@ pub(crate) struct Manifest {
     pub retention: u64,
     pub readers: Vec<String>,
     pub tags: BTreeMap<String, Iteration>,
+    pub set_aside: SetAside,
     /// The files of all the probes so far.
     pub probes: Vec<String>,
     pub states: Vec<State>,

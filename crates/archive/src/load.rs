@@ -51,7 +51,7 @@ impl<'a> Loader<'a> {
 
     /// Whether the simulation is to have this batch. A copy of a commit has no later batches.
     fn takes(&self, ack: &Ack) -> bool {
-        matches!(self.restore.kind, Restored::Original(_))
+        matches!(self.restore.kind, Restored::Original(..))
             || ack.first_iteration <= self.restore.last
     }
 
@@ -71,7 +71,11 @@ impl<'a> Loader<'a> {
             self.folder.first_manifest(|it| record.sequences.start < it.sequences.end).await?;
         for number in first..self.folder.lineage.stretches {
             for Batch { id, ack, file, fields } in self.folder.manifest(number).await?.batches {
-                if !self.takes(&ack) || self.definition.last_iteration(ack.cohort()) <= *anchor {
+                let ack = self.restore.set_aside.apply(ack);
+                if !self.takes(&ack)
+                    || ack.lifetime == Some(0)
+                    || self.definition.last_iteration(ack.cohort()) <= *anchor
+                {
                     continue;
                 }
                 let expired = || Error::Expired(format!("the batch {id:?} is not in the archive"));
@@ -170,7 +174,7 @@ impl<'a> Loader<'a> {
                 let invalid =
                     || self.folder.store.damaged(&self.folder.manifest_path(number), "is invalid");
                 let readings = match self.restore.kind {
-                    Restored::Original(_) => commit.readings().ok_or_else(invalid)?,
+                    Restored::Original(..) => commit.readings().ok_or_else(invalid)?,
                     Restored::CopyOf(_) => Default::default(),
                 };
                 bytes += size_of_val(&commit.record)

@@ -90,6 +90,7 @@ impl Folder {
             stretches: 0..0,
             sequences_end,
             probes: Vec::new(),
+            set_aside: manifest.set_aside.through(last),
             kind,
         })
     }
@@ -126,13 +127,14 @@ impl Folder {
         let watermark = Watermark {
             sequences_end: head.sequences.end,
             probes: unchanged_probes,
-            tags,
             // The manifests that are left may have older tags and readers.
             has_changed: at.is_some(),
             ..Watermark::new(self.lineage.clone(), head.iterations.end)
         };
-        let mut restore = self.plan(last, damaged, Restored::Original(watermark.into())).await?;
+        let mut restore =
+            self.plan(last, damaged, Restored::Original(watermark.into(), tags)).await?;
         (restore.sequences_end, restore.probes) = (head.sequences.end, probes);
+        restore.set_aside = head.set_aside;
         // Later stretches may have batches for the commits that follow.
         restore.lineage.stretches = self.lineage.stretches;
         self.add_history(&mut restore).await?;

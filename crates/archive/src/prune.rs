@@ -43,9 +43,13 @@ pub(crate) struct Unneeded {
 
 impl Subject {
     pub fn of(sim: &Simulation) -> Option<Subject> {
-        let watermark = sim.watermark.as_ref().filter(|it| it.lineage.stretches > 0);
+        let watermark =
+            sim.watermark.as_ref().filter(|it| it.lineage.stretches > 0 && !it.awaits_predecessor);
         Some(Subject {
-            lineage: watermark.filter(|_| sim.restoring.is_none())?.lineage.clone(),
+            lineage: watermark
+                .filter(|_| sim.restoring.is_none() && !sim.succession.is_superseded)?
+                .lineage
+                .clone(),
             sim: sim.id,
             definition: sim.definition.clone(),
             oldest: sim.oldest(),

@@ -8,7 +8,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
 use stratus_grid::{Digest, Region};
 use stratus_protocol::ledger::{
-    Ack, ArchiveStep, Definition, Fields, Lineage, ParcelRef, Recorder, Stretch,
+    Ack, ArchiveStep, Definition, Fields, Lineage, ParcelRef, Recorder, SetAside, Stretch,
 };
 use stratus_protocol::{ArchiveRequest, Error, Index, Iteration, Ledger, Request, Response, SimId};
 
@@ -35,6 +35,7 @@ struct Snapshot {
     /// The assigned fields, by sequence.
     assignments: BTreeMap<u64, Fields>,
     tags: BTreeMap<String, Iteration>,
+    set_aside: SetAside,
     recorders: Vec<Recorder>,
 }
 
@@ -70,6 +71,7 @@ impl Snapshot {
             parcels: sim.parcels_with(&stretch.sequences).cloned().collect(),
             assignments: assignments.map(|(key, it)| (key.1, it.fields.clone())).collect(),
             tags: sim.all_tags(),
+            set_aside: sim.succession.set_aside.through(stretch.commits.end),
             recorders: sim.recorders[..stretch.probes.end].to_vec(),
             stretch,
         };
@@ -218,6 +220,7 @@ impl<'a> Writer<'a> {
             retention: definition.retention,
             readers: definition.readers.clone(),
             tags: self.of.tags.clone(),
+            set_aside: self.of.set_aside.clone(),
             probes: self.write_probes().await?,
             commits: self.commits().await?,
             states: states.iter().map(state).collect(),

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use serde::Deserialize;
-use stratus_protocol::SimId;
 use stratus_protocol::ledger::{Definition, Simulation};
+use stratus_protocol::{Ledger, SimId};
 
 use crate::caller::Caller;
 use crate::error::{Error, Kind, Result};
@@ -66,10 +66,18 @@ impl PathSimulation {
 
     async fn find(server: &Server, caller: &Caller, name: String) -> Result<PathSimulation> {
         let cluster = &server.cluster;
-        if let Some(id) = name.strip_prefix('~').and_then(|id| id.parse().ok()).map(SimId) {
+        let (id, instance) =
+            name.split_once('.').map_or((&*name, None), |it| (it.0, Some(it.1.to_owned())));
+        if let Some(id) = id.strip_prefix('~').and_then(|id| id.parse().ok()).map(SimId) {
             let found = cluster.find(caller.arrived, move |ledger| {
                 ledger.check_not_restoring()?;
-                Ok(PathSimulation::of(ledger.with_public_id(id)?))
+                let sim = ledger.with_public_id(id)?;
+                if instance.is_some_and(|it| it != instance_of(ledger, sim.id)) {
+                    let message =
+                        "the simulation may have gone back since it was opened; open it again";
+                    return Err(Kind::NotFound.with_message(message));
+                }
+                Ok(PathSimulation::of(sim))
             });
             return found.await.map_err(|error| error.recast(Kind::NotFound, Kind::Expired));
         }
@@ -83,6 +91,12 @@ impl PathSimulation {
         });
         found.await
     }
+}
+
+/// Names a time in which a simulation has lost nothing. It changes with a restore of any kind, and
+/// so with each start of the whole cluster, and when batches are set aside.
+pub(crate) fn instance_of(ledger: &Ledger, sim: SimId) -> String {
+    format!("{:016x}-{sim}", ledger.author(sim).epoch.0)
 }
 
 /// Extends `seen` to three axes, with `value` on the leading axes that the user did not declare.

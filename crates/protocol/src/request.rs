@@ -127,6 +127,8 @@ pub enum Request {
     Untag { sim: SimId, tag: String },
     /// Start a new simulation from a commit: [`Response::Simulation`].
     Fork(Fork),
+    /// Let a failed simulation go on without the batches that have these ids.
+    SetAside { sim: SimId, ids: Vec<String> },
     /// Remove a simulation and its data.
     Delete { sim: SimId },
     /// Have a node hand over its work and data, and stop.
@@ -181,7 +183,7 @@ impl Request {
             SetRetention { .. } | SetReaders { .. } | Tag { .. } | Untag { .. } => true,
             Drain { .. } | Remove { .. } | Grant { .. } | Revoke { .. } | SetLimits { .. } => true,
             DiscardDraft { .. } | AddProbe { .. } | SetArchive(_) | Restore { .. } => true,
-            RestoreCluster(_) => true,
+            RestoreCluster(_) | SetAside { .. } => true,
             Load { .. } | Observe { .. } | TakeLease { .. } | Release { .. } => false,
             Sync | Wait { .. } | Read { .. } | Commits { .. } | Batches { .. } => false,
             TryRead { .. } | Replay { .. } | ReadInMemory { .. } | ReadSeries { .. } => false,

@@ -37,7 +37,9 @@ class Archive:
     def __init__(self, transport: Transport) -> None:
         self._transport = transport
 
-    def set(self, location: StrPath, *, state_every: int | None = None, take_over: bool = False) -> None:
+    def set(
+        self, location: StrPath, *, state_every: int | None = None, take_over: bool = False
+    ) -> None:
         """Archives all simulations and users from now on. Nothing expires until it is archived.
 
         Args:
@@ -47,7 +49,11 @@ class Archive:
             take_over: After a return to a backup of the nodes' folders, give up what the archive
                 has of the later history, and write to it again.
         """
-        request = {"location": _absolute(location), "state_every": state_every, "take_over": take_over}
+        request = {
+            "location": _absolute(location),
+            "state_every": state_every,
+            "take_over": take_over,
+        }
         self._transport.change("PUT", "/v1/archive", request)
 
     def unset(self) -> None:

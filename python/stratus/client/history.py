@@ -45,6 +45,13 @@ class Ack:
     #: How many rows were dropped for each reason: "null", "not_finite", "out_of_range", "off_grid"
     #: or "imprecise". A history has only their sum, under "any".
     dropped: dict[str, int] = field(default_factory=dict, compare=False)
+    #: Whether it was left out after it had made the model fail. Its `lifetime` may then be 0.
+    is_set_aside: bool = False
+
+    def end(self, model_lifetime: int | None) -> float:
+        """The iteration after the last that it takes part in."""
+        own = self.lifetime
+        return self.first_iteration + ((model_lifetime or math.inf) if own is None else own)
 
     @property
     def sent_rows(self) -> int:
@@ -95,7 +102,7 @@ class History:
         ids: tuple[str, ...] = ()
 
         def end(ack: Ack) -> float:
-            return ack.first_iteration + (ack.lifetime or lifetime or math.inf)
+            return ack.end(lifetime)
 
         # Commits with the same batches share one tuple, to save memory and time.
         inputs, next_end = {}, math.inf

@@ -114,17 +114,20 @@ class Wait:
 
     def _check_can_reach(self) -> None:
         status = self.status
-        if failure := status["failure"]:
+        failure = status["failure"]
+        # The iterations before the one that failed are still committed.
+        if failure and failure["iteration"] <= self._until:
             batch = failure["batch"]
             changes = (
                 ["model=corrected"]
                 if batch is None
                 else [f"without=[{batch!r}]", "model=corrected"]
             )
+            aside = "" if batch is None else f"`sim.set_aside({batch!r})`, "
             forks = " or ".join(f"`sim.fork(name, {it}, later_batches=True)`" for it in changes)
             raise errors.ModelError(
                 f"{self._name} failed: {failure['message']}\n"
-                f"It stays at commit {status['committed']}. Go on with {forks}."
+                f"It stays at commit {status['committed']}. Go on with {aside}{forks}."
             )
         if self._asked and status["until"] < self._until:
             raise errors.CancelledError(

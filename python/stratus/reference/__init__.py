@@ -119,7 +119,7 @@ def _run_plainly(problem: Problem, span: _Span, seed: int, watch: Watch) -> xr.D
         live = [
             rows
             for first, lifetime, rows in problem.batches
-            if 0 <= iteration - first < (lifetime or model.lifetime or math.inf)
+            if 0 <= iteration - first < (lifetime or model.lifetime or math.inf) and lifetime != 0
         ]
         result = plain.iterate(model, problem.grid, cells, live, moment)
         watch.samples.append(result.cells.reshape(-1)[watch.cells])

@@ -65,7 +65,7 @@ class Problem:
         assigned = [(_timing(it, 0, invalid, axis)[0], it[1]) for it in assignments]
         for (ack, on_invalid), values in sorted(given, key=lambda it: it[0][0].sequence):
             if ack.is_assignment:
-                assigned.append((ack, values))
+                assigned += [] if ack.is_set_aside else [(ack, values)]
                 continue
             values = source.labels.aligned_table(values, vectors.flattened(model.observation))
             table = _table(model, grid, ack.sequence, values)

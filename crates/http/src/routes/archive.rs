@@ -77,11 +77,12 @@ struct Progress {
 
 impl Progress {
     fn of(sim: &Simulation) -> Option<Progress> {
-        let Watermark { lineage, commits_end, has_changed, .. } = sim.watermark.as_ref()?;
+        let watermark = sim.watermark.as_ref().filter(|_| !sim.succession.is_superseded)?;
+        let Watermark { lineage, has_changed, .. } = watermark;
         Some(Progress {
             name: sim.name.clone(),
             folder: lineage.folder.clone(),
-            archived: commits_end.checked_sub(1).filter(|&k| k >= lineage.start),
+            archived: watermark.newest_commit(),
             is_current: !sim.has_unarchived(),
             oldest: lineage.start.max(lineage.pruned.before),
             is_restoring: sim.restoring.as_ref().is_some_and(|it| !it.is_verified),

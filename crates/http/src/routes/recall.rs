@@ -46,6 +46,12 @@ pub(super) async fn recall(
     let iteration = commits::resolve(&server, &caller, sim.id, which).await?;
     let iteration =
         iteration.ok_or(Kind::Invalid.with_message("the newest commit has not expired"))?;
+    let holder = server
+        .cluster
+        .look(move |it| Ok(it.predecessor_with(sim.id, iteration).map(|it| it.public_id())));
+    if let Some(id) = holder.await? {
+        return brief(json!({"id": id, "iteration": iteration, "is_ready": true}));
+    }
     let name = copy_name(sim.id, iteration, purpose, caller.user());
     if server.cluster.look(move |ledger| Ok(ledger.named(&name).is_none())).await? {
         yield_to_forecast(&server, &caller, 0, CREATION_BYTES).await?;
@@ -81,7 +87,7 @@ async fn delete_old_copies(server: &Shared, caller: &Caller) -> Result<()> {
     Ok(())
 }
 
-/// The caller's copy of an expired commit, if one has been recalled for a fork.
+/// What has an expired commit: a predecessor, or a copy that the caller has recalled for a fork.
 pub(super) async fn copy_to_fork(
     server: &Shared,
     caller: &Caller,
@@ -90,7 +96,8 @@ pub(super) async fn copy_to_fork(
 ) -> Result<Option<SimId>> {
     let name = copy_name(sim, iteration, Purpose::Fork, caller.user());
     let find = move |ledger: &Ledger| {
-        Ok(ledger.named(&name).filter(|copy| copy.restoring.is_none()).map(|copy| copy.id))
+        let copy = ledger.named(&name).filter(|copy| copy.restoring.is_none());
+        Ok(ledger.predecessor_with(sim, iteration).or(copy).map(|it| it.id))
     };
     server.cluster.look(find).await
 }

@@ -92,8 +92,8 @@ pub struct Watermark {
     pub is_active: bool,
     /// The entry that last added to `lineage.authors`.
     pub listed_at: Index,
-    /// Restored tags. Their commits are read from the archive, and take no disk.
-    pub tags: BTreeMap<String, Iteration>,
+    /// Whether a predecessor has yet to archive its part. This is then an old copy of its watermark.
+    pub awaits_predecessor: bool,
     /// The stretch that is being written.
     pub pending: Option<Stretch>,
 }
@@ -180,6 +180,7 @@ impl Simulation {
         let has_more = self.committed >= Some(watermark.commits_end)
             || self.next_sequence > watermark.sequences_end
             || watermark.has_changed
+            || watermark.awaits_predecessor
             || watermark.pending.is_some();
         has_more && self.committed.is_some() && self.restoring.is_none()
     }
@@ -198,8 +199,7 @@ impl Simulation {
 
     /// All tags, including those whose commits are only in the archive.
     pub fn all_tags(&self) -> BTreeMap<String, Iteration> {
-        let restored = self.watermark.iter().flat_map(|watermark| &watermark.tags);
-        restored.chain(&self.tags).map(|(tag, &k)| (tag.clone(), k)).collect()
+        self.earlier_tags.iter().chain(&self.tags).map(|(tag, &k)| (tag.clone(), k)).collect()
     }
 
     /// Has the next stretch record a change to the tags, probes or definition.
@@ -272,7 +272,8 @@ impl Ledger {
                 let message = format!("{name:?} is being restored; wait for it, or delete it");
                 return Err(Error::Conflict(message));
             }
-            if let Some(tag) = sim.watermark.as_ref().and_then(|it| it.tags.keys().next()) {
+            let mut tags = sim.earlier_tags.iter().filter(|_| !sim.succession.is_superseded);
+            if let Some((tag, _)) = tags.find(|it| !self.is_pinned_by_predecessor(sim, *it.1)) {
                 return Err(Error::Conflict(format!(
                     "the commit of the tag {tag:?} of {name:?} is only in the archive; fork or \
                      export it if it is wanted, and then untag it"
@@ -321,7 +322,11 @@ impl Ledger {
         let epoch = self.epochs.latest().unwrap_or_default();
         let sim = self.simulations.get_mut(&id).expect("the simulation exists");
         sim.watermark.take_if(|_| mode.is_none());
-        if is_active && sim.watermark.is_none() && sim.copy_of.is_none() {
+        if is_active
+            && sim.watermark.is_none()
+            && sim.copy_of.is_none()
+            && !sim.succession.is_superseded
+        {
             let folder = format!("{:.100}-{:016x}-{}", sim.name, epoch.0, id.0);
             let (id, start) = (sim.public_id(), sim.oldest());
             let lineage = Lineage { id, folder, start, ..Lineage::default() };
@@ -355,6 +360,9 @@ impl Ledger {
                     self.watermark_at(sim, begun_at)?.filter(|it| it.listed_at <= written_at);
                 if listed.is_some_and(|it| it.advance() && it.lineage.must_be_counted(author)) {
                     self.note_catalog_change();
+                }
+                if let Some(watermark) = &self.simulation(sim)?.watermark {
+                    self.hand_over_archive(self.with_public_id(watermark.lineage.id)?.id);
                 }
             }
             ArchiveStep::Restore(sim, step) => self.apply_restore_step(sim, *step)?,
@@ -401,7 +409,10 @@ impl Ledger {
     fn begin_stretch(&mut self, id: SimId, number: u64) -> Result<(), Error> {
         let (sim, index) = (self.simulation(id)?, self.index);
         let is_due = |it: &&Watermark| {
-            it.lineage.stretches == number && it.pending.is_none() && sim.has_unarchived()
+            it.lineage.stretches == number
+                && it.pending.is_none()
+                && !it.awaits_predecessor
+                && sim.has_unarchived()
         };
         let Some((watermark, config)) =
             sim.watermark.as_ref().filter(is_due).zip(self.archive.writable())
@@ -432,9 +443,14 @@ impl Watermark {
             has_changed: false,
             is_active: false,
             listed_at: Index::default(),
-            tags: BTreeMap::new(),
+            awaits_predecessor: false,
             pending: None,
         }
+    }
+
+    /// The newest commit that a restore would bring back.
+    pub fn newest_commit(&self) -> Option<Iteration> {
+        self.commits_end.checked_sub(1).filter(|&k| k >= self.lineage.start)
     }
 
     /// Moves past the pending stretch, if all its parts are written. Returns whether it did.

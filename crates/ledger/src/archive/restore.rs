@@ -4,6 +4,7 @@
 //! follow it, and one node logs the earlier history. Then the simulation runs to the wanted commit.
 //! It refuses reads and changes until every digest on the way has matched the archived one.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -15,7 +16,7 @@ use super::{Lineage, Parts, Watermark};
 use crate::data::settings::MAX_RECENT_BATCHES;
 use crate::{
     Ack, Assignment, CommitRecord, EVERYONE, Error, Fields, Iteration, Ledger, NodeIncarnation,
-    Parcel, ParcelId, ParcelRef, Probe, SimId, Simulation, SimulationFailure,
+    Parcel, ParcelId, ParcelRef, Probe, SetAside, SimId, Simulation, SimulationFailure,
 };
 
 /// No more history is logged while this many commits are not sealed.
@@ -41,6 +42,8 @@ pub struct Restore {
     pub sequences_end: u64,
     /// Each probe, with its first iteration.
     pub probes: Vec<(Probe, Iteration)>,
+    /// The batches that were set aside.
+    pub set_aside: SetAside,
     /// What the new simulation is.
     pub kind: Restored,
 }
@@ -48,8 +51,8 @@ pub struct Restore {
 /// What a restored simulation is.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Restored {
-    /// The archived simulation itself, which continues from this watermark.
-    Original(Box<Watermark>),
+    /// The archived simulation itself, which continues from this watermark and has these tags.
+    Original(Box<Watermark>, BTreeMap<String, Iteration>),
     /// A temporary copy of an expired commit of this simulation.
     CopyOf(SimId),
 }
@@ -137,13 +140,14 @@ impl Simulation {
         (self.first_commit, self.lsm.commits_end) = (restore.first_commit, restore.first_commit);
         self.base_statistics = std::mem::take(&mut restore.statistics);
         match &restore.kind {
-            Restored::Original(watermark) => {
+            Restored::Original(watermark, tags) => {
+                self.earlier_tags = tags.clone();
                 self.restored_id = Some(watermark.lineage.id);
                 self.watermark = Some(Watermark::clone(watermark));
             }
             Restored::CopyOf(original) => self.copy_of = Some(*original),
         }
-        self.has_bookings = true;
+        (self.has_bookings, self.succession.set_aside) = (true, restore.set_aside.clone());
         // The size of the inputs is not known yet, so a state stands for them.
         let parts = Parts::for_bytes(2 * self.definition.state_bytes());
         let commits_end = restore.first_commit;
@@ -196,7 +200,7 @@ impl Simulation {
 impl Ledger {
     /// An error unless a simulation may be created now, with this restore or with none.
     pub(crate) fn check_creation(&self, restore: Option<&Restore>) -> Result<(), Error> {
-        let Some(Restore { kind: Restored::Original(_), lineage, .. }) = restore else {
+        let Some(Restore { kind: Restored::Original(..), lineage, .. }) = restore else {
             return self.check_not_restoring();
         };
         match self.with_public_id(lineage.id) {

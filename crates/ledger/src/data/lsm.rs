@@ -144,7 +144,17 @@ impl LsmTables {
     /// Shares the sealed batches of `parent`. A fork's commits are all its own.
     pub(crate) fn inherit(&mut self, parent: &LsmTables) {
         self.batches_end = parent.batches_end;
-        for table in [Table::Ids, Table::Batches] {
+        self.share(parent, [Table::Ids, Table::Batches]);
+    }
+
+    /// Also shares the sealed commits of `parent`, whose history this simulation continues.
+    pub(crate) fn inherit_commits(&mut self, parent: &LsmTables) {
+        self.commits_end = parent.commits_end;
+        self.share(parent, [Table::Commits, Table::Readings]);
+    }
+
+    fn share(&mut self, parent: &LsmTables, tables: [Table; 2]) {
+        for table in tables {
             let all = parent[table].all.clone();
             self[table] = Segments { inherited: all.len(), all };
         }

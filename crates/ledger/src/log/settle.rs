@@ -8,6 +8,7 @@ use crate::{Iteration, Ledger, Run, SimId, Simulation, StateId};
 
 impl Ledger {
     pub(crate) fn settle(&mut self) {
+        self.unsettled().into_iter().for_each(|id| self.expire_predecessors(id));
         let unsettled = self.unsettled();
         let mut owners = unsettled.clone();
         for &id in &unsettled {

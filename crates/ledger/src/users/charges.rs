@@ -253,7 +253,10 @@ impl Simulation {
             let reading_bytes = self.readings.len() as u64 * self.sealed_reading_bytes();
             let record_bytes = sum([self.unsealed_bytes, reading_bytes, self.reserved_bytes()]);
             usage.add([
-                (Resource::LedgerBytes, self.exclusions.bytes()),
+                (
+                    Resource::LedgerBytes,
+                    self.exclusions.bytes() + self.succession.set_aside.bytes(),
+                ),
                 (Resource::DiskBytes, sum([source_bytes, page_bytes, record_bytes])),
             ]);
             self.recent_batches

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use super::{Gateway, check_name, create, fork, lookup_or_sync, read, submit};
+use super::{Gateway, check_name, create, find_batches, fork, lookup_or_sync, read, submit};
 use crate::ledger::{Call, CallerId, Command, Member};
 use crate::request::ClientResult;
 use crate::{Error, Ledger, Request, Requester};
@@ -75,6 +75,9 @@ async fn attempt(cx: &Rc<Gateway>, call: &Requester, request: Request) -> Client
         Request::SetArchive(config) => Command::SetArchive(config),
         Request::RestoreCluster(step) => Command::RestoreCluster(step),
         Request::Fork(request) => return fork(cx, call, request).await,
+        Request::SetAside { sim, ids } => {
+            Command::SetAside(sim, find_batches(cx, sim, &ids).await?)
+        }
         Request::Resume { sim } => Command::Resume(sim),
         Request::Run { sim, until } => Command::Run { sim, until },
         Request::RunWithStop { sim, until, rule } => Command::RunWithStop { sim, until, rule },
