@@ -1,10 +1,9 @@
 import logging
-import os
-import uuid
 
-import boto3
 import pytest
 from moto.server import ThreadedMotoServer
+
+from archive.s3 import new_bucket
 
 
 @pytest.fixture(scope="module", autouse=True)
@@ -26,13 +25,5 @@ def bucket(monkeypatch):
     logging.getLogger("werkzeug").setLevel(logging.WARNING)
     server = ThreadedMotoServer("127.0.0.1", 0, verbose=False)
     server.start()
-    endpoint, name = "http://{}:{}".format(*server.get_host_and_port()), uuid.uuid4().hex
-    for key in [key for key in os.environ if key.startswith("AWS_")]:
-        monkeypatch.delenv(key)
-    variables = {"ACCESS_KEY_ID": "lab", "SECRET_ACCESS_KEY": "secret", "REGION": "us-east-1"}
-    for key, value in (variables | {"ENDPOINT": endpoint, "ALLOW_HTTP": "true"}).items():
-        monkeypatch.setenv(f"AWS_{key}", value)
-    keys = {"aws_access_key_id": "lab", "aws_secret_access_key": "secret"}
-    boto3.client("s3", "us-east-1", endpoint_url=endpoint, **keys).create_bucket(Bucket=name)
-    yield f"s3://{name}/lab/archive"
+    yield new_bucket("http://{}:{}".format(*server.get_host_and_port()), monkeypatch)
     server.stop()

@@ -9,7 +9,7 @@ import pytest
 
 import stratus
 from archive.forecast import GAUGES, Forecast, facts, rows
-from archive.test_restore import flip, local_cluster
+from archive.test_restore import both, flip, local_cluster
 from cluster.cases import eventually
 from cluster.test_rescue import ask, rescue
 
@@ -29,6 +29,7 @@ def test_a_cluster_that_goes_back_to_a_backup_and_stays_idle_is_restored_as_it_i
         cluster.archive.wait()
     shutil.rmtree(home)
     with local_cluster(2, dir=backup.rename(home)) as cluster:
+        cluster.archive.set(folder, take_over=True)
         cluster.archive.wait()
     with local_cluster(2) as cluster:
         assert cluster.archive.restore(folder) == {"changed": 3, "deleted": 3}
@@ -60,10 +61,12 @@ def several(tmp_path_factory):
 
 def test_the_other_simulations_are_restored_beside_a_damaged_one(several, tmp_path):
     folder = shutil.copytree(several, tmp_path / "copy")
-    flip(next(folder.glob("simulations/a-*/definition.json")))
+    both(flip, next(folder.glob("simulations/a-*/definition.json")))
     with local_cluster(2) as cluster:
         with pytest.raises(stratus.InvalidError, match=r"definition\.json"):
             cluster.archive.restore(folder)
+        assert not cluster.simulations()
+        cluster.archive.restore(folder, without="a")
         states = {it["name"]: it["status"] for it in cluster.simulations()}
         assert states == dict.fromkeys("bcdefgh", "idle")
 
@@ -104,7 +107,7 @@ def test_a_probe_that_was_to_begin_well_after_the_last_commit_does_not_hide_a_ne
 
 def test_a_client_that_resumes_during_a_restore_does_not_load_its_initial_state(folder):
     with local_cluster(2) as cluster:
-        cluster.archive.set(folder)
+        cluster.archive.set(folder, state_every=100)
         forecast = Forecast(cluster)
         forecast.cycles(range(2))
         cluster.archive.wait()
@@ -114,8 +117,8 @@ def test_a_client_that_resumes_during_a_restore_does_not_load_its_initial_state(
     with local_cluster(2) as cluster:
         with pytest.raises(stratus.InvalidError):
             cluster.archive.restore(folder)
-        with pytest.raises(stratus.ConflictError, match="could not be restored"):
-            Forecast(cluster)
+        with pytest.raises(stratus.UnavailableError, match="being restored"):
+            Forecast(stratus.connect(cluster.dir, timeout_s=2))
         flip(chunk)
         assert cluster.archive.restore(folder) == {"forecast": 70}
         forecast.check(Forecast(cluster).sim.read(), 70)
@@ -147,7 +150,7 @@ def test_a_restore_loads_again_the_pieces_that_a_rescue_has_lost(folder):
             forecast.sim.run(until)
             cluster.archive.wait()
     # Reading a pipe never ends, so the state is loaded and the history is not.
-    manifest = sorted(folder.glob("*/*/history/*/0*"))[1]
+    manifest = sorted(folder.glob("*/*/history/*/0*.json"))[1]
     aside = manifest.rename(folder.with_name("aside"))
     os.mkfifo(manifest)
     with local_cluster(5) as cluster:
@@ -160,7 +163,7 @@ def test_a_restore_loads_again_the_pieces_that_a_rescue_has_lost(folder):
             return ask(cluster, nodes[0], "POST", "/v1/rescue/found", order)["simulations"][0]
 
         ask(cluster, nodes[0], "POST", "/v1/archive/restore", {"location": str(folder)})
-        ask(cluster, nodes[0], "POST", "/v1/archive/restore/forecast")
+        ask(cluster, nodes[0], "POST", "/v1/archive/restore/forecast", {})
         eventually(lambda: left_on(nodes)["lost_blocks"] == 0)
         outcomes = ((pair, left_on(pair)) for pair in combinations(nodes, 2))
         survivors = next(it for it, on in outcomes if on["lost_blocks"] and not on["is_model_lost"])
@@ -168,5 +171,6 @@ def test_a_restore_loads_again_the_pieces_that_a_rescue_has_lost(folder):
             node.wipe()
         aside.replace(manifest)
         assert "have to be loaded" in rescue(cluster)[0]
-        eventually(lambda: cluster.simulations()[0]["status"] == "idle")
+        eventually(lambda: not cluster.archive.status()["simulations"][0]["is_restoring"])
+        cluster.archive.restore(folder)
         forecast.check(cluster.open("forecast").run(102), 102)

@@ -7,6 +7,7 @@ import shutil
 import subprocess
 import sys
 import threading
+from pathlib import Path
 
 import numpy as np
 import pyarrow.parquet as pq
@@ -87,8 +88,8 @@ def test_every_disk_is_lost_and_the_forecast_continues_on_other_nodes(kind, requ
         assert facts(sim) == before
         forecast.check(sim.read(470), 470)
         if kind == "folder":
-            max(location.glob("catalogs/*")).unlink()
-            with pytest.raises(stratus.InvalidError, match=r"catalogs/00000001-\*.json is missing"):
+            both(Path.unlink, newest := max(location.glob("catalogs/*.json")))
+            with pytest.raises(stratus.InvalidError, match=f"{newest.name} is missing"):
                 cluster.archive.restore(location, read_only=True)
 
 
@@ -261,6 +262,10 @@ def test_a_cluster_that_goes_back_to_a_backup_continues_the_archive_with_its_own
     shutil.copytree(home, backup)
     for shift, until in (1, 20), (0, 9):
         with local_cluster(2, dir=home) as cluster:
+            if not shift:
+                with pytest.raises(stratus.ConflictError, match="--take-over"):
+                    cluster.archive.wait()
+                cluster.archive.set(folder, take_over=True)
             sim = cluster.open("staged")
             sim.observe(batch | {"t": batch["t"] + shift}, id="scan")
             sim.run(until)
@@ -283,33 +288,36 @@ def cut(path):
     path.write_bytes(path.read_bytes()[:-9])
 
 
+def both(damage, path):
+    """Damages a file, and its second copy if it has one. Returns what they held."""
+    contents = {it: it.read_bytes() for it in path.parent.glob(f"{path.name}*")}
+    for it in contents:
+        damage(it)
+    return contents
+
+
 def test_a_damaged_or_missing_file_is_refused_by_name(written, tmp_path):
     folder = shutil.copytree(written[0], tmp_path / "copy")
-    patterns = ["stratus-archive.json", "catalogs/*", "*/*/definition.json", "*/*/history/*/0*"]
+    patterns = [
+        "stratus-archive.json",
+        "catalogs/*.json",
+        "*/*/definition.json",
+        "*/*/history/*/0*.json",
+    ]
     patterns += ["*/*/states/*/members/c/0/0/0/0", "*/*/assignments/*/t/c/0/0/0", "*/*/batches/*"]
     files = [max(folder.glob(pattern)) for pattern in patterns]
-    files.append(sorted(folder.glob("*/*/history/*/0*"))[1])
+    files.append(sorted(folder.glob("*/*/history/*/0*.json"))[1])
     with local_cluster(2) as cluster:
-        for path, damage in (
-            (path, it) for path in files for it in (flip, cut, type(folder).unlink)
-        ):
-            contents = path.read_bytes()
-            damage(path)
+        for path, damage in ((path, it) for path in files for it in (flip, cut, Path.unlink)):
+            sound = both(damage, path)
             with pytest.raises(stratus.InvalidError) as refusal:
                 cluster.archive.restore(folder, read_only=True)
-            is_unknown = path.parent.name == "catalogs" and not path.exists()
-            assert str(path.parent if is_unknown else path) in str(refusal.value)
-            path.write_bytes(contents)
-            for sim in cluster.simulations():
-                with pytest.raises(stratus.ConflictError, match="could not be restored"):
-                    cluster.open(sim["name"]).read()
-                cluster.open(sim["name"]).delete()
+            assert str(path) in str(refusal.value)
+            assert not cluster.simulations()
+            for copy, contents in sound.items():
+                copy.write_bytes(contents)
 
         # A restore that has failed continues once the file is mended.
-        batch = files[-2].rename(tmp_path / "aside")
-        with pytest.raises(stratus.InvalidError):
-            cluster.archive.restore(folder, read_only=True)
-        batch.rename(files[-2])
         assert cluster.archive.restore(folder, read_only=True) == {"forecast": 75}
         assert cluster.open("forecast").read().attrs["stratus_iteration"] == 75
 
@@ -327,7 +335,6 @@ def test_inputs_that_give_another_digest_are_refused(written, tmp_path):
             stratus.InvalidError, match=r"\.json has another digest for iteration 36"
         ):
             cluster.archive.restore(folder, read_only=True)
-        cluster.open("forecast").delete()
         state.write_bytes(original)
         with pytest.raises(stratus.InvalidError, match=r"\.zarr has another digest"):
             cluster.archive.restore(folder, read_only=True)

@@ -17,8 +17,8 @@ import pytest
 
 import stratus
 from cluster.cases import Case, eventually, nudging
-from cluster.test_cycling_service import JOB
 from operations.prometheus import DEPLOY
+from service.running import JOB
 from stratus.local import ports
 
 GUIDE = (DEPLOY.parent / "docs/operations.md").read_text()

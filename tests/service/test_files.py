@@ -1,81 +1,25 @@
-"""`stratus cycle`, with real processes that are killed at random."""
+"""What `stratus cycle` does with each file, also while it is killed at random."""
 
-import json
+import gzip
 import os
 import random
 import shutil
-import subprocess
-import sys
 import time
-from pathlib import Path
 
 import numpy as np
+import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-import xarray as xr
 
 import stratus
-from cluster.cases import Case, assert_same_bits, eventually, nudging
-from stratus.service.exports import Exports
-from stratus.service.inbox import Inbox
-
-pytestmark = pytest.mark.usefixtures("unreleased")
-
-ITERATIONS = 3
-CASE = Case()
-JOB = f"""
-import sys
-sys.path.insert(0, {str(Path(__file__).parents[1])!r})
-from cluster.cases import Case, nudging
-model, initial = nudging(), Case().initial
-"""
+from cluster.cases import assert_same_bits, eventually, nudging
+from service.running import CASE, ITERATIONS, Service, bad_file, check
 
 
-class Service:
-    """The command and its folders. Leaving the `with` block kills it."""
-
-    def __init__(self, cluster, root, name, *options):
-        self.inbox, self.exports, self.log = root / "inbox", root / "exports", root / "log"
-        self.inbox.mkdir()
-        self.exports.mkdir()
-        (root / "job.py").write_text(JOB)
-        words = [sys.executable, "-m", "stratus", "cycle", root / "job.py", self.inbox, *options]
-        words += ["--name", name, "--cluster", cluster.dir, "--iterations", ITERATIONS]
-        self.command = [*map(str, words), "--settle", "0.1s", "--export", str(self.exports)]
-
-    def __enter__(self):
-        with self.log.open("a") as log:
-            self.process = subprocess.Popen(self.command, stderr=log)
-        return self
-
-    def __exit__(self, *_):
-        self.process.kill()
-        self.process.wait()
-
-    def deliver(self, name, contents):
-        draft = self.inbox / f"{name}.part"
-        if isinstance(contents, bytes):
-            draft.write_bytes(contents)
-        else:
-            pq.write_table(pa.table(contents), draft)
-        draft.rename(self.inbox / name)
-
-    def names(self, folder):
-        return {path.name for path in (self.inbox / folder).glob("*.parquet")}
-
-    def await_file(self, name):
-        eventually(lambda: not (self.inbox / name).exists())
-
-
-def bad_file(number):
-    batch = CASE.batch(number)
-    return [
-        b"PAR1 cut short",
-        batch | {"t": np.full(400, np.nan)},
-        batch | {"x": batch["x"] + 1000},
-        {"x": batch["x"]},
-    ][number % 4]
+def parquet(columns):
+    pq.write_table(pa.table(columns), sink := pa.BufferOutputStream())
+    return sink.getvalue().to_pybytes()
 
 
 def deliver_through_faults(service, cluster, seed):
@@ -118,7 +62,7 @@ def test_nothing_is_skipped_or_repeated_through_kills_and_bad_files(tmp_path, cy
         batches = [(ack.first_iteration, good[ack.id]) for ack in acks]
         expected = stratus.reference(nudging(), CASE.initial, batches, until)
         assert_same_bits(sim.read(), expected)
-    exported = [xr.open_zarr(path).stratus_digest for path in sorted(service.exports.iterdir())]
+    exported = [analysis.stratus_digest for analysis in service.analyses()]
     assert exported == expected.attrs["digests"][-until:][ITERATIONS - 1 :: ITERATIONS]
 
 
@@ -134,70 +78,71 @@ def test_a_file_that_is_set_aside_is_named_with_its_reason(cluster, name, tmp_pa
 
 
 def test_no_file_stops_the_service(cluster, name, tmp_path):
-    sink = pa.BufferOutputStream()
-    pq.write_table(pa.table(CASE.batch(0) | {"spare": np.zeros(400)}), sink)
-    sound = sink.getvalue().to_pybytes()
+    sound = parquet(CASE.batch(0) | {"spare": np.zeros(400)})
+    text = pd.DataFrame(CASE.batch(0)).to_csv().encode()
     files = {
         os.fsdecode(b"caf\xe9.parquet"): sound,
         "n" * 255: sound,
         "damaged.parquet": sound.replace(b"spare", b"sp\xadre"),
+        "page.parquet": sound[:4] + bytes(40) + sound[44:],
+        "maybe-whole.csv": text,
+        "half.csv.gz": gzip.compress(text)[:-200],
+        "empty": b"",
     }
-    for file, contents in files.items():
-        (tmp_path / file).write_bytes(contents)
-    Inbox(tmp_path, cluster.simulation(name, nudging(), CASE.initial), settle_s=0).take()
-    assert len(list(tmp_path.glob("rejected/*.reason"))) == len(files)
-    assert sorted(path.name for path in tmp_path.iterdir()) == ["rejected", "taken"]
-
-
-def test_missed_starts_give_one_cycle_and_a_restart_gives_no_more(cluster, name, tmp_path):
-    sim = cluster.simulation(name, nudging(), CASE.initial)
     service = Service(cluster, tmp_path, name, "--every", "3650d")
-    (service.inbox / ".stratus").mkdir()
-    long_ago = {"simulation_id": sim.id, "until": 0, "started_s": 0}
-    (service.inbox / ".stratus/cycle.json").write_text(json.dumps(long_ago))
+    for file, contents in (files | {"whole.csv.gz": gzip.compress(text)}).items():
+        (service.inbox / file).write_bytes(contents)
     with service:
-        sim.wait(ITERATIONS)
-        second = subprocess.run(service.command, capture_output=True, text=True)
-        assert "Another service is watching" in second.stderr
-    with service:
-        for number in range(2):
-            service.deliver(f"{number}.parquet", CASE.batch(number))
-            service.await_file(f"{number}.parquet")
-    assert sim.status()["until"] == ITERATIONS
+        for file in [*files, "whole.csv.gz"]:
+            service.await_file(file)
+        assert service.process.poll() is None
+    assert len(list(service.inbox.glob("rejected/*.reason"))) == len(files)
+    assert [(it.id, it.rows) for it in cluster.open(name).batches()] == [("whole.csv.gz", 400)]
 
 
-def test_an_export_that_fails_does_not_hold_up_later_ones(cluster, name, tmp_path):
-    """After a restore, a commit may differ from the one that was exported under its number."""
+def test_a_file_whose_writer_pauses_counts_once_it_is_whole(cluster, name, tmp_path):
+    contents = parquet(CASE.batch(0))
+    service = Service(cluster, tmp_path, name, "--every", "3650d", "--settle", "1s")
+    with service, (service.inbox / "slow.parquet").open("wb", buffering=0) as file:
+        file.write(contents[:999])
+        eventually(lambda: "still be being written" in service.log.read_text())
+        file.write(contents[999:])
+        service.await_file("slow.parquet")
+    assert [ack.rows for ack in cluster.open(name).batches()] == [400]
+
+
+def test_a_file_that_ingest_has_divided_counts_once(cluster, name, tmp_path):
+    service = Service(cluster, tmp_path, name, "--every", "3650d")
+    service.deliver("long.parquet", CASE.batch(0))
     sim = cluster.simulation(name, nudging(), CASE.initial)
-    sim.observe(CASE.batch(0))
-    sim.run(until=2)
-    sim.export(tmp_path / f"{name}-000000001.zarr", 0)
-    exports = Exports(tmp_path / "due", tmp_path, sim)
-    for iteration in (1, 2):
-        exports.add(iteration)
-    assert not exports.write(2)
-    assert xr.open_zarr(tmp_path / f"{name}-000000002.zarr").stratus_iteration == 2
-
-
-def test_the_service_starts_again_after_the_readers_were_changed(cluster, name, tmp_path):
-    service = Service(cluster, tmp_path, name, "--every", "1s", "--until", 1, "--reader", "ada")
-    subprocess.run(service.command, check=True)
-    assert cluster.open(name).status()["readers"] == ["ada"]
-    cluster.open(name).set_readers("bo")
-    subprocess.run(service.command, check=True)
-    assert cluster.open(name).status()["readers"] == ["bo"]
+    acks = sim.ingest(service.inbox, batch_rows=150)
+    with service:
+        service.await_file("long.parquet")
+    assert (service.names("taken"), len(acks), len([*sim.batches()])) == ({"long.parquet"}, 3, 3)
 
 
 def test_the_folders_of_taken_and_rejected_files_may_be_removed(cluster, name, tmp_path):
-    inbox = Inbox(tmp_path, cluster.simulation(name, nudging(), CASE.initial), settle_s=0)
-    for number in range(2):
-        pq.write_table(pa.table(CASE.batch(number)), tmp_path / f"good-{number}.parquet")
-        pq.write_table(pa.table(bad_file(1)), tmp_path / f"bad-{number}.parquet")
-        inbox.take()
-        assert (tmp_path / f"taken/good-{number}.parquet").exists()
-        assert (tmp_path / f"rejected/bad-{number}.parquet").exists()
-        for folder in "taken", "rejected":
-            shutil.rmtree(tmp_path / folder)
+    with Service(cluster, tmp_path, name, "--every", "3650d") as service:
+        for number in range(2):
+            for folder, contents in ("taken", CASE.batch(number)), ("rejected", bad_file(1)):
+                service.deliver(file := f"{folder}-{number}.parquet", contents)
+                eventually((service.inbox / folder / file).exists)
+                shutil.rmtree(service.inbox / folder)
+
+
+def test_files_that_make_the_model_fail_are_set_aside(cluster, name, tmp_path):
+    # One row's value is too large. The rows of the other are too large only in their sum.
+    crowd = {"z": [2.0] * 400, "y": [9.0] * 400, "x": [9.0] * 400, "t": [1e10] * 400}
+    files = {"a": CASE.batch(0), "b": CASE.batch(1) | {"t": np.full(400, 1e30)}, "c": crowd}
+    files = {f"{id}.parquet": it for id, it in (files | {"d": CASE.batch(2)}).items()}
+    service = Service(cluster, tmp_path, name, "--every", "1s", "--deadline", "5min")
+    for file, contents in files.items():
+        service.deliver(file, contents)
+    service.run("--until", 2 * ITERATIONS)
+    listed = check(service.analyses(), files)
+    assert sorted(listed.values(), key=lambda it: it.sequence) == [*cluster.open(name).batches()]
+    assert {id for id in files if listed[id].is_set_aside} == {"b.parquet", "c.parquet"}
+    assert "made iteration 1 fail" in (service.inbox / "rejected/c.parquet.reason").read_text()
 
 
 def test_ingest_names_the_file_that_it_refuses(cluster, name, tmp_path):

@@ -63,14 +63,21 @@ def status(cluster: Cluster, wait: bool) -> None:
 @archive.command()
 @click.argument("location")
 @click.option(
-    "--at", type=(str, click.IntRange(0)), multiple=True, metavar="NAME ITERATION",
+    "--at",
+    type=(str, click.IntRange(0)),
+    multiple=True,
+    metavar="NAME ITERATION",
     help="Restore this commit of a simulation, and give up the later ones.",
 )
 @click.option("--without", multiple=True, metavar="NAME", help="Leave out this simulation.")
 @click.option("--read-only", is_flag=True, help="Rehearse: leave the archive to its own cluster.")
 @login.patient
 def restore(
-    cluster: Cluster, location: str, at: tuple[tuple[str, int], ...], without: tuple[str, ...], read_only: bool
+    cluster: Cluster,
+    location: str,
+    at: tuple[tuple[str, int], ...],
+    without: tuple[str, ...],
+    read_only: bool,
 ) -> None:
     """Fill a new cluster from the archive at LOCATION.
 

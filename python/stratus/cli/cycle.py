@@ -2,14 +2,21 @@
 
 import logging
 import math
+from functools import partial
 from pathlib import Path
+from typing import TYPE_CHECKING, Any
 
 import click
 
 from stratus.cli import login
+from stratus.cli.csv_options import csv_options
 from stratus.cli.duration import Duration
 from stratus.cli.run import Job
 from stratus.client.cluster import Cluster
+from stratus.errors import NotFoundError
+
+if TYPE_CHECKING:
+    from stratus.client.simulation import Simulation
 
 _folder = click.Path(exists=True, file_okay=False, writable=True, path_type=Path)
 
@@ -17,59 +24,103 @@ _folder = click.Path(exists=True, file_okay=False, writable=True, path_type=Path
 @click.command()
 @click.argument("model_file")
 @click.argument("folder", type=_folder)
-@click.option("--every", type=Duration(), required=True, help="The period, such as 5min.")
+@click.option("--every", type=Duration(), required=True, help="The period, such as 30s or 5min.")
 @click.option("--iterations", type=click.IntRange(1), help="In a cycle.  [default: the lifetime]")
 @click.option("--name", help="The simulation to create or resume.  [default: the file's name]")
-@click.option("--initial", metavar="PATH", help="Zarr, NetCDF or .npz.  [default: the file's]")
+@click.option("--initial", metavar="PATH", help="For the first start.  [default: the file's]")
 @click.option("--priority", type=int, help="Higher goes first.")
 @click.option("--reader", "readers", multiple=True, help="A reader of a new simulation, or '*'.")
-@click.option("--export", type=_folder, help="Write each cycle's result into this folder, as Zarr.")
+@click.option("--cut-off", type=Duration(), help="Wait this long after a cycle's date for files.")
+@click.option("--deadline", type=Duration(), help="From cut-off to commit.  [default: the period]")
+@click.option(
+    "--name-time", metavar="FORM", help="The date in a file's name, such as %Y%m%d_%H%M%S."
+)
+@click.option(
+    "--max-age", type=Duration(), help="Reject a file that is this much older than its cycle."
+)
+@click.option(
+    "--backlog",
+    type=click.Choice(["merge", "each"]),
+    default="merge",
+    show_default=True,
+    help="After an outage, run one cycle, or each that was missed.",
+)
 @click.option(
     "--settle",
     type=Duration(),
     default="2s",
     show_default=True,
-    help="Take a file once it has not changed for this long.",
+    help="Read a file once it has not changed for this long.",
 )
+@click.option("--renamed", is_flag=True, help="Files appear only when whole, so read them at once.")
+@click.option("--drop-invalid", is_flag=True, help="Leave out bad rows, and not their whole file.")
+@click.option("--forecast", metavar="COMMAND", help="Makes each cycle's first guess from the last.")
+@click.option("--export", type=_folder, help="Write each analysis into this folder, as Zarr.")
+@click.option("--notify", metavar="COMMAND", help="Run this after each analysis.")
+@click.option("--metrics", metavar="HOST:PORT", help="Serve metrics for Prometheus here.")
 @click.option("--until", type=click.IntRange(1), help="End after this iteration.  [default: never]")
-@login.connected(login.DEFAULT_TIMEOUT_S)
-def cycle(
-    cluster: Cluster,
-    model_file: str,
-    folder: Path,
-    every: float,
-    iterations: int | None,
-    name: str | None,
-    initial: str | None,
-    priority: int | None,
-    readers: tuple[str, ...],
-    export: Path | None,
-    settle: float,
-    until: int | None,
-) -> None:
+@csv_options
+@login.where("A cluster folder, or some nodes' URLs.")
+@login.credentials
+def cycle(model_file: str, folder: Path, every: float, **given: Any) -> None:
     """Take in a folder's files, and run a forecast on a schedule.
 
     MODEL_FILE is as for `stratus run`. Each file is one batch, named after the file. It then moves
-    to FOLDER/taken, or to FOLDER/rejected with the reason beside it. If the command is killed and
-    started again, it neither skips nor repeats a file or a cycle.
+    to FOLDER/taken, or to FOLDER/rejected with the reason beside it. If the command is killed, or
+    the cluster is restored, it goes on where it was, and neither skips nor repeats a file.
     """
-    from stratus.service import Schedule, serve
+    from stratus.service import Settings, serve
 
     job = Job.load(model_file)
-    if not (iterations := iterations or job.model.lifetime):
+    if not (iterations := given["iterations"] or job.model.lifetime):
         raise click.UsageError("Give --iterations: the model's batches have no lifetime.")
+    if not every.is_integer():
+        raise click.UsageError("--every must be whole seconds, as the dates of analyses are.")
+    settings = Settings(
+        name=given["name"] or job.name,
+        folder=folder,
+        period_s=int(every),
+        iterations=iterations,
+        deadline_s=given["deadline"] or every,
+        cut_off_s=given["cut_off"] or 0,
+        settle_s=0 if given["renamed"] else given["settle"],
+        is_renamed=given["renamed"],
+        max_age_s=given["max_age"] or math.inf,
+        invalid="drop" if given["drop_invalid"] else "raise",
+        until=given["until"] or math.inf,
+        **{it: given[it] for it in ("name_time", "backlog", "csv", "export", "notify", "forecast")},
+    )
     logging.basicConfig(format="%(asctime)s %(levelname)s %(message)s")
     logging.getLogger("stratus.service").setLevel(logging.INFO)
-    name = name or job.name
-    # `stratus readers` may have changed the readers since the first start.
-    is_new = all(it["name"] != name for it in cluster.simulations())
-    simulation = cluster.simulation(
-        name,
-        job.model,
-        initial or job.initial,
-        grid=job.grid,
-        priority=priority,
-        readers=readers if is_new else None,
-        progress=False,
-    )
-    serve(simulation, folder, Schedule(every, iterations, settle, until or math.inf), export)
+    if given["metrics"]:
+        _serve_metrics(given["metrics"])
+    connect = partial(login.log_in, given["where"], given["token_file"], given["ca"])
+    serve(connect, partial(_define, job, settings.name, given), settings)
+
+
+def _define(
+    job: Job, name: str, given: dict[str, Any], cluster: Cluster, may_create: bool
+) -> "Simulation":
+    """The first guess and the readers are used only until the simulation has been loaded."""
+    try:
+        is_new = may_create and cluster.open(name).committed < 0
+    except NotFoundError:
+        is_new = True
+    first: dict[str, Any] = {
+        "initial": given["initial"] or job.initial,
+        "readers": given["readers"],
+    }
+    first["deadline_s"] = given["deadline"]
+    options = {"grid": job.grid, "priority": given["priority"]} | (first if is_new else {})
+    return cluster.simulation(name, job.model, progress=False, **options)
+
+
+def _serve_metrics(address: str) -> None:
+    from prometheus_client import start_http_server
+
+    from stratus.service.metrics import REGISTRY
+
+    host, _, port = address.rpartition(":")
+    if not (host and port.isdecimal() and int(port) < 2**16):
+        raise click.UsageError(f"--metrics is an address such as 127.0.0.1:7472, not {address}.")
+    start_http_server(int(port), host.strip("[]"), REGISTRY)

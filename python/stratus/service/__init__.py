@@ -1,9 +1,11 @@
-"""The cycling service: takes in a folder's files, runs a cycle on a schedule, and exports it.
+"""The cycling service: takes in a folder's files, runs a cycle on a schedule, and publishes it.
 
-Every step is safe to repeat, and is recorded only where a restart will find it: in the cluster, or
-in the watched folder. So the service can be killed at any moment.
+Its journal says which batches each cycle had. Whenever the service starts, or loses touch with the
+cluster, it compares the simulation with the journal and repeats whatever the simulation lacks. So a
+kill of the service and a restore of the cluster are one case.
 """
 
-from stratus.service.cycles import Schedule, serve
+from stratus.service.cycles import serve
+from stratus.service.settings import Settings
 
-__all__ = ["Schedule", "serve"]
+__all__ = ["Settings", "serve"]

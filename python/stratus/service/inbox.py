@@ -3,18 +3,15 @@
 import itertools
 import logging
 import os
+import stat
 import time
-from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
 
-from stratus.client.simulation import Simulation
-from stratus.client.table_files import InputFile
-from stratus.errors import CapacityError, ConflictError, InvalidError
+from stratus.service import metrics
 
 #: Programs give these endings to files that they are still writing.
 UNFINISHED = (".tmp", ".part", ".partial", ".filepart")
-UPLOAD_THREADS = 8
 #: A name has at most 255 bytes, and that of a rejected file must leave room for its endings.
 MAX_REJECTED_NAME_BYTES = 235
 
@@ -24,72 +21,86 @@ log = logging.getLogger(__name__)
 Version = tuple[int, int, int]
 
 
+@dataclass
+class Arrival:
+    """One version of a file in the folder."""
+
+    path: Path
+    version: Version
+    #: When it was first seen, by the monotonic clock. A file server's clock is not trusted.
+    seen_s: float
+    #: When it was written, counted from 1970, but no later than it was first seen.
+    written_s: float
+    #: By the monotonic clock, it is not tried again before this.
+    retry_s: float = 0.0
+
+    @property
+    def unchanged_s(self) -> float:
+        return time.monotonic() - self.seen_s
+
+    def has_changed(self) -> bool:
+        return _version(self.path) != self.version
+
+
 class Inbox:
-    """Sends each file as one batch, named after the file, so that sending it again counts once."""
+    """The files that wait, and the folders to which they move."""
 
-    def __init__(self, folder: Path, simulation: Simulation, settle_s: float) -> None:
-        self._folder, self._simulation, self._settle_s = folder, simulation, settle_s
-        #: Each file's version, and when that version was first seen.
-        self._seen: dict[Path, tuple[Version, float]] = {}
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder
+        self._seen: dict[Path, Arrival] = {}
 
-    def take(self) -> None:
-        """Sends the files that have stopped changing, in the order of their names."""
-        # An operator may have removed these folders, to clear them out.
-        for name in ("taken", "rejected"):
-            (self._folder / name).mkdir(exist_ok=True)
-        with ThreadPoolExecutor(1 if self._simulation.is_ordered else UPLOAD_THREADS) as pool:
-            list(pool.map(self._take, self.settled()))
-
-    def settled(self) -> list[Path]:
-        """The files that have not changed for a while. A file server's clock is not trusted."""
-        now, before, self._seen = time.monotonic(), self._seen, {}
-        for path in self._folder.iterdir():
+    def scan(self) -> list[Arrival]:
+        """The files that wait, in the order of their names."""
+        seen = {}
+        for path in sorted(self._folder.iterdir()):
             is_hidden = path.name[0] in "._" or path.suffix in UNFINISHED
-            if not is_hidden and path.is_file() and (version := _version(path)):
-                is_same = path in before and before[path][0] == version
-                self._seen[path] = before[path] if is_same else (version, now)
-        return sorted(p for p, (_, since) in self._seen.items() if now - since >= self._settle_s)
+            if not is_hidden and (version := _version(path)):
+                old = self._seen.get(path)
+                new = Arrival(path, version, time.monotonic(), min(version[2] / 1e9, time.time()))
+                seen[path] = old if old and old.version == version else new
+        self._seen = seen
+        metrics.waiting_files.set(len(seen))
+        return list(seen.values())
 
-    def _take(self, path: Path) -> None:
-        refusal = None
-        try:
-            ack = self._simulation.observe(self._read(path), id=path.name)
-        except CapacityError as error:
-            return log.warning("%s stays until there is room: %s", path.name, error)
-        except (InvalidError, ConflictError, OSError) as error:
-            refusal = error
-        if _version(path) != self._seen[path][0]:
-            return log.warning("%s changed while it was sent, and will be sent again", path.name)
-        if refusal:
-            return self._set_aside(path, refusal)
-        path.replace(self._folder / "taken" / path.name)
-        log.info("%s: %d rows from iteration %d", path.name, ack.rows, ack.first_iteration)
+    def find(self, name: str) -> Path | None:
+        """A file that was taken. An operator may have moved it back."""
+        paths = self._folder / "taken" / name, self._folder / name
+        return next((it for it in paths if it.name == name and _version(it)), None)
 
-    def _read(self, path: Path) -> Any:
-        if InputFile.of(path).is_table:
-            return path
-        from stratus import radar
+    def mark_taken(self, path: Path) -> None:
+        path.replace(self._subfolder("taken") / path.name)
 
-        try:
-            return radar.read(path, self._simulation.grid).table
-        except InvalidError as error:
-            lead = "It does not end in .parquet or .csv, so it was taken for a radar volume."
-            raise InvalidError(f"{lead} {error}") from error
+    def put_back(self, path: Path) -> None:
+        """Has a taken file sent again, unless another of its name is waiting."""
+        if not (target := self._folder / path.name).exists():
+            path.replace(target)
 
-    def _set_aside(self, path: Path, refusal: Exception) -> None:
-        name = os.fsdecode(os.fsencode(path.name)[:MAX_REJECTED_NAME_BYTES])
-        names = (name if n == 1 else f"{name}.{n}" for n in itertools.count(1))
-        target = next(it for each in names if not (it := self._folder / "rejected" / each).exists())
-        target.with_name(f"{target.name}.reason").write_text(f"{refusal}\n", errors="replace")
+    def reject(self, path: Path, reason: object) -> None:
+        path.replace(self.explain(path.name, reason))
+        metrics.rejected_files.inc()
+
+    def explain(self, name: str, reason: object) -> Path:
+        """Records why a file does not count. Returns a free path for it, beside the reason."""
+        folder = self._subfolder("rejected")
+        short = os.fsdecode(os.fsencode(name.replace("/", "_"))[:MAX_REJECTED_NAME_BYTES])
+        names = (short if n == 1 else f"{short}.{n}" for n in itertools.count(1))
+        free = next(it for it in names if not (folder / it).exists())
+        (folder / f"{free}.reason").write_text(f"{reason}\n", errors="replace")
         # A name that is not UTF-8 cannot be written to every log.
-        message = f"{path.name} is set aside as {target}: {refusal}"
+        message = f"{name} is set aside: {reason}"
         log.error("%s", message.encode(errors="backslashreplace").decode())
-        path.replace(target)
+        return folder / free
+
+    def _subfolder(self, name: str) -> Path:
+        # An operator may have removed it, to clear it out.
+        (folder := self._folder / name).mkdir(exist_ok=True)
+        return folder
 
 
 def _version(path: Path) -> Version | None:
+    """`None` unless this is a regular file."""
     try:
-        status = path.stat()
-    except FileNotFoundError:
+        found = path.stat()
+    except OSError:
         return None
-    return status.st_ino, status.st_size, status.st_mtime_ns
+    return (found.st_ino, found.st_size, found.st_mtime_ns) if stat.S_ISREG(found.st_mode) else None

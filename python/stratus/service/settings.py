@@ -1,0 +1,74 @@
+"""What an operator chooses, and the rules of the schedule that follow from it."""
+
+import datetime
+import math
+import re
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, Literal
+
+from stratus.errors import InvalidError
+
+#: How many digits each code of `name_time` stands for.
+_DIGITS = {"%Y": 4, "%y": 2, "%m": 2, "%d": 2, "%j": 3, "%H": 2, "%M": 2, "%S": 2}
+
+
+@dataclass(frozen=True)
+class Settings:
+    """The options of `stratus cycle`. Dates count seconds from 1970, in UTC."""
+
+    name: str
+    folder: Path
+    #: Analyses have the dates that are multiples of this.
+    period_s: int
+    iterations: int
+    #: How long after its cut-off a cycle should be committed.
+    deadline_s: float
+    #: How long after its date a cycle stops taking files.
+    cut_off_s: float = 0.0
+    #: How long a file must stay unchanged before it is read.
+    settle_s: float = 2.0
+    #: Whether a file gets its name only when it is whole.
+    is_renamed: bool = False
+    name_time: str | None = None
+    max_age_s: float = math.inf
+    backlog: Literal["merge", "each"] = "merge"
+    invalid: Literal["raise", "drop"] = "raise"
+    csv: dict[str, Any] = field(default_factory=dict)
+    export: Path | None = None
+    notify: str | None = None
+    forecast: str | None = None
+    #: The service ends after this iteration.
+    until: float = math.inf
+
+    def __post_init__(self) -> None:
+        codes = set(re.findall("%.?", self.name_time or "%Y"))
+        if codes - _DIGITS.keys() or codes.isdisjoint({"%Y", "%y"}):
+            raise InvalidError(f"--name-time needs the year, and may use {' '.join(_DIGITS)}.")
+
+    @property
+    def records(self) -> Path:
+        """The folder of the service's own files."""
+        return self.folder / ".stratus"
+
+    def last_due(self, now_s: float) -> int:
+        """The latest date whose cut-off has passed."""
+        return int((now_s - self.cut_off_s) // self.period_s) * self.period_s
+
+    def date_after(self, date_s: int) -> int:
+        """The first date of an analysis that is later than `date_s`."""
+        return (date_s // self.period_s + 1) * self.period_s
+
+    def date_in_name(self, name: str) -> float:
+        """The date that `name_time` finds in a file's name."""
+        form = self.name_time or ""
+        parts = re.split("(%.)", form)
+        pattern = "".join(
+            rf"\d{{{_DIGITS[it]}}}" if it in _DIGITS else re.escape(it) for it in parts
+        )
+        found = re.search(pattern, name)
+        try:
+            date = datetime.datetime.strptime(found[0] if found else "", form)
+        except ValueError:
+            raise InvalidError(f"Its name has no date of the form {form}.") from None
+        return date.replace(tzinfo=datetime.UTC).timestamp()
