@@ -7,6 +7,8 @@ import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
+import xarray as xr
+
 from stratus import errors
 from stratus.client.cluster import Cluster
 from stratus.client.simulation import Simulation
@@ -44,6 +46,7 @@ def serve(connect: Callable[[], Cluster], define: Define, settings: Settings) ->
         inbox, started = Inbox(settings.folder), time.monotonic()
         inbox.scan()
         reading.prepare()
+        _import_lazy_modules()
         # Files that are already there must have settled before the first cycle that is due.
         time.sleep(max(started + settings.settle_s - time.monotonic(), 0))
         while True:
@@ -55,6 +58,11 @@ def serve(connect: Callable[[], Cluster], define: Define, settings: Settings) ->
             except PASSING as error:
                 log.warning("trying again: %s", error)
                 time.sleep(RETRY_S)
+
+
+def _import_lazy_modules() -> None:
+    """xarray imports Dask at its first write, which fails if two threads do so at once."""
+    xr.Dataset({"cells": ("x", [0.0])}).to_zarr({}, consolidated=False)
 
 
 def _open(cluster: Cluster, define: Define, settings: Settings, journal: Journal) -> Simulation:

@@ -50,7 +50,7 @@ class Files:
         """Sends a file for the cycle that is open once it has been read, and moves it."""
         try:
             self._take(file, open_cycle)
-        except OSError as error:
+        except (OSError, MemoryError, ImportError) as error:
             log.error("%a stays where it is: %a", file.path.name, error)
             file.retry_s = time.monotonic() + RETRY_S
 
@@ -126,7 +126,9 @@ class Files:
         if isinstance(error, errors.CapacityError) and not is_refusal:
             log.warning("%s stays until there is room: %s", file.path.name, error)
             file.retry_s = time.monotonic() + RETRY_S
-        elif isinstance(error, errors.Error | OSError) and not is_refusal:
+        elif (
+            isinstance(error, errors.Error | OSError | MemoryError | ImportError) and not is_refusal
+        ):
             raise error
         elif isinstance(error, reading.UnreadableError) and file.unchanged_s < patience_s:
             log.warning("%a cannot be read, and may still be being written", file.path.name)

@@ -29,7 +29,8 @@ pub(super) async fn respond(
             })?,
     };
     if let Some((sim, iteration)) = tagged {
-        read::await_copies(cx, sim, iteration).await?;
+        let holder = cx.ledger().predecessor_with(sim, iteration).map_or(sim, |it| it.id);
+        read::await_copies(cx, holder, iteration).await?;
     }
     Ok(response)
 }
