@@ -1,10 +1,12 @@
 // Signs in, asks for the cluster's status once a second, and shows it.
 
 import { cycleOf, showCycle } from "./cycle.js";
+import { showEvents, showSlowest } from "./delays.js";
 import { Maps } from "./maps.js";
 import { Refusal, isRelayed, json, token } from "./node.js";
 import { showNodes } from "./nodes.js";
 import { $, html, percent } from "./page.js";
+import { save } from "./snapshot.js";
 import { showStatistics } from "./statistics.js";
 
 const STATUS_EVERY_MS = 1000;
@@ -17,7 +19,7 @@ let isWatching = isRelayed || Boolean(token.get());
 function signIn(refusal = "") {
   isWatching = false;
   token.forget();
-  $("board").hidden = $("leave").hidden = true;
+  $("board").hidden = $("leave").hidden = $("save").hidden = true;
   $("login").hidden = false;
   $("refusal").textContent = refusal;
   $("summary").textContent = $("trouble").textContent = "";
@@ -34,7 +36,7 @@ async function watch() {
 async function refresh() {
   latest = await json("status", { timeoutMs: STATUS_TIMEOUT_MS });
   if ($("board").hidden) $("leave").textContent = `Sign out ${(await json("whoami")).name}`;
-  $("board").hidden = false;
+  $("board").hidden = $("save").hidden = false;
   $("leave").hidden = isRelayed;
   $("board").classList.remove("stale");
   const leaderless = "This node reaches no leader. Nothing commits until most voters are up.";
@@ -70,6 +72,7 @@ function show() {
   $("simulations").replaceChildren(...listed.map((each) => link(each, each === sim)));
   $("empty").hidden = Boolean(sim);
   document.querySelectorAll(".of-simulation").forEach((card) => (card.hidden = !sim));
+  showEvents(latest);
   if (!sim) return showNodes(latest);
   if (maps?.id !== sim.id) select(sim);
   const cycle = cycleOf(sim, maps.metadata?.deadline_s ?? undefined);
@@ -77,6 +80,7 @@ function show() {
   document.title = `${sim.name}: ${sim.committed ?? 0} of ${sim.until} · Stratus`;
   showCycle(sim, cycle, latest.nodes);
   showNodes(latest, culprit);
+  showSlowest(sim, latest.nodes);
   showStatistics(sim);
   maps.update?.(sim, culprit);
 }
@@ -112,6 +116,7 @@ $("leave").onclick = () => {
   token.forget();
   location.reload();
 };
+$("save").onclick = save;
 window.onhashchange = window.onresize = () => latest && show();
 if (isWatching) watch();
 else signIn();

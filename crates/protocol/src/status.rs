@@ -116,11 +116,41 @@ pub struct Progress {
     pub sim: SimId,
     /// The time that each recent iteration took, oldest first.
     pub iterations_s: Vec<(Iteration, f64)>,
+    /// The slowest of the recent iterations.
+    pub slowest: Option<SlowIteration>,
     /// What delays the next commit, if a commit is due.
     pub holdup: Option<Holdup>,
     /// The blocks of the newest plan. Empty for an idle simulation, unless its blocks were
     /// requested.
     pub blocks: Vec<BlockStatus>,
+}
+
+/// Where the time of one iteration went.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SlowIteration {
+    /// The iteration.
+    pub iteration: Iteration,
+    /// The time from the commit before it to its own.
+    pub duration_s: f64,
+    /// The nodes that were busiest with their own work, and not with waiting for others.
+    pub nodes: Vec<NodeTime>,
+}
+
+/// How one node spent the time of an iteration, as estimated from its reports.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeTime {
+    /// The node.
+    pub node: NodeId,
+    /// With a step running or queued.
+    pub computing_s: f64,
+    /// Waiting for halos, observations or copies to arrive.
+    pub link_s: f64,
+    /// Waiting only for its own disk.
+    pub disk_s: f64,
+    /// Sending no reports.
+    pub silent_s: f64,
+    /// With nothing left to do.
+    pub waiting_s: f64,
 }
 
 /// Why the next commit has not happened yet.

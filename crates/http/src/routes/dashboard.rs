@@ -22,6 +22,7 @@ const FILES: &[(&str, &str, &str)] = &[
     asset!("blocks.js", "text/javascript"),
     asset!("canvas.js", "text/javascript"),
     asset!("cycle.js", "text/javascript"),
+    asset!("delays.js", "text/javascript"),
     asset!("logo.svg", "image/svg+xml"),
     asset!("main.js", "text/javascript"),
     asset!("maps.js", "text/javascript"),
@@ -29,6 +30,7 @@ const FILES: &[(&str, &str, &str)] = &[
     asset!("nodes.js", "text/javascript"),
     asset!("page.js", "text/javascript"),
     asset!("slice.js", "text/javascript"),
+    asset!("snapshot.js", "text/javascript"),
     asset!("statistics.js", "text/javascript"),
     asset!("style.css", "text/css"),
 ];

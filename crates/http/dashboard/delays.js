@@ -1,0 +1,35 @@
+// Shows where the slowest recent iteration's time went on each node, and the recent events.
+
+import { $, duration, html, percent } from "./page.js";
+
+const PARTS = ["computing", "link", "disk", "silent", "waiting"];
+
+export function showSlowest({ slowest }, nodes) {
+  $("slowest-note").textContent = slowest
+    ? `iteration ${slowest.iteration} took ${duration(slowest.duration_s)}`
+    : "none has been timed lately";
+  $("slowest-key").replaceChildren(...PARTS.map((part) => html("span", { class: part }, part)));
+  const row = (times) => {
+    const seconds = (part) => times[`${part}_s`];
+    const bar = (part) => {
+      const style = { width: percent(seconds(part) / slowest.duration_s) };
+      return html("i", { class: part, title: `${part}: ${duration(seconds(part))}`, style });
+    };
+    const [most] = PARTS.toSorted((a, b) => seconds(b) - seconds(a));
+    const machine = nodes.find((node) => node.id === times.node)?.machine;
+    return [
+      html("span", {}, `node ${times.node} on ${machine}`),
+      html("div", {}, ...PARTS.map(bar)),
+      html("small", {}, `${most} ${duration(seconds(most))}`),
+    ];
+  };
+  $("slowest").replaceChildren(...(slowest?.nodes ?? []).flatMap(row));
+}
+
+export function showEvents({ events }) {
+  const item = ({ time_s: timeS, text }) => {
+    const time = new Date(1000 * timeS).toISOString().slice(0, 19).replace("T", " ");
+    return html("div", {}, html("small", {}, `${time} UTC`), " ", text);
+  };
+  $("events").replaceChildren(...(events.length ? events.map(item) : ["None."]));
+}
