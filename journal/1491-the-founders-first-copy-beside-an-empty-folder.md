@@ -1,6 +1,6 @@
 # 1491. The founder's first copy, beside an empty folder
 
-Status: open
+Status: replaced by 1500
 
 **The problem.** A wide quorum shares two voters with every majority. One voter cannot, so a log from before the second voter needs nobody's vote.
 The gate for that case keeps a restarted sole voter from answering until another machine has joined. A node with an empty folder opens the gate.

@@ -301,7 +301,8 @@ These ten entries explain today's design.
 - [1485](1485-a-second-reading-after-the-merge.md) A second reading of the tests that changed since bce1a305
 - [1486](1486-suspicions-staged.md) Spans, surplus copies and the older suspicions, staged
 - [1490](1490-a-lease-keeps-its-anchor.md) A lease keeps what its commit is recomputed from, and a copy is checked before another is given up
-- [1491](1491-the-founders-first-copy-beside-an-empty-folder.md) The founder's first copy, beside an empty folder
+- [1491](1491-the-founders-first-copy-beside-an-empty-folder.md) The founder's first copy, beside an empty folder *(replaced by 1500)*
+- [1500](1500-a-sole-voter-needs-a-word.md) A restarted sole voter leads only on an operator's word
 - [1492](1492-trying-to-break-the-voters-and-the-racks.md) Trying to break the rules for voters and racks
 - [1495](1495-what-a-radar-file-does-not-state.md) A radar file that is incomplete, or has lost its codes
 - [1496](1496-a-wide-reach-is-checked-on-a-cropped-grid.md) A wide reach is checked on a cropped grid

@@ -96,8 +96,14 @@ def state_folder() -> Path:
 
 
 def permit_founding(node_dir: Path) -> None:
-    """Does what `stratus-node found` does. A node whose folder has a cluster ignores it."""
+    """Does what `stratus-node found` does. A folder that has a cluster founds no other."""
     (node_dir / "may-found").touch(0o600)
+
+
+def permit_leading_alone(node_dir: Path) -> None:
+    """Lets a founder restart. The caller must know that its cluster has had no second voter."""
+    if (node_dir / "raft.redb").exists():
+        permit_founding(node_dir)
 
 
 def local_path(where: StrPath) -> Path:

@@ -1,6 +1,7 @@
 """One old copy of a folder loses nothing, however many other folders are empty or mislaid."""
 
 import shutil
+import subprocess
 
 import pytest
 
@@ -21,6 +22,7 @@ from cluster.voting import (
     voting,
     wait_for_one_declaration,
 )
+from stratus import binary
 from stratus.folder import ClusterFolder
 from stratus.launch.deployment import Deployment
 
@@ -210,7 +212,27 @@ def test_an_old_disk_and_swapped_addresses_lose_no_commit(nodes, tmp_path):
 
 
 @pytest.mark.filterwarnings("ignore:One machine cannot keep two copies")
-def test_a_copy_from_when_the_founder_was_alone_erases_nothing_and_is_refilled(tmp_path):
+def test_the_founders_first_copy_and_an_empty_folder_make_no_second_cluster(tmp_path):
+    with stratus.LocalCluster(1, threads=1) as cluster:
+        (founder,) = cluster.nodes
+        copy_folder(founder, tmp_path / "alone")
+        emptied, *others = [cluster.add_node() for _ in range(4)]
+        cluster.wait()
+        simulation, before = commit_and_cut_power(cluster)
+        put_back(founder, tmp_path / "alone")
+        emptied.wipe()
+        start((founder, emptied))
+        eventually(lambda: "run `stratus found`" in complaint(founder))
+        for node in founder, emptied:
+            assert_unavailable(cluster, node)
+        assert founder.health() == emptied.health() == 503
+        start(others)
+        cluster.wait()
+        assert_same_bits(simulation.read(3), before)
+
+
+@pytest.mark.filterwarnings("ignore:One machine cannot keep two copies")
+def test_founding_again_on_the_founders_first_copy_erases_nothing_and_it_is_refilled(tmp_path):
     with stratus.LocalCluster(1, threads=1) as cluster:
         (founder,) = cluster.nodes
         copy_folder(founder, tmp_path / "alone")
@@ -219,6 +241,7 @@ def test_a_copy_from_when_the_founder_was_alone_erases_nothing_and_is_refilled(t
         simulation, before = commit_and_cut_power(cluster)
         founder.wipe()
         shutil.copytree(tmp_path / "alone", founder.dir)
+        subprocess.run([binary.path(), "found", founder.dir], check=True)
         founder.start()
         eventually(lambda: "may be an old copy" in complaint(founder))
         with (

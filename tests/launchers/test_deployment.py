@@ -31,7 +31,11 @@ class Job:
     def start(self, but=()):
         for machine in (machine for machine in self.ips if machine not in but):
             words = [*self.arguments(machine), "--cluster", str(self.deployment.folder.path)]
-            node = Supervisor([*words, "--threads", "1"], found=machine == self.founder)
+            node = Supervisor(
+                [*words, "--threads", "1"],
+                found=machine == self.founder,
+                is_forming=self.deployment.is_forming,
+            )
             self.nodes.append((node, threading.Thread(target=node.run)))
             self.nodes[-1][1].start()
             if machine == self.founder:

@@ -58,6 +58,15 @@ impl Consensus {
         contents.write(disk).map(drop)
     }
 
+    /// Whether `disk` holds a log whose only voter is itself.
+    pub fn is_sole_voter(disk: &dyn Disk) -> io::Result<bool> {
+        let contents = disk.read()?.map(Contents::parse).transpose()?;
+        Ok(contents.is_some_and(|contents| {
+            let voter = contents.identity.voter;
+            voter.is_some() && Log::new(contents).membership().voter_ids().eq(voter)
+        }))
+    }
+
     /// This voter's snapshot, and the commands after it. The last few may not be committed.
     pub fn log(&self) -> Option<(Option<Bytes>, Vec<Bytes>)> {
         let Role::Voting(voter) = self.0.role() else { return None };

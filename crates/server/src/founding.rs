@@ -2,6 +2,7 @@
 //!
 //! The permission is a file in the node's folder, so it is lost with the disk. An option would stay
 //! in a unit file, and a founder with a new disk would start a second, empty cluster.
+//! A node uses the permission up when it starts, so a copy of its folder does not have it either.
 
 use std::fs::{self, File};
 use std::path::Path;
@@ -10,10 +11,10 @@ use anyhow::{Context, Result, ensure};
 
 const PERMIT: &str = "may-found";
 
-/// Lets the next node that starts in `dir` found a cluster.
+/// Lets the next node that starts in `dir` found a cluster, or go on with one that has no second voter.
 pub fn permit(dir: &Path) -> Result<()> {
     ensure!(
-        stratus_node::cluster_ids(dir)?.is_empty(),
+        stratus_node::can_found(dir)?,
         "{} belongs to a cluster already. A new cluster needs an empty folder",
         dir.display()
     );

@@ -68,6 +68,7 @@ class RayCluster(Cluster):
                 raise LaunchError(f"No machine of this Ray cluster has the resource {resource!r}.")
             ray.get([actor.ready.remote() for actor in self._actors.values()])
             super().__init__(self._deployment.await_joining(machines, lambda: None)._transport)
+            self._report_forming()
         except BaseException:
             self.close()
             raise
@@ -90,9 +91,21 @@ class RayCluster(Cluster):
     def _watch(self) -> None:
         while not self._closed.wait(LOOK_FOR_MACHINES_EVERY_S):
             try:
-                self._populate()
+                if (machines := self._populate()) and self._deployment.is_forming():
+                    self._deployment.await_joining(machines, self._check_open).close()
+                    self._report_forming()
             except Exception:
                 logging.getLogger(__name__).exception("Could not look for new Ray machines")
+
+    def _check_open(self) -> None:
+        if self._closed.is_set():
+            raise LaunchError("The `RayCluster` was closed while a machine was joining.")
+
+    def _report_forming(self) -> None:
+        """The actors cannot read the cluster folder."""
+        is_forming = self._deployment.is_forming()
+        for actor in self._actors.values():
+            actor.set_forming.remote(is_forming)
 
     def _populate(self) -> list[str]:
         """Puts an actor on each machine that lacks one, and returns those machines."""
@@ -117,7 +130,9 @@ class RayCluster(Cluster):
             actor = ray.remote(_NodeActor).options(
                 num_cpus=0, max_restarts=-1, scheduling_strategy=place
             )
-            self._actors[id] = actor.remote(arguments, secrets, host == founder)
+            self._actors[id] = actor.remote(
+                arguments, secrets, host == founder, self._deployment.is_forming()
+            )
             if host == founder:
                 ray.get(self._actors[id].ready.remote())
                 self._deployment.await_founder(lambda: None)
@@ -127,7 +142,9 @@ class RayCluster(Cluster):
 class _NodeActor:
     """The actor that supervises one machine's node."""
 
-    def __init__(self, arguments: list[str], secrets: dict[str, str], found: bool) -> None:
+    def __init__(
+        self, arguments: list[str], secrets: dict[str, str], found: bool, is_forming: bool
+    ) -> None:
         folder = Path(arguments[arguments.index("--dir") + 1] + "-secrets")
         make_private(folder.parent)
         make_private(folder)
@@ -135,13 +152,21 @@ class _NodeActor:
             (folder / name).touch(mode=0o600)
             (folder / name).write_text(content)
         # Ray restarts an actor with its original arguments, and a restart must not found a cluster.
-        found = found and not ray.get_runtime_context().was_current_actor_reconstructed
-        self._supervisor = Supervisor([*arguments, "--cluster", str(folder)], found=found)
+        is_first = not ray.get_runtime_context().was_current_actor_reconstructed
+        self._is_forming = is_forming and is_first
+        self._supervisor = Supervisor(
+            [*arguments, "--cluster", str(folder)],
+            found=found and is_first,
+            is_forming=lambda: self._is_forming,
+        )
         self._thread = threading.Thread(target=self._supervisor.run, daemon=True)
         self._thread.start()
 
     def ready(self) -> None:
         """Returns once the node has been started."""
+
+    def set_forming(self, is_forming: bool) -> None:
+        self._is_forming = is_forming
 
     def stop(self) -> None:
         self._supervisor.stop(drain=False)

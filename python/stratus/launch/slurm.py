@@ -128,7 +128,7 @@ def supervise(deployment: Deployment, scratch: str, founder: str) -> int:
         deployment.await_serving()
     arguments = deployment.arguments(machine, os.path.expandvars(scratch), _rack(machine))
     arguments += ["--cluster", str(deployment.folder.path)]
-    supervisor = Supervisor(arguments, found=machine == founder)
+    supervisor = Supervisor(arguments, found=machine == founder, is_forming=deployment.is_forming)
     signal.signal(signal.SIGTERM, lambda *_: supervisor.stop(drain=True))
     signal.signal(signal.SIGINT, lambda *_: supervisor.stop(drain=False))
     status = supervisor.run()

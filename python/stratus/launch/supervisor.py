@@ -5,12 +5,12 @@ import socket
 import subprocess
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from stratus import binary
 from stratus.errors import LaunchError
-from stratus.folder import make_private, permit_founding
+from stratus.folder import make_private, permit_founding, permit_leading_alone
 from stratus.process_group import ProcessGroupGuard
 
 MAX_BACKOFF_S = 30.0
@@ -21,9 +21,16 @@ PORT_TIMEOUT_S = 90.0
 class Supervisor:
     """Runs a node and starts it again when it crashes. The node cannot outlive this process."""
 
-    def __init__(self, arguments: Sequence[str], *, found: bool) -> None:
+    def __init__(
+        self,
+        arguments: Sequence[str],
+        *,
+        found: bool,
+        is_forming: Callable[[], bool] = lambda: False,
+    ) -> None:
         self._command = [str(binary.path()), "run", *arguments]
         dir = Path(arguments[arguments.index("--dir") + 1])
+        self._dir, self._is_forming = dir, is_forming
         make_private(dir.parent)
         make_private(dir)
         self._guard = ProcessGroupGuard()
@@ -58,6 +65,8 @@ class Supervisor:
             self._process.send_signal(signal.SIGTERM if drain else signal.SIGINT)
 
     def _spawn(self) -> subprocess.Popen[bytes]:
+        if self._is_forming():
+            permit_leading_alone(self._dir)
         return subprocess.Popen(
             self._command, stdin=subprocess.DEVNULL, process_group=self._guard.group
         )

@@ -18,7 +18,13 @@ from typing import Any
 from stratus.client.connections import connection_to
 from stratus.client.trust import Trust, node_url, trusting
 from stratus.errors import InvalidError, LaunchError
-from stratus.folder import ClusterFolder, make_private, open_private, permit_founding
+from stratus.folder import (
+    ClusterFolder,
+    make_private,
+    open_private,
+    permit_founding,
+    permit_leading_alone,
+)
 
 JOIN_TIMEOUT_S = 300.0
 LOG_TAIL_BYTES = 2000
@@ -35,6 +41,8 @@ class Home:
     #: Records the nodes' processes in `dir`, where `stratus down` finds them.
     save: Callable[[], None]
     status: Callable[[], dict[str, Any]]
+    #: Whether the cluster has yet to get its second voter.
+    is_forming: Callable[[], bool]
 
     @cached_property
     def trust(self) -> Trust:
@@ -192,13 +200,15 @@ class LocalNode:
         command = [*self.wrapper, *self._home.command(self)]
         for folder in self.dir.parent, self.dir, self.log.parent:
             make_private(folder)
+        # `arguments` may give the node another folder.
+        options = argparse.ArgumentParser(add_help=False, allow_abbrev=False)
+        options.add_argument("--dir", type=Path, default=self.dir)
+        folder = options.parse_known_args([*map(str, self.arguments)])[0].dir
         if found:
-            # `arguments` may give the node another folder.
-            options = argparse.ArgumentParser(add_help=False, allow_abbrev=False)
-            options.add_argument("--dir", type=Path, default=self.dir)
-            folder = options.parse_known_args([*map(str, self.arguments)])[0].dir
             make_private(folder)
             permit_founding(folder)
+        elif self._home.is_forming():
+            permit_leading_alone(folder)
         with open(self.log, "ab", opener=open_private) as log:
             self._process = subprocess.Popen(
                 command,
