@@ -143,3 +143,39 @@ def test_the_labels_of_pandas_place_members_too():
 def test_members_of_different_shapes_are_refused():
     with pytest.raises(stratus.InvalidError, match="members of `t` differ in shape"):
         stratus.reference(model, {"t": [np.zeros(5), 1, 2, 3], "twin": 0})
+
+
+def test_one_member_is_assigned_and_read_alone(cluster, name, monkeypatch):
+    values = np.arange(5.0 * SIZE).reshape(5, SIZE)
+    initial, new = {"t": values, "twin": -values}, {"t": np.arange(5) + 100, "twin": 7}
+    sim = cluster.simulation(name, model, initial)
+    ack = sim.assign(new, "forecast", member=2)
+    with pytest.raises(stratus.ConflictError, match="other values"):
+        sim.assign(new, "forecast", member=1)
+    state, expected = sim.run(1), values.copy()
+    expected[:, 2] = new["t"]
+    for compiled in True, False:
+        same = stratus.reference(
+            model, initial, until=1, assignments=[(ack, new, 2)], compiled=compiled
+        )
+        assert (same.t == expected).all()
+        assert (same.twin == state.twin).all()
+
+    sizes, send = [], cluster._transport.send
+
+    def measured(request, *arguments):
+        url, body = send(request, *arguments)
+        sizes.extend([len(body)] if request.kind == "cells" else [])
+        return url, body
+
+    monkeypatch.setattr(cluster._transport, "send", measured)
+    for chosen in 2, -1, slice(1, 3), slice(0, 4, 2), slice(2, 2):
+        assert np.array_equal(sim.read().t.isel(member=chosen), expected[:, chosen])
+    assert sizes == [20, 20, 40, 60]
+
+
+@pytest.mark.parametrize("member", [-1, SIZE, 1.0, True, "a", [1]])
+def test_a_member_that_the_field_lacks_is_refused(cluster, name, member):
+    sim = cluster.simulation(name, model, {"t": 0, "twin": 0}, shape=(5,))
+    with pytest.raises(stratus.InvalidError, match="has the members 0 to 3"):
+        sim.assign({"t": 1}, member=member)

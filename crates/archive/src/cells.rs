@@ -43,8 +43,10 @@ pub(crate) struct Zarr {
     arrays: Vec<Array>,
 }
 
+/// A variable, or one assigned member of a vector, with a name such as `u-3`.
 struct Array {
     name: String,
+    variable: String,
     is_vector: bool,
     /// The array's place in a record of the store's fields.
     span: Range<usize>,
@@ -59,11 +61,24 @@ impl Zarr {
         fields: Option<&Fields>,
     ) -> Arc<Zarr> {
         let mut arrays: Vec<Array> = Vec::new();
+        let has = |bytes: &Range<usize>| {
+            let encloses = |it: &Range<usize>| it.start <= bytes.start && bytes.end <= it.end;
+            fields.is_none_or(|it| it.0.iter().any(encloses))
+        };
         for variable in definition.model.state.variables() {
-            if fields.is_none_or(|it| it.0.iter().any(|it| it.contains(&variable.bytes.start))) {
+            let mut add = |name: String, is_vector: bool, bytes: usize| {
                 let start = arrays.last().map_or(0, |last| last.span.end);
-                let (name, span) = (variable.name.into(), start..start + variable.bytes.len());
-                arrays.push(Array { name, is_vector: variable.size.is_some(), span });
+                let (variable, span) = (variable.name.into(), start..start + bytes);
+                arrays.push(Array { name, variable, is_vector, span });
+            };
+            if has(&variable.bytes) {
+                add(variable.name.into(), variable.size.is_some(), variable.bytes.len());
+                continue;
+            }
+            for member in 0..variable.size.unwrap_or(0) {
+                if let Some(bytes) = variable.members(member..member + 1).filter(has) {
+                    add(format!("{}-{member}", variable.name), false, bytes.len());
+                }
             }
         }
         let mut chunk_shape = definition.grid.shape();
@@ -182,13 +197,17 @@ impl Zarr {
         let documents = group["consolidated_metadata"]["metadata"].as_object_mut();
         let documents = documents.expect("the metadata is consolidated");
         for variable in self.definition.model.state.variables() {
-            let Some(mut document) = documents.remove(variable.name) else { continue };
-            let cells = self.chunk_shape[3 - self.definition.dimensions..].iter().copied();
-            let shape = Vec::from_iter(cells.chain(variable.size.map(|size| size as u32)));
-            document["chunk_grid"]["configuration"]["chunk_shape"] = json!(shape);
-            document["codecs"] = json!([document["codecs"][0], {"name": "crc32c"}]);
-            if self.arrays.iter().any(|array| array.name == variable.name) {
-                documents.insert(variable.name.into(), document);
+            let Some(whole) = documents.remove(variable.name) else { continue };
+            for array in self.arrays.iter().filter(|array| array.variable == variable.name) {
+                let cells = self.chunk_shape[3 - self.definition.dimensions..].iter().copied();
+                let members = variable.size.filter(|_| array.is_vector).map(|size| size as u32);
+                let (shape, mut document) = (Vec::from_iter(cells.chain(members)), whole.clone());
+                for axes in ["shape", "dimension_names"] {
+                    document[axes].as_array_mut().expect("it is a list").truncate(shape.len());
+                }
+                document["chunk_grid"]["configuration"]["chunk_shape"] = json!(shape);
+                document["codecs"] = json!([document["codecs"][0], {"name": "crc32c"}]);
+                documents.insert(array.name.clone(), document);
             }
         }
         let arrays =

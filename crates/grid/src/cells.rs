@@ -4,7 +4,7 @@ use std::fmt;
 
 use bytes::Bytes;
 
-use crate::Region;
+use crate::{Region, Span};
 
 /// Every field of every cell in a region: cells in C order, each a packed record.
 #[derive(Clone, PartialEq, Eq)]
@@ -67,6 +67,36 @@ impl Cells {
         part.rows().take_while(move |_| run_bytes > 0).map(move |first| {
             (first, &self.bytes[self.region.index_of(first) * cell_bytes..][..run_bytes])
         })
+    }
+
+    /// The cells of `part`: whole, or only `span` of each.
+    pub fn cut(&self, part: Region, span: Option<Span>) -> Cells {
+        let Some(Span { offset, bytes }) = span.filter(|it| it.bytes < self.cell_bytes()) else {
+            if part == self.region {
+                return self.clone();
+            }
+            let mut out = Vec::with_capacity(part.volume() * self.cell_bytes());
+            self.append_to(part, &mut out);
+            return Cells::new(part, out);
+        };
+        // A copy of a constant length needs no call.
+        match bytes {
+            4 => self.column(part, offset, 4),
+            8 => self.column(part, offset, 8),
+            _ => self.column(part, offset, bytes),
+        }
+    }
+
+    #[inline(always)]
+    fn column(&self, part: Region, offset: usize, bytes: usize) -> Cells {
+        let (mut out, cell_bytes) = (vec![0; part.volume() * bytes], self.cell_bytes());
+        let rows = out.chunks_exact_mut(part.extent()[2] as usize * bytes);
+        for ((_, run), row) in self.runs(part).zip(rows) {
+            for (cell, value) in run.chunks_exact(cell_bytes).zip(row.chunks_exact_mut(bytes)) {
+                value.copy_from_slice(&cell[offset..][..bytes]);
+            }
+        }
+        Cells::new(part, out)
     }
 
     /// Appends the values of `part` to `out`.

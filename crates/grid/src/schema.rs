@@ -92,6 +92,30 @@ pub struct Variable<'a> {
     pub bytes: Range<usize>,
 }
 
+/// Consecutive bytes of a record, such as a field or some members of a vector.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span {
+    /// The distance from the start of the record.
+    pub offset: usize,
+    /// The size.
+    pub bytes: usize,
+}
+
+impl From<Range<usize>> for Span {
+    fn from(range: Range<usize>) -> Span {
+        Span { offset: range.start, bytes: range.len() }
+    }
+}
+
+impl Variable<'_> {
+    /// The place in a record of these members, if it is a vector that has them.
+    pub fn members(&self, members: Range<usize>) -> Option<Range<usize>> {
+        let place = |member| self.bytes.start + member * self.dtype.bytes();
+        (!members.is_empty() && members.end <= self.size?)
+            .then(|| place(members.start)..place(members.end))
+    }
+}
+
 /// Splits a name such as `u[3]` into the vector's name and the member's number.
 fn split_member(name: &str) -> Option<(&str, usize)> {
     let (vector, number) = name.strip_suffix(']')?.split_once('[')?;
@@ -119,10 +143,10 @@ impl Schema {
         found
     }
 
-    /// The place in a record of the variable with this number, or of the whole record.
-    pub fn span(&self, variable: Option<usize>) -> Option<Range<usize>> {
-        let Some(number) = variable else { return Some(0..self.bytes()) };
-        self.variables().into_iter().nth(number).map(|variable| variable.bytes)
+    /// The size of `span`, or else of the whole record. `None` unless it is a part of the record.
+    pub fn bytes_of(&self, span: Option<Span>) -> Option<usize> {
+        let Span { offset, bytes } = span.unwrap_or((0..self.bytes()).into());
+        (1..=self.bytes().checked_sub(offset)?).contains(&bytes).then_some(bytes)
     }
 
     /// Gives each missing value in `records` its stored form. Returns the first other value that is

@@ -5,7 +5,7 @@ use std::array::from_fn;
 use bytes::Bytes;
 use serde_json::{Map, Value, json};
 use stratus_archive::ZarrDescription;
-use stratus_grid::{Dtype, Grid, Region, Schema};
+use stratus_grid::{Dtype, Grid, Region, Schema, Span};
 use stratus_protocol::ledger::Definition;
 
 use crate::metadata::{Attributes, Metadata, member_dimension};
@@ -30,10 +30,8 @@ pub(crate) struct Store<'a> {
 /// One field's values in one box of the chunk grid.
 #[derive(Debug, PartialEq)]
 pub(crate) struct Chunk {
-    /// The field's place among the state's variables.
-    pub field: usize,
-    /// The size of the field, and the shape of its chunks.
-    cell_bytes: usize,
+    pub field: Span,
+    /// The shape of the field's chunks.
     shape: [u32; 3],
     /// The chunk's cells. At the grid's edge, the region is smaller than the chunk shape.
     pub region: Region,
@@ -49,8 +47,7 @@ impl Store<'_> {
     /// keys end with another 0.
     pub fn chunk(&self, key: &str) -> Option<Chunk> {
         let (name, indices) = key.split_once("/c/")?;
-        let mut variables = self.state.variables().into_iter().enumerate();
-        let (field, variable) = variables.find(|(_, variable)| variable.name == name)?;
+        let variable = self.state.variables().into_iter().find(|it| it.name == name)?;
         let indices = variable.size.map_or(Some(indices), |_| indices.strip_suffix("/0"))?;
         let indices = indices.split('/').map(str::parse).collect::<Result<Vec<u32>, _>>().ok()?;
         let indices: [u32; 3] =
@@ -59,7 +56,7 @@ impl Store<'_> {
         let low = from_fn(|axis| indices[axis].saturating_mul(size[axis]));
         let high = from_fn(|axis| low[axis].saturating_add(size[axis]));
         let region = Region { low, high }.intersect(&self.grid.whole())?;
-        Some(Chunk { field, cell_bytes: variable.bytes.len(), shape: size, region })
+        Some(Chunk { field: variable.bytes.into(), shape: size, region })
     }
 
     /// Lays out a chunk's `values` in the full chunk shape, as Zarr requires at the edges too.
@@ -69,7 +66,7 @@ impl Store<'_> {
         if full == chunk.region {
             return values;
         }
-        let value_bytes = chunk.cell_bytes;
+        let value_bytes = chunk.field.bytes;
         let runs = values.chunks_exact(chunk.region.extent()[2] as usize * value_bytes);
         let mut padded = vec![0; full.volume() * value_bytes];
         for (first, run) in chunk.region.rows().zip(runs) {
@@ -80,7 +77,7 @@ impl Store<'_> {
 
     /// The size of a chunk once it is padded.
     pub fn chunk_bytes(&self, chunk: &Chunk) -> usize {
-        Region { low: [0; 3], high: chunk.shape }.volume() * chunk.cell_bytes
+        Region { low: [0; 3], high: chunk.shape }.volume() * chunk.field.bytes
     }
 
     /// The values at `key`, if it names a coordinate's one chunk.

@@ -5,7 +5,7 @@ use std::net::IpAddr;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stratus_grid::{Block, Digest, Region};
+use stratus_grid::{Block, Digest, Region, Span};
 use stratus_planner::NodeId;
 
 use crate::ledger::{
@@ -94,16 +94,15 @@ pub enum Request {
     },
     /// Give up the leases that these readers took.
     Release { sim: SimId, readers: BTreeSet<Reader> },
-    /// Read a part of a commit, all fields or one: [`Response::Cells`]. Renews the lease, and waits
+    /// Read a part of a commit, whole cells or a `field` of each: [`Response::Cells`]. Renews the lease, and waits
     /// for as long as it takes to recompute the commit; with `if_stored` it does neither.
-    /// `field` counts [variables](stratus_grid::Schema::variables), so it gives a whole vector.
-    Read { sim: SimId, iteration: Iteration, region: Region, field: Option<usize>, if_stored: bool },
+    Read { sim: SimId, iteration: Iteration, region: Region, field: Option<Span>, if_stored: bool },
     /// As `Read`, but gives [`Response::Done`] in place of waiting for a replay.
-    TryRead { sim: SimId, iteration: Iteration, region: Region, field: Option<usize> },
+    TryRead { sim: SimId, iteration: Iteration, region: Region, field: Option<Span> },
     /// Wait, for as long as it takes, until a part of a commit is on disk.
     Replay { sim: SimId, iteration: Iteration, region: Region },
     /// As `TryRead`, after a `Replay` has failed. If disks are full, computes the cells in memory.
-    ReadInMemory { sim: SimId, iteration: Iteration, region: Region, field: Option<usize> },
+    ReadInMemory { sim: SimId, iteration: Iteration, region: Region, field: Option<Span> },
     /// Find the batch with this id, if this node's ledger has it: [`Response::Ack`].
     FindBatch { sim: SimId, id: String },
     /// Compute a batch's diagnostics in an iteration: [`Response::Cells`], with each row's
@@ -111,7 +110,7 @@ pub enum Request {
     Diagnose { sim: SimId, batch: Ack, iteration: Iteration },
     /// Read a part of several commits, in ascending order, from one dependency cone:
     /// [`Response::Cells`]. It is a conflict if a replay would be cheaper.
-    ReadSeries { sim: SimId, iterations: Vec<Iteration>, region: Region, field: Option<usize> },
+    ReadSeries { sim: SimId, iterations: Vec<Iteration>, region: Region, field: Option<Span> },
     /// List up to `limit` commits, from this iteration on: [`Response::Commits`].
     Commits { sim: SimId, from: Iteration, limit: u64 },
     /// List up to `limit` batches, from this sequence on: [`Response::Batches`].

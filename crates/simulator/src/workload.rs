@@ -305,7 +305,8 @@ impl World {
         let low = sim.definition.grid.shape().map(|length| self.rng.u32(..length));
         let (region, step) = (Region { low, high: low.map(|it| it + 1) }, self.rng.usize(1..4));
         let iterations = (last.saturating_sub(self.rng.u64(..8))..=last).step_by(step).collect();
-        Request::ReadSeries { sim: sim.id, iterations, region, field: self.rng.bool().then_some(0) }
+        let first = || sim.definition.model.state.variables().remove(0).bytes.into();
+        Request::ReadSeries { sim: sim.id, iterations, region, field: self.rng.bool().then(first) }
     }
 
     fn random_read(&mut self, sim: &Simulation, iteration: Iteration) -> Request {
@@ -313,8 +314,12 @@ impl World {
         let low = shape.map(|length| self.rng.u32(..length) * self.rng.u32(..2));
         let high = [0, 1, 2]
             .map(|axis| shape[axis] - self.rng.u32(..shape[axis] - low[axis]) * self.rng.u32(..2));
-        let field =
-            self.rng.bool().then(|| self.rng.usize(..sim.definition.model.state.variables().len()));
+        let variables = sim.definition.model.state.variables();
+        let field = self.rng.bool().then(|| {
+            let variable = &variables[self.rng.usize(..variables.len())];
+            let members = variable.members(low[2] as usize % 2..variable.size.unwrap_or(0));
+            members.unwrap_or(variable.bytes.clone()).into()
+        });
         Request::Read {
             sim: sim.id,
             iteration,

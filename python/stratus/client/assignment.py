@@ -32,6 +32,7 @@ def send(
     """
     source = hashlib.sha256(f"{cells.fingerprint(in_full=True)} {at}".encode()).hexdigest()[:16]
     query = "?" + urlencode({"fields": ",".join(cells.names), "source": source})
+    query += "" if cells.member is None else f"&member={cells.member}"
     listed = transport.json("GET", f"{path}/pieces{query}", kind="pieces")["pieces"]
     if not (pieces := share_of(listed, part)):
         return None

@@ -55,6 +55,19 @@ class Declaration:
             raise InvalidError(f"{lacking}. The state's fields are {', '.join(self.state)}.")
         return replace(self, state={k: v for k, v in self.state.items() if k in given})
 
+    def of_member(self, member: int) -> Self:
+        """The declaration of one member of each field, as a scalar."""
+        for name, declared in self.state.items():
+            if not (size := vectors.size_of(declared)):
+                raise InvalidError(f"`{name}` has no members, so assign it without `member`.")
+            if (
+                np.asarray(member).dtype.kind not in "iu"
+                or np.ndim(member)
+                or not 0 <= member < size
+            ):
+                raise InvalidError(f"`{name}` has the members 0 to {size - 1}, and not {member!r}.")
+        return replace(self, state={k: vectors.item_of(v) for k, v in self.state.items()})
+
 
 def opened(source: Any, model: Declaration) -> Any:
     """The source, opened if it is a path. A state that Stratus gave is taken bit for bit."""

@@ -57,6 +57,7 @@ class Initial:
         existing: The description of the simulation, if that exists already.
         is_shared: Whether other processes send most of the cells, so that no copy is made.
         is_assigned: Whether the source replaces some fields of the `existing` simulation.
+        member: The one member of each field that it replaces.
     """
 
     def __init__(
@@ -68,6 +69,7 @@ class Initial:
         existing: Mapping[str, Any] | None = None,
         is_shared: bool = False,
         is_assigned: bool = False,
+        member: int | None = None,
     ) -> None:
         self._model = model if isinstance(model, Declaration) else Declaration.of_model(model)
         self._source, self._version = source, fields.version(source)
@@ -88,6 +90,9 @@ class Initial:
         if is_assigned:
             first = [slice(0, 1)] * len(stored_shape or ())
             self._model = self._model.narrowed(self._function(*first) if self._function else opened)
+        if member is not None:
+            self._model = self._model.of_member(member)
+        self.member = member
         self.names = list(self._model.state)
         self._dtype = record_dtype(vectors.flattened(self._model.state))
         self.labels = (
@@ -125,11 +130,17 @@ class Initial:
 
     @classmethod
     def assigned(
-        cls, source: InitialLike, description: Mapping[str, Any], is_shared: bool = False
+        cls,
+        source: InitialLike,
+        description: Mapping[str, Any],
+        member: int | None,
+        is_shared: bool = False,
     ) -> Self:
         """New values for some fields of the simulation that has this description."""
         model, shape = Declaration.of(description), description["shape"]
-        return cls(source, model, None, shape, description, is_shared, is_assigned=True)
+        return cls(
+            source, model, None, shape, description, is_shared, is_assigned=True, member=member
+        )
 
     @property
     def whole(self) -> Box:

@@ -44,7 +44,7 @@ def reference(
     until: Any = 1,
     *,
     stop: Below | None = None,
-    assignments: Iterable[tuple[Any, Any]] = (),
+    assignments: Iterable[tuple[Any, ...]] = (),
     invalid: str = "raise",
     probes: Mapping[str, Any] | None = None,
     start: int = 0,
@@ -66,6 +66,7 @@ def reference(
             A third item is the batch's own lifetime. Or give `(ack, table)`, which says all that
             was asked of `observe`; and `(ack, fields)` for what was given to `assign`.
         assignments: `(iteration, fields)` for fields that are replaced before that iteration.
+            A third item is the one `member` that is replaced.
         invalid: "drop" leaves out the rows that a cluster would refuse.
         probes: For each name, `(table, fields)` as `Simulation.probe` takes them. Their Datasets
             are in `attrs["probes"]`.
@@ -114,8 +115,9 @@ def _run_plainly(problem: Problem, span: _Span, seed: int, watch: Watch) -> xr.D
     for iteration in range(span.start + 1, span.until + 1):
         moment = plain.Moment(iteration, values, seed)
         cells = result.cells.copy()
-        for assigned in (values for at, values in problem.assignments if at == iteration):
-            cells[list(assigned.dtype.names or ())] = assigned
+        for at, assigned, member in problem.assignments:
+            for name in (assigned.dtype.names or ()) if at == iteration else ():
+                cells[name][... if member is None else (..., member)] = assigned[name]
         live = [
             rows
             for first, lifetime, rows in problem.batches
@@ -171,15 +173,16 @@ def _job(problem: Problem, span: _Span, seed: int) -> dict[str, Any]:
             for k, lifetime, rows in problem.batches
         ],
         "assignments": [
-            {"iteration": k, "offsets": _offsets(problem.cells.dtype, values.dtype)}
-            for k, values in problem.assignments
+            {"iteration": k, "offsets": _offsets(problem.cells.dtype, values.dtype, member)}
+            for k, values, member in problem.assignments
         ],
     }
 
 
-def _offsets(cell: Any, assigned: Any) -> list[int]:
+def _offsets(cell: Any, assigned: Any, member: int | None) -> list[int]:
     """The offset in a cell of each byte of the assigned fields."""
-    return [cell.fields[name][1] + n for name in assigned.names for n in range(cell[name].itemsize)]
+    spans = [(cell.fields[name][1], assigned[name].itemsize) for name in assigned.names]
+    return [start + int(member or 0) * size + n for start, size in spans for n in range(size)]
 
 
 def _follow(reports: IO[bytes], iterations: int, progress: bool | None) -> list[dict[str, Any]]:

@@ -35,8 +35,8 @@ class Problem:
     cells: np.ndarray
     #: Each batch's first iteration, its own lifetime if it has one, and its rows.
     batches: list[tuple[int, int | None, np.ndarray]]
-    #: Each assignment's iteration, and the assigned fields of every cell.
-    assignments: list[tuple[int, np.ndarray]]
+    #: Each assignment's iteration, the assigned fields of every cell, and any `member`.
+    assignments: list[tuple[int, np.ndarray, int | None]]
     #: Whether the grid has coordinates. If not, the result has none, as on a cluster.
     placed: bool
     labels: Labels
@@ -48,7 +48,7 @@ class Problem:
         model: Model,
         initial: InitialLike,
         batches: Iterable[tuple[Any, ...]],
-        assignments: Iterable[tuple[Any, Any]],
+        assignments: Iterable[tuple[Any, ...]],
         invalid: str,
         shape: Sequence[int] | None,
         periodic: bool | Sequence[bool] | None,
@@ -62,19 +62,19 @@ class Problem:
         cells = source.all_cells()
         problem = Problem(model, grid, cells, [], [], source.grid is not None, source.labels)
         given = [(_timing(it, number, invalid, axis), it[1]) for number, it in enumerate(batches)]
-        assigned = [(_timing(it, 0, invalid, axis)[0], it[1]) for it in assignments]
+        assigned = [_assignment(it, axis) for it in assignments]
         for (ack, on_invalid), values in sorted(given, key=lambda it: it[0][0].sequence):
             if ack.is_assignment:
-                assigned.append((ack, values))
+                assigned.append((ack, values, None))
                 continue
             values = source.labels.aligned_table(values, vectors.flattened(model.observation))
             table = _table(model, grid, ack.sequence, values)
             rows = packed(model, grid, ack.sequence, table, on_invalid)
             problem.sizes.append((ack.sequence, table.num_rows))
             problem.batches.append((ack.first_iteration, ack.lifetime, rows))
-        for ack, values in sorted(assigned, key=lambda it: it[0].sequence):
-            new = Initial.assigned(values, _description(model, source, grid))
-            problem.assignments.append((ack.first_iteration, new.all_cells()))
+        for ack, values, member in sorted(assigned, key=lambda it: it[0].sequence):
+            new = Initial.assigned(values, _description(model, source, grid), member)
+            problem.assignments.append((ack.first_iteration, new.all_cells(), member))
         return problem
 
     def statistic_values(self, given: Mapping[str, float]) -> list[float]:
@@ -123,6 +123,13 @@ def _description(model: Model, source: Initial, grid: Grid) -> dict[str, Any]:
     }
     state = {"state": vectors.described(model.state, model.missing_state)}
     return {"shape": grid.shape, "periodic": grid.periodic, "model": state, "metadata": metadata}
+
+
+def _assignment(given: Any, axis: TimeAxis | None) -> tuple[Ack, Any, int | None]:
+    """An assignment's acknowledgment, its fields, and its member if it has one."""
+    if not isinstance(given, tuple | list) or len(given) not in (2, 3):
+        raise InvalidError("An assignment is (iteration, fields), or (iteration, fields, member).")
+    return _timing(given[:2], 0, "raise", axis)[0], given[1], given[2] if given[2:] else None
 
 
 def _timing(batch: Any, position: int, invalid: str, axis: TimeAxis | None) -> tuple[Ack, str]:

@@ -30,6 +30,8 @@ const MAX_PIECE_BYTES: usize = 64 << 20;
 pub(super) struct Selection {
     /// The names of the fields, in the model's order, with commas between them.
     fields: String,
+    /// The one member that is assigned of each field.
+    member: Option<usize>,
     /// The client's hash of all the cells, in hexadecimal. Clients that share the pieces give the
     /// same one.
     source: Option<String>,
@@ -53,14 +55,19 @@ struct Layout {
     pieces: Vec<Block>,
 }
 
-/// The fields of the state with these names, which must be in the model's order.
+/// The fields of the state with these names, which must be in the model's order, or one `member` of
+/// each.
 pub(super) fn named_fields<'a>(
     sim: &PathSimulation,
     names: impl Iterator<Item = &'a str>,
+    member: Option<usize>,
 ) -> Result<Fields> {
     let mut variables = sim.definition.model.state.variables().into_iter();
     let span = |name| match variables.find(|variable| variable.name == name) {
-        Some(variable) => Ok(variable.bytes),
+        Some(variable) => member.map_or(Ok(variable.bytes.clone()), |member| {
+            let lacking = || Kind::Invalid.with_message(format!("'{name}' has no member {member}"));
+            variable.members(member..member.saturating_add(1)).ok_or_else(lacking)
+        }),
         None => Err(Kind::Invalid.with_message(format!(
             "'{name:.100}' is not a field of the state, or is not in the model's order"
         ))),
@@ -72,7 +79,7 @@ impl Layout {
     fn of(sim: &PathSimulation, id: String, selection: &Selection) -> Result<Layout> {
         check_batch_id(&id)?;
         let (state, grid) = (&sim.definition.model.state, sim.definition.grid);
-        let Fields(spans) = named_fields(sim, selection.fields.split(','))?;
+        let Fields(spans) = named_fields(sim, selection.fields.split(','), selection.member)?;
         let assigned = state.offsets().filter(|(_, at)| spans.iter().any(|it| it.contains(at)));
         let schema = Schema(assigned.map(|(field, _)| field.clone()).collect());
         let bytes = grid.whole().volume() * schema.bytes();

@@ -61,7 +61,7 @@ pub(super) async fn add(
     let Some(positions) = positions.iter().map(complete).collect() else {
         return Err(Kind::Invalid.with_message(format!("each position needs {axes} numbers")));
     };
-    let fields = named_fields(&sim, fields.iter().map(String::as_str))?;
+    let fields = named_fields(&sim, fields.iter().map(String::as_str), None)?;
     let probe = Probe { name, positions, fields, attributes };
     changed(&server, &caller, Request::AddProbe { sim: sim.id, probe }).await
 }

@@ -303,20 +303,12 @@ impl World {
     /// The bytes that a read must return, or `None` if the iteration has not been committed.
     fn expected_read(&self, request: &Request) -> Option<Vec<u8>> {
         let &Request::Read { sim, iteration, region, field, .. } = request else { return None };
-        let Simulation { base, definition, .. } = &self.oracle.origins[&sim];
+        let Simulation { base, .. } = &self.oracle.origins[&sim];
         let state = stratus_protocol::StateId { sim, iteration };
         let whole =
             self.oracle.states.get(if iteration == base.iteration { base } else { &state })?;
         let cells = Cells::assemble(region, whole.cell_bytes(), std::slice::from_ref(whole));
-        // The engine's `Schema::span` is not used here, so that an error in it shows.
-        let fields = Vec::from_iter(definition.model.state.offsets());
-        let mut variables =
-            fields.chunk_by(|a, b| a.0.name.split('[').next() == b.0.name.split('[').next());
-        let span =
-            field.and_then(|it| variables.nth(it)).map_or(0..whole.cell_bytes(), |members| {
-                let (first, at) = members[0];
-                at..at + members.len() * first.dtype.bytes()
-            });
+        let span = field.map_or(0..whole.cell_bytes(), |it| it.offset..it.offset + it.bytes);
         Some(
             cells
                 .bytes()

@@ -38,7 +38,8 @@ fn scene_with(
 
 fn read(scene: &mut Scene, iteration: Iteration, [y, x]: [u32; 2], side: u32) {
     let (sim, region) = (scene.sim, Region { low: [0, y, x], high: [1, y + side, x + side] });
-    let request = Request::Read { sim, iteration, region, field: Some(0), if_stored: false };
+    let request =
+        Request::Read { sim, iteration, region, field: Some((0..4).into()), if_stored: false };
     scene.world.call(request).unwrap();
 }
 

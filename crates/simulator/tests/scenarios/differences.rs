@@ -63,7 +63,13 @@ fn reading_a_commit_piece_by_piece_decodes_nothing_if_it_fits_in_memory() {
     let mut decoded_after_reading = || {
         for y in (0..96).step_by(8) {
             let region = Region { low: [0, y, 0], high: [1, y + 8, 96] };
-            let read = Request::Read { sim, iteration: 3, region, field: Some(0), if_stored: true };
+            let read = Request::Read {
+                sim,
+                iteration: 3,
+                region,
+                field: Some((0..4).into()),
+                if_stored: true,
+            };
             scene.world.call(read).unwrap();
             scene.world.pass(SECOND / 2);
         }
