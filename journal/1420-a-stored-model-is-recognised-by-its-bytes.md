@@ -1,6 +1,6 @@
 # 1420. A stored model is recognised by compiling for its interface
 
-Status: current. It replaces [766](766-resuming-a-model-that-is-now-refused.md).
+Status: current. It replaces [766](bugs/766-resuming-a-model-that-is-now-refused.md).
 
 ## The problem
 

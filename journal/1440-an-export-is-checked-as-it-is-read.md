@@ -6,7 +6,7 @@ Status: current; its overwrite is replaced by 1485
 
 Zarr gives its fill value for a chunk that is gone. To notice that in any array that came from an export, the client looked through the private
 wrappers of xarray and Dask for a store, compared inodes and time stamps before and after each read, and searched for chunks of zeros
-([1321](1321-zeros-of-an-old-export-in-memory.md)). With the overwrite by symbolic links, that was 844 lines in four files. Nine ways of handing
+([1321](bugs/1321-zeros-of-an-old-export-in-memory.md)). With the overwrite by symbolic links, that was 844 lines in four files. Nine ways of handing
 over a damaged export of 0.2.0 still restored zeros. Vector fields broke the digest, and a field that may be missing took a lost chunk's NaN as data.
 
 ## The rules

@@ -2,12 +2,12 @@
 
 Status: current
 
-**The problem.** With one of three machines off, a reboot of another stopped the cluster, however long ago the first had gone. The absence of [617](617-an-absent-voter.md) helped only
+**The problem.** With one of three machines off, a reboot of another stopped the cluster, however long ago the first had gone. The absence of [617](bugs/617-an-absent-voter.md) helped only
 if the port was closed and the two restarted one at a time, and it had three quorum rules of its own. After a power cut, two broken voters stopped twelve machines.
 
 **The rules.** A silent voter becomes a learner by the ordinary joint change, and is promoted when it has caught up. Two voters stay, or four on five machines.
 Every machine has a seat, up to seven: a restart with F voters missing and one possibly old takes 2F + 2 voters.
-Absence and the superseded mark of [1009](1009-a-recruit-took-the-wrong-seat.md) are deleted. In place of that mark, a promotion demotes every silent voter, since the recruit's node may have held any of them.
+Absence and the superseded mark of [1009](bugs/1009-a-recruit-took-the-wrong-seat.md) are deleted. In place of that mark, a promotion demotes every silent voter, since the recruit's node may have held any of them.
 
 **When is a voter away?**
 
@@ -18,7 +18,7 @@ Absence and the superseded mark of [1009](1009-a-recruit-took-the-wrong-seat.md)
 | After 8 s, or 30 s if only a pair would remain; 0.5 s as before | Chosen. The 8 s are 2 s for the last report to expire, and 6 s of silence |
 
 **The floor comes from the enrolled machines.** Taken from the number of wanted voters, it fell to two when five machines were enrolled and one had never been recruited.
-The same floor now decides when a draining voter may leave, which ends the wait for a machine that is down ([615](615-what-the-simulated-operators-do.md)) in all but small remainders.
+The same floor now decides when a draining voter may leave, which ends the wait for a machine that is down ([615](bugs/615-what-the-simulated-operators-do.md)) in all but small remainders.
 
 **What else had to change.**
 

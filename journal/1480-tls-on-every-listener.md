@@ -2,7 +2,7 @@
 
 Status: current
 
-**Problem.** On loopback, nodes served plain HTTP, and anybody can listen on a stopped node's port. Proofs ([783](783-a-node-proves-itself.md)),
+**Problem.** On loopback, nodes served plain HTTP, and anybody can listen on a stopped node's port. Proofs ([783](bugs/783-a-node-proves-itself.md)),
 logins and a vote among refusals protected only our own client. Four faults remained: curl gave a stranger the token, a stranger gave xarray
 false cells, forged refusals ended a slow call, and a wrong token looked like an outage.
 

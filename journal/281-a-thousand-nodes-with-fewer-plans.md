@@ -27,7 +27,7 @@ but the old commit's first run was in a fresh VM.
 - The disks held 14.3 GB after 4 calm cycles, 15.4 after 8, 18.4 after 12 and 25.7 after 16, where the run was stopped.
   We have not found the cause. A cycle's flushed bytes and moves stay constant in the scale model, whose disks grow alike.
   We guessed at the 16 MiB of free pages that each store keeps. The 16 cycles ran with 1 MiB (2befb3a), so that is not it.
-  The cause was found later: the benchmark kept every commit ([636](636-the-benchmark-kept-everything.md)).
+  The cause was found later: the benchmark kept every commit ([636](bugs/636-the-benchmark-kept-everything.md)).
 
 ## The worth of each change
 

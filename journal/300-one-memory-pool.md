@@ -83,7 +83,7 @@ the peak was 6.23 GB. The nodes shared four busy cores, so the time says nothing
 
 ## What is not bounded
 
-Journals [690](690-idle-workspaces.md) to [699](699-wide-halos.md) end the first of these, and admission now knows a step's workspace.
+Journals [690](bugs/690-idle-workspaces.md) to [699](bugs/699-wide-halos.md) end the first of these, and admission now knows a step's workspace.
 
 - Admission compares sums over the cluster. A node that is much smaller than the others, or a plan that
   gives one node most of the rows, can pass its limit.

@@ -3,10 +3,12 @@
 import re
 from pathlib import Path
 
+import pytest
+
 from stratus import cli
 
 ROOT = Path(__file__).parents[2]
-FOLDERS = [".", "bench", "docs", "examples", "journal"]
+FOLDERS = [".", "bench", "docs", "examples", "journal", "journal/bugs"]
 DOCUMENTS = [path for folder in FOLDERS for path in sorted((ROOT / folder).glob("*.md"))]
 
 
@@ -23,10 +25,11 @@ def test_every_link_leads_to_a_file():
     assert [(document.name, target) for document, target in links if not target.exists()] == []
 
 
-def test_the_journals_index_lists_every_entry():
-    entries = {path.resolve() for path in ROOT.glob("journal/[0-9]*.md")}
+@pytest.mark.parametrize("folder", ["journal", "journal/bugs"])
+def test_the_journals_index_lists_every_entry(folder):
+    entries = {path.resolve() for path in ROOT.glob(f"{folder}/[0-9]*.md")}
     assert entries
-    assert entries - linked_files(ROOT / "journal/README.md") == set()
+    assert entries - linked_files(ROOT / folder / "README.md") == set()
 
 
 def test_the_client_guide_lists_every_command():

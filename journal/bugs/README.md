@@ -1,0 +1,512 @@
+# Bug reports
+
+Each entry says how a bug showed, what caused it, how it was fixed and which test shows it.
+
+## Voters
+
+- [600](600-an-old-copy-of-the-founder.md) An old copy of the founder stays out of the real cluster
+- [601](601-a-draining-machine-is-still-enrolled.md) A draining machine is enrolled until it has left
+- [602](602-a-declaration-is-sent-to-the-running-voter.md) A declaration of loss is sent to the running voter
+- [603](603-the-membership-records-machines.md) The membership records each voter's machine
+- [604](604-the-label-of-a-folder.md) A label says which voter a folder holds
+- [605](605-a-damaged-log-is-never-an-older-one.md) A damaged log is never taken for an older one
+- [606](606-a-voter-that-cannot-write-is-passed-over.md) A voter that cannot write its log is passed over
+- [607](607-a-drain-ends-without-a-leader.md) A draining node stops if it has no leader
+- [608](608-a-former-voter-finds-the-leader.md) A former voter is told where the voters are
+- [609](609-room-for-the-log.md) A voter holds space for its log
+- [610](610-limits-that-cannot-be-removed.md) The limits of the voters that cannot be removed
+- [611](611-a-declaration-ends-when-it-is-not-needed.md) A declaration of loss ends when it is no longer needed
+- [612](612-a-bad-sector-in-the-log.md) A bad sector in a voter's log is damage, and the log's room grows with it
+- [613](613-a-longer-log-that-never-stands.md) A quorum does not wait for ever for a voter with a longer log
+- [614](614-an-old-founder-answers-nothing.md) A founder that may be an old copy says nothing about simulations
+- [615](615-what-the-simulated-operators-do.md) What the simulated operators may still do
+- [616](616-a-late-drain-of-an-earlier-process.md) SIGTERM drains only the process that got it
+- [617](617-an-absent-voter.md) Two of three voters may restart once the third has stopped
+- [624](624-a-mislaid-folder-during-an-absence.md) A folder that is mislaid while a voter is absent
+- [625](625-review-of-changed-checks.md) A review of 611 to 616, and of the checks that changed with them
+- [626](626-a-pair-confirms-nothing-on-one-disk.md) The survivor of a pair confirms no change on its own disk
+- [870](870-a-pair-names-a-successor.md) The survivor of a pair names a successor, and commits nothing alone
+- [871](871-a-voter-that-is-left-out.md) A voter that is left out is not admitted
+- [872](872-a-log-knows-that-it-was-copied.md) A log knows that it was copied
+- [873](873-a-later-log-without-a-label.md) A later log is found by its epoch, if the folder has no label
+- [874](874-the-waits-that-remain.md) The waits of the voters that remain, and why
+- [875](875-a-disk-that-moves-beside-a-lost-one.md) A disk that moves beside a lost one leaves no machine behind
+- [876](876-an-excluded-voter-is-not-ready.md) An excluded voter is not reported as ready
+- [877](877-a-former-copy-forgave-every-later-copy.md) A voter that began as a copy forgave every later copy
+- [878](878-a-new-leader-confirms-its-second-voter.md) A new leader confirms its second voter before it takes commands
+- [879](879-a-retired-voter-in-a-restore.md) A retired voter's marker stalls a restore of 0.2.0
+- [880](880-a-second-reading-of-the-voters.md) A second reading of the voters' fixes, and of the tests that they changed
+- [881](881-what-commits-after-a-declaration.md) What the survivor of a pair commits after a declaration
+- [882](882-a-sound-folder-whose-log-is-ahead.md) A sound folder of 0.2.0 is refused if its snapshot is an epoch ahead
+- [883](883-attacks-on-the-last-fixes.md) Attacks on 877, 878, 897, 898 and 985
+- [1000](1000-a-new-disk-ended-another-machine.md) A new disk ended the membership of another machine
+- [1001](1001-a-copy-that-is-written-in-place.md) A copy that is written into the existing files is noticed
+- [1002](1002-a-copy-from-before-the-upgrade.md) A folder from before the upgrade lost commits beside an empty one
+- [1003](1003-a-marker-gives-way-to-silence.md) A retired voter's marker no longer stalls a restore of 0.2.0
+- [1004](1004-the-room-was-held-only-once.md) The room for a voter's next start was held only once
+- [1005](1005-a-restart-renewed-the-wait-for-a-voter.md) A voter that could not write its log kept its seat by restarting
+- [1006](1006-the-voters-limits-tried-again.md) The limits of the voters, tried again
+- [1007](1007-attacks-on-the-voters.md) Attacks on the fixes of the voters that nobody had staged
+- [1008](1008-a-recruit-waited-for-a-relabelled-voter.md) A recruit waited for a voter that had lost its label
+- [1009](1009-a-recruit-took-the-wrong-seat.md) A recruit took the seat of a voter that was only down
+- [1010](1010-a-label-at-another-address.md) A label at another address does not show that a log is lost
+- [1011](1011-a-learner-with-the-newest-log.md) A learner with the newest log prevented every election
+- [1200](1200-a-backup-of-0-2-beside-a-voter-that-missed-the-upgrade.md) A backup of 0.2.0 lost commits beside a voter that had missed the upgrade
+- [1201](1201-two-copies-were-taken-for-a-restore.md) Two copies from different times were taken for a restore
+- [1202](1202-the-witness-on-a-full-file-system.md) A copy in place went unnoticed on a full file system
+- [1203](1203-two-broken-nodes-took-turns.md) Two nodes that could not write a log took turns at one seat
+- [1204](1204-the-voters-losses-read-again.md) The voters' losses, read again
+- [1205](1205-a-quick-exchange-of-labels-left-three-voters.md) A quick exchange of labels left three voters of five
+- [1206](1206-attacks-on-the-voters-last-fixes.md) Attacks on the voters' last fixes
+- [1210](1210-a-voter-began-with-no-witness.md) A voter that began with no witness never got one
+- [1211](1211-a-stale-witness-outlasted-its-cause.md) A stale witness outlasted its cause
+- [1212](1212-a-moved-node-displaced-its-own-neighbour.md) A moved node displaced its own neighbour
+- [1213](1213-attacks-on-1200-to-1205.md) Attacks on 1200 to 1205, and a second reading of their tests
+- [1214](1214-a-log-that-is-copied-in-place-alone.md) A log that is copied in place alone
+- [1215](1215-the-witness-knows-how-far-the-log-got.md) The witness knows how far the log got
+- [1216](1216-attacks-on-1210-and-1211.md) Attacks on 1210 and 1211
+
+## Leaders, links and turns
+
+- [630](630-a-postponed-shard-is-retried.md) A postponed shard is retried within its own task
+- [631](631-nodes-are-unknown-without-a-leader.md) Without a leader, nodes are unknown and not up
+- [632](632-a-hung-leader-hands-over.md) A hung leader hands over, and logging never blocks a node
+- [633](633-a-leader-that-cannot-be-called.md) A leader that cannot be called hands over
+- [634](634-failed-links-are-probed-and-bypassed.md) Failed links are probed, remembered and bypassed
+- [635](635-only-a-report-ends-a-silence.md) Only a report ends a silence
+- [636](636-the-benchmark-kept-everything.md) The benchmark kept every commit for ever
+- [637](637-a-run-that-overstays-is-restarted.md) A run that overstays its turn is restarted
+- [638](638-nobody-waits-for-a-hung-node.md) Nobody waits for ever at a node whose main thread hangs
+- [639](639-rows-in-several-responses.md) A parcel's rows come in several responses
+- [640](640-one-cut-off-node-moves-the-leader.md) One node that cannot call the leader is enough for a handover, once it is down
+- [641](641-a-request-follows-its-node.md) A request ends when its node changes address
+- [642](642-the-last-pair-must-be-linked.md) The last two working machines must reach each other
+- [643](643-links-to-the-leader-count.md) A silent call to the leader counts as a failed link
+- [644](644-partitioned-holders-are-not-awaited.md) Partitioned holders are awaited no longer than dead ones
+- [645](645-overstays-outlast-a-term.md) A node remembers overstays from one of its terms to the next
+- [646](646-handovers-in-turn-stay-slow.md) Voters that hand over in turn do not speed up again
+- [647](647-children-count-as-overhead.md) The time of child processes counts as the node's overhead
+- [890](890-a-fourth-copy-outlasted-two-quarantines.md) A fourth copy outlasted two long quarantines
+- [891](891-short-terms-starved-a-run.md) Short terms starved a run
+- [892](892-old-handovers-delayed-a-new-one.md) The handovers for earlier faults delayed the next
+- [893](893-a-long-iteration-kept-leaders-rotating.md) A long iteration kept the leadership rotating
+- [894](894-the-simulators-checks-against-0-2-0.md) The simulator's checks, compared with those of 0.2.0
+- [895](895-the-time-of-children-holds.md) An attack on the time of child processes
+- [896](896-commits-during-faults-of-the-network.md) Commits during faults of the network, on real processes
+- [897](897-overstays-are-in-the-ledger.md) The count of overstays is in the ledger
+- [898](898-an-old-refusal-was-replayed-as-a-success.md) An old refusal was replayed as a success
+- [899](899-attacks-on-copies-handovers-and-suspects.md) Attacks on slow holders, handovers and suspect blocks
+- [1020](1020-the-ageing-run-timed-the-verification.md) The ageing run timed the verification of the tables
+- [1021](1021-waits-beside-a-slow-run-still-double.md) Waits beside a slow run still double
+- [1022](1022-attacks-on-the-fixes-of-stalls.md) Attacks on the fixes of stalls
+- [1023](1023-an-upgraded-log-is-not-a-restored-one.md) A folder of 0.2.0 went on with a later copy
+- [1024](1024-attacks-on-the-newest-fixes-of-the-voters.md) Attacks on the newest fixes of the voters
+- [1025](1025-the-log-took-the-room-of-its-next-start.md) The log took the room of its next start
+- [1026](1026-a-reader-waited-for-a-cut-off-holder.md) A reader waited for a holder that nobody could call
+- [1220](1220-a-reader-was-blamed-for-holders-that-nobody-could-call.md) A reader was blamed for holders that nobody could call
+- [1221](1221-the-base-of-a-hidden-block-was-rewritten.md) The base of a hidden block was rewritten whole
+- [1222](1222-a-replay-took-over-the-wrong-block-of-a-stopped-one.md) A replay took over the wrong block of a stopped one
+- [1223](1223-a-failing-disk-hid-that-its-node-could-not-be-called.md) A failing disk hid that its node could not be called
+- [1230](1230-one-large-read-on-full-disks-kept-the-others-waiting.md) One large read on full disks kept all other such reads waiting
+- [1231](1231-a-read-waits-when-three-machines-with-its-anchor-fail.md) A read waits when the three machines with a block of its anchor fail
+
+## Copies and disks
+
+- [660](660-a-record-that-cannot-be-read-is-withdrawn.md) A record that cannot be read is withdrawn, not released
+- [661](661-a-commit-lists-digests-unless-it-was-placed-once.md) A commit lists its blocks' digests unless it was placed only once
+- [662](662-a-durable-commit-depends-on-no-chain.md) A durable commit depends on no chain
+- [663](663-the-placeholder-is-made-again.md) The placeholder is made again after a restart
+- [664](664-a-read-has-a-time-limit.md) A read has a time limit
+- [665](665-two-generation-pages-in-turn.md) Two generation pages, in turn
+- [666](666-a-drain-reads-the-copies-that-stay.md) A drain to two machines reads the copies that stay
+- [667](667-disk-accounts-for-two-anchors.md) Disk accounts: two anchors
+- [668](668-untag-frees-batches.md) `untag` frees batches
+- [669](669-health-waits-for-the-tables.md) Health waits for the tables
+- [670](670-the-simulator-draws-read-errors.md) The simulator draws read errors and hung reads, and two checks are strict again
+- [671](671-a-lease-on-an-expired-commit-is-spared.md) A lease on an expired commit is spared while the disks have room
+- [672](672-a-disk-that-cannot-be-read-takes-no-work.md) A disk that cannot be read takes no work
+- [673](673-tags-on-consecutive-commits.md) Tags on consecutive commits take what is reserved for them
+- [674](674-a-tag-gets-its-third-copy.md) A tag gets its third copy after an interrupted recomputation
+- [675](675-unequal-disks.md) Unequal disks admit only what has room for its copies
+- [676](676-a-batch-that-fits-no-disk.md) A batch that fits no disk is refused
+- [677](677-a-waiting-fork-holds-its-commit.md) A waiting fork holds its commit
+- [678](678-a-limit-on-file-size-is-a-full-disk.md) A limit on file size is a full disk
+- [679](679-a-withdrawn-block-keeps-its-base.md) A withdrawn block keeps its base
+- [680](680-pages-that-fail-a-read-are-set-aside.md) Pages that fail a read are set aside
+- [681](681-an-outage-is-measured-beyond-the-scan.md) An outage is measured beyond what the start reads
+- [682](682-a-generation-after-the-last-group.md) A generation after the last group
+- [683](683-scrubbing-is-watched.md) Scrubbing and the scan are watched
+- [684](684-lacking-copies-leaves-out-new-anchors.md) `lacking_copies` leaves out the new anchors of a run
+- [685](685-an-expired-lease-keeps-its-two-copies.md) A leased commit that has expired keeps its two copies
+- [686](686-copies-beyond-the-third-are-given-up.md) Copies beyond the third are given up
+- [687](687-waiting-tags-and-forks-keep-few-anchors.md) Waiting tags and forks keep few anchors
+- [688](688-staged-suspicions-about-space-and-replays.md) Staged suspicions about space and replays
+- [689](689-copies-move-from-full-disks.md) Copies move from full disks to machines that join
+- [860](860-moves-that-never-ended.md) Moves of copies that never ended
+- [861](861-a-read-waits-only-if-there-is-no-room.md) A read waits for the run only if there is no room for both
+- [862](862-a-second-look-at-four-changed-checks.md) A second look at four changed checks
+- [863](863-two-ways-to-lose-a-lease-that-stay.md) Two ways to lose a lease that stay
+- [910](910-a-leased-commit-gets-a-third-copy-before-it-expires.md) A leased commit gets a third copy before it expires *(replaced by 1490)*
+- [911](911-a-lease-is-refused-and-not-ended-for-their-number.md) Too many leases refuse the next, and do not end the oldest
+- [912](912-a-start-keeps-the-pages-that-it-could-not-read.md) A start keeps the pages that it could not read
+- [913](913-an-anchor-is-charged-for-its-own-blocks.md) An anchor is charged for its own blocks
+- [914](914-five-checks-made-strict-again.md) Five checks made strict again
+- [915](915-a-running-node-finds-the-records-that-its-start-missed.md) A running node finds the records that its start missed
+- [916](916-new-anchors-do-not-starve-a-third-copy.md) New anchors do not starve a leased commit's third copy
+- [917](917-a-second-reading-of-910-to-914.md) A second reading of 910 to 914
+- [1040](1040-a-spare-copy-was-released-while-a-promise-could-list-it.md) A spare copy was released while a promise could still list it
+- [1041](1041-a-leased-commit-was-lost-to-a-start-that-could-not-read-it.md) A leased commit was lost to a start that could not read it
+- [1042](1042-a-right-block-was-coded-against-a-wrong-one.md) A right block was coded against a wrong one
+- [1043](1043-categories-of-intervals-had-no-default-id.md) Categories of intervals had no default id
+- [1044](1044-attacks-on-915-916-975-976-and-987.md) Attacks on 915, 916, 975, 976 and 987
+- [1045](1045-the-tests-of-660-to-677-fail-without-their-fixes.md) The tests of 660 to 677 fail without their fixes
+- [1046](1046-a-full-disk-wrote-over-a-hidden-block.md) A full disk wrote over a hidden block
+- [1047](1047-a-start-released-the-chain-of-a-hidden-block.md) A start released the chain of a hidden block
+- [1048](1048-a-node-kept-differences-without-their-base.md) A node kept differences without their base
+- [1240](1240-a-broken-chain-is-mended-from-both-holders.md) A leased commit was lost to two different damaged links *(replaced by 1490)*
+- [1241](1241-a-found-record-outlived-its-replacement.md) A record that scrubbing found outlived its replacement
+- [1242](1242-leases-on-replayed-commits-can-fill-the-disks.md) Leases on replayed commits can fill the disks
+- [1243](1243-mended-blocks-filled-the-disks.md) Mended blocks filled the disks
+- [1244](1244-damage-that-relied-on-a-fourth-copy.md) The simulator's damage relied on a fourth copy *(replaced by 1490)*
+- [1250](1250-a-replay-left-every-iteration-as-a-remnant.md) A replay left every iteration as a remnant
+- [1251](1251-a-node-left-with-the-links-of-a-broken-chain.md) A node left with the links of a broken chain
+- [1252](1252-only-a-node-with-remnants-mended-a-chain.md) Only a node with remnants mended a chain
+
+## Memory
+
+- [690](690-idle-workspaces.md) Idle workspaces took a node to three times a step
+- [691](691-a-queue-for-loads.md) A run that resumed read every chain at once
+- [692](692-reads-of-one-level.md) Reads of one level held every block that they crossed
+- [693](693-paused-small-steps.md) The paused steps of a sweep filled the nodes
+- [694](694-compressed-batches.md) A file of 170 kB took 256 MiB before it was refused
+- [695](695-kernels-in-the-claim.md) An ensemble with a lookup table killed every node
+- [696](696-admit-by-the-busiest-node.md) Admit a run by its busiest node, and pause one that cannot fit
+- [697](697-takeovers-and-small-nodes.md) A takeover, or a small node, could not hold its share
+- [698](698-shards-totals.md) Shards' totals took nodes to three times their memory
+- [699](699-wide-halos.md) Wide halos took nodes to 2.6 times their memory
+- [700](700-what-faults-on-small-nodes-found.md) What faults under load found on nodes of 128 MiB
+- [701](701-a-restart-that-caused-the-next.md) A restart for memory caused the next one
+- [702](702-the-rows-of-cones.md) Small reads of a superseded commit took nodes to 1.5 times their memory
+- [703](703-blocks-in-transit.md) Blocks in transit took nodes past their memory
+- [704](704-arrays-before-they-are-filled.md) A model's arrays were counted only after they were filled
+- [705](705-paused-though-it-fits.md) Two kinds of run were paused for ever, though they fit
+- [706](706-lists-before-they-grow.md) An ordered model's lists were counted only after they had doubled
+- [707](707-forwarded-messages.md) A node that forwarded around a failed link held any amount
+- [708](708-lists-beside-a-large-state.md) Ordered lists beside their own run's state can pass a node's memory
+- [709](709-review-of-the-memory-fixes.md) A review of the fixes 701 to 705, and of their tests
+- [710](710-a-forwarder-reserves-first.md) A paused caller stopped a forwarder, and a paused forwarder passed its memory
+- [711](711-large-batches-on-small-nodes.md) Large batches took gateways and holders past their memory
+- [712](712-check-of-the-memory-fixes.md) A check of the memory fixes and of their tests
+- [713](713-reads-without-disks.md) A retained commit answered 503 on full disks, though it fitted in memory
+- [714](714-an-unjudged-iteration.md) An iteration with a large batch opened before it was judged
+- [715](715-a-large-parcel-in-slices.md) A node that was too small for a batch took it whole
+- [716](716-a-drain-waited-for-other-work.md) A drain waited for a replay, and behind new anchors
+- [717](717-reads-without-disks-over-http.md) No client could reach the fix for reads on full disks
+- [718](718-a-grant-that-had-ended.md) Paused gateways used grants that had ended
+- [719](719-files-for-small-nodes.md) `ingest` could not send a file of wide rows to a cluster with a small node
+- [1060](1060-uploads-that-outlast-their-grants.md) Uploads that stopped halfway added up at a holder
+- [1061](1061-batches-of-unknown-size-beside-a-run.md) The early 429 missed batches of unknown size, and struck beside idle rows
+- [1062](1062-cones-at-a-small-gateway.md) A small gateway received cones that only the large nodes could hold
+- [1063](1063-large-reads-on-full-disks-in-pieces.md) A large window of an old commit answered 503 on full disks
+- [1064](1064-attacks-on-the-last-memory-fixes.md) Attacks on 715 to 719 and 997, and one more copy of a large parcel's rows
+- [1065](1065-a-small-leader-passes-its-memory.md) A leader of 128 MiB passes its memory by a few percent
+- [1260](1260-two-runs-took-the-same-last-room.md) Two runs that took the same last room were opened on blocks that had no memory admitted
+- [1261](1261-several-windows-beside-a-large-run.md) Several windows at once took a small node past its memory
+- [1262](1262-computed-reads-filled-the-share-for-requests.md) Two reads on full disks kept all other requests out of a node
+- [1263](1263-many-small-batches-pass-a-nodes-memory.md) Many small batches take a node past its memory
+- [1264](1264-a-large-batch-beside-an-endless-run.md) A run of low priority keeps a large batch out of small nodes
+- [1265](1265-attacks-on-the-last-memory-fixes.md) Attacks on the last memory fixes, and the checks after them
+- [1266](1266-two-audits-that-ran-out-of-time.md) Two audits ran out of time on a starved machine, and readers can keep a tag waiting
+
+## Security and limits
+
+- [720](720-safepoints-in-the-aggregate.md) A slow aggregate on the fast path could not be stopped
+- [721](721-safepoints-without-loops.md) A module with no loop escaped the limits on time and memory
+- [722](722-buffers-of-connections.md) Connections held memory that nothing counted
+- [723](723-parsed-json-is-charged.md) Small JSON bodies exhausted a node's memory
+- [724](724-every-change-is-logged.md) A change left no line in the log if its client hung up
+- [725](725-private-files.md) A voter's file was readable by every account
+- [726](726-a-waiting-read-holds-nothing.md) A read that waited for a replay blocked every read at its node
+- [727](727-priority-of-recomputing.md) Recomputing for a reader had the wrong priority
+- [728](728-the-rate-beside-a-forecast.md) Refused reads used up the rate that users share beside a forecast
+- [729](729-tokens-are-checked-on-apply.md) A revoked token could still make changes
+- [730](730-what-quotas-left-out.md) What the quotas left out
+- [731](731-staged-suspicions-about-limits.md) More that a user could hold outside the limits
+- [732](732-a-login-for-one-account.md) xarray gave the token to whoever had a stopped node's port
+- [733](733-two-ways-around-the-proof.md) Two ways around the proof
+- [734](734-a-stalled-forecast-has-no-name.md) The metrics showed every token the forecast's name and progress
+- [735](735-what-the-log-still-missed.md) What the log still missed
+- [736](736-responses-that-nothing-counted.md) Responses that nothing counted
+- [737](737-a-reader-who-shares-a-lease.md) A reader who shared an administrator's lease had the forecast's priority
+- [738](738-a-modules-signatures-and-its-progress.md) Two more ways for a module past its limits
+- [739](739-room-for-a-runs-records.md) A long run took its owner 2% past the disk quota
+- [740](740-a-stranger-who-hangs-up.md) A stranger who hung up made `storage_options` hand out the token
+- [741](741-a-revoked-token-went-on-compiling.md) A revoked token's models went on compiling
+- [742](742-review-of-the-security-tests.md) A review of the changed tests of quotas and monitoring
+- [925](925-records-are-reserved-before-their-commits.md) A run's records took a user with a full quota past it
+- [926](926-a-login-behind-a-proxy.md) Behind a proxy that closes each connection, the login was the token
+- [927](927-a-pasted-token.md) A pasted token went to whoever had a stopped node's port
+- [928](928-a-response-behind-a-proof.md) A stranger who hung up could still answer a request
+- [929](929-views-of-the-cluster.md) Requests for the status held memory that nothing counted
+- [930](930-a-replay-under-a-shared-lease.md) A reader's replay had the forecast's priority under an administrator's lease
+- [931](931-native-code-is-counted.md) A small module's native code was not counted
+- [932](932-the-thirteen-bugs-checked.md) The thirteen security bugs, checked by someone who did not fix them
+- [933](933-a-relay-after-the-page-was-loaded.md) A relay could choose the account of the dashboard's login
+- [934](934-a-full-pool-cancelled-other-users-runs.md) A user who filled the pool cancelled other users' runs
+- [935](935-unsealed-records-beyond-a-fallen-limit.md) Short runs added far more than a 32nd to a fallen limit
+- [936](936-two-gaps-of-the-disk-quota.md) Two gaps of the disk quota stay open
+- [937](937-two-sentences-of-security-md.md) Two sentences of SECURITY.md allow more than in 0.2.0
+- [938](938-second-reading-of-the-security-fixes.md) Fixes 925 to 931 and their tests, checked by someone who did not write them
+- [1080](1080-blocks-within-the-quota.md) New blocks took a user past the disk quota
+- [1081](1081-no-records-over-a-fallen-limit.md) A user over a fallen disk quota added records
+- [1082](1082-a-stall-is-for-readers.md) Every token saw whether a forecast was stalled
+- [1083](1083-a-proof-needs-the-token.md) The proof was a route that needed no token, and outlasted a revocation
+- [1084](1084-the-dashboard-under-another-name.md) Under another name for loopback, the dashboard sent the token itself
+- [1085](1085-a-retention-took-the-pools-room.md) One request took the room that the pool keeps for other users' runs
+- [1086](1086-a-linked-file-stayed-readable.md) A node's file behind a link stayed readable
+- [1087](1087-attacks-on-the-thirteen-fixes.md) Who attacked each of the thirteen security fixes
+- [1088](1088-attacks-on-the-quota-and-the-proof.md) Attacks on the fixes 1080 to 1086
+- [1089](1089-a-killed-machine-refused-a-run.md) A killed machine made an ordinary user's run fail with 507
+- [1090](1090-a-waiting-run-missed-new-room.md) A run that waited for its quota missed the room that was made for it
+- [1091](1091-a-link-closed-another-file.md) A link in a node's folder made any file of its account private
+- [1092](1092-old-blocks-passed-a-nodes-memory.md) A run on its old blocks passed a node's memory, or stayed paused
+- [1280](1280-an-overheard-challenge-could-be-altered.md) An overheard challenge could be altered
+- [1281](1281-strangers-refused-a-token-in-the-clusters-name.md) Strangers refused a token in the cluster's name
+- [1282](1282-a-link-with-a-nodes-prefix-closed-another-file.md) A link with a node's prefix made another file private
+- [1283](1283-a-tab-of-0-2-kept-sending-its-token.md) A dashboard tab of 0.2.0 kept sending its token
+- [1284](1284-a-list-times-an-array-of-no-dimensions.md) An array of no dimensions repeated a list
+- [1285](1285-a-range-in-the-wrong-types.md) `np.arange` computed in other types than NumPy
+- [1286](1286-a-percentile-of-narrow-integers.md) A percentile of narrow integers differed from NumPy's
+- [1287](1287-constant-arrays-of-no-dimensions-passed-for-numbers.md) Constant arrays of no dimensions passed for numbers
+- [1288](1288-isinstance-through-map.md) `isinstance` through `map` took an array for a number
+- [1289](1289-the-size-of-a-boolean-array.md) `abs` of a boolean array of no dimensions was taken for that array
+- [1290](1290-two-ellipses-in-an-index.md) Two `...` in an index crashed the compiler
+- [1291](1291-attacks-on-quotas-links-and-the-compiler.md) Attacks on the newest fixes of quotas, links, the dashboard and the compiler
+
+## The compiler
+
+- [750](750-emits-of-an-inner-loop.md) A loop's second pass is checked against its plan
+- [751](751-a-list-plus-an-array.md) `+=` of an array makes a list an array
+- [752](752-masked-tables.md) A masked table follows the rules of `numpy.ma`
+- [753](753-the-types-of-numpy-functions.md) NumPy's functions compute in NumPy's types
+- [754](754-the-cross-check-compares-every-model.md) The cross-check compares a model whose trials fail, or whose globals have changed
+- [755](755-constants-are-computed-by-nodes.md) Nodes compute the constants that are not exactly rounded
+- [756](756-types-that-depend-on-the-path.md) A value that may be a boolean is marked
+- [757](757-when-iterators-read.md) Iterators read their items when Python's do
+- [758](758-classes-that-intercept-fields.md) A class that intercepts its fields is refused
+- [759](759-tests-of-type.md) `match`, `isinstance` and `getattr` answer as Python does, or are refused
+- [760](760-closures-in-a-recursion.md) A recursion passes captured variables in one order
+- [761](761-views-and-copies.md) Views and copies are told apart
+- [762](762-usual-arguments.md) The listed functions take their usual arguments
+- [763](763-large-statistics.md) The reference gives a statistic as a float64
+- [764](764-sums-that-lose-every-value.md) A `Sum()` that would lose all its values is refused
+- [765](765-gauges-of-small-sums.md) Nodes stop a run that would lose a steady source
+- [766](766-resuming-a-model-that-is-now-refused.md) A script of 0.2 resumes a model that is now refused *(replaced by 1420)*
+- [767](767-false-alarms-about-a-pulse.md) The client's sample refused a pulse outside its batch's lifetime
+- [768](768-reductions-of-no-rows.md) A reduction along an axis knows its type, even of no rows
+- [769](769-misfit-of-a-tiny-field.md) The misfit of a tiny field is refused
+- [770](770-the-copy-of-a-model-is-bounded.md) The copy of a model is bounded
+- [771](771-more-constants-that-the-client-rounded.md) More constants that depended on the client's processor
+- [772](772-replace-of-a-wide-namedtuple.md) `_replace` does not depend on the limits of unrolling
+- [773](773-interpolating-in-one-point.md) `np.interp` of a NaN in one point gives NumPy's answer
+- [774](774-gauges-in-forks-and-late-references.md) A fork and a late reference know the right large values
+- [775](775-a-source-is-no-rounded-zero.md) Sources that were taken for rounded zeros, and a rounded zero that was refused
+- [776](776-rare-calls-that-gave-another-answer.md) Rare calls that gave another answer than Python
+- [777](777-copysign-of-a-nan-stays-open.md) `copysign` of a NaN stays open
+- [778](778-review-of-changed-tests-of-the-compiler.md) A review of the tests that journal 765 to 773 changed
+- [940](940-copysign-of-a-nan-fails.md) `copysign` does not give a number the sign of a NaN
+- [941](941-nodes-probe-small-values.md) Nodes tell a small source from a value that is small only for now
+- [942](942-keys-that-cannot-be-hashed.md) A list was taken as a key, and empty arrays gave answers
+- [943](943-the-compiler-against-python-and-0-2.md) The compiler against plain Python, and against 0.2
+- [944](944-probes-stopped-sound-models.md) The probes of small sums stopped sound models
+- [945](945-calls-that-numpy-rejects.md) Calls that NumPy rejects gave an answer, and `+=` missed a merged array of no dimensions
+- [946](946-arrays-of-no-dimensions-in-loops.md) `+=` missed an array of no dimensions in a loop, a growing list or a recursion
+- [947](947-attacks-on-the-probes.md) Rows that emit nothing hide a small source beside a sink
+- [948](948-joins-need-a-sequence.md) NumPy's joins took any iterable
+- [949](949-two-more-finds-of-the-fuzzer.md) `np.heaviside` with a narrow integer, and no quantiles of booleans
+- [1100](1100-axes-indices-and-methods-that-python-rejects.md) Axes, indices and methods that Python rejects gave an answer
+- [1101](1101-more-names-of-arrays-of-no-dimensions.md) More names of an array of no dimensions, and names that are never read
+- [1102](1102-sources-that-few-rows-switch-on.md) A sink hid a small source that few rows switch on
+- [1103](1103-tests-of-type-and-masked-constants.md) `isinstance` of an array of no dimensions, and the sum of a masked constant
+- [1104](1104-the-compilers-fixes-attacked.md) Each fix of a wrong answer in the compiler and the sums, attacked
+- [1105](1105-the-tail-of-a-source-stopped-sound-runs.md) The tail of a large source stopped sound runs, and a code hid a small one
+- [1106](1106-an-array-that-waits-in-a-generator.md) `+=` missed an array of no dimensions that waited in a generator
+- [1107](1107-a-rewritten-chain-filled-the-disks.md) A rewritten chain filled the disks, and ended every lease
+- [1108](1108-attacks-on-1040-to-1042-and-1142.md) Attacks on 1040 to 1042 and on 1142
+- [1300](1300-the-generator-wrote-a-refused-line.md) The generator of random models took a refused line for an ordinary one
+- [1301](1301-an-internal-error-for-a-constant-none.md) `np.fmod(table, None)` was reported as an internal error
+- [1302](1302-every-observation-that-emits-is-probed.md) A small source was lost if only unsampled rows had it
+- [1303](1303-small-values-of-a-few-rows-stopped-a-sound-run.md) A sound run stopped if a condition let only unsampled rows emit
+- [1304](1304-a-source-that-no-row-had-stopped-a-sound-run.md) A source that no row had switched on stopped a sound run
+- [1310](1310-renamed-gauges-undid-commits.md) Renamed gauges undid the commits of existing simulations
+- [1311](1311-a-source-that-rises-with-a-field-was-lost.md) A small source that rises steeply with a field was lost
+- [1312](1312-the-tail-of-a-switch-beside-a-sink.md) The tail of a switch beside a sink stops a sound run
+- [1313](1313-a-second-reading-of-the-tests-of-1300-and-1302.md) A second reading of the tests that 1300 and 1302 changed
+- [1314](1314-attacks-on-the-probes-of-every-row.md) Attacks on the probes of every row
+
+## Clients, exports and launchers
+
+- [780](780-a-local-cluster-deleted-its-data.md) A local cluster deleted node folders that held commits
+- [781](781-a-failed-first-job.md) A first Slurm job that failed half way lost its commits
+- [782](782-the-third-slurm-job.md) The third overlapping Slurm job never joined
+- [783](783-a-node-proves-itself.md) The token went to whoever had a stopped node's port
+- [784](784-a-copy-of-a-folder.md) Commands on a copy of a local cluster's folder acted on the original
+- [785](785-one-bad-address.md) One bad address failed every client
+- [786](786-run-and-wait-ignored-their-limit.md) `run` and `wait` ignored their limit while the cluster was silent
+- [787](787-a-late-change-after-a-repeated-delete.md) A change that was given up landed after a repeated delete
+- [788](788-damaged-tables.md) Damaged tables were acknowledged
+- [789](789-default-ids-by-value.md) Default batch ids dropped one table and counted another twice
+- [790](790-a-file-is-divided-once.md) A file's rows counted twice when it was divided in another way
+- [791](791-a-batch-is-fixed-when-handed-over.md) `ingest` sent a later table under an earlier id
+- [792](792-a-drop-folder.md) One bad file stopped every later cycle of `stratus run`
+- [793](793-an-export-is-whole.md) Exports were mixed, destroyed, or taken on trust
+- [794](794-a-restore-is-exact.md) A restored export differed from its commit
+- [795](795-one-decoder.md) Missing values were taken as numbers on some routes
+- [796](796-labels-that-were-misread.md) Labelled data landed in the wrong place
+- [797](797-radar-codes-after-arithmetic.md) Unfolded NEXRAD lost every inbound velocity *(replaced by 1461)*
+- [798](798-a-resumed-load.md) A resumed load mixed two initial states
+- [799](799-running-a-script-again.md) A script that had succeeded failed when it was run again
+- [800](800-stale-valid-ranges.md) A valid range was applied to values that it no longer described
+- [801](801-copied-radar-moments.md) A copied radar moment kept its codes for no echo as measurements *(replaced by 1461)*
+- [802](802-other-columns-in-a-default-id.md) Columns that the model does not name were decoded for the default id
+- [803](803-an-export-replaced-during-a-restore.md) A restore mixed two exports
+- [804](804-a-late-part.md) A load in parts mixed two initial states in silence
+- [805](805-another-users-relay.md) A relay at a drained node's URL got the token
+- [806](806-strangers-at-most-addresses.md) Strangers at most addresses ended a wait for the cluster
+- [807](807-an-export-left-aside.md) On NFS, a killed overwrite hid the backup from a restore
+- [808](808-a-table-like-one-of-0-2-0.md) A new table can be taken for one that 0.2.0 sent
+- [809](809-no-drain-without-a-leader.md) A job that ended while the cluster had no leader did not drain
+- [810](810-parts-of-two-initial-states.md) Clients with two initial states committed a mix of them
+- [811](811-a-table-that-may-be-one-of-0-2-0.md) A new table was taken for one that 0.2.0 sent
+- [812](812-an-overwrite-on-nfs.md) On NFS, a killed overwrite left the export's path empty
+- [813](813-uneven-batches-of-a-file.md) A file with a categorical column could not be sent again
+- [814](814-differences-that-the-default-id-missed.md) The default id still missed some differences
+- [815](815-a-source-replaced-during-a-load.md) A Dataset or a file that was replaced during a load gave other cells
+- [816](816-velocities-changed-in-place.md) Velocities that were changed in place kept their codes as winds
+- [817](817-damage-that-a-restore-missed.md) A restore missed a changed chunk on three routes
+- [818](818-gaps-in-a-half-sent-file.md) A half-sent file of 0.2.0 counted rows twice
+- [819](819-a-source-that-changed-after-its-hash.md) A source that changed after it was hashed was loaded
+- [830](830-radar-codes-changed-in-part.md) Radar codes that were changed in part were kept as measurements *(replaced by 1461)*
+- [831](831-racing-exports-without-locks.md) Racing exports without locks raised a bare OSError
+- [832](832-review-of-changed-client-tests.md) A review of the tests that changed with 810 to 817
+- [833](833-the-old-client-counted-rows-again.md) The client of 0.2.0 counted rows again *(replaced by 1431)*
+- [834](834-labels-that-the-default-id-missed.md) The default id missed the labels of a dict's columns
+- [835](835-another-file-filled-the-gaps.md) Another file of the same name filled a half-sent file's gaps
+- [836](836-a-review-of-the-test-of-parts.md) A review of the test of loads in parts
+- [955](955-rivals-of-a-batch.md) Two releases sent the same rows at once, and they counted twice
+- [956](956-sparse-noise-in-an-initial-state.md) Sparse noise was refused as a changed initial state
+- [957](957-a-file-that-changed-during-ingest.md) A file that changed during `ingest` counted rows twice, or mixed two files
+- [958](958-more-labels-that-the-default-id-missed.md) The default id missed three more kinds of label
+- [959](959-an-export-under-another-name.md) An export that was named by `~` or a URL was not checked
+- [960](960-a-folder-among-the-files.md) `stratus run` passed over a folder with a table's name
+- [961](961-a-fork-without-a-divided-file.md) A fork without a file kept all but its first batch
+- [962](962-the-clients-tests-without-their-fixes.md) The client's tests without their fixes
+- [963](963-a-proxy-hid-the-old-client.md) A proxy hid the client of 0.2.0, or made the present one look old *(replaced by 1431)*
+- [964](964-noise-with-few-outcomes.md) Noise with few outcomes was loaded under the hash of another draw
+- [965](965-an-export-in-the-users-store.md) An export in a store that the user opened was not checked
+- [966](966-a-fork-refused-a-users-own-id.md) A fork refused an id that only looked like a file's
+- [967](967-two-ledgers-under-one-format-number.md) Two encodings of the ledger had one format number
+- [968](968-a-refused-batch-was-recorded.md) A batch that was refused as too large was recorded
+- [969](969-a-loaded-export-from-a-store-with-no-url.md) A loaded export from a store with no URL was not checked
+- [1120](1120-a-load-is-what-was-hashed.md) A biased coin passed for a function of its box
+- [1121](1121-a-half-sent-file-beside-a-small-node.md) A half-sent file could not be finished beside a small node
+- [1122](1122-a-refusal-beside-another-attempt.md) The client refused a batch that was in, or went in later
+- [1123](1123-default-ids-and-the-types-of-pandas.md) One file had two default ids
+- [1124](1124-a-lost-chunk-of-integers.md) A damaged export that xarray had read and closed was restored with zeros
+- [1125](1125-an-array-unpacked-by-the-models-attributes.md) A commit's array was unpacked by the model's attributes
+- [1126](1126-attacks-on-the-clients-fixes.md) Attacks on the client's fixes that had none on record
+- [1127](1127-a-refusal-after-a-lost-request.md) A batch was refused while a lost request could still record it
+- [1128](1128-categories-that-arrow-cannot-cast.md) A table with binned values had no default id
+- [1129](1129-a-lost-chunk-beside-a-whole-export.md) A field with a lost chunk was restored beside a whole export
+- [1130](1130-a-widened-array-unpacked-by-the-models-attributes.md) A commit's array of another type was unpacked by the model's attributes
+- [1131](1131-attacks-on-the-clients-last-fixes.md) Attacks on the client's last fixes, and a second reading of two tests
+- [1132](1132-attacks-on-1105-1106-and-1127-to-1130.md) Attacks on the last fixes of the client and the compiler
+- [1133](1133-a-small-count-weighted-by-height.md) A small source that a count switches on was lost if it had a profile
+- [1134](1134-a-recorded-batch-and-a-revoked-token.md) A recorded batch was refused for a revoked token
+- [1135](1135-lost-chunks-behind-a-function-or-a-copy.md) A lost chunk was restored through a function, a copy or a deleted export
+- [1136](1136-narrowed-integers-unpacked-by-the-models-attributes.md) A commit's narrowed integers were unpacked by the model's attributes
+- [1320](1320-a-lost-chunk-in-a-plain-array.md) A lost chunk was restored from a plain array
+- [1321](1321-zeros-of-an-old-export-in-memory.md) A damaged export of 0.2.0 was restored with zeros from memory or from xarray's copy
+- [1322](1322-floats-cast-to-integers-were-unpacked.md) A commit's floats were unpacked after a cast to integers
+- [1323](1323-a-commit-unpacked-for-another-model.md) A commit was unpacked by its attributes when another model took it
+- [1324](1324-an-export-that-loses-a-chunk-after-its-check.md) An export that lost a chunk after its check was restored
+- [1325](1325-an-export-replaced-behind-a-function.md) Two commits were mixed when an export was replaced behind a function
+- [1326](1326-a-refused-batch-and-a-cleared-failure.md) A batch that was refused for a failed model was recorded
+- [1327](1327-a-saved-commit-of-integers-was-refused.md) A sound commit of integers that xarray had saved was refused as damaged
+- [1328](1328-an-export-copied-over-during-its-restore.md) Two commits were mixed when one export was copied over another during a restore
+- [1329](1329-attacks-on-1134-to-1136-and-the-launchers.md) Attacks on 1134 to 1136, and a whole run of the launchers *(replaced by 1431)*
+- [1330](1330-sound-states-were-refused-as-damaged-exports.md) Sound states were refused as damaged exports of 0.2.0
+- [1331](1331-a-bad-token-beside-a-node-that-hangs.md) A bad token beside a node that hangs was reported only at the timeout
+- [1332](1332-a-range-of-singles-did-not-resume.md) A simulation of 0.2.0 with a range of float32 did not resume
+- [1333](1333-a-second-reading-of-changed-tests.md) A second reading of the tests that 1280 to 1329 changed
+- [1334](1334-attacks-on-1280-to-1328.md) Attacks on 1280 to 1290, 1301 and 1320 to 1328
+- [1335](1335-an-export-beside-noise-changed-during-its-load.md) An export beside random numbers was restored though it changed during the load
+- [1336](1336-a-log-in-an-export-stopped-its-restore.md) A log in an export's folder stopped its restore
+- [1337](1337-a-users-file-hid-an-export-of-0-2-0.md) A user's file hid the damage of an export of 0.2.0
+- [1338](1338-attacks-on-the-last-fixes-of-the-client.md) Attacks on 1324, 1325, 1328 and 1330 to 1332
+
+## Checks and costs
+
+- [820](820-what-was-taken-from-unreleased-work.md) What was taken from the unreleased work, and what was left
+- [822](822-the-test-of-folds.md) The test of folds did not always split a block
+- [823](823-expiry-waits-for-a-third-copy.md) A test expected commits to expire at once
+- [840](840-what-the-fixes-cost.md) What the fixes cost in time and memory
+- [841](841-a-drain-that-was-given-up-before-joining.md) The checker took a drain that was given up for one that had ended
+- [842](842-two-seeds-that-still-fail.md) Two fresh seeds that still fail
+- [843](843-the-check-after-the-last-fixes.md) The check from outside after the last fixes
+- [850](850-checking-the-promises-from-outside.md) Checking the promises from outside
+- [851](851-one-auditor.md) One auditor
+- [852](852-a-pair-and-a-former-disk.md) A restarted pair waits if one disk is from a former voter
+- [853](853-a-backup-of-0-2-0-over-its-folders.md) A backup of 0.2.0 that is copied over its own folders is undone
+- [854](854-the-limits-of-0-2-0.md) What became of the limits of 0.2.0, and which are new
+- [855](855-review-of-the-wider-audit.md) Review of the wider audit
+- [856](856-a-second-check-from-outside.md) A second check from outside
+- [970](970-a-third-check-from-outside.md) A third check from outside
+- [971](971-a-wrong-base-stopped-every-later-replay.md) A wrong block under a right one stopped every later replay
+- [972](972-a-fork-could-not-be-repeated.md) A fork could not be repeated after a change of retention
+- [973](973-tests-that-fail-without-their-fixes.md) The engine's regression tests fail without their fixes
+- [974](974-the-documents-and-the-journal-checked.md) The documents and the journal, checked against 0.2.0
+- [975](975-a-paused-nodes-neighbour-was-blamed.md) A healthy node was blamed for its link to a paused one
+- [976](976-a-wrong-base-outlived-a-restart.md) A wrong base outlived its node's restart by a second
+- [977](977-every-entry-of-the-unreleased-work.md) Every entry of the unreleased work, accounted for
+- [978](978-a-fourth-check-from-outside.md) A fourth check from outside, and a repair that does not end on busy machines
+- [979](979-planted-bugs-that-were-missed.md) Five planted bugs that were missed
+- [980](980-a-second-check-of-the-memory-fixes.md) Attacks on the last fixes for memory, and a second reading of their tests
+- [985](985-a-change-took-effect-and-was-logged-as-abandoned.md) A change took effect, and was logged as abandoned
+- [986](986-repair-fell-behind-a-run.md) Repair fell behind a run for good
+- [987](987-a-start-passed-the-memory.md) A start passed the node's memory
+- [988](988-the-sides-of-intervals.md) The default id missed which ends belong to an interval
+- [989](989-the-checks-after-the-last-change.md) The checks after the last change to the nodes
+- [995](995-the-keys-of-an-index.md) The default id missed the integer keys of an index
+- [996](996-attacks-on-the-client-and-the-upgrade.md) Attacks on the client's fixes, and on the upgrade
+- [997](997-a-refused-batch-took-memory.md) A batch that got 429 took a node past its memory
+- [1140](1140-changed-and-loosened-checks-read-again.md) The changed and the loosened checks, read again
+- [1141](1141-what-is-weaker-than-in-0-2-0.md) What is weaker than in 0.2.0
+- [1142](1142-a-node-that-joined-during-a-replay-kept-a-wrong-base.md) A node that joined during a replay kept a wrong base
+- [1143](1143-a-new-leader-passed-its-memory.md) A new leader passed its memory
+- [1144](1144-the-fifth-check-from-outside.md) The fifth check from outside
+- [1145](1145-a-read-held-its-window-twice.md) A read held its window twice, whatever the runs held
+- [1146](1146-the-threads-caches-of-a-small-node.md) The threads' caches took a third of a small node's headroom
+- [1147](1147-the-scan-at-a-start-took-64-mib.md) The scan at a start took 64 MiB on any node
+- [1148](1148-what-a-busy-leader-holds.md) A busy leader takes more than admission left for it
+- [1149](1149-large-parcels-in-use-added-up.md) Large parcels that were in use added up at a small holder
+- [1160](1160-a-linked-log-stayed-readable.md) A node's log behind a link stayed readable
+- [1161](1161-a-range-between-two-booleans.md) A range between two of NumPy's booleans gave an answer
+- [1162](1162-the-checks-after-the-last-fixes.md) The checks after the last fixes
+- [1340](1340-the-older-checks-and-an-unaided-recovery.md) The older checks, and a recovery with no help
+- [1341](1341-a-compiler-that-did-not-read-could-not-be-ended.md) A compiler that had not read its module could not be ended
+- [1342](1342-the-known-issues-and-the-limits-checked-again.md) The known issues and the limits, checked again
+- [1343](1343-a-copy-from-before-a-restore.md) A copy from before a restore does not catch up
+- [1344](1344-the-sixth-check-from-outside.md) The sixth check from outside
+- [1345](1345-a-compiler-that-stopped-in-its-answer.md) A compiler that stopped in the middle of its answer could not be ended
+- [1346](1346-the-planted-bugs-checked-again.md) The planted bugs, checked again
+- [1360](1360-the-last-checks.md) The last checks, and what nobody has checked
+- [1361](1361-a-founders-copy-from-before-a-restore.md) A founder's copy from before a restore reports health
+- [1401](1401-responses-to-reads-had-no-account.md) Responses to reads had no account
+- [1402](1402-fine-cuts-can-gain-nothing.md) Fine cuts can gain nothing
+- [1403](1403-expiry-waits-for-repair.md) The test of probes raced with repair
+- [1412](1412-two-false-signs-of-slowness.md) Two false signs of slowness
+- [1485](1485-a-second-reading-after-the-merge.md) A second reading of the tests that changed since bce1a305
+- [1486](1486-suspicions-staged.md) Spans, surplus copies and the older suspicions, staged
+- [1492](1492-trying-to-break-the-voters-and-the-racks.md) Trying to break the rules for voters and racks
+- [1498](1498-old-reproductions-under-the-new-rules.md) The old reproductions under the new rules
