@@ -174,3 +174,16 @@ def test_a_restore_loads_again_the_pieces_that_a_rescue_has_lost(folder):
         eventually(lambda: not cluster.archive.status()["simulations"][0]["is_restoring"])
         cluster.archive.restore(folder)
         forecast.check(cluster.open("forecast").run(102), 102)
+
+
+def test_the_assignment_of_one_member_is_restored(folder):
+    with local_cluster(2) as cluster:
+        cluster.archive.set(folder)
+        sim = Forecast(cluster).sim
+        sim.assign({"members": 7.0}, member=1)
+        digest = sim.run(3).stratus_digest
+        cluster.archive.wait()
+        assert not cluster.archive.verify().problems
+    with local_cluster(2) as cluster:
+        cluster.archive.restore(folder)
+        assert cluster.open("forecast").status()["digest"] == digest

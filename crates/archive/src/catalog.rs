@@ -17,8 +17,12 @@ const CATALOGS: &str = "catalogs";
 const DELETED: &str = "deleted";
 const RECORDS_AT_ONCE: usize = 32;
 
-pub(crate) fn catalog_file([term, index]: CatalogName) -> String {
-    format!("{CATALOGS}/{term:010}-{index:020}.json")
+fn stem([term, index]: CatalogName) -> String {
+    format!("{term:010}-{index:020}")
+}
+
+pub(crate) fn catalog_file(name: CatalogName) -> String {
+    format!("{CATALOGS}/{}.json", stem(name))
 }
 
 pub(crate) fn deleted_file(folder: &str) -> String {
@@ -60,19 +64,27 @@ impl Catalog {
 }
 
 impl Store {
-    /// All catalogs, and when each was written.
-    pub(crate) async fn catalogs(&self) -> Result<BTreeMap<CatalogName, f64>> {
+    /// The catalogs from `first` on, and when each was written.
+    pub(crate) async fn catalogs(
+        &self,
+        first: Option<CatalogName>,
+    ) -> Result<BTreeMap<CatalogName, f64>> {
         let parse = |(name, written_s): (String, f64)| {
             let (term, index) = name.split_once('-')?;
             Some(([term.parse().ok()?, index.parse().ok()?], written_s))
         };
-        Ok(self.list(CATALOGS).await?.into_iter().filter_map(parse).collect())
+        Ok(self
+            .list(CATALOGS, &first.map(stem).unwrap_or_default())
+            .await?
+            .into_iter()
+            .filter_map(parse)
+            .collect())
     }
 
     /// The name of the newest catalog, also if its files have been lost.
     pub(crate) async fn newest_catalog_name(&self) -> Result<Option<CatalogName>> {
         let marked = self.check_marker().await?;
-        Ok(self.catalogs().await?.into_keys().next_back().max(marked))
+        Ok(self.catalogs(marked).await?.into_keys().next_back().max(marked))
     }
 
     pub(crate) async fn newest_catalog(&self) -> Result<Catalog> {
@@ -125,7 +137,7 @@ impl Archiver {
         let store = &self.store().await?;
         let catalog = store.newest_catalog().await?;
         // The record of an undeleted simulation stays, since a bucket may forbid deleting it.
-        let (mut folders, listed) = (store.list(DELETED).await?, catalog.folders());
+        let (mut folders, listed) = (store.list(DELETED, "").await?, catalog.folders());
         folders.retain(|folder, _| !listed.contains(folder.as_str()));
         let read = |folder: String| async move { store.find_json(&deleted_file(&folder)).await };
         let records = stream::iter(folders.into_keys()).map(read).buffered(RECORDS_AT_ONCE);

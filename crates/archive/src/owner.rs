@@ -33,7 +33,12 @@ impl Store {
     /// The highest term, also if its record has been lost.
     pub(crate) async fn term(&self) -> Result<u64> {
         let marked = self.check_marker().await?.map_or(0, |[term, _]| term);
-        Ok(self.list(OWNERS).await?.keys().filter_map(|it| it.parse().ok()).fold(marked, u64::max))
+        Ok(self
+            .list(OWNERS, &format!("{marked:010}"))
+            .await?
+            .keys()
+            .filter_map(|it| it.parse().ok())
+            .fold(marked, u64::max))
     }
 
     async fn owner(&self) -> Result<Owner> {
@@ -113,7 +118,7 @@ impl Archiver {
                 self.take_over(&store, present.first_term).await?
             }
             Some(_) => self.check_owner(&store).await?,
-            None if store.catalogs().await?.is_empty() => {
+            None if store.catalogs(None).await?.is_empty() => {
                 let owner =
                     store.claim(Owner { term: 0, epoch: self.epoch().await?, first_term: 0 });
                 let owner = owner.await?;

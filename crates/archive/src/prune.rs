@@ -120,7 +120,7 @@ impl Archiver {
                 return Ok(false);
             }
         }
-        let mut catalogs = store.catalogs().await?;
+        let mut catalogs = store.catalogs(None).await?;
         catalogs.pop_last();
         catalogs.retain(|_, written_s| *written_s < before_s);
         let files = catalogs.into_keys().flat_map(|it| copies(&catalog_file(it))).collect();

@@ -122,20 +122,17 @@ impl Store {
         self.delete(files).await.map(|()| is_all)
     }
 
-    /// The names of the JSON documents in `folder`, without their endings, and when each was
-    /// written.
-    pub async fn list(&self, folder: &str) -> Result<BTreeMap<String, f64>> {
-        let listed = self.within(0, self.objects.list_with_delimiter(Some(&path(folder)))).await?;
+    /// The names of the JSON documents in `folder` from the name `first` on, without their endings,
+    /// and when each was written.
+    pub async fn list(&self, folder: &str, first: &str) -> Result<BTreeMap<String, f64>> {
+        let listed =
+            self.objects.list_with_offset(Some(&path(folder)), &path(&format!("{folder}/{first}")));
+        let files = self.within(0, listed.try_collect::<Vec<_>>()).await?;
         let document = |file: object_store::ObjectMeta| {
             let name = file.location.filename()?.trim_end_matches(COPY).strip_suffix(".json")?;
             Some((name.into(), file.last_modified.timestamp_millis() as f64 / 1e3))
         };
-        Ok(listed
-            .map_err(|error| self.failure(error))?
-            .objects
-            .into_iter()
-            .filter_map(document)
-            .collect())
+        Ok(files.map_err(|error| self.failure(error))?.into_iter().filter_map(document).collect())
     }
 
     pub async fn put_json(&self, file: &str, document: &impl Serialize) -> Result<()> {

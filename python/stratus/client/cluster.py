@@ -81,8 +81,6 @@ class Cluster:
     def __init__(self, transport: Transport) -> None:
         self._transport = transport
         self._relay: Relay | None = None
-        if unreleased.is_enabled():
-            self.archive = Archive(transport)
 
     def __reduce__(self) -> tuple[Any, ...]:
         return Cluster, (self._transport,)
@@ -107,6 +105,13 @@ class Cluster:
         """
         self._relay = self._relay or Relay(self._transport, port)
         return self._relay.url
+
+    @property
+    def archive(self) -> Archive:
+        """The cluster's archive, for administrators."""
+        if not unreleased.is_enabled():
+            raise AttributeError("archive")
+        return Archive(self._transport)
 
     @property
     def url(self) -> str:

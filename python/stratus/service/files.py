@@ -1,6 +1,7 @@
 """Sends one file as one batch, so that it counts once, and whole or not at all."""
 
 import logging
+import sqlite3
 import time
 from collections.abc import Callable
 from contextlib import AbstractContextManager
@@ -23,6 +24,8 @@ RETRY_S = 10.0
 
 log = logging.getLogger(__name__)
 
+#: Any other exception while a file is read or encoded rejects the file.
+NOT_THE_FILES = errors.Error, OSError, MemoryError, ImportError, sqlite3.Error
 #: Gives the cycle that takes files, if any, and keeps it open within its block.
 OpenCycle = Callable[[], AbstractContextManager[Cycle | None]]
 
@@ -61,11 +64,11 @@ class Files:
                 if cycle is None or file.has_changed():
                     return
                 ack = self._send(file.path.name, table, date_s, cycle)
+                self._journal.add_batches([ack])
+                if not file.has_changed():
+                    self._inbox.mark_taken(file.path)
         except Exception as error:
             return self._refuse(file, error)
-        self._journal.add_batches([ack])
-        if not file.has_changed():
-            self._inbox.mark_taken(file.path)
         metrics.taken_files.inc()
         log.info("%s: %d rows from iteration %d", ack.id, ack.rows, ack.first_iteration)
 
@@ -126,9 +129,7 @@ class Files:
         if isinstance(error, errors.CapacityError) and not is_refusal:
             log.warning("%s stays until there is room: %s", file.path.name, error)
             file.retry_s = time.monotonic() + RETRY_S
-        elif (
-            isinstance(error, errors.Error | OSError | MemoryError | ImportError) and not is_refusal
-        ):
+        elif isinstance(error, NOT_THE_FILES) and not is_refusal:
             raise error
         elif isinstance(error, reading.UnreadableError) and file.unchanged_s < patience_s:
             log.warning("%a cannot be read, and may still be being written", file.path.name)

@@ -125,6 +125,7 @@ class Session:
         if date_s > cycle.date_s and not is_fixed:
             missed, cycle = cycle, replace(cycle, date_s=date_s)
             log.warning("the cycles from %s on are merged into %s", missed.date(), cycle.date())
+            metrics.missed_deadlines.inc()
             self._journal.save(cycle)
         return cycle
 

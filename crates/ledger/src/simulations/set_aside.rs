@@ -51,7 +51,7 @@ impl SetAside {
 impl Simulation {
     /// The failed iteration, or an error unless it is the next and has all of these batches.
     fn check_set_aside(&self, acks: &[Ack]) -> Result<Iteration, Error> {
-        self.check_restored().and(self.check_not_superseded())?;
+        self.check_restored()?;
         let (name, next) = (&self.name, self.committed.unwrap_or(0) + 1);
         let refusal =
             |why: &str| Err(Error::Conflict(format!("nothing of {name:?} is set aside: {why}")));
@@ -103,9 +103,10 @@ impl Simulation {
         });
     }
 
-    pub(crate) fn check_not_superseded(&self) -> Result<(), Error> {
-        let message = "this only holds the earlier commits of another simulation";
-        if self.succession.is_superseded { Err(Error::Conflict(message.into())) } else { Ok(()) }
+    /// Only a node whose replica was behind leads a client to a predecessor, and not for long.
+    pub fn check_not_superseded(&self) -> Result<(), Error> {
+        let message = "the simulation has just set batches aside; try again";
+        if self.succession.is_superseded { Err(Error::Unavailable(message.into())) } else { Ok(()) }
     }
 }
 
