@@ -79,3 +79,65 @@ groups:
         annotations:
           summary: "The HTTPS certificate of {{ $labels.instance }} expires within two weeks."
           action: "Replace the files of --tls-cert and --tls-key. The node needs no restart."
+
+      - alert: StratusArchiveLagging
+        expr: max(avg_over_time(stratus_archive_lag_seconds[10m])) > 20
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The archive is not being written, so nothing expires and the disks fill."
+          action: "`stratus archive status` gives the error."
+
+      - alert: StratusArchiveLost
+        expr: max(stratus_archive_lost) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "Another cluster has taken this cluster's archive."
+          action: "Stop this cluster if it was replaced. Otherwise see `stratus archive status`."
+
+      - alert: StratusBatchSetAside
+        expr: max by (simulation) (delta(stratus_simulation_set_aside[15m]) and stratus_simulation_priority > 0) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.simulation }} goes on without a batch that made its model fail."
+          action: "The watched folder's rejected/ has the reason."
+
+      - alert: StratusNoObservations
+        # The first part needs only the nodes. The second sees through an outside forecast's batches.
+        expr: >
+          (stratus:forecast_committed > stratus:forecast_committed offset 15m
+          and max by (simulation) (changes(stratus_simulation_batches[20m])) == 0)
+          or increase(stratus_cycle_empty_cycles_total[15m]) > 1.5
+        labels: { severity: critical }
+        annotations:
+          summary: "Cycles are running with no new observations."
+          action: "Look at the feed, and at the watched folder's rejected/."
+
+      # The rest need the metrics of `stratus cycle`.
+      - alert: StratusFilesRejected
+        expr: increase(stratus_cycle_rejected_files_total[15m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "The cycling service has rejected files."
+          action: "The watched folder's rejected/ has each file and its reason."
+
+      - alert: StratusExportsFailing
+        expr: increase(stratus_cycle_failed_exports_total[15m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "The cycling service cannot write its analyses."
+          action: "Read its log, and look at the disk of --export."
+
+      - alert: StratusCommandFailing
+        expr: increase(stratus_cycle_failed_commands_total[15m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "The cycling service's --forecast or --notify command has failed."
+          action: "The service's log has the command's output."
+
+      - alert: StratusDeadlineMissed
+        expr: increase(stratus_cycle_missed_deadlines_total[15m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "Analyses are committed after their deadline."
+          action: "The dashboard shows where the slowest iteration's time went."

@@ -13,3 +13,6 @@ scrape_configs:
       ca_file: ca.pem
     static_configs:
       - targets: [10.0.0.1:7471, 10.0.0.2:7471, 10.0.0.3:7471]
+  - job_name: stratus-cycle
+    static_configs:
+      - targets: [10.0.0.9:7472]

@@ -144,8 +144,24 @@ def test_a_storm_with_a_paused_node_names_the_node(cluster, forecast, weather, p
     finally:
         victim.resume()
     expect(page.locator("#slice-note")).to_have_text("iteration 100")
+    expect(page.locator("#events")).to_contain_text(re.compile(label, re.IGNORECASE))
+    expect(page.locator("#slowest > span").first).to_contain_text("on simulated-")
     page.click("nav >> text=reanalysis-may")
     expect(page.locator("#slice-note")).to_have_text("iteration 3")
+
+
+def test_a_saved_page_shows_the_same_and_has_no_secret(cluster, forecast, page, expect):
+    page.goto(link := cluster.dashboard())
+    expect(page.locator("#slice-note")).to_contain_text("iteration")
+    with page.expect_download() as saving:
+        page.click("#save")
+    saved, facts = saving.value.path().read_text(), page.text_content("#facts")
+    assert not re.search(f"<script|href=|src=|{link.split('/')[-2]}|{cluster.token}", saved)
+    page.goto("about:blank")
+    page.set_content(saved)
+    expect(page.locator("#facts")).to_have_text(facts)
+    expect(page.locator("#slice")).to_have_css("background-image", re.compile("data:image/png"))
+    photograph(page, "saved")
 
 
 def test_a_thousand_nodes_fit_on_the_screen_with_the_culprit_first(cluster, forecast, page, expect):
@@ -173,7 +189,8 @@ def test_a_thousand_nodes_fit_on_the_screen_with_the_culprit_first(cluster, fore
     expect(page.locator("#node-table tr").nth(2)).to_contain_text("down")
     expect(page.locator("#slice-note")).to_contain_text("iteration")
     assert page.locator(".tile").first.bounding_box()["width"] >= 8
-    assert page.evaluate("document.body.scrollHeight <= innerHeight")
+    bottom = "tiles => tiles.closest('section').getBoundingClientRect().bottom + 20 <= innerHeight"
+    assert page.eval_on_selector("#tiles", bottom)
     photograph(page, "thousand")
     page.unroute_all(behavior="ignoreErrors")
 

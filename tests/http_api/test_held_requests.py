@@ -52,6 +52,13 @@ def test_a_declaration_of_lost_voters_that_is_held_back_is_refused_for_its_token
         send_after_revocation(admin, admin.grant(name, "admin"), "POST", "/v1/lost-voters", body)
 
 
+def test_a_location_that_is_held_back_does_not_become_the_archive(admin, tmp_path):
+    body = json.dumps({"location": str(tmp_path)}).encode()
+    for name in (f"archivist{attempt}" for attempt in range(3)):
+        send_after_revocation(admin, admin.grant(name, "admin"), "PUT", "/v1/archive", body)
+    assert (admin.ok("GET", "/v1/archive")["location"], list(tmp_path.iterdir())) == (None, [])
+
+
 def test_a_piece_of_an_assignment_that_is_held_back_is_not_stored(admin):
     for name in (f"piece{attempt}" for attempt in range(3)):
         ada = admin.grant(name, "write")

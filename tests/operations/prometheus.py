@@ -21,19 +21,22 @@ class Prometheus:
         folder.mkdir()
         scheme, targets = urls[0].partition(":")[0], [url.partition("//")[2] for url in urls]
         config = (DEPLOY / "prometheus.yml").read_text().replace("15s", "500ms")
-        config = re.sub(r"targets: .*", f"targets: {json.dumps(targets)}", config)
+        self._address, self.service_address = (
+            f"127.0.0.1:{it}" for it in ports.claim(folder, 2, ())
+        )
+        jobs = iter([targets, [self.service_address]])
+        config = re.sub(r"targets: .*", lambda _: f"targets: {json.dumps(next(jobs))}", config)
         (folder / "prometheus.yml").write_text(config.replace("https", scheme))
         (folder / "alerts.yml").write_text(re.sub(r"\b(\d+)m\b", r"\1s", RULES))
         (folder / "prometheus.token").write_text(token)
         (folder / "ca.pem").write_text(Path(ca).read_text())
-        self._address = f"127.0.0.1:{ports.claim(folder, 1, ())[0]}"
         self._folder = folder
 
     def __enter__(self):
         words = ["prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=data"]
         words += [f"--web.listen-address={self._address}", "--log.level=warn"]
         self._process = subprocess.Popen(words, cwd=self._folder)
-        eventually(lambda: self.query("min(up) == 1"))
+        eventually(lambda: self.query('min(up{job="stratus"}) == 1'))
         return self
 
     def __exit__(self, *_):

@@ -2,6 +2,7 @@
 
 import datetime
 import re
+import signal
 import time
 from pathlib import Path
 
@@ -9,10 +10,11 @@ import numpy as np
 import pytest
 
 import stratus
-from cluster.cases import Case, nudging
+from cluster.cases import Case, eventually, nudging
 from cluster.test_https import install_certificate, secure  # noqa: F401
 from cluster.voting import await_demotion
 from operations.prometheus import ALERTS, Prometheus
+from service.running import Service, bad_file
 
 pytestmark = pytest.mark.alerts
 CASE = Case()
@@ -73,6 +75,47 @@ def test_a_failed_forecast(forecast, prometheus):
     with pytest.raises(stratus.ModelError):
         forecast.run(1)
     prometheus.await_alert("StratusForecastFailed")
+    forecast.set_aside([ack.id for ack in forecast.batches()])
+    prometheus.await_alert("StratusBatchSetAside")
+
+
+def test_an_archive_that_is_away_and_then_taken(cluster, forecast, prometheus, tmp_path):
+    (folder := tmp_path / "archive").mkdir()
+    cluster.archive.set(folder)
+    cluster.archive.wait()
+    away = folder.rename(tmp_path / "away")
+    forecast.run(1)
+    prometheus.await_alert("StratusArchiveLagging")
+    with stratus.LocalCluster(2, threads=1) as new:
+        new.archive.restore(away.rename(folder))
+    forecast.run(2)
+    prometheus.await_alert("StratusArchiveLost")
+
+
+def test_a_healthy_service_fires_nothing_until_each_of_its_faults(cluster, prometheus, tmp_path):
+    (tmp_path / "archive").mkdir()
+    cluster.archive.set(tmp_path / "archive")
+    options = "--metrics", prometheus.service_address, "--notify", f"test ! -e {tmp_path}/broken"
+    service = Service(cluster, tmp_path, "forecast", "--every", "2s", "--deadline", "8s", *options)
+    with service:
+        for number in range(70):
+            service.deliver(f"{number}.parquet", CASE.batch(number))
+            time.sleep(0.4)
+        eventually(lambda: prometheus.query("stratus_cycle_cycles_total > 3"))
+        # On a busy machine a cycle can really take longer than that rule's 2 s.
+        assert prometheus.ever_fired() <= {"StratusCycleLate"}
+        service.deliver("bad.parquet", bad_file(1))
+        prometheus.await_alert("StratusFilesRejected")
+        prometheus.await_alert("StratusNoObservations")
+        (tmp_path / "broken").touch()
+        prometheus.await_alert("StratusCommandFailing")
+        (service.exports / "latest").unlink()
+        (service.exports / "latest").mkdir()
+        prometheus.await_alert("StratusExportsFailing")
+        service.process.send_signal(signal.SIGSTOP)
+        time.sleep(12)
+        service.process.send_signal(signal.SIGCONT)
+        prometheus.await_alert("StratusDeadlineMissed")
 
 
 def test_lost_nodes(cluster, prometheus):
