@@ -113,6 +113,8 @@ def main() -> None:
         args.dir = Path(scratch).resolve()
         if args.link_mb_s and not args.hosts:
             sys.exit(links.run(args))
+        if SCENARIOS[args.scenario].rack_fault == "cut" and not args.hosts:
+            links.isolate()
         args.logs = args.logs or args.dir / "logs"
         args.logs.mkdir(parents=True, exist_ok=True)
         with closing(_ranks(args)) as ranks:

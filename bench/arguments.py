@@ -46,6 +46,12 @@ def parse(argv: Sequence[str] | None = None) -> argparse.Namespace:
         parser.error("only five or more nodes survive two lost disks")
     if args.link_mb_s is not None and (args.link_mb_s <= 0 or os.geteuid() != 0):
         parser.error("--link-mb-s needs a speed above 0, and root")
+    if scenario.rack_fault and args.racks is None:
+        args.racks = min(args.nodes, 6)
+    if args.racks is not None and not 3 <= args.racks <= args.nodes:
+        parser.error("--racks must be at least 3, and at most the number of nodes")
+    if scenario.rack_fault == "cut" and os.geteuid() != 0:
+        parser.error("cutting off a rack needs root")
     if args.spare and not args.hosts:
         parser.error("--spare needs --hosts")
     return args
@@ -53,6 +59,13 @@ def parse(argv: Sequence[str] | None = None) -> argparse.Namespace:
 
 def _describe_job(add) -> None:
     add("--nodes", type=int, default=16)
+    add("--racks", type=int, help="put consecutive nodes in this many labelled racks")
+    add(
+        "--rack",
+        choices=("busiest", "leader", "other"),
+        default="busiest",
+        help="the rack that fails: the busiest node's, the leader's, or the busiest of the others",
+    )
     add("--size", choices=job.sizes(1), default="stand-in")
     add("--shares", type=int, help="any size, in four-hundredths of the full job; replaces --size")
     add("--scenario", choices=SCENARIOS, default="calm")

@@ -15,7 +15,7 @@ class NodeCounters:
     """The increase in each node's counters. A node that dies keeps its last reported values."""
 
     def __init__(self, site: Site, restarted: Collection[int]) -> None:
-        self._cluster = site.cluster
+        self._cluster, self._racks = site.cluster, site.racks
         self._index = {address: index for index, address in enumerate(site.addresses)}
         self.nodes = len(site.addresses)
         self.leader = 0
@@ -74,3 +74,11 @@ class NodeCounters:
     def busiest(self) -> int:
         work = self.each("step_s")
         return work.index(max(work))
+
+    def rack(self, which: str) -> list[int]:
+        """The nodes of the rack that `--rack` names."""
+        work, racks = self.each("step_s"), self._racks
+        others = [node for node in range(self.nodes) if racks[node] != racks[self.leader]]
+        other = max(others, key=lambda node: work[node])
+        chosen = {"busiest": self.busiest(), "leader": self.leader, "other": other}[which]
+        return [node for node in range(self.nodes) if racks[node] == racks[chosen]]

@@ -115,7 +115,7 @@ class Day:
         restarted = self._injector.revive()
         if scenario.slow_node:
             self._injector.slow(self._slow_node)
-        usage = ranks.gather_lists(site.usage())
+        usage = ranks.gather_lists(site.usage(self._injector.unpowered))
         counters = NodeCounters(site, restarted) if ranks.leads else None
 
         job.say(f"starting cycle {cycle + 1}")
@@ -131,7 +131,7 @@ class Day:
         self._clocks.append((timing.start, time.monotonic()))
 
         self._injector.resume()
-        usages = usage, ranks.gather_lists(site.usage())
+        usages = usage, ranks.gather_lists(site.usage(self._injector.unpowered))
         if counters is not None:
             counters.finish()
             self.record.cycles.append(figures.cycle(self._storm, cycle, timing, counters, usages))
@@ -160,7 +160,7 @@ class Day:
         calm_s = self.record.cycles[0]["median_iteration_s"] if self.record.cycles else 0
         # A `with` block would wait for the other threads for ever if the cycle stalled.
         pool = ThreadPoolExecutor()
-        schedule = faults.schedule(scenario, sim, before, counters, calm_s)
+        schedule = faults.schedule(scenario, sim, before, counters, calm_s, self._args.rack)
         inflicted = pool.submit(self._injector.inflict, schedule)
         windowed = self._args.check == "windows"
         sampled = pool.submit(check.sample, sim, self._storm, cycle) if windowed else None

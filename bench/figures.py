@@ -135,7 +135,8 @@ def _resources(before: list[dict], after: list[dict], leader: int, cycle_s: floa
     started = {node["node"]: node for node in before}
 
     def growth(name: str) -> dict[int, float]:
-        return {node["node"]: node[name] - started[node["node"]][name] for node in after}
+        # A node that started during the cycle counts from zero.
+        return {it["node"]: it[name] - started.get(it["node"], {}).get(name, 0) for it in after}
 
     cores = {node: cpu_s / cycle_s for node, cpu_s in growth("cpu_s").items()}
     return {

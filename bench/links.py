@@ -4,6 +4,7 @@ A rank lives in a network namespace, and a bridge in another joins them. This ne
 """
 
 import contextlib
+import ctypes
 import os
 import subprocess
 import sys
@@ -16,6 +17,7 @@ import psutil
 
 from stratus.folder import ClusterFolder
 
+_CLONE_NEWNET = 0x40000000
 # Reserved for benchmarks by RFC 2544.
 _NETWORK = ip_network("198.18.0.0/16")
 # A link may send this long at once, and queues this long before it drops a packet.
@@ -42,6 +44,13 @@ def run(args: Namespace) -> int:
             ranks.append(stack.enter_context(process))
             stack.callback(process.terminate)
         return ranks[0].wait()
+
+
+def isolate() -> None:
+    """Gives this process a network of its own, so that its firewall's rules affect no other."""
+    if ctypes.CDLL(None, use_errno=True).unshare(_CLONE_NEWNET):
+        raise OSError(ctypes.get_errno(), "cannot make a network namespace")
+    _call("ip link set lo up")
 
 
 def _divided_cores(parts: int) -> list[str]:

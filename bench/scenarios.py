@@ -5,9 +5,13 @@ from typing import Literal
 
 FAULT_ITERATION = 25
 LOST_BLOCK_ITERATION = 47
+MEND_ITERATION = 10
 LONG_PAUSE_S = 60
 READERS = 40
 USERS = 40
+
+#: Nodes are killed and lose their disks, lose their power, or are cut off from the others.
+Loss = Literal["wipe", "power", "cut"]
 
 
 @dataclass(frozen=True)
@@ -24,6 +28,8 @@ class Scenario:
     fault: (
         Literal["kill-busiest", "kill-leader", "kill-holders", "pause-busiest", "pause-each"] | None
     ) = None
+    #: What happens to a whole rack.
+    rack_fault: Loss | None = None
 
 
 SCENARIOS = {
@@ -54,6 +60,23 @@ SCENARIOS = {
         "both holders of a block are killed at iteration 47, and lose their disks",
         calm_first=True,
         fault="kill-holders",
+    ),
+    "lost-rack": Scenario(
+        "one rack is destroyed at iteration 25", calm_first=True, readers=READERS, rack_fault="wipe"
+    ),
+    "dark-rack": Scenario(
+        "one rack loses its power at iteration 25, and returns in the next cycle",
+        cycles=2,
+        calm_first=True,
+        readers=READERS,
+        rack_fault="power",
+    ),
+    "cut-rack": Scenario(
+        "one rack is cut off at iteration 25, and is mended in the next cycle; needs root",
+        cycles=2,
+        calm_first=True,
+        readers=READERS,
+        rack_fault="cut",
     ),
     "small-batches": Scenario(
         "40 senders send batches of 100 rows, and a node is killed half way", small_batches=True

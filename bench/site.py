@@ -7,14 +7,16 @@ import subprocess
 import time
 import urllib.request
 from argparse import Namespace
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass
+from ipaddress import ip_address
 from pathlib import Path
 
 import psutil
 
 import stratus
 from bench.ranks import Ranks
+from bench.scenarios import SCENARIOS
 from stratus import binary
 from stratus.client.trust import node_url
 from stratus.folder import ClusterFolder, permit_founding
@@ -38,6 +40,7 @@ class HostNode:
             *("--listen", f"{ip}:{args.port}", "--http", f"{ip}:{args.port + 1}"),
             *("--machine", args.hosts[args.rank], "--join", ",".join(seeds)),
             *(("--memory", args.memory) if args.memory else ()),
+            *(("--rack", racks(args)[args.rank % args.nodes]) if args.racks else ()),
         ]
         self._log = args.logs / f"{args.rank}.log"
         self._folder, self._group = args.cluster, group
@@ -89,13 +92,15 @@ class Site:
     #: This machine's nodes, keyed by their index in `addresses`.
     nodes: dict[int, LocalNode | HostNode]
     addresses: list[str]
+    #: The label of each node's rack, if there are racks.
+    racks: list[str]
 
-    def usage(self) -> list[dict]:
+    def usage(self, without: Collection[int] = ()) -> list[dict]:
         """The CPU time, memory, disk and network that each running local node has used so far."""
         found = []
         for index, node in self.nodes.items():
             with contextlib.suppress(psutil.NoSuchProcess, FileNotFoundError):
-                if node.running:
+                if node.running and index not in without:
                     found.append({"node": index, **_usage(node.pid, node.dir)})
         return [usage | {"wire_bytes": self._wire_bytes(usage["node"])} for usage in found]
 
@@ -110,13 +115,31 @@ class Site:
         return sum(int(line.split()[-1]) for line in lines if line.startswith("stratus_wire_bytes"))
 
 
+def racks(args: Namespace) -> list[str]:
+    """The rack of each node."""
+    nodes = range(args.nodes if args.racks else 0)
+    return [f"rack-{node * args.racks // args.nodes}" for node in nodes]
+
+
 @contextlib.contextmanager
 def on_one_box(args: Namespace) -> Iterator[Site]:
+    def place(node: LocalNode) -> None:
+        # A firewall tells nodes apart by their addresses.
+        if SCENARIOS[args.scenario].rack_fault == "cut":
+            node.ip = str(ip_address("127.1.0.1") + node.index)
+
     with stratus.LocalCluster(
-        args.nodes, args.dir / "cluster", memory=args.memory, timeout_s=args.timeout_s
+        args.nodes,
+        args.dir / "cluster",
+        racks=racks(args) or None,
+        configure=place,
+        memory=args.memory,
+        timeout_s=args.timeout_s,
     ) as local:
         try:
-            yield Site(local, dict(enumerate(local.nodes)), [n.address for n in local.nodes])
+            yield Site(
+                local, dict(enumerate(local.nodes)), [n.address for n in local.nodes], racks(args)
+            )
         finally:
             shutil.copytree(local.dir / "logs", args.logs, dirs_exist_ok=True)
 
@@ -139,7 +162,7 @@ def on_this_host(args: Namespace, ranks: Ranks, ips: Sequence[str]) -> Iterator[
         while ranks.leads and not has_its_voters(cluster.status()):
             time.sleep(0.1)
         ranks.barrier()
-        yield Site(cluster, nodes, [f"{ip}:{args.port}" for ip in ips[: args.nodes]])
+        yield Site(cluster, nodes, [f"{ip}:{args.port}" for ip in ips[: args.nodes]], racks(args))
         ranks.barrier()
 
 

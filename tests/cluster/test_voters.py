@@ -116,6 +116,20 @@ def test_a_moved_node_whose_known_members_have_all_left_joins_once_it_is_told_of
             assert "kept" in [token["name"] for token in client.tokens()]
 
 
+def test_a_node_that_is_no_voter_names_the_missing_voters_whether_or_not_it_restarted():
+    with stratus.LocalCluster(5, machines=3, threads=1) as cluster:
+        votes = {node["address"] for node in cluster.status()["nodes"] if node["voter"]}
+        *missing, _ = (node for node in cluster.nodes if node.address in votes)
+        restarted, running = (node for node in cluster.nodes if node.address not in votes)
+        cut_power([*missing, restarted])
+        restarted.start()
+        for node in restarted, running:
+            eventually(lambda node=node: all(it.address in complaint(node) for it in missing))
+            assert "declare-lost" not in complaint(node), "a code works only at its own voter"
+        start(missing)
+        cluster.wait()
+
+
 def test_a_second_founder_is_named_and_costs_no_data():
     with stratus.LocalCluster(3, threads=1) as cluster:
         simulation, before = commit_and_cut_power(cluster)

@@ -75,6 +75,14 @@ def test_a_cycle_that_loses_both_holders_of_a_block_is_right(tmp_path):
     assert "cost_in_iterations" in result
 
 
+def test_a_cycle_that_loses_the_leaders_rack_is_right_and_fails_no_read(tmp_path):
+    options = ("--scenario", "lost-rack", "--racks", 3, "--rack", "leader", "--limit", "skip")
+    result = result_of(start("bench", "--size", "tiny", "--nodes", 6, *options, "--dir", tmp_path))
+    assert result["correct"]
+    assert result["faults"] == 1
+    assert result["reads"]["failed"] == 0
+
+
 @pytest.mark.parametrize("instructions", baselines.supported())
 def test_the_baselines_give_the_right_bits(instructions, tmp_path):
     storm = job.workload(job.TINY, seed=5)

@@ -25,6 +25,19 @@ pub enum Status {
     Leading,
 }
 
+/// Begins the advice that holds only for the node which gives it.
+pub(crate) const OWN_ADVICE: &str = ". Only if ";
+
+impl Status {
+    /// Why this voter can elect no leader, in words that any other node can repeat.
+    pub fn obstacle(&self) -> Option<&str> {
+        match self {
+            Self::Waiting(why) | Self::Refusing(why) => why.split(OWN_ADVICE).next(),
+            _ => None,
+        }
+    }
+}
+
 impl fmt::Display for Status {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {

@@ -54,6 +54,9 @@ impl Cluster {
             return Err(self.not_caught_up());
         }
         self.check_ready()?;
+        if let Some(why) = self.node.lack_of_leader() {
+            return Err(Kind::Unavailable.with_message(format!("{why}{}", self.conflict())));
+        }
         let why = "this node is still verifying its part of the batch and commit tables";
         if self.node.has_claimed_all() { Ok(()) } else { Err(Kind::Unavailable.with_message(why)) }
     }
@@ -66,7 +69,9 @@ impl Cluster {
             );
         }
         let (voting, conflict) = (self.node.voting(), self.conflict());
-        let why = format!("this node has not joined and caught up yet ({voting}){conflict}");
+        let leader = self.node.lack_of_leader().map(|why| format!("; {why}")).unwrap_or_default();
+        let why =
+            format!("this node has not joined and caught up yet ({voting}){leader}{conflict}");
         Kind::Unavailable.with_message(why)
     }
 

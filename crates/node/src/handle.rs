@@ -32,6 +32,7 @@ struct Shared {
     tickets: AtomicU64,
     ready: AtomicBool,
     claimed: AtomicBool,
+    lack_of_leader: parking_lot::Mutex<Option<String>>,
 }
 
 /// A guard that abandons a request when dropped, unless its ticket has been cleared.
@@ -56,6 +57,7 @@ impl Handle {
             tickets: AtomicU64::new(FIRST_TICKET),
             ready: AtomicBool::new(false),
             claimed: AtomicBool::new(false),
+            lack_of_leader: Default::default(),
         }))
     }
 
@@ -116,6 +118,15 @@ impl Handle {
     /// does after it has joined.
     pub fn has_claimed_all(&self) -> bool {
         self.0.claimed.load(Relaxed)
+    }
+
+    /// What this node knows of why no leader answers it, if none does.
+    pub fn lack_of_leader(&self) -> Option<String> {
+        self.0.lack_of_leader.lock().clone()
+    }
+
+    pub(crate) fn set_lack_of_leader(&self, why: Option<String>) {
+        *self.0.lack_of_leader.lock() = why;
     }
 
     pub(crate) fn set_claimed(&self) {

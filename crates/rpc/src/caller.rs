@@ -1,6 +1,7 @@
 //! The end of a connection that sends requests.
 
 use std::io;
+use std::mem::take;
 use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -56,6 +57,7 @@ impl Drop for Call {
     fn drop(&mut self) {
         let Some((caller, call)) = self.open.take() else { return };
         caller.post(|state| {
+            state.has_cancelled = true;
             if state.open.remove(&call).is_some() && state.outbox.withdraw(call) != Sent::Nothing {
                 state.outbox.cancel(call);
             }
@@ -77,8 +79,8 @@ impl Caller {
             if let Some(error) = refusal {
                 return drop(sender.send(Err(error)));
             }
-            // Start counting silence when the first call opens.
-            if state.open.is_empty() {
+            // Silence counts from the first call that got no sign of life, even if it was cancelled.
+            if state.open.is_empty() && !state.has_cancelled && !state.is_in_doubt {
                 state.quiet_ticks = 0;
             }
             state.open.insert(call, sender);
@@ -139,12 +141,16 @@ impl Caller {
     }
 
     /// Pings a quiet callee, gives up on a silent one, and closes a connection long unused.
+    ///
+    /// After a cancelled call the connection is not idle until the callee is heard. TCP resends lost
+    /// bytes at ever longer intervals, and later calls would wait behind them on a mended network.
     pub fn tick(&self) {
         let heard = self.activity.heard.swap(false, Relaxed);
         let (waiting, quiet_ticks) = {
             let mut state = self.state.lock();
+            state.is_in_doubt = take(&mut state.has_cancelled) || state.is_in_doubt && !heard;
             state.quiet_ticks = if heard { 0 } else { state.quiet_ticks + 1 };
-            (!state.open.is_empty(), state.quiet_ticks)
+            (!state.open.is_empty() || state.is_in_doubt, state.quiet_ticks)
         };
         if quiet_ticks >= if waiting { SILENT_TICKS } else { IDLE_TICKS } {
             self.end(LinkError::Silent);

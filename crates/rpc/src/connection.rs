@@ -36,6 +36,10 @@ pub(crate) struct State<T> {
     pub is_writing: bool,
     /// Consecutive ticks in which nothing was received.
     pub quiet_ticks: u32,
+    /// Whether a call was cancelled in this tick.
+    pub has_cancelled: bool,
+    /// Whether nothing has been received in any tick after one in which a call was cancelled.
+    pub is_in_doubt: bool,
     /// Why the connection ended. No call is opened afterwards.
     pub end: Option<LinkError>,
 }
@@ -43,7 +47,15 @@ pub(crate) struct State<T> {
 impl<T> Connection<T> {
     pub fn new() -> Arc<Self> {
         let (open, outbox) = Default::default();
-        let state = State { open, outbox, is_writing: false, quiet_ticks: 0, end: None };
+        let state = State {
+            open,
+            outbox,
+            is_writing: false,
+            quiet_ticks: 0,
+            has_cancelled: false,
+            is_in_doubt: false,
+            end: None,
+        };
         Arc::new(Self {
             state: Mutex::new(state),
             activity: Arc::default(),

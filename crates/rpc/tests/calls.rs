@@ -145,6 +145,37 @@ async fn a_peer_that_is_cut_off_is_silent() {
 }
 
 #[tokio::test]
+async fn calls_that_are_cancelled_in_turn_do_not_keep_a_silent_connection() {
+    let (caller, _) = Link::bind(&quick()).unwrap();
+    let paused = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    for _ in 0..40 {
+        let call = caller.call(paused.local_addr().unwrap(), Lane::Consensus, vec![1]);
+        drop(tokio::time::timeout(QUICK_TICK, call).await);
+    }
+    let paused = paused.into_std().unwrap();
+    assert!(paused.incoming().map_while(Result::ok).count() > 1, "it never connected again");
+}
+
+#[tokio::test]
+async fn a_connection_that_was_cut_under_a_cancelled_call_is_not_kept() {
+    let (caller, callee, mut arrivals) = pair(&quick());
+    let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let call = caller.call(relay.local_addr().unwrap(), Lane::Control, vec![1]);
+    let mut near = relay.accept().await.unwrap().0;
+    let mut far = TcpStream::connect(callee.address()).await.unwrap();
+    let _parked = tokio::select! {
+        parked = request(&mut arrivals) => parked,
+        _ = tokio::io::copy_bidirectional(&mut near, &mut far) => unreachable!(),
+    };
+    drop(call);
+    // An idle connection is kept for 120 ticks.
+    for _ in 0..20 {
+        sleep(QUICK_TICK).await;
+    }
+    assert_eq!(caller.traffic().connections, 0);
+}
+
+#[tokio::test]
 async fn a_response_that_its_caller_does_not_read_is_soon_freed() {
     let config = config();
     let (caller, _) = Link::bind(&config).unwrap();

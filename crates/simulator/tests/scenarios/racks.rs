@@ -168,6 +168,38 @@ fn slow_nodes_that_are_alone_outside_a_rack_still_take_the_copies_of_anchors() {
 }
 
 #[test]
+fn a_large_rack_that_is_cut_off_loses_its_work_long_before_it_is_down() {
+    let mut scene = scene_on(0, 39, Racks::of(&[13; 3]));
+    await_safety(&mut scene);
+    let leader = scene.world.leader().unwrap();
+    let lost = scene.world.in_rack((leader.0 / 13 + 1) % 3);
+    let others = Vec::from_iter(scene.world.hosts().into_iter().filter(|it| !lost.contains(it)));
+    scene.world.cut(&lost, &others);
+    scene.world.cut(&others, &lost);
+    scene.world.pass(4 * SECOND);
+    assert!(lost.iter().all(|&host| !scene.member(host).is_reachable()));
+    assert!(scene.world.ledger().lacking_copies() > 0);
+}
+
+#[test]
+fn leaders_that_keep_changing_do_not_put_off_repair() {
+    each_seed(|seed| {
+        let mut scene = scene_on(seed, 9, Racks::default());
+        await_safety(&mut scene);
+        let lost = scene.non_voter();
+        scene.world.destroy(lost);
+        for _ in 0..3 {
+            scene.world.pass(4 * SECOND);
+            let leader = scene.world.leader().unwrap();
+            scene.world.set_paused(leader, true);
+            scene.world.until("another leads", |it| it.leader().is_some_and(|new| new != leader));
+            scene.world.set_paused(leader, false);
+        }
+        assert!(!scene.member(lost).is_alive());
+    });
+}
+
+#[test]
 fn fewer_than_three_racks_keep_every_vote_and_are_reported() {
     for sizes in [&[8][..], &[7, 1], &[4, 4]] {
         let mut scene = scene_on(0, 8, Racks::of(sizes));

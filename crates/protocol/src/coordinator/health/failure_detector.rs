@@ -78,9 +78,15 @@ impl FailureDetector {
     }
 
     /// An estimate of the leader's backlog of reports: the time by which at least [`MIN_CROWD`] of
-    /// the `working` nodes, and at least [`max_faults`], are all overdue.
-    pub fn backlog(&self, working: impl Iterator<Item = NodeId>, now: Time) -> Duration {
-        let crowd = max_faults(self.nodes.len()).max(MIN_CROWD);
+    /// the `working` nodes are all overdue, and more than a lost rack of `rack_size` nodes and
+    /// [`max_faults`] explain.
+    pub fn backlog(
+        &self,
+        working: impl Iterator<Item = NodeId>,
+        rack_size: usize,
+        now: Time,
+    ) -> Duration {
+        let crowd = (rack_size + max_faults(self.nodes.len()) + 1).max(MIN_CROWD);
         nth_longest(working.map(|node| self.overdue(node, now)), crowd)
     }
 }
