@@ -57,7 +57,7 @@ pub(super) async fn release_unlisted(cx: &Rc<Membership>, mut names: Vec<Name>) 
 /// upload is hedged.
 pub(super) async fn release_spare_uploads(cx: &Rc<Membership>) {
     let is_upload = |name: &Name| !matches!(name, Name::Block(_));
-    let names = Vec::from_iter(cx.store.catalog.borrow().names().filter(is_upload));
+    let names = Vec::from_iter(cx.store.catalog.borrow().ends().filter(is_upload));
     release_unlisted(cx, names).await;
 }
 
@@ -76,7 +76,7 @@ pub(super) async fn give_up_surplus(
         |name| matches!(name, Name::Page(id, _) if arriving.contains(&Name::Page(id, 0)));
     let surplus = || {
         let (ledger, catalog) = (cx.ledger(), cx.store.catalog.borrow());
-        let spare = catalog.names().filter(|&name| ledger.has_copies_without(me.node, name));
+        let spare = catalog.ends().filter(|&name| ledger.has_copies_without(me.node, name));
         let spare = spare.filter(|&name| !is_arriving(name));
         let spare = spare.filter(|&name| catalog.is_at_rest(&ledger, name));
         Vec::from_iter(spare.take(MAX_COPIES_PER_ROUND))

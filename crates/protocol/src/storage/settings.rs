@@ -20,7 +20,7 @@ pub const IDLE_UPLOAD: Duration = Duration::from_secs(3);
 /// sixteenth of a large node's memory.
 pub const SPARE_BYTES: usize = 192 << 20;
 
-// Used by `catalog.rs`.
+// Used by `catalog/release.rs`.
 
 /// Superseded chains may take the disk's size divided by this, until the next anchor. Without them,
 /// rebuilding a lost block would have to recompute its neighbours too.
@@ -28,7 +28,7 @@ pub const SUPERSEDED_DISK_DIVISOR: u64 = 32;
 
 // Used by `compaction.rs`.
 
-/// The time between two searches for chains to rewrite. A search visits every record.
+/// The time between two searches for chains to rewrite. A search visits every chain.
 pub const CHAIN_REVIEW_PERIOD: Duration = Duration::from_secs(1);
 
 // Used by `step_queue.rs`.

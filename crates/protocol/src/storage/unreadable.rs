@@ -8,7 +8,7 @@
 use std::ops::Bound::{Excluded, Unbounded};
 use std::rc::Rc;
 
-use super::catalog::{Entry, predecessor, release_abandoned};
+use super::catalog::{Change, Entry, predecessor, release_abandoned};
 use super::settings::{MIN_PROBE_BYTES, REREAD_PAUSE, SLICE_BYTES};
 use super::slices::take_slices;
 use super::{LocalStore, slice_at};
@@ -22,7 +22,7 @@ pub(crate) fn on_read_errors(cx: &Rc<LocalStore>, disk_names: &[Vec<u8>]) {
         let Ok((name, _)) = postcard::from_bytes::<(Name, u8)>(disk_name) else { continue };
         catalog.arriving.remove(&name);
         if catalog.entry(name).is_some_and(|entry| entry.has_disk_name(name, disk_name)) {
-            catalog.withdraw(cx, name);
+            catalog.change_from(cx, name, Change::FailRead);
         }
     }
     cx.has_failed_verification.update(|before| before || disk_names.is_empty());
@@ -31,7 +31,7 @@ pub(crate) fn on_read_errors(cx: &Rc<LocalStore>, disk_names: &[Vec<u8>]) {
 
 /// Handles a failure to read a record that is in the catalog.
 pub(super) fn on_read_error(cx: &Rc<LocalStore>, name: Name) {
-    cx.catalog.borrow_mut().withdraw(cx, name);
+    cx.catalog.borrow_mut().change_from(cx, name, Change::FailRead);
     note_failed_read(cx);
 }
 
@@ -101,7 +101,7 @@ async fn read_again(cx: &Rc<LocalStore>, name: Name) -> bool {
     let is_same = catalog.withdrawn.get(&name).is_some_and(|entry| entry.serial == old.serial);
     let is_sound = is_read && is_same && catalog.can_restore(name, &old);
     if is_sound {
-        catalog.restore(cx, name);
+        catalog.change_withdrawn(cx, name, Change::ReadAgain);
     }
     is_sound
 }
@@ -140,5 +140,5 @@ pub(super) fn review(cx: &Rc<LocalStore>) {
             unneeded.push(name);
         }
     }
-    unneeded.into_iter().for_each(|name| catalog.release_withdrawn(cx, name));
+    unneeded.into_iter().for_each(|name| catalog.change_withdrawn(cx, name, Change::Release));
 }
