@@ -50,6 +50,8 @@ def test_earlier_commits_stay_for_their_retention_or_their_tag():
         assert (after[:2], after[2][:-2], after[3]) == (before[:2], before[2], before[3])
         assert [(it.is_set_aside, it.lifetime) for it in after[2][-2:]] == [(True, 0)] * 2
         assert [(it["name"], it["id"]) for it in cluster.simulations()] == [("forecast", sim.id)]
+        sim.run(211)
+        assert sim.history(210, 212).batches[-2:] == after[2][-2:]
         forecast.cycles([6])
         forecast.check(sim.read(207), 207)
         forecast.check(sim.fork("old", 207).read(), 207)
@@ -58,7 +60,9 @@ def test_earlier_commits_stay_for_their_retention_or_their_tag():
         forecast.cycles(range(7, 11))
         for tag, iteration in ("before", 205), ("later", 208), (None, 385):
             forecast.check(sim.read(tag), iteration)
-        assert sim.history(0).commits[:211] == sim.history(0, 211).commits
+        assert [it.digest for it in sim.history(0, 211).commits] == [
+            it["digest"] for it in before[1]
+        ]
         assert len(sim.probes["gauges"].iteration) == 385
         sim.untag("before")
         sim.untag("later")
