@@ -23,6 +23,8 @@ nav:
       - Examples: examples/README.md
   - Operate:
       - Operations: docs/operations.md
+      - The cycling service: docs/cycling-service.md
+      - The archive: docs/archive.md
       - Guarantees: docs/guarantees.md
       - Promises and their tests: docs/promises.md
       - Upgrades and formats: docs/upgrades.md

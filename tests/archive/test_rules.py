@@ -163,3 +163,26 @@ def test_the_keys_of_a_profile_are_renewed_before_they_expire(bucket, monkeypatc
         assert "AWS profile" in eventually(lambda: cluster.archive.status()["error"])
         (tmp_path / "away").rename(tmp_path / "keys")
         cluster.archive.wait()
+
+
+def test_a_dataset_of_a_commit_that_a_restore_lost_never_gives_other_cells(folder, tmp_path):
+    with local_cluster(2, dir=(home := tmp_path / "cluster")) as old:
+        old.archive.set(folder)
+        forecast = Forecast(stratus.connect(home), retention=100)
+        old.archive.wait()
+        old.archive.unset()
+        forecast.cycles([0])
+        kept, lost = forecast.sim.read(0), [forecast.sim.read(), forecast.sim.run(CYCLE)]
+    shutil.rmtree(home / "nodes")
+    (home / "nodes.json").unlink()
+
+    def same_address(node):
+        node.http_port = old.nodes[node.index].http_port
+
+    with local_cluster(2, dir=home, configure=same_address) as new:
+        new.archive.restore(folder)
+        forecast.sim.run(CYCLE)
+        forecast.check(kept, 0)
+        for dataset in lost:
+            with pytest.raises(stratus.ExpiredError, match="other inputs"):
+                dataset.load()

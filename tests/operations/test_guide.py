@@ -1,4 +1,4 @@
-"""Runs the commands of docs/operations.md on this machine, and verifies the systemd units.
+"""Runs the commands of the operator's pages on this machine, and verifies the systemd units.
 
 `make launchers` runs the commands for Slurm.
 """
@@ -21,7 +21,8 @@ from operations.prometheus import DEPLOY
 from service.running import JOB
 from stratus.local import ports
 
-GUIDE = (DEPLOY.parent / "docs/operations.md").read_text()
+PAGES = "operations", "archive", "cycling-service"
+GUIDE = "".join((DEPLOY.parent / f"docs/{page}.md").read_text() for page in PAGES)
 BLOCK = re.compile(r"^ *```console\n(.*?)^ *```", re.MULTILINE | re.DOTALL)
 BIN = Path(sys.executable).parent
 MACHINES = 5
@@ -77,7 +78,7 @@ class Lab:
         line = re.sub(r"10\.0\.0\.(\d):747(\d)", address, line)
         line = line.replace("/etc/stratus", f"{self.root}/etc")
         line = line.replace("/data/stratus", f"{self.root}/data-{machine}")
-        return line.replace("/backup", str(self.root))
+        return re.sub("(?<= )/(backup|shared|data)(?=/)", str(self.root), line)
 
 
 @pytest.fixture
@@ -110,6 +111,23 @@ def test_the_guides_commands_work_in_turn(lab):
     lab.run("cancel")
     lab.run("delete")
 
+    for folder in "stratus-archive", "scans", "analyses":
+        (lab.root / folder).mkdir()
+    (lab.root / "forecast.py").write_text(JOB)
+    trial = cluster.open("forecast").fork("trial")
+    lab.run("archive set")
+    lab.run("cycle", " --every 1s --until 505")
+    lab.run("archive status")
+    trial.delete()
+    cluster.archive.wait()
+    assert "trial" in lab.run("archive deleted")
+    assert "back at iteration 500" in lab.run("archive undelete")
+    trial.delete()
+    lab.run("archive verify")
+    lab.run("archive prune")
+    with stratus.LocalCluster(2, threads=1) as new:
+        assert "back at iteration 505" in lab.run("archive restore", f" --cluster {new.dir}")
+
     lab.run("drain")
     assert lab.nodes[4].wait() == 0
     assert (lab.root / "data-4/drained").exists()
@@ -124,6 +142,13 @@ def test_the_guides_commands_work_in_turn(lab):
     pq.write_table(pa.table(Case().batch(0)), lab.root / "new-scans/scan.parquet")
     lab.run("run")
     assert [(it["name"], it["priority"]) for it in cluster.simulations()] == [("forecast", 1)]
+
+    for machine in 2, 3:
+        lab.nodes[machine].kill()
+    code = re.search(r"--confirm (\w+)", lab.run("rescue"))[1]
+    lab.left = [re.sub(r"--confirm \w+", f"--confirm {code}", line) for line in lab.left]
+    lab.run("rescue --confirm")
+    assert [it["name"] for it in cluster.simulations()] == ["forecast"]
 
     lab.stop()
     files = [path for path in lab.root.glob("data-*/*") if path.is_file()]

@@ -109,3 +109,43 @@ def test_every_analysis_is_right_and_every_good_file_counts_once(tmp_path, reque
     assert sorted(ack.id for ack in acks if not ack.is_set_aside) == sorted(feed.good)
     assert {ack.id for ack in acks if ack.is_set_aside} == feed.poisonous.keys()
     assert service.names("rejected") == feed.bad
+
+
+def test_a_service_that_waits_through_a_restore_repeats_the_lost_cycles(tmp_path, folder):
+    files = {f"{number}.parquet": CASE.batch(number) for number in range(3)}
+
+    def deliver(name):
+        service.deliver(name, files[name])
+        eventually(lambda: any(name in it.stratus_inputs for it in service.analyses()))
+
+    def same_address(node):
+        node.http_port = old.nodes[node.index].http_port
+
+    with contextlib.ExitStack() as stack:
+        old = stack.enter_context(stratus.LocalCluster(2, tmp_path / "old", threads=1))
+        old.archive.set(folder)
+        service = stack.enter_context(Service(old, tmp_path, "forecast", "--every", "1s"))
+        deliver("0.parquet")
+        sim = old.open("forecast")
+        eventually(lambda: sim.status()["archived"])
+        away = folder.rename(tmp_path / "away")
+        deliver("1.parquet")
+        deliver("2.parquet")
+        lost = sim.batch("2.parquet").first_iteration
+        for node in old.nodes:
+            node.wipe()
+        before = [it.load() for it in service.analyses()]
+        (service.inbox / "taken/2.parquet").unlink()
+        old.close()
+        shutil.rmtree(old.dir / "nodes")
+        (old.dir / "nodes.json").unlink()
+        new = stack.enter_context(
+            stratus.LocalCluster(2, old.dir, threads=1, configure=same_address)
+        )
+        assert new.archive.restore(away)["forecast"] < lost
+        eventually(lambda: len(service.analyses()) > len(before) + 1)
+    after = service.analyses()
+    assert list(check(after, files)) == ["0.parquet", "1.parquet"]
+    changed = [a for a, b in zip(before, after, strict=False) if not a.identical(b)]
+    assert "2.parquet" in changed[0].stratus_inputs
+    assert all(list(service.exports.glob(f"superseded/*{it.stratus_digest}*")) for it in changed)

@@ -129,6 +129,16 @@ def cancel(cluster: Cluster, name: str) -> None:
 
 @click.command()
 @click.argument("name")
+@click.argument("batches", nargs=-1, required=True)
+@login.patient
+def set_aside(cluster: Cluster, name: str, batches: tuple[str, ...]) -> None:
+    """Let a failed simulation go on without some batches."""
+    cluster.open(name).set_aside(batches)
+    click.echo(f"{name} can be run again.")
+
+
+@click.command()
+@click.argument("name")
 @login.connected()
 def clear_failure(cluster: Cluster, name: str) -> None:
     """Let a failed simulation try again. For administrators."""
@@ -149,4 +159,16 @@ def delete(cluster: Cluster, name: str, yes: bool) -> None:
     click.echo(f"{name} is deleted.")
 
 
-COMMANDS = (list_, history, tag, retention, readers, fork, export, cancel, clear_failure, delete)
+COMMANDS = (
+    list_,
+    history,
+    tag,
+    retention,
+    readers,
+    fork,
+    export,
+    cancel,
+    set_aside,
+    clear_failure,
+    delete,
+)
