@@ -1,14 +1,17 @@
 //! Measures the codec on saved iterations of one block of four float32 fields.
 //!
-//!     cargo run --release -p stratus-codec --example measure -- PLANES COPIES FILE...
+//!     cargo run --release -p stratus-codec --example measure -- PLANES COPIES DEPTH FILE...
 //!
-//! Each file is one iteration's cells, oldest first, and together they make one chain. COPIES of
-//! the block are coded in turn, as a node's blocks are, so with enough of them no past is cached.
+//! Each file is one iteration's cells, oldest first, and together they make one chain. Each is coded
+//! against DEPTH earlier ones. COPIES of the block are coded in turn, as a node's blocks are, so
+//! with enough of them only the planes that a step has just read and written are cached.
 
 use std::error::Error;
+use std::hint::black_box;
 use std::time::{Duration, Instant};
 
-use stratus_codec::{MAX_PAST, decode, decode_chain, encode};
+use bytes::Bytes;
+use stratus_codec::{Encoder, decode, decode_chain};
 use stratus_grid::{Cells, Dtype, Field, Region, Schema};
 
 fn timed<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
@@ -18,39 +21,57 @@ fn timed<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
     value
 }
 
+/// Makes `bytes` a plane at a time, as a step does. Only the coding is added to `time`.
+fn step(
+    bytes: &[u8],
+    (region, schema): (Region, &Schema),
+    past: &[Cells],
+    time: &mut Duration,
+) -> (Cells, Bytes) {
+    let mut encoder = timed(time, || Encoder::new(region, schema, past));
+    let mut made = Vec::with_capacity(bytes.len());
+    for plane in bytes.chunks(bytes.len() / region.extent()[0] as usize) {
+        black_box(past.first().map(|old| old.bytes()[made.len()..][..plane.len()].to_vec()));
+        made.extend(plane.iter().map(|byte| byte & u8::MAX));
+        timed(time, || encoder.advance(&made));
+    }
+    let cells = Cells::new(region, made);
+    let coded = timed(time, || encoder.finish(&cells));
+    (cells, coded)
+}
+
 fn main() -> Result<(), Box<dyn Error>> {
     let mut arguments = std::env::args().skip(1);
-    let mut number = || arguments.next().and_then(|it| it.parse::<usize>().ok());
-    let (planes, copies) = number().zip(number()).ok_or("usage: measure PLANES COPIES FILE...")?;
+    let mut number = || {
+        let number = arguments.next().and_then(|it| it.parse::<usize>().ok());
+        number.ok_or("usage: measure PLANES COPIES DEPTH FILE...")
+    };
+    let (planes, copies, depth) = (number()?, number()?, number()?);
     let schema = Schema(vec![Field::new("", Dtype::F4); 4]);
-    let mut pasts = [vec![Vec::<Cells>::new(); copies], vec![Vec::new(); copies]];
+    let mut pasts = vec![Vec::<Cells>::new(); copies];
     let (mut chain, mut times) = (Vec::new(), [Duration::ZERO; 3]);
     for path in arguments {
         let bytes = std::fs::read(path)?;
         let high = [planes, 1, bytes.len() / schema.bytes() / planes].map(|length| length as u32);
         let region = Region { low: [0; 3], high };
-        let mut coded = Default::default();
-        let [runner, holder] = &mut pasts;
-        for (sent, received) in runner.iter_mut().zip(holder) {
-            let cells = Cells::new(region, bytes.clone());
-            coded = timed(&mut times[0], || encode(&cells, &schema, sent));
-            let copy = timed(&mut times[1], || decode(&coded, region, &schema, received))?;
-            for (past, cells) in [(sent, cells), (received, copy)] {
-                past.insert(0, cells);
-                past.truncate(MAX_PAST);
-            }
+        let step = |past: &Vec<Cells>| step(&bytes, (region, &schema), past, &mut times[0]);
+        let made = Vec::from_iter(pasts.iter().map(step));
+        chain.push(made[0].1.clone());
+        for (past, (cells, coded)) in pasts.iter_mut().zip(made) {
+            assert!(timed(&mut times[1], || decode(&coded, region, &schema, past))? == cells);
+            past.insert(0, cells);
+            past.truncate(depth);
         }
-        chain.push(coded);
     }
-    let region = pasts[0][0][0].region();
+    let region = pasts[0][0].region();
     let end = timed(&mut times[2], || decode_chain(&chain, region, &schema, &[]))?;
-    assert!(end == pasts[0][0] && end == pasts[1][0]);
+    assert!(end[0] == pasts[0][0]);
     times[2] *= copies as u32;
     let cells = region.volume() as f64;
     let sizes = Vec::from_iter(chain.iter().map(|coded| coded.len() as f64 / cells));
-    println!("bytes a cell: {:.2}; {sizes:.2?}", sizes.iter().sum::<f64>() / sizes.len() as f64);
     let [encoding, one, all] =
         times.map(|time| time.as_nanos() as f64 / cells / (chain.len() * copies) as f64);
-    println!("ns a cell: {encoding:.1} to encode, {one:.1} to decode, {all:.1} in a chain");
+    println!("ns a cell: {encoding:.2} to encode, {one:.2} to decode, {all:.2} in a chain");
+    println!("bytes a cell: {:.3}; {sizes:.2?}", sizes.iter().sum::<f64>() / sizes.len() as f64);
     Ok(())
 }

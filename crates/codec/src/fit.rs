@@ -4,9 +4,9 @@
 use std::array::from_fn;
 
 use crate::number::Number;
-use crate::predict::{MAX_PAST, ORDER, Past, Predictor, ResidualWidth, guess, width};
+use crate::predict::{MAX_PAST, ORDER, Past, Predictor, ResidualWidth, guess};
 
-const SAMPLES: usize = 64;
+pub const SAMPLES: usize = 64;
 
 /// A change gets no weight if newer changes explain all but this fraction of it.
 const MIN_PIVOT: f64 = 1e-13;
@@ -19,14 +19,15 @@ type Column<T> = [T; SAMPLES];
 /// The sampled values of one field: now, and then in each iteration before.
 struct Sample<const N: usize>([Column<[u8; N]>; MAX_PAST + 1]);
 
-/// The predictor for `field` of `fields`, with weights for `order` changes.
-#[multiversion::multiversion(targets("x86_64+avx512f+avx512bw+avx512cd+avx512vl", "x86_64+avx2"))]
+/// The predictor for `field` of `fields`, with weights for `order` changes, after the bits that the
+/// sample takes with it.
+#[inline(always)]
 pub fn fit<T: Number<N>, const N: usize>(
     values: &[u8],
     past: Past,
     (field, fields): (usize, usize),
     order: usize,
-) -> Predictor<N> {
+) -> (i16, Predictor<N>) {
     let cells = values.len() / N / fields;
     // One cell from each stretch of the tile, at offsets that do not line up with its rows.
     let places: Column<usize> = from_fn(|n| (n * cells + n * 39 % 64 * cells / 64) / SAMPLES);
@@ -40,11 +41,11 @@ pub fn fit<T: Number<N>, const N: usize>(
     let mut changes = sample.changes::<T>();
     let plain = sample.with_weights::<T>(least_squares(&changes, order));
     if plain.0 <= GOOD_BITS * SAMPLES as i16 {
-        return plain.1;
+        return plain;
     }
     normalise(&mut changes);
     let robust = sample.with_weights::<T>(least_squares(&changes, order));
-    if plain.0 <= robust.0 { plain.1 } else { robust.1 }
+    if plain.0 <= robust.0 { plain } else { robust }
 }
 
 impl<const N: usize> Sample<N> {
@@ -66,16 +67,16 @@ impl<const N: usize> Sample<N> {
     #[inline(always)]
     fn with_weights<T: Number<N>>(&self, weights: [f64; ORDER]) -> (i16, Predictor<N>) {
         let weights = weights.map(T::weight_bytes);
-        let (mut lengths, mut exponents) = ([0; SAMPLES], [0; SAMPLES]);
+        let (mut lengths, mut scales) = ([0; SAMPLES], [0; SAMPLES]);
         let [now, a, b, c, d, e] = &self.0;
         for n in 0..SAMPLES {
-            let guess = guess::<T, N>([a[n], b[n], c[n], d[n], e[n]], weights);
+            let guess = guess::<T, N, ORDER>([a[n], b[n], c[n], d[n], e[n]], weights);
             let mut residual = [0; 8];
             residual[..N].copy_from_slice(&T::residual(now[n], guess));
             lengths[n] = 64 - u64::from_le_bytes(residual).leading_zeros() as i16;
-            exponents[n] = T::exponent(guess.value) as i16;
+            scales[n] = T::scale(guess.value).into();
         }
-        let (bits, residual_width) = best_width(&lengths, &exponents);
+        let (bits, residual_width) = best_width(&lengths, &scales);
         (bits, Predictor { weights, residual_width })
     }
 }
@@ -129,25 +130,26 @@ fn dot(a: &Column<f64>, b: &Column<f64>) -> f64 {
 /// Tries widths near the mean error, as relative and as absolute errors. Returns the fewest bits,
 /// and the width that gives them.
 #[inline(always)]
-fn best_width(lengths: &Column<i16>, exponents: &Column<i16>) -> (i16, ResidualWidth) {
+fn best_width(lengths: &Column<i16>, scales: &Column<i16>) -> (i16, ResidualWidth) {
     let (mut length_sum, mut error_sum, mut normal) = (0, 0, 0);
-    for (&length, &exponent) in lengths.iter().zip(exponents) {
-        length_sum += i32::from(length);
-        error_sum += if exponent > 0 { i32::from(length + exponent) } else { 0 };
-        normal += i32::from(exponent > 0);
+    for (&length, &scale) in lengths.iter().zip(scales) {
+        let is_normal = scale < u8::MAX.into();
+        length_sum += length;
+        error_sum += if is_normal { i32::from(length + scale) } else { 0 };
+        normal += i32::from(is_normal);
     }
-    let (length, error) = (length_sum / SAMPLES as i32, error_sum / normal.max(1));
+    let (length, error) = (length_sum / SAMPLES as i16, (error_sum / normal.max(1)) as i16);
     let relative = [0, length - 1, length, length + 1].map(|width| (0, width.max(0)));
-    let absolute = (error - 7..error + 2).filter(|&width| width > 0).map(|width| (width, 0));
+    let absolute = ((error - 7).max(1)..(error + 2).min(256)).map(|width| (width, 0));
     let mut best = (i16::MAX, ResidualWidth::default());
     for (absolute, relative) in relative.into_iter().chain(absolute) {
         let mut bits = 0;
-        for (&length, &exponent) in lengths.iter().zip(exponents) {
-            let width = width(absolute, relative, exponent.into()).min(64) as i16;
+        for (&length, &scale) in lengths.iter().zip(scales) {
+            let width = (absolute - scale).max(relative).min(64);
             bits += width + (2 * (length - width)).max(1);
         }
         if bits < best.0 {
-            best = (bits, ResidualWidth { absolute: absolute as u16, relative: relative as u8 });
+            best = (bits, ResidualWidth { absolute: absolute as u8, relative: relative as u8 });
         }
     }
     best

@@ -26,6 +26,17 @@ pub trait Number<const N: usize> {
     /// The biased exponent of a float. It is 0 for zeros, subnormals and integers.
     fn exponent(value: [u8; N]) -> i32;
 
+    /// One less than the exponent that a float32 of this size would have. Zeros, subnormals and
+    /// integers have the greatest scale, because a value that is predicted to be zero usually is.
+    #[inline(always)]
+    fn scale(value: [u8; N]) -> u8 {
+        let exponent = match Self::exponent(value) {
+            wide @ 1.. if N == 8 => (wide - (f64::MAX_EXP - f32::MAX_EXP)).clamp(1, 255),
+            exponent => exponent,
+        };
+        (exponent as u8).wrapping_sub(1)
+    }
+
     /// Whether a larger value has a smaller bit pattern, as a negative float does.
     fn is_reversed(value: [u8; N]) -> bool;
 
