@@ -32,7 +32,7 @@ fn step(
     let mut made = Vec::with_capacity(bytes.len());
     for plane in bytes.chunks(bytes.len() / region.extent()[0] as usize) {
         black_box(past.first().map(|old| old.bytes()[made.len()..][..plane.len()].to_vec()));
-        made.extend(plane.iter().map(|byte| byte & u8::MAX));
+        made.extend_from_slice(plane);
         timed(time, || encoder.advance(&made));
     }
     let cells = Cells::new(region, made);

@@ -6,11 +6,10 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use stratus_grid::{Cells, Region, Schema};
 
-use crate::encode::ENDING;
-use crate::format_8;
+use crate::pack::Unpacker;
 use crate::planes::{self, PLANES};
 use crate::predict::{MAX_PAST, ORDER};
-use crate::tile::{self, Tiles};
+use crate::tile::Tiles;
 
 /// Why bytes could not be decoded.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -64,71 +63,53 @@ pub fn visit_chain(
         return Err(DecodeError::Malformed);
     }
     let fits = |past: &&Cells| past.region() == region && past.bytes().len() == raw_bytes;
-    let mut known = Vec::from_iter(previous.iter().take_while(fits).take(MAX_PAST).cloned());
-    let mut done = 0;
-    while done < chain.len() {
-        let links =
-            Vec::from_iter(chain[done..].iter().map_while(|it| Link::new(it, region, schema)));
-        let visit = &mut |position, offset, bytes: &[u8]| visit(done + position, offset, bytes);
-        (known.len()..).zip(&links).try_for_each(|(depth, link)| check_order(link.order, depth))?;
-        let count = links.len().max(1);
-        let made = if links.is_empty() {
-            let bytes = decode_alone(&chain[done], region, schema, &known)?;
-            visit(0, 0, &bytes);
-            vec![bytes]
-        } else {
-            follow(links, schema, &known, visit).ok_or(DecodeError::Malformed)?
-        };
-        known.splice(..0, made.into_iter().map(|bytes| Cells::new(region, bytes)));
-        known.truncate(MAX_PAST);
-        done += count;
+    let mut known = Vec::from_iter(previous.iter().take_while(fits).cloned());
+    let link = |(depth, bytes)| Link::new(bytes, region, schema, depth);
+    let mut links = (known.len()..).zip(chain).map(link).collect::<Result<VecDeque<_>, _>>()?;
+    while let Some(Link::Whole(bytes)) = links.front() {
+        visit(chain.len() - links.len(), 0, bytes);
+        known.insert(0, Cells::new(region, bytes.clone()));
+        links.pop_front();
     }
-    Ok(known)
+    let skipped = chain.len() - links.len();
+    let visit = &mut |position, offset, bytes: &[u8]| visit(skipped + position, offset, bytes);
+    let made = follow(links.into(), schema, &known, visit).ok_or(DecodeError::Malformed)?;
+    let made = made.into_iter().map(|bytes| Cells::new(region, bytes));
+    Ok(made.chain(known).take(MAX_PAST).collect())
 }
 
-/// A record that is coded against earlier iterations.
-struct Link<'a> {
-    /// The tiles that have not been decoded.
-    input: &'a [u8],
-    tiles: Tiles,
-    order: usize,
+/// One iteration of a chain.
+enum Link<'a> {
+    /// An iteration that does not depend on earlier ones.
+    Whole(Bytes),
+    /// The tiles that have not been decoded, and the order of their predictors.
+    Coded(Unpacker<'a>, usize),
 }
 
 impl<'a> Link<'a> {
-    fn new(bytes: &'a [u8], region: Region, schema: &Schema) -> Option<Link<'a>> {
-        let (&mark, input) = bytes.strip_suffix(&ENDING)?.split_last()?;
-        (bytes.len() < region.volume() * schema.bytes() && mark != PLANES).then(|| Link {
-            input,
-            tiles: Tiles::new(schema, region),
-            order: mark.into(),
-        })
+    /// Parses one record of a chain. `depth` is the number of earlier iterations that are
+    /// available.
+    fn new(
+        bytes: &'a Bytes,
+        region: Region,
+        schema: &Schema,
+        depth: usize,
+    ) -> Result<Link<'a>, DecodeError> {
+        if bytes.len() == region.volume() * schema.bytes() {
+            return Ok(Link::Whole(bytes.clone()));
+        }
+        let mut unpacker = Unpacker::new(bytes).ok_or(DecodeError::Malformed)?;
+        let mark = unpacker.pop_bytes(1).ok_or(DecodeError::Malformed)?[0];
+        match usize::from(mark) {
+            _ if mark == PLANES => {
+                let cells = planes::decode(unpacker, region, schema);
+                Ok(Link::Whole(cells.ok_or(DecodeError::Malformed)?.into()))
+            }
+            order @ ..=ORDER if order < depth => Ok(Link::Coded(unpacker, order)),
+            ..=ORDER => Err(DecodeError::MissingHistory),
+            _ => Err(DecodeError::Malformed),
+        }
     }
-}
-
-/// Fails unless predictors of this `order` can be used on `depth` earlier iterations.
-pub(crate) fn check_order(order: usize, depth: usize) -> Result<(), DecodeError> {
-    match order {
-        ..=ORDER if order < depth => Ok(()),
-        ..=ORDER => Err(DecodeError::MissingHistory),
-        _ => Err(DecodeError::Malformed),
-    }
-}
-
-/// Decodes a record that is not a [`Link`].
-fn decode_alone(
-    bytes: &Bytes,
-    region: Region,
-    schema: &Schema,
-    known: &[Cells],
-) -> Result<Bytes, DecodeError> {
-    if bytes.len() == region.volume() * schema.bytes() {
-        return Ok(bytes.clone());
-    }
-    let Some(coded) = bytes.strip_suffix(&ENDING) else {
-        return format_8::decode(bytes, region, schema, known).map(Bytes::from);
-    };
-    let cells = coded.strip_suffix(&[PLANES]).and_then(|it| planes::decode(it, region, schema));
-    cells.map(Bytes::from).ok_or(DecodeError::Malformed)
 }
 
 /// Decodes `links`, and returns the last few iterations, newest first.
@@ -137,14 +118,17 @@ fn follow(
     schema: &Schema,
     known: &[Cells],
     visit: Visitor,
-) -> Option<Vec<Bytes>> {
-    let raw_bytes = known[0].bytes().len();
+) -> Option<Vec<Vec<u8>>> {
+    if links.is_empty() {
+        return Some(Vec::new());
+    }
+    let (tiles, raw_bytes) = (Tiles::new(schema), known[0].bytes().len());
     let kept = links.len().min(MAX_PAST);
     let mut made = Vec::from_iter((0..kept).map(|_| vec![0; raw_bytes]));
     // One tile for each iteration that is not returned. A tile is reused once no later iteration
     // needs it.
     let mut passing = vec![Vec::new(); (links.len() - kept).min(MAX_PAST + 1)];
-    for tile in tile::within(0..raw_bytes, schema) {
+    for tile in tiles.within(0..raw_bytes).rev() {
         passing.iter_mut().for_each(|room| room.resize(tile.len(), 0));
         let mut kept = made.iter_mut().rev().map(|all| &mut all[tile.clone()]);
         let mut spare = passing.iter_mut().map(Vec::as_mut_slice);
@@ -154,16 +138,21 @@ fn follow(
                 true => kept.next(),
                 false => spare.next().or_else(|| recent.pop_back()),
             }?;
-            let past = |age: usize| match recent.get(age) {
-                Some(values) => &**values,
-                None => &known[age - recent.len()].bytes()[tile.clone()],
-            };
-            let past = std::array::from_fn(|age| past(age.min(link.order)));
-            link.tiles.decode(next, past, link.order, &mut link.input)?;
+            match link {
+                Link::Whole(bytes) => next.copy_from_slice(&bytes[tile.clone()]),
+                Link::Coded(unpacker, order) => {
+                    let past = |age: usize| match recent.get(age) {
+                        Some(values) => &**values,
+                        None => &known[age - recent.len()].bytes()[tile.clone()],
+                    };
+                    let past = std::array::from_fn(|age| past(age.min(*order)));
+                    tiles.decode(next, past, *order, unpacker)?;
+                }
+            }
             visit(position, tile.start, next);
             recent.push_front(next);
         }
     }
-    let is_all_read = links.iter().all(|link| link.input.is_empty());
-    is_all_read.then(|| made.into_iter().map(Bytes::from).collect())
+    let has_more = |link: &Link| matches!(link, Link::Coded(rest, _) if !rest.is_empty());
+    (!links.iter().any(has_more)).then_some(made)
 }

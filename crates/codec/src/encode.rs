@@ -3,13 +3,10 @@
 use bytes::Bytes;
 use stratus_grid::{Cells, Region, Schema};
 
-use crate::planes::{self, PLANES};
+use crate::pack::Packer;
+use crate::planes;
 use crate::predict::MAX_PAST;
-use crate::tile::{self, Tiles};
-
-/// A coded record is its tiles, a byte with the order of its predictors or [`PLANES`], and these
-/// bytes. No record of storage formats 6 and 8 ends in them.
-pub const ENDING: [u8; 2] = [0, 0];
+use crate::tile::Tiles;
 
 /// Codes `cells`. `previous` holds the same region in the iterations before, newest first.
 pub fn encode(cells: &Cells, schema: &Schema, previous: &[Cells]) -> Bytes {
@@ -24,7 +21,7 @@ pub struct Encoder<'a> {
     /// How many of the cells' bytes have been coded.
     done_bytes: usize,
     tiles: Tiles,
-    out: Vec<u8>,
+    packer: Packer,
 }
 
 impl<'a> Encoder<'a> {
@@ -36,8 +33,8 @@ impl<'a> Encoder<'a> {
         assert!(previous.iter().all(fits), "another block's past");
         // Reserves the typical coded size, so that the buffer seldom has to grow.
         let room_bytes = raw_bytes / [usize::MAX, 1, 2, 4][previous.len().min(3)];
-        let (tiles, out) = (Tiles::new(schema, region), Vec::with_capacity(room_bytes));
-        Encoder { schema, previous, raw_bytes, done_bytes: 0, tiles, out }
+        let (tiles, packer) = (Tiles::new(schema), Packer::with_capacity(room_bytes));
+        Encoder { schema, previous, raw_bytes, done_bytes: 0, tiles, packer }
     }
 
     /// Codes every complete tile in `so_far`, which holds all the cells computed until now.
@@ -45,36 +42,33 @@ impl<'a> Encoder<'a> {
         if !self.may_be_shorter() {
             return;
         }
-        for tile in tile::within(self.done_bytes..self.raw_bytes, self.schema) {
+        for tile in self.tiles.within(self.done_bytes..self.raw_bytes) {
             let Some(values) = so_far.get(tile.clone()).filter(|_| self.may_be_shorter()) else {
                 return;
             };
             let (previous, order) = (self.previous, self.previous.len() - 1);
             let past = std::array::from_fn(|age| &previous[age.min(order)].bytes()[tile.clone()]);
-            self.tiles.encode(values, past, order, &mut self.out);
+            self.tiles.encode(values, past, order, &mut self.packer);
             self.done_bytes = tile.end;
         }
     }
 
     fn may_be_shorter(&self) -> bool {
-        !self.previous.is_empty() && self.out.len() + 1 + ENDING.len() < self.raw_bytes
+        !self.previous.is_empty() && self.packer.len() + 1 < self.raw_bytes
     }
 
     /// Codes the rest of `cells`.
     pub fn finish(mut self, cells: &Cells) -> Bytes {
         assert_eq!(cells.bytes().len(), self.raw_bytes, "these are other cells");
-        self.advance(cells.bytes());
-        let (coded, mark) = match self.previous.len() {
-            0 => (planes::encode(cells.bytes(), cells.region(), self.schema), PLANES),
-            depth => (Some(self.out), depth as u8 - 1),
-        };
-        match coded {
-            Some(mut coded) if coded.len() + 1 + ENDING.len() < self.raw_bytes => {
-                coded.push(mark);
-                coded.extend(ENDING);
-                coded.into_boxed_slice().into()
-            }
-            _ => cells.bytes().clone(),
+        if self.previous.is_empty() {
+            let coded = planes::encode(cells.bytes(), cells.region(), self.schema);
+            return coded.map_or_else(|| cells.bytes().clone(), Bytes::from);
         }
+        self.advance(cells.bytes());
+        if !self.may_be_shorter() {
+            return cells.bytes().clone();
+        }
+        self.packer.push_bytes(&[self.previous.len() as u8 - 1]);
+        self.packer.finish().into()
     }
 }

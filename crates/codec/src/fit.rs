@@ -3,10 +3,14 @@
 
 use std::array::from_fn;
 
-use crate::number::Number;
-use crate::predict::{MAX_PAST, ORDER, Past, Predictor, ResidualWidth, guess};
+use fearless_simd::prelude::*;
+use fearless_simd::u8x64;
 
-pub const SAMPLES: usize = 64;
+use crate::number::{Number, VECTOR_BYTES};
+use crate::predict::{MAX_PAST, ORDER, Past, Predictor, ResidualWidth, guess, width};
+
+/// A sample of values of `N` bytes fills `N` vectors.
+const SAMPLES: usize = VECTOR_BYTES;
 
 /// A change gets no weight if newer changes explain all but this fraction of it.
 const MIN_PIVOT: f64 = 1e-13;
@@ -19,15 +23,15 @@ type Column<T> = [T; SAMPLES];
 /// The sampled values of one field: now, and then in each iteration before.
 struct Sample<const N: usize>([Column<[u8; N]>; MAX_PAST + 1]);
 
-/// The predictor for `field` of `fields`, with weights for `order` changes, after the bits that the
-/// sample takes with it.
+/// The predictor for `field` of `fields`, with weights for `order` changes.
 #[inline(always)]
-pub fn fit<T: Number<N>, const N: usize>(
+pub fn fit<S: Simd, T: Number<N>, const N: usize>(
+    simd: S,
     values: &[u8],
     past: Past,
     (field, fields): (usize, usize),
     order: usize,
-) -> (i16, Predictor<N>) {
+) -> Predictor<N> {
     let cells = values.len() / N / fields;
     // One cell from each stretch of the tile, at offsets that do not line up with its rows.
     let places: Column<usize> = from_fn(|n| (n * cells + n * 39 % 64 * cells / 64) / SAMPLES);
@@ -38,25 +42,33 @@ pub fn fit<T: Number<N>, const N: usize>(
         }
     }
     // Plain least squares is best if errors are alike, but a few large changes can mislead it.
-    let mut changes = sample.changes::<T>();
-    let plain = sample.with_weights::<T>(least_squares(&changes, order));
+    let mut changes = sample.changes::<S, T>(simd);
+    let plain = sample.with_weights::<S, T>(simd, least_squares(&changes, order));
     if plain.0 <= GOOD_BITS * SAMPLES as i16 {
-        return plain;
+        return plain.1;
     }
     normalise(&mut changes);
-    let robust = sample.with_weights::<T>(least_squares(&changes, order));
-    if plain.0 <= robust.0 { plain } else { robust }
+    let robust = sample.with_weights::<S, T>(simd, least_squares(&changes, order));
+    if plain.0 <= robust.0 { plain.1 } else { robust.1 }
 }
 
 impl<const N: usize> Sample<N> {
+    #[inline(always)]
+    fn vector<S: Simd>(&self, simd: S, age: usize, index: usize) -> u8x64<S> {
+        u8x64::load_array(simd, self.0[age].as_flattened().as_chunks().0[index])
+    }
+
     /// The change to predict, and then the earlier ones. Those that are not finite count as zero.
     #[inline(always)]
-    fn changes<T: Number<N>>(&self) -> [Column<f64>; MAX_PAST] {
+    fn changes<S: Simd, T: Number<N>>(&self, simd: S) -> [Column<f64>; MAX_PAST] {
         let mut changes = [[0.0; SAMPLES]; MAX_PAST];
-        for (column, pair) in changes.iter_mut().zip(self.0.windows(2)) {
-            for (n, out) in column.iter_mut().enumerate() {
-                let change: f64 = T::change(pair[0][n], pair[1][n]).into();
-                *out = if change.is_finite() { change } else { 0.0 };
+        for (age, column) in changes.iter_mut().enumerate() {
+            for (n, outs) in column.chunks_exact_mut(VECTOR_BYTES / N).enumerate() {
+                let bytes =
+                    T::change(self.vector(simd, age, n), self.vector(simd, age + 1, n)).to_bytes();
+                for (out, &change) in outs.iter_mut().zip(bytes.as_chunks().0) {
+                    *out = if T::float(change).is_finite() { T::float(change) } else { 0.0 };
+                }
             }
         }
         changes
@@ -65,18 +77,34 @@ impl<const N: usize> Sample<N> {
     /// The predictor with these weights and the best residual width, and the bits that the sample
     /// would take with it.
     #[inline(always)]
-    fn with_weights<T: Number<N>>(&self, weights: [f64; ORDER]) -> (i16, Predictor<N>) {
+    fn with_weights<S: Simd, T: Number<N>>(
+        &self,
+        simd: S,
+        weights: [f64; ORDER],
+    ) -> (i16, Predictor<N>) {
         let weights = weights.map(T::weight_bytes);
-        let (mut lengths, mut scales) = ([0; SAMPLES], [0; SAMPLES]);
-        let [now, a, b, c, d, e] = &self.0;
-        for n in 0..SAMPLES {
-            let guess = guess::<T, N, ORDER>([a[n], b[n], c[n], d[n], e[n]], weights);
-            let mut residual = [0; 8];
-            residual[..N].copy_from_slice(&T::residual(now[n], guess));
-            lengths[n] = 64 - u64::from_le_bytes(residual).leading_zeros() as i16;
-            scales[n] = T::scale(guess.value).into();
+        let mut repeated = [[0; VECTOR_BYTES]; ORDER];
+        for (bytes, weight) in repeated.iter_mut().zip(weights) {
+            bytes.as_chunks_mut().0.fill(weight);
         }
-        let (bits, residual_width) = best_width(&lengths, &scales);
+        let [mut residuals, mut words] = [[[0u32; VECTOR_BYTES / 4]; N]; 2];
+        for n in 0..N {
+            let guess = guess::<S, T, N, ORDER>(
+                #[inline(always)]
+                |age| self.vector(simd, age + 1, n),
+                #[inline(always)]
+                |age| u8x64::load_array(simd, repeated[age]),
+            );
+            residuals[n] = T::residuals(self.vector(simd, 0, n), guess).into();
+            words[n] = T::exponents(guess.values).into();
+        }
+        let (mut lengths, mut exponents) = ([0; SAMPLES], [0; SAMPLES]);
+        for (n, residual) in residuals.as_flattened().chunks_exact(N / 4).enumerate() {
+            let residual = residual.iter().rev().fold(0, |high, &low| high << 32 | u64::from(low));
+            lengths[n] = 64 - residual.leading_zeros() as i16;
+            exponents[n] = words.as_flattened()[n * N / 4] as i16;
+        }
+        let (bits, residual_width) = best_width(&lengths, &exponents);
         (bits, Predictor { weights, residual_width })
     }
 }
@@ -130,26 +158,25 @@ fn dot(a: &Column<f64>, b: &Column<f64>) -> f64 {
 /// Tries widths near the mean error, as relative and as absolute errors. Returns the fewest bits,
 /// and the width that gives them.
 #[inline(always)]
-fn best_width(lengths: &Column<i16>, scales: &Column<i16>) -> (i16, ResidualWidth) {
+fn best_width(lengths: &Column<i16>, exponents: &Column<i16>) -> (i16, ResidualWidth) {
     let (mut length_sum, mut error_sum, mut normal) = (0, 0, 0);
-    for (&length, &scale) in lengths.iter().zip(scales) {
-        let is_normal = scale < u8::MAX.into();
-        length_sum += length;
-        error_sum += if is_normal { i32::from(length + scale) } else { 0 };
-        normal += i32::from(is_normal);
+    for (&length, &exponent) in lengths.iter().zip(exponents) {
+        length_sum += i32::from(length);
+        error_sum += if exponent > 0 { i32::from(length + exponent) } else { 0 };
+        normal += i32::from(exponent > 0);
     }
-    let (length, error) = (length_sum / SAMPLES as i16, (error_sum / normal.max(1)) as i16);
+    let (length, error) = (length_sum / SAMPLES as i32, error_sum / normal.max(1));
     let relative = [0, length - 1, length, length + 1].map(|width| (0, width.max(0)));
-    let absolute = ((error - 7).max(1)..(error + 2).min(256)).map(|width| (width, 0));
+    let absolute = (error - 7..error + 2).filter(|&width| width > 0).map(|width| (width, 0));
     let mut best = (i16::MAX, ResidualWidth::default());
     for (absolute, relative) in relative.into_iter().chain(absolute) {
         let mut bits = 0;
-        for (&length, &scale) in lengths.iter().zip(scales) {
-            let width = (absolute - scale).max(relative).min(64);
+        for (&length, &exponent) in lengths.iter().zip(exponents) {
+            let width = width(absolute, relative, exponent.into()).min(64) as i16;
             bits += width + (2 * (length - width)).max(1);
         }
         if bits < best.0 {
-            best = (bits, ResidualWidth { absolute: absolute as u8, relative: relative as u8 });
+            best = (bits, ResidualWidth { absolute: absolute as u16, relative: relative as u8 });
         }
     }
     best

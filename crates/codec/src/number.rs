@@ -4,67 +4,57 @@
 //! arithmetic gives the same prediction on every machine, except for the bits of a NaN, so a NaN is
 //! never used as a prediction. A residual is a difference of bit patterns, so it is exact.
 
-use std::ops::{Add, Mul};
+use fearless_simd::prelude::*;
+use fearless_simd::{f32x16, f64x8, i32x16, i64x8, u8x64, u32x16, u64x8};
 
-/// A type of `N` bytes. Values, weights and residuals are all passed as little-endian bytes.
+/// The bytes in a vector, on every processor.
+pub const VECTOR_BYTES: usize = 64;
+
+/// A type of `N` bytes. Values, weights and residuals are all passed as vectors of bytes.
 pub trait Number<const N: usize> {
-    /// The type of changes and of their weights, which has the same size.
-    type Float: Copy
-        + PartialOrd
-        + Add<Output = Self::Float>
-        + Mul<Output = Self::Float>
-        + Into<f64>;
+    /// A vector of changes or of their weights, which have the same size as the values.
+    type Floats<S: Simd>: SimdFloat<S> + Bytes<Bytes = u8x64<S>>;
 
-    fn weight(bytes: [u8; N]) -> Self::Float;
+    fn float(bytes: [u8; N]) -> f64;
 
     fn weight_bytes(weight: f64) -> [u8; N];
 
-    fn change(new: [u8; N], old: [u8; N]) -> Self::Float;
+    fn change<S: Simd>(new: u8x64<S>, old: u8x64<S>) -> Self::Floats<S>;
 
-    fn advance(value: [u8; N], change: Self::Float) -> [u8; N];
+    fn advance<S: Simd>(values: u8x64<S>, changes: Self::Floats<S>) -> Guess<S>;
 
-    /// The biased exponent of a float. It is 0 for zeros, subnormals and integers.
-    fn exponent(value: [u8; N]) -> i32;
+    /// The biased exponent of each float, in each of its 32-bit words. It is 0 for zeros,
+    /// subnormals and integers.
+    fn exponents<S: Simd>(values: u8x64<S>) -> u32x16<S>;
 
-    /// One less than the exponent that a float32 of this size would have. Zeros, subnormals and
-    /// integers have the greatest scale, because a value that is predicted to be zero usually is.
-    #[inline(always)]
-    fn scale(value: [u8; N]) -> u8 {
-        let exponent = match Self::exponent(value) {
-            wide @ 1.. if N == 8 => (wide - (f64::MAX_EXP - f32::MAX_EXP)).clamp(1, 255),
-            exponent => exponent,
-        };
-        (exponent as u8).wrapping_sub(1)
-    }
+    /// The differences in zigzag order: 0, -1, 1, -2, ... become 0, 1, 2, 3, ... If a guess is low,
+    /// the difference is negated first.
+    fn residuals<S: Simd>(values: u8x64<S>, guess: Guess<S>) -> u32x16<S>;
 
-    /// Whether a larger value has a smaller bit pattern, as a negative float does.
-    fn is_reversed(value: [u8; N]) -> bool;
-
-    /// The difference in zigzag order: 0, -1, 1, -2, ... become 0, 1, 2, 3, ... If the guess is
-    /// low, the difference is negated first.
-    fn residual(value: [u8; N], guess: Guess<N>) -> [u8; N];
-
-    /// The inverse of [`Number::residual`].
-    fn corrected(guess: Guess<N>, residual: [u8; N]) -> [u8; N];
+    /// The inverse of [`Number::residuals`].
+    fn corrected<S: Simd>(guess: Guess<S>, residuals: u32x16<S>) -> u8x64<S>;
 }
 
-/// A prediction, rounded to the type of its field.
+/// Predictions, rounded to the type of their field.
 #[derive(Clone, Copy)]
-pub struct Guess<const N: usize> {
-    pub value: [u8; N],
-    /// Whether rounding lowered the bit pattern. The next pattern up is then likelier than the next
-    /// one down, and gets the shorter code.
-    pub is_low: bool,
+pub struct Guess<S: Simd> {
+    pub values: u8x64<S>,
+    /// All ones where rounding lowered the bit pattern. The next pattern up is then likelier than
+    /// the next one down, and gets the shorter code.
+    pub are_low: u8x64<S>,
 }
 
 macro_rules! number {
-    ($number:ty, $bytes:literal, $float:ty, $signed:ty, $change:expr, $advance:expr, $exponent:expr, $has_sign_bit:literal) => {
+    (
+        $number:ty, $bytes:literal, $float:ty, [$floats:ident, $signed:ident, $unsigned:ident],
+        is_float: $is_float:literal
+    ) => {
         impl Number<$bytes> for $number {
-            type Float = $float;
+            type Floats<S: Simd> = $floats<S>;
 
             #[inline(always)]
-            fn weight(bytes: [u8; $bytes]) -> $float {
-                <$float>::from_le_bytes(bytes)
+            fn float(bytes: [u8; $bytes]) -> f64 {
+                <$float>::from_le_bytes(bytes).into()
             }
 
             #[inline(always)]
@@ -74,79 +64,61 @@ macro_rules! number {
             }
 
             #[inline(always)]
-            fn change(new: [u8; $bytes], old: [u8; $bytes]) -> $float {
-                $change(Self::from_le_bytes(new), Self::from_le_bytes(old))
+            fn change<S: Simd>(new: u8x64<S>, old: u8x64<S>) -> $floats<S> {
+                match $is_float {
+                    true => $floats::from_bytes(new) - $floats::from_bytes(old),
+                    false => ($signed::from_bytes(new) - $signed::from_bytes(old)).to_float(),
+                }
             }
 
             #[inline(always)]
-            fn advance(value: [u8; $bytes], change: $float) -> [u8; $bytes] {
-                $advance(Self::from_le_bytes(value), change).to_le_bytes()
+            fn advance<S: Simd>(old: u8x64<S>, changes: $floats<S>) -> Guess<S> {
+                let values = if $is_float {
+                    let sums = $floats::from_bytes(old) + changes;
+                    sums.is_nan().select($floats::from_bytes(old), sums).to_bytes()
+                } else {
+                    let steps: $signed<S> = changes.round_ties_even().to_int_precise();
+                    ($signed::from_bytes(old) + steps).to_bytes()
+                };
+                let mut are_low = Self::change(values, old).simd_lt(changes).to_vector();
+                if $is_float {
+                    // A larger negative float has a smaller bit pattern.
+                    are_low ^= $signed::from_bytes(values) >> (8 * $bytes - 1);
+                }
+                Guess { values, are_low: are_low.to_bytes() }
             }
 
             #[inline(always)]
-            fn exponent(value: [u8; $bytes]) -> i32 {
-                $exponent(<$signed>::from_le_bytes(value))
+            fn exponents<S: Simd>(values: u8x64<S>) -> u32x16<S> {
+                let bits = $unsigned::from_bytes(values) >> (<$float>::MANTISSA_DIGITS - 1);
+                let low = bits
+                    & $unsigned::splat(
+                        values.simd,
+                        if $is_float { (2 * <$float>::MAX_EXP - 1) as _ } else { 0 },
+                    );
+                (low | low << (8 * $bytes - u32::BITS)).bitcast()
             }
 
             #[inline(always)]
-            fn is_reversed(value: [u8; $bytes]) -> bool {
-                $has_sign_bit && <$signed>::from_le_bytes(value) < 0
+            fn residuals<S: Simd>(values: u8x64<S>, guess: Guess<S>) -> u32x16<S> {
+                let flip = $signed::from_bytes(guess.are_low);
+                let misses = $signed::from_bytes(values) - $signed::from_bytes(guess.values);
+                let misses = (misses ^ flip) - flip;
+                ((misses + misses) ^ misses >> (8 * $bytes - 1)).bitcast()
             }
 
             #[inline(always)]
-            fn residual(value: [u8; $bytes], guess: Guess<$bytes>) -> [u8; $bytes] {
-                let guessed = <$signed>::from_le_bytes(guess.value);
-                let miss = <$signed>::from_le_bytes(value).wrapping_sub(guessed);
-                let miss = if guess.is_low { miss.wrapping_neg() } else { miss };
-                (miss << 1 ^ miss >> (<$signed>::BITS - 1)).to_le_bytes()
-            }
-
-            #[inline(always)]
-            fn corrected(guess: Guess<$bytes>, residual: [u8; $bytes]) -> [u8; $bytes] {
-                let residual = <$signed>::from_le_bytes(residual);
-                let miss = (residual >> 1 & <$signed>::MAX) ^ -(residual & 1);
-                let miss = if guess.is_low { miss.wrapping_neg() } else { miss };
-                <$signed>::from_le_bytes(guess.value).wrapping_add(miss).to_le_bytes()
+            fn corrected<S: Simd>(guess: Guess<S>, residuals: u32x16<S>) -> u8x64<S> {
+                let flip = $unsigned::from_bytes(guess.are_low);
+                let residuals: $unsigned<S> = residuals.bitcast();
+                let misses = residuals >> 1 ^ !((residuals & 1) - 1);
+                ($unsigned::from_bytes(guess.values) + (misses ^ flip) - flip).to_bytes()
             }
         }
     };
 }
 
-macro_rules! float {
-    ($float:ty, $bytes:literal, $signed:ty) => {
-        number!(
-            $float,
-            $bytes,
-            $float,
-            $signed,
-            |new: $float, old| new - old,
-            |value: $float, change: $float| {
-                if (value + change).is_nan() { value } else { value + change }
-            },
-            |bits: $signed| ((bits & <$signed>::MAX) >> (<$float>::MANTISSA_DIGITS - 1)) as i32,
-            true
-        );
-    };
-}
-
-macro_rules! integer {
-    ($integer:ty, $bytes:literal, $float:ty) => {
-        number!(
-            $integer,
-            $bytes,
-            $float,
-            $integer,
-            |new: $integer, old| new.wrapping_sub(old) as $float,
-            |value: $integer, change: $float| {
-                value.wrapping_add(change.round_ties_even() as $integer)
-            },
-            |_| 0,
-            false
-        );
-    };
-}
-
-float!(f32, 4, i32);
-float!(f64, 8, i64);
-integer!(i32, 4, f32);
-integer!(i64, 8, f64);
+number!(f32, 4, f32, [f32x16, i32x16, u32x16], is_float: true);
+number!(f64, 8, f64, [f64x8, i64x8, u64x8], is_float: true);
+number!(i32, 4, f32, [f32x16, i32x16, u32x16], is_float: false);
+number!(i64, 8, f64, [f64x8, i64x8, u64x8], is_float: false);

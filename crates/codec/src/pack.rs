@@ -1,313 +1,373 @@
-//! Packs 32-bit residuals into an exponential Golomb code, in rows of 64.
+//! Packs 32-bit residuals into an exponential Golomb code.
 //!
-//! Each residual comes with a *width*: the number of its low bits that are expected to be noise. Its
-//! *excess* is how many bits longer than that it is. Its *plain* bits are those below its leading
-//! one, or below its width if it has no excess. A packet of rows is stored as:
+//! Each residual comes with a *width*: the number of its low bits that are expected to be noise.
+//! Its code says in unary how many bits longer than that it is (its *excess*), and then has its
+//! *plain* bits, which are those below the leading one.
 //!
-//! 1. a bit for each residual, set if it has an excess;
-//! 2. those excesses, in unary ([`bit_planes`](crate::bit_planes));
-//! 3. the whole bytes of the plain bits: for each row its first bytes, then its second, and so on;
-//! 4. the remaining plain bits, again as planes.
+//! To suit vector instructions, residuals are assigned to 32 lanes in turn. Each lane is a stack of
+//! bits whose top is in a register, and all lanes spill 16 bits at a time to one stack of bytes
+//! (Giesen, "Interleaved entropy coders", 2014). So the last residual packed is the first unpacked.
+//! A code is unpacked in up to three steps. The first has its unary part and as many of its low
+//! bits as fit. The other two have the remaining bits, and are usually empty.
 
 use fearless_simd::prelude::*;
-use fearless_simd::{Level, dispatch, u8x16, u8x64, u16x32};
+use fearless_simd::{f32x16, i16x32, i32x16, u16x32, u32x16};
 
-use crate::bit_planes::{Appender, LANES, List, Reader, has_compress, mask_at, ones, unary_planes};
+use crate::lanes::{bit_length, load_chosen, shift_left, shift_right, store_chosen};
 
-/// Residuals are passed as little-endian words, in rows of this size.
+pub const LANES: usize = 32;
+/// A row has a 32-bit word for each lane.
 pub const ROW_BYTES: usize = 4 * LANES;
 pub type Row = [u8; ROW_BYTES];
 
 /// The greatest width.
-pub const WORD_BITS: u8 = 32;
+pub const WORD_BITS: u16 = 32;
+/// The most bits that a lane pushes or pops at once.
+const STEP_BITS: u32 = 16;
+/// A residual that is at least this much longer than its width has all its 32 bits written.
+const ESCAPE: u32 = 15;
+/// A register with no pending bits. The leading one marks where a register's bits end, and at least
+/// `STEP_BITS` bits are always below it.
+const EMPTY: u32 = 1 << STEP_BITS;
 
-/// A row of residuals, and their widths.
-#[repr(align(64))]
-#[derive(Clone, Debug)]
-pub struct Residuals {
-    pub words: Row,
-    pub widths: [u8; LANES],
+/// A stack of residuals and plain bytes that is being written.
+pub struct Packer {
+    /// The stack, followed by room for it to grow.
+    bytes: Vec<u8>,
+    top: usize,
+    /// The low halves of the registers, their high halves, and their numbers of leading zeros.
+    registers: [[u16; LANES]; 3],
 }
 
-impl Default for Residuals {
-    fn default() -> Residuals {
-        Residuals { words: [0; ROW_BYTES], widths: [0; LANES] }
-    }
-}
-
-/// The four parts of a packet that is being made.
-#[derive(Default)]
-pub struct Packer([List; 4]);
-
-pub struct RowWriter<'a> {
-    has_excess: Appender<'a>,
-    excesses: Appender<'a>,
-    bytes: Appender<'a>,
-    bits: Appender<'a>,
+/// Pushes rows to a [`Packer`], and keeps its state in the processor's registers meanwhile.
+pub struct Pusher<'a, S: Simd> {
+    stack: &'a mut [u8],
+    top: usize,
+    low: u16x32<S>,
+    high: u16x32<S>,
+    free: u16x32<S>,
+    owner: (&'a mut usize, &'a mut [[u16; LANES]; 3]),
 }
 
 impl Packer {
-    /// Makes room for some more rows.
+    pub fn with_capacity(bytes: usize) -> Packer {
+        let registers = [0, 1, EMPTY.leading_zeros() as u16].map(|it| [it; LANES]);
+        Packer { bytes: Vec::with_capacity(bytes), top: 0, registers }
+    }
+
+    /// The size that [`Packer::finish`] would give.
+    pub fn len(&self) -> usize {
+        self.top + ROW_BYTES
+    }
+
+    pub fn push_bytes(&mut self, bytes: &[u8]) {
+        self.make_room(bytes.len());
+        self.bytes[self.top..][..bytes.len()].copy_from_slice(bytes);
+        self.top += bytes.len();
+    }
+
+    /// Makes room for this many `rows`.
     #[inline(always)]
-    pub fn writer(&mut self, rows: usize) -> RowWriter<'_> {
-        let [has_excess, excesses, bytes, bits] = &mut self.0;
-        RowWriter {
-            has_excess: has_excess.appender(rows * LANES / 8),
-            excesses: excesses.appender(rows * LANES),
-            bytes: bytes.appender(rows * ROW_BYTES),
-            bits: bits.appender(rows * LANES),
+    pub fn pusher<S: Simd>(&mut self, simd: S, rows: usize) -> Pusher<'_, S> {
+        // The longest code takes 48 bits, and a spill may store a vector beyond the top.
+        self.make_room(rows * LANES * 6 + ROW_BYTES);
+        let Packer { bytes, top, registers } = self;
+        Pusher {
+            stack: bytes,
+            top: *top,
+            low: u16x32::load_array(simd, registers[0]),
+            high: u16x32::load_array(simd, registers[1]),
+            free: u16x32::load_array(simd, registers[2]),
+            owner: (top, registers),
         }
     }
 
-    /// Appends the packet to `out`, and begins another.
-    #[inline(never)]
-    pub fn finish(&mut self, level: Level, out: &mut Vec<u8>) {
-        let [has_excess, excesses, bytes, bits] = &mut self.0;
-        out.extend_from_slice(has_excess.as_slice());
-        dispatch!(level, simd => excesses.write_unary(simd, out));
-        out.extend_from_slice(bytes.as_slice());
-        dispatch!(level, simd => bits.write_bits(simd, out));
-        has_excess.clear();
-        bytes.clear();
+    pub fn finish(mut self) -> Box<[u8]> {
+        self.bytes.truncate(self.top);
+        let [low, high, _] = self.registers;
+        let halves = low.into_iter().zip(high).flat_map(<[u16; 2]>::from);
+        self.bytes.extend(halves.flat_map(u16::to_le_bytes));
+        self.bytes.into()
+    }
+
+    fn make_room(&mut self, bytes: usize) {
+        if self.bytes.len() < self.top + bytes {
+            self.bytes.resize(self.top + bytes, 0);
+        }
     }
 }
 
-impl RowWriter<'_> {
+impl<S: Simd> Pusher<'_, S> {
+    /// Most rows of a converging field have no code of 16 bits or more. Those are coded in 16-bit
+    /// lanes, which takes half as many instructions.
     #[inline(always)]
-    pub fn push<S: Simd>(&mut self, simd: S, row: &Residuals) {
-        let ([low, high], widths) =
-            (halves(simd, &row.words), u8x64::from_slice(simd, &row.widths));
-        let [first, second] = bytes_of(low);
-        // Most rows of a converging field need only two bytes of each residual.
-        if (high[0] | high[1]).simd_eq(0).all_true() && widths.simd_le(16).all_true() {
-            self.push_bytes(simd, [first, second], widths);
+    pub fn push(&mut self, residuals: [u32x16<S>; 2], widths: u16x32<S>) {
+        let (low, high) = halves(residuals);
+        let excess = bit_length(shift_right(low, widths & 15).min(255));
+        let counts = widths + (excess + excess).max(1);
+        if (counts & !15 | high).simd_eq(0).all_true() {
+            self.step::<false>(shift_left((low + low) | 1, excess).0, counts);
         } else {
-            let [third, fourth] = bytes_of(high);
-            self.push_bytes(simd, [first, second, third, fourth], widths);
+            self.push_long(residuals, widths);
         }
     }
 
     #[inline(always)]
-    fn push_bytes<S: Simd, const BYTES: usize>(
-        &mut self,
-        simd: S,
-        residuals: [u8x64<S>; BYTES],
-        widths: u8x64<S>,
-    ) {
-        let (mut top, mut below) = (residuals[0], u8x64::splat(simd, 0));
-        for (place, &byte) in residuals.iter().enumerate().skip(1) {
-            let is_zero = byte.simd_eq(0);
-            top = is_zero.select(top, byte);
-            below = is_zero.select(below, u8x64::splat(simd, 8 * place as u8));
+    fn push_long(&mut self, residuals: [u32x16<S>; 2], widths: u16x32<S>) {
+        let widths = widths.widen();
+        let (first, second) = (steps(residuals[0], widths.0), steps(residuals[1], widths.1));
+        let (tail, tail_counts) = halves([first[2], second[2]]);
+        if !tail_counts.simd_eq(0).all_true() {
+            self.step::<true>(tail, tail_counts);
         }
-        let lengths = below + bit_lengths(simd, top);
-        let has_excess = lengths.simd_gt(widths);
-        self.has_excess.extend(&has_excess.to_bitmask().to_le_bytes());
-        self.excesses.push_chosen(lengths - widths, has_excess);
+        let (middle, head) = (halves([first[1], second[1]]), halves([first[0], second[0]]));
+        self.step::<true>(middle.0, middle.1);
+        self.step::<true>(head.0, head.1);
+    }
 
-        let (plain, mut last) = (has_excess.select(lengths - 1, widths), residuals[0]);
-        for (place, &byte) in residuals.iter().enumerate() {
-            let is_whole = plain.simd_gt(8 * place as u8 + 7);
-            if place == 0 && has_compress::<S>() || is_whole.any_true() {
-                self.bytes.push_chosen(byte, is_whole);
+    /// Pushes `counts` of `bits` in each lane. A count may be 16 only if `IS_LONG`.
+    #[inline(always)]
+    fn step<const IS_LONG: bool>(&mut self, bits: u16x32<S>, counts: u16x32<S>) {
+        let is_full = counts.bitcast::<i16x32<S>>().simd_gt(self.free.bitcast::<i16x32<S>>());
+        let room = self.stack[self.top..].first_chunk_mut().expect("room was made");
+        self.top += store_chosen(self.low, is_full, room);
+        let low = is_full.select(self.high, self.low);
+        let high = is_full.select(u16x32::splat(bits.simd, 0), self.high);
+        let (shifted, carried) = shift_left(low, counts & 15);
+        self.high = shift_left(high, counts & 15).0 | carried;
+        self.low = shifted | bits & !shift_left(u16x32::splat(bits.simd, !0), counts & 15).0;
+        self.free = (self.free - counts) & 15;
+        if IS_LONG {
+            let is_whole = counts.simd_eq(STEP_BITS as u16);
+            (self.high, self.low) =
+                (is_whole.select(low, self.high), is_whole.select(bits, self.low));
+        }
+    }
+}
+
+impl<S: Simd> Drop for Pusher<'_, S> {
+    #[inline(always)]
+    fn drop(&mut self) {
+        *self.owner.0 = self.top;
+        *self.owner.1 = [self.low.into(), self.high.into(), self.free.into()];
+    }
+}
+
+/// Reads what a [`Packer`] wrote, last first. Its methods fail if the stack runs out.
+#[derive(Clone, Copy)]
+pub struct Unpacker<'a> {
+    /// The whole record. The registers at its end allow a refill to load a whole vector at any
+    /// `top`.
+    bytes: &'a [u8],
+    top: usize,
+    registers: [[u32; LANES / 2]; 2],
+}
+
+impl<'a> Unpacker<'a> {
+    pub fn new(bytes: &'a [u8]) -> Option<Unpacker<'a>> {
+        let (stack, row) = bytes.split_last_chunk::<ROW_BYTES>()?;
+        let mut registers = [[0; LANES / 2]; 2];
+        for (register, &word) in registers.as_flattened_mut().iter_mut().zip(row.as_chunks().0) {
+            *register = u32::from_le_bytes(word);
+        }
+        Some(Unpacker { bytes, top: stack.len(), registers })
+    }
+
+    /// Whether all that was pushed has been popped.
+    pub fn is_empty(&self) -> bool {
+        self.top == 0 && self.registers.as_flattened() == [EMPTY; LANES]
+    }
+
+    pub fn pop_bytes(&mut self, count: usize) -> Option<&'a [u8]> {
+        self.top = self.top.checked_sub(count)?;
+        Some(&self.bytes[self.top..][..count])
+    }
+
+    /// Pops a row, given the widths that it was pushed with.
+    #[inline(always)]
+    pub fn pop<S: Simd>(&mut self, widths: u16x32<S>) -> Option<[u32x16<S>; 2]> {
+        let (simd, widths) = (widths.simd, widths.widen());
+        let excess = [self.next_excess(simd, 0), self.next_excess(simd, 1)];
+        let plain = [plain_bits(widths.0, excess[0]), plain_bits(widths.1, excess[1])];
+        let heads = self.step([excess[0] + 1 + plain[0][0], excess[1] + 1 + plain[1][0]])?;
+        let mut above = [excess[0].min(1), excess[1].min(1)];
+        if !(plain[0][1] | plain[1][1]).simd_eq(0).all_true() {
+            let middles = self.step([plain[0][1], plain[1][1]])?;
+            if !(plain[0][2] | plain[1][2]).simd_eq(0).all_true() {
+                let tails = self.step([plain[0][2], plain[1][2]])?;
+                above = [above[0] << plain[0][2] | tails[0], above[1] << plain[1][2] | tails[1]];
             }
-            last = is_whole.select(residuals[(place + 1).min(BYTES - 1)], last);
+            above = [above[0] << plain[0][1] | middles[0], above[1] << plain[1][1] | middles[1]];
         }
-        let end = power_of_two(simd, plain & 7);
-        self.bits.push_chosen(last & (end - 1) | end, end.simd_gt(1));
-    }
-}
-
-/// A packet that has been read.
-#[derive(Default)]
-pub struct Unpacker {
-    has_excess: Vec<u8>,
-    excesses: List,
-    /// The number of plain bits of each residual.
-    plain: List,
-    bytes: List,
-    /// First the number of each residual's remaining bits, and then those bits.
-    bits: List,
-    spare: List,
-    bit_counts: Vec<u8>,
-}
-
-/// Gives the rows of a packet.
-pub struct RowReader<'a> {
-    has_excess: &'a [u8],
-    plain: Reader<'a>,
-    bytes: Reader<'a>,
-    bits: Reader<'a>,
-}
-
-impl Unpacker {
-    /// Takes a packet from `input`, given the widths of its rows.
-    #[inline(never)]
-    pub fn read(&mut self, level: Level, widths: &[[u8; LANES]], input: &mut &[u8]) -> Option<()> {
-        input.split_off(..widths.len() * LANES / 8)?.clone_into(&mut self.has_excess);
-        dispatch!(level, simd => {
-            let planes = unary_planes(input, ones(&self.has_excess), WORD_BITS)?;
-            self.excesses.read_unary(simd, &planes, &mut self.spare);
-            let whole_bytes = self.count_plain_bits(simd, widths);
-            self.bytes.clear().appender(whole_bytes).extend(input.split_off(..whole_bytes)?);
-            let count = self.bits.as_slice().len();
-            self.bit_counts.clear();
-            self.bits.write_unary(simd, &mut self.bit_counts);
-            let planes = unary_planes(&mut &self.bit_counts[..], count, 7)?;
-            self.bits.read_bits(simd, &planes, input, &mut self.spare)
-        })
+        let first = above[0] << plain[0][0] | heads[0] >> (excess[0] + 1);
+        Some([first, above[1] << plain[1][0] | heads[1] >> (excess[1] + 1)])
     }
 
-    /// Returns how many whole bytes they make.
+    /// Counts the trailing zeros of half the registers.
     #[inline(always)]
-    fn count_plain_bits<S: Simd>(&mut self, simd: S, widths: &[[u8; LANES]]) -> usize {
-        let mut all_plain = self.plain.clear().appender(widths.len() * LANES);
-        let mut bit_counts = self.bits.clear().appender(widths.len() * LANES);
-        let (mut excesses, mut whole_bytes) = (self.excesses.reader(), u16x32::splat(simd, 0));
-        for (has_excess, widths) in self.has_excess.as_chunks::<8>().0.iter().zip(widths) {
-            let excesses = excesses.next_for(simd, mask_at(simd, has_excess, 0));
-            // Only a damaged record exceeds the limit.
-            let plain =
-                (u8x64::from_slice(simd, widths) + excesses.saturating_sub(1)).min(WORD_BITS);
-            all_plain.push(plain);
-            bit_counts.push_chosen(plain & 7, (plain & 7).simd_gt(0));
-            whole_bytes += (plain >> 3).pairwise_widening_add();
-        }
-        whole_bytes.iter().copied().map(usize::from).sum()
+    fn next_excess<S: Simd>(&self, simd: S, half: usize) -> u32x16<S> {
+        let capped = u32x16::load_array(simd, self.registers[half]) | 1 << ESCAPE;
+        (exponent(capped & !(capped - 1)) + 1) & ESCAPE
     }
 
     #[inline(always)]
-    pub fn rows(&self) -> RowReader<'_> {
-        let (plain, bytes, bits) = (self.plain.reader(), self.bytes.reader(), self.bits.reader());
-        RowReader { has_excess: &self.has_excess, plain, bytes, bits }
+    fn step<S: Simd>(&mut self, counts: [u32x16<S>; 2]) -> Option<[u32x16<S>; 2]> {
+        let second = self.step_half(1, counts[1])?;
+        Some([self.step_half(0, counts[0])?, second])
     }
-}
 
-impl RowReader<'_> {
+    /// Pops `counts` bits from half the lanes, and refills them from the stack.
     #[inline(always)]
-    pub fn next<S: Simd>(&mut self, simd: S) -> Row {
-        let (has_excess, plain) = (mask_at(simd, self.has_excess, 0), self.plain.next(simd));
-        self.has_excess = &self.has_excess[LANES / 8..];
-        let (zero, bits) =
-            (u8x64::splat(simd, 0), self.bits.next_for(simd, (plain & 7).simd_gt(0)));
-        let mut bytes = [zero; 4];
-        let mut last = has_excess.select(bits | power_of_two(simd, plain & 7), bits);
-        for (place, byte) in bytes.iter_mut().enumerate() {
-            let is_whole = plain.simd_gt(8 * place as u8 + 7);
-            *byte = last;
-            if place > 0 && is_whole.all_false() {
-                break;
-            }
-            *byte = is_whole.select(self.bytes.next_for(simd, is_whole), last);
-            last = is_whole.select(last, zero);
-        }
-        words_of(bytes)
+    fn step_half<S: Simd>(&mut self, half: usize, counts: u32x16<S>) -> Option<u32x16<S>> {
+        let registers = u32x16::load_array(counts.simd, self.registers[half]);
+        let kept = registers >> counts;
+        let is_short = (kept >> STEP_BITS).simd_eq(0);
+        let lanes = is_short.to_bitmask() as u16;
+        self.top = self.top.checked_sub(2 * lanes.count_ones() as usize)?;
+        let spilled = load_chosen(counts.simd, lanes, self.bytes.get(self.top..)?.first_chunk()?);
+        let refilled = kept << STEP_BITS | spilled.combine(spilled).widen().0;
+        self.registers[half] = is_short.select(refilled, kept).into();
+        Some(registers ^ kept << counts)
     }
 }
 
-/// The low 16 bits of each word of `row`, and then the high.
+/// The three steps of each code. The low half of a word has the bits, and the high half their count.
 #[inline(always)]
-pub fn halves<S: Simd>(simd: S, row: &Row) -> [[u16x32<S>; 2]; 2] {
-    let mut vectors = [u16x32::splat(simd, 0); 4];
-    for (vector, bytes) in vectors.iter_mut().zip(row.as_chunks::<LANES>().0) {
-        *vector = u8x64::from_slice(simd, bytes).bitcast();
-    }
-    let [a, b, c, d] = vectors;
-    let (first, second) = (a.deinterleave(b), c.deinterleave(d));
-    [[first.0, second.0], [first.1, second.1]]
+fn steps<S: Simd>(residuals: u32x16<S>, widths: u32x16<S>) -> [u32x16<S>; 3] {
+    let above = (residuals >> widths.min(31) >> (widths >> 5 & 1)).min(1 << (ESCAPE - 1));
+    let excess = (exponent(above).max(126) - 126) & ESCAPE;
+    let [head, middle, tail] = plain_bits(widths, excess);
+    [
+        ((residuals + residuals) | 1) << excess & 0xffff | (excess + 1 + head) << 16,
+        residuals >> head & 0xffff | middle << 16,
+        residuals >> head >> middle & 0xffff | tail << 16,
+    ]
 }
 
-/// The low byte of each of 64 numbers, and then the high.
+/// How many plain bits are in each step.
 #[inline(always)]
-pub fn bytes_of<S: Simd>([first, second]: [u16x32<S>; 2]) -> [u8x64<S>; 2] {
-    first.bitcast::<u8x64<S>>().deinterleave(second.bitcast::<u8x64<S>>()).into()
+fn plain_bits<S: Simd>(widths: u32x16<S>, excess: u32x16<S>) -> [u32x16<S>; 3] {
+    let most = u32x16::splat(widths.simd, WORD_BITS.into());
+    let all = excess.simd_eq(ESCAPE).select(most, (widths + excess.max(1) - 1).min(most));
+    let head = all.min(excess ^ ESCAPE);
+    let middle = (all - head).min(STEP_BITS);
+    [head, middle, (all - head - middle) & 31]
 }
 
+/// 127 plus the position of the leading one, or 0 for zero. AVX2 cannot count leading zeros.
 #[inline(always)]
-fn words_of<S: Simd>([first, second, third, fourth]: [u8x64<S>; 4]) -> Row {
-    let (even, odd) = (first.interleave(third), second.interleave(fourth));
-    let ((a, b), (c, d)) = (even.0.interleave(odd.0), even.1.interleave(odd.1));
-    let mut row = [0; ROW_BYTES];
-    for (bytes, vector) in row.as_chunks_mut::<LANES>().0.iter_mut().zip([a, b, c, d]) {
-        vector.store_slice(bytes);
-    }
-    row
+fn exponent<S: Simd>(small: u32x16<S>) -> u32x16<S> {
+    small.bitcast::<i32x16<S>>().to_float::<f32x16<S>>().bitcast::<u32x16<S>>() >> 23
 }
 
-/// The number of bits up to each byte's leading one.
+/// The low 16 bits of each word, and the high.
 #[inline(always)]
-fn bit_lengths<S: Simd>(simd: S, bytes: u8x64<S>) -> u8x64<S> {
-    let low = look_up(simd, [0, 1, 2, 2, 3, 3, 3, 3, 4, 4, 4, 4, 4, 4, 4, 4], bytes & 15);
-    low.max(look_up(simd, [0, 5, 6, 6, 7, 7, 7, 7, 8, 8, 8, 8, 8, 8, 8, 8], bytes >> 4))
-}
-
-#[inline(always)]
-fn power_of_two<S: Simd>(simd: S, exponents: u8x64<S>) -> u8x64<S> {
-    look_up(simd, [1, 2, 4, 8, 16, 32, 64, 128, 0, 0, 0, 0, 0, 0, 0, 0], exponents)
-}
-
-#[inline(always)]
-fn look_up<S: Simd>(simd: S, table: [u8; 16], indices: u8x64<S>) -> u8x64<S> {
-    u8x64::block_splat(u8x16::from_slice(simd, &table)).swizzle_dyn_within_blocks(indices)
+pub fn halves<S: Simd>([first, second]: [u32x16<S>; 2]) -> (u16x32<S>, u16x32<S>) {
+    first.bitcast::<u16x32<S>>().deinterleave(second.bitcast::<u16x32<S>>())
 }
 
 #[cfg(test)]
 mod tests {
+    use fearless_simd::{Level, dispatch};
     use proptest::prelude::*;
 
     use super::*;
-    use crate::tile::tests::levels;
 
-    /// Residuals of every length, and their widths.
-    fn rows() -> impl Strategy<Value = Vec<Residuals>> {
-        let width = prop_oneof![0..3u8, 0..=WORD_BITS];
-        let lanes = prop::collection::vec((any::<u32>(), 0..=32u32, width), LANES);
-        let row = (lanes, prop::sample::select(&[3, 15, 16, 17, 32])).prop_map(|(lanes, most)| {
-            let (mut residuals, mut widths) = ([0; ROW_BYTES], [0; LANES]);
-            for (lane, (bits, shift, width)) in lanes.into_iter().enumerate() {
-                let residual = bits.unbounded_shr(shift.max(32 - most));
-                residuals.as_chunks_mut().0[lane] = residual.to_le_bytes();
-                widths[lane] = width.min(most as u8 + 1);
+    /// Residuals, and their widths.
+    type Rows = [[(u32, u16); LANES]];
+
+    /// The instruction sets that this processor has.
+    fn levels() -> impl Iterator<Item = Level> {
+        let levels = [
+            Some(Level::new()),
+            #[cfg(target_arch = "x86_64")]
+            Level::new().as_avx2().map(Level::Avx2),
+            #[cfg(target_arch = "x86_64")]
+            Level::new().as_sse4_2().map(Level::Sse4_2),
+            Some(Level::baseline()),
+        ];
+        levels.into_iter().flatten()
+    }
+
+    /// Rows of short codes, of long ones, and of those near the limit between them.
+    fn rows() -> impl Strategy<Value = Vec<[(u32, u16); LANES]>> {
+        let row = |(most_width, most_excess): (u16, u32)| {
+            let lane = (any::<u32>(), 0..=most_width, 0..=most_excess);
+            prop::array::uniform32(lane.prop_map(|(bits, width, excess)| {
+                (bits.unbounded_shr(32u32.saturating_sub(u32::from(width) + excess)), width)
+            }))
+        };
+        let limits = [(1, 7), (0, 8), (13, 1), (14, 0), (15, 0), (16, 0), (2, 32), (32, 32)];
+        prop::collection::vec(prop::sample::select(limits.to_vec()).prop_flat_map(row), 0..12)
+    }
+
+    /// The definition of the format, one lane at a time.
+    fn pack_plainly(rows: &Rows) -> Vec<u8> {
+        let (mut bytes, mut registers) = (Vec::new(), [EMPTY; LANES]);
+        let steps = |&(residual, width): &(u32, u16)| {
+            let width = u32::from(width);
+            let excess = (32 - residual.unbounded_shr(width).leading_zeros()).min(ESCAPE);
+            let all = if excess == ESCAPE { 32 } else { width + excess.saturating_sub(1) };
+            let head = all.min(ESCAPE - excess);
+            let middle = (all - head).min(STEP_BITS);
+            [
+                (residual >> (head + middle), all - head - middle),
+                (residual >> head, middle),
+                ((residual << 1 | 1) << excess, excess + 1 + head),
+            ]
+        };
+        for (row, step) in rows.iter().flat_map(|row| (0..3).map(move |step| (row, step))) {
+            for (register, lane) in registers.iter_mut().zip(row) {
+                let (bits, count) = steps(lane)[step];
+                if register.leading_zeros() < count {
+                    bytes.extend((*register as u16).to_le_bytes());
+                    *register >>= STEP_BITS;
+                }
+                *register = *register << count | bits & ((1 << count) - 1);
             }
-            Residuals { words: residuals, widths }
-        });
-        prop::collection::vec(row, 1..9)
+        }
+        bytes.extend(registers.into_iter().flat_map(u32::to_le_bytes));
+        bytes
     }
 
-    fn pack(level: Level, rows: &[Residuals]) -> Vec<u8> {
-        let (mut packer, mut out) = (Packer::default(), Vec::new());
-        rows.iter().for_each(|row| dispatch!(level, simd => packer.writer(1).push(simd, row)));
-        packer.finish(level, &mut out);
-        out
+    fn unpack<S: Simd>(simd: S, bytes: &[u8], rows: &Rows) -> Option<(Vec<[[u32; 16]; 2]>, bool)> {
+        let mut unpacker = Unpacker::new(bytes)?;
+        let widths = rows.iter().rev().map(|row| u16x32::load_array(simd, row.map(|it| it.1)));
+        let found = widths
+            .map(|widths| Some(unpacker.pop(widths)?.map(Into::into)))
+            .collect::<Option<_>>()?;
+        Some((found, unpacker.is_empty()))
     }
 
-    fn unpack(level: Level, mut input: &[u8], rows: &[Residuals]) -> Option<Vec<Row>> {
-        let mut unpacker = Unpacker::default();
-        unpacker.read(level, &Vec::from_iter(rows.iter().map(|row| row.widths)), &mut input)?;
-        let mut reader = unpacker.rows();
-        Some(rows.iter().map(|_| dispatch!(level, simd => reader.next(simd))).collect())
+    fn residuals(row: &[(u32, u16); LANES]) -> [[u32; 16]; 2] {
+        [0, 1].map(|half| row.as_chunks().0[half].map(|it| it.0))
     }
 
     proptest! {
         #[test]
-        fn every_instruction_set_packs_the_same_bytes_and_unpacks_them(rows in rows()) {
-            let bytes = pack(levels()[0], &rows);
+        fn every_processor_packs_the_same_bytes(rows in rows()) {
+            let bytes = pack_plainly(&rows);
             for level in levels() {
-                prop_assert_eq!(&bytes, &pack(level, &rows));
-                let found = unpack(level, &bytes, &rows);
-                prop_assert_eq!(found, Some(rows.iter().map(|row| row.words).collect()));
+                let mut packer = Packer::with_capacity(0);
+                for row in &rows {
+                    dispatch!(level, simd => {
+                        let widths = u16x32::load_array(simd, row.map(|it| it.1));
+                        packer.pusher(simd, 1).push(residuals(row).map(|it| it.simd_into(simd)), widths);
+                    });
+                }
+                prop_assert_eq!(&*packer.finish(), &bytes);
+                let found = dispatch!(level, simd => unpack(simd, &bytes, &rows));
+                prop_assert_eq!(found, Some((rows.iter().rev().map(residuals).collect(), true)));
             }
         }
 
         #[test]
-        fn every_instruction_set_reads_damaged_bytes_alike(
+        fn every_processor_reads_damaged_bytes_alike(
             rows in rows(),
-            bytes in prop::collection::vec(prop_oneof![Just(0), Just(255), any::<u8>()], 0..2000),
+            bytes in prop::collection::vec(prop_oneof![Just(0), any::<u8>()], ROW_BYTES..900),
         ) {
-            let first = unpack(levels()[0], &bytes, &rows);
-            for level in levels() {
-                prop_assert_eq!(&first, &unpack(level, &bytes, &rows));
-            }
+            let read = |level: Level| dispatch!(level, simd => unpack(simd, &bytes, &rows));
+            prop_assert!(levels().all(|level| read(level) == read(Level::baseline())));
         }
     }
 }

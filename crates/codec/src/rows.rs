@@ -1,265 +1,187 @@
-//! The loops over an array of one type: they predict each row, and pack or unpack its residuals.
+//! The loops over an array of one type: they predict each row, and push or pop its residuals.
 //!
-//! The array is packed in *packets* of rows. A last row that is not whole is padded with zeros, and
-//! is a packet by itself. The arithmetic on values is plain Rust, which the compiler vectorises for
-//! each instruction set.
-
-use std::cell::RefCell;
+//! The arithmetic on values is plain Rust, which the compiler vectorises for each instruction set.
+//! A last row that is not whole is padded with zeros, whose widths are zero.
 
 use fearless_simd::prelude::*;
-use fearless_simd::{Level, dispatch, u8x64};
+use fearless_simd::{Level, dispatch, u8x64, u16x32};
 
-use crate::bit_planes::LANES;
 use crate::number::{Guess, Number};
-use crate::pack::{Packer, ROW_BYTES, Residuals, Row, Unpacker, WORD_BITS, bytes_of, halves};
+use crate::pack::{LANES, Packer, ROW_BYTES, Row, Unpacker, WORD_BITS, halves};
 use crate::predict::{MAX_PAST, Past, RowPredictor, guess};
 
-/// The most rows that are packed together. It bounds the working memory.
-const PACKET_ROWS: usize = 256;
 /// How far ahead the past is prefetched.
-const LEAD_BYTES: usize = 2 << 10;
-
-/// Working memory of about 300 kB. Clearing it for each block would slow halos by a fifth.
-#[derive(Default)]
-struct Scratch {
-    packer: Packer,
-    unpacker: Unpacker,
-    widths: Vec<[u8; LANES]>,
-    /// [`Guess::is_low`] for each word.
-    are_low: Vec<[u8; LANES]>,
-}
-
-thread_local! {
-    static SCRATCH: RefCell<Box<Scratch>> = RefCell::default();
-}
+const LEAD_BYTES: isize = 2 << 10;
 
 /// What an array is predicted from, and how.
+#[derive(Clone, Copy)]
 pub struct Prediction<'a> {
-    pub level: Level,
     pub past: Past<'a>,
-    pub order: usize,
+    /// How many changes are weighted.
+    pub terms: usize,
     /// The predictors of the first rows. The other rows repeat them.
-    pub pattern: Vec<RowPredictor>,
+    pub pattern: &'a [RowPredictor],
 }
 
-/// Calls a function with the fewest terms that the prediction needs.
-macro_rules! for_order {
-    ($order:expr, $function:ident($($argument:expr),*)) => {
-        match $order {
-            ..=2 => $function::<_, T, N, 2>($($argument),*),
-            3 => $function::<_, T, N, 3>($($argument),*),
-            _ => $function::<_, T, N, 4>($($argument),*),
+/// Calls a method with this processor's instructions, and with the fewest terms that it needs.
+macro_rules! specialised {
+    ($prediction:ident.$method:ident($($argument:expr),*)) => {{
+        let level = Level::new();
+        match $prediction.terms {
+            ..=2 => dispatch!(level, simd => $prediction.$method::<_, T, N, 2>(simd, $($argument),*)),
+            3 => dispatch!(level, simd => $prediction.$method::<_, T, N, 3>(simd, $($argument),*)),
+            _ => dispatch!(level, simd => $prediction.$method::<_, T, N, 4>(simd, $($argument),*)),
         }
-    };
+    }};
 }
 
 impl Prediction<'_> {
-    /// Appends the residuals of `values` to `out`.
-    pub fn encode<T: Number<N>, const N: usize>(&self, values: &[u8], out: &mut Vec<u8>) {
+    /// Pushes the residuals of `values`.
+    pub fn encode<T: Number<N>, const N: usize>(self, values: &[u8], packer: &mut Packer) {
         let (whole, rest) = values.as_chunks();
-        let mut rows = self.rows();
-        for packet in whole.chunks(PACKET_ROWS) {
-            self.encode_packet::<T, N>(packet, &mut rows, out);
-        }
+        specialised!(self.push_rows(whole, packer));
         if !rest.is_empty() {
-            let past = self.past.map(last_row);
-            self.encode_packet::<T, N>(&last_row(values), &mut rows.of(&past), out);
+            self.with_last_row(|last| last.encode::<T, N>(&last_row(values), packer));
         }
     }
 
-    /// The inverse of [`Prediction::encode`].
+    /// The inverse of [`Prediction::encode`]. Unless `is_oriented`, the residuals ignore
+    /// [`Guess::are_low`].
     pub fn decode<T: Number<N>, const N: usize>(
-        &self,
+        self,
         values: &mut [u8],
-        input: &mut &[u8],
+        is_oriented: bool,
+        unpacker: &mut Unpacker,
     ) -> Option<()> {
         let (whole, rest) = values.as_chunks_mut();
-        let mut rows = self.rows();
-        for packet in whole.chunks_mut(PACKET_ROWS) {
-            self.decode_packet::<T, N>(packet, &mut rows, input)?;
-        }
         if !rest.is_empty() {
-            let (past, mut last) = (self.past.map(last_row), [[0; ROW_BYTES]]);
-            self.decode_packet::<T, N>(&mut last, &mut rows.of(&past), input)?;
-            rest.copy_from_slice(&last[0][..rest.len()]);
+            let mut row = [0; ROW_BYTES];
+            self.with_last_row(|last| last.decode::<T, N>(&mut row, is_oriented, unpacker))?;
+            rest.copy_from_slice(&row[..rest.len()]);
         }
+        specialised!(self.pop_rows(whole, is_oriented, unpacker))
+    }
+
+    /// Calls `code` with the prediction of the padded row that the array ends within.
+    fn with_last_row<R>(self, code: impl FnOnce(Prediction) -> R) -> R {
+        let (bytes, past) = (self.past[0].len(), self.past.map(last_row));
+        let mut predictor = self.pattern[bytes / ROW_BYTES % self.pattern.len()].clone();
+        predictor.relative[bytes / 4 % LANES..].fill(0);
+        code(Prediction {
+            past: past.each_ref().map(|row| &row[..]),
+            pattern: &[predictor],
+            ..self
+        })
+    }
+
+    #[inline(always)]
+    fn push_rows<S: Simd, T: Number<N>, const N: usize, const TERMS: usize>(
+        self,
+        simd: S,
+        values: &[Row],
+        packer: &mut Packer,
+    ) {
+        let (past, mut pusher) = (self.past_rows(values.len()), packer.pusher(simd, values.len()));
+        // Each row is pushed after the next has been predicted, so that the two overlap.
+        let (mut turn, mut waiting) = (0, None);
+        for (row, values) in values.iter().enumerate() {
+            let ([first, second], widths) =
+                predict::<S, T, N, TERMS>(simd, (past, row, LEAD_BYTES), &self.pattern[turn]);
+            turn = if turn + 1 < self.pattern.len() { turn + 1 } else { 0 };
+            let residuals = [
+                T::residuals(half(simd, values, 0), first),
+                T::residuals(half(simd, values, 1), second),
+            ];
+            if let Some((residuals, widths)) = waiting.replace((residuals, widths)) {
+                pusher.push(residuals, widths);
+            }
+        }
+        if let Some((residuals, widths)) = waiting {
+            pusher.push(residuals, widths);
+        }
+    }
+
+    #[inline(always)]
+    fn pop_rows<S: Simd, T: Number<N>, const N: usize, const TERMS: usize>(
+        self,
+        simd: S,
+        values: &mut [Row],
+        is_oriented: bool,
+        unpacker: &mut Unpacker,
+    ) -> Option<()> {
+        // A copy can stay in the processor's registers.
+        let (past, mut copy) = (self.past_rows(values.len()), *unpacker);
+        let heeded = if is_oriented { u8::MAX } else { 0 };
+        let mut turn = values.len() % self.pattern.len();
+        for row in (0..values.len()).rev() {
+            turn = turn.checked_sub(1).unwrap_or(self.pattern.len() - 1);
+            let (guesses, widths) =
+                predict::<S, T, N, TERMS>(simd, (past, row, -LEAD_BYTES), &self.pattern[turn]);
+            let residuals = copy.pop(widths)?;
+            for (n, out) in values[row].as_chunks_mut().0.iter_mut().enumerate() {
+                let guess = Guess { are_low: guesses[n].are_low & heeded, ..guesses[n] };
+                T::corrected(guess, residuals[n]).store_array(out);
+            }
+        }
+        *unpacker = copy;
         Some(())
     }
 
-    fn rows(&self) -> Rows<'_> {
-        Rows { past: self.past.map(|bytes| bytes.as_chunks().0), pattern: &self.pattern, turn: 0 }
-    }
-
-    fn encode_packet<T: Number<N>, const N: usize>(
-        &self,
-        values: &[Row],
-        rows: &mut Rows,
-        out: &mut Vec<u8>,
-    ) {
-        SCRATCH.with_borrow_mut(|scratch| {
-            let packer = &mut scratch.packer;
-            dispatch!(self.level, simd => {
-                for_order!(self.order, pack_rows(simd, values, rows, packer))
-            });
-            packer.finish(self.level, out);
-        });
-    }
-
-    fn decode_packet<T: Number<N>, const N: usize>(
-        &self,
-        values: &mut [Row],
-        rows: &mut Rows,
-        input: &mut &[u8],
-    ) -> Option<()> {
-        SCRATCH.with_borrow_mut(|scratch| {
-            let Scratch { unpacker, widths, are_low, .. } = &mut **scratch;
-            widths.resize(values.len(), [0; LANES]);
-            are_low.resize(values.len(), [0; LANES]);
-            dispatch!(self.level, simd => {
-                for_order!(self.order, find_guesses(simd, values, rows, widths, are_low))
-            });
-            unpacker.read(self.level, widths, input)?;
-            dispatch!(self.level, simd => correct::<_, T, N>(simd, values, are_low, unpacker));
-            Some(())
-        })
-    }
-}
-
-/// The past and the predictors of the rows that are still to be coded.
-#[derive(Clone, Copy)]
-struct Rows<'a> {
-    past: [&'a [Row]; MAX_PAST],
-    pattern: &'a [RowPredictor],
-    /// The next row's place in the pattern.
-    turn: usize,
-}
-
-impl<'a> Rows<'a> {
-    fn of(self, past: &'a [[Row; 1]; MAX_PAST]) -> Rows<'a> {
-        Rows { past: past.each_ref().map(|rows| &rows[..]), ..self }
-    }
-
-    /// Splits off the next `count` rows.
     #[inline(always)]
-    fn take(&mut self, count: usize) -> Rows<'a> {
-        let mut taken = *self;
-        for (first, rest) in taken.past.iter_mut().zip(&mut self.past) {
-            (*first, *rest) = rest.split_at(count);
-        }
-        self.turn = (self.turn + count) % self.pattern.len();
-        taken
-    }
-
-    /// Sets each value of `out` to `finish(index, prediction)` for the next row. Returns the width of
-    /// each word's residual, and its [`Guess::is_low`].
-    #[inline(always)]
-    fn predict<S: Simd, T: Number<N>, const N: usize, const TERMS: usize>(
-        &mut self,
-        simd: S,
-        row: usize,
-        out: &mut Row,
-        finish: impl Fn(usize, Guess<N>) -> [u8; N],
-    ) -> ([u8; LANES], [u8; LANES]) {
-        let RowPredictor { weights, absolute, relative } = &self.pattern[self.turn];
-        self.turn = if self.turn + 1 < self.pattern.len() { self.turn + 1 } else { 0 };
-        let old = |age: usize| self.past[age.min(TERMS)][row].as_chunks::<N>().0;
-        let (a, b, c, d, e) = (old(0), old(1), old(2), old(3), old(4));
-        let weights = |age: usize| weights[age].as_chunks::<N>().0;
-        let (p, q, r, s) = (weights(0), weights(1), weights(2), weights(3));
-        // A step has just read the newest iteration.
-        for age in 1..TERMS + 1 {
-            prefetch(&self.past[age][row]);
-        }
-        // The first byte of each word's note is its scale, and the second says whether it is low.
-        let [mut made, mut notes] = [[0; ROW_BYTES]; 2];
-        for at in 0..ROW_BYTES / N {
-            let past = [a[at], b[at], c[at], d[at], e[at]];
-            let guess = guess::<T, N, TERMS>(past, [p[at], q[at], r[at], s[at]]);
-            made.as_chunks_mut().0[at] = finish(at, guess);
-            let note = u64::from(T::scale(guess.value)) | u64::from(guess.is_low) << 8;
-            notes.as_chunks_mut::<N>().0[at]
-                .copy_from_slice(&(note | note << 32).to_le_bytes()[..N]);
-        }
-        *out = made;
-        let [scales, are_low] = bytes_of(halves(simd, &notes)[0]);
-        let widths = u8x64::from_slice(simd, absolute).saturating_sub(scales);
-        let widths = widths.max(u8x64::from_slice(simd, relative)).min(WORD_BITS);
-        (widths.into(), are_low.into())
+    fn past_rows(&self, count: usize) -> [&[Row]; MAX_PAST] {
+        let rows = |age: usize| &self.past[age].as_chunks().0[..count];
+        [rows(0), rows(1), rows(2), rows(3), rows(4)]
     }
 }
 
+/// Predicts a `row` of `past`, and the width of each word's residual. It prefetches the row that is
+/// `lead` bytes away. An encoder, whose lead is positive, finds the newest iteration in the cache.
 #[inline(always)]
-fn pack_rows<S: Simd, T: Number<N>, const N: usize, const TERMS: usize>(
+fn predict<S: Simd, T: Number<N>, const N: usize, const TERMS: usize>(
     simd: S,
-    values: &[Row],
-    rows: &mut Rows,
-    packer: &mut Packer,
-) {
-    let (mut rows, mut writer) = (rows.take(values.len()), packer.writer(values.len()));
-    for (row, values) in values.iter().enumerate() {
-        let mut words = [0; ROW_BYTES];
-        let (widths, _) = rows.predict::<S, T, N, TERMS>(
-            simd,
-            row,
-            &mut words,
+    (past, row, lead): ([&[Row]; MAX_PAST], usize, isize),
+    RowPredictor { weights, absolute, relative }: &RowPredictor,
+) -> ([Guess<S>; 2], u16x32<S>) {
+    for rows in &past[usize::from(lead > 0)..TERMS + 1] {
+        prefetch_row(rows[row].as_ptr().wrapping_offset(lead));
+    }
+    let zero = u8x64::splat(simd, 0);
+    let mut guesses = [Guess { values: zero, are_low: zero }; 2];
+    for (n, out) in guesses.iter_mut().enumerate() {
+        *out = guess::<S, T, N, TERMS>(
             #[inline(always)]
-            |at, guess| T::residual(values.as_chunks().0[at], guess),
+            |age| half(simd, &past[age][row], n),
+            #[inline(always)]
+            |age| half(simd, &weights[age], n),
         );
-        writer.push(simd, &Residuals { words, widths });
     }
+    // This is `predict::width`. An exponent of zero wraps round, so that its width is the least.
+    let exponents = halves([T::exponents(guesses[0].values), T::exponents(guesses[1].values)]).0;
+    let widths = u16x32::load_array(simd, *absolute).saturating_sub(exponents - 1).max(*relative);
+    (guesses, widths.min(WORD_BITS))
 }
 
 #[inline(always)]
-fn find_guesses<S: Simd, T: Number<N>, const N: usize, const TERMS: usize>(
-    simd: S,
-    values: &mut [Row],
-    rows: &mut Rows,
-    widths: &mut [[u8; LANES]],
-    are_low: &mut [[u8; LANES]],
-) {
-    let mut rows = rows.take(values.len());
-    for (row, ((values, widths), are_low)) in values.iter_mut().zip(widths).zip(are_low).enumerate()
-    {
-        (*widths, *are_low) =
-            rows.predict::<S, T, N, TERMS>(simd, row, values, |_, guess| guess.value);
-    }
-}
-
-/// Turns the guesses in `values` into the true values.
-#[inline(always)]
-fn correct<S: Simd, T: Number<N>, const N: usize>(
-    simd: S,
-    values: &mut [Row],
-    are_low: &[[u8; LANES]],
-    unpacker: &Unpacker,
-) {
-    let mut reader = unpacker.rows();
-    for (values, &are_low) in values.iter_mut().zip(are_low) {
-        let residuals = reader.next(simd);
-        for at in 0..ROW_BYTES / N {
-            let value = &mut values.as_chunks_mut().0[at];
-            let guess = Guess { value: *value, is_low: are_low[at * N / 4] != 0 };
-            *value = T::corrected(guess, residuals.as_chunks().0[at]);
-        }
-    }
+fn half<S: Simd>(simd: S, row: &Row, index: usize) -> u8x64<S> {
+    u8x64::load_array_ref(simd, &row.as_chunks().0[index])
 }
 
 /// The row that `bytes` end within.
-fn last_row(bytes: &[u8]) -> [Row; 1] {
+fn last_row(bytes: &[u8]) -> Row {
     let (rest, mut row) = (bytes.as_chunks::<ROW_BYTES>().1, [0; ROW_BYTES]);
     row[..rest.len()].copy_from_slice(rest);
-    [row]
+    row
 }
 
 /// Waiting for memory takes as long as coding, and prefetching overlaps the two.
 #[inline(always)]
-fn prefetch(row: &Row) {
+fn prefetch_row(start: *const u8) {
     #[cfg(target_arch = "x86_64")]
-    for line in [0, 64, 128, 192] {
+    for line in [0, 64] {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
         // SAFETY: every x86-64 processor has the instruction, and no address can make it fail.
-        unsafe { _mm_prefetch::<_MM_HINT_T0>(row.as_ptr().wrapping_add(LEAD_BYTES + line).cast()) };
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(start.wrapping_add(line).cast()) };
     }
     #[cfg(not(target_arch = "x86_64"))]
-    let _ = row;
+    let _ = start;
 }

@@ -1,0 +1,106 @@
+//! The operations on 16-bit lanes that only AVX-512 has instructions for.
+//!
+//! Elsewhere the library would do them one lane at a time, so they use tables and multiplications.
+//! Every function is inlined, so that it is compiled with its caller's instruction set.
+
+use fearless_simd::prelude::*;
+use fearless_simd::{mask16x16, mask16x32, u8x16, u8x64, u16x16, u16x32};
+
+/// For each subset of eight lanes, the shuffles that move them together, and apart again.
+static SHUFFLES: [[[u8; 16]; 256]; 2] = {
+    let (mut shuffles, mut index) = ([[[0; 16]; 256]; 2], 0);
+    while index < 256 * 16 {
+        let (lanes, lane, byte) = (index / 16, index / 2 % 8, index % 2);
+        if lanes >> lane & 1 == 1 {
+            let place = 2 * (lanes & ((1usize << lane) - 1)).count_ones() as usize + byte;
+            shuffles[0][lanes][place] = (2 * lane + byte) as u8;
+            shuffles[1][lanes][2 * lane + byte] = place as u8;
+        }
+        index += 1;
+    }
+    shuffles
+};
+
+#[inline(always)]
+fn is_avx512<S: Simd>() -> bool {
+    S::u8s::LEN == 64
+}
+
+/// Stores the `chosen` lanes at the start of `room`, and returns their size in bytes.
+#[inline(always)]
+pub fn store_chosen<S: Simd>(lanes: u16x32<S>, chosen: mask16x32<S>, room: &mut [u8; 64]) -> usize {
+    let bits = chosen.to_bitmask() as u32;
+    if is_avx512::<S>() {
+        lanes.compress(chosen).to_bytes().store_array(room);
+    } else {
+        let (bytes, mut used) = (lanes.to_bytes().to_array(), 0);
+        for (block, bits) in bytes.as_chunks::<16>().0.iter().zip(bits.to_le_bytes()) {
+            u8x16::from_slice(lanes.simd, block)
+                .swizzle_dyn_within_blocks(SHUFFLES[0][usize::from(bits)])
+                .store_slice(&mut room[used..][..16]);
+            used += 2 * bits.count_ones() as usize;
+        }
+    }
+    2 * bits.count_ones() as usize
+}
+
+/// Spreads the first of `bytes` over the `chosen` lanes. The other lanes are arbitrary.
+#[inline(always)]
+pub fn load_chosen<S: Simd>(simd: S, chosen: u16, bytes: &[u8; 32]) -> u16x16<S> {
+    if is_avx512::<S>() {
+        let lanes = u16x16::from_bytes(SimdFrom::simd_from(simd, *bytes));
+        return lanes.expand(mask16x16::from_bitmask(simd, chosen.into()));
+    }
+    let [low, high] = chosen.to_le_bytes();
+    let first = u8x16::from_slice(simd, &bytes[..16]);
+    let second = u8x16::from_slice(simd, &bytes[2 * low.count_ones() as usize..][..16]);
+    let first = first.swizzle_dyn_within_blocks(SHUFFLES[1][usize::from(low)]);
+    first.combine(second.swizzle_dyn_within_blocks(SHUFFLES[1][usize::from(high)])).bitcast()
+}
+
+/// The shifted lanes, and the bits that were shifted out. Each count must be below 16.
+#[inline(always)]
+pub fn shift_left<S: Simd>(lanes: u16x32<S>, counts: u16x32<S>) -> (u16x32<S>, u16x32<S>) {
+    if is_avx512::<S>() {
+        return (lanes << (counts & 15), lanes >> 1 >> (!counts & 15));
+    }
+    let powers = [1, 2, 4, 8, 16, 32, 64, 128, 0, 0, 0, 0, 0, 0, 0, 0];
+    let powers = look_up(powers, (counts * 0x0101) ^ 0x0800);
+    (lanes * powers, high_product(lanes, powers))
+}
+
+/// Each count must be below 16.
+#[inline(always)]
+pub fn shift_right<S: Simd>(lanes: u16x32<S>, counts: u16x32<S>) -> u16x32<S> {
+    if is_avx512::<S>() {
+        return lanes >> (counts & 15);
+    }
+    let powers = [0, 128, 64, 32, 16, 8, 4, 2, 1, 0, 0, 0, 0, 0, 0, 0];
+    counts
+        .simd_eq(0)
+        .select(lanes, high_product(lanes, look_up(powers, (counts * 0x0101) ^ 8) & 0xfffe))
+}
+
+/// The high 16 bits of each product.
+#[inline(always)]
+fn high_product<S: Simd>(a: u16x32<S>, b: u16x32<S>) -> u16x32<S> {
+    let (mut lanes, b) = (a.to_array(), b.to_array());
+    for (lane, b) in lanes.iter_mut().zip(b) {
+        *lane = ((u32::from(*lane) * u32::from(b)) >> 16) as u16;
+    }
+    u16x32::load_array(a.simd, lanes)
+}
+
+/// The number of bits up to the leading one of each lane, which must be below 256.
+#[inline(always)]
+pub fn bit_length<S: Simd>(lanes: u16x32<S>) -> u16x32<S> {
+    let low = look_up([0, 1, 2, 2, 3, 3, 3, 3, 4, 4, 4, 4, 4, 4, 4, 4], lanes & 15);
+    low.max(look_up([0, 5, 6, 6, 7, 7, 7, 7, 8, 8, 8, 8, 8, 8, 8, 8], lanes >> 4))
+}
+
+/// Replaces each byte, which must be below 16, with its entry in `table`.
+#[inline(always)]
+fn look_up<S: Simd>(table: [u8; 16], lanes: u16x32<S>) -> u16x32<S> {
+    let table = u8x64::block_splat(u8x16::load_array(lanes.simd, table));
+    table.swizzle_dyn_within_blocks(lanes.to_bytes()).bitcast()
+}
