@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from scipy.ndimage import map_coordinates
 
 import stratus
 from stratus import Sum
@@ -74,6 +75,25 @@ def test_a_cluster_gives_them_through_drops_assignments_kills_and_forks():
         assert np.flatnonzero(expected["flag"].is_null()).tolist() == [0, 17, 39]
         with pytest.raises(stratus.ExpiredError, match="need the commit before it"):
             fork.diagnostics("gaps", 3)
+
+
+def test_any_table_has_them_on_the_background_and_on_the_analysis(cluster, name):
+    table, withheld, forecast = batch(1, 3000), batch(2, 50), {"t": np.full(SHAPE, 0.25)}
+    withheld["t"], withheld["x"][7] = withheld["t"].clip(-0.5, 0.5), -5
+    sim = cluster.simulation(name, model, {"t": np.zeros(SHAPE)})
+    sim.observe(table, "used")
+    for iteration in (1, 2):
+        sim.assign(forecast, at=iteration)
+    sim.run(2)
+    places = [withheld[axis].astype("f4").astype("f8") for axis in "yx"]
+    for on, state in ("background", forecast["t"]), ("analysis", sim.read(1).t.values):
+        wanted = withheld["t"] - map_coordinates(state, places, order=1, cval=np.nan)
+        np.testing.assert_allclose(sim.diagnostics(withheld, 1, on=on)["miss"], wanted, atol=1e-12)
+        assert sim.diagnostics("used", 1, on=on).equals(sim.diagnostics(table, 1, on=on))
+    assert sim.diagnostics(withheld, 0, on="analysis")["miss"][0].as_py() == withheld["t"][0]
+    with pytest.raises(stratus.InvalidError, match="a background from iteration 1 on"):
+        sim.diagnostics(withheld, 0)
+    assert len(list(sim.batches())) == 3
 
 
 def test_mistakes_are_named(cluster, name):

@@ -65,10 +65,12 @@ def test_a_product_adds_from_left_to_right():
     assert (on_matrices(lambda a: a @ a, a[None])[0] == wanted).all()
 
 
-def test_a_model_that_depends_on_the_signs_of_eigenvectors_runs_with_a_warning():
+def test_a_model_that_depends_on_the_signs_of_eigenvectors_is_refused(monkeypatch):
     factors = np.random.default_rng(0).normal(size=(3, 6, 6))
-    with pytest.warns(stratus.CrossCheckWarning, match="other signs"):
-        vectors = on_matrices(lambda a: np.linalg.eigh(a)[1], factors + factors.swapaxes(1, 2))
+    with pytest.raises(stratus.ModelError, match="other signs"):
+        on_matrices(lambda a: np.linalg.eigh(a)[1], factors + factors.swapaxes(1, 2))
+    monkeypatch.setenv("STRATUS_CROSS_CHECK", "0")
+    vectors = on_matrices(lambda a: np.linalg.eigh(a)[1], factors + factors.swapaxes(1, 2))
     assert (vectors.max(axis=1) > -vectors.min(axis=1)).all()
 
 

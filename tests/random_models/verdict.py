@@ -133,10 +133,10 @@ def _by_cluster(script: dict[str, Any], cluster: stratus.Cluster) -> _Answer:
         for iteration, fields in script["assignments"]:
             simulation.assign(fields, at=iteration, progress=False)
         for first_iteration, batch, *own in script["batches"]:
-            lifetime = own[0] if own else None
+            booking = dict(zip(["lifetime", "reach"], own, strict=False))
             # A rule may end the run at any iteration, so the batches are then booked ahead.
             at = first_iteration if script["stop"] else None
-            ack = simulation.observe(batch, at=at, lifetime=lifetime, invalid="drop")
+            ack = simulation.observe(batch, at=at, invalid="drop", **booking)
             assert (ack.first_iteration, sum(ack.dropped.values())) == (first_iteration, 1)
             if not script["stop"]:
                 simulation.run(first_iteration, progress=False)

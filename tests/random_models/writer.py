@@ -114,8 +114,23 @@ initial = {{name: values(dtype, shape) for name, dtype in model.state.items()}}
 for name in model.missing_state:
     initial[name][initial[name] > 2] = np.nan
 batches = [(1, batch({rows})), (2, batch(5), {lifetime})]
+own_reach = model.reach
+if seed % 7 in (1, 2):
+    model.reach = tuple(cells + int(random.integers(2)) for cells in own_reach)
+if seed % 7 == 1:
+    batches = [(*batches[0], None, own_reach), (*batches[1], own_reach)]
+if seed % 7 == 2:
+    model.kinds, model.observation["kind"] = dict.fromkeys("abc", own_reach), "i4"
+    for _, columns, *_ in batches:
+        columns["kind"] %= 3
+if seed % 7 == 3:
+    model.outside = True
+    for axis, n, wraps, cells in zip("xyz", shape[::-1], periodic[::-1], own_reach[::-1]):
+        if (at := batches[0][1].get(axis)) is not None and not wraps:
+            at += random.uniform(0, cells, len(at)) * (1 * (at == n - 1) - (at == 0))
+ends = [n if wraps else n - 1 for n, wraps in zip(shape, periodic)]
 # These rows are dropped.
-batches[0][1]["x"][0], batches[1][1]["value"][1] = -1, np.inf
+batches[0][1]["x"][0], batches[1][1]["value"][1] = -99, np.inf
 assignments = [(2, {{name: values(model.state[name], shape) for name in {assigned}}})]
 assignments = assignments if assignments[0][1] else []
 # Other limits of unrolling, which must not change the answer.
@@ -162,7 +177,7 @@ class Writer:
     HAS_ARRAYS = True
 
     def script(self, seed: int, wanted: str | None) -> str:
-        draw = self.random
+        draw, self.seed = self.random, seed
         number, rest = divmod(seed, DOUBTFUL_EVERY)
         doubtful = None if rest else statements.DOUBTFUL[number % len(statements.DOUBTFUL)]
         doubtful = {t.name: t for t in statements.DOUBTFUL}[wanted] if wanted else doubtful
@@ -258,6 +273,8 @@ class Writer:
         integers = ("obs.kind", "state.iteration", "state.substep", *centre)
         scope = Scope(frozenset(["trigger"]), floats, integers, centre, self.read)
         lines = [f"c{axis} = math.floor(obs.{axis} + 0.5)" for axis in axes]
+        if self.seed % 7 == 3:
+            lines += [f"{c} = min(max({c}, 0), ends[{n}])" for n, c in enumerate(centre)]
         body, scope = self.statements(scope, self.random.randint(1, 2), doubtful)
         lines += body
         if doubtful:

@@ -50,6 +50,7 @@ pub struct RowFormat {
     grid: Grid,
     position: [(Dtype, usize); 3],
     field_bytes: usize,
+    takes_outside: bool,
 }
 
 impl RowFormat {
@@ -57,7 +58,12 @@ impl RowFormat {
     pub fn new(grid: Grid, schema: &Schema) -> RowFormat {
         let mut fields = schema.offsets().map(|(field, offset)| (field.dtype, offset));
         let position = from_fn(|_| fields.next().expect("observations have z, y and x"));
-        RowFormat { grid, position, field_bytes: schema.bytes() }
+        RowFormat { grid, position, field_bytes: schema.bytes(), takes_outside: false }
+    }
+
+    /// The same format, in which a position may or may not lie beyond an edge of the grid.
+    pub fn taking_outside(self, takes_outside: bool) -> RowFormat {
+        RowFormat { takes_outside, ..self }
     }
 
     /// The grid that the observations lie on.
@@ -85,7 +91,8 @@ impl RowFormat {
     }
 
     /// The cell nearest to the observation with these `fields`, or `None` if it is off the grid.
-    /// An axis of `n` cells takes positions from 0 to `n - 1`, or up to `n` if it is periodic.
+    /// An axis of `n` cells takes positions from 0 to `n - 1`, or up to `n` if it is periodic. If the
+    /// format takes positions beyond an edge, their nearest cell is on that edge.
     #[inline]
     pub fn nearest(&self, fields: &[u8]) -> Option<Cell> {
         let mut cell = [0; 3];
@@ -93,7 +100,9 @@ impl RowFormat {
             let (place, length) = (dtype.read(&fields[offset..]), self.grid.shape()[axis]);
             let end = if self.grid.periodic()[axis] { length } else { length - 1 };
             if !(0.0..=f64::from(end)).contains(&place) {
-                return None;
+                let is_taken = self.takes_outside && end < length && place.is_finite();
+                cell[axis] = is_taken.then_some(if place < 0.0 { 0 } else { end })?;
+                continue;
             }
             let index = (place + 0.5) as u32;
             cell[axis] = if index == length { 0 } else { index };

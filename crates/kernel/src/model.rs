@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stratus_grid::{Dtype, Field, Grid, Margin, Origin, Region, Schema};
+use stratus_grid::{Dtype, Field, Grid, Margin, Origin, Region, RowFormat, Schema};
 
 use crate::{Stages, exact};
 
@@ -24,7 +24,41 @@ pub struct Reach {
     pub neighbours: Margin,
 }
 
+/// A batch's own limit on how far its triggers emit, in cells along each axis.
+pub type BatchReach = [u8; 3];
+
+/// A kind of observation. A row's field `kind` has its position among the model's kinds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Kind {
+    /// What tables call it.
+    pub name: String,
+    /// How far its triggers emit.
+    pub reach: Margin,
+}
+
 impl Model {
+    /// The layout of its observations on `grid`.
+    pub fn row_format(&self, grid: Grid) -> RowFormat {
+        RowFormat::new(grid, &self.observation).taking_outside(self.takes_outside)
+    }
+
+    /// The reach of the trigger and the aggregate, without any stages or substeps.
+    pub fn own_reach(&self) -> Reach {
+        self.stages.as_ref().map_or(self.reach, |stages| stages.reach)
+    }
+
+    /// How far beyond the grid's edges a new observation may lie.
+    pub fn outside(&self) -> Margin {
+        if self.takes_outside { self.own_reach().emit } else { [0; 3] }
+    }
+
+    /// Where a row has the number of its kind, if the model has that field.
+    pub(crate) fn kind_offset(&self) -> Option<usize> {
+        let mut fields = self.observation.offsets();
+        let (_, offset) = fields.find(|(it, _)| it.name == "kind" && it.dtype == Dtype::I4)?;
+        Some(Origin::BYTES + offset)
+    }
+
     /// The least memory that the sandbox needs for a step of `region`: a ring of planes of the old
     /// state, and another of totals. Any step may need the sandbox.
     pub fn min_workspace_bytes(&self, grid: &Grid, region: &Region) -> u64 {
@@ -147,6 +181,12 @@ pub struct Model {
     /// What its trigger can say of each observation.
     #[serde(default)]
     pub diagnostics: Schema,
+    /// Whether an observation may lie beyond an edge of the grid.
+    #[serde(default)]
+    pub takes_outside: bool,
+    /// Its kinds of observation, if it names any.
+    #[serde(default)]
+    pub kinds: Vec<Kind>,
     /// How it divides an iteration, if it does.
     #[serde(default)]
     pub stages: Option<Stages>,
@@ -214,6 +254,7 @@ impl PartialEq for Model {
             && (&self.statistics, &self.module) == (&other.statistics, &other.module)
             && (self.reads_statistics, self.seed) == (other.reads_statistics, other.seed)
             && (&self.diagnostics, &self.stages) == (&other.diagnostics, &other.stages)
+            && (self.takes_outside, &self.kinds) == (other.takes_outside, &other.kinds)
     }
 }
 

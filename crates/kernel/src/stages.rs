@@ -46,8 +46,13 @@ impl Stages {
     }
 
     fn substep_halo(&self) -> Margin {
+        self.before(self.reach.halo())
+    }
+
+    /// How far the stages read, to compute a region and `margin` around it.
+    fn before(&self, margin: Margin) -> Margin {
         let stages = |axis: usize| self.stages.iter().map(|it| it.neighbours[axis]).sum::<u32>();
-        from_fn(|axis| stages(axis) + self.reach.halo()[axis])
+        from_fn(|axis| stages(axis) + margin[axis])
     }
 }
 
@@ -55,6 +60,11 @@ impl Model {
     /// Whether a block's observations can be triggered on several nodes.
     pub fn is_divisible(&self) -> bool {
         !self.ordered && self.stages.as_ref().is_none_or(|stages| stages.substeps == 1)
+    }
+
+    /// How far from an observation the state matters to its diagnostics.
+    pub fn diagnosis_halo(&self) -> Margin {
+        self.stages.as_ref().map_or(self.reach.read, |plan| plan.before(plan.reach.read))
     }
 
     /// How far beyond a block its sweeps compute, on average.
@@ -113,14 +123,14 @@ struct Staged {
 }
 
 impl Staged {
-    /// Runs `substeps` substeps, but gives the last sweep and its input to `finish`.
+    /// Runs `substeps` substeps, but gives the last sweep and its input to `finish`. `margin` is how
+    /// far they read in all.
     fn run<T>(
         &self,
         input: &Input<'_>,
-        substeps: u32,
+        (substeps, mut margin): (u32, Margin),
         finish: impl FnOnce(&Input<'_>) -> Result<T, Failure>,
     ) -> Result<T, Failure> {
-        let mut margin = self.plan.substep_halo().map(|cells| cells * substeps);
         let around = |margin| input.grid.surroundings(&input.region, margin);
         let cell_bytes = self.state_bytes + self.plan.scratch.bytes();
         // A sweep holds its input and its output, and its kernel may copy the input.
@@ -164,7 +174,7 @@ impl Kernel for Staged {
         shards: &[Totals],
         sink: PartSink<'_>,
     ) -> Result<Outcome, Failure> {
-        self.run(input, self.plan.substeps, |last| {
+        self.run(input, (self.plan.substeps, self.plan.whole_reach().neighbours), |last| {
             if self.plan.scratch.0.is_empty() {
                 return self.last.step_in_parts(last, shards, sink);
             }
@@ -177,11 +187,13 @@ impl Kernel for Staged {
 
     fn totals(&self, input: &Input<'_>) -> Result<Totals, Failure> {
         assert_eq!(self.plan.substeps, 1, "the observations of several substeps were divided");
-        self.run(input, 1, |last| self.last.totals(last))
+        self.run(input, (1, self.plan.substep_halo()), |last| self.last.totals(last))
     }
 
     fn diagnose(&self, input: &Input<'_>) -> Result<Vec<u8>, Failure> {
-        self.run(input, 1, |last| self.last.diagnose(last))
+        self.run(input, (1, self.plan.before(self.plan.reach.read)), |last| {
+            self.last.diagnose(last)
+        })
     }
 
     fn memory_bytes(&self) -> usize {

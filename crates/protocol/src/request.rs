@@ -10,7 +10,8 @@ use stratus_planner::NodeId;
 
 use crate::ledger::{
     Ack, Applied, ArchiveConfig, ArchiveStep, Booking, Call, Command, CommitRecord, Confirmation,
-    Contents, Definition, DraftId, Fork, Probe, Proposal, Resource, Restore, StopRule, Token,
+    Contents, Definition, Diagnosed, DraftId, Fork, Probe, Proposal, Resource, Restore, Side,
+    StopRule, Token,
 };
 use crate::{Error, Iteration, ParcelId, Reader, SimId, Status};
 
@@ -106,9 +107,9 @@ pub enum Request {
     ReadInMemory { sim: SimId, iteration: Iteration, region: Region, field: Option<usize> },
     /// Find the batch with this id, if this node's ledger has it: [`Response::Ack`].
     FindBatch { sim: SimId, id: String },
-    /// Compute a batch's diagnostics in an iteration: [`Response::Cells`], with each row's
-    /// diagnosis in turn, less its origin. The acknowledgment must be one that the simulation gave.
-    Diagnose { sim: SimId, batch: Ack, iteration: Iteration },
+    /// Compute some observations' diagnostics in an iteration: [`Response::Cells`], with each row's
+    /// diagnosis in turn, less its origin.
+    Diagnose { sim: SimId, of: Diagnosed, iteration: Iteration, on: Side },
     /// Read a part of several commits, in ascending order, from one dependency cone:
     /// [`Response::Cells`]. It is a conflict if a replay would be cheaper.
     ReadSeries { sim: SimId, iterations: Vec<Iteration>, region: Region, field: Option<usize> },

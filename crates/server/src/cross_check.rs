@@ -7,7 +7,7 @@
 use std::io::{self, BufRead, Write};
 
 use serde::Deserialize;
-use stratus_grid::{Cells, Grid, Region, RowFormat};
+use stratus_grid::{Cells, Grid, Region};
 use stratus_kernel::{Input, Model, Observations};
 
 use crate::reference::take;
@@ -35,7 +35,7 @@ pub fn run() -> anyhow::Result<()> {
     let mut line = String::new();
     input.read_line(&mut line)?;
     let Job { model, grid, statistics, trials } = serde_json::from_str(&line)?;
-    let format = RowFormat::new(grid, &model.observation);
+    let format = model.row_format(grid);
     let kernel = stratus_kernel::load(&model);
     for Trial { iteration, region, state, rows } in trials {
         let state = state.into_iter().map(|part| {

@@ -10,8 +10,8 @@ use std::io::{self, BufRead, Read, Write};
 use anyhow::ensure;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stratus_grid::{Cells, Digest, Grid, RowFormat};
-use stratus_kernel::{Input, Model, Observations};
+use stratus_grid::{Cells, Digest, Grid};
+use stratus_kernel::{BatchReach, Input, Model, Observations};
 
 #[derive(Deserialize)]
 struct Job {
@@ -37,6 +37,7 @@ struct Batch {
     first_iteration: u64,
     /// The batch's own lifetime, if it has one.
     lifetime: Option<u64>,
+    reach: Option<BatchReach>,
     rows: usize,
 }
 
@@ -86,9 +87,10 @@ pub fn run() -> anyhow::Result<()> {
     } = serde_json::from_str(&line)?;
     let region = grid.whole();
     let mut cells = Cells::new(region, take(&mut input, region.volume() * model.state.bytes())?);
-    let format = RowFormat::new(grid, &model.observation);
+    let format = model.row_format(grid);
     let rows = batches.iter().map(|batch| {
-        Ok(Observations::sort(format, &[take(&mut input, batch.rows * format.row_bytes())?]))
+        let rows = take(&mut input, batch.rows * format.row_bytes())?;
+        Ok(Observations::sort(format, &[rows]).with_reach(batch.reach))
     });
     let rows = rows.collect::<anyhow::Result<Vec<_>>>()?;
     let assigned =

@@ -59,13 +59,16 @@ impl Hashing {
         }
         let Input { grid, region, .. } = *input;
         let rule = self.rule.reading(input.statistics.first());
-        let mut rows = Vec::from_iter(input.observations.iter().flat_map(Observations::rows));
-        rows.sort_by_key(|row| Origin::of(row));
+        let sets = input.observations.iter();
+        let mut rows = Vec::from_iter(
+            sets.flat_map(|it| it.rows().map(|row| (row, it.reach(rule.reach.emit)))),
+        );
+        rows.sort_by_key(|(row, _)| Origin::of(row));
         let mut totals = vec![0; region.volume() + 1];
-        for row in rows {
+        for (row, reach) in rows {
             let observation @ (nearest, value) = parse(grid, &row[Origin::BYTES..]);
             let mut targets = Vec::new();
-            around(grid, nearest, self.rule.reach.emit, |cell, offset| {
+            around(grid, nearest, reach, |cell, offset| {
                 targets.extend(region.contains(cell).then(|| (region.index_of(cell), offset)));
             });
             match value {

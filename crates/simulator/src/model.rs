@@ -61,6 +61,8 @@ pub fn random_definition(rng: &mut Rng) -> Definition {
         ordered,
         statistics: vec![Statistic { name: "hash".into(), quantum: 1.0 }],
         reads_statistics: false,
+        takes_outside: false,
+        kinds: Vec::new(),
         interface: 3,
         diagnostics: Schema(vec![field("hash", Dtype::I8)]),
         stages: None,

@@ -1,7 +1,9 @@
 //! What clients ask for. They look at the true ledger only to choose requests that make sense.
 
 use stratus_grid::{Cells, Region, RowFormat};
-use stratus_protocol::ledger::{Ack, Booking, CallerId, Definition, Probe, Simulation, StopRule};
+use stratus_protocol::ledger::{
+    Ack, Booking, CallerId, Definition, Diagnosed, Probe, Side, Simulation, StopRule,
+};
 use stratus_protocol::{Error, Iteration, Reader, Request, Response, SimId};
 
 use crate::check::{Promise, newest_statistic};
@@ -206,7 +208,7 @@ impl World {
         }
     }
 
-    /// The diagnostics of some batch, in a committed iteration that it took part in.
+    /// The diagnostics of some batch or of its rows, in a committed iteration that it took part in.
     fn random_diagnosis(&mut self, sim: &Simulation) -> Request {
         let iterations = |ack: &Ack| {
             let last = sim.definition.last_iteration(ack.cohort()).min(sim.committed.unwrap_or(0));
@@ -216,7 +218,14 @@ impl World {
         let acks =
             Vec::from_iter(acks.filter(|it| !it.is_assignment && !iterations(it).is_empty()));
         let Some(batch) = self.pick(acks) else { return Request::Sync };
-        Request::Diagnose { sim: sim.id, batch, iteration: self.rng.u64(iterations(&batch)) }
+        let iteration = self.rng.u64(iterations(&batch));
+        let sent = self.oracle.batches(sim.id).iter().find(|(_, it)| **it == batch);
+        let of = match sent.filter(|_| (iteration + batch.sequence).is_multiple_of(3)) {
+            Some((id, _)) => Diagnosed::Table(self.oracle.rows[id].clone()),
+            None => Diagnosed::Batch(batch),
+        };
+        let on = if iteration.is_multiple_of(2) { Side::Analysis } else { Side::Background };
+        Request::Diagnose { sim: sim.id, of, iteration, on }
     }
 
     /// A run whose rule is near the newest statistic, so that some later commit is likely to meet it.
@@ -283,7 +292,10 @@ impl World {
     fn random_booking(&mut self, sim: &Simulation) -> Booking {
         let is_ahead = self.clients.active && self.one_in(4);
         let at = is_ahead.then(|| sim.started + (1 << self.rng.u32(..5)));
-        Booking { at, lifetime: self.one_in(4).then(|| 1 << self.rng.u32(..7)) }
+        // Every third batch has a reach of its own.
+        let number = sim.next_sequence;
+        let reach = (number % 3 == 2).then(|| [3, 6, 12].map(|it| (number / it % 2) as u8));
+        Booking { at, lifetime: self.one_in(4).then(|| 1 << self.rng.u32(..7)), reach }
     }
 
     /// Resends a batch. With the same id it is a duplicate. With a new id, or in a fork that left

@@ -9,7 +9,7 @@ import io
 import itertools
 import os
 import re
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -256,6 +256,20 @@ def check_invalid(invalid: str) -> str:
     if invalid not in ("raise", "drop"):
         raise InvalidError(f'`invalid` is "raise" or "drop", not {invalid!r}.')
     return invalid
+
+
+def checked_reach(reach: Any, most: Sequence[int]) -> tuple[int, ...] | None:
+    """A batch's reach along each axis. `most` is the model's."""
+    if reach is None:
+        return None
+    cells = np.asarray(reach)
+    is_whole = cells.dtype.kind in "iu" and cells.shape in ((), (len(most),))
+    if not (is_whole and ((cells >= 0) & (cells <= most)).all()):
+        raise InvalidError(
+            f"`reach` is a number of cells, or one for each axis, up to the model's {tuple(most)}. "
+            f"It cannot be {reach!r}."
+        )
+    return tuple(np.broadcast_to(cells, len(most)).tolist())
 
 
 def content_id(body: Pieces) -> str:

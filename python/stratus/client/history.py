@@ -45,6 +45,8 @@ class Ack:
     #: How many rows were dropped for each reason: "null", "not_finite", "out_of_range", "off_grid"
     #: or "imprecise". A history has only their sum, under "any".
     dropped: dict[str, int] = field(default_factory=dict, compare=False)
+    #: How far its triggers emit along each axis, or `None` for the model's reach.
+    reach: tuple[int, ...] | None = None
 
     @property
     def sent_rows(self) -> int:
@@ -58,6 +60,7 @@ class Ack:
             dropped[reason["reason"]] += reason["rows"]
         known = {key: answer[key] for key in cls.__annotations__ if key in answer}
         known["dropped"] = dict(+dropped)
+        known["reach"] = tuple(answer["reach"]) if "reach" in answer else None
         return cls(**known)
 
 

@@ -11,7 +11,7 @@ from typing import Any, Self
 from urllib.parse import urlencode
 
 from stratus import binary, errors
-from stratus.client import batches
+from stratus.client import batches, kinds
 from stratus.client.batch_ids import default_id
 from stratus.client.bounded_map import bounded_map
 from stratus.client.columns import usable_types
@@ -30,11 +30,12 @@ Job = Callable[[], Ack]
 
 @dataclass(frozen=True)
 class Booking:
-    """In which iterations batches take part, and what becomes of their invalid rows."""
+    """In which iterations batches take part, how far, and what becomes of their invalid rows."""
 
     at: int | None = None
     lifetime: int | None = None
     invalid: str = "raise"
+    reach: tuple[int, ...] | None = None
 
     @classmethod
     def of(cls, at: Any, lifetime: int | None, invalid: str, axis: TimeAxis | None) -> Self:
@@ -47,17 +48,19 @@ class Booking:
 
     def query(self) -> str:
         """The query of the request that adds a batch."""
-        return urlencode({key: value for key, value in vars(self).items() if value is not None})
+        options = vars(self) | {"reach": self.reach and ",".join(map(str, self.reach))}
+        return urlencode({key: value for key, value in options.items() if value is not None})
 
     def id_suffix(self) -> str:
         """The end of a default id: one table that is booked in two ways is two batches."""
-        return (f"-at{self.at}" if self.at else "") + (
-            f"-for{self.lifetime}" if self.lifetime else ""
-        )
+        reach = self.reach and "x".join(map(str, self.reach))
+        parts = {"at": self.at, "for": self.lifetime, "within": reach}
+        return "".join(f"-{word}{value}" for word, value in parts.items() if value)
 
     def fits(self, ack: Ack) -> bool:
         """Whether a stored batch takes part in the iterations that this asks for."""
-        return self.at in (None, ack.first_iteration) and self.lifetime == ack.lifetime
+        is_same = (self.lifetime, self.reach) == (ack.lifetime, ack.reach)
+        return is_same and self.at in (None, ack.first_iteration)
 
 
 @dataclass(frozen=True)
@@ -93,13 +96,19 @@ class Sender:
         self._path = f"/v1/simulations/~{description['id']}"
         self._schema = description["model"]["observation"]
         self._fields = {field["name"]: field["dtype"] for field in self._schema}
+        self._outside = description["model"]["outside"]
+        self._kinds = [kind["name"] for kind in description["model"]["kinds"]]
         self._labels = Labels.from_metadata(description["metadata"])
         #: The most rows in a batch that any node takes.
         self.small_rows = batches.rows_for_any_node(self._fields)
 
+    def _adapted(self, observations: Any) -> Any:
+        observations = self._labels.aligned_table(observations, self._fields)
+        return kinds.numbered(observations, self._kinds, self._schema, self._grid)
+
     def prepare(self, observations: Any, id: str | None) -> Batch:
         """Encodes a table. The body may refer to the table's memory."""
-        observations = self._labels.aligned_table(observations, self._fields)
+        observations = self._adapted(observations)
         if id is not None:
             return Batch(id, batches.encode(observations, self._fields, self._grid))
         observations = batches.rereadable(observations, self._fields, self._grid)
@@ -258,6 +267,7 @@ class Sender:
         dimensions = len(self._grid.shape)
         target = {
             "grid": for_kernel(self._grid),
+            "outside": self._outside,
             "dimensions": dimensions,
             "schema": self._schema,
             "invalid": self._booking.invalid,

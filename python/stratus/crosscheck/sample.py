@@ -60,7 +60,9 @@ class Sample:
         self.centres = np.zeros((ndim, len(self.rows)), np.int64)
         for number, axis in enumerate(grid.axes if live else ()):
             self.centres[number] = np.add(self.rows[axis], 0.5, dtype="f8")
-            self.centres[number][self.centres[number] == grid.shape[number]] = 0
+            if not grid.periodic[number]:
+                self.centres[number] = self.centres[number].clip(0, grid.shape[number] - 1)
+            self.centres[number] %= grid.shape[number]
 
     def cropped(self) -> "Sample | None":
         """The cells and observations around one place, as a small grid of their own, whose edges

@@ -79,6 +79,8 @@ class CompiledModel:
             ],
             "reads_statistics": self.reads_statistics,
             "diagnostics": vectors.described(model.diagnostics, ()),
+            "takes_outside": model.outside,
+            "kinds": [{"name": name, "reach": reach} for name, reach in model.kinds.items()],
             "stages": self.stages,
             "interface": self.interface,
             "module": base64.b64encode(self.module).decode(),

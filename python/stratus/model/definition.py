@@ -1,6 +1,7 @@
 """`Model`: what a user declares."""
 
 import copy
+import dataclasses
 import functools
 import inspect
 import keyword
@@ -15,7 +16,7 @@ from stratus.errors import ModelError
 from stratus.grid import AXES
 from stratus.model import stages, vectors
 from stratus.model.compiled import CompiledModel, cache_key, compile_model
-from stratus.model.compiler.abi import VERSION
+from stratus.model.compiler.abi import ABSOLUTE_VERSION, VERSION
 from stratus.model.fast_path import FastPath, examine
 from stratus.model.folds import Fold, Ordered, Sum
 from stratus.model.resolved import MAX_REACH, Margin, ResolvedModel
@@ -43,6 +44,9 @@ class Model:
         reach: How far from an observation's nearest cell its trigger emits, in cells: one number,
             or one for each axis.
         lifetime: How many iterations a batch takes part in; `None` for all that follow.
+        kinds: The name of each kind of observation, with its own reach. A table's column `kind`
+            has these names, and `obs.kind` is the name's position.
+        outside: Whether an observation may lie up to `reach` cells beyond the grid's edges.
         read: How far from that cell a trigger reads `state[...]`. The default is `reach`, or 1.
         neighbours: How far from its own cell `aggregate(cell, total, state)` reads `state`.
         statistics: Exact sums over each iteration, which `emit.statistics` adds to in either
@@ -63,6 +67,8 @@ class Model:
         reach: Reach = 0,
         lifetime: int | None = 1,
         *,
+        kinds: Mapping[str, Reach] | None = None,
+        outside: bool = False,
         read: Reach | None = None,
         neighbours: Reach = 0,
         statistics: Mapping[str, Sum] | None = None,
@@ -75,6 +81,12 @@ class Model:
     ) -> None:
         self.state = _fields("state", state, reserved=(*AXES, "iteration"))
         self.observation = dict.fromkeys(AXES, "f4") | _fields("observation", observation or {})
+        _check_names("kinds", kinds or {})
+        self.kinds = {name: _reach(f"kind {name!r}", it) for name, it in (kinds or {}).items()}
+        self.observation |= {"kind": "i4"} if kinds else {}
+        self.outside = bool(outside)
+        if outside and any(self.observation[axis].startswith("i") for axis in AXES):
+            raise ModelError("With outside=True, z, y and x must be floats.")
         #: The fields of the state and of an observation that may be missing.
         self.missing_state = _may_be_missing(state, self.state)
         self.missing_observation = _may_be_missing(observation or {}, self.observation, AXES)
@@ -164,6 +176,11 @@ class Model:
             raise ModelError("The model has no trigger. Decorate one with @model.trigger.")
         emit = _margin("reach", self.reach, ndim)
         read = [max(cells, 1) for cells in emit[-ndim:]] if self.read is None else self.read
+        kinds = {name: _margin(f"kind {name!r}", it, ndim) for name, it in self.kinds.items()}
+        for name in (name for name, reach in kinds.items() if np.greater(reach, emit).any()):
+            raise ModelError(
+                f"Kind {name!r} reaches {self.kinds[name]}, beyond the model's {self.reach}."
+            )
         return ResolvedModel(
             ndim,
             self.state,
@@ -178,6 +195,8 @@ class Model:
             stage=self._sweep or 0,
             missing_state=self.missing_state,
             missing_observation=self.missing_observation,
+            outside=self.outside,
+            kinds=kinds,
         )
 
     def compile(self, ndim: int = 3, *, interface: int = VERSION) -> CompiledModel:
@@ -188,7 +207,10 @@ class Model:
         """
         if self.is_staged:
             return stages.join(self.resolve(ndim), [it.compile(ndim) for it in self.sweeps()])
-        return compile_model(self.resolve(ndim), self.lifetime, interface, **self._code())
+        resolved = self.resolve(ndim)
+        if interface == ABSOLUTE_VERSION:
+            resolved = dataclasses.replace(resolved, outside=False)
+        return compile_model(resolved, self.lifetime, interface, **self._code())
 
     def fast_path(self, ndim: int = 3) -> FastPath:
         """Whether nodes take the fast path for this model, and if not, which lines prevent it.
@@ -214,7 +236,15 @@ class Model:
         own = {k: v for k, v in self.observation.items() if k not in AXES or v != "f4"}
         shown: dict[str, Any] = {"state": self.state, "observation": own}
         shown |= {"transition": self.transition, "reach": self.reach, "lifetime": self.lifetime}
-        optional = ("read", "neighbours", "statistics", "diagnostics", "scratch")
+        optional = (
+            "kinds",
+            "outside",
+            "read",
+            "neighbours",
+            "statistics",
+            "diagnostics",
+            "scratch",
+        )
         for name in ("missing_state", "missing_observation", *optional):
             if value := getattr(self, name):
                 shown[name] = value

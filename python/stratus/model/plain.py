@@ -21,7 +21,7 @@ from stratus.model import vectors
 from stratus.model.definition import Model
 from stratus.model.folds import Max, Min, Sum
 from stratus.model.random_numbers import Stream
-from stratus.model.resolved import ROW_BITS, record_dtype
+from stratus.model.resolved import ROW_BITS, Margin, record_dtype
 
 #: Every float is a whole multiple of one over this, which is thus the quantum of an exact sum.
 EXACT_QUANTA = 2**1074
@@ -108,10 +108,11 @@ class _State:
         position = getattr(place[0], "_position", None)
         edges: list[Any] = near.edges
         if position is None:
-            position = near.clamp(near.require(place, "read"))
+            position = near.require(place, "read")
             # A cell beyond the reach is not read, even with a weight of zero.
             sides = zip(near.edges, near.centre, near.reach, strict=True)
             edges = [(max(first, c - r), last, c + r) for (first, last), c, r in sides]
+        position = near.clamp(position)
 
         def along(outer: Index) -> dict[str, float]:
             if len(outer) == len(position):
@@ -174,13 +175,18 @@ class Step:
             **dict(zip(model.statistics, moment.statistics, strict=True))
         )
 
-    def trigger(self, row: np.void) -> None:
+    def trigger(self, row: np.void, reach: Margin | None = None) -> None:
+        """Triggers one row of a batch, which may have its own `reach`."""
         sequence, number = divmod(int(row["_origin"]), 1 << ROW_BITS)
         stream = Stream.of_observation(self._key, row.tobytes()[row.dtype[0].itemsize :], number)
         obs = _Input(**_drawing(stream) | _as_python(row))
         obs._position = tuple(float(getattr(obs, axis)) for axis in AXES[-self.cells.ndim :])
         centre = tuple(math.floor(p + 0.5) for p in obs._position)
-        obs._surroundings = _Surroundings(self.grid, centre, self.resolved.emit)
+        if self.model.outside:
+            centre = _Surroundings(self.grid, centre, self.resolved.emit).clamp(centre)
+        of_kinds = dict(enumerate(self.resolved.kinds.values()))
+        most = of_kinds.get(obs.kind, self.resolved.emit) if of_kinds else self.resolved.emit
+        obs._surroundings = _Surroundings(self.grid, centre, tuple(map(min, most, reach or most)))
         state = _State(self, _Surroundings(self.grid, centre, self.resolved.read))
         with self._blaming(f"the trigger of the observation in row {number} of batch {sequence}"):
             if self.model.trigger_function:
@@ -316,7 +322,11 @@ class Result(NamedTuple):
 
 
 def iterate(
-    model: Model, grid: Grid, cells: np.ndarray, live: Sequence[np.ndarray], at: Moment
+    model: Model,
+    grid: Grid,
+    cells: np.ndarray,
+    live: Sequence[tuple[np.ndarray, Margin | None]],
+    at: Moment,
 ) -> Result:
     """One iteration, with the statistics of its last substep and the diagnostics of its first."""
     substeps = []
@@ -324,8 +334,9 @@ def iterate(
         cells = with_fields(cells, model.state | model.scratch)
         for sweep in model.sweeps():
             step, cells = Step(sweep, grid, cells, at._replace(substep=substep)), cells.copy()
-            for row in itertools.chain(*live) if sweep.trigger_function else ():
-                step.trigger(row)
+            for rows, reach in live if sweep.trigger_function else ():
+                for row in rows:
+                    step.trigger(row, reach)
             for index in np.ndindex(cells.shape):
                 step.aggregate(index, cells)
         cells = with_fields(cells, model.state)

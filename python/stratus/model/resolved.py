@@ -1,6 +1,6 @@
 """A model's declaration, resolved for a grid of a given number of dimensions."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 
 import numpy as np
@@ -35,6 +35,10 @@ class ResolvedModel:
     stage: int
     missing_state: tuple[str, ...] = ()
     missing_observation: tuple[str, ...] = ()
+    #: Whether an observation may lie beyond an edge of the grid.
+    outside: bool = False
+    #: The reach of each kind of observation.
+    kinds: dict[str, Margin] = field(default_factory=dict)
 
     @property
     def axes(self) -> range:

@@ -43,7 +43,8 @@ def packed(model: "Model", grid: Grid, sequence: int, table: pa.Table, invalid: 
                 is_missing = is_null | np.isnan(values)
                 rows[name][is_missing], fits = np.nan, fits | is_missing
             checks = [(fits, f"is missing, not finite or beyond {dtype}")]
-            checks += _position_checks(grid, name, values, rows[name]) if name in AXES else ()
+            if name in AXES:
+                checks += _position_checks(model, grid, name, values, rows[name])
         for good, complaint in checks:
             if invalid != "drop" and not good.all():
                 where = f"In row {good.argmin()} of batch {sequence}"
@@ -54,13 +55,15 @@ def packed(model: "Model", grid: Grid, sequence: int, table: pa.Table, invalid: 
 
 
 def _position_checks(
-    grid: Grid, axis: str, given: np.ndarray, stored: np.ndarray
+    model: "Model", grid: Grid, axis: str, given: np.ndarray, stored: np.ndarray
 ) -> Iterator[tuple[np.ndarray, str]]:
     ends = [n if wraps else n - 1 for n, wraps in zip(grid.shape, grid.periodic, strict=True)]
     end = np.float64(dict(zip(grid.axes, ends, strict=True)).get(axis, 0))
     precise = np.abs(stored.astype("f8") - given) <= MAX_POSITION_ERROR
     yield precise, f'is too far out for {stored.dtype.str[1:]}; declare it "f8" in the model'
-    yield (stored >= 0) & (stored <= end), "is off the grid"
+    has_edges = axis in grid.axes and not grid.periodic[grid.axes.index(axis)]
+    beyond = model.resolve(len(ends)).emit[AXES.index(axis)] if model.outside and has_edges else 0
+    yield (stored >= -beyond) & (stored <= end + beyond), "is off the grid"
 
 
 def _numbers(column: Any, dtype: str) -> tuple[np.ndarray, np.ndarray]:

@@ -54,6 +54,7 @@ def sweeps(model: "Model") -> list["Model"]:
     for number, (function, neighbours) in enumerate(model.stages, 1):
         sweep = copy.copy(last)
         sweep.transition, sweep.diagnostics, sweep.reach, sweep.read = {}, {}, 0, 0
+        sweep.kinds = {}
         sweep.trigger_function, sweep.aggregate_function, sweep._sweep = None, function, number
         sweep.neighbours = model.neighbours if neighbours is None else neighbours
         found.append(sweep)
@@ -89,6 +90,7 @@ def join(model: ResolvedModel, parts: list[CompiledModel]) -> CompiledModel:
         source=last.source | {key: _joined(parts, key) for key in ("sites", "assignments")},
         key=joined_key([part.key for part in parts]),
         obstacles=_obstacles(parts),
+        uses_eigh=any(part.uses_eigh for part in parts),
         reads_statistics=any(part.reads_statistics for part in parts),
         stages={
             "scratch": last.to_json()["state"][len(flattened(model.state)) :],

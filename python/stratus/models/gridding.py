@@ -67,6 +67,7 @@ def _weighted_mean(
         transition=dict.fromkeys(["dbz", "dbz_weight", "vr", "vr_weight"], Sum(quantum)),
         reach=reach,
         lifetime=1,
+        outside=True,
         attributes={
             "dbz": {"standard_name": "equivalent_reflectivity_factor", "units": "dBZ"},
             "vr": {
@@ -81,7 +82,7 @@ def _weighted_mean(
         has_velocity = obs.ez != 0 or obs.ey != 0 or obs.ex != 0
         if heights is not None:
             assert state.shape[0] == len(heights), OTHER_LEVELS
-            below = min(int(obs.z), len(heights) - 2)
+            below = min(max(int(obs.z), 0), len(heights) - 2)
             height = heights[below] + (obs.z - below) * (heights[below + 1] - heights[below])
         for k, j, i in nearby(obs):
             up = (k - obs.z) * dz if heights is None else heights[k] - height

@@ -12,6 +12,7 @@ import xarray as xr
 
 from stratus import binary
 from stratus.client import diagnostics
+from stratus.client.history import Ack
 from stratus.client.initial import InitialLike
 from stratus.client.iterations import commit_at
 from stratus.crosscheck import CrossCheck
@@ -63,8 +64,9 @@ def reference(
         model: The model.
         initial: The state of iteration `start`, in any form that `cluster.simulation` takes.
         batches: `(ack.first_iteration, table)` for each batch, in the order of `ack.sequence`.
-            A third item is the batch's own lifetime. Or give `(ack, table)`, which says all that
-            was asked of `observe`; and `(ack, fields)` for what was given to `assign`.
+            A third item is the batch's own lifetime, and a fourth its reach. Or give
+            `(ack, table)`, which says all that was asked of `observe`; and `(ack, fields)` for what
+            was given to `assign`.
         assignments: `(iteration, fields)` for fields that are replaced before that iteration.
         invalid: "drop" leaves out the rows that a cluster would refuse.
         probes: For each name, `(table, fields)` as `Simulation.probe` takes them. Their Datasets
@@ -95,9 +97,9 @@ def reference(
     if not compiled:
         return watch.attached(_run_plainly(problem, span, seed, watch), start, time_axis)
     if start < until and (check := CrossCheck.pending(model, problem.grid)):
-        for sequence, (first_iteration, _, rows) in enumerate(problem.batches):
-            if first_iteration <= until:
-                check.keep(sequence, first_iteration, rows)
+        for sequence, (ack, rows) in enumerate(problem.batches):
+            if ack.first_iteration <= until:
+                check.keep(sequence, ack.first_iteration, rows)
         check.run(int(start), problem.cells.__getitem__)
     cells, steps, diagnoses = _run(problem, span, seed, watch, progress)
     dataset = problem.dataset(
@@ -117,9 +119,9 @@ def _run_plainly(problem: Problem, span: _Span, seed: int, watch: Watch) -> xr.D
         for assigned in (values for at, values in problem.assignments if at == iteration):
             cells[list(assigned.dtype.names or ())] = assigned
         live = [
-            rows
-            for first, lifetime, rows in problem.batches
-            if 0 <= iteration - first < (lifetime or model.lifetime or math.inf)
+            (rows, _reach(ack))
+            for ack, rows in problem.batches
+            if 0 <= iteration - ack.first_iteration < (ack.lifetime or model.lifetime or math.inf)
         ]
         result = plain.iterate(model, problem.grid, cells, live, moment)
         watch.samples.append(result.cells.reshape(-1)[watch.cells])
@@ -142,7 +144,7 @@ def _run(
             # If the process has died, report its exit status and not the broken pipe.
             with contextlib.suppress(BrokenPipeError), process.stdin:
                 process.stdin.write(json.dumps(job).encode() + b"\n")
-                inputs = [it[2] for it in problem.batches] + [it[1] for it in problem.assignments]
+                inputs = [it[1] for it in (*problem.batches, *problem.assignments)]
                 for array in [problem.cells, *inputs]:
                     process.stdin.write(array.reshape(-1).view("u1").data)
             steps = _follow(process.stdout, span.until - span.start, progress)
@@ -167,14 +169,24 @@ def _job(problem: Problem, span: _Span, seed: int) -> dict[str, Any]:
         "grid": for_kernel(problem.grid),
         **span._asdict(),
         "batches": [
-            {"first_iteration": k, "lifetime": lifetime, "rows": len(rows)}
-            for k, lifetime, rows in problem.batches
+            {
+                "first_iteration": ack.first_iteration,
+                "lifetime": ack.lifetime,
+                "reach": _reach(ack),
+                "rows": len(rows),
+            }
+            for ack, rows in problem.batches
         ],
         "assignments": [
             {"iteration": k, "offsets": _offsets(problem.cells.dtype, values.dtype)}
             for k, values in problem.assignments
         ],
     }
+
+
+def _reach(ack: Ack) -> tuple[int, ...] | None:
+    """A batch's own reach along z, y and x."""
+    return ack.reach and (0, 0, *ack.reach)[-3:]
 
 
 def _offsets(cell: Any, assigned: Any) -> list[int]:

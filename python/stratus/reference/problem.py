@@ -1,7 +1,7 @@
 """The inputs of a run in one process, checked and packed as a cluster would."""
 
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from numbers import Real
 from typing import Any
 
@@ -11,7 +11,7 @@ import pyarrow.parquet as pq
 import xarray as xr
 
 from stratus.client import batches as tables
-from stratus.client import diagnostics
+from stratus.client import diagnostics, kinds
 from stratus.client.definition import checked, field_attributes, stated_shape
 from stratus.client.history import Ack
 from stratus.client.initial import Initial, InitialLike
@@ -33,8 +33,8 @@ class Problem:
     model: Model
     grid: Grid
     cells: np.ndarray
-    #: Each batch's first iteration, its own lifetime if it has one, and its rows.
-    batches: list[tuple[int, int | None, np.ndarray]]
+    #: Each batch's acknowledgment and rows.
+    batches: list[tuple[Ack, np.ndarray]]
     #: Each assignment's iteration, and the assigned fields of every cell.
     assignments: list[tuple[int, np.ndarray]]
     #: Whether the grid has coordinates. If not, the result has none, as on a cluster.
@@ -63,15 +63,20 @@ class Problem:
         problem = Problem(model, grid, cells, [], [], source.grid is not None, source.labels)
         given = [(_timing(it, number, invalid, axis), it[1]) for number, it in enumerate(batches)]
         assigned = [(_timing(it, 0, invalid, axis)[0], it[1]) for it in assignments]
+        described = vectors.described(model.observation, model.missing_observation)
         for (ack, on_invalid), values in sorted(given, key=lambda it: it[0][0].sequence):
             if ack.is_assignment:
                 assigned.append((ack, values))
                 continue
             values = source.labels.aligned_table(values, vectors.flattened(model.observation))
+            values = kinds.numbered(values, list(model.kinds), described, grid)
             table = _table(model, grid, ack.sequence, values)
             rows = packed(model, grid, ack.sequence, table, on_invalid)
             problem.sizes.append((ack.sequence, table.num_rows))
-            problem.batches.append((ack.first_iteration, ack.lifetime, rows))
+            most = model.resolve(cells.ndim).emit[-cells.ndim :]
+            problem.batches.append(
+                (replace(ack, reach=tables.checked_reach(ack.reach, most)), rows)
+            )
         for ack, values in sorted(assigned, key=lambda it: it[0].sequence):
             new = Initial.assigned(values, _description(model, source, grid))
             problem.assignments.append((ack.first_iteration, new.all_cells()))
@@ -131,16 +136,17 @@ def _timing(batch: Any, position: int, invalid: str, axis: TimeAxis | None) -> t
     if isinstance(first, Ack) and not rest:
         return first, "drop" if first.dropped else invalid
     first = first_iteration(first, axis) if is_time(first) else first
-    counts = [first, *(it for it in rest if it is not None)]
-    if len(rest) > 1 or not all(
+    counts = [first, *(it for it in rest[:1] if it is not None)]
+    if len(rest) > 2 or not all(
         isinstance(it, Real) and not it < 1 and it % 1 == 0 for it in counts
     ):
         raise InvalidError(
             "Give each batch as (first_iteration, table), counting from 1; as (first_iteration, "
-            "table, lifetime); or as (ack, table)."
+            "table, lifetime, reach); or as (ack, table)."
         )
     numbers = [int(it) for it in counts]
-    return Ack("", position, numbers[0], 0, numbers[1] if numbers[1:] else None), invalid
+    lifetime, reach = numbers[1] if numbers[1:] else None, rest[1] if rest[1:] else None
+    return Ack("", position, numbers[0], 0, lifetime, reach=reach), invalid
 
 
 def _table(model: Model, grid: Grid, sequence: int, observations: Any) -> pa.Table:

@@ -12,7 +12,7 @@ use std::fmt;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stratus_grid::{Grid, Origin, Schema};
+use stratus_grid::{Grid, Margin, Origin, Schema};
 
 pub use isolation::{Decoder, run_decoder};
 
@@ -27,6 +27,8 @@ pub(crate) const MAX_DECODERS: usize = 4;
 pub struct Target {
     /// The grid that its observations must lie on.
     pub grid: Grid,
+    /// How far beyond an edge of the grid they may lie.
+    pub outside: Margin,
     /// How many of the grid's axes the user declared. Positions along the others may be omitted.
     pub dimensions: usize,
     /// The model's observation fields.
@@ -107,6 +109,12 @@ fn decode_in_stripes(
 }
 
 impl Target {
+    /// The least and the greatest position along an axis.
+    fn limits(&self, axis: usize) -> [f64; 2] {
+        let [length, outside] = [self.grid.shape(), self.outside].map(|it| f64::from(it[axis]));
+        if self.grid.periodic()[axis] { [0.0, length] } else { [-outside, length - 1.0 + outside] }
+    }
+
     fn check_rows(&self, rows: usize) -> Result<(), Refusal> {
         let most = Origin::MAX_ROWS.min(MAX_BATCH_BYTES / self.schema.bytes());
         match rows <= most {

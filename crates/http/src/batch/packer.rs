@@ -36,8 +36,8 @@ struct Slots<'a> {
     dtype: Dtype,
     /// What a null or a NaN is stored as, if the field may be missing.
     missing: Option<&'static [u8]>,
-    /// For a position, the end of its axis.
-    end: Option<f64>,
+    /// For a position, the least and the greatest value.
+    limits: Option<[f64; 2]>,
 }
 
 impl<'a> Packer<'a> {
@@ -74,7 +74,7 @@ impl<'a> Packer<'a> {
     }
 
     fn push_stripe(&mut self, stripe: &RecordBatch) {
-        let Target { grid, schema, invalid, .. } = self.target;
+        let Target { schema, invalid, .. } = self.target;
         let (row_bytes, mut dropped) = (schema.bytes(), BTreeSet::new());
         // A column that the table leaves out is never written, so it stays zero.
         if *invalid == InvalidRows::Drop {
@@ -83,7 +83,6 @@ impl<'a> Packer<'a> {
         self.stripe.resize(stripe.num_rows() * row_bytes, 0);
         for (index, (field, offset)) in schema.offsets().enumerate() {
             let Some(column) = stripe.column_by_name(&field.name) else { continue };
-            let end = (index < 3).then(|| grid.shape()[index] - u32::from(!grid.periodic()[index]));
             let rows = &mut self.stripe;
             let missing = field.dtype.missing().filter(|_| field.may_be_missing);
             let slots = Slots {
@@ -92,7 +91,7 @@ impl<'a> Packer<'a> {
                 offset,
                 dtype: field.dtype,
                 missing,
-                end: end.map(f64::from),
+                limits: (index < 3).then(|| self.target.limits(index)),
             };
             slots.fill(&without_scale(in_seconds(column, field.dtype)), &mut |row, defect| {
                 if *invalid == InvalidRows::Drop && !dropped.insert(row) {
@@ -190,8 +189,8 @@ impl Slots<'_> {
         T: ArrowPrimitiveType<Native: AsPrimitive<f64>>,
     {
         let column = column.as_primitive::<T>();
-        let allowed = self.end.map_or(f64::MIN..=f64::MAX, |end| 0.0..=end);
-        let max_error = self.end.map_or(f64::INFINITY, |_| MAX_POSITION_ERROR);
+        let allowed = self.limits.map_or(f64::MIN..=f64::MAX, |[least, most]| least..=most);
+        let max_error = self.limits.map_or(f64::INFINITY, |_| MAX_POSITION_ERROR);
         let rows = self.rows.chunks_exact_mut(self.row_bytes);
         for (index, (row, &value)) in rows.zip(column.values()).enumerate() {
             if let Some(nan) =

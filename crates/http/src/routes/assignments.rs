@@ -150,7 +150,7 @@ pub(super) async fn confirm(
     }
     let sent = Confirmation { blocks, digest, at };
     match server.cluster.change(&caller, Request::ConfirmPieces { of: layout.draft, sent }).await? {
-        Response::Ack(ack) => brief(json!(Acknowledgment::of(id, ack))),
+        Response::Ack(ack) => brief(json!(Acknowledgment::of(&sim, id, ack))),
         _ => brief(json!({})),
     }
 }

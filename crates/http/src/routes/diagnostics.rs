@@ -1,4 +1,4 @@
-//! A batch's diagnostics, as an Arrow table in the batch's row order.
+//! The diagnostics of a batch or of any table, as an Arrow table in the same row order.
 
 use std::sync::Arc;
 
@@ -7,46 +7,77 @@ use arrow_array::{ArrayRef, ArrowPrimitiveType, PrimitiveArray, RecordBatch};
 use arrow_ipc::writer::StreamWriter;
 use arrow_schema::ArrowError;
 use axum::Extension;
+use axum::body::Body;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use serde::Deserialize;
 use stratus_grid::{Dtype, Schema};
+use stratus_protocol::ledger::{Diagnosed, Side};
 use stratus_protocol::{Iteration, Request, Response};
 
 use super::{HttpResult, commits, inputs};
 use crate::Shared;
+use crate::batch::InvalidRows;
 use crate::caller::Caller;
 use crate::extract::{Path, Query};
 use crate::offload::offload;
-use crate::path_simulation::Readable;
+use crate::path_simulation::{PathSimulation, Readable};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Selection {
     iteration: Option<Iteration>,
+    #[serde(default)]
+    on: Side,
 }
 
-pub(super) async fn table(
+pub(super) async fn of_batch(
     State(server): State<Shared>,
     Extension(caller): Extension<Caller>,
     Readable(found): Readable,
     Path((_, id)): Path<(String, String)>,
-    Query(Selection { iteration }): Query<Selection>,
+    Query(selection): Query<Selection>,
 ) -> HttpResult {
     inputs::check_batch_id(&id)?;
     server.cluster.sync(caller.arrived).await?;
-    let (sim, definition) = (found.id, found.definition.clone());
-    let request = Request::FindBatch { sim, id };
+    let request = Request::FindBatch { sim: found.id, id };
     let Response::Ack(batch) = server.cluster.ask_for(&caller, request).await? else {
         unreachable!("a batch was asked for")
     };
+    respond(server, caller, found, Diagnosed::Batch(batch), selection).await
+}
+
+/// Rows that a batch could not have get no diagnostics.
+pub(super) async fn of_table(
+    State(server): State<Shared>,
+    Extension(caller): Extension<Caller>,
+    Readable(found): Readable,
+    Query(selection): Query<Selection>,
+    body: Body,
+) -> HttpResult {
+    let mut upload = inputs::receive_batch(&server, &caller, body).await?;
+    inputs::await_turn(&server, &caller, &found, &upload.parts).await?;
+    let (rows, _) =
+        inputs::decode(&server, &caller, &found, InvalidRows::Drop, &mut upload).await?;
+    server.cluster.sync(caller.arrived).await?;
+    respond(server, caller, found, Diagnosed::Table(rows), selection).await
+}
+
+async fn respond(
+    server: Shared,
+    caller: Caller,
+    found: PathSimulation,
+    of: Diagnosed,
+    Selection { iteration, on }: Selection,
+) -> HttpResult {
+    let (sim, definition, asked) = (found.id, found.definition.clone(), of.clone());
     let chosen =
-        server.cluster.look(move |it| Ok(it.simulation(sim)?.diagnosed(&batch, iteration)?));
+        server.cluster.look(move |it| Ok(it.simulation(sim)?.diagnosed(&asked, iteration, on)?));
     let (iteration, _) = chosen.await?;
-    let bytes = (batch.rows + batch.dropped) as usize * definition.model.diagnosis_bytes();
-    let share = commits::admit_read(&server, &caller, &found, iteration - 1, bytes).await?;
-    let request = Request::Diagnose { sim, batch, iteration };
+    let bytes = of.rows(&definition) * definition.model.diagnosis_bytes();
+    let share = commits::admit_read(&server, &caller, &found, on.commit(iteration), bytes).await?;
+    let request = Request::Diagnose { sim, of, iteration, on };
     let records = commits::ask_for_cells(&server, &caller, &request).await?;
     // The task has the permit, because it goes on if the client hangs up.
     let body = offload(move || {

@@ -51,6 +51,7 @@ pub(super) mod slot {
     /// The first and last index of each axis. On a periodic axis they lie beyond any reach.
     pub const FIRST_INDEX: usize = 5;
     pub const LAST_INDEX: usize = 8;
+    /// A trigger may skip the cells beyond these.
     pub const REGION_LOW: usize = 11;
     pub const REGION_HIGH: usize = 14;
     /// A trigger uses only the z of this.
@@ -71,6 +72,8 @@ pub(super) mod slot {
     pub const LOG: usize = PLANES + super::MAX_REACH as usize + 1;
     pub const SUBSTEP: usize = LOG + 1;
     pub const SEED: usize = LOG + 2;
+    /// How far the items of this call may emit. It is at most the model's reach.
+    pub const REACH: usize = LOG + 3;
     /// The frame ends with each statistic of the iteration before, as an f64.
     pub const STATISTICS: usize = LOG + 8;
 }

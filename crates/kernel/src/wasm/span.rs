@@ -54,12 +54,21 @@ pub(super) fn pieces<'a>(input: &Input<'a>, margin: Margin) -> Vec<Piece<'a>> {
 /// Fails if a cell would have too many images, which does not depend on the region. Panics if the
 /// input's state has a gap, which is the caller's bug and must never be filled.
 pub(super) fn check_input(model: &Model, input: &Input<'_>) -> Result<(), Failure> {
+    check_input_within(model, input, model.reach.halo())
+}
+
+/// The same, for work that reads no further than `margin` from the region.
+pub(super) fn check_input_within(
+    model: &Model,
+    input: &Input<'_>,
+    margin: Margin,
+) -> Result<(), Failure> {
     let (grid, halo) = (input.grid, model.reach.halo());
     let images = |axis: usize| u64::from(2 * halo[axis] / grid.shape()[axis] + 1);
     if (0..3).filter(|&axis| grid.periodic()[axis]).map(images).product::<u64>() > MAX_IMAGES {
         return Err(Failure::certain("the model's reach is far longer than the periodic axes"));
     }
-    for region in grid.surroundings(&input.region, halo) {
+    for region in grid.surroundings(&input.region, margin) {
         let is_covered = region.is_covered_by(input.state.iter().map(Cells::region));
         assert!(is_covered, "the state of a step does not cover {region}");
     }

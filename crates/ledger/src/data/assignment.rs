@@ -127,7 +127,7 @@ impl Draft {
 impl Confirmation {
     /// An assignment takes part in one iteration.
     pub fn booking(&self) -> Booking {
-        Booking { at: self.at, lifetime: Some(1) }
+        Booking { at: self.at, lifetime: Some(1), reach: None }
     }
 }
 
@@ -244,6 +244,7 @@ impl Ledger {
             sequence: sim.next_sequence,
             first_iteration: cohort.first,
             lifetime: cohort.lifetime,
+            reach: None,
             is_assignment: true,
             source: of.source,
             rows: 0,

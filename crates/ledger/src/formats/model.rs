@@ -49,6 +49,8 @@ impl From<OldModel> for Model {
             ordered: old.ordered,
             statistics: old.statistics,
             reads_statistics: false,
+            takes_outside: false,
+            kinds: Vec::new(),
             interface: 2,
             diagnostics: Schema::default(),
             stages: None,

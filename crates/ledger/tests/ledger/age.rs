@@ -184,6 +184,8 @@ pub fn definition(module_bytes: usize) -> Definition {
         ordered: false,
         statistics: Vec::new(),
         reads_statistics: false,
+        takes_outside: false,
+        kinds: Vec::new(),
         interface: 3,
         diagnostics: Schema::default(),
         stages: None,

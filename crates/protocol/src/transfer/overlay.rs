@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use stratus_grid::{Cells, Grid, Region};
+use stratus_grid::{Cells, Grid, Margin, Region};
 
 use super::{Transfer, roomy_first};
 use crate::in_flight::InFlight;
@@ -23,7 +23,7 @@ use crate::{Ledger, MemoryUse, Name, ParcelId};
 pub(crate) struct Overlays(InFlight);
 
 impl Overlays {
-    /// Replaces `state` by the cells that the step of `region` reads, with `assignments` applied in
+    /// Replaces `state` by the cells within `halo` of `region`, with `assignments` applied in
     /// order. No run's claim covers that copy, so this first waits for its memory, and reserves it
     /// until the guard is dropped. One step may always go.
     pub async fn apply<'a>(
@@ -31,11 +31,11 @@ impl Overlays {
         cx: &'a Rc<Transfer>,
         definition: &Definition,
         assignments: &[Arc<Assignment>],
-        (region, state): (Region, &mut Vec<Cells>),
+        (region, halo, state): (Region, Margin, &mut Vec<Cells>),
     ) -> Option<impl Sized + use<'a>> {
         let widest = assignments.iter().map(|it| it.fields.bytes()).max()?;
         let (grid, cell_bytes) = (definition.grid, definition.cell_bytes());
-        let regions = grid.surroundings(&region, definition.model.reach.halo());
+        let regions = grid.surroundings(&region, halo);
         let cells: usize = regions.iter().map(Region::volume).sum();
         let bytes = (cells * (cell_bytes + widest)) as u64;
         let most = || match cx.pool.is_overcommitted() {

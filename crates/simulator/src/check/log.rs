@@ -121,11 +121,11 @@ impl World {
         for (id, ack) in &new {
             let is_new = !seen.batches.contains_key(id);
             Promise::ExactlyOnce.require(is_new, format_args!("{id} was taken twice"));
-            let Booking { at, lifetime } = self.oracle.bookings[id];
+            let Booking { at, lifetime, reach } = self.oracle.bookings[id];
             let first = ack.first_iteration;
             let is_next = first > seen.started
                 && at.map_or(first <= sim.started + 1, |at| at == first)
-                && ack.lifetime == lifetime;
+                && (ack.lifetime, ack.reach) == (lifetime, reach);
             self.marks.extend((first > sim.started + 1).then_some("a batch was booked ahead"));
             Promise::Acknowledged.require(is_next, format_args!("{id} is not next: {ack:?}"));
             let machines = self.machines_holding_batch(id, ack);

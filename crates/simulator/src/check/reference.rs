@@ -39,6 +39,8 @@ pub fn iterate(
 
     let (mut totals, mut statistic) = (vec![0; whole.volume()], 0);
     for (ack, rows) in &batches {
+        let own = ack.reach.unwrap_or([u8::MAX; 3]);
+        let reach = [0, 1, 2].map(|axis| rule.reach.emit[axis].min(own[axis].into()));
         for (row, fields) in (0..).zip(rows.chunks(FIELD_BYTES)) {
             if *fields == [0xff; FIELD_BYTES] {
                 continue;
@@ -49,7 +51,7 @@ pub fn iterate(
             }
             let triggered = rule.trigger(grid, &state, observation, ack.sequence << 32 | row);
             statistic += i128::from(triggered >> 32);
-            around(grid, nearest, rule.reach.emit, |cell, offset| {
+            around(grid, nearest, reach, |cell, offset| {
                 let total = &mut totals[whole.index_of(cell)];
                 *total = rule.fold(*total, triggered, offset);
             });
@@ -67,7 +69,7 @@ pub fn iterate(
 pub fn diagnose(
     definition: &Definition,
     (before, statistic_before): (&Cells, i128),
-    (ack, rows): (&Ack, &Bytes),
+    (sequence, rows): (u64, &Bytes),
 ) -> Vec<u8> {
     let read = definition.model.reads_statistics.then_some(statistic_before as f64);
     let (grid, rule) = (&definition.grid, Rule::of(&definition.model).reading(read.as_ref()));
@@ -75,7 +77,7 @@ pub fn diagnose(
     let state = |cell| &before.bytes()[before.region().index_of(cell) * size..][..size];
     let diagnose = |(row, fields): (u64, &[u8])| {
         let is_kept = *fields != [0xff; FIELD_BYTES];
-        let trigger = || rule.trigger(grid, &state, parse(grid, fields), ack.sequence << 32 | row);
+        let trigger = || rule.trigger(grid, &state, parse(grid, fields), sequence << 32 | row);
         let hash = if is_kept { trigger() } else { 0 };
         hash.to_le_bytes().into_iter().chain([is_kept.into()])
     };

@@ -1,7 +1,7 @@
 //! Checks each reply to a client against the ledger's state at the request and at the reply.
 
 use stratus_grid::Cells;
-use stratus_protocol::ledger::{Ack, ArchiveStep, Booking, DraftId, Simulation};
+use stratus_protocol::ledger::{ArchiveStep, Booking, Diagnosed, DraftId, Side, Simulation};
 use stratus_protocol::{ArchiveRequest, Error, Index, Iteration, Request, Response, SimId};
 
 use super::{Promise, reference};
@@ -25,7 +25,7 @@ fn subject(request: &Request) -> (Option<SimId>, Option<Iteration>) {
         Request::Read { sim, iteration, .. } | Request::Tag { sim, iteration, .. } => {
             (Some(sim), Some(iteration))
         }
-        Request::Diagnose { sim, iteration, .. } => (Some(sim), Some(iteration - 1)),
+        Request::Diagnose { sim, iteration, on, .. } => (Some(sim), Some(on.commit(iteration))),
         Request::TakeLease { sim, iteration, .. } => (Some(sim), iteration),
         Request::ReadSeries { sim, ref iterations, .. } => (Some(sim), iterations.first().copied()),
         Request::Fork(ref fork) => (Some(fork.parent), Some(fork.iteration)),
@@ -64,7 +64,9 @@ impl World {
                 oracle.bookings.insert(id.clone(), *booking);
             }
             Request::ConfirmPieces { of, sent } => {
-                oracle.bookings.insert(of.id.clone(), Booking { at: sent.at, lifetime: Some(1) });
+                oracle
+                    .bookings
+                    .insert(of.id.clone(), Booking { at: sent.at, lifetime: Some(1), reach: None });
             }
             Request::Run { sim, until } | Request::RunWithStop { sim, until, .. } => {
                 let asked = oracle.asked_until.entry(*sim).or_default();
@@ -201,8 +203,8 @@ impl World {
             (Request::Read { .. }, Response::Cells(bytes)) => {
                 (Promise::WholeReads, self.expected_read(request).is_some_and(|it| it == *bytes))
             }
-            (Request::Diagnose { batch, iteration, .. }, Response::Cells(bytes)) => {
-                let expected = now.map(|sim| self.expected_diagnostics(sim, batch, *iteration));
+            (Request::Diagnose { of, iteration, on, .. }, Response::Cells(bytes)) => {
+                let expected = now.map(|sim| self.expected_diagnostics(sim, of, (*iteration, *on)));
                 self.marks.insert("diagnostics were computed");
                 (Promise::WholeReads, expected.is_none_or(|it| it == *bytes))
             }
@@ -292,12 +294,26 @@ impl World {
         }
     }
 
-    fn expected_diagnostics(&self, sim: &Simulation, ack: &Ack, iteration: Iteration) -> Vec<u8> {
+    fn expected_diagnostics(
+        &self,
+        sim: &Simulation,
+        of: &Diagnosed,
+        (iteration, on): (Iteration, Side),
+    ) -> Vec<u8> {
         let batches = self.oracle.batches(sim.id);
-        let (id, _) = batches.iter().find(|(_, it)| *it == ack).expect("the client knew the batch");
-        let (before, statistic) = self.read_by(sim, batches, iteration);
-        let definition = self.oracle.as_sent(&sim.definition);
-        reference::diagnose(&definition, (&before, statistic), (ack, &self.oracle.rows[id]))
+        let rows = match of {
+            Diagnosed::Table(rows) => (0, rows),
+            Diagnosed::Batch(ack) => {
+                let (id, _) =
+                    batches.iter().find(|(_, it)| *it == ack).expect("the client knew it");
+                (ack.sequence, &self.oracle.rows[id])
+            }
+        };
+        let (state, statistic) = match on {
+            Side::Background => self.read_by(sim, batches, iteration),
+            Side::Analysis => self.read_by(sim, &<_>::default(), iteration + 1),
+        };
+        reference::diagnose(&self.oracle.as_sent(&sim.definition), (&state, statistic), rows)
     }
 
     /// The bytes that a read must return, or `None` if the iteration has not been committed.

@@ -2,6 +2,7 @@
 
 use stratus_grid::{Grid, Region};
 use stratus_protocol::ledger::{Call, CallerId, Role, Token};
+use stratus_protocol::ledger::{Diagnosed, Side};
 use stratus_protocol::{Request, Requester, Response};
 
 use crate::scene::{SECOND, Scene, each_seed};
@@ -67,7 +68,12 @@ fn a_series_and_diagnostics_have_their_readers_priority() {
                     true => {
                         Request::ReadSeries { sim, iterations: vec![5, 6], region, field: None }
                     }
-                    false => Request::Diagnose { sim, batch, iteration: 6 },
+                    false => Request::Diagnose {
+                        sim,
+                        of: Diagnosed::Batch(batch),
+                        iteration: 6,
+                        on: Side::Background,
+                    },
                 };
                 let reader = Requester { user: user.clone(), ..Requester::CLUSTER };
                 scene.world.send_as(scene.follower(), reader, request);

@@ -1,6 +1,7 @@
 //! Models that read the statistics of the commit before, and runs that a rule stops.
 
 use stratus_protocol::ledger::StopRule;
+use stratus_protocol::ledger::{Diagnosed, Side};
 use stratus_protocol::{Error, Iteration, Request, Response};
 
 use crate::scene::{SECOND, Scene, each_seed};
@@ -115,7 +116,15 @@ fn diagnostics_are_those_of_their_iteration_while_a_node_is_down() {
         scene.world.run(sim, 9).unwrap();
         scene.world.kill(scene.world.hosts()[seed as usize % 5]);
         for iteration in [1, 6, 9] {
-            scene.world.call(Request::Diagnose { sim, batch, iteration }).unwrap();
+            scene
+                .world
+                .call(Request::Diagnose {
+                    sim,
+                    of: Diagnosed::Batch(batch),
+                    iteration,
+                    on: Side::Background,
+                })
+                .unwrap();
         }
     });
 }

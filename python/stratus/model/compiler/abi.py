@@ -5,7 +5,7 @@ from enum import IntEnum
 #: A module says in a custom section which version of this contract it was compiled for.
 VERSION = 3
 #: The oldest version that nodes run. Its aggregate works in the grid's own indices, with the end of
-#: its cells in `EXTENT`, and its parameters are constants.
+#: its cells in `EXTENT`, and its parameters and its reach are constants.
 ABSOLUTE_VERSION = 2
 VERSION_SECTION = b"stratus"
 
@@ -33,6 +33,7 @@ class Slot(IntEnum):
     LOG = PLANES + 129
     SUBSTEP = LOG + 1
     SEED = LOG + 2
+    REACH = LOG + 3
     STATISTICS = LOG + 8
 
 

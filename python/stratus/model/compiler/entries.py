@@ -40,7 +40,11 @@ def add_trigger(flow: "ModelFlow", trigger: Any, diagnoses: bool = False) -> Mar
                 scope[f"obs.{name}"] = _held(it)
             seen_at = [scope.frame(Slot.FIRST), item.load(I32).to(I64), item.load(I32, 4).to(I64)]
             for axis in range(3):
-                centre = scope[f"centre.{axis}"] = (scope.position(axis) + 0.5).to(I64)
+                centre = (scope.position(axis) + 0.5).to(I64)
+                if model.outside:
+                    first, last = scope.edges(axis)
+                    centre = centre.at_least(first).at_most(last)
+                scope[f"centre.{axis}"] = centre
                 scope[f"shift.{axis}"] = seen_at[axis] - centre
             if trigger:
                 obs, scope["obs"] = views.Observation(model), item + ITEM_HEADER_BYTES
@@ -55,12 +59,12 @@ def add_trigger(flow: "ModelFlow", trigger: Any, diagnoses: bool = False) -> Mar
     return state.read
 
 
-def add_aggregate(flow: "ModelFlow", aggregate: Any, is_absolute: bool) -> Margin:
+def add_aggregate(flow: "ModelFlow", aggregate: Any) -> Margin:
     """Returns how far the aggregate, or the stage that takes its place, can read."""
     model, state = flow.model, views.State(flow.model.neighbours)
     cell_bytes = record_dtype(model.state).itemsize
     with _export(flow, "aggregate", VOID) as scope:
-        each_cell = _each_absolute_cell if is_absolute else _each_cell
+        each_cell = _each_absolute_cell if flow.is_absolute else _each_cell
         with each_cell(scope) as (items, output, row, x, number):
             _begin_item(scope, number)
             for name, value in scope.load_record(row + x * cell_bytes, model.state).items():
@@ -116,7 +120,7 @@ def _each_absolute_cell(scope: Scope) -> Iterator[tuple[Value, ...]]:
 @contextlib.contextmanager
 def _export(flow: "ModelFlow", name: str, result: str) -> Iterator[Scope]:
     with flow.define(name, [I32], result, f'"wasm-export-name"="{name}"') as function:
-        flow.scope, flow.variables = Scope(flow.model, flow), {}
+        flow.scope, flow.variables = Scope(flow.model, flow, flow.is_absolute), {}
         flow.scope["frame"] = function.parameters[0].cast("zext", I64)
         yield flow.scope
 

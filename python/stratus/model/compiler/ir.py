@@ -119,7 +119,7 @@ class Value:
     def at_most(self, bound: Any) -> "Value":
         return self.where(self <= bound, bound)
 
-    def within(self, reach: int) -> "Value":
+    def within(self, reach: "int | Value") -> "Value":
         """Whether the value lies from `-reach` to `reach`. A NaN does not."""
         return (self >= -reach) & (self <= reach)
 

@@ -27,6 +27,8 @@ if TYPE_CHECKING:
 #: LLVM unrolls a row if that takes at most this many instructions. It can then compute the terms
 #: that depend only on `i` once, and not once for each row.
 MAX_UNROLLED_ROW_SIZE = 1500
+#: With a longer reach along x, a row runs over only the cells that it needs.
+MAX_WHOLE_ROW_REACH = 8
 
 
 class Nearby(Symbolic):
@@ -50,13 +52,14 @@ def loop_over_nearby(flow: "ModelFlow", place: int, body: Callable[[Any], None])
     once = all(emit.loops[-1] is plain.loops[-1] for emit in analysis.emits)
     once = once and place not in flow.hints.single_emits
     always_run = analysis.dominators(plain.end)
-    # Skipping an iteration would renumber ordered transitions. In a recursive function, every array
-    # is in the arena.
-    may_skip = not (flow.model.ordered or flow.recursions or place in flow.hints.complete)
+    # In a recursive function, every array is in the arena.
+    may_skip = not (flow.recursions or place in flow.hints.complete)
+    may_skip = may_skip and not (flow.model.ordered and flow.is_absolute)
     may_skip = may_skip and analysis.leaves_no_trace() and not any(it.carries for it in plain.loops)
     if (
         may_skip
         and once
+        and not flow.model.ordered
         and analysis.emits[0].block in always_run
         and spreads.suits(flow, analysis)
     ):
@@ -93,10 +96,12 @@ class _Nest:
     ) -> None:
         self.flow, self.scope, self.place, self.body = flow, flow.scope, place, body
         self.since, self.boxes, self.clipped = since, boxes or [], clipped
+        #: Whether a row has a constant length, so that LLVM can unroll it.
+        self.has_whole_rows = flow.is_absolute or flow.model.emit[2] <= MAX_WHOLE_ROW_REACH
         # A test in each iteration would cut an unrolled row into pieces, and the node's compiler
         # would compute what they share again in each. So an iteration beyond the end of a row
         # repeats the last cell, into a part of the box that the host ignores.
-        self.repeats = clipped and any(not box.sparse for box in self.boxes)
+        self.repeats = clipped and self.has_whole_rows and any(not it.sparse for it in self.boxes)
         #: The loops, outermost first; the body's indices and blocks; and the block that ends it.
         self.loops: list[Loop] = []
         self.indices: dict[Value, int] = {}
@@ -116,14 +121,14 @@ class _Nest:
         if self.clipped:
             first = scope.frame(Slot.REGION_LOW + axis) - scope[f"shift.{axis}"]
             last = scope.frame(Slot.REGION_HIGH + axis) - 1 - scope[f"shift.{axis}"]
-        centre, reach = scope[f"centre.{axis}"], scope.model.emit[axis]
+        centre, reach = scope[f"centre.{axis}"], scope.reach(axis)
         return (first - centre).at_least(-reach), (last - centre).at_most(reach)
 
     def _along(self, axis: int, offsets: dict[int, Value]) -> None:
         flow, reach = self.flow, self.scope.model.emit[axis]
         first, last = self._bounds(axis)
-        # Along x the count is constant, so that LLVM can unroll the row.
-        start, count = (-reach, 2 * reach + 1) if axis == 2 else (first, last - first + 1)
+        is_whole = axis == 2 and self.has_whole_rows
+        start, count = (-reach, 2 * reach + 1) if is_whole else (first, last - first + 1)
 
         def visit(loop: Loop) -> None:
             loop.over, self.loops[len(offsets) :] = "nearby", [loop]
@@ -136,7 +141,7 @@ class _Nest:
         size = flow.size
         place = flow.place("nearby", self.place, axis)
         loop = flow.repeat(place, lambda loop: loop.counter < count, visit)
-        if axis == 2 and loop.back_edge and (flow.size - size) * count <= MAX_UNROLLED_ROW_SIZE:
+        if is_whole and loop.back_edge and (flow.size - size) * count <= MAX_UNROLLED_ROW_SIZE:
             loop.back_edge.hint = "unroll" if self.boxes else ""
 
     def _visit_cell(self, offsets: dict[int, Value], first: Value, last: Value) -> None:

@@ -27,8 +27,8 @@ class Scope:
     """`centre` is the current cell, or the cell nearest to the current observation. The model's
     indices do not wrap round. Adding `shift` to one gives the index within the host's region."""
 
-    def __init__(self, model: ResolvedModel, builder: Flow) -> None:
-        self.model, self.builder = model, builder
+    def __init__(self, model: ResolvedModel, builder: Flow, has_one_reach: bool) -> None:
+        self.model, self.builder, self._has_one_reach = model, builder, has_one_reach
         #: The slot that says where this function's log starts.
         self.log_start = Slot.OUTPUT
         #: Whether the window repeats the grid's edges. `local` is then `centre + shift`.
@@ -65,6 +65,12 @@ class Scope:
     def position(self, axis: int) -> Value:
         return self[f"obs.{AXES[axis]}"].to(F64)
 
+    def reach(self, axis: int) -> Any:
+        """How far this observation may emit, which its batch or its kind may have shortened."""
+        if self._has_one_reach or not self.model.emit[axis]:
+            return self.model.emit[axis]
+        return self.frame(Slot.REACH + axis)
+
     def distances(self, axis: int) -> list[Value]:
         """The distance from the observation to each index within reach. Two share a vector."""
         position, reach = self.position(axis), self.model.emit[axis]
@@ -89,7 +95,7 @@ class Scope:
         return self.frame(Slot.FIRST_INDEX + axis), self.frame(Slot.LAST_INDEX + axis)
 
     def _require_within(
-        self, offsets: list[Value], reach: Margin, fault: Fault, site: Value
+        self, offsets: list[Value], reach: Sequence[Any], fault: Fault, site: Value
     ) -> None:
         tests = [it.within(reach[axis]) for axis, it in zip(self.model.axes, offsets, strict=True)]
         failure = self.builder.failure(fault, site, [offset.to(I64) for offset in offsets])
@@ -201,7 +207,8 @@ class Scope:
     def emit_offsets(self, index: list[Value], site: Value) -> list[Value]:
         """Where a cell lies from the centre. The model fails if that is too far to emit to."""
         offsets = self._offsets(index)
-        self._require_within(offsets, self.model.emit, Fault.EMITTED_TOO_FAR, site)
+        reach = [self.reach(axis) for axis in range(3)]
+        self._require_within(offsets, reach, Fault.EMITTED_TOO_FAR, site)
         return offsets
 
     def define_emit(self) -> None:

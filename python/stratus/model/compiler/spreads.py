@@ -61,13 +61,15 @@ def along_each_axis(
 ) -> list[Loop]:
     """A loop over `nearby`, as one loop along each edge from its first cell.
 
-    The order is x, y, z, so that errors come in the order of the whole loop. Beyond the grid an
-    iteration repeats the cell at the edge, for a weight that the host ignores.
+    The order is x, y, z, so that errors come in the order of the whole loop. Beyond the grid or
+    the reach an iteration repeats the last cell, for a weight that the host ignores.
     """
     scope, reach, sites, loops = flow.scope, flow.model.emit, [], []
 
     def index_at(axis: int, offset: Any) -> Value:
         first, last = scope.edges(axis)
+        if not flow.is_absolute:
+            offset = flow.value(offset, I64).at_least(-scope.reach(axis)).at_most(scope.reach(axis))
         return (scope[f"centre.{axis}"] + offset).at_least(first).at_most(last)
 
     def along(moving: int) -> Loop:

@@ -277,7 +277,7 @@ class Emitter(CellEmitter):
             raise UserCodeError("emit.spread takes `obs`, then one function or one for each axis.")
         scope.write_values(_values(flow, "transition", given, model.transition))
         for axis, window in zip(model.axes, windows * model.ndim, strict=False):
-            if count_weights(flow) > MAX_UNROLLED_WEIGHTS:
+            if count_weights(flow) > MAX_UNROLLED_WEIGHTS or model.outside:
                 _weigh_in_a_loop(flow, axis, window)
                 continue
             for offset, distance in enumerate(scope.distances(axis), -model.emit[axis]):

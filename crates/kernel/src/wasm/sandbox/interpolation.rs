@@ -43,7 +43,9 @@ pub(super) fn interpolate(
         // Along each axis, the nearest cell is either the lower of the two or one beyond it.
         let (mut fractions, mut beyond) = ([0.0; 3], [0; 3]);
         for (axis, (dtype, offset)) in positions.into_iter().enumerate() {
+            // Beyond an edge, the edge's own cell stands in.
             let (position, last) = (dtype.read(&item[offset..]), last_low[axis]);
+            let position = position.max(edges[axis].0 as f64).min(edges[axis].1 as f64);
             let low = if position.floor() < last { position.floor() } else { last };
             (fractions[axis], beyond[axis]) =
                 (position - low, u32::from(position + 0.5 >= low + 1.0));

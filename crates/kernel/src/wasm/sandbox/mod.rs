@@ -9,11 +9,14 @@
 
 mod arena;
 mod fold;
+mod groups;
 mod instance;
 mod interpolation;
 mod plane_ring;
 mod sweep;
+mod tiles;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use stratus_grid::Cells;
@@ -23,13 +26,14 @@ use super::Pool;
 use super::finite::FiniteCheck;
 use super::formula::{Stencil, StencilStep};
 use super::shard::{Shard, ShardWriter};
-use super::span::check_input;
+use super::span::check_input_within;
 use super::watchdog::{Safepoint, watch};
 use crate::{Failure, Input, Model, Outcome, PartSink, PhaseTimes, Totals};
 use arena::ArenaSize;
 pub(super) use fold::MAX_PATCH_CELLS;
+use groups::Group;
 use instance::Instance;
-use sweep::Sweep;
+use sweep::{Purpose, Sweep};
 
 /// An instance that a step has made larger than this is dropped afterwards.
 const MAX_IDLE_BYTES: usize = 256 << 20;
@@ -43,6 +47,21 @@ pub(super) struct Sandbox {
     idle: Pool<Instance>,
     arena: Arc<ArenaSize>,
     pub stencil: Option<Stencil>,
+}
+
+/// What a sweep found.
+struct Swept {
+    /// The first plane that it did not finish.
+    end: u32,
+    /// The statistics of the planes that it finished.
+    statistics: Vec<i128>,
+    /// The most that its open lists held.
+    list_bytes: usize,
+    diagnoses: Vec<u8>,
+}
+
+fn add_words(words: &mut [i128], more: impl IntoIterator<Item = i128>) {
+    words.iter_mut().zip(more).for_each(|(word, more)| *word += more);
 }
 
 impl Sandbox {
@@ -69,6 +88,11 @@ impl Sandbox {
         self.stencil.iter().for_each(|stencil| stencil.idle.clear());
     }
 
+    /// Whether some of the input's batches emit less far than the model may.
+    pub fn has_shorter_reach(&self, input: &Input<'_>) -> bool {
+        input.observations.iter().any(|it| it.reach(self.model.reach.emit) != self.model.reach.emit)
+    }
+
     /// `finished` holds the first planes of the new state, which `sink` has already been given.
     /// They replace the sandbox's own planes. So the outcome agrees with what `sink` saw, even for
     /// a hand-written module that differs from its formulas.
@@ -81,6 +105,9 @@ impl Sandbox {
     ) -> Result<Outcome, Failure> {
         let shards = shards.iter().map(|totals| Shard::parse(&self.model, &input.region, totals));
         let shards = shards.collect::<Result<Vec<_>, _>>()?;
+        if self.model.ordered {
+            return self.step_in_tiles(input).inspect(|it| sink(input.region, it.cells.bytes()));
+        }
         let mut cells = Vec::with_capacity(input.region.volume() * self.model.state.bytes());
         cells.extend_from_slice(finished);
         // A step that is taken again keeps the planes that `sink` has been given.
@@ -111,7 +138,7 @@ impl Sandbox {
         let plane_bytes =
             input.region.plane(input.region.low[0]).volume() * self.model.state.bytes();
         let (mut rows, mut needs_module) = (stencil.map(|it| it.begin(input)).transpose()?, false);
-        let swept = self.sweep(input, shards, arena_bytes, None, |sweep, z| {
+        let swept = self.sweep(input, arena_bytes, Purpose::Step, |sweep, z| {
             let start = cells.len();
             let aggregate = || {
                 sweep.instance.parts().1.complete(z, shards)?;
@@ -131,62 +158,71 @@ impl Sandbox {
         if needs_module {
             return Ok(None);
         }
-        let mut statistics = swept?;
-        let of_cells = rows.map(StencilStep::finish).unwrap_or_default();
-        statistics.iter_mut().zip(of_cells).for_each(|(word, more)| *word += more);
+        let mut statistics = swept?.statistics;
+        add_words(&mut statistics, rows.map(StencilStep::finish).unwrap_or_default());
+        for shard in shards {
+            add_words(&mut statistics, (0..).map(|index| shard.statistic(index)));
+        }
         Ok(Some(statistics))
     }
 
     pub fn totals(&self, input: &Input<'_>) -> Result<Totals, Failure> {
         self.arena.retry(|arena_bytes| {
             let mut writer = ShardWriter::new(&self.model, &input.region)?;
-            let statistics = self.sweep(input, &[], arena_bytes, None, |sweep, z| {
+            let swept = self.sweep(input, arena_bytes, Purpose::Step, |sweep, z| {
                 sweep.instance.parts().1.export(z, &mut writer);
                 Ok(())
             })?;
-            Ok(writer.finish(&statistics))
+            Ok(writer.finish(&swept.statistics))
         })
     }
 
     pub fn diagnose(&self, input: &Input<'_>) -> Result<Vec<u8>, Failure> {
         assert!(!self.model.diagnostics.0.is_empty(), "the model has no diagnostics");
         self.arena.retry(|arena_bytes| {
-            let mut diagnoses = Vec::new();
-            self.sweep(input, &[], arena_bytes, Some(&mut diagnoses), |_, _| Ok(()))?;
-            Ok(diagnoses)
+            Ok(self.sweep(input, arena_bytes, Purpose::Diagnosis, |_, _| Ok(()))?.diagnoses)
         })
     }
 
     /// Calls `finish` for each plane of the region, in order, once all its transitions are in.
-    /// Returns the statistics, including those of `shards`. With `diagnoses`, it calls the module's
-    /// `diagnose` in place of its `trigger`.
     fn sweep(
         &self,
         input: &Input<'_>,
-        shards: &[Shard<'_>],
         arena_bytes: usize,
-        diagnoses: Option<&mut Vec<u8>>,
+        purpose: Purpose,
         mut finish: impl FnMut(&mut Sweep<'_>, u32) -> Result<(), Failure>,
-    ) -> Result<Vec<i128>, Failure> {
+    ) -> Result<Swept, Failure> {
         let Sandbox { model, finite, .. } = self;
-        check_input(model, input)?;
+        let is_diagnosis = purpose == Purpose::Diagnosis;
+        let margin = if is_diagnosis { model.reach.read } else { model.reach.halo() };
+        check_input_within(model, input, margin)?;
         let mut instance = self.take_instance()?;
         instance.allow_arena(arena_bytes);
         let _watched = watch();
-        let mut sweep = Sweep::start(model, &mut instance, finite, input)?;
-        sweep.diagnoses = diagnoses;
+        let groups = Group::all(model, input, is_diagnosis);
+        let mut sweep = Sweep::start(model, &mut instance, finite, input, &groups, purpose)?;
         sweep.instance.parts().1.begin(input.region)?;
-        let lag = i64::from(model.reach.emit[0]);
-        let planes = i64::from(input.region.low[0])..i64::from(input.region.high[0]);
-        for z in planes.start - lag..planes.end + lag {
+        let (lag, mut end) = (sweep.lag, input.region.low[0]);
+        // The statistics of a plane's observations count once that plane is finished.
+        let (mut statistics, mut waiting) = (vec![0; model.statistic_words()], VecDeque::new());
+        for z in i64::from(end) - lag..i64::from(input.region.high[0]) + lag {
             PhaseTimes::on(|spent| &mut spent.trigger, || sweep.trigger_plane(z))?;
-            if planes.contains(&(z - lag)) {
-                finish(&mut sweep, (z - lag) as u32)?;
+            if sweep.is_full() {
+                break;
+            }
+            if z >= end.into() {
+                waiting.push_back(sweep.instance.parts().1.take_statistics());
+            }
+            if z - lag == i64::from(end) {
+                finish(&mut sweep, end)?;
+                add_words(&mut statistics, sweep.instance.parts().1.take_statistics());
+                add_words(&mut statistics, waiting.pop_front().unwrap_or_default());
+                end += 1;
             }
         }
-        let statistics = instance.parts().1.statistics(shards);
+        let Sweep { list_bytes, diagnoses, .. } = sweep;
         self.put_back(instance);
-        Ok(statistics)
+        Ok(Swept { end, statistics, list_bytes, diagnoses })
     }
 
     fn take_instance(&self) -> Result<Instance, Failure> {

@@ -8,7 +8,7 @@ use std::ops::Range;
 use stratus_grid::Region;
 
 use crate::wasm::span::{Piece, around, pieces};
-use crate::{Input, Model};
+use crate::{Input, Model, Reach};
 
 fn length(range: &Range<i64>) -> usize {
     (range.end - range.start).max(0) as usize
@@ -30,8 +30,7 @@ pub(super) struct PlaneRing<'a> {
 impl<'a> PlaneRing<'a> {
     /// The input must have passed `check_input`. A gap in its state would be read as whatever the
     /// previous step left in the memory.
-    pub fn new(model: &Model, input: &Input<'a>, address: usize) -> PlaneRing<'a> {
-        let reach = model.reach;
+    pub fn new(model: &Model, reach: Reach, input: &Input<'a>, address: usize) -> PlaneRing<'a> {
         let (pieces, known) =
             (pieces(input, reach.halo()), around(input.grid, &input.region, reach.halo()));
         let mut span = known.clone();
@@ -84,6 +83,12 @@ impl<'a> PlaneRing<'a> {
     /// What to add to a plane's origin for the cell at `y` and `x`.
     pub fn offset_of(&self, [y, x]: [i64; 2]) -> i64 {
         y * self.row_bytes() as i64 + x * self.cell_bytes as i64
+    }
+
+    /// The address of the cell at `y` and `x` in each plane within `reach` of `z`.
+    pub fn table(&self, [z, y, x]: [i64; 3], reach: u32) -> impl Iterator<Item = i64> {
+        let offset = self.offset_of([y, x]);
+        (z - i64::from(reach)..=z + i64::from(reach)).map(move |z| self.origin_of(z) + offset)
     }
 
     /// Copies in what is needed once the sweep has come to plane `z`.

@@ -1,18 +1,37 @@
 //! One step's calls of the module: it stages observations for the trigger, and patches of cells for
 //! the aggregate.
 
-use std::ops::Range;
+use std::array::from_fn;
 
-use stratus_grid::{Origin, Region};
+use stratus_grid::{Cell, Margin, Origin, Region};
 
 use super::fold::{MAX_PATCH_CELLS, name_aggregate, name_observation};
+use super::groups::{Group, have_fewer_cells};
 use super::instance::{Instance, Stop};
 use super::plane_ring::PlaneRing;
+use super::tiles::MAX_LIST_BYTES;
 use crate::wasm::abi::{ABSOLUTE_VERSION, MAX_ITEMS, slot};
 use crate::wasm::finite::FiniteCheck;
 use crate::wasm::formula::{self, StencilStep};
 use crate::wasm::span::around;
-use crate::{Failure, Input, Model, Observations};
+use crate::{Failure, Input, Model, Reach};
+
+/// A patch of several cells has at most this much in its lists, so that they stay in the cache.
+const MAX_PATCH_LIST_BYTES: usize = 256 << 10;
+/// Making a window and a call for one cell takes about as long as copying this much.
+const OWN_WINDOW_OVERHEAD_BYTES: usize = 32 << 10;
+/// A window for one cell stays in the cache, so it is filled this many times as fast as a ring.
+const OWN_WINDOW_SPEEDUP: usize = 4;
+
+/// What a sweep is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Purpose {
+    Step,
+    /// A step that stops early if its lists grow too long.
+    Tile,
+    /// Calling the module's `diagnose` in place of its `trigger`.
+    Diagnosis,
+}
 
 /// One step in progress.
 pub(super) struct Sweep<'a> {
@@ -20,14 +39,25 @@ pub(super) struct Sweep<'a> {
     pub instance: &'a mut Instance,
     finite: &'a FiniteCheck,
     input: &'a Input<'a>,
+    groups: &'a [Group<'a>],
+    purpose: Purpose,
+    /// How many planes aggregating runs behind triggering.
+    pub lag: i64,
     window: PlaneRing<'a>,
+    /// Set if a few observations are scattered over a wide halo. The state around each is then
+    /// copied to this address, and `window` serves only the aggregate.
+    own_window: Option<usize>,
+    /// The reach of the staged items.
+    reach: Margin,
+    /// The most that the open lists have held.
+    pub list_bytes: usize,
     /// The addresses of a call's items, and of the cells that it makes.
     items: usize,
     output: usize,
     row_bytes: usize,
     /// How many items have been written for the next call of `trigger`.
     staged: usize,
-    pub diagnoses: Option<&'a mut Vec<u8>>,
+    pub diagnoses: Vec<u8>,
     /// For each row of the region, whether an observation has reached it; and the z and y of the
     /// observation that was marked last.
     reached: Vec<bool>,
@@ -40,6 +70,8 @@ impl<'a> Sweep<'a> {
         instance: &'a mut Instance,
         finite: &'a FiniteCheck,
         input: &'a Input<'a>,
+        groups: &'a [Group<'a>],
+        purpose: Purpose,
     ) -> Result<Sweep<'a>, Failure> {
         let row_bytes = Origin::BYTES + model.observation.bytes();
         let totals_bytes = (MAX_PATCH_CELLS + 1) * model.transition.len() * 8;
@@ -47,7 +79,12 @@ impl<'a> Sweep<'a> {
         let output = (items + totals_bytes.max(MAX_ITEMS * row_bytes)).next_multiple_of(64);
         let output_bytes =
             (MAX_PATCH_CELLS * model.state.bytes()).max(MAX_ITEMS * model.diagnosis_bytes());
-        let window = PlaneRing::new(model, input, output + output_bytes);
+        let widest = |axis: usize| groups.iter().map(|it| it.reach[axis]).max().unwrap_or(0);
+        let reach = match purpose {
+            Purpose::Diagnosis => Reach { emit: [0; 3], neighbours: [0; 3], ..model.reach },
+            _ => Reach { emit: from_fn(widest), ..model.reach },
+        };
+        let (window, own_window) = windows(model, reach, input, groups, output + output_bytes);
         instance.reserve(window.end())?;
         instance.set(slot::ITERATION, [input.iteration as i64]);
         instance.set(slot::SUBSTEP, [input.substep.into()]);
@@ -57,59 +94,90 @@ impl<'a> Sweep<'a> {
         let edges = around(input.grid, &input.grid.whole(), [u32::MAX; 3]);
         instance.set(slot::FIRST_INDEX, edges.iter().map(|axis| axis.start));
         instance.set(slot::LAST_INDEX, edges.iter().map(|axis| axis.end - 1));
-        instance.set(slot::REGION_LOW, input.region.low.map(i64::from));
-        instance.set(slot::REGION_HIGH, input.region.high.map(i64::from));
+        // Two images of an observation that reach the same cell must number its transitions alike.
+        let is_lapped = |axis: usize| 2 * reach.emit[axis] >= input.grid.shape()[axis];
+        let skips_none =
+            |axis: usize| model.ordered && input.grid.periodic()[axis] && is_lapped(axis);
+        let kept = around(input.grid, &input.region, from_fn(|it| u32::from(skips_none(it)) << 30));
+        instance.set(slot::REGION_LOW, kept.iter().map(|axis| axis.start));
+        instance.set(slot::REGION_HIGH, kept.iter().map(|axis| axis.end));
         instance.set(slot::ITEMS, [items as i64]);
-        instance.set(slot::WINDOW_ROW_BYTES, [window.row_bytes() as i64]);
+        instance.set_reach(model.reach.emit);
         Ok(Sweep {
             model,
             instance,
             finite,
             input,
+            groups,
+            purpose,
+            lag: reach.emit[0].into(),
             window,
+            own_window,
+            reach: model.reach.emit,
+            list_bytes: 0,
             items,
             output,
             row_bytes,
             staged: 0,
-            diagnoses: None,
+            diagnoses: Vec::new(),
             reached: vec![false; input.region.extent()[..2].iter().map(|&n| n as usize).product()],
             marked: None,
         })
     }
 
-    /// Gives the module the address of the cell at `y` and `x` in each plane near `z`.
-    fn set_plane_table(&mut self, [z, y, x]: [i64; 3], reach: u32) {
-        let (planes, offset) =
-            (z - i64::from(reach)..=z + i64::from(reach), self.window.offset_of([y, x]));
-        let planes = planes.map(|z| self.window.origin_of(z) + offset);
-        self.instance.set(slot::PLANES - reach as usize, planes);
+    /// Whether the sweep has stopped triggering, so that its open planes cannot be finished.
+    #[inline(always)]
+    pub fn is_full(&self) -> bool {
+        self.list_bytes > MAX_LIST_BYTES && self.purpose == Purpose::Tile
     }
 
     /// Triggers the observations whose nearest cell the region sees in plane `z`.
     pub fn trigger_plane(&mut self, z: i64) -> Result<(), Failure> {
-        let Input { grid, region, observations, .. } = *self.input;
-        let (span, shape) = (around(grid, &region, self.model.reach.emit), grid.shape());
-        if !span[0].contains(&z) {
-            return Ok(());
-        }
-        let has_rows =
-            |it: &Observations| !it.rows_in_plane(z.rem_euclid(shape[0].into()) as u32).is_empty();
-        if self.model.reach.read != [0; 3] && observations.iter().any(has_rows) {
-            self.window.advance(z, self.instance.parts().0);
-        }
-        self.set_plane_table([z, 0, 0], self.model.reach.read[0]);
-        self.instance.set(slot::FIRST, [z]);
-        for run in observations {
-            for (cell, rows) in run.in_plane(z.rem_euclid(shape[0].into()) as u32) {
-                for y in images(cell[1], &span[1], shape[1]) {
-                    self.mark_reached([z, y]);
-                    for x in images(cell[2], &span[2], shape[2]) {
-                        self.stage([z, y, x], run.bytes_of(rows.clone()))?;
-                    }
+        // Where the module's window is centred.
+        let mut shown = None;
+        for group in self.groups {
+            if self.reach != group.reach {
+                self.trigger_staged()?;
+                (self.reach, self.marked) = (group.reach, None);
+                self.instance.set_reach(group.reach);
+            }
+            let row_bytes = self.row_bytes;
+            let mut take = |cell, seen_at @ [_, y, _]: [i64; 3], rows| {
+                if shown.is_none_or(|it| self.own_window.is_some() && it != seen_at) {
+                    self.show(cell, *shown.insert(seen_at))?;
                 }
+                self.mark_reached([z, y]);
+                self.stage(seen_at, rows)
+            };
+            match &group.kinds {
+                None => group.visit_plane(z, take)?,
+                Some(kinds) => group.visit_plane(z, |cell, seen_at, rows| {
+                    let mut rows = rows.chunks(row_bytes).filter(|row| kinds.selects(row));
+                    rows.try_for_each(|row| take(cell, seen_at, row))
+                })?,
             }
         }
         self.trigger_staged()
+    }
+
+    /// Lets the next triggers read the state around `cell`.
+    #[inline(never)]
+    fn show(&mut self, cell: Cell, [z, y, x]: [i64; 3]) -> Result<(), Failure> {
+        self.trigger_staged()?;
+        let read = self.model.reach.read;
+        let Some(address) = self.own_window else {
+            self.window.advance(z, self.instance.parts().0);
+            self.instance.set_window(&self.window, [z, 0, 0], read[0]);
+            return Ok(());
+        };
+        let region = Region { low: cell, high: cell.map(|index| index + 1) };
+        let reach = Reach { emit: [0; 3], read, neighbours: [0; 3] };
+        let mut window =
+            PlaneRing::new(self.model, reach, &Input { region, ..*self.input }, address);
+        let [k, j, i] = cell.map(i64::from);
+        window.advance(k, self.instance.parts().0);
+        self.instance.set_window(&window, [k, j - y, i - x], read[0]);
+        Ok(())
     }
 
     /// Notes the rows that an observation at this z and y can emit to.
@@ -120,8 +188,7 @@ impl<'a> Sweep<'a> {
         }
         let (low, extent) = (self.input.region.low, self.input.region.extent());
         let [planes, rows] = [0, 1].map(|axis| {
-            let (centre, reach) =
-                (at[axis] - i64::from(low[axis]), i64::from(self.model.reach.emit[axis]));
+            let (centre, reach) = (at[axis] - i64::from(low[axis]), i64::from(self.reach[axis]));
             (centre - reach).max(0) as usize..(centre + reach + 1).min(extent[axis].into()) as usize
         });
         planes.for_each(|z| self.reached[z * extent[1] as usize..][rows.clone()].fill(true));
@@ -131,7 +198,7 @@ impl<'a> Sweep<'a> {
     #[inline(always)]
     fn stage(&mut self, cell @ [_, y, x]: [i64; 3], mut rows: &[u8]) -> Result<(), Failure> {
         let (size, header) = (self.row_bytes, (x << 32 | y & 0xffff_ffff).to_le_bytes());
-        while !rows.is_empty() {
+        while !rows.is_empty() && !self.is_full() {
             let taken;
             (taken, rows) = rows.split_at(rows.len().min((MAX_ITEMS - self.staged) * size));
             let (memory, collector) = self.instance.parts();
@@ -155,21 +222,22 @@ impl<'a> Sweep<'a> {
             return Ok(());
         }
         let count = std::mem::take(&mut self.staged);
-        let triggered = match &mut self.diagnoses {
-            Some(diagnoses) => self.instance.diagnose(count, self.output).map(|()| {
+        let triggered = match self.purpose {
+            Purpose::Diagnosis => self.instance.diagnose(count, self.output).map(|()| {
                 let (memory, collector) = self.instance.parts();
                 let records =
                     memory[self.output..].chunks(self.model.diagnosis_bytes() - Origin::BYTES);
                 for (item, record) in records.take(count).enumerate() {
-                    diagnoses.extend(collector.origin(item).to_bytes().iter().chain(record));
+                    self.diagnoses.extend(collector.origin(item).to_bytes().iter().chain(record));
                 }
             }),
-            None => self.instance.trigger(count),
+            _ => self.instance.trigger(count),
         };
         let collector = self.instance.parts().1;
         let name = |item| format!("the trigger of {}", name_observation(collector.origin(item)));
         triggered.map_err(|stop| blame(stop, name))?;
         collector.clear_items();
+        self.list_bytes = self.list_bytes.max(collector.open_list_bytes());
         Ok(())
     }
 
@@ -192,8 +260,8 @@ impl<'a> Sweep<'a> {
     }
 
     pub fn aggregate_plane(&mut self, z: u32, cells: &mut Vec<u8>) -> Result<(), Failure> {
-        let triggered = i64::from(z) + i64::from(self.model.reach.emit[0]);
-        self.window.advance(triggered, self.instance.parts().0);
+        let ahead = if self.own_window.is_some() { 0 } else { self.lag };
+        self.window.advance(i64::from(z) + ahead, self.instance.parts().0);
         self.instance.set(slot::OUTPUT, [self.output as i64]);
         let Region { low, high } = self.input.region;
         let width = MAX_PATCH_CELLS.min((high[2] - low[2]) as usize);
@@ -211,6 +279,13 @@ impl<'a> Sweep<'a> {
         let lists = self.window.end().next_multiple_of(8);
         let patch_bytes = patch.volume() * self.model.state.bytes();
         let list_bytes = self.instance.parts().1.list_bytes(&patch);
+        if list_bytes > MAX_PATCH_LIST_BYTES && patch.volume() > 1 {
+            let (axis, mut first, mut second) =
+                (if patch.extent()[1] > 1 { 1 } else { 2 }, patch, patch);
+            first.high[axis] = patch.low[axis] + patch.extent()[axis] / 2;
+            second.low[axis] = first.high[axis];
+            return [first, second].into_iter().try_for_each(|it| self.aggregate_patch(it, cells));
+        }
         self.instance.reserve(lists + list_bytes)?;
         let (memory, collector) = self.instance.parts();
         collector.deliver(&patch, memory, self.items, lists);
@@ -220,7 +295,11 @@ impl<'a> Sweep<'a> {
             _ => (patch.extent(), patch.low),
         };
         self.instance.set(slot::EXTENT, extent.map(i64::from));
-        self.set_plane_table([z, y, x].map(i64::from), self.model.reach.neighbours[0]);
+        self.instance.set_window(
+            &self.window,
+            [z, y, x].map(i64::from),
+            self.model.reach.neighbours[0],
+        );
         let name = |index| name_aggregate(self.model, &patch, index);
         self.instance.aggregate(patch).map_err(|stop| blame(stop, name))?;
 
@@ -235,12 +314,30 @@ impl<'a> Sweep<'a> {
     }
 }
 
-/// The images in `span` of an `index` on an axis of this `length`. Only a periodic axis can have
-/// more than one.
-#[inline(always)]
-fn images(index: u32, span: &Range<i64>, length: u32) -> impl Iterator<Item = i64> {
-    let first = span.start + (i64::from(index) - span.start).rem_euclid(length.into());
-    (first..span.end).step_by(length as usize)
+/// The ring of a sweep, and the address of each observation's own window if that is cheaper than a
+/// ring over the whole halo. They start at `address`.
+fn windows<'a>(
+    model: &Model,
+    reach: Reach,
+    input: &Input<'a>,
+    groups: &[Group<'_>],
+    address: usize,
+) -> (PlaneRing<'a>, Option<usize>) {
+    let bytes_within = |margin| {
+        let sides =
+            around(input.grid, &input.region, margin).map(|it| (it.end - it.start) as usize);
+        sides.iter().product::<usize>() * model.state.bytes()
+    };
+    let own_cells: usize = reach.read.iter().map(|&it| 2 * it as usize + 1).product();
+    let own_bytes = own_cells * model.state.bytes();
+    let saved_bytes = bytes_within(reach.halo()) - bytes_within(reach.neighbours);
+    let limit = OWN_WINDOW_SPEEDUP * saved_bytes / (own_bytes + OWN_WINDOW_OVERHEAD_BYTES);
+    let row_bytes = Origin::BYTES + model.observation.bytes();
+    if own_bytes >= saved_bytes || !have_fewer_cells(groups, row_bytes, limit) {
+        return (PlaneRing::new(model, reach, input, address), None);
+    }
+    let reach = Reach { emit: [0; 3], read: [0; 3], ..reach };
+    (PlaneRing::new(model, reach, input, (address + own_bytes).next_multiple_of(64)), Some(address))
 }
 
 fn blame(stop: Stop, name: impl FnOnce(usize) -> String) -> Failure {

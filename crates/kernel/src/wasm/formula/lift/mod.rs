@@ -112,6 +112,9 @@ fn start(model: &Model, module: &Module<'_>) -> (Values, State) {
         set_slot(&mut values, &mut state, slot, Node::Input(Source::Slot(slot)));
     }
     set_slot(&mut values, &mut state, slot::SEED, Node::Constant(model.seed));
+    for (slot, cells) in (slot::REACH..).zip(model.reach.emit) {
+        set_slot(&mut values, &mut state, slot, Node::Constant(cells.into()));
+    }
     set_slot(&mut values, &mut state, slot::ITEMS, Node::Constant(address::ITEMS));
     set_slot(&mut values, &mut state, slot::OUTPUT, Node::Constant(address::OUTPUT));
     // With this limit every record is flushed at once, so the log's end is the same on every path.
@@ -126,6 +129,9 @@ fn set_slot(values: &mut Values, state: &mut State, slot: usize, node: Node) {
 
 /// Derives the trigger's formula from the model's module, which must be valid, or says why not.
 pub(super) fn lift_trigger(model: &Model) -> Result<Trigger, String> {
+    if model.takes_outside || model.kinds.iter().any(|kind| kind.reach != model.reach.emit) {
+        return Err("takes observations outside the grid, or kinds with a shorter reach".into());
+    }
     let module = &parse(model)?;
     let (mut values, mut state) = start(model, module);
     set_slot(&mut values, &mut state, slot::COUNT, Node::Constant(1));

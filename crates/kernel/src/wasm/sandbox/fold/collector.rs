@@ -6,7 +6,7 @@
 use std::array::from_fn;
 use std::sync::Arc;
 
-use stratus_grid::{Origin, Region};
+use stratus_grid::{Margin, Origin, Region};
 
 use super::error::{FoldError, malformed, name_aggregate, name_observation};
 use super::footprint::Footprint;
@@ -45,6 +45,8 @@ pub(in crate::wasm) struct Collector {
     pacer: Option<Pacer>,
     /// The cells within reach along each axis.
     widths: [usize; 3],
+    /// How far the items of this call may emit.
+    pub reach: Margin,
     region: Region,
     items: Vec<Item>,
     /// Items that share a nearest cell share a footprint.
@@ -66,6 +68,7 @@ impl Collector {
             pacer: (widths.iter().product::<usize>() * model.transition.len() > MAX_UNPACED_LANES)
                 .then(|| Pacer::new(safepoint)),
             widths,
+            reach: model.reach.emit,
             region: Region { low: [0; 3], high: [0; 3] },
             items: Vec::new(),
             footprints: Vec::new(),
@@ -83,6 +86,14 @@ impl Collector {
         match &self.store {
             Store::Combined(lanes) => lanes.bytes(),
             Store::Ordered(lists) => lists.bytes(),
+        }
+    }
+
+    /// What the lists of the open planes hold.
+    pub fn open_list_bytes(&self) -> usize {
+        match &self.store {
+            Store::Combined(_) => 0,
+            Store::Ordered(lists) => lists.open_bytes,
         }
     }
 
@@ -116,7 +127,12 @@ impl Collector {
     pub fn add_items(&mut self, cell: [i64; 3], origins: impl Iterator<Item = Origin>) {
         let footprint = self.footprints.len();
         let centre = from_fn(|axis| cell[axis] - i64::from(self.region.low[axis]));
-        self.footprints.push(Footprint::new(centre, self.model.reach.emit, self.region.extent()));
+        self.footprints.push(Footprint::new(
+            centre,
+            self.model.reach.emit,
+            self.reach,
+            self.region.extent(),
+        ));
         // `extend` would not be inlined.
         for origin in origins {
             self.items.push(Item { origin, footprint, emitted: 0 });
@@ -196,7 +212,7 @@ impl Collector {
         values: &[Word],
     ) -> Result<(), FoldError> {
         let (offset, fields) = (unpack_offset(offset), self.model.transition.len());
-        if (0..3).any(|axis| offset[axis].abs() > self.model.reach.emit[axis].into()) {
+        if (0..3).any(|axis| offset[axis].abs() > self.reach[axis].into()) {
             return Err(FoldError::Malformed);
         }
         match (self.inside(item, offset), &mut self.store) {
@@ -354,10 +370,9 @@ impl Collector {
         }
     }
 
-    /// This step's statistics, plus those of `shards`.
-    pub fn statistics(&self, shards: &[Shard<'_>]) -> Vec<i128> {
-        let of_shards = |index| shards.iter().map(|shard| shard.statistic(index)).sum::<i128>();
-        self.statistics.iter().enumerate().map(|(index, own)| own + of_shards(index)).collect()
+    /// The statistics since this was last called.
+    pub fn take_statistics(&mut self) -> Vec<i128> {
+        self.statistics.iter_mut().map(std::mem::take).collect()
     }
 }
 

@@ -15,14 +15,16 @@ pub(super) struct Footprint {
 }
 
 impl Footprint {
-    /// The centre must be within reach of the region.
+    /// Records cover the model's reach, `most`. The centre must be within the observation's own
+    /// `reach` of the region.
     #[inline]
-    pub fn new(centre: [i64; 3], reach: Margin, extent: [u32; 3]) -> Footprint {
-        let low: [i64; 3] = from_fn(|axis| centre[axis] - i64::from(reach[axis]));
+    pub fn new(centre: [i64; 3], most: Margin, reach: Margin, extent: [u32; 3]) -> Footprint {
+        let first: [i64; 3] = from_fn(|axis| (centre[axis] - i64::from(reach[axis])).max(0));
         let kept = from_fn(|axis| {
-            let end = (i64::from(extent[axis]) - low[axis]).min(2 * i64::from(reach[axis]) + 1);
-            (-low[axis]).max(0) as usize..end as usize
+            let low = centre[axis] - i64::from(most[axis]);
+            let end = (centre[axis] + i64::from(reach[axis]) + 1).min(extent[axis].into());
+            (first[axis] - low) as usize..(end - low) as usize
         });
-        Footprint { centre, kept, first: low.map(|index| index.max(0) as usize) }
+        Footprint { centre, kept, first: first.map(|index| index as usize) }
     }
 }

@@ -17,6 +17,7 @@ use super::error::{FoldError, MAX_TOTALS_BYTES};
 use super::footprint::Footprint;
 use crate::wasm::abi::Word;
 use crate::wasm::prefetch::prefetch;
+use crate::wasm::sandbox::tiles::MAX_LIST_BYTES;
 use crate::wasm::watchdog::Safepoint;
 use crate::{Failure, Model};
 
@@ -74,7 +75,7 @@ pub(super) struct Lists {
     widths: [usize; 3],
     region: Region,
     ring: Vec<Plane>,
-    open_bytes: usize,
+    pub open_bytes: usize,
     /// The memory of all planes' chunks.
     chunk_bytes: usize,
     /// The sorted values of the plane that is being aggregated, and where each cell's transitions
@@ -168,8 +169,14 @@ impl Lists {
         Ok(())
     }
 
+    /// Starts a sweep. The one before may have left planes open, or room where this one needs none.
     pub fn begin(&mut self, region: Region) {
-        self.region = region;
+        (self.region, self.open_bytes) = (region, 0);
+        self.ring.iter_mut().for_each(Plane::clear);
+        if self.chunk_bytes > 2 * MAX_LIST_BYTES {
+            self.ring.fill_with(Plane::default);
+            self.chunk_bytes = 0;
+        }
     }
 
     /// Returns a chunk of plane `z`, after making room in the last segment for `length` transitions
@@ -320,13 +327,7 @@ impl Lists {
             4 => plane.distribute(4, &mut self.ends, &mut self.sorted),
             fields => plane.distribute(fields, &mut self.ends, &mut self.sorted),
         }
-        plane.segments.clear();
-        plane.vectors.clear();
-        plane.current = 0;
-        for chunk in &mut plane.chunks {
-            chunk.cells.clear();
-            chunk.values.clear();
-        }
+        plane.clear();
         Ok(())
     }
 
@@ -384,6 +385,16 @@ fn vector_at(vectors: &[Word], place: Word, size: usize) -> &[Word] {
 }
 
 impl Plane {
+    fn clear(&mut self) {
+        self.segments.clear();
+        self.vectors.clear();
+        self.current = 0;
+        for chunk in &mut self.chunks {
+            chunk.cells.clear();
+            chunk.values.clear();
+        }
+    }
+
     /// Copies each transition to the next place of its cell, in the order of the segments.
     #[inline(always)]
     fn distribute(&self, fields: usize, next: &mut [u32], sorted: &mut [Word]) {

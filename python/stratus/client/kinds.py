@@ -1,0 +1,65 @@
+"""Prepares a table for a model that has kinds of observation."""
+
+import os
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+
+from stratus.client.columns import named_columns, usable_types
+from stratus.client.table_files import InputFile, Rows
+from stratus.errors import InvalidError
+from stratus.grid import Grid
+
+
+def numbered(
+    table: Any, kinds: Sequence[str], fields: Sequence[Mapping[str, Any]], grid: Grid
+) -> Any:
+    """The table with a number for each name in `kind`. `fields` describes an observation.
+
+    Kinds use different columns, so a table may leave out any column that may be missing.
+    """
+    if not kinds:
+        return table
+    types = {field["name"]: field["dtype"] for field in fields}
+    if isinstance(table, str | os.PathLike):
+        numbers = {name: dtype for name, dtype in types.items() if name != "kind"}
+        table = Rows(InputFile.of(table), usable_types(numbers, grid)).table()
+    columns = named_columns(table, types, grid)
+    count = next(
+        (len(columns[it]) for it in ("kind", "x", "longitude") if _is_column(columns.get(it))), 0
+    )
+    if "kind" not in columns and len(kinds) > 1:
+        raise InvalidError(f"The batch has no column `kind`. The model has {', '.join(kinds)}.")
+    kind = columns.get("kind", kinds[0])
+    columns["kind"] = _numbers(kind if _is_column(kind) else pa.repeat(kind, count), kinds)
+    for name in (field["name"] for field in fields if field["may_be_missing"]):
+        if name not in columns and name.partition("[")[0] not in columns:
+            columns[name] = np.full(count, np.nan, "f4")
+    return columns
+
+
+def _is_column(given: Any) -> bool:
+    return hasattr(given, "__len__") and not isinstance(given, str)
+
+
+def _numbers(column: Any, kinds: Sequence[str]) -> Any:
+    import pyarrow.compute as pc
+
+    try:
+        if not isinstance(column, pa.Array | pa.ChunkedArray):
+            column = pa.array(np.asarray(column), from_pandas=True)
+        if pa.types.is_integer(column.type):
+            numbers = pc.index_in(column.cast("int64"), pa.array(range(len(kinds))))
+        else:
+            numbers = pc.index_in(column.cast("string"), pa.array(kinds))
+    except pa.ArrowException as error:
+        raise InvalidError(f"Column `kind` needs the names of kinds: {error}") from error
+    if numbers.null_count > column.null_count:
+        row = pc.index(pc.and_(numbers.is_null(), column.is_valid()), True).as_py()
+        raise InvalidError(
+            f"In row {row}, `kind` is {column[row].as_py()!r}. The model has {', '.join(kinds)}. "
+            "Rename that kind, or leave its rows out."
+        )
+    return numbers

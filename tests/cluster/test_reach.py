@@ -1,0 +1,171 @@
+"""Batches and kinds with their own reach, observations outside the grid, and dense lists."""
+
+import math
+
+import numpy as np
+import pandas as pd
+import pytest
+
+import stratus
+from stratus import Ordered, Sum, nearby
+
+SHAPE = (44, 52)
+pytestmark = pytest.mark.filterwarnings("ignore::stratus.SpeedWarning")
+
+
+def by_spread(obs, state, emit):
+    emit.spread(obs, lambda distance: 1 / (1 + distance), pull=miss_of(obs, state, emit))
+
+
+def by_separable_loop(obs, state, emit):
+    miss = miss_of(obs, state, emit)
+    for j, i in nearby(obs):
+        emit(j, i, pull=((2 + abs(j - obs.y)) * (1 + abs(i - obs.x))) * miss)
+
+
+def by_boxes(obs, state, emit):
+    miss = miss_of(obs, state, emit)
+    for j, i in nearby(obs):
+        emit(j, i, pull=miss / (1 + abs(j - obs.y) + abs(i - obs.x)))
+
+
+def by_some_cells(obs, state, emit):
+    miss = miss_of(obs, state, emit)
+    for j, i in nearby(obs):
+        if (i + j) % 3:
+            emit(j, i, pull=miss + (i - obs.x))
+
+
+def miss_of(obs, state, emit):
+    miss = obs.t - state.interpolate(obs).t
+    emit.diagnostics(miss=miss)
+    emit.statistics(count=1)
+    return miss
+
+
+def model_of(trigger, fold, reach, **options):
+    declared = {"statistics": {"count": Sum(1)}, "diagnostics": {"miss": "f8"}, "read": 1}
+    model = stratus.Model({"t": "f8"}, {"t": "f8"}, {"pull": fold}, reach, 2, **declared, **options)
+    model.trigger(trigger)
+    is_ordered = isinstance(fold, Ordered)
+
+    @model.aggregate
+    def aggregate(cell, total):
+        for pull in total.pull if is_ordered else [total.pull]:
+            cell.t = 0.9 * cell.t + pull / 64
+
+    return model
+
+
+def rows(seed, count, shape=SHAPE, outside=(0, 0)):
+    random = np.random.default_rng(seed)
+    y, x = random.uniform(np.negative(outside), np.add(shape, outside) - 1, (count, 2)).T
+    return {"y": y, "x": x, "t": random.normal(size=count)}
+
+
+@pytest.mark.parametrize("trigger", [by_spread, by_separable_loop, by_boxes, by_some_cells])
+@pytest.mark.parametrize(("fold", "reach"), [(Sum(2**-30), 3), (Sum(), 10), (Ordered(), (3, 27))])
+def test_every_form_of_trigger_gives_plain_pythons_answer(cluster, name, trigger, fold, reach):
+    model = model_of(trigger, fold, reach, kinds={"near": (1, 2), "far": reach}, outside=True)
+    initial = {"t": np.random.default_rng(0).normal(size=SHAPE)}
+    sim = cluster.simulation(name, model, initial, periodic=(False, True))
+    tables = [rows(n, 20, outside=(3, 0)) | {"kind": ["near", "far"] * 10} for n in range(3)]
+    sent = [
+        (sim.observe(table, reach=own), table)
+        for table, own in zip(tables, [None, (2, 1), 0], strict=True)
+    ]
+    assert [ack.reach for ack in sim.batches()] == [None, (2, 1), (0, 0)]
+    state = sim.run(2)
+    assert len(sim.blocks()) > 1
+    for compiled in (True, False):
+        wanted = stratus.reference(model, initial, sent, 2, periodic=(0, 1), compiled=compiled)
+        np.testing.assert_array_equal(state.t, wanted.t)
+        assert sim.diagnostics(sent[1][0].id).equals(wanted.diagnostics[1])
+    assert sim.statistics()["count"].values.tolist() == [60, 60]
+
+
+def test_a_batchs_reach_gives_the_bits_of_a_model_with_that_reach(cluster, name):
+    wide, narrow = (model_of(by_spread, Sum(2**-30), reach) for reach in (3, (1, 2)))
+    assert wide.fast_path(2)
+    initial, table = {"t": np.zeros(SHAPE)}, rows(0, 3000)
+    sim = cluster.simulation(name, wide, initial)
+    sim.observe(table, "a", reach=(1, 2))
+    wanted = stratus.reference(narrow, initial, [(1, table)], 2).t
+    np.testing.assert_array_equal(sim.run(2).t, wanted)
+    np.testing.assert_array_equal(sim.fork(f"{name}-fork", 1).run(2).t, wanted)
+    assert stratus.reference(wide, initial, [(1, table, None, (1, 2))], 2).t.equals(wanted)
+    with pytest.raises(stratus.ConflictError, match="`reach`"):
+        sim.observe(table, "a", reach=1)
+
+
+def test_mistakes_are_named(cluster, name):
+    def two_away(obs, state, emit):
+        emit(math.floor(obs.y + 0.5), math.floor(obs.x + 0.5) + 2, pull=1)
+
+    model = model_of(two_away, Sum(), 2, kinds={"radar": 1, "sonde": 2}, outside=True)
+    sim = cluster.simulation(name, model, {"t": np.zeros(SHAPE)})
+    table = pd.DataFrame(rows(0, 2) | {"kind": "sonde"})
+    for reach in (3, -1, 1.5, (1, 1, 1)):
+        with pytest.raises(stratus.InvalidError, match=r"up to the model's \(2, 2\)"):
+            sim.observe(table, reach=reach)
+    with pytest.raises(stratus.InvalidError, match="In row 1, `kind` is 'ship'"):
+        sim.observe(table.assign(kind=["radar", "ship"]))
+    with pytest.raises(stratus.InvalidError, match="'x' is off the grid in row 1"):
+        sim.observe(table.assign(x=[-2, -2.01]))
+    with pytest.raises(stratus.InvalidError, match="keep `outside=True`"):
+        sim.fork(f"{name}-fork", model=model_of(two_away, Sum(), 2, kinds=model.kinds))
+    sim.observe(table, reach=1)
+    model.cross_check = False
+    with pytest.raises(stratus.ModelError, match=r"reach of \(y=1, x=1\). Raise the batch's"):
+        sim.run(1)
+
+
+def test_a_gate_below_the_lowest_level_counts_at_its_own_height():
+    grid = stratus.Grid.around(41.6, -88.1, shape=(4, 9, 9), spacing=1000, bottom=500)
+    model = stratus.models.cressman(2500, grid.spacing)
+    gate = {"latitude": [41.6], "longitude": [-88.1], "height": [-700.0], "dbz": [50.0]}
+    gate |= {name: [0.0] for name in ("ez", "ey", "ex", "vr")}
+    state = stratus.reference(model, dict.fromkeys(model.state, 0), [(1, gate)], grid=grid)
+    squared = (np.array([1200, 2200, 2500, 2500]) / 2500) ** 2
+    np.testing.assert_allclose(state.dbz_weight[:, 4, 4], (1 - squared) / (1 + squared), 1e-6)
+
+
+def test_dense_lists_fit_small_nodes_and_survive_a_lost_one():
+    shape, reach, count = (12, 40, 40), (3, 9, 9), 6000
+    fields = {f"f{number}": Ordered() for number in range(16)}
+    model = stratus.Model(
+        {"n": "i8", "last": "i8"},
+        {"row": "i4"},
+        fields,
+        reach,
+        statistics={"rows": Sum(1), "cells": Sum(1)},
+        cross_check=False,
+    )
+
+    @model.trigger
+    def everywhere(obs, state, emit):
+        emit.statistics(rows=1)
+        for cell in nearby(obs):
+            emit(cell, f0=obs.row)
+
+    @model.aggregate
+    def in_order(cell, total, state, emit):
+        assert (np.diff(total.f0) > 0).all()
+        cell.n, cell.last = len(total), int(total.f0[-1])
+        emit.statistics(cells=1)
+
+    cells = np.random.default_rng(0).integers(shape, size=(count, 3))
+    wanted = {"n": np.zeros(shape, int), "last": np.zeros(shape, int)}
+    for row, cell in enumerate(cells):
+        box = tuple(map(slice, np.maximum(cell - reach, 0), cell + reach + 1))
+        wanted["n"][box] += 1
+        wanted["last"][box] = row
+    # All the lists together take 1.3 GB.
+    with stratus.LocalCluster(nodes=4, threads=1, memory="256MiB") as cluster:
+        sim = cluster.simulation("dense", model, {"n": 0, "last": 0}, shape=shape)
+        sim.observe(dict(zip("zyx", cells.T, strict=True), row=np.arange(count)))
+        sim.run(1, wait=False)
+        cluster.nodes[2].kill()
+        state = sim.run(1)
+        np.testing.assert_equal({name: state[name].values for name in wanted}, wanted)
+        assert (sim.statistics().rows, sim.statistics().cells) == (count, math.prod(shape))
