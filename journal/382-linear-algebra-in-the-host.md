@@ -15,7 +15,7 @@ processor, and cost no more than NumPy's.
 | Python in the compiler's library | the module's loops are scalar, and each use would add the whole algorithm to the module |
 | **loops along rows in the host** | chosen |
 
-Every loop in `wasm/linear_algebra.rs` runs along a row, with each column's operations in a fixed order. The width of
+Every loop in `wasm/linear_algebra/mod.rs` runs along a row, with each column's operations in a fixed order. The width of
 the vectors then cannot change a bit. A test pins a hash of all four results. A product adds from left to right, as the
 module's own code does for the smallest matrices.
 

@@ -150,8 +150,7 @@ def test_dense_lists_fit_small_nodes_and_survive_a_lost_one():
 
     @model.aggregate
     def in_order(cell, total, state, emit):
-        assert (np.diff(total.f0) > 0).all()
-        cell.n, cell.last = len(total), int(total.f0[-1])
+        cell.n, cell.last = 1 + int((np.diff(total.f0) > 0).sum()), int(total.f0[-1])
         emit.statistics(cells=1)
 
     cells = np.random.default_rng(0).integers(shape, size=(count, 3))

@@ -3,7 +3,12 @@
 //! The loops run along rows, and each column's arithmetic is done in a fixed order and never fused.
 //! So vectors of any width give the same bits. Matrices are f64 in C order.
 
+mod root;
+
 use std::array::from_fn;
+use std::ops::Range;
+
+use super::abi::Word;
 
 /// The most rows of a matrix to decompose, and the most multiplications in a product. A call cannot
 /// be interrupted, and these keep it under a second.
@@ -28,6 +33,10 @@ mod operation {
     /// From the lower triangle of `a[m, m]`: `out[m + 1, m]` has the eigenvectors as columns, and
     /// then a row of eigenvalues in ascending order.
     pub const EIGH: u32 = 3;
+    /// `out[m, n]` solves `sqrt(a[m, m]) @ out = b[m, n]`, from the lower triangle of `a`.
+    pub const SOLVE_ROOT: u32 = 4;
+    /// As `MULTIPLY`, but `a` is stored transposed.
+    pub const MULTIPLY_TRANSPOSED: u32 = 5;
 }
 
 /// What it returns.
@@ -59,13 +68,21 @@ impl Workspace {
     }
 
     /// About how much it grows in an operation of these lengths, which may be refused.
-    pub fn missing_bytes(&self, [m, k, n]: [usize; 3]) -> usize {
+    pub fn missing_bytes(&self, operation: u32, [m, k, n]: [usize; 3]) -> usize {
         let missing = |(matrix, rows, columns): (&Matrix, usize, usize)| {
             let values = rows.saturating_mul(columns.next_multiple_of(WIDTH)).min(2 * MAX_VALUES);
             8 * values.saturating_sub(matrix.values.capacity())
         };
-        [(&self.a, m, k), (&self.b, k, n), (&self.out, m, n)].map(missing).iter().sum()
+        [(&self.a, m, k), (&self.b, k, b_columns(operation, n)), (&self.out, m, n)]
+            .map(missing)
+            .iter()
+            .sum()
     }
+}
+
+/// The width of the workspace's second matrix, in an operation whose result has `n` columns.
+fn b_columns(operation: u32, n: usize) -> usize {
+    if operation == operation::SOLVE_ROOT { (2 * n + 1) * WIDTH } else { n }
 }
 
 impl Matrix {
@@ -127,22 +144,34 @@ pub(super) fn compute(
 ) -> Option<u32> {
     let Workspace { a, b, out } = workspace;
     let products = [m, k, n].iter().fold(1, |all, &it| it.max(1).saturating_mul(all));
-    let values = [m * k, k * n, m * n].into_iter().chain([m, k].map(|it| it * WIDTH)).max()?;
-    let max_rows = if operation == operation::MULTIPLY { usize::MAX } else { MAX_ROWS };
+    let values = [m * k, k.saturating_mul(b_columns(operation, n)), m * n]
+        .into_iter()
+        .chain([m, k].map(|it| it * WIDTH))
+        .max()?;
+    let is_transposed = operation == operation::MULTIPLY_TRANSPOSED;
+    let is_product = is_transposed || operation == operation::MULTIPLY;
+    let max_rows = if is_product { usize::MAX } else { MAX_ROWS };
     if products > MAX_PRODUCTS || values > MAX_VALUES || m > max_rows {
         return Some(status::TOO_LARGE);
     }
-    (operation == operation::MULTIPLY || k == m).then_some(())?;
-    a.load(memory, a_at, [m, k])?;
+    if !is_product {
+        (k == m).then_some(())?;
+        a.load(memory, a_at, [m, k])?;
+    }
     let (solution, columns) = match operation {
-        operation::MULTIPLY => {
+        _ if is_product => {
             b.load(memory, b_at, [k, n])?;
-            multiply(a, b, out, [m, k, n]);
+            let a = memory.get(a_at..)?.as_chunks().0.get(..m * k)?;
+            multiply((a, if is_transposed { [1, m] } else { [k, 1] }), b, out, [m, n]);
             (Some(()), n)
         }
         operation::SOLVE => {
             out.load(memory, b_at, [m, n])?;
             (solve(a, out, m), n)
+        }
+        operation::SOLVE_ROOT => {
+            out.load(memory, b_at, [m, n])?;
+            (root::solve_root(a, b, out, [m, n]), n)
         }
         operation::CHOLESKY => (cholesky(a, out, m), m),
         operation::EIGH => (eigh(a, b, out, m), m),
@@ -165,25 +194,48 @@ fn vectors(row: &[f64]) -> &[[f64; WIDTH]] {
     row.as_chunks().0
 }
 
-/// Works on four rows and one vector at a time, so that the sums stay in registers.
+/// A matrix in a module's memory, and the words from one of its rows, and columns, to the next.
+type Strided<'a> = (&'a [Word], [usize; 2]);
+
+/// Works on four rows and up to five vectors at a time, so that the sums stay in registers.
 #[inline(always)]
-fn multiply(a: &Matrix, b: &Matrix, out: &mut Matrix, [m, k, n]: [usize; 3]) {
+fn multiply(a: Strided<'_>, b: &Matrix, out: &mut Matrix, [m, n]: [usize; 2]) {
     out.reset(m, n);
-    for first in (0..m).step_by(4) {
-        let rows: [usize; 4] = from_fn(|r| (first + r).min(m - 1));
-        let factors = rows.map(|row| &a.row(row)[..k]);
-        for column in 0..n.div_ceil(WIDTH) {
-            let mut sums = [[0.0; WIDTH]; 4];
-            for (index, row) in (0..k).zip(b.values.chunks_exact(b.stride)) {
-                let source = vectors(row)[column];
-                for r in 0..4 {
-                    sums[r] = from_fn(|n| sums[r][n] + factors[r][index] * source[n]);
-                }
-            }
-            for r in 0..4 {
-                out.row_mut(rows[r]).as_chunks_mut().0[column] = sums[r];
+    let count = n.div_ceil(WIDTH);
+    for column in (0..count).step_by(5) {
+        for first in (0..m).step_by(4) {
+            let rows = from_fn(|r| (first + r).min(m - 1));
+            match count - column {
+                1 => multiply_part::<1>(a, b, out, rows, column),
+                2 => multiply_part::<2>(a, b, out, rows, column),
+                3 => multiply_part::<3>(a, b, out, rows, column),
+                4 => multiply_part::<4>(a, b, out, rows, column),
+                _ => multiply_part::<5>(a, b, out, rows, column),
             }
         }
+    }
+}
+
+#[inline(always)]
+fn multiply_part<const VECTORS: usize>(
+    (a, [down, across]): Strided<'_>,
+    b: &Matrix,
+    out: &mut Matrix,
+    rows: [usize; 4],
+    column: usize,
+) {
+    let mut sums = [[[0.0; WIDTH]; VECTORS]; 4];
+    for (index, row) in b.values.chunks_exact(b.stride).enumerate() {
+        let sources = &vectors(row)[column..][..VECTORS];
+        for r in 0..4 {
+            let factor = f64::from_le_bytes(a[rows[r] * down + index * across]);
+            for v in 0..VECTORS {
+                sums[r][v] = from_fn(|n| sums[r][v][n] + factor * sources[v][n]);
+            }
+        }
+    }
+    for r in 0..4 {
+        out.row_mut(rows[r]).as_chunks_mut().0[column..][..VECTORS].copy_from_slice(&sums[r]);
     }
 }
 
@@ -243,18 +295,26 @@ fn cholesky(a: &mut Matrix, out: &mut Matrix, m: usize) -> Option<()> {
     Some(())
 }
 
-/// Householder's reduction to tridiagonal form, then the implicit QL method. Each eigenvector's
-/// largest component is made positive.
+/// Makes `a` symmetric, and divides it by the scale that it returns. `None` if it is not finite.
 #[inline(always)]
-fn eigh(a: &mut Matrix, basis: &mut Matrix, out: &mut Matrix, m: usize) -> Option<()> {
+fn normalise(a: &mut Matrix, m: usize) -> Option<f64> {
     copy_lower_triangle_to_upper(a, m);
     a.values.iter().fold(true, |all, value| all & value.is_finite()).then_some(())?;
     // Scaling by a power of two is exact, and keeps the squares from overflowing.
     let largest = a.values.iter().fold(0, |most, value| most.max(value.abs().to_bits()));
     let scale = f64::from_bits((largest >> 52).clamp(1, 2045) << 52);
     a.values.iter_mut().for_each(|value| *value *= scale.recip());
+    Some(scale)
+}
 
-    let (mut values, mut couplings) = tridiagonalise(a, basis, m);
+/// Householder's reduction to tridiagonal form, then the implicit QL method. Each eigenvector's
+/// largest component is made positive.
+#[inline(always)]
+fn eigh(a: &mut Matrix, basis: &mut Matrix, out: &mut Matrix, m: usize) -> Option<()> {
+    let scale = normalise(a, m)?;
+    basis.reset(m, m);
+    (0..m).for_each(|row| basis.row_mut(row)[row] = 1.0);
+    let (mut values, mut couplings, _) = tridiagonalise(a, basis, m);
     for first in 0..m {
         converge(&mut values[first..], &mut couplings[first..], basis, first)?;
     }
@@ -272,12 +332,11 @@ fn eigh(a: &mut Matrix, basis: &mut Matrix, out: &mut Matrix, m: usize) -> Optio
     Some(())
 }
 
-/// Returns the diagonal and the couplings beside it. The rows of `basis` become the basis in which
-/// `a` is tridiagonal.
+/// Reflects `a` until it is tridiagonal, and reflects `rows` alike. Returns the diagonal, the couplings
+/// beside it, and the factor of each reflection, whose vector is left above the diagonal of `a`.
 #[inline(always)]
-fn tridiagonalise(a: &mut Matrix, basis: &mut Matrix, m: usize) -> (Vec<f64>, Vec<f64>) {
-    basis.reset(m, m);
-    (0..m).for_each(|row| basis.row_mut(row)[row] = 1.0);
+fn tridiagonalise(a: &mut Matrix, rows: &mut Matrix, m: usize) -> (Vec<f64>, Vec<f64>, Vec<f64>) {
+    let (mut inverses, mut sums) = (vec![0.0; m], vec![0.0; rows.stride]);
     let (mut u, mut p, mut couplings) = (vec![0.0; a.stride], vec![0.0; a.stride], vec![0.0; m]);
     for k in 0..m.saturating_sub(1) {
         u.copy_from_slice(a.row(k));
@@ -304,11 +363,19 @@ fn tridiagonalise(a: &mut Matrix, basis: &mut Matrix, m: usize) -> (Vec<f64>, Ve
                 *it = from_fn(|n| it[n] - (u[r] * ps[n] + p[r] * us[n]));
             }
         }
-        p.fill(0.0);
-        (k + 1..m).for_each(|r| add_multiple(&mut p, u[r] * inverse, basis.row(r)));
-        (k + 1..m).for_each(|r| add_multiple(basis.row_mut(r), -u[r], &p));
+        reflect(rows, (&u, inverse), k + 1..m, &mut sums);
+        a.row_mut(k)[k + 1..].copy_from_slice(&u[k + 1..]);
+        inverses[k] = inverse;
     }
-    ((0..m).map(|k| a.row(k)[k]).collect(), couplings)
+    ((0..m).map(|k| a.row(k)[k]).collect(), couplings, inverses)
+}
+
+/// Multiplies `matrix` by `I - inverse u u'`, where `u` is zero beyond `rows`.
+#[inline(always)]
+fn reflect(matrix: &mut Matrix, (u, inverse): (&[f64], f64), rows: Range<usize>, sums: &mut [f64]) {
+    sums.fill(0.0);
+    rows.clone().for_each(|r| add_multiple(sums, u[r] * inverse, matrix.row(r)));
+    rows.for_each(|r| add_multiple(matrix.row_mut(r), -u[r], sums));
 }
 
 /// Sweeps until `d[0]` is an eigenvalue of the tridiagonal matrix with diagonal `d` and couplings
@@ -372,7 +439,7 @@ mod tests {
     #[test]
     fn a_module_cannot_reach_beyond_its_memory_or_ask_for_endless_work() {
         let most = u32::MAX as usize;
-        for operation in 0..5 {
+        for operation in 0..7 {
             let ask =
                 |at, lengths| compute(&mut <_>::default(), &mut [0; 64], operation, at, lengths);
             assert_eq!(ask([40, 0, 0], [2; 3]), None);

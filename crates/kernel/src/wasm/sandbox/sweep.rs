@@ -133,6 +133,7 @@ impl<'a> Sweep<'a> {
 
     /// Triggers the observations whose nearest cell the region sees in plane `z`.
     pub fn trigger_plane(&mut self, z: i64) -> Result<(), Failure> {
+        self.instance.set(slot::FIRST, [z]);
         // Where the module's window is centred.
         let mut shown = None;
         for group in self.groups {

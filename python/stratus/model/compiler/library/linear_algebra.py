@@ -1,6 +1,6 @@
 """Products, norms and decompositions of small matrices. Every sum adds from left to right.
 
-All but the smallest are computed by the host, in `crates/kernel/src/wasm/linear_algebra.rs`.
+All but the smallest are computed by the host, in `crates/kernel/src/wasm/linear_algebra/mod.rs`.
 """
 
 import math

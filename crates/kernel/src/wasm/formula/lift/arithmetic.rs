@@ -207,6 +207,10 @@ fn rearrange(operator: &Operator<'_>, stack: &mut Vec<Value>) -> Option<Value> {
 impl Values {
     /// Pops the operands and returns the result, or `None` for an unsupported instruction.
     pub fn compute(&mut self, operator: &Operator<'_>, stack: &mut Vec<Value>) -> Option<Value> {
+        if matches!(operator, Operator::I64x2Neg) {
+            stack.insert(stack.len().checked_sub(1)?, ZEROS);
+            return self.compute(&Operator::I64x2Sub, stack);
+        }
         let compared = match operator {
             Operator::I32Eqz => Some(Operator::I32Eq),
             Operator::I64Eqz => Some(Operator::I64Eq),
