@@ -38,6 +38,7 @@ pub(crate) fn messages(input: &[u8]) {
         lsm: Default::default(),
         relays: Default::default(),
         min_prefetch_bytes: Config::MIN_PREFETCH_BYTES,
+        twins: Default::default(),
         trial_bytes: Config::TRIAL_BYTES,
         address: ([127, 0, 0, 1], 1).into(),
         url: String::new(),

@@ -47,9 +47,9 @@ impl Network {
     }
 
     /// The total bytes that the links have sent and received.
-    pub fn traffic_bytes(&self) -> u64 {
+    pub fn traffic_bytes(&self) -> [u64; 2] {
         let traffic = self.link.traffic();
-        traffic.sent_bytes + traffic.received_bytes
+        [traffic.sent_bytes, traffic.received_bytes]
     }
 
     /// Cancels `op`, if it is a call to another node.

@@ -8,9 +8,10 @@ const MAX_REFUSALS: usize = 16;
 
 /// Moves single units from the most loaded node to the least loaded. This gives work to a node that
 /// has just joined or recovered, and evens out units that could not be split.
-pub fn balance_greedily(tiler: &Tiler<'_>, units: &mut [WorkUnit]) {
+pub fn balance_greedily(tiler: &Tiler<'_>, units: &mut [WorkUnit], twin_work: &[f64]) {
     let workers = tiler.workers;
-    let (mut own, mut loads) = (vec![Vec::new(); workers.len()], vec![[0.0; 2]; workers.len()]);
+    let mut own = vec![Vec::new(); workers.len()];
+    let mut loads = Vec::from_iter(twin_work.iter().map(|&work| [work, 0.0]));
     let size = |unit: &WorkUnit| [tiler.work(unit), tiler.state(unit)];
     let add = |load: [f64; 2], by: [f64; 2], sign: f64| [0, 1].map(|i| load[i] + sign * by[i]);
     for (index, unit) in units.iter().enumerate() {

@@ -20,6 +20,8 @@ const BORDER_SHARE: f64 = 0.6;
 const CELL_NS: f64 = 15.0;
 const HALO_CELL_NS: f64 = 1.5;
 const BLOCK_NS: f64 = 60_000.0;
+/// The real time of a modelled nanosecond, until a run has been measured.
+const GUESSED_REAL_TIME: f64 = 0.8;
 
 /// The density tree's resolution: enough to place a cut within a few percent of a node's work.
 const DENSITY_LEAVES_PER_NODE: usize = 128;
@@ -122,6 +124,22 @@ impl Costs {
     /// See [`Plan::observation_percent`].
     pub fn observation_percent(&self) -> u16 {
         ((100.0 * self.scales[0] / self.scales[1]).round() as u16).max(1)
+    }
+
+    /// The real processor time of a nanosecond of these costs.
+    pub fn real_time(&self, problem: &Problem<'_>) -> f64 {
+        if !problem.measurements.is_empty() {
+            return 1.0;
+        }
+        problem.resources.last.filter(|it| it.cpu_s > 0.0).map_or(GUESSED_REAL_TIME, |last| {
+            let cells_ns = self.grid.whole().volume() as f64 * CELL_NS;
+            1e9 * last.cpu_s / (cells_ns + last.rows as f64 * self.observation_ns * self.scales[0])
+        })
+    }
+
+    /// About how many observations a block with this `cost` triggers.
+    pub fn rows(&self, cost: Cost) -> f64 {
+        cost.observations_ns / (self.observation_ns * self.scales[0])
     }
 
     pub fn of(&self, block: Block) -> Cost {

@@ -9,7 +9,7 @@ use crate::{Assignment, Plan};
 
 /// The assignments of a plan that the one before it did not have.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PlanDelta(Plan);
+pub struct PlanDelta(pub Plan);
 
 impl PlanDelta {
     /// The difference from `old` to `new`. Both plans cover the same grid.

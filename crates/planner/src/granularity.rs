@@ -33,7 +33,8 @@ impl Granularity {
         let ramp =
             |value: f64, [low, high]: [f64; 2]| ((value - low) / (high - low)).clamp(0.0, 1.0);
         let count = nodes as f64;
-        let smallness = ramp(halo_share(problem, count), SMALL_HALO) * ramp(count, MANY_NODES);
+        let cells = problem.grid.whole().volume() as f64 / count;
+        let smallness = ramp(halo_share(problem, cells), SMALL_HALO) * ramp(count, MANY_NODES);
         let smallness = if problem.memory.is_short { 0.0 } else { smallness };
         let between = |large: f64, small: f64| large + smallness * (small - large);
         Granularity {
@@ -53,11 +54,11 @@ impl Granularity {
     }
 }
 
-/// The ratio of halo cells to own cells, for a share that is as near a cube as the grid allows.
-fn halo_share(problem: &Problem<'_>, nodes: f64) -> f64 {
+/// The ratio of halo cells to own cells, for `cells` that are as near a cube as the grid allows.
+pub fn halo_share(problem: &Problem<'_>, mut cells: f64) -> f64 {
     let mut axes = [0, 1, 2].map(|axis| (problem.grid.shape()[axis], problem.halo[axis]));
     axes.sort_unstable();
-    let (mut cells, mut grown) = (problem.grid.whole().volume() as f64 / nodes, 1.0);
+    let mut grown = 1.0;
     for ((length, halo), axes_left) in axes.into_iter().zip([3.0, 2.0, 1.0]) {
         let side = libm::pow(cells, 1.0 / axes_left).min(f64::from(length));
         grown *= (side + 2.0 * f64::from(halo)).min(f64::from(length)) / side;

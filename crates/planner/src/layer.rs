@@ -122,7 +122,8 @@ impl<'a, W: Fn(&WorkUnit) -> f64> Layer<'a, W> {
         homes.into_iter().map(|(_, key)| key).collect()
     }
 
-    /// Reduces each node that is above `limit` to `target`, unassigning outlying units first.
+    /// Reduces each node that is above `limit` to `target`. It first unassigns the units that it has
+    /// taken over, which need one more holder in any case, and then the outlying ones.
     fn shed(&self, units: Vec<WorkUnit>, limit: f64, target: f64) -> Vec<WorkUnit> {
         let (workers, loads, homes) = (self.tiler.workers, self.loads(&units), self.homes(&units));
         let (mut kept, mut crowded) = (Vec::new(), vec![Vec::new(); workers.len()]);
@@ -136,7 +137,8 @@ impl<'a, W: Fn(&WorkUnit) -> f64> Layer<'a, W> {
             }
         }
         for (worker_index, mut own) in crowded.into_iter().enumerate() {
-            own.sort_by_key(|unit| unit.place().0.abs_diff(homes[worker_index]));
+            let distance = |unit: &WorkUnit| unit.place().0.abs_diff(homes[worker_index]);
+            own.sort_by_cached_key(|unit| (self.tiler.has_lost_its_runner(unit), distance(unit)));
             let mut excess = loads[worker_index] - target * workers.speed(worker_index);
             while let Some(unit) = own.pop_if(|_| excess > 0.0) {
                 let weight = (self.weight)(&unit);

@@ -10,10 +10,12 @@ use crate::layer::{Layer, loads};
 use crate::tiling::{Cuts, Tiler, WorkUnit};
 
 /// Assigns a worker to every unit, starting from the previous plan. The result is in key order.
+/// Each worker has its `twin_work` to do as well.
 pub fn assign_runners(
     tiler: &mut Tiler<'_>,
     inherited: Vec<WorkUnit>,
     cuts: Cuts,
+    twin_work: &[f64],
 ) -> Vec<WorkUnit> {
     let units = if inherited.is_empty() { vec![tiler.unit(Block::ROOT, None)] } else { inherited };
     tiler.estimate(&units);
@@ -26,11 +28,11 @@ pub fn assign_runners(
     let nothing = vec![0.0; tiler.workers.len()];
     let calm_layer = Layer::new(tiler, bulk, &cold, &nothing).on_few(&loads(&hot, work, &nothing));
     let mut units = tiler.merge(calm_layer.share(cold));
-    let base = loads(&units, work, &nothing);
+    let base = loads(&units, work, twin_work);
     units.extend(Layer::new(tiler, work, &hot, &base).share(hot));
     units.sort_by_key(WorkUnit::place);
     let mut units = tiler.merge(units);
-    balance_greedily(tiler, &mut units);
+    balance_greedily(tiler, &mut units, twin_work);
     units
 }
 

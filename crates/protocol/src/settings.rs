@@ -40,6 +40,17 @@ pub const EVICTION_STEP_DIVISOR: u64 = 32;
 /// The least such growth.
 pub const MIN_EVICTION_STEP_BYTES: u64 = 1 << 20;
 
+// Used by `link_rate.rs`.
+
+/// A link's rate is measured over this long, so that buffers and token buckets add little to it.
+pub const LINK_INTERVAL: Duration = Duration::from_millis(150);
+/// An interval ends sooner at this many bytes for each thread, so that testing a fast link is cheap.
+pub const LINK_INTERVAL_BYTES_PER_THREAD: u64 = 8 << 20;
+/// The estimate is the highest rate in the present period and in the two before it.
+pub const LINK_PERIODS: usize = 3;
+/// Traffic at this share of the estimate confirms it.
+pub const NEAR_LINK_RATE: f64 = 0.8;
+
 // Used by `meter.rs`.
 
 /// Smaller responses are not timed, because their time measures latency and not bandwidth.

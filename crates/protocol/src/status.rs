@@ -30,6 +30,9 @@ pub struct NodeStatus {
     pub load: f64,
     /// The node's speed as used by the planner. A typical node has 1.
     pub speed: f64,
+    /// The most that the node's link carries in each direction, once a large simulation has had it
+    /// tested.
+    pub link_bytes_per_s: Option<f64>,
     /// What the node was doing.
     pub activity: Activity,
     /// The node's counters.
@@ -59,6 +62,10 @@ pub struct Counters {
     pub steps: u64,
     /// Steps that the node took as a block's second holder, and finished before the runner did.
     pub backup_steps: u64,
+    /// Steps that the node took as a block's twin.
+    pub twin_steps: u64,
+    /// Blocks with twins whose records the node asked for, because its own steps failed or were late.
+    pub twin_fallbacks: u64,
     /// Cells computed.
     pub cells: u64,
     /// Observations triggered, those beyond a block's border included.
@@ -143,6 +150,8 @@ pub struct BlockStatus {
     pub runner: Option<NodeId>,
     /// The node that keeps the block's second copy.
     pub replica: Option<NodeId>,
+    /// Whether that node computes its copy.
+    pub has_twin: bool,
     /// The block's processor time in a recent iteration.
     pub cpu_s: f32,
 }

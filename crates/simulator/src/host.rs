@@ -229,6 +229,7 @@ impl World {
             },
             relays: self.relays,
             min_prefetch_bytes: 2,
+            twins: self.twin_config(),
             trial_bytes: 1024,
             last_crash: self[host].last_crash.clone(),
             checker: |_| Ok(0),

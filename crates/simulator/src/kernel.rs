@@ -120,7 +120,7 @@ impl Kernel for Hashing {
         }
         self.gauge.cells.fetch_add(region.volume() as u32, Relaxed);
         if let Some(fault) = &*self.gauge.fault.lock().expect("unpoisoned") {
-            fault.corrupt(input.iteration, &mut bytes);
+            fault.corrupt(input.iteration, region, &mut bytes);
         }
         made(region, &bytes);
         Ok(Outcome { cells: Cells::new(region, bytes), statistics })

@@ -27,6 +27,7 @@ mod host;
 mod ids;
 mod kernel;
 mod late_requests;
+mod link_meters;
 pub mod model;
 mod nemesis;
 mod network;

@@ -78,6 +78,11 @@ impl World {
         if has_labels {
             self.draw_racks(machines);
         }
+        if seed % 3 == 1 {
+            let rates = Vec::from_iter((0..machines).map(|_| 10 << self.rng.u32(..12)));
+            self.meter_links(&rates);
+            self.oracle.wrong_bits.is_twin_due = true;
+        }
         self.found((0..machines).chain(extra));
         self.start_clients();
         let (calm, storm) = (self.between(10..5120), self.between(5000..40_000));
@@ -151,6 +156,7 @@ impl World {
         });
         self.clear_hardware_failures();
         self.exercise_all();
+        self.miscompute_as_a_twin();
         self.await_repair();
         self.check_disk_accounts();
         self.remove_destroyed_machines(5, operator);

@@ -37,6 +37,8 @@ pub struct World {
     pub relays: RelayConfig,
     /// Where the machines stand, and what nodes are told of that from their next start.
     pub racks: Racks,
+    /// The rate that each host's link shows, if links are [metered](World::meter_links).
+    pub(crate) link_bytes_per_s: Vec<u64>,
     pub(crate) hosts: Vec<Host>,
     pub(crate) network: Network,
     pub(crate) consensus: Consensus,
@@ -88,6 +90,7 @@ impl World {
             pace,
             relays: RelayConfig::default(),
             racks: Racks::default(),
+            link_bytes_per_s: Vec::new(),
             hosts: Vec::new(),
             network: Network::default(),
             consensus: Consensus::default(),

@@ -1,7 +1,7 @@
 //! A machine whose processor computes wrong bits.
 //!
-//! The steps that make a commit are trusted, so nothing is promised if they are wrong. The random
-//! faults corrupt only what is computed after its commit, and no reader may get a wrong cell.
+//! The steps that make a commit are trusted, unless they have twins. So the random faults corrupt
+//! only a twin's step or what is computed after its commit, and no reader may get a wrong cell.
 //! Wrong cones, rebuilds and replays overlap with every other fault. Wrong replays also have a
 //! phase of their own, in which they are frequent.
 
@@ -10,8 +10,8 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use stratus_grid::Region;
-use stratus_protocol::ledger::Simulation;
-use stratus_protocol::{Iteration, Request, SimId, working_for};
+use stratus_protocol::ledger::{Member, Run, Simulation};
+use stratus_protocol::{Iteration, Ledger, Request, SimId, StateId, working_for};
 
 use crate::World;
 use crate::host::Process;
@@ -33,6 +33,10 @@ type Affected = Arc<Mutex<BTreeSet<SimId>>>;
 pub(crate) struct WrongBits {
     /// Only one machine is faulty among other faults, because two wrong results of one byte could be equal.
     machine: Option<usize>,
+    /// The host that has been made to take a wrong step as a twin.
+    twin: Option<HostId>,
+    /// Whether the next recovery should include such a step.
+    pub is_twin_due: bool,
     affected: Affected,
 }
 
@@ -40,12 +44,17 @@ pub(crate) struct WrongBits {
 pub(crate) struct FaultyProcessor {
     /// For each simulation, the last iteration that is computed wrongly.
     last_wrong: BTreeMap<SimId, Iteration>,
+    /// The only step that is wrong, if not all are.
+    only: Option<(Iteration, Region)>,
     affected: Affected,
 }
 
 impl FaultyProcessor {
     /// Flips a bit in a step's result, if the fault applies to the step.
-    pub fn corrupt(&self, iteration: Iteration, cells: &mut [u8]) {
+    pub fn corrupt(&self, iteration: Iteration, region: Region, cells: &mut [u8]) {
+        if self.only.is_some_and(|step| step != (iteration, region)) {
+            return;
+        }
         let applies = |sim: &SimId| self.last_wrong.get(sim).is_some_and(|&it| iteration <= it);
         if let Some(sim) = working_for().filter(applies) {
             cells[0] ^= 0x80;
@@ -65,10 +74,24 @@ impl World {
     /// Makes the process on `host` compute wrong cells for each of these simulations, up to and
     /// including the iteration given. An empty list ends the fault, and so does a restart.
     pub fn set_wrong_bits(&mut self, host: HostId, last_wrong: &[(SimId, Iteration)]) {
+        self.set_fault(host, last_wrong, None);
+    }
+
+    /// Makes the process on `host` compute wrong cells for `region`, in one iteration.
+    pub fn set_wrong_step(&mut self, host: HostId, state: StateId, region: Region) {
+        self.set_fault(host, &[(state.sim, state.iteration)], Some((state.iteration, region)));
+    }
+
+    fn set_fault(
+        &mut self,
+        host: HostId,
+        last_wrong: &[(SimId, Iteration)],
+        only: Option<(Iteration, Region)>,
+    ) {
         let Some(process) = &self[host].process else { return };
         let last_wrong = last_wrong.iter().copied().collect();
         let fault =
-            FaultyProcessor { last_wrong, affected: self.oracle.wrong_bits.affected.clone() };
+            FaultyProcessor { last_wrong, only, affected: self.oracle.wrong_bits.affected.clone() };
         *process.processor.gauge.fault.lock().expect("unpoisoned") = Some(fault);
     }
 
@@ -173,6 +196,50 @@ impl World {
             self.corrupt_replays(&[faulty]);
         }
         self.recover();
+    }
+
+    /// A phase of a random run: in a sound cluster with twins, one of them takes a step wrongly. Its
+    /// process is then restarted, as an operator would do after mending it.
+    pub(crate) fn miscompute_as_a_twin(&mut self) -> Option<()> {
+        std::mem::take(&mut self.oracle.wrong_bits.is_twin_due).then_some(())?;
+        let ledger = self.ledger();
+        let has_twins = |run: &&Run| {
+            ledger.plan_of(run).is_some_and(|it| it.assignments.iter().any(|it| it.has_twin))
+        };
+        let sims = ledger.runs.values().filter(has_twins).map(|run| &ledger.simulations[&run.sim]);
+        let (sim, next) = sims
+            .filter(|it| it.committed == Some(it.until))
+            .map(|it| (it.id, it.until + 1))
+            .next()?;
+        ledger.has_machines(3, Member::is_schedulable).then_some(())?;
+        let is_open = move |ledger: &Ledger| ledger.is_open(sim, next);
+        self.when(is_open, move |world| _ = world.corrupt_a_twin(StateId { sim, iteration: next }));
+        drop(self.run(sim, next + 4));
+        for host in self.hosts() {
+            self.set_wrong_bits(host, &[]);
+        }
+        let faulty = HostId::of(self.ledger().members.iter().find(|it| it.is_faulty)?);
+        self.marks.insert("a twin was overruled");
+        let is_guilty = self.oracle.wrong_bits.twin == Some(faulty);
+        assert!(is_guilty, "{faulty} was blamed for another machine's wrong cells");
+        self.kill(faulty);
+        self.start(faulty);
+        self.until("it has joined", |world| world.is_ready(faulty));
+        Some(())
+    }
+
+    fn corrupt_a_twin(&mut self, state: StateId) -> Option<()> {
+        let placement = self.ledger().head(state.sim)?.1.placement(state.iteration)?.clone();
+        let twins = placement
+            .plan
+            .blocks()
+            .enumerate()
+            .filter_map(|(at, block)| Some((placement.twin(at)?, block)));
+        let (twin, block) = self.pick(twins)?;
+        let host = HostId::of(self.ledger().member(twin));
+        self.oracle.wrong_bits.twin = Some(host);
+        self.set_wrong_step(host, state, self.ledger().definition_of(state)?.grid.region(block));
+        Some(())
     }
 
     /// Reads one cell, which takes a cone, or the whole grid, which takes a replay.

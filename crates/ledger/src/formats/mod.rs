@@ -11,6 +11,7 @@
 pub(crate) mod gauges;
 mod leases;
 pub(crate) mod model;
+pub(crate) mod plan;
 pub(crate) mod rivals;
 
 use std::cell::Cell;

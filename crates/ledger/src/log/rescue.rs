@@ -19,12 +19,12 @@ use crate::{
 /// More entries, joins or simulations than any abandoned tail has.
 const SKIPPED_IDS: u64 = 1 << 32;
 
-/// The blocks of `sim` from iteration `from` on, if they were stored before the index `rescued_at`.
+/// The blocks of `sim` from iteration `from` on, if they were stored before the index `at`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct AbandonedBlocks {
     sim: SimId,
     from: Iteration,
-    rescued_at: Index,
+    at: Index,
     /// The pieces of an unfinished initial state that the rescued ledger lists. They are kept.
     loaded: BTreeSet<Block>,
 }
@@ -93,8 +93,7 @@ impl Ledger {
         self.last_incarnation.0 += SKIPPED_IDS;
         self.last_sim.0 += SKIPPED_IDS;
         self.voters.clear();
-        let stored = BTreeSet::from_iter(self.checkpoints.keys().map(|state| state.sim));
-        self.abandoned_blocks.retain(|blocks| stored.contains(&blocks.sim));
+        self.forget_abandoned_blocks_of_deleted();
         let loaded = |sim: &Simulation| {
             let loading = self.checkpoints.get(&sim.base).filter(|_| sim.committed.is_none());
             let pieces =
@@ -104,7 +103,7 @@ impl Ledger {
         self.abandoned_blocks.extend(self.simulations.values().map(|sim| AbandonedBlocks {
             sim: sim.id,
             from: sim.committed.map_or(sim.base.iteration, |committed| committed + 1),
-            rescued_at: self.index,
+            at: self.index,
             loaded: loaded(sim),
         }));
         let lost = self.members.iter().filter(|member| !survivors.contains(&member.disk));
@@ -124,12 +123,35 @@ impl Ledger {
         joined < 2 && joined < self.members.iter().count()
     }
 
-    /// Whether a record that a node stored at the index `stored_at` may be from an abandoned tail.
+    /// Makes every node discard what it has stored so far of `sim`, from the iteration `from` on.
+    pub(crate) fn abandon_blocks(&mut self, sim: SimId, from: Iteration) {
+        self.forget_abandoned_blocks_of_deleted();
+        self.abandoned_blocks.push(AbandonedBlocks {
+            sim,
+            from,
+            at: self.index,
+            loaded: BTreeSet::new(),
+        });
+    }
+
+    fn forget_abandoned_blocks_of_deleted(&mut self) {
+        let stored = BTreeSet::from_iter(self.checkpoints.keys().map(|state| state.sim));
+        self.abandoned_blocks
+            .retain(|it| stored.contains(&it.sim) || self.simulations.contains_key(&it.sim));
+    }
+
+    /// The last index at which blocks of `sim` were abandoned.
+    pub fn last_abandonment(&self, sim: SimId) -> Option<Index> {
+        self.abandoned_blocks.iter().rfind(|it| it.sim == sim).map(|it| it.at)
+    }
+
+    /// Whether a record that a node stored at the index `stored_at` may be from an abandoned tail, or
+    /// may follow from cells that lost a [dispute](crate::Dispute).
     pub fn is_abandoned(&self, name: Name, stored_at: Index) -> bool {
         let Name::Block(id) = name else { return false };
         self.abandoned_blocks.iter().any(|it| {
             let is_loaded = id.iteration == it.from && it.loaded.contains(&id.block);
-            it.sim == id.sim && it.from <= id.iteration && stored_at < it.rescued_at && !is_loaded
+            it.sim == id.sim && it.from <= id.iteration && stored_at < it.at && !is_loaded
         })
     }
 

@@ -71,7 +71,7 @@ proptest! {
             };
             let mut samples: Vec<_> = heaps.into_iter().flat_map(heap).collect();
             samples.sort_by_key(|sample| sample.key);
-            let problem = Problem {
+            let problem = Problem { resources: Default::default(),
                 grid,
                 cell_bytes: if count > 12 { 1024 } else { 16 },
                 reach: [reach; 3],

@@ -5,4 +5,5 @@ mod balance;
 mod figures;
 mod movement;
 mod racks;
+mod twins;
 mod weather;

@@ -95,6 +95,7 @@ impl Weather {
             previous: None,
             min_gain: 1.0,
             memory: Default::default(),
+            resources: Default::default(),
         }
     }
 }

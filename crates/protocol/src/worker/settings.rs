@@ -58,6 +58,14 @@ pub const SENDER_IDLE_TIME: Duration = Duration::from_secs(2);
 /// fault.
 pub const STEP_RETRY_DELAY: Duration = Duration::from_millis(500);
 
+// Used by `twin.rs`.
+
+/// A twin asks for records once it is this many times as late as receiving them all would make it.
+/// Receiving also costs the decoding, which is why this is above 1.
+pub const TWIN_PATIENCE: f64 = 2.0;
+/// It waits at least this long, since a shorter delay may be the operating system's.
+pub const MIN_TWIN_PATIENCE: Duration = Duration::from_millis(250);
+
 // Used by `warm_memory.rs`.
 
 /// The smallest page size of the supported systems.

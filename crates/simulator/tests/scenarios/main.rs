@@ -39,6 +39,7 @@ mod stopping;
 mod stragglers;
 mod takeovers;
 mod traffic;
+mod twins;
 mod unaided;
 mod unreadable;
 mod voters;

@@ -64,6 +64,11 @@ impl Catalog {
         self.entry(name).map(|entry| &entry.label)
     }
 
+    /// The size of a record's payload.
+    pub fn bytes(&self, name: Name) -> Option<u64> {
+        self.entry(name).map(|entry| entry.bytes)
+    }
+
     pub fn is_flushed(&self, name: Name) -> bool {
         self.entry(name).is_some_and(Entry::is_flushed)
     }

@@ -10,13 +10,19 @@ use crate::storage::settings::SUPERSEDED_DISK_DIVISOR;
 use crate::{BlockId, FileId, Ledger, Name};
 
 /// Releases the unverified blocks that each new recomputation would take over from an earlier one.
-/// That one may have stopped at them, while this node lagged. This must be called before a run's
-/// first task starts.
+/// That one may have stopped at them, while this node lagged. It also releases what a dispute has
+/// abandoned. This must be called before a run's first task starts.
 pub(crate) fn release_leftovers(cx: &Rc<LocalStore>) {
     // Until the join, the ledger may be older than the disk.
     let (ledger, known, Some(_)) = (cx.ledger(), cx.last_run.get(), cx.id()) else { return };
     for (&id, run) in ledger.runs.range((Excluded(known), Unbounded)) {
         cx.last_run.set(id);
+        if ledger.last_abandonment(run.sim).is_some() && run.replay_to.is_none() {
+            release_abandoned(cx);
+            let is_committed =
+                |id: &BlockId| Some(id.iteration) <= ledger.simulations[&run.sim].committed;
+            cx.attempts.borrow_mut().retain(|(id, _), _| id.sim != run.sim || is_committed(id));
+        }
         if Some(run.done) >= ledger.simulations[&run.sim].committed {
             continue;
         }

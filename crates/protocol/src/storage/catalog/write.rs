@@ -8,13 +8,15 @@ use super::{Catalog, Change, Entry, predecessor};
 use crate::message::{RecordMeta, encode};
 use crate::storage::slices::Slices;
 use crate::storage::{LocalStore, on_write_error, placeholder};
-use crate::{Effect, MemoryUse, Name, Record};
+use crate::{Effect, Index, MemoryUse, Name, Record};
 
-/// Starts to write a record, unless the record is already here or its chain is missing.
-/// Returns whether the write was started.
+/// Starts to write a record, unless the record is already here, its chain is missing, or it has been
+/// abandoned since the index in its label. Returns whether the write was started.
 pub(crate) fn store(cx: &Rc<LocalStore>, name: Name, label: RecordMeta, payload: Bytes) -> bool {
     let mut catalog = cx.catalog.borrow_mut();
-    if catalog.label(name).is_some() || !catalog.supports(name, &label) {
+    let is_abandoned =
+        label.stored_at > Index(0) && cx.ledger().is_abandoned(name, label.stored_at);
+    if is_abandoned || catalog.label(name).is_some() || !catalog.supports(name, &label) {
         return false;
     }
     let (bytes, base) = (payload.len(), predecessor(name).filter(|_| label.past_len > 0));

@@ -1,0 +1,46 @@
+//! Disputes: a runner and its twin have computed different cells, and a third machine decides.
+//!
+//! Wrong cells reach other blocks as halos before the receipts are compared, and both holders of
+//! such a block then agree on a wrong result. So a verdict abandons every uncommitted block of the
+//! simulation, on every disk, and the run begins again from its last commit.
+
+use serde::{Deserialize, Serialize};
+use stratus_grid::Block;
+use stratus_planner::NodeId;
+
+use crate::{Iteration, Ledger, RunId, Summary};
+
+/// A disagreement about the iteration after a simulation's newest commit, which cannot be committed
+/// until there is a verdict.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Dispute {
+    /// The iteration.
+    pub iteration: Iteration,
+    /// The block.
+    pub block: Block,
+    /// The two nodes, and what each computed.
+    pub results: [(NodeId, Summary); 2],
+    /// The node that computes the block a third time.
+    pub arbiter: NodeId,
+}
+
+impl Ledger {
+    pub(crate) fn set_dispute(&mut self, run: RunId, dispute: Option<Box<Dispute>>) {
+        let sim = self.simulations.get_mut(&self.runs[&run].sim);
+        sim.expect("a run has a simulation").dispute = dispute;
+    }
+
+    /// Ends the dispute of `run` against the node `faulty`.
+    pub(crate) fn overrule(&mut self, run: RunId, faulty: NodeId) {
+        self.set_dispute(run, None);
+        self.abandon_blocks(self.runs[&run].sim, self.runs[&run].done + 1);
+        self.restart_runs(vec![run]);
+        self.times_overruled += 1;
+        if let Some(member) = self.members.remembered_mut(faulty) {
+            member.is_faulty = true;
+            member.times_overruled += 1;
+            self.skip_in_open_iterations(faulty);
+            self.members_changed_at = self.index;
+        }
+    }
+}

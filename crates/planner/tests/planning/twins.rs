@@ -1,0 +1,119 @@
+//! Which blocks get twins, on machines of eight cores with eight shares each.
+
+use stratus_planner::{Capacity, NodeId, NodeResources, Plan, Problem, Resources, plan};
+
+use crate::weather::{Random, Shape, Weather, nodes};
+
+const AMPLE_CELLS: f64 = 1e9;
+const SHARE_CELLS: f64 = 8.0 * 5.04e6;
+
+fn plan_for(
+    weather: &Weather,
+    links_mb_s: &[f64],
+    max_cells: f64,
+    previous: Option<&Plan>,
+) -> Option<Plan> {
+    let nodes =
+        Vec::from_iter(nodes(links_mb_s.len()).into_iter().map(|it| Capacity { threads: 8, ..it }));
+    let of = |(it, mb_s): (&Capacity, &f64)| NodeResources {
+        node: it.node,
+        link_bytes_per_s: mb_s * 1e6,
+        cores: 8.0,
+        max_cells,
+    };
+    let resources = Resources {
+        nodes: &Vec::from_iter(nodes.iter().zip(links_mb_s).map(of)),
+        record_cell_bytes: 2.3,
+        halo_cell_bytes: 2.9,
+        row_bytes: 0.8,
+        last: None,
+    };
+    plan(&Problem { resources, previous, ..weather.problem(&nodes) })
+}
+
+fn storm(cycle: u32) -> Weather {
+    Weather::real_load(48, Shape::Storm(cycle), 1)
+}
+
+/// The share of the cells with twins, among those whose two holders are `wanted`.
+fn twinned(weather: &Weather, plan: &Plan, wanted: impl Fn(&[NodeId]) -> bool) -> f64 {
+    let mut cells = [0.0; 2];
+    for it in plan.assignments.iter().filter(|it| wanted(&it.nodes[..2])) {
+        cells[usize::from(it.has_twin)] += weather.grid.region(it.block).volume() as f64;
+    }
+    cells[1] / (cells[0] + cells[1])
+}
+
+#[test]
+fn the_slower_the_links_are_the_more_cells_have_twins() {
+    let weather = storm(0);
+    let [free, middling, slow] = [4000.0, 500.0, 60.0].map(|mb_s| {
+        twinned(&weather, &plan_for(&weather, &[mb_s; 6], AMPLE_CELLS, None).unwrap(), |_| true)
+    });
+    assert!(
+        free == 0.0 && (0.2..0.8).contains(&middling) && slow > 0.9,
+        "{free} {middling} {slow}"
+    );
+}
+
+#[test]
+fn only_a_slow_link_is_relieved() {
+    let (weather, links) = (storm(0), [60.0, 4000.0, 4000.0, 4000.0, 4000.0, 4000.0]);
+    let plan = plan_for(&weather, &links, AMPLE_CELLS, None).unwrap();
+    assert!(twinned(&weather, &plan, |holders| holders.contains(&NodeId(0))) > 0.85);
+    assert_eq!(twinned(&weather, &plan, |holders| !holders.contains(&NodeId(0))), 0.0);
+}
+
+#[test]
+fn twins_take_only_the_memory_that_is_spare() {
+    let weather = storm(0);
+    let [none, some] = [0.8, 1.4].map(|shares| {
+        let plan = plan_for(&weather, &[60.0; 6], shares * SHARE_CELLS, None).unwrap();
+        twinned(&weather, &plan, |_| true)
+    });
+    assert!(none == 0.0 && (0.3..0.41).contains(&some), "{none} {some}");
+}
+
+#[test]
+fn noise_in_the_links_changes_no_plan_back_and_forth() {
+    let (weather, mut random) = (storm(0), Random(1));
+    let links = [150.0, 200.0, 250.0, 300.0, 350.0, 400.0];
+    let (mut plan, mut changes) = (plan_for(&weather, &links, AMPLE_CELLS, None).unwrap(), 0);
+    for _ in 0..8 {
+        let noisy = links.map(|mb_s| mb_s * (0.9 + 0.2 * random.unit()));
+        if let Some(new) = plan_for(&weather, &noisy, AMPLE_CELLS, Some(&plan)) {
+            (plan, changes) = (new, changes + 1);
+        }
+    }
+    assert!(changes <= 1, "{changes} new plans");
+}
+
+/// The cells that nodes read from other nodes, as a share of the grid. Corners count more than once.
+fn halo_share(weather: &Weather, plan: &Plan) -> f64 {
+    let (grid, mut cells) = (&weather.grid, 0);
+    let steppers = |at: usize| {
+        let it = &plan.assignments[at];
+        &it.nodes[..=usize::from(it.has_twin)]
+    };
+    for (own, block) in plan.blocks().enumerate() {
+        for read in grid.surroundings(&grid.region(block), [3; 3]) {
+            for (other, part) in grid.overlaps(&plan.assignments, |it| it.block, &read) {
+                let lacking = steppers(own).iter().filter(|it| !steppers(other).contains(it));
+                cells += part.volume() * lacking.count();
+            }
+        }
+    }
+    cells as f64 / grid.whole().volume() as f64
+}
+
+#[test]
+fn twins_lie_together_as_a_storm_moves() {
+    let loaded = Weather::real_load(48, Shape::Nothing, 1);
+    let mut plan = plan_for(&loaded, &[1e6; 6], AMPLE_CELLS, None).unwrap();
+    for weather in (0..4).map(storm) {
+        plan = plan_for(&weather, &[60.0; 6], AMPLE_CELLS, Some(&plan)).unwrap_or(plan);
+        let (twins, halo) = (twinned(&weather, &plan, |_| true), halo_share(&weather, &plan));
+        println!("{twins} {halo}");
+        assert!(twins > 0.9 && halo < 0.08, "twins for {twins}, and halos of {halo}");
+    }
+}

@@ -1,0 +1,98 @@
+//! Decides what follows when two nodes have computed different cells for one block.
+//!
+//! If the block has a twin, a third machine computes the block, and the one that it agrees
+//! with is right. Otherwise, or if there is no third machine, the simulation stops.
+
+use super::receipts::{Mismatch, Receipts};
+use super::view::RunView;
+use crate::ledger::{Decision, Dispute, Member, Placement};
+use crate::{Iteration, Ledger};
+
+/// Returns whether `iteration`, the next to commit, is free of doubt. If not, it adds any decision
+/// that is due.
+pub(super) fn review(
+    view: &RunView,
+    (iteration, placement): (Iteration, &Placement),
+    receipts: &Receipts,
+    decisions: &mut Vec<Decision>,
+) -> bool {
+    if let Some(dispute) = view.sim().dispute.as_ref().filter(|it| it.iteration == iteration) {
+        decisions.extend(judge(view, dispute, receipts));
+    } else if let Some(mismatch) = receipts.mismatch.clone() {
+        // A commit that is computed again has its digest to be compared with.
+        let is_new = view.sim().committed < Some(iteration);
+        let has_twin = placement.plan.at(mismatch.block).is_some_and(|it| it.has_twin);
+        decisions.push(match is_new && has_twin {
+            true => appoint(view, iteration, mismatch),
+            false => stop(view, iteration, &mismatch),
+        });
+    } else {
+        return true;
+    }
+    false
+}
+
+/// Whether every working node knows which of the simulation's blocks have been abandoned. Until then
+/// no iteration is opened, because a node could still serve a wrong block under its name.
+pub(super) fn is_verdict_known(view: &RunView) -> bool {
+    let Some(index) = view.ledger.last_abandonment(view.run.sim) else { return true };
+    let health = view.coordinator.health.borrow();
+    view.ledger.members.iter().filter(|it| it.is_schedulable()).all(|member| {
+        member.since > index || health.last_report(member.id).is_some_and(|it| it.0.index >= index)
+    })
+}
+
+fn judge(view: &RunView, dispute: &Dispute, receipts: &Receipts) -> Option<Decision> {
+    let &Dispute { iteration, block, ref results, arbiter } = dispute;
+    let mismatch = Mismatch { block, results: results.clone() };
+    let Some(third) = &receipts.third_result else {
+        let is_better = |it: &Member| it.health < view.ledger.member(arbiter).health;
+        let must_change = best_arbiter(view.ledger, &mismatch).is_none_or(is_better);
+        return must_change.then(|| appoint(view, iteration, mismatch));
+    };
+    let Some(right) = results.iter().position(|(_, summary)| summary == third) else {
+        return Some(stop(view, iteration, &mismatch));
+    };
+    let faulty = results[1 - right].0;
+    tracing::error!(
+        sim = view.sim().name,
+        iteration,
+        node = faulty.0,
+        machine = view.ledger.member(faulty).machine,
+        agreeing = ?[results[right].0, arbiter].map(|it| &view.ledger.member(it).machine),
+        "a machine computed wrong cells, and gets no more work; test its processor and memory"
+    );
+    Some(Decision::Overrule(view.id, faulty))
+}
+
+fn appoint(view: &RunView, iteration: Iteration, mismatch: Mismatch) -> Decision {
+    let Some(arbiter) = best_arbiter(view.ledger, &mismatch) else {
+        return stop(view, iteration, &mismatch);
+    };
+    let (sim, message) = (&view.sim().name, describe(view.ledger, &mismatch));
+    tracing::warn!(sim, iteration, message, arbiter = arbiter.machine, "a third machine decides");
+    let (Mismatch { block, results }, arbiter) = (mismatch, arbiter.id);
+    Decision::Dispute(view.id, Box::new(Dispute { iteration, block, results, arbiter }))
+}
+
+/// The healthiest node on a third machine.
+fn best_arbiter<'a>(ledger: &'a Ledger, mismatch: &Mismatch) -> Option<&'a Member> {
+    let parties = mismatch.results.each_ref().map(|&(node, _)| node);
+    let sound = ledger.members.iter().filter(|it| it.is_alive() && !it.is_faulty);
+    sound.filter(|it| !ledger.shares_machine(it.id, &parties)).min_by_key(|it| it.health)
+}
+
+fn stop(view: &RunView, iteration: Iteration, mismatch: &Mismatch) -> Decision {
+    let message = describe(view.ledger, mismatch);
+    tracing::error!(sim = view.sim().name, iteration, message, "simulation failed");
+    Decision::Mismatch(view.id, message)
+}
+
+fn describe(ledger: &Ledger, Mismatch { block, results }: &Mismatch) -> String {
+    let [one, other] =
+        results.each_ref().map(|&(node, _)| format!("{node} on {}", ledger.member(node).machine));
+    format!(
+        "{one} and {other} computed different cells for {block:?}; a machine's processor or \
+         memory is faulty"
+    )
+}

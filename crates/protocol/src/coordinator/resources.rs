@@ -1,0 +1,81 @@
+//! What the planner needs to choose twins: each node's link and memory, and what the run's steps and
+//! records have cost so far.
+
+use stratus_codec::MAX_PAST;
+use stratus_planner::{Capacity, IterationCost, NodeResources, Resources};
+
+use super::receipts::Receipts;
+use super::settings::{
+    GUESSED_COMPRESSION_RATIO, MAX_PAYBACK_ITERATIONS, RECORD_SIZE_WEIGHT, TWIN_ROW_COPIES,
+    TWIN_SPARE_STATES,
+};
+use super::view::RunView;
+use crate::Iteration;
+use crate::ledger::pool_bytes;
+use crate::message::Report;
+
+/// What a run's commits have shown. It outlasts plans and cycles.
+pub(super) struct RunCosts {
+    /// A moving mean of a record's size, as a share of its cells' size.
+    record_share: f64,
+    last: Option<IterationCost>,
+}
+
+impl Default for RunCosts {
+    fn default() -> RunCosts {
+        RunCosts { record_share: 1.0 / GUESSED_COMPRESSION_RATIO, last: None }
+    }
+}
+
+impl RunCosts {
+    /// Learns from a commit.
+    pub fn learn(&mut self, receipts: &Receipts, cost: IterationCost) {
+        self.last = Some(cost);
+        if let Some(share) = receipts.record_share() {
+            self.record_share += RECORD_SIZE_WEIGHT * (share - self.record_share);
+        }
+    }
+
+    /// The resources of the run, but for its nodes.
+    pub fn resources(&self, view: &RunView) -> Resources<'static> {
+        let definition = &view.sim().definition;
+        let record_cell_bytes = self.record_share * definition.cell_bytes() as f64;
+        let lifetime = definition.model.lifetime.unwrap_or(MAX_PAYBACK_ITERATIONS).max(1);
+        Resources {
+            nodes: &[],
+            record_cell_bytes,
+            halo_cell_bytes: record_cell_bytes * view.cx.config.twins.halo_ratio,
+            row_bytes: definition.row_format().row_bytes() as f64 / lifetime as f64,
+            last: self.last,
+        }
+    }
+}
+
+/// The links and memory of `nodes` in iteration `next`. A link that has not been tested is taken to
+/// be like the leader's. Empty if that has not been tested either.
+pub(super) fn of_nodes(view: &RunView, nodes: &[Capacity], next: Iteration) -> Vec<NodeResources> {
+    let (health, definition) = (view.coordinator.health.borrow(), &view.sim().definition);
+    let (in_parcel, in_block) = definition.row_memory_bytes();
+    let row_bytes = view.live_rows(next) * (in_parcel + TWIN_ROW_COPIES * in_block);
+    let cell_bytes = (MAX_PAST + TWIN_SPARE_STATES) * definition.cell_bytes();
+    let of = |&Capacity { node, threads, .. }: &Capacity| {
+        let report = health.last_report(node).map(|(report, _)| report);
+        let tested = report.and_then(|it| it.usage.link_bytes_per_s);
+        let link_bytes_per_s = tested.or(view.cx.meter.link.bytes_per_s())?;
+        let cores = report.and_then(cores).unwrap_or(threads.into());
+        let pool_bytes = pool_bytes(view.ledger.member(node).memory_bytes);
+        let spare_bytes = pool_bytes.saturating_sub(row_bytes / nodes.len() as u64);
+        Some(NodeResources {
+            node,
+            link_bytes_per_s,
+            cores,
+            max_cells: spare_bytes as f64 / cell_bytes as f64,
+        })
+    };
+    nodes.iter().filter_map(of).collect()
+}
+
+/// The cores that a node's threads have had for its steps, if it has taken any.
+fn cores(Report { counters, usage, .. }: &Report) -> Option<f64> {
+    (usage.stepping_s > 0.0).then(|| counters.step_s / usage.stepping_s)
+}
