@@ -433,3 +433,20 @@ fn the_survivor_of_a_pair_accepts_no_run_in_the_first_moments_after_a_declaratio
         assert_eq!(scene.simulation().until, before);
     });
 }
+
+#[test]
+fn a_drain_ends_although_a_removed_voters_machine_has_only_a_node_that_is_down() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 7, |_| {});
+        let (voter, leaving) = (scene.follower(), scene.last_follower());
+        let second = scene.world.add_host(voter.0);
+        scene.world.until("it has joined", |it| it.is_ready(second));
+        switch_off(&mut scene, second);
+        let node = scene.member(voter).id;
+        scene.world.destroy(voter);
+        scene.world.until("it is down", |it| !it.ledger().member(node).is_alive());
+        scene.world.call(Request::Remove { node }).unwrap();
+        scene.world.drain(leaving);
+        scene.world.until("it has left", |world| !world.hosts().contains(&leaving));
+    });
+}

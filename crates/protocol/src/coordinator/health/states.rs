@@ -16,8 +16,6 @@ pub enum Symptom {
     /// It has yet to report to this leader.
     Unknown,
     DiskError,
-    /// It is the one to blame for links that have failed.
-    Unreachable,
     /// It holds up the others, or runs out of time or memory where another node does not.
     Straggling,
     /// Its processor, disk or link is in use, or it is often stopped.
@@ -33,9 +31,7 @@ pub fn next(status: NodeHealth, symptom: Symptom, quarantine: Option<Cause>) -> 
         (_, Symptom::Silent, _) => Degraded(Cause::Silent),
         (_, Symptom::Unknown, _) => status,
         (_, Symptom::DiskError, _) => Degraded(Cause::Disk),
-        (_, Symptom::Unreachable, _) | (_, _, Some(Cause::Partitioned)) => {
-            Degraded(Cause::Partitioned)
-        }
+        (_, _, Some(Cause::Partitioned)) => Degraded(Cause::Partitioned),
         (_, Symptom::Straggling, _) | (_, _, Some(_)) => Degraded(Cause::Slow),
         // A degraded node has no work. If it is still busy, its process keeps being stopped or its
         // disk has a backlog, so it is not ready for more.
@@ -88,6 +84,11 @@ impl StatusHistory {
             }
             _ => self.quarantine = None,
         }
+    }
+
+    /// Keeps the last silence from counting towards a quarantine.
+    pub fn forgive_silence(&mut self) {
+        self.silence_ended = None;
     }
 
     pub fn quarantined_for(&self, now: Time) -> Option<Cause> {
