@@ -182,6 +182,20 @@ fn a_large_rack_that_is_cut_off_loses_its_work_long_before_it_is_down() {
 }
 
 #[test]
+fn a_new_leader_soon_takes_the_work_of_its_predecessors_silent_rack() {
+    each_seed(|seed| {
+        let mut scene = scene_on(seed, 9, Racks::of(&[3; 3]));
+        await_safety(&mut scene);
+        scene.start_running(1_000_000);
+        let lost = scene.world.in_rack(scene.world.leader().unwrap().0 / 3);
+        lost.iter().for_each(|&host| scene.world.set_paused(host, true));
+        scene.world.until("another leads", |it| it.leader().is_some_and(|it| !lost.contains(&it)));
+        scene.world.pass(SECOND * 6 / 5);
+        assert!(lost.iter().all(|&host| !scene.member(host).is_reachable()));
+    });
+}
+
+#[test]
 fn leaders_that_keep_changing_do_not_put_off_repair() {
     each_seed(|seed| {
         let mut scene = scene_on(seed, 9, Racks::default());

@@ -438,15 +438,16 @@ fn the_survivor_of_a_pair_accepts_no_run_in_the_first_moments_after_a_declaratio
 fn a_drain_ends_although_a_removed_voters_machine_has_only_a_node_that_is_down() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 7, |_| {});
-        let (voter, leaving) = (scene.follower(), scene.last_follower());
-        let second = scene.world.add_host(voter.0);
-        scene.world.until("it has joined", |it| it.is_ready(second));
+        let voter = scene.follower();
+        let [second, leaving] = [voter, scene.last_follower()].map(|it| scene.world.add_host(it.0));
+        scene.world.until("they have joined", |it| it.is_ready(second) && it.is_ready(leaving));
         switch_off(&mut scene, second);
         let node = scene.member(voter).id;
         scene.world.destroy(voter);
         scene.world.until("it is down", |it| !it.ledger().member(node).is_alive());
         scene.world.call(Request::Remove { node }).unwrap();
+        let node = scene.member(leaving).id;
         scene.world.drain(leaving);
-        scene.world.until("it has left", |world| !world.hosts().contains(&leaving));
+        scene.world.until("it has left", |world| world.ledger().members.get(node).is_none());
     });
 }
