@@ -154,11 +154,15 @@ hooks: dependencies
 ## Install the package in place, with a release build of the node if any Rust has changed.
 setup: dependencies .venv/built
 
+# It judges the observation sequences that the tests write. Its own requirements would hold pandas back.
+DART_READER = pydartdiags==0.7.1
+
 # Where Python may not write bytecode, every process would otherwise spend seconds compiling pandas.
 dependencies: $(BIN)/uv
 	@echo "Checking the Python packages in .venv."
 	@$(BIN)/uv pip install --quiet --python $(BIN)/python --constraints constraints.txt \
 		--compile-bytecode -r pyproject.toml $(PACKAGES)
+	@$(if $(filter dev,$(PACKAGES)),$(BIN)/uv pip install --quiet --python $(BIN)/python --no-deps $(DART_READER))
 
 # uv's cache would keep every build of the node, so only the dependencies go through it.
 .venv/built: pyproject.toml Cargo.toml Cargo.lock $(shell find crates python/stratus.data) | dependencies

@@ -72,7 +72,9 @@ class Timer:
             used = time.process_time(), _status_bytes("VmHWM:") - resident
             rows, values = found if isinstance(found, tuple) else (None, xr.Dataset())
             results.put((used[0], used[1] - values.nbytes))
-            assert all(np.array_equal(it, self._state[name][:, rows]) for name, it in values.items())
+            assert all(
+                np.array_equal(it, self._state[name][:, rows]) for name, it in values.items()
+            )
 
         processes = [context.Process(target=client, args=(index,)) for index in range(clients)]
         for process in processes:

@@ -29,7 +29,7 @@ from stratus.errors import (
 )
 
 if TYPE_CHECKING:
-    from stratus import models, plot, radar, synthetic
+    from stratus import models, observations, plot, radar, synthetic
     from stratus.client.cluster import Cluster, connect
     from stratus.client.history import Ack
     from stratus.client.simulation import Simulation
@@ -37,11 +37,14 @@ if TYPE_CHECKING:
     from stratus.grid import Grid
     from stratus.launch.ray import RayCluster as RayCluster
     from stratus.local import LocalCluster
+    from stratus.member_files import MemberFiles
     from stratus.model import Max, Min, Model, Ordered, Sum
     from stratus.model.nearby import nearby
+    from stratus.model.solve_root import solve_root
     from stratus.reference import reference
     from stratus.stop import Below
     from stratus.time_axis import TimeAxis
+    from stratus.twin_experiment import TwinExperiment
 
     __version__: str
 
@@ -62,6 +65,7 @@ __all__ = [
     "LaunchError",
     "LocalCluster",
     "Max",
+    "MemberFiles",
     "Min",
     "Model",
     "ModelError",
@@ -73,13 +77,16 @@ __all__ = [
     "SpeedWarning",
     "Sum",
     "TimeAxis",
+    "TwinExperiment",
     "UnavailableError",
     "connect",
     "models",
     "nearby",
+    "observations",
     "plot",
     "radar",
     "reference",
+    "solve_root",
     "synthetic",
 ]
 
@@ -93,11 +100,13 @@ _HOMES = {
     "grid": ["Grid"],
     "launch.ray": ["RayCluster"],
     "local": ["LocalCluster"],
-    "model": ["Max", "Min", "Model", "Ordered", "Sum", "nearby"],
+    "member_files": ["MemberFiles"],
+    "model": ["Max", "Min", "Model", "Ordered", "Sum", "nearby", "solve_root"],
     "reference": ["reference"],
     "stop": ["Below"],
+    "twin_experiment": ["TwinExperiment"],
 }
-_SUBMODULES = ["models", "plot", "radar", "synthetic"]
+_SUBMODULES = ["models", "observations", "plot", "radar", "synthetic"]
 
 
 class _Package(ModuleType):

@@ -1,5 +1,6 @@
 """The geographic position of a grid's cells. The engine itself uses only cell indices."""
 
+import hashlib
 from collections.abc import Mapping, Sequence
 from functools import cached_property
 from typing import TYPE_CHECKING, Any, Self
@@ -8,6 +9,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from stratus.errors import InvalidError
+from stratus.levels import level_of
 from stratus.units import in_units, split_units
 
 if TYPE_CHECKING:
@@ -29,6 +31,9 @@ _ROTATED = _PROJECTED | {
     "y": {"standard_name": "grid_latitude", "units": "degrees"},
     "x": {"standard_name": "grid_longitude", "units": "degrees"},
 }
+#: The z of a grid whose heights vary by column. A simulation keeps those in its field `height`.
+_LEVEL_NUMBER = {"standard_name": "model_level_number", "units": "1"}
+_HEIGHTS_DIGEST = "stratus_heights"
 #: How far a coordinate may be from a cell's centre, in cells. Files often hold them as float32.
 TOLERANCE = 0.01
 #: A longitude beyond this is a code for a missing value, such as -999.
@@ -55,6 +60,7 @@ class Grid:
             `{"units": "hPa"}`. Observations then give `level` in those units, or `z` in cells.
         levels: The coordinate of each level, rising or falling, in place of the origin and spacing
             of z. An observation's `height` or `level` is interpolated linearly between them.
+            An array of the grid's shape gives each cell's own height, as over terrain.
 
     `origin`, `spacing` and `periodic` take one value for each axis, or one for all. With
     `levels`, `origin` and `spacing` may leave out z.
@@ -78,18 +84,25 @@ class Grid:
             raise InvalidError(f"A grid's shape counts whole cells, unlike {shape}.")
         self.axes = AXES[-len(shape) :]
         units = vertical.get("units") if vertical else "m"
+        #: Each cell's height in metres, if that varies by column. Then z counts levels.
+        self.heights = None
+        if levels is not None and np.ndim(levels) == 3:
+            if vertical:
+                raise InvalidError(
+                    "`levels` that vary by column are heights. Leave out `vertical`."
+                )
+            self.heights, levels = _checked_heights(levels, self.shape), None
         #: The coordinate of each level, or `None` if the origin and spacing give them.
         self.levels = None if levels is None else _checked_levels(levels, self.shape, units)
-        self.origin = self._with_z("origin", origin, self.levels and self.levels[0])
-        self.mean_spacing = self._with_z(
-            "spacing", spacing, self.levels and _mean_step(self.levels)
-        )
+        z = self.levels if self.heights is None else (0.0, 1.0)
+        self.origin = self._with_z("origin", origin, z and z[0])
+        self.mean_spacing = self._with_z("spacing", spacing, z and _mean_step(z))
         if not all(wraps in (False, True) for wraps in self._each("periodic", periodic)):
             raise InvalidError(f"`periodic` is True or False for each axis, not {periodic!r}.")
         self.periodic = tuple(map(bool, self._each("periodic", periodic)))
         if not all(self.mean_spacing) or not np.isfinite([*self.origin, *self.mean_spacing]).all():
             raise InvalidError("A grid's origin and spacing must be finite, and spacing not 0.")
-        if self.levels and self.periodic[0]:
+        if z and self.periodic[0]:
             raise InvalidError("An axis with `levels` cannot be periodic.")
         if projection is not None and len(shape) == 1:
             raise InvalidError("A projection needs a grid with both y and x.")
@@ -146,7 +159,7 @@ class Grid:
         north, east = (_checked_degrees(name, values) for name, values in given.items())
         if abs(north).max() > 90:
             raise InvalidError("A latitude lies from -90 to 90. The latitudes come first.")
-        z = [] if levels is None else [np.size(levels)]
+        z = () if levels is None else np.shape(np.atleast_1d(levels))[:1]
         wraps = abs(abs(_mean_step(east)) * len(east) - 360) < TOLERANCE * abs(_mean_step(east))
         return cls(
             (*z, len(north), len(east)),
@@ -161,7 +174,8 @@ class Grid:
     def replace(self, **changes: Any) -> Self:
         """A copy of this grid with the given arguments changed."""
         kept = {key: getattr(self, key) for key in ("origin", "shape", "periodic", "vertical")}
-        kept |= {"spacing": self.mean_spacing, "levels": self.levels, "projection": self.crs}
+        levels = self.levels if self.heights is None else self.heights
+        kept |= {"spacing": self.mean_spacing, "levels": levels, "projection": self.crs}
         return type(self)(**kept | changes)
 
     def coordinates(self) -> dict[str, NDArray[np.float64]]:
@@ -188,12 +202,22 @@ class Grid:
             )
         if height is None:
             raise InvalidError("A grid of three dimensions needs each observation's height.")
-        return {"z": self.vertical_cells(height)} | self.horizontal_cells(latitude, longitude)
+        horizontal = self.horizontal_cells(latitude, longitude)
+        return {"z": self.vertical_cells(height, **horizontal)} | horizontal
 
-    def vertical_cells(self, level: ArrayLike) -> NDArray[np.float64]:
-        """Converts heights, or values of another vertical coordinate, to z in cells."""
+    def vertical_cells(
+        self, level: ArrayLike, y: ArrayLike | None = None, x: ArrayLike | None = None
+    ) -> NDArray[np.float64]:
+        """Converts heights, or values of another vertical coordinate, to z in cells.
+
+        Heights that vary by column need `y` and `x`, in cells.
+        """
         name, units = ("level", self.units["z"]) if self.vertical else ("height", "m")
         given = in_units(name, level, units or split_units(level)[1] or "1")
+        if self.heights is not None:
+            if y is None or x is None:
+                raise InvalidError("This grid's heights vary by column, so give `y` and `x` too.")
+            return level_of(self.heights, given, y, x, self.periodic)
         if not self.levels:
             return (given - self.origin[0]) / self.mean_spacing[0]
         sign = np.sign(self.mean_spacing[0])
@@ -225,12 +249,40 @@ class Grid:
             "x": (np.asarray(x) - self.origin[-1]) / self.mean_spacing[-1],
         }
 
-    def contains(self, cells: Mapping[str, ArrayLike]) -> NDArray[np.bool_]:
-        """Which of these positions, in cells, a simulation would accept."""
-        inside = np.asarray(True)
-        for axis, length, wraps in zip(self.axes, self.shape, self.periodic, strict=True):
-            at = np.asarray(cells[axis])
-            inside = inside & (at >= 0) & (at <= (length if wraps else length - 1))
+    def headings(
+        self, latitude: Any, longitude: Any, bearing: Any, earth: Any = None
+    ) -> NDArray[np.float64]:
+        """Compass bearings in degrees, as unit vectors along y and x, which need not point north.
+
+        `earth` is the `pyproj.Geod` on which they are measured. The default is the projection's.
+        """
+        if self.units["x"] == "degrees_east":
+            return np.array([np.cos(np.radians(bearing)), np.sin(np.radians(bearing))])
+        earth = earth or self._projector.target_crs.get_geod()  # type: ignore[union-attr]
+        east, north, _ = earth.fwd(longitude, latitude, bearing, np.ones_like(bearing))
+        here, ahead = self.horizontal_cells(latitude, longitude), self.horizontal_cells(north, east)
+        dy, dx = (
+            (ahead[a] - here[a]) * step
+            for a, step in zip("yx", self.mean_spacing[-2:], strict=True)
+        )
+        if self.units["x"] == "degrees":
+            # Around a rotated pole, too, a degree of x shrinks away from the equator.
+            dx *= np.cos(np.radians(self.origin[-2] + here["y"] * self.mean_spacing[-2]))
+        return np.array([dy, dx]) / np.hypot(dy, dx)
+
+    def contains(
+        self, cells: Mapping[str, ArrayLike], outside: int | Sequence[int] = 0
+    ) -> NDArray[np.bool_]:
+        """Which of these positions in cells are on the grid, or up to `outside` cells off it."""
+        inside, margins = np.asarray(True), self._each("outside", outside)
+        for axis, length, wraps, margin in zip(
+            self.axes, self.shape, self.periodic, margins, strict=True
+        ):
+            at, (low, high) = (
+                np.asarray(cells[axis]),
+                (0, length) if wraps else (-margin, length - 1 + margin),
+            )
+            inside = inside & (at >= low) & (at <= high)
         return inside
 
     def latitude_longitude(
@@ -253,6 +305,8 @@ class Grid:
             }
             if axis == "z" and self.levels:
                 del attributes["spacing"]
+            if axis == "z" and self.heights is not None:
+                attributes[_HEIGHTS_DIGEST] = self._heights_digest
             coordinates[axis] = {
                 "dimensions": [axis],
                 "values": values.tolist(),
@@ -299,22 +353,28 @@ class Grid:
             parts.append(f"periodic={self.periodic}")
         if self.levels:
             parts.append(f"levels={np.array2string(np.array(self.levels), threshold=6)}")
+        if self.heights is not None:
+            parts.append(f"levels=<by column, {self.heights.min():g} to {self.heights.max():g} m>")
         if self.vertical:
             parts.append(f"vertical={self.vertical}")
         return f"Grid({', '.join(parts)})"
 
     def _identity(self) -> tuple[Any, ...]:
         placement = self.origin, self.mean_spacing, self.levels, self.crs, self.vertical
-        return self.shape, self.periodic, *placement
+        return self.shape, self.periodic, self._heights_digest, *placement
+
+    @cached_property
+    def _heights_digest(self) -> str | None:
+        return None if self.heights is None else hashlib.sha256(self.heights.data).hexdigest()[:16]
 
     def _with_z(self, name: str, value: Any, of_levels: Any) -> tuple[float, ...]:
         """An origin or a spacing for each axis. If there are levels, that of z is `of_levels`."""
-        if self.levels and np.iterable(value) and len(parts := tuple(value)) in (2, 3):
+        if of_levels is not None and np.iterable(value) and len(parts := tuple(value)) in (2, 3):
             value = (of_levels, *parts[-2:])
         if any(map(np.ndim, given := self._each(name, value))):
             raise InvalidError(f"`{name}` has one number for an axis. Give uneven z as `levels`.")
         each = tuple(map(float, given))
-        return (of_levels, *each[1:]) if self.levels else each
+        return (of_levels, *each[1:]) if of_levels is not None else each
 
     def _each(self, name: str, value: Any) -> Sequence[Any]:
         if isinstance(value, str) or not np.iterable(value):
@@ -326,6 +386,8 @@ class Grid:
     def _meaning(self, axis: str) -> dict[str, str]:
         if axis == "z" and self.vertical:
             return self.vertical
+        if axis == "z" and self.heights is not None:
+            return _LEVEL_NUMBER
         if self.crs is None:
             return {}
         if axis == "z":
@@ -354,6 +416,26 @@ def for_kernel(grid: Grid) -> dict[str, Any]:
         "shape": [1] * missing + list(grid.shape),
         "periodic": [False] * missing + list(grid.periodic),
     }
+
+
+def heights_digest(coordinates: Mapping[str, Any]) -> str | None:
+    """The hash of the heights that a grid's metadata stands for, if they vary by column."""
+    return coordinates.get("z", {}).get("attributes", {}).get(_HEIGHTS_DIGEST)
+
+
+def _checked_heights(levels: ArrayLike, shape: tuple[int, ...]) -> NDArray[np.float32]:
+    heights = np.array(in_units("levels", levels, "m"), "f4", order="C")
+    if heights.shape != shape or shape[0] < 2:
+        raise InvalidError(
+            f"`levels` has the shape {heights.shape}, but needs {shape}, and 2 levels or more."
+        )
+    is_good = np.isfinite(heights)
+    is_good[1:] &= np.diff(heights, axis=0) * np.sign(heights[-1, 0, 0] - heights[0, 0, 0]) > 0
+    if not is_good.all():
+        at = tuple(np.argwhere(~is_good)[0].tolist())
+        raise InvalidError(f"`levels` must only rise or only fall, but cell {at} is {heights[at]}.")
+    heights.flags.writeable = False
+    return heights
 
 
 def _mean_step(centres: Any) -> float:

@@ -1,4 +1,4 @@
-"""Pictures of a state, of convergence and of the plan. Each returns its matplotlib axes."""
+"""Pictures of a state, convergence, departures and the plan. Each returns its matplotlib axes."""
 
 from typing import TYPE_CHECKING, Any
 
@@ -18,6 +18,7 @@ if TYPE_CHECKING:
     from stratus.client.simulation import Simulation
 
 ARROWS_ACROSS = 20
+SCORES = ("RMS error", "total spread", "bias")
 WIND = {"x": "u", "y": "v", "z": "w"}
 
 
@@ -111,6 +112,106 @@ def misses(sums: "xr.Dataset") -> dict[str, tuple["xr.DataArray", "xr.DataArray"
             count = count.where(count > 0)
             found[name] = sums[name] / count, (sums[f"{name}_squared"] / count) ** 0.5
     return found
+
+
+def evolution(departures: Any, kind: str | None = None, *, ax: Axes | None = None) -> Axes:
+    """The RMS error, total spread and bias of each cycle, from its background to its analysis.
+
+    Args:
+        departures: A table from `stratus.observations.departures`, or a list of them. Only the
+            rows that passed quality control count.
+        kind: The kind of observation, if there are several.
+    """
+    rows, ax = _accepted(departures, kind, ax)
+    cycle = "iteration" if "iteration" in rows else "time"
+    scores = _scores(rows, rows[cycle]).sort_index(kind="stable")
+    for name in SCORES:
+        ax.plot(scores.index, scores[name], ".-", label=name)
+    if cycle == "iteration" and rows[cycle].dtype.kind == "i":
+        ax.xaxis.set_major_locator(MaxNLocator(integer=True))
+    ax.set(xlabel="cycle", ylabel="O-B, then O-A")
+    ax.legend(frameon=False)
+    return ax
+
+
+def profile(
+    departures: Any, kind: str | None = None, *, bins: Any = 12, ax: Axes | None = None
+) -> Axes:
+    """The scores of `evolution` by height. `bins` is a number of layers, or their edges in m."""
+    import pandas as pd
+
+    rows, ax = _accepted(departures, kind, ax, "height")
+    layers, edges = pd.cut(rows["height"], bins, labels=False, retbins=True)
+    middles_km = (edges[1:] + edges[:-1]) / 2000
+    for side, scores in _scores(rows, layers).groupby("side", sort=False):
+        for number, name in enumerate(SCORES):
+            style = f"C{number}" + ("-" if side == "O-B" else "--")
+            ax.plot(
+                scores[name], middles_km[scores.index.astype(int)], style, label=f"{name}, {side}"
+            )
+    ax.set(xlabel="observation minus ensemble", ylabel="height (km)")
+    ax.legend(frameon=False, fontsize="small")
+    return ax
+
+
+def rank_histogram(
+    departures: Any, kind: str | None = None, *, on: str = "background", ax: Axes | None = None
+) -> Axes:
+    """How many members lie below each observation, once they have noise of its error's size.
+
+    It is flat if the spread is right, and U-shaped if the spread is too small.
+    """
+    rows, ax = _accepted(departures, kind, ax, on)
+    members = np.stack(rows[on].tolist())
+    members = members + np.random.default_rng(0).normal(size=members.shape) * np.sqrt(
+        rows[["variance"]].to_numpy()
+    )
+    ranks, size = (members < rows[["value"]].to_numpy()).sum(axis=1), members.shape[1] + 1
+    ax.bar(np.arange(size) + 1, np.bincount(ranks, minlength=size), width=1, edgecolor="white")
+    ax.axhline(len(rows) / size, color="0.3", linestyle="--")
+    ax.set(xlabel=f"rank in the {on}", ylabel="observations")
+    return ax
+
+
+def _accepted(departures: Any, kind: str | None, ax: Axes | None, *needed: str) -> tuple[Any, Axes]:
+    """The rows of one kind that passed quality control, and axes whose title counts them."""
+    import pandas as pd
+
+    rows = pd.concat(
+        departures if isinstance(departures, list | tuple) else [departures], ignore_index=True
+    )
+    if lacking := {"omb", "background_spread", "status", *needed} - {*rows}:
+        raise InvalidError(
+            f"The table lacks {sorted(lacking)}. See `stratus.observations.departures`."
+        )
+    kinds = rows["kind"].unique().tolist() if "kind" in rows else [None]
+    if kind not in kinds and (kind or len(kinds) != 1):
+        raise InvalidError(f"Give `kind`, one of {kinds}.")
+    rows = rows if kind is None else rows[rows["kind"] == kind]
+    if not len(accepted := rows[rows["status"] < 4]):
+        raise InvalidError(f"None of these {len(rows)} observations passed quality control.")
+    ax = ax or plt.subplots(figsize=(6, 4), layout="constrained")[1]
+    ax.set_title(
+        f"{kind or kinds[0] or 'observations'}: {len(accepted):,} of {len(rows):,} used", loc="left"
+    )
+    ax.grid(alpha=0.3)
+    return accepted, ax
+
+
+def _scores(rows: Any, by: Any) -> Any:
+    """The `SCORES` of each group of rows, for the background and then for the analysis."""
+    import pandas as pd
+
+    found = []
+    for side, miss, spread in (
+        ("O-B", "omb", "background_spread"),
+        ("O-A", "oma", "analysis_spread"),
+    ):
+        if miss in rows:
+            terms = rows[miss] ** 2, rows[spread] ** 2 + rows["variance"], rows[miss]
+            means = pd.DataFrame(dict(zip(SCORES, terms, strict=True))).groupby(by).mean()
+            found.append((means ** [0.5, 0.5, 1]).assign(side=side))
+    return pd.concat(found)
 
 
 def blocks(simulation: "Simulation", *, ax: Axes | None = None) -> Axes:

@@ -20,7 +20,7 @@ CHICAGO = (41.604, -88.085, 231.0)
 
 
 def columns(gates):
-    return {name: gates.table[name].to_numpy() for name in gates.table.column_names}
+    return {name: gates.table.drop_null()[name].to_numpy() for name in gates.table.column_names}
 
 
 def test_cfradial_gates_lie_where_pyart_puts_them():
@@ -92,7 +92,9 @@ def test_an_old_nexrad_file_gives_the_velocities_that_pyart_reads():
     theirs = pyart.io.read_nexrad_archive(path, linear_interp=False)
     dbz, vr = (theirs.fields[name]["data"] for name in ("reflectivity", "velocity"))
     grid = Grid.around(*CHICAGO[:2], shape=(30, 101, 101), spacing=1e4)
-    ours, both = columns(radar.read(path, grid, site=CHICAGO)), ~dbz.mask & ~vr.mask
+    gates = radar.read(path, grid, site=CHICAGO)
+    assert len(gates.table) - gates.without_velocity == vr.count()
+    ours, both = columns(gates), ~dbz.mask & ~vr.mask
     doppler = ours["ez"] > 0
     assert doppler.sum() > 1000
     assert np.array_equal(np.sort(ours["dbz"][doppler]), np.sort(dbz.data[both]))

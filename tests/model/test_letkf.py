@@ -3,7 +3,6 @@
 from pathlib import Path
 
 import numpy as np
-import pytest
 
 import stratus
 from bench.letkf import against_dapper, against_numpy
@@ -18,9 +17,7 @@ def test_it_agrees_with_numpy_on_a_grid_with_several_fields():
     assert against_numpy((4, 9, 11), rows=60, variables=3)["difference"] < 1e-12
 
 
-def test_a_bad_observation_is_named():
-    batch = {"x": [0, 1], "value": [1, 1], "variance": [1, 0]}
-    with pytest.raises(
-        stratus.ModelError, match=r"(?s)row 1 of batch 0.*variance must be positive"
-    ):
-        stratus.reference(stratus.models.letkf(3, 1), {"u": np.eye(3)}, [(1, batch)])
+def test_a_bad_observation_is_flagged():
+    batch = {"x": [0, 1, 1], "value": [1, 1, -888888], "variance": [1, 0, 1]}
+    state = stratus.reference(stratus.models.letkf(3, 1), {"u": np.eye(3)}, [(1, batch)])
+    assert state.diagnostics[0]["qc"].to_pylist() == [0, 6, 7]

@@ -85,6 +85,7 @@ def test_an_inverse_that_differs_from_numpys_is_refused():
     [
         (lambda a: np.linalg.solve(a, a), "singular"),
         (lambda a: np.linalg.cholesky(a), "not positive definite"),
+        (lambda a: stratus.solve_root(-a @ a, a), "not positive definite"),
         (lambda a: np.linalg.eigh(a * np.inf)[1], "not finite"),
         (lambda a: np.linalg.inv(a[:2]), "must be square"),
         (lambda a: a + np.linalg.inv(np.eye(600))[0, 0], "too large"),
@@ -93,3 +94,17 @@ def test_an_inverse_that_differs_from_numpys_is_refused():
 def test_a_bad_matrix_fails_at_the_users_line(function, message):
     with pytest.raises(stratus.ModelError, match=rf"(?s)lambda a: .*{message}"):
         on_matrices(function, np.ones((1, 3, 3)))
+
+
+@pytest.mark.parametrize("size", [1, 2, 9, 20])
+def test_solve_root_is_as_accurate_as_its_matrix_allows(size, monkeypatch):
+    monkeypatch.setenv("STRATUS_CROSS_CHECK", "0")
+    random, conditions = np.random.default_rng(size), 10.0 ** np.arange(8)
+    basis = np.linalg.qr(random.normal(size=(size, size)))[0]
+    spectra = [1e-40 * np.geomspace(1, condition, size) for condition in conditions]
+    matrices = np.array([(basis * values) @ basis.T for values in spectra])
+    found = on_matrices(lambda a: stratus.solve_root(a, np.eye(size)), matrices)
+    for got, values, condition in zip(found, spectra, conditions, strict=True):
+        np.testing.assert_allclose(
+            got, (basis * values**-0.5) @ basis.T, 0, 1e20 * 4e-15 * condition
+        )

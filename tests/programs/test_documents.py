@@ -55,6 +55,10 @@ def test_the_readme_runs(tmp_path):
     assert (tmp_path / "readme.png").exists()
 
 
+def test_the_ensemble_guide_runs(tmp_path):
+    run(as_script(DOCS / "ensembles.md"), tmp_path)
+
+
 def test_the_reference_runs(tmp_path):
     run(as_script(DOCS / "reference.md"), tmp_path)
 

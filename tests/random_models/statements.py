@@ -51,6 +51,7 @@ ORDINARY = [
         for name, code in {
             "solve": "np.linalg.solve(a_, TABLE[:4] * $F)[$N]",
             "cholesky": "np.linalg.cholesky(a_)[3, $N]",
+            "solve_root": "stratus.solve_root(a_, a_.T @ a_)[$N, 2]",
             "eigh": "np.linalg.eigh(a_)[0][$N] + abs(np.linalg.eigh(a_)[1][$N, 3])",
             "product": "(np.vstack([a_, a_]) @ a_)[$N + 4, 1] / 64",
         }.items()

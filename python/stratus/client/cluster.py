@@ -155,7 +155,8 @@ class Cluster:
 
         Args:
             initial: An array or a number for each field; an xarray Dataset; the path of a Zarr or
-                NetCDF store; or a function from one slice for each axis to a dict of fields,
+                NetCDF store; a list of member files in WRF's layout;
+                or a function from one slice for each axis to a dict of fields,
                 which several threads will call, more than once for each cell. It is loaded piece
                 by piece. A load of random numbers that have no seed cannot be resumed or shared.
             grid: Where the cells are. By default, what `initial` says. If both say, they must
@@ -177,7 +178,6 @@ class Cluster:
                 `initial`, to check that they have the same.
         """
         from stratus.client.definition import (
-            checked,
             define,
             fingerprinted,
             is_fully_hashed,
@@ -188,6 +188,7 @@ class Cluster:
         from stratus.client.iterations import positive
         from stratus.client.pieces import check_part
         from stratus.client.simulation import Simulation
+        from stratus.client.sources import completed
         from stratus.model.random_numbers import checked_seed
         from stratus.time_axis import TimeAxis
 
@@ -200,10 +201,11 @@ class Cluster:
             raise errors.InvalidError(
                 f"{name} has no initial state yet. Give `initial=`, or --initial."
             )
+        model, grid = completed(model, initial, grid, existing)
         source, shape = None, stated_shape(grid, shape)
         is_shared = part is not None and part[1] > 1
         if initial is not None:
-            source = Initial(initial, checked(model), grid, shape, existing, is_shared)
+            source = Initial(initial, model, grid, shape, existing, is_shared)
         shape = source.shape if source else shape or (existing or {})["shape"]
         readers = [readers] if isinstance(readers, str) else readers
         options = {

@@ -24,7 +24,8 @@ def usable_types(fields: Collection[str], grid: Grid) -> dict[str, str]:
     """The type of each column that a table may give. `fields` may map names to types."""
     places = ["latitude", "longitude"] if grid.crs else []
     if "z" in grid.axes:
-        places += ["height"] if (grid.crs or grid.levels) and not grid.vertical else []
+        has_heights = grid.crs or grid.levels or grid.heights is not None
+        places += ["height"] if has_heights and not grid.vertical else []
         places += ["level"] if grid.levels or grid.vertical else []
     types = fields if isinstance(fields, Mapping) else dict.fromkeys(fields, "f8")
     return dict.fromkeys(places, "f8") | dict(types)
@@ -63,6 +64,16 @@ def _positions(columns: dict[str, Any], grid: Grid) -> dict[str, Any]:
     uses_height = "z" in grid.axes and (is_geographic or "z" not in columns)
     if uses_height and coordinates.points_down(columns.get("height")):
         raise InvalidError("Column `height` is a depth. Give metres above sea level.")
+    if grid.heights is not None:
+        found = (
+            grid.horizontal_cells(columns["latitude"], columns["longitude"])
+            if is_geographic
+            else {}
+        )
+        known = columns | found
+        if uses_height and {"height", "y", "x"} <= known.keys():
+            found["z"] = grid.vertical_cells(known["height"], known["y"], known["x"])
+        return found
     has_level = "level" in columns and (grid.levels or grid.vertical)
     if "z" in grid.axes and "z" not in columns and has_level:
         vertical = {"z": grid.vertical_cells(columns["level"])}

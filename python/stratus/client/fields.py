@@ -15,6 +15,7 @@ from stratus.decoding import FILLS, PACKING, coding_of, decoded, is_labelled, wi
 from stratus.errors import InvalidError
 from stratus.folder import StrPath, local_path
 from stratus.grid import AXES
+from stratus.member_files import as_member_files
 from stratus.model import vectors
 from stratus.units import conversion, split_units
 
@@ -29,6 +30,8 @@ class Declaration:
     state: dict[str, str]
     missing_state: tuple[str, ...]
     attributes: Mapping[str, Any]
+    #: The values of the fields that a source may leave out.
+    defaults: Mapping[str, Any]
 
     @classmethod
     def of(cls, description: Mapping[str, Any]) -> Self:
@@ -36,13 +39,13 @@ class Declaration:
         state = description["model"]["state"]
         missing = tuple(it["name"].partition("[")[0] for it in state if it["may_be_missing"])
         return cls(
-            vectors.declared_types(state), missing, description["metadata"].get("fields", {})
+            vectors.declared_types(state), missing, description["metadata"].get("fields", {}), {}
         )
 
     @classmethod
     def of_model(cls, model: "Model") -> Self:
         """That of a model."""
-        return cls(model.state, model.missing_state, model.attributes)
+        return cls(model.state, model.missing_state, model.attributes, model.defaults)
 
     def narrowed(self, given: Any) -> Self:
         """The declaration of only the fields that an assignment gives."""
@@ -70,7 +73,9 @@ class Declaration:
 
 
 def opened(source: Any, model: Declaration) -> Any:
-    """The source, opened if it is a path. A state that Stratus gave is taken bit for bit."""
+    """The source, opened if it is files. A state that Stratus gave is taken bit for bit."""
+    if files := as_member_files(source):
+        return files.fields(model.state, model.missing_state)
     is_path = isinstance(source, str | os.PathLike)
     found, is_export = _open(source, model.state) if is_path else (source, False)
     if not _is_commit(found):
@@ -105,8 +110,9 @@ def version(source: Any) -> tuple[int, int] | None:
 def plain(source: Any, model: Declaration) -> dict[str, Any]:
     """The model's fields as plain arrays or DataArrays. Their units must be the model's."""
     fields = {}
-    for name in _names(model.state, source):
-        fields[name], units = split_units(_supported(name, source[name]))
+    for name in _names(model, source):
+        given = source if name in source else model.defaults
+        fields[name], units = split_units(_supported(name, given[name]))
         attributes = model.attributes.get(name, {})
         dtype = vectors.numpy_type(model.state[name]).base
         _check_packing(name, fields[name], attributes, dtype, _is_commit(source))
@@ -221,11 +227,11 @@ def _read(
     return on_grid(decoded(name, part, exact=exact)), on_grid(np.asarray(stored == fill))
 
 
-def _names(state: Mapping[str, str], source: Any) -> Sequence[str]:
-    names = list(state)
+def _names(model: Declaration, source: Any) -> Sequence[str]:
+    names = list(model.state)
     if not isinstance(source, Mapping):
         raise InvalidError(f"The function must return a dict of {', '.join(names)}.")
-    if missing := [name for name in names if name not in source]:
+    if missing := [name for name in names if name not in source and name not in model.defaults]:
         raise InvalidError(
             f"The initial state has no {', '.join(missing)}. Give an array or a number for each "
             f"of the model's fields: {', '.join(names)}."

@@ -18,15 +18,19 @@ from stratus.client.rechunk import unchunked
 from stratus.client.spool import Box, corner, spooled
 from stratus.decoding import is_labelled
 from stratus.errors import ConflictError, InvalidError
+from stratus.folder import StrPath
 from stratus.grid import Grid
+from stratus.member_files import MemberFiles
 from stratus.model import vectors
 from stratus.model.resolved import record_dtype
 
 if TYPE_CHECKING:
     from stratus.model import Model
 
-#: Fields by name; an xarray Dataset; a Zarr, NetCDF or .npz path; or a function of slices.
-InitialLike = Mapping[Any, Any] | Callable[..., Mapping[str, Any]] | str | os.PathLike[str]
+#: Fields by name; an xarray Dataset; a Zarr, NetCDF or .npz path; member files; or a function.
+InitialLike = (
+    Mapping[Any, Any] | Callable[..., Mapping[str, Any]] | StrPath | Sequence[StrPath] | MemberFiles
+)
 #: A function may be slow. Once a larger state is loaded, only a sample of it is compared.
 MAX_HASHED_FUNCTION_BYTES = 64 << 20
 SLAB_BYTES = 16 << 20
@@ -82,8 +86,8 @@ class Initial:
         if not isinstance(opened, Mapping) and not callable(opened):
             raise InvalidError(
                 f"{'An assignment' if is_assigned else '`initial`'} is a dict of fields, an xarray "
-                "Dataset, the path of a Zarr or NetCDF store, or a function of slices; not a "
-                f"{type(source).__name__}."
+                "Dataset, the path of a Zarr or NetCDF store, a list of member files, or a "
+                f"function of slices; not a {type(source).__name__}."
             )
         self._function = None if isinstance(opened, Mapping) else opened
         stored_shape = existing["shape"] if existing else None

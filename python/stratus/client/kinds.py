@@ -1,4 +1,4 @@
-"""Prepares a table for a model that has kinds of observation."""
+"""Prepares a table that has several kinds of observation for a model."""
 
 import os
 from collections.abc import Mapping, Sequence
@@ -12,14 +12,24 @@ from stratus.client.table_files import InputFile, Rows
 from stratus.errors import InvalidError
 from stratus.grid import Grid
 
+#: The metadata of an Arrow column whose nulls mark rows of another kind, and not mistakes.
+SPARSE = {b"stratus_nulls": b"other rows"}
 
-def numbered(
+
+def adapted(
     table: Any, kinds: Sequence[str], fields: Sequence[Mapping[str, Any]], grid: Grid
 ) -> Any:
     """The table with a number for each name in `kind`. `fields` describes an observation.
 
-    Kinds use different columns, so a table may leave out any column that may be missing.
+    Kinds use different columns, so a table may leave out any column that may be missing. Rows
+    that lack a `SPARSE` column are left out unless that is such a column.
     """
+    if isinstance(table, pa.Table | pa.RecordBatch):
+        taken = {field["name"] for field in fields if field["may_be_missing"]}
+        for name in [
+            it.name for it in table.schema if it.metadata == SPARSE and it.name not in taken
+        ]:
+            table = table.filter(table[name].is_valid())
     if not kinds:
         return table
     types = {field["name"]: field["dtype"] for field in fields}
@@ -34,10 +44,23 @@ def numbered(
         raise InvalidError(f"The batch has no column `kind`. The model has {', '.join(kinds)}.")
     kind = columns.get("kind", kinds[0])
     columns["kind"] = _numbers(kind if _is_column(kind) else pa.repeat(kind, count), kinds)
+    has_compass = grid.crs and {"east", "north", "latitude", "longitude"} <= columns.keys()
+    if has_compass and "ex" in types and "ex" not in columns:
+        columns |= _along_axes(columns, grid)
     for name in (field["name"] for field in fields if field["may_be_missing"]):
         if name not in columns and name.partition("[")[0] not in columns:
             columns[name] = np.full(count, np.nan, "f4")
     return columns
+
+
+def _along_axes(columns: Mapping[str, Any], grid: Grid) -> dict[str, Any]:
+    """Turns the direction `east`, `north`, `up` into `ex`, `ey`, `ez`, along the grid's axes."""
+    names = "east", "north", "latitude", "longitude"
+    east, north, *place = (np.asarray(columns[name], "f8") for name in names)
+    ey, ex = np.hypot(east, north) * grid.headings(
+        place[0], place[1], np.degrees(np.arctan2(east, north))
+    )
+    return {"ez": columns.get("up", 0 * east), "ey": ey, "ex": ex}
 
 
 def _is_column(given: Any) -> bool:

@@ -104,7 +104,7 @@ class Sender:
 
     def _adapted(self, observations: Any) -> Any:
         observations = self._labels.aligned_table(observations, self._fields)
-        return kinds.numbered(observations, self._kinds, self._schema, self._grid)
+        return kinds.adapted(observations, self._kinds, self._schema, self._grid)
 
     def prepare(self, observations: Any, id: str | None) -> Batch:
         """Encodes a table. The body may refer to the table's memory."""

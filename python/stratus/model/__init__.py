@@ -4,5 +4,6 @@ from stratus.model.compiled import CompiledModel
 from stratus.model.definition import Model
 from stratus.model.folds import Max, Min, Ordered, Sum
 from stratus.model.nearby import nearby
+from stratus.model.solve_root import solve_root
 
-__all__ = ["CompiledModel", "Max", "Min", "Model", "Ordered", "Sum", "nearby"]
+__all__ = ["CompiledModel", "Max", "Min", "Model", "Ordered", "Sum", "nearby", "solve_root"]

@@ -13,7 +13,7 @@ from typing import Any, TypeVar
 import numpy as np
 
 from stratus.errors import ModelError
-from stratus.grid import AXES
+from stratus.grid import AXES, Grid
 from stratus.model import stages, vectors
 from stratus.model.compiled import CompiledModel, cache_key, compile_model
 from stratus.model.compiler.abi import ABSOLUTE_VERSION, VERSION
@@ -53,6 +53,7 @@ class Model:
             function. The next iteration reads them as `state.statistics.name`.
         parameters: Numbers and arrays that the functions read as `state.parameters.name`.
         diagnostics: What `emit.diagnostics` can say of each observation, with types as in `state`.
+        defaults: The initial values of any fields of the state that `initial` may leave out.
         scratch: Fields that cells have within a substep, and that are never stored.
         substeps: How many times an iteration runs the stages, the trigger and the aggregate.
         attributes: For each field of the state, what output says of it, such as its `units`.
@@ -74,6 +75,7 @@ class Model:
         statistics: Mapping[str, Sum] | None = None,
         parameters: Mapping[str, Any] | None = None,
         diagnostics: Mapping[str, Any] | None = None,
+        defaults: Mapping[str, Any] | None = None,
         scratch: Mapping[str, Any] | None = None,
         substeps: int = 1,
         attributes: Mapping[str, Mapping[str, Any]] | None = None,
@@ -106,6 +108,9 @@ class Model:
         self.parameters = SimpleNamespace(**dict(parameters or {}))
         self.attributes = _attributes(attributes or {}, self.state)
         self.cross_check = cross_check
+        self.defaults = dict(defaults or {})
+        for name in self.defaults.keys() - self.state.keys():
+            raise ModelError(f"{name!r} has a default, but is not a field of the state.")
         self.trigger_function: Callable[..., Any] | None = None
         self.aggregate_function: Callable[..., Any] | None = None
         _check_vectors(self)
@@ -164,6 +169,22 @@ class Model:
             raise ModelError(f"This model has no parameter {unknown[0]!r}. It has: {known}.")
         changed = copy.copy(self)
         changed.parameters = SimpleNamespace(**(vars(self.parameters) | values))
+        return changed
+
+    def on(self, grid: Grid | None) -> "Model":
+        """The model as it runs on a grid. Heights that vary by column become the field `height`."""
+        return self if grid is None or grid.heights is None else self.with_heights(grid.heights)
+
+    def with_heights(self, heights: np.ndarray | None) -> "Model":
+        """A copy whose state has the field `height`, with these initial values if there are any."""
+        if self.state.get("height", "f4") not in ("f4", "f8") or "height" in self.scratch:
+            raise ModelError("On this grid, `height` is each cell's height. Rename that field.")
+        changed = copy.copy(self)
+        changed.state = self.state | {"height": self.state.get("height", "f4")}
+        changed.attributes = self.attributes | {
+            "height": {"standard_name": "altitude", "units": "m"}
+        }
+        changed.defaults = self.defaults | ({} if heights is None else {"height": heights})
         return changed
 
     def resolve(self, ndim: int = 3) -> ResolvedModel:

@@ -1,91 +1,289 @@
 """The local ensemble transform Kalman filter (Hunt, Kostelich and Szunyogh, 2007)."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from typing import Any
 
 import numpy as np
 
 from stratus.errors import ModelError
-from stratus.model import Model, Ordered, Sum, nearby
+from stratus.grid import Grid
+from stratus.model import Model, Ordered, Sum, nearby, solve_root
+from stratus.models import localisation
+from stratus.models.kinds import Kind
+from stratus.models.localisation import Levels, gaspari_cohn
+from stratus.models.spacing import OTHER_LEVELS
 
-#: An observation is ignored where its taper is below this, which is 1.75 half-widths away.
+#: With a `half_width`, an observation is ignored where its taper is below this.
 MIN_TAPER = 1e-3
+#: With a `half_width`, only a gross error is rejected.
+GROSS_OUTLIER = 10.0
+#: What becomes of a row. These are DART's codes.
+ASSIMILATED, EVALUATED, OPERATOR_FAILED, BAD_INPUT, OUTLIER = 0, 1, 4, 6, 7
+#: A row's variance must be at least this share of the ensemble's, or rounding would swamp the rest.
+MIN_VARIANCE_RATIO = 1e-10
+#: Adaptive inflation: the default standard deviation of its estimate, and its greatest value.
+INFLATION_DEVIATION, MAX_INFLATION = 0.04, 2.0
 
 
 def letkf(
     members: int,
-    half_width: float | Sequence[float],
+    half_width: float | Sequence[float] | None = None,
     fields: Sequence[str] = ("u",),
     inflation: float = 1.0,
     dtype: str = "f8",
+    *,
+    kinds: Mapping[str, Kind] | None = None,
+    grid: Grid | None = None,
+    rtps: float = 0.0,
+    adaptive: bool | float = False,
+    positive: Collection[str] = (),
+    max_qc: float = 3.0,
 ) -> Model:
     """Each iteration is one analysis of the batches that it takes in.
 
-    An observation has a `value` and the `variance` of its error. If there are several `fields`, it
-    also has the number of the `field` that it measures. The mean of O-B is `miss / count`.
+    An observation has a `value` and the `variance` of its error. A cell that no observation reaches
+    keeps its bits. The diagnostics are `miss`, `spread`, `qc` and each member's prediction `hx`.
 
     Args:
         members: The size of the ensemble. Each of `fields` is a vector of this size.
-        half_width: That of the Gaspari-Cohn taper, in cells: one number, or one for each axis.
+        half_width: For a filter without `kinds`, that of the Gaspari-Cohn taper in cells. If there
+            are several `fields`, a row then has the number of the `field` that it measures.
         inflation: The factor by which each analysis widens the ensemble.
+        kinds: A `Kind` for each name in the tables' column `kind`.
+        grid: The simulation's grid. Radii are then in its units, and levels have their heights.
+        rtps: The share of the spread that an analysis removed which is given back to it.
+        adaptive: Whether to estimate the background's inflation in each cell (Miyoshi, 2011), as
+            the field `inflation`. A number is the standard deviation of that estimate.
+        positive: The fields whose negative values become zero.
+        max_qc: A row whose column `qc` is higher is rejected.
     """
-    if not (members >= 2 and np.all(np.asarray(half_width) > 0) and inflation > 0):
-        raise ModelError("Give at least 2 members, a positive half-width and a positive inflation.")
-    names, widths = tuple(fields), tuple(np.resize(np.flip(half_width), 3)[::-1].tolist())
+    names = _names(fields)
+    if (half_width is None) == (not kinds):
+        raise ModelError("Give either `half_width` or `kinds`.")
+    if not (members >= 2 and inflation > 0 and rtps >= 0 and adaptive >= 0):
+        raise ModelError(
+            "Give at least 2 members, a positive inflation, and no negative `rtps` or `adaptive`."
+        )
+    if half_width is not None and grid is not None:
+        raise ModelError("`half_width` is in cells. For radii in a grid's units, give `kinds`.")
+    used = dict(kinds or {"any": _any_field(names, half_width)})
+    operators = [kind.resolved_operator() for kind in used.values()]
+    _require_fields("`positive`", _names(positive), names)
+    for (name, kind), operator in zip(used.items(), operators, strict=True):
+        _require_fields(f"Kind {name!r}", (*operator.fields, *_updated(kind, names)), names)
+    columns: dict[str, Any] = {name: "f4?" for operator in operators for name in operator.columns}
+    columns |= {"hx": ("f8?", members)} if "hx" in columns else {}
+    columns |= {"height": "f4?", "qc": "f4?"} if kinds else {"field": "i4"} if names[1:] else {}
+    reaches = _reaches(used, grid)
     model = Model(
-        state=dict.fromkeys(names, (dtype, members)),
-        observation={"value": "f8", "variance": "f8"} | ({"field": "i4"} if names[1:] else {}),
-        transition={"precision": Ordered(), "miss": Ordered(), "anomaly": Ordered(size=members)},
+        state=dict.fromkeys(names, (dtype, members)) | ({"inflation": "f4"} if adaptive else {}),
+        observation={"value": "f8?", "variance": "f8?"} | columns,
+        transition={
+            "squared": Ordered(),
+            "about": Ordered(size=4),
+            "anomaly": Ordered(size=members),
+        },
         statistics={"count": Sum(quantum=1), "miss": Sum(), "miss_squared": Sum()},
-        reach=np.floor(1.8 * np.asarray(half_width) + 0.5).astype(int).tolist(),
+        diagnostics={"miss": "f8", "spread": "f8", "qc": "i4", "hx": ("f8", members)},
+        reach=np.max(list(reaches.values()), axis=0).tolist(),
+        kinds=reaches if kinds else None,
+        outside=True,
         read=1,
-        parameters={"inflation": inflation},
+        parameters={"inflation": float(inflation), "rtps": float(rtps), "max_qc": float(max_qc)},
+        defaults={"inflation": 1.0} if adaptive else None,
+    ).on(grid)
+    deviation = INFLATION_DEVIATION if adaptive is True else float(adaptive)
+    model.trigger(_trigger(members, names, list(used.values()), grid, has_kinds=bool(kinds)))
+    least = 0.0 if kinds else MIN_TAPER
+    model.aggregate(
+        _aggregate(names, list(used.values()), grid, least, deviation, _names(positive))
     )
-
-    @model.trigger
-    def localise(obs, state, emit):
-        assert obs.variance > 0, "an observation's variance must be positive"
-        field = obs.field if names[1:] else 0
-        assert 0 <= field < len(names), "an observation's field is not one of the model's"
-        here, predicted = state.interpolate(obs), np.zeros(members)
-        for number, name in enumerate(names):
-            if number == field:
-                predicted = getattr(here, name)
-        miss, anomaly = obs.value - predicted.mean(), predicted - predicted.mean()
-        emit.statistics(count=1, miss=miss, miss_squared=miss * miss)
-        for cell in nearby(obs):
-            index = (0, 0, cell) if len(state.shape) == 1 else (0, *cell)[-3:]
-            offsets = zip(index, (obs.z, obs.y, obs.x), widths, strict=True)
-            taper = gaspari_cohn(math.sqrt(sum(((i - p) / w) ** 2 for i, p, w in offsets)))
-            if taper > MIN_TAPER:
-                emit(cell, precision=taper / obs.variance, miss=miss, anomaly=anomaly)
-
-    @model.aggregate
-    def analyse(cell, total, state):
-        transform = ensemble_transform(total) if len(total) else np.eye(members)
-        for name in names:
-            mean = getattr(cell, name).mean()
-            analysis = (getattr(cell, name) - mean) @ transform
-            widening = (state.parameters.inflation - 1) * (analysis - analysis.mean())
-            setattr(cell, name, mean + analysis + widening)
-
     return model
 
 
-def ensemble_transform(seen):
-    """The matrix that turns the background's anomalies into the analysis, less their mean."""
-    members = seen.anomaly.shape[1]
-    weighted = seen.anomaly.T * seen.precision
-    values, vectors = np.linalg.eigh(weighted @ seen.anomaly)
-    values += members - 1
-    shift = vectors @ (weighted @ seen.miss @ vectors / values)
-    return (vectors * np.sqrt((members - 1) / values)) @ vectors.T + shift[:, None]
+def _names(given: Iterable[str]) -> tuple[str, ...]:
+    return (given,) if isinstance(given, str) else tuple(given)
 
 
-def gaspari_cohn(r):
-    """A taper that is close to a Gaussian, and reaches zero at `r = 2`."""
-    if r <= 1:
-        return 1 + r * r * (-5 / 3 + r * (5 / 8 + r * (1 / 2 - r / 4)))
-    if r < 2:
-        return 4 - 2 / (3 * r) + r * (-5 + r * (5 / 3 + r * (5 / 8 + r * (r / 12 - 1 / 2))))
-    return 0.0
+def _updated(kind: Kind, names: tuple[str, ...]) -> tuple[str, ...]:
+    return names if kind.updates is None else _names(kind.updates)
+
+
+def _require_fields(user: str, wanted: Iterable[str], names: tuple[str, ...]) -> None:
+    if unknown := [name for name in wanted if name not in names]:
+        raise ModelError(f"{user} needs the field {unknown[0]!r}, but `fields` is {names}.")
+
+
+def _any_field(names: tuple[str, ...], half_width: Any) -> Kind:
+    """The one kind of a filter whose rows each measure a field."""
+
+    def measured(obs, at, height):
+        field = obs.field if names[1:] else 0
+        assert 0 <= field < len(names), "an observation's field is not one of the model's"
+        predicted = getattr(at, names[0])
+        for number, name in enumerate(names):
+            if number == field:
+                predicted = getattr(at, name)
+        return predicted
+
+    return Kind(measured, (2 * np.asarray(half_width)).tolist(), outlier=GROSS_OUTLIER)
+
+
+def _reaches(kinds: Mapping[str, Kind], grid: Grid | None) -> dict[str, Any]:
+    """Each kind's reach along the grid's axes, or as one number if their number is not known."""
+    shown = [
+        3 if it.vertical_radius else np.ndim(it.radius) and np.size(it.radius)
+        for it in kinds.values()
+    ]
+    ndim = len(grid.shape) if grid else max(shown)
+    reaches = {name: localisation.reach(name, kind.radii, grid) for name, kind in kinds.items()}
+    return {name: reach[-ndim:] if ndim else reach[-1] for name, reach in reaches.items()}
+
+
+def _trigger(
+    members: int, names: tuple[str, ...], kinds: list[Kind], grid: Grid | None, has_kinds: bool
+) -> Callable[..., None]:
+    functions = tuple(kind.resolved_operator().function for kind in kinds)
+    radii = np.array([kind.radii for kind in kinds])
+    steps = localisation.cell_sizes(grid) / radii
+    outliers = np.array([kind.outlier or math.inf for kind in kinds], float)
+    fates = np.array([ASSIMILATED if _updated(kind, names) else EVALUATED for kind in kinds])
+    levels = None if grid and grid.periodic[0] else Levels.of(grid)
+    by_column = grid is not None and grid.heights is not None
+
+    def height_of(obs, at):
+        given = obs.height if has_kinds else math.nan
+        if by_column:
+            return at.height if math.isnan(given) else given
+        if levels is None:
+            return given
+        below = max(min(int(obs.z), len(levels.lowest) - 2), 0)
+        gap = levels.lowest[min(below + 1, len(levels.lowest) - 1)] - levels.lowest[below]
+        return levels.lowest[below] + (obs.z - below) * gap
+
+    def fate(obs, kind, miss, variance, max_qc):
+        if math.isnan(obs.value) or (has_kinds and obs.qc > max_qc):
+            return BAD_INPUT
+        if not math.isfinite(variance):
+            return OPERATOR_FAILED
+        if not obs.variance > MIN_VARIANCE_RATIO * variance + 1e-100:
+            return BAD_INPUT
+        is_near = abs(miss) <= min(outliers[kind] * math.sqrt(variance + obs.variance), 1e100)
+        return fates[kind] if is_near else OUTLIER
+
+    def localise(obs, state, emit):
+        assert levels is None or state.shape[0] <= len(levels.lowest), OTHER_LEVELS
+        kind, at = obs.kind if has_kinds else 0, state.interpolate(obs)
+        height, predicted = height_of(obs, at), np.zeros(members)
+        for number, function in enumerate(functions):
+            if number == kind:
+                predicted[:] = function(obs, at, height)
+        miss, anomaly = obs.value - predicted.mean(), predicted - predicted.mean()
+        variance = anomaly @ anomaly / (members - 1)
+        qc = fate(obs, kind, miss, variance, state.parameters.max_qc)
+        emit.diagnostics(miss=miss, spread=np.sqrt(variance), qc=qc, hx=predicted)
+        if qc != ASSIMILATED:
+            return
+        emit.statistics(count=1, miss=miss, miss_squared=miss * miss)
+        about = (float(kind), height if by_column else 0.0, 1 / obs.variance, miss)
+        (dz, dy, dx), per_height = steps[kind], 1 / radii[kind, 0]
+        for cell in nearby(obs):
+            k, j, i = (0, 0, cell) if len(state.shape) == 1 else (0, *cell)[-3:]
+            if levels is None:
+                up = (k - obs.z) * dz
+            else:
+                # Heights that vary by column are not read here, which would double the halo.
+                up = max(levels.lowest[k] - height, height - levels.highest[k], 0.0) * per_height
+            across = ((j - obs.y) * dy) ** 2 + ((i - obs.x) * dx) ** 2
+            if across + up**2 < 1:
+                emit(
+                    cell, squared=across + (0 if by_column else up**2), about=about, anomaly=anomaly
+                )
+
+    return localise
+
+
+def _aggregate(
+    names: tuple[str, ...],
+    kinds: list[Kind],
+    grid: Grid | None,
+    min_taper: float,
+    deviation: float,
+    positive: tuple[str, ...],
+) -> Callable[..., None]:
+    by_column = grid is not None and grid.heights is not None
+    per_height = np.array([1 / kind.radii[0] for kind in kinds])
+    # The fields that the same kinds update share one analysis.
+    sources = {name: tuple(name in _updated(kind, names) for kind in kinds) for name in names}
+    groups = tuple(
+        (np.array(uses, float), tuple(name for name in names if sources[name] == uses))
+        for uses in dict.fromkeys(sources.values())
+        if any(uses)
+    )
+
+    def analyse(cell, total, state):
+        numbers, precisions, misses = (
+            total.about[:, 0].astype(int),
+            total.about[:, 2],
+            total.about[:, 3],
+        )
+        tapers = np.zeros(len(total))
+        for n, seen in enumerate(total):
+            up = (seen.about[1] - cell.height) * per_height[numbers[n]] if by_column else 0.0
+            taper = gaspari_cohn(2 * math.sqrt(seen.squared + up**2))
+            tapers[n] = taper if taper > min_taper else 0.0
+        widening = cell.inflation if deviation else 1.0
+        for uses, updated in groups:
+            weights = tapers * precisions * uses[numbers]
+            if weights.any():
+                background = np.stack([getattr(cell, name) for name in updated])
+                analysis = _analysis(background, total.anomaly, misses, weights, widening)
+                for row, name in enumerate(updated):
+                    # A field that is missing here, or on which the members agree, keeps its bits.
+                    if np.ptp(background[row]) > 0:
+                        new = _inflated(background[row], analysis[row], state.parameters)
+                        setattr(cell, name, np.maximum(new, 0) if name in positive else new)
+        if deviation:
+            cell.inflation = _estimate(
+                cell.inflation, deviation, total.anomaly, misses, tapers, precisions
+            )
+
+    return analyse
+
+
+def _analysis(background, anomalies, misses, weights, widening):
+    """The analysis of each row of `background`. The other arrays run over observations."""
+    members, near = background.shape[1], np.flatnonzero(weights)
+    roots = np.sqrt(weights[near])
+    scaled = anomalies[near] * roots[:, None]
+    precision = scaled.T @ scaled
+    for member in range(members):
+        precision[member, member] += (members - 1) / widening
+    means = background.mean(axis=1)[:, None]
+    sides = np.vstack([background - means, (roots * misses[near]) @ scaled])
+    solved = solve_root(precision, sides.T).T
+    return means + (solved[:-1] @ solved[-1])[:, None] + math.sqrt(members - 1) * solved[:-1]
+
+
+def _inflated(background, analysis, parameters):
+    """One field's analysis, relaxed towards the background's spread and then widened."""
+    mean, spread = analysis.mean(), analysis.std()
+    relaxed = 1 + parameters.rtps * (background.std() - spread) / spread if spread > 0 else 1.0
+    return mean + (analysis - mean) * (relaxed * parameters.inflation)
+
+
+def _estimate(inflation, deviation, anomalies, misses, tapers, precisions):
+    """Moves a cell's inflation towards the value that explains the size of the misses."""
+    count, missed, expected = 0.0, 0.0, 0.0
+    for n in np.flatnonzero(tapers):
+        weight = tapers[n] * precisions[n]
+        count, missed = count + tapers[n], missed + weight * misses[n] ** 2
+        expected += weight * (anomalies[n] @ anomalies[n]) / (anomalies.shape[1] - 1)
+    if expected <= 1e-6:
+        return inflation
+    noise = 2 / count * ((inflation * expected + count) / expected) ** 2
+    gain = deviation**2 / (deviation**2 + noise)
+    return min(
+        max(inflation + gain * ((missed - count) / expected - inflation), 1.0), MAX_INFLATION
+    )

@@ -1,16 +1,20 @@
 """Where an antenna and its gates lie on a grid, and which way the beam points at each gate."""
 
 from collections import Counter
+from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
 import pyproj
 
+from stratus.client.kinds import SPARSE
 from stratus.errors import InvalidError
 from stratus.grid import Grid
 from stratus.radar.volume import Floats, Site, Volume
 
-_SCHEMA = pa.schema([(n, pa.float32()) for n in ("z", "y", "x", "ez", "ey", "ex", "vr", "dbz")])
+_SCHEMA = pa.schema([(n, pa.float32()) for n in ("z", "y", "x", "ez", "ey", "ex", "vr")])
+_SCHEMA = _SCHEMA.append(pa.field("dbz", pa.float32(), metadata=SPARSE))
 # The standard model of refraction: a straight beam over an earth with 4/3 of the true radius.
 _EFFECTIVE_EARTH_RADIUS_M = 6_371_000 * 4 / 3
 _EARTH = pyproj.Geod(ellps="WGS84")
@@ -37,58 +41,64 @@ def fixed_site(volume: Volume) -> Site:
     return site
 
 
+class Beams(NamedTuple):
+    """Where some gates are, and which way the beam points at each."""
+
+    latitude: Floats
+    longitude: Floats
+    height: Floats
+    #: In degrees from the north, and in radians above the horizontal.
+    bearing: Floats
+    slope: Floats
+    #: The distance from the antenna along the ground.
+    ground_m: Floats
+
+
+def trace(site: Site, azimuth: Floats, elevation: Floats, range_m: Floats) -> Beams:
+    """Follows the beam to each gate. Angles are in degrees."""
+    elevation = np.radians(elevation)
+    out_m, up_m = range_m * np.cos(elevation), range_m * np.sin(elevation)
+    arc = np.arctan2(out_m, _EFFECTIVE_EARTH_RADIUS_M + up_m)
+    height = np.hypot(out_m, _EFFECTIVE_EARTH_RADIUS_M + up_m) - _EFFECTIVE_EARTH_RADIUS_M
+    start = np.full_like(arc, site.longitude), np.full_like(arc, site.latitude)
+    ground_m = arc * _EFFECTIVE_EARTH_RADIUS_M
+    longitude, latitude, back = _EARTH.fwd(*start, azimuth, ground_m)
+    return Beams(latitude, longitude, height + site.altitude, back + 180, elevation + arc, ground_m)
+
+
 def place(
     rays: list[Floats],
     dbz: Floats,
     vr: Floats,
     site: Site,
     grid: Grid,
+    outside: int | Sequence[int],
 ) -> tuple[pa.Table, Counter[str]]:
-    """A sweep's gates that have reflectivity and lie on the grid, and how many could not be placed.
+    """A sweep's gates that have a value and lie on the grid, and how many could not be placed.
 
     `rays` holds each ray's azimuth, each ray's elevation and each gate's range.
     """
-    measured = np.isfinite(dbz)
+    measured = np.isfinite(dbz) | np.isfinite(vr)
     aimed = np.isfinite(rays[0] + rays[1])[:, None]
     dropped = Counter(no_direction=int(np.count_nonzero(measured & ~aimed)))
     ray, gate = np.nonzero(measured & aimed)
-    azimuth, elevation, range_m = rays[0][ray], np.radians(rays[1])[ray], rays[2][gate]
-
-    out_m, up_m = range_m * np.cos(elevation), range_m * np.sin(elevation)
-    arc = np.arctan2(out_m, _EFFECTIVE_EARTH_RADIUS_M + up_m)
-    height = np.hypot(out_m, _EFFECTIVE_EARTH_RADIUS_M + up_m) - _EFFECTIVE_EARTH_RADIUS_M
-    start = np.full_like(arc, site.longitude), np.full_like(arc, site.latitude)
-    longitude, latitude, back = _EARTH.fwd(*start, azimuth, arc * _EFFECTIVE_EARTH_RADIUS_M)
-    cells = grid.cells(latitude, longitude, height + site.altitude)
-    inside = grid.contains(cells)
+    beams = trace(site, rays[0][ray], rays[1][ray], rays[2][gate])
+    cells = grid.cells(*beams[:3])
+    inside = grid.contains(cells, outside)
     dropped["off_grid"] += int(np.count_nonzero(~inside))
 
     columns = {**cells, "dbz": dbz[ray, gate], "vr": vr[ray, gate]}
-    columns |= {name: np.zeros_like(arc) for name in ("ez", "ey", "ex")}
+    columns |= {name: np.zeros(len(ray)) for name in ("ez", "ey", "ex")}
     doppler = inside & np.isfinite(columns["vr"])
-    along_y, along_x = _heading(grid, latitude[doppler], longitude[doppler], back[doppler] + 180)
-    slope = (elevation + arc)[doppler]
+    along_y, along_x = grid.headings(
+        beams.latitude[doppler], beams.longitude[doppler], beams.bearing[doppler], _EARTH
+    )
+    slope = beams.slope[doppler]
     columns["ez"][doppler] = np.sin(slope)
     columns["ey"][doppler] = np.cos(slope) * along_y
     columns["ex"][doppler] = np.cos(slope) * along_x
     columns["vr"][~doppler] = 0
     return pa.table(
-        [columns[n][inside].astype("f4") for n in _SCHEMA.names], schema=_SCHEMA
+        [pa.array(columns[n][inside].astype("f4"), from_pandas=True) for n in _SCHEMA.names],
+        schema=_SCHEMA,
     ), dropped
-
-
-def _heading(
-    grid: Grid, latitude: Floats, longitude: Floats, bearing: Floats
-) -> tuple[Floats, Floats]:
-    """Compass bearings as unit vectors in the grid's y and x, which need not point north."""
-    if grid.units["x"] == "degrees_east":
-        return np.cos(np.radians(bearing)), np.sin(np.radians(bearing))
-    ahead_longitude, ahead_latitude, _ = _EARTH.fwd(
-        longitude, latitude, bearing, np.ones_like(bearing)
-    )
-    here, ahead = grid.cells(latitude, longitude, 0), grid.cells(ahead_latitude, ahead_longitude, 0)
-    dy, dx = ((ahead[a] - here[a]) * step for a, step in zip("yx", grid.spacing[1:], strict=True))
-    if grid.units["x"] == "degrees":
-        # Around a rotated pole, too, a degree of x shrinks away from the equator.
-        dx *= np.cos(np.radians(grid.origin[1] + here["y"] * grid.spacing[1]))
-    return dy / np.hypot(dy, dx), dx / np.hypot(dy, dx)

@@ -92,6 +92,7 @@ def reference(
     problem = Problem.gather(
         model, initial, batches, assignments, invalid, shape, periodic, grid, time_axis
     )
+    model = problem.model
     rule = None if stop is None else (position(stop, model.statistics), float(stop.threshold))
     span = _Span(int(start), int(until), problem.statistic_values(statistics or {}), rule)
     seed, watch = checked_seed(seed), Watch(probes or {}, model, problem.grid, problem.labels)
@@ -146,7 +147,7 @@ def _run(
             # If the process has died, report its exit status and not the broken pipe.
             with contextlib.suppress(BrokenPipeError), process.stdin:
                 process.stdin.write(json.dumps(job).encode() + b"\n")
-                inputs = [it[1] for it in (*problem.batches, *problem.assignments)]
+                inputs = [it[1] for it in problem.batches] + [it[1] for it in problem.assignments]
                 for array in [problem.cells, *inputs]:
                     process.stdin.write(array.reshape(-1).view("u1").data)
             steps = _follow(process.stdout, span.until - span.start, progress)

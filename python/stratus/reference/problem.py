@@ -12,11 +12,12 @@ import xarray as xr
 
 from stratus.client import batches as tables
 from stratus.client import diagnostics, kinds
-from stratus.client.definition import checked, field_attributes, stated_shape
+from stratus.client.definition import field_attributes, stated_shape
 from stratus.client.history import Ack
 from stratus.client.initial import Initial, InitialLike
 from stratus.client.iterations import first_iteration
 from stratus.client.members import Labels
+from stratus.client.sources import completed
 from stratus.client.state import as_coordinates
 from stratus.errors import InvalidError
 from stratus.grid import AXES, Grid
@@ -56,7 +57,8 @@ class Problem:
         axis: TimeAxis | None,
     ) -> "Problem":
         tables.check_invalid(invalid)
-        source = Initial(initial, checked(model), grid, stated_shape(grid, shape))
+        model, grid = completed(model, initial, grid, None)
+        source = Initial(initial, model, grid, stated_shape(grid, shape))
         grid = source.grid or Grid(source.shape)
         grid = grid.replace(periodic=source.periodic if periodic is None else periodic)
         cells = source.all_cells()
@@ -69,7 +71,7 @@ class Problem:
                 assigned.append((ack, values, None))
                 continue
             values = source.labels.aligned_table(values, vectors.flattened(model.observation))
-            values = kinds.numbered(values, list(model.kinds), described, grid)
+            values = kinds.adapted(values, list(model.kinds), described, grid)
             table = _table(model, grid, ack.sequence, values)
             rows = packed(model, grid, ack.sequence, table, on_invalid)
             problem.sizes.append((ack.sequence, table.num_rows))

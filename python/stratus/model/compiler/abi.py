@@ -61,6 +61,8 @@ class Matrices(IntEnum):
     SOLVE = 1
     CHOLESKY = 2
     EIGH = 3
+    SOLVE_ROOT = 4
+    MULTIPLY_TRANSPOSED = 5
 
 
 #: What it returns if a matrix is singular or the like, and if a matrix is too large.

@@ -14,6 +14,7 @@ from stratus.model.compiler.ir import I32, I64
 from stratus.model.compiler.library.primitives import is_known, is_number, refuse
 from stratus.model.compiler.library.reductions import along, items_of
 from stratus.model.compiler.registry import implements, primitive
+from stratus.model.solve_root import solve_root
 
 #: A product of at most this many multiplications is faster in the module, and has a formula.
 MAX_INLINE_PRODUCTS = 64
@@ -40,12 +41,20 @@ def _by_host(flow, operation, out, a, b):
     flow.note_obstacle(advice.NO_MATRICES)
     flow.uses_eigh |= operation == Matrices.EIGH
     first = packed(a)
-    lengths = [flow.value(length, I64).to(I32) for length in (*a.shape, b.shape[1])]
+    shape = a.shape[::-1] if operation == Matrices.MULTIPLY_TRANSPOSED else a.shape
+    lengths = [flow.value(length, I64).to(I32) for length in (*shape, b.shape[1])]
     arguments = [out.pointer, flow.value(operation, I32), first, first if b is a else packed(b)]
     status = flow.call("linear_algebra", *arguments, *lengths, result=I32, op="write").to(I64)
     limits = "A decomposition takes 512 rows, and a product 2**30 multiplications"
     flow.require(~status.equals(TOO_LARGE), f"ValueError: the matrices are too large. {limits}")
     return ~status.equals(NO_SOLUTION)
+
+
+@primitive
+def _is_packed(flow, matrix):
+    return flow.choose(
+        arrays.is_contiguous(flow, arrays.as_array(flow, matrix)), lambda: True, lambda: False
+    )
 
 
 def _inner(a, b):
@@ -72,7 +81,10 @@ def matmul(a, b, /):
     rows, columns = a if a.ndim == 2 else a[None], b if b.ndim == 2 else b[:, None]
     products = rows.shape[0] * rows.shape[1] * columns.shape[1]
     if made.dtype == np.float64 and not (is_known(products) and products <= MAX_INLINE_PRODUCTS):
-        _by_host(Matrices.MULTIPLY, made, rows, columns)
+        if _is_packed(rows):
+            _by_host(Matrices.MULTIPLY, made, rows, columns)
+        else:
+            _by_host(Matrices.MULTIPLY_TRANSPOSED, made, rows.T, columns)
         return made
     for index in range(len(made)):
         made[index] = matmul(a[index], b) if a.ndim == 2 else _inner(a, b[:, index])
@@ -173,15 +185,28 @@ def _square(a):
 
 @implements(np.linalg.solve, fold=False)
 def solve(a, b):
+    made, is_solved = _solved(Matrices.SOLVE, a, b)
+    if not is_solved:
+        raise np.linalg.LinAlgError("the matrix is singular")
+    return made
+
+
+@implements(solve_root, fold=False)
+def _solve_root(a, b):
+    made, is_solved = _solved(Matrices.SOLVE_ROOT, a, b)
+    if not is_solved:
+        raise np.linalg.LinAlgError("the matrix is not positive definite")
+    return made
+
+
+def _solved(operation, a, b):
     a, b = _square(a), np.asarray(b)
     if b.ndim not in (1, 2):
         refuse("`solve` takes a vector or a matrix of right-hand sides.")
     if len(b) != len(a):
         raise ValueError("the shapes of the arrays do not match")
     made = np.zeros(b.shape)
-    if not _by_host(Matrices.SOLVE, made, a, b if b.ndim == 2 else b[:, None]):
-        raise np.linalg.LinAlgError("the matrix is singular")
-    return made
+    return made, _by_host(operation, made, a, b if b.ndim == 2 else b[:, None])
 
 
 @implements(np.linalg.inv, fold=False)

@@ -1,0 +1,75 @@
+"""How far the observations of an ensemble filter reach, and with what weight."""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from stratus.errors import ModelError
+from stratus.grid import Grid
+from stratus.model.resolved import MAX_REACH
+
+
+class Levels(NamedTuple):
+    """The least and the greatest coordinate of each level, over all columns."""
+
+    lowest: np.ndarray
+    highest: np.ndarray
+
+    @classmethod
+    def of(cls, grid: Grid | None) -> "Levels | None":
+        if grid is None or len(grid.shape) < 3:
+            return None
+        if grid.heights is None:
+            return cls(*[grid.coordinates()["z"]] * 2)
+        return cls(grid.heights.min((1, 2)).astype(float), grid.heights.max((1, 2)).astype(float))
+
+    def reach(self, radius: float) -> int:
+        """The most levels from an observation's nearest level to one within `radius`."""
+        is_rising = self.lowest[-1] >= self.lowest[0]
+        low, high = self if is_rising else (-self.highest, -self.lowest)
+        numbers = np.arange(len(low))
+        up = np.searchsorted(low, (high[:-1] + high[1:]) / 2 + radius) - 1 - numbers[:-1]
+        down = numbers[1:] - np.searchsorted(high, (low[:-1] + low[1:]) / 2 - radius, "right")
+        return int(np.max([up, down], initial=0))
+
+
+def cell_sizes(grid: Grid | None) -> tuple[float, ...]:
+    """The size of a cell along z, y and x. Without a grid, distances are in cells."""
+    if grid is None:
+        return 1.0, 1.0, 1.0
+    if grid.crs is not None and grid.crs.is_geographic:
+        raise ModelError(
+            "A grid in degrees has no one cell size. Leave it out, and give radii in cells."
+        )
+    return tuple(map(abs, (1.0, 1.0, *grid.mean_spacing)[-3:]))
+
+
+def reach(name: str, radii: tuple[float, ...], grid: Grid | None) -> tuple[int, ...]:
+    """The reach in cells along z, y and x of the kind `name`, which has these radii."""
+    cells = [
+        math.floor(radius / size + 0.5)
+        for radius, size in zip(radii, cell_sizes(grid), strict=True)
+    ]
+    if grid is not None:
+        if (levels := Levels.of(grid)) and not grid.periodic[0]:
+            cells[0] = levels.reach(radii[0])
+        sides = zip(
+            cells, (1, 1, *grid.shape)[-3:], (False, False, *grid.periodic)[-3:], strict=True
+        )
+        cells = [count if wraps else min(count, n - 1) for count, n, wraps in sides]
+    if max(cells) > MAX_REACH:
+        advice = "" if grid else " For a radius in metres, give `grid=`."
+        raise ModelError(
+            f"Kind {name!r} reaches {max(cells)} cells, and may reach {MAX_REACH}.{advice}"
+        )
+    return tuple(cells)
+
+
+def gaspari_cohn(r):
+    """A taper that is close to a Gaussian, and reaches zero at `r = 2`."""
+    if r <= 1:
+        return 1 + r * r * (-5 / 3 + r * (5 / 8 + r * (1 / 2 - r / 4)))
+    if r < 2:
+        return 4 - 2 / (3 * r) + r * (-5 + r * (5 / 3 + r * (5 / 8 + r * (r / 12 - 1 / 2))))
+    return 0.0

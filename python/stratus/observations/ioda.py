@@ -1,0 +1,159 @@
+"""IODA, the NetCDF layout of JEDI: groups such as `ObsValue` have a variable for each quantity."""
+
+import re
+from collections import defaultdict
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pandas as pd
+import xarray as xr
+
+from stratus.netcdf import open_netcdf
+from stratus.observations.tables import floats, members
+from stratus.units import conversion
+
+#: The columns that have another name in `MetaData`, and their units there.
+_METADATA = {
+    "latitude": ("latitude", "degrees_north"),
+    "longitude": ("longitude", "degrees_east"),
+    "height": ("height", "m"),
+    "pressure": ("pressure", "Pa"),
+    "east": ("sinAzimuthCosTilt", "1"),
+    "north": ("cosAzimuthCosTilt", "1"),
+    "up": ("sinTilt", "1"),
+    "nyquist": ("unfoldingVelocity", "m s-1"),
+    "time": ("dateTime", "seconds since 1970-01-01T00:00:00Z"),
+}
+_COLUMNS = {name: column for column, (name, _) in _METADATA.items()}
+_COLUMNS |= {"datetime": "time", "air_pressure": "pressure", "altitude": "height"}
+_GROUPS = {"value": "ObsValue", "qc": "PreQC", "omb": "ombg", "oma": "oman"}
+#: JEDI's code for each of DART's.
+_EFFECTIVE_QC = {0: 0, 1: 1, 2: 0, 3: 1, 4: 15, 5: 14, 6: 11, 7: 19, 8: 15}
+_MEMBER = re.compile(r"hofx0?_(\d+)")
+_FILLS = {"f4": np.float32(-3.3687953e38), "i4": -2147483643, "i8": -9223372036854775801}
+
+
+def read(path: Path) -> pd.DataFrame:
+    """A row for each value that is not missing, in the order of the locations."""
+    with open_netcdf(path) as file:
+        groups: dict[str, Any] = defaultdict(dict, {k: v.variables for k, v in file.groups.items()})
+        # The first version of the layout had no groups.
+        for name, variable in file.variables.items():
+            groups[name.partition("@")[2]][name.partition("@")[0]] = variable
+        if "ObsValue" not in groups or not {"latitude", "longitude"} <= groups["MetaData"].keys():
+            raise ValueError(
+                "it is not IODA, which has ObsValue, and MetaData with latitude and longitude"
+            )
+        along = groups["MetaData"]["latitude"].dimensions
+        places = _places(
+            {k: v for k, v in groups.pop("MetaData").items() if v.dimensions[:1] == along}
+        )
+        parts = [_rows(name, groups, file, along) for name in groups["ObsValue"]]
+    empty = pd.DataFrame({"kind": pd.array([], "str"), "value": [], "variance": []})
+    rows = pd.concat([it for it in parts if len(it)] or [empty]).sort_index(kind="stable")
+    numbered = {int(it[1]): name for name in rows if (it := _MEMBER.fullmatch(str(name)))}
+    if names := [numbered[number] for number in sorted(numbered)]:
+        rows = rows.drop(columns=names).assign(hx=list(rows[names].to_numpy("f8")))
+    places = places.drop(columns=list(rows), errors="ignore").iloc[rows.index]
+    return pd.concat([it.reset_index(drop=True) for it in (rows, places)], axis=1)
+
+
+def _values(variable: Any) -> np.ndarray:
+    """A variable's text, or its numbers with NaN where they are missing."""
+    values = variable[...]
+    if values.dtype.kind == "S":
+        return np.strings.decode(np.ma.filled(values, b"").view(f"S{values.shape[-1]}")[..., 0])
+    if values.dtype.kind == "f":
+        # JEDI's own missing value is not always the file's fill value.
+        values = np.ma.masked_where(abs(np.ma.getdata(values)) > 1e36, values)
+    return values.astype("f8").filled(np.nan) if np.ma.is_masked(values) else np.asarray(values)
+
+
+def _places(variables: dict[str, Any]) -> pd.DataFrame:
+    columns: dict[str, Any] = {}
+    for name, variable in sorted(variables.items(), key=lambda it: it[0] in _COLUMNS):
+        column, values, units = (
+            _COLUMNS.get(name, name),
+            _values(variable),
+            getattr(variable, "units", ""),
+        )
+        if column == "time" and " since " in units:
+            values = xr.decode_cf(xr.Dataset({name: ("row", values, {"units": units})}))[
+                name
+            ].values
+        elif column == "time" and values.dtype.kind in "OU":
+            values = pd.to_datetime(values, utc=True).tz_localize(None).to_numpy()
+        elif column in ("height", "pressure") and units:
+            if (factor := conversion(units, _METADATA[column][1])) is None:
+                raise ValueError(f"MetaData/{name} is in {units}")
+            values = values * factor
+        if values.ndim == 1 and (column == name or column not in variables or column == "time"):
+            columns[column] = values
+    if "up" not in columns and {"beamAzimuthAngle", "beamTiltAngle"} <= columns.keys():
+        azimuth, tilt = np.radians([columns["beamAzimuthAngle"], columns["beamTiltAngle"]])
+        columns |= {
+            "east": np.sin(azimuth) * np.cos(tilt),
+            "north": np.cos(azimuth) * np.cos(tilt),
+            "up": np.sin(tilt),
+        }
+    return pd.DataFrame(columns)
+
+
+def _rows(name: str, groups: dict[str, Any], file: Any, along: tuple[str, ...]) -> pd.DataFrame:
+    """One quantity's values, and what the other groups say of them, indexed by location."""
+    observed = groups["ObsValue"][name]
+    if observed.dimensions[:1] != along or observed.ndim > 2:
+        raise ValueError(f"ObsValue/{name} has the dimensions {observed.dimensions}")
+    values = _values(observed)
+    at = np.nonzero(~np.isnan(values) if values.dtype.kind in "iuf" else np.zeros(values.shape))
+    names = {group: column for column, group in _GROUPS.items()}
+    columns: dict[str, Any] = {"kind": name, "value": None, "variance": np.nan}
+    for group, variables in groups.items():
+        if name in variables and variables[name].dimensions == observed.dimensions:
+            columns[names.get(group, group)] = _values(variables[name])[at]
+    columns["variance"] = np.square(columns.pop("ObsError", np.nan), dtype="f8")
+    if observed.ndim == 2:
+        labels = file.variables.get(observed.dimensions[1])
+        columns[observed.dimensions[1]] = at[1] if labels is None else _values(labels)[at[1]]
+    return pd.DataFrame(columns, index=at[0])
+
+
+def write(frame: pd.DataFrame, path: Path) -> None:
+    """Each row is a location, at which the other kinds are missing."""
+    by_kind = {group: floats(frame, name) for name, group in _GROUPS.items() if name in frame}
+    by_kind["ObsError"] = np.sqrt(floats(frame, "variance"))
+    if "status" in frame:
+        by_kind["EffectiveQC"] = frame["status"].map(_EFFECTIVE_QC).to_numpy("f8")
+    sides = ["background" if "background" in frame else "hx", "analysis"]
+    for side, name in enumerate(sides):
+        by_kind |= {f"hofx{side}_{n}": it for n, it in enumerate(members(frame, name).T, 1)}
+    others = frame.drop(columns=[*_GROUPS, *sides, "hx", "kind", "variance"], errors="ignore")
+    others["time"] = others["time"].to_numpy("M8[s]").astype("i8")
+    with open_netcdf(path, "w") as file:
+        file.setncatts({"_ioda_layout": "ObsGroup", "_ioda_layout_version": np.int32(0)})
+        file.createDimension("Location", len(frame))
+        _put(file, "Location", np.arange(len(frame)), "i4")
+        file.createGroup("ObsValue")
+        for column in map(str, others):
+            name, units = _METADATA.get(column, (column, None))
+            dtype = {"f": "f4", "i": "i8", "u": "i8", "b": "i4"}.get(others[column].dtype.kind)
+            _put(file, f"MetaData/{name}", others[column].to_numpy(), dtype, units)
+        for kind in frame["kind"].unique():
+            if not re.fullmatch(r"\w+", str(kind)):
+                raise ValueError(f"the kind {kind!r} is not a word")
+            is_own = (frame["kind"] == kind).to_numpy()
+            for group, values in by_kind.items():
+                own = np.where(is_own, values, np.nan)
+                _put(file, f"{group}/{kind}", own, "i4" if group.endswith("QC") else "f4")
+
+
+def _put(
+    file: Any, name: str, values: np.ndarray, dtype: str | None, units: str | None = None
+) -> None:
+    """Adds a variable of numbers, or of text if it has no `dtype`."""
+    fill = _FILLS.get(dtype or "")
+    variable = file.createVariable(name, dtype or str, ("Location",), fill_value=fill)
+    variable[:] = pd.Series(values).fillna(fill or "").to_numpy(dtype or str)
+    if units:
+        variable.units = units

@@ -1,0 +1,98 @@
+"""Averages a sweep's gates into the observations of an ensemble filter."""
+
+from collections import Counter
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+import pandas as pd
+
+from stratus.grid import Grid
+from stratus.radar.placement import trace
+from stratus.radar.volume import Floats, Site, Sweep, Values
+
+#: The standard deviation of each kind's error.
+ERRORS = {"reflectivity": 5.0, "clear_air": 5.0, "radial_velocity": 2.0}
+#: A box is clear if no gate in it has more than this. Its value is then 0 dBZ.
+MAX_CLEAR_DBZ = 5.0
+
+
+@dataclass(frozen=True)
+class Averaging:
+    """The sides of the boxes in metres. With `None`, each echo is a row, or clear air has none."""
+
+    grid: Grid
+    outside: Any
+    site: Site
+    superob_m: float | None
+    clear_air_m: float | None
+
+    def rows(
+        self, sweep: Sweep, kind: str, range_m: Floats, values: Values
+    ) -> tuple[pd.DataFrame, Counter[str]]:
+        """The observations from one moment of a sweep, and how many gates were left out."""
+        has_value, is_aimed = (
+            np.isfinite(values.measured),
+            np.isfinite(sweep.azimuth + sweep.elevation),
+        )
+        is_used = has_value
+        if self.clear_air_m and kind == "reflectivity":
+            # A ray that has no value at all may not have been transmitted.
+            is_used = ~values.folded & has_value.any(axis=1, keepdims=True)
+        ray, gate = np.nonzero(is_used & is_aimed[:, None])
+        beams = trace(self.site, sweep.azimuth[ray], sweep.elevation[ray], range_m[gate])
+        bearing, azimuth = np.radians(beams.bearing), np.radians(sweep.azimuth[ray])
+        gates = pd.DataFrame(
+            {
+                "latitude": beams.latitude,
+                # A mean must not cross the date line.
+                "longitude": (beams.longitude - self.site.longitude + 180) % 360
+                - 180
+                + self.site.longitude,
+                "height": beams.height,
+                "value": values.measured[ray, gate],
+                "east": np.cos(beams.slope) * np.sin(bearing),
+                "north": np.cos(beams.slope) * np.cos(bearing),
+                "up": np.sin(beams.slope),
+            }
+        )
+        is_inside = self.grid.contains(self.grid.cells(*beams[:3]), self.outside)
+        dropped = Counter(
+            range_folded=int(values.folded.sum()),
+            no_echo=int((~is_used & ~values.folded).sum()),
+            no_direction=int(is_used.sum()) - len(gates),
+            off_grid=int((~is_inside).sum()),
+        )
+        offsets_m = (beams.ground_m * [np.cos(azimuth), np.sin(azimuth)])[:, is_inside]
+        found = pd.concat(self._averaged(kind, gates[is_inside], offsets_m, sweep, dropped))
+        site = {f"radar_{name}": float(value) for name, value in self.site._asdict().items()}
+        shared = {
+            "time": sweep.start.astype("M8[ms]"),
+            "nyquist": float(sweep.nyquist_m_s),
+            **site,
+        }
+        return found.assign(
+            variance=found["kind"].map(ERRORS).astype(float) ** 2, **shared
+        ), dropped
+
+    def _averaged(
+        self, kind: str, gates: pd.DataFrame, offsets_m: Floats, sweep: Sweep, dropped: Counter[str]
+    ) -> Iterator[pd.DataFrame]:
+        is_echo = gates["value"].notna().to_numpy()
+        echoes = gates[is_echo].assign(gates=1)
+        if self.superob_m:
+            boxes = gates[is_echo].groupby([*(offsets_m[:, is_echo] // self.superob_m)])
+            echoes = boxes.mean().assign(gates=boxes.size())
+            if kind == "radial_velocity":
+                # The mean across a fold is no velocity at all.
+                is_mixed = boxes["value"].max() - boxes["value"].min() > (
+                    sweep.nyquist_m_s or np.inf
+                )
+                dropped["aliased"] += int(echoes["gates"][is_mixed].sum())
+                echoes = echoes[~is_mixed]
+        yield echoes.assign(kind=kind).reset_index(drop=True)
+        if self.clear_air_m and kind == "reflectivity":
+            boxes = gates.groupby([*(offsets_m // self.clear_air_m)])
+            clear = boxes.mean().assign(gates=boxes.size(), value=0.0, kind="clear_air")
+            yield clear[~(boxes["value"].max() > MAX_CLEAR_DBZ)].reset_index(drop=True)

@@ -1,0 +1,183 @@
+"""IODA files and DART's observation sequences are read and written as their own tools expect."""
+
+import struct
+
+import netCDF4
+import numpy as np
+import pandas as pd
+import pytest
+from pydartdiags.obs_sequence.obs_sequence import ObsSequence
+
+import stratus
+from stratus.observations import read, write
+
+#: Three observations, of which the second has been deleted.
+SEQUENCE = """ obs_sequence
+obs_kind_definitions
+ 2
+ 1 RADIOSONDE_U_WIND_COMPONENT
+ 36 DOPPLER_RADIAL_VELOCITY
+ num_copies: 1 num_qc: 1
+ num_obs: 3 max_num_obs: 3
+NCEP BUFR observation
+NCEP QC index
+ first: 1 last: 3
+""" + "".join(
+    f" OBS {number}\n 1.5D0\n 2.0\n {links} -1\nobdef\nloc3d\n 4.5 0.5 {level}\nkind\n {kind}\n"
+    " 3600 134775\n 4.0\n"
+    for number, links, level, kind in [
+        (1, "-1 3", "85000.0 2", "1\nexternal_FO 3 1\n 2*1.0\n 3.0"),
+        (2, "1 3", "0 -2", "1"),
+        (
+            3,
+            "1 -1",
+            "900.0 3",
+            "36\nplatform\nloc3d\n 4.5 0.25 300 3\ndir3d\n 0.5 0.75 0.25\n 26\n 1",
+        ),
+    ]
+)
+
+
+def in_binary(order, real):
+    def numbers(codes, *values):
+        return struct.pack(order + codes.replace("d", real), *values)
+
+    records = [b"obs_sequence", b"obs_type_definitions", numbers("i", 2)]
+    records += [
+        numbers("i", 1) + b"RADIOSONDE_U_WIND_COMPONENT",
+        numbers("i", 36) + b"DOPPLER_RADIAL_VELOCITY ",
+    ]
+    records += [
+        numbers("4i", 1, 1, 2, 2),
+        b"observation".ljust(64),
+        b"QC".ljust(64),
+        numbers("2i", 1, 2),
+    ]
+    external = [numbers("i", 1), numbers("2i", 3, -123), numbers("3d", 1, 1, 3)]
+    radar = [
+        numbers("i", 36),
+        numbers("3di", 4.5, 0.25, 300, 3),
+        numbers("3d", 0.5, 0.75, 0.25),
+        numbers("d", 26),
+        numbers("i", 1),
+    ]
+    for links, level, own in ((-1, 2), (85000, 2), external), ((1, -1), (900, 3), radar):
+        records += [
+            numbers("d", 1.5),
+            numbers("d", 2),
+            numbers("3i", *links, -1),
+            numbers("3di", 4.5, 0.5, *level),
+        ]
+        records += [*own, numbers("2i", 3600, 134775), numbers("d", 4)]
+    return b"".join(numbers("i", len(it)) + it + numbers("i", len(it)) for it in records)
+
+
+@pytest.fixture
+def table(tmp_path):
+    (tmp_path / "obs_seq.out").write_text(SEQUENCE)
+    return read(tmp_path / "obs_seq.out")
+
+
+def test_a_sequence_gives_its_places_beams_and_outside_operators(table):
+    assert table.kind.tolist() == ["RADIOSONDE_U_WIND_COMPONENT", "DOPPLER_RADIAL_VELOCITY"]
+    assert (table.time == "1970-01-02T01:00").all()
+    wanted = {
+        "longitude": np.degrees(4.5) - 360,
+        "latitude": np.degrees(0.5),
+        "value": 1.5,
+        "variance": 4,
+        "qc": 2,
+    }
+    wanted |= {"height": [np.nan, 900], "pressure": [85000, np.nan], "nyquist": [np.nan, 26]}
+    wanted |= {
+        "east": [1, 0.5],
+        "north": [0, 0.75],
+        "up": [0, 0.25],
+        "hx": [[1, 1, 3], [np.nan] * 3],
+    }
+    for name, values in wanted.items():
+        np.testing.assert_allclose(table[name].tolist(), values)
+
+
+@pytest.mark.parametrize(("order", "real"), ["<d", ">d", "<f"])
+def test_a_binary_sequence_equals_its_text(table, tmp_path, order, real):
+    (tmp_path / "binary").write_bytes(in_binary(order, real))
+    pd.testing.assert_frame_equal(read(tmp_path / "binary"), table)
+
+
+@pytest.mark.parametrize("name", ["copy.nc", "obs_seq.copy"])
+def test_a_table_is_read_as_it_was_written(table, tmp_path, name):
+    write(table, tmp_path / name)
+    pd.testing.assert_frame_equal(read(tmp_path / name), table, check_like=True, check_dtype=False)
+    write(table[:0], tmp_path / name)
+    assert read(tmp_path / name).empty
+
+
+def test_darts_diagnostics_read_a_final_sequence(table, tmp_path):
+    sides = {
+        "background": [[1, 2]] * 2,
+        "analysis": [[3, 4]] * 2,
+        "background_spread": 2,
+        "analysis_spread": 1,
+    }
+    write(table.assign(omb=0.5, oma=0.25, status=[0, 7], **sides), tmp_path / "obs_seq.final")
+    found = ObsSequence(tmp_path / "obs_seq.final").df
+    wanted = {
+        "type": table.kind[1],
+        "observation": 1.5,
+        "obs_err_var": 4,
+        "vertical": 900,
+        "time": table.time[1],
+    }
+    wanted |= {
+        "prior_ensemble_mean": 1,
+        "posterior_ensemble_mean": 1.25,
+        "prior_ensemble_spread": 2,
+    }
+    wanted |= {"posterior_ensemble_member_2": 4, "DART_quality_control": 7}
+    assert found.loc[1, list(wanted)].to_dict() == wanted
+
+
+def test_ioda_gives_a_row_for_each_value(tmp_path):
+    variables = {
+        "MetaData/latitude": ([35, 36], None),
+        "MetaData/longitude": ([262, 263], None),
+        "MetaData/pressure": ([850, 500], "hPa"),
+        "MetaData/dateTime": ([0, 60], "seconds since 2026-05-20T20:00:00Z"),
+        "ObsValue/airTemperature": ([290, -3.3687953e38], "K"),
+        "ObsValue/windNorthward": ([3, 4], "m s-1"),
+        "ObsError/windNorthward": ([2, 3], "m s-1"),
+    }
+    with netCDF4.Dataset(tmp_path / "sondes.nc4", "w") as file:
+        file.createDimension("Location", 2)
+        for name, (values, units) in variables.items():
+            file.createVariable(name, "f4", ("Location",))[:] = values
+            file[name].setncatts({"units": units} if units else {})
+    table = read(tmp_path / "sondes.nc4")
+    assert table.kind.tolist() == ["airTemperature", "windNorthward", "windNorthward"]
+    assert str(table.time[2]) == "2026-05-20 20:01:00"
+    wanted = [[290, 3, 4], [np.nan, 4, 9], [85000, 85000, 50000], [np.nan, 1, 1]]
+    np.testing.assert_allclose(table[["value", "variance", "pressure", "north"]].T, wanted)
+
+
+@pytest.mark.parametrize(
+    ("content", "message"),
+    [
+        (SEQUENCE[:-20].encode(), "observation 3 is damaged or cut short"),
+        (SEQUENCE.partition(" OBS 3")[0].encode(), "it has 2 observations, but its header says 3"),
+        (SEQUENCE.replace("85000.0", "*****").encode(), "observation 1 is damaged"),
+        (SEQUENCE.replace("loc3d", "loc1d").encode(), "its locations are not longitudes"),
+        (in_binary("<", "d")[:-9], "observation 2 is damaged or cut short"),
+        (b"kind,value\n", "it is neither IODA nor an observation sequence"),
+    ],
+)
+def test_a_damaged_file_is_named(tmp_path, content, message):
+    (tmp_path / "bad").write_bytes(content)
+    with pytest.raises(stratus.InvalidError, match=f"Cannot read .*bad: {message}"):
+        read(tmp_path / "bad")
+
+
+def test_a_failed_write_leaves_the_old_file(table, tmp_path):
+    with pytest.raises(stratus.InvalidError, match="'two words' is not a word"):
+        write(table.assign(kind="two words"), tmp_path / "obs_seq.out")
+    assert [path.read_text() for path in tmp_path.iterdir()] == [SEQUENCE]

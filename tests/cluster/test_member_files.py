@@ -1,0 +1,132 @@
+"""An ensemble goes from files like WRF's into a simulation and back, with heights by column."""
+
+import shutil
+
+import matplotlib.pyplot as plt
+import netCDF4
+import numpy as np
+import pytest
+import xarray as xr
+
+import stratus
+from bench.radar_letkf import Independent, radar_filter
+from stratus import MemberFiles, observations
+from stratus.models import letkf
+
+SHAPE = (6, 20, 22)
+
+
+@pytest.fixture
+def experiment(tmp_path):
+    return stratus.TwinExperiment(tmp_path, 5, SHAPE)
+
+
+def contents(paths):
+    return xr.concat([xr.load_dataset(path) for path in paths], "Time")
+
+
+def test_a_cycle_has_the_references_bits_though_a_node_is_destroyed(experiment, tmp_path):
+    files = MemberFiles(experiment.paths)
+    model = radar_filter(5, files.grid, adaptive=True)
+    with stratus.LocalCluster(nodes=5) as cluster:
+        cluster.simulation("radar", model, files)
+        sim = cluster.open("radar")
+        assert sim.grid == files.grid
+        experiment.forecast()
+        table = observations.read(experiment.observe(tmp_path / "ioda.nc"))
+        sim.assign(experiment.paths)
+        sim.observe(table)
+        sim.run(1, wait=False)
+        cluster.nodes[1].kill()
+        shutil.rmtree(cluster.nodes[1].dir)
+        state, departures = sim.run(1).load(), observations.departures(sim, table)
+    wanted = stratus.reference(model, files, [(1, table)])
+    for name in model.state:
+        np.testing.assert_array_equal(state[name], wanted[name])
+    independent = Independent(files.paths, table, files.grid)
+    assert (
+        independent.difference(state, np.random.default_rng(0).integers(SHAPE, size=(30, 3))) < 1e-6
+    )
+    np.testing.assert_allclose(departures.omb, independent.miss, atol=1e-5)
+    files.write(state)
+    is_echo = table.kind == "reflectivity"
+    after = Independent(files.paths, table, files.grid).miss
+    np.testing.assert_allclose(departures.oma[is_echo], after[is_echo], atol=1e-5)
+
+    used = departures[is_echo & independent.is_used]
+    drawn = stratus.plot.evolution(departures, "reflectivity").lines[0].get_ydata()
+    np.testing.assert_allclose(drawn, (used[["omb", "oma"]] ** 2).mean() ** 0.5)
+    assert stratus.plot.profile([departures], "reflectivity", bins=1).lines[
+        0
+    ].get_xdata() == pytest.approx(drawn[:1])
+    bars = stratus.plot.rank_histogram(departures, "reflectivity").patches
+    assert (len(bars), sum(bar.get_height() for bar in bars)) == (6, len(used))
+    plt.close("all")
+
+
+def test_a_cycle_with_no_observations_changes_no_value(cluster, name, experiment):
+    model, before = (
+        letkf(5, 1, experiment.fields, inflation=1.2, rtps=0.9),
+        contents(experiment.paths),
+    )
+    for _ in range(2):
+        sim = cluster.simulation(name, model, experiment.paths)
+    assert sim.fork(f"{name}-fork", model=model).grid == MemberFiles(experiment.paths).grid
+    MemberFiles(experiment.paths).write(sim.run(1))
+    assert contents(experiment.paths).identical(before)
+
+
+def test_a_staggered_wind_gets_the_change_once_however_often_it_is_written(experiment):
+    files, before = MemberFiles(experiment.paths), contents(experiment.paths)
+    state = stratus.reference(letkf(5, 1, ["U", "T"], dtype="f4"), files, until=0)
+    np.testing.assert_array_equal(state.U[2, 3, 4], before.U[:, 2, 3, 4:6].mean("west_east_stag"))
+    state.U[2, 3, 4, 1] += 2
+    state.T[2, 3, 4, 1] = 9
+    before.U[1, 2, 3, 4:6] += 1
+    before["T"][1, 2, 3, 4] = 9
+    for _ in range(2):
+        files.write(state)
+        xr.testing.assert_allclose(contents(files.paths), before, rtol=1e-6)
+
+
+@pytest.mark.parametrize(
+    ("damage", "message"),
+    [
+        (lambda file: file.renameVariable("T", "THM"), "it has no variable T"),
+        (
+            lambda file: file["T"].__setitem__((0, 1, 2, 3), np.nan),
+            r"T is missing or not finite at \(1, 2, 3\)",
+        ),
+        (
+            lambda file: file.setncattr("DX", 3000.0),
+            "its DX is 3000.0, but the first member's is 2000.0",
+        ),
+    ],
+)
+def test_a_bad_member_is_named(experiment, damage, message):
+    with netCDF4.Dataset(experiment.paths[3], "r+") as file:
+        damage(file)
+    with pytest.raises(stratus.InvalidError, match=f"Member 3, .*member_03.nc: {message}"):
+        stratus.reference(letkf(5, 1, ["T"]), experiment.paths)
+    with pytest.raises(stratus.InvalidError, match="`T` has 4 members, but there are 5 files"):
+        stratus.reference(letkf(4, 1, ["T"]), experiment.paths)
+
+
+def test_no_file_changes_unless_all_can_be_written(experiment, tmp_path):
+    state = stratus.reference(letkf(5, 1, ["T"]), experiment.paths, until=0) + 1
+    experiment.paths[4].write_bytes(experiment.paths[4].read_bytes()[:9000])
+    before = {path: path.read_bytes() for path in tmp_path.iterdir()}
+    with pytest.raises(stratus.InvalidError, match=r"Member 4, .*member_04\.nc"):
+        MemberFiles(experiment.paths).write(state)
+    assert {path: path.read_bytes() for path in tmp_path.iterdir()} == before
+
+
+def test_a_height_is_found_in_its_own_column():
+    heights = np.array([0, 100, 400.0])[:, None, None] + [[0, 200], [40, 240]]
+    grid = stratus.Grid((3, 2, 2), levels=heights)
+    found = grid.vertical_cells([100, 370, 150, 700], y=[0, 0.5, 0, -3], x=[0, 0.5, 1, 0])
+    assert found.tolist() == [1, 1.5, -0.5, 3]
+    assert grid == grid.replace() != grid.replace(levels=heights + 1)
+    heights[2, 1, 0] = 0
+    with pytest.raises(stratus.InvalidError, match=r"cell \(2, 1, 0\) is 0"):
+        grid.replace(levels=heights)

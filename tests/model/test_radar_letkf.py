@@ -1,0 +1,118 @@
+"""The filter with kinds equals an independent LETKF, and its quality control stops nothing."""
+
+import numpy as np
+import pytest
+
+import stratus
+from bench.radar_letkf import FIELDS, RADII_M, Independent, radar_filter
+from stratus.models import Kind, letkf, reflectivity, temperature, wind
+
+SHAPE, MEMBERS = (8, 24, 24), 10
+CELLS = [tuple(it) for it in np.random.default_rng(0).integers(SHAPE, size=(40, 3))]
+
+
+def test_it_equals_an_independent_filter_over_terrain(tmp_path):
+    experiment = stratus.TwinExperiment(tmp_path, MEMBERS, SHAPE)
+    files, table = (
+        stratus.MemberFiles(experiment.paths),
+        stratus.observations.read(experiment.observe(tmp_path / "o.nc")),
+    )
+    updates = {"reflectivity": FIELDS[2:], "T": ()}
+    model = radar_filter(MEMBERS, files.grid, updates, adaptive=True)
+    state = stratus.reference(model, files, [(1, table)], assignments=[(1, {"inflation": 1.25})])
+    independent = Independent(files.paths, table, files.grid)
+    found = state.diagnostics[0]
+    np.testing.assert_allclose(found["miss"], independent.miss, atol=1e-5)
+    np.testing.assert_array_equal(found["qc"], np.where(independent.is_used, table.kind == "T", 7))
+    assert not independent.is_used.all()
+    for name in FIELDS:
+        kinds = [kind for kind in RADII_M if name in updates.get(kind, FIELDS)]
+        wanted = np.array([independent.analysis(cell, name, kinds, 1.25) for cell in CELLS])
+        got = [state[name].values[cell] for cell in CELLS]
+        np.testing.assert_allclose(got, wanted, atol=1e-6 * abs(wanted).max(), rtol=0)
+    for cell in CELLS:
+        # Equations 12 to 15 of Miyoshi (2011).
+        tapers = independent.tapers(cell) * (independent.kind != "T")
+        count, weights = tapers.sum(), tapers / independent.variance
+        expected = weights @ independent.predicted.var(1, ddof=1)
+        observed = (weights @ independent.miss**2 - count) / expected
+        noise = 2 / count * ((1.25 * expected + count) / expected) ** 2
+        wanted = np.average([1.25, observed], weights=[noise, 0.04**2]).clip(1, 2)
+        assert state.inflation.values[cell] == pytest.approx(wanted)
+
+
+def test_bad_rows_are_flagged_and_unobserved_cells_keep_their_bits():
+    background = np.random.default_rng(0).normal(size=(16, 5))
+    background[3] = np.nan
+    kinds = {"u": Kind("u", 3), "outside": Kind("hx", 3)}
+    model = letkf(5, dtype="f8?", kinds=kinds, inflation=1.1, rtps=0.5, adaptive=True, positive="u")
+    good = {"kind": "u", "x": 1, "value": 0.5, "variance": 1, "qc": 0}
+    faults = [
+        {},
+        {"x": 3.5},
+        {"kind": "outside"},
+        {"value": np.nan},
+        {"variance": 0},
+        {"qc": 4},
+        {"value": -888888},
+    ]
+    table = {name: [(good | it)[name] for it in faults] for name in good}
+    state = stratus.reference(model, {"u": background}, [(1, table)])
+    assert state.diagnostics[0]["qc"].to_pylist() == [0, 4, 4, 6, 6, 6, 7]
+    np.testing.assert_array_equal(state.u[3:], background[3:])
+    assert (state.u[:3] >= 0).all()
+    assert (state.inflation[4:] == 1).all()
+    given = {name: [value] for name, value in good.items()} | {
+        "kind": "outside",
+        "hx": background[1:2],
+    }
+    assert stratus.reference(model, {"u": background}, [(1, given)]).equals(state)
+
+
+def test_winds_are_turned_to_the_grid_and_a_station_below_it_counts():
+    # At 90 degrees east on this projection, y points east and x south.
+    grid = stratus.Grid(
+        (2, 3, 3),
+        origin=(-1e3, 1e6),
+        spacing=1e3,
+        levels=[500, 900],
+        projection="+proj=stere +lat_0=90 +R=6370000",
+    )
+    kinds = {"wind": Kind(wind(), 5e3, 500), "t": Kind(temperature(pressure="P"), 5e3, updates=())}
+    model = letkf(2, fields=["U", "V", "T", "P"], kinds=kinds, grid=grid)
+    values = {"U": [1, 2], "V": [5, 7], "T": [0, 10], "P": [8e4, 8e4]}
+    initial = {name: np.broadcast_to(it, (2, 3, 3, 2)) for name, it in values.items()}
+    table = {
+        "kind": ["wind", "wind", "t"],
+        "east": [1, 0, np.nan],
+        "north": [0, 1, np.nan],
+        "value": [6.5, -1, 286],
+    }
+    place = {
+        "latitude": grid.latitude_longitude()[0][1, 1],
+        "longitude": 90,
+        "height": 300,
+        "variance": 1,
+    }
+    state = stratus.reference(
+        model, initial, [(1, table | {k: [v] * 3 for k, v in place.items()})], grid=grid
+    )
+    wanted = [[5, 7], [-1, -2], np.array([300, 310]) * 0.8 ** (2 / 7)]
+    np.testing.assert_allclose(state.diagnostics[0]["hx"].to_pylist(), wanted, atol=1e-4)
+    assert (initial["V"] != state.V).any(["y", "x", "member"]).values.tolist() == [True, False]
+
+
+@pytest.mark.parametrize(
+    ("make", "message"),
+    [
+        (lambda: letkf(4), "either `half_width` or `kinds`"),
+        (lambda: letkf(4, kinds={"dbz": Kind(reflectivity(), 3)}), "'dbz' needs the field 'QRAIN'"),
+        (lambda: letkf(4, kinds={"a": Kind("u", 3, updates=["v"])}), "'a' needs the field 'v'"),
+        (lambda: letkf(4, kinds={"a": Kind("u", 10e3)}), "For a radius in metres, give `grid=`"),
+        (lambda: letkf(4, 1, positive=["q"]), "`positive` needs the field 'q'"),
+        (lambda: Kind("u", 0), "must be positive"),
+    ],
+)
+def test_mistakes_are_named(make, message):
+    with pytest.raises(stratus.ModelError, match=message):
+        make()
