@@ -4,7 +4,7 @@ use crate::scene::{SECOND, Scene, each_seed};
 use std::time::Duration;
 
 use stratus_grid::Grid;
-use stratus_protocol::{Error, Iteration, Reader, Request};
+use stratus_protocol::{Error, Iteration, Ledger, Reader, Request};
 use stratus_simulator::HostId;
 
 fn pin(scene: &mut Scene, reader: Option<u64>) {
@@ -368,5 +368,38 @@ fn a_leased_commit_keeps_its_three_copies_when_its_tag_is_removed() {
         scene.world.until("it is missed", |it| !it.ledger().has_copies(state, 3));
         scene.world.until("it is repaired", |it| it.ledger().has_copies(state, 3));
         scene.world.read(sim, 7).unwrap();
+    });
+}
+
+#[test]
+fn readers_of_older_commits_do_not_keep_a_tag_waiting() {
+    const READERS: usize = 3;
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |it| it.retention = 1000);
+        let (sim, region) = (scene.sim, scene.simulation().definition.grid.whole());
+        scene.world.run(sim, 99).unwrap();
+        let is_stored = |ledger: &Ledger, k| {
+            ledger.checkpoints.contains_key(&ledger.simulations[&sim].state(k))
+        };
+        let (mut older, mut awaited) = ((20..50).rev(), Vec::new());
+        for served in 0.. {
+            for iteration in older.by_ref().take(READERS - awaited.len()) {
+                let replay = Request::Replay { sim, iteration, region };
+                scene.world.call_and_forget(scene.follower(), replay, 60 * SECOND);
+                awaited.push(iteration);
+            }
+            if served == 1 {
+                let tag = Request::Tag { sim, tag: "keep".into(), iteration: 95 };
+                scene.world.call_and_forget(scene.follower(), tag, 60 * SECOND);
+            }
+            scene.world.until("a reader is served", |world| {
+                awaited.iter().any(|&k| is_stored(&world.ledger(), k))
+            });
+            awaited.retain(|&k| !is_stored(&scene.world.ledger(), k));
+            if is_stored(&scene.world.ledger(), 95) {
+                break;
+            }
+            assert!(served < 2 * READERS, "the tag waits for more than two rounds");
+        }
     });
 }
