@@ -306,3 +306,4 @@ These ten entries explain today's design.
 ## Many cores, the filter and the service
 
 - [1690](1690-six-machines-of-eight-cores.md) Six machines of eight cores
+- [1691](1691-replays-take-turns-in-rounds.md) Replays take turns in rounds
