@@ -65,10 +65,12 @@ def test_a_product_adds_from_left_to_right():
     assert (on_matrices(lambda a: a @ a, a[None])[0] == wanted).all()
 
 
-def test_a_model_that_depends_on_the_signs_of_eigenvectors_runs_with_a_warning():
+def test_a_model_that_depends_on_the_signs_of_eigenvectors_is_refused(monkeypatch):
     factors = np.random.default_rng(0).normal(size=(3, 6, 6))
-    with pytest.warns(stratus.CrossCheckWarning, match="other signs"):
-        vectors = on_matrices(lambda a: np.linalg.eigh(a)[1], factors + factors.swapaxes(1, 2))
+    with pytest.raises(stratus.ModelError, match="other signs"):
+        on_matrices(lambda a: np.linalg.eigh(a)[1], factors + factors.swapaxes(1, 2))
+    monkeypatch.setenv("STRATUS_CROSS_CHECK", "0")
+    vectors = on_matrices(lambda a: np.linalg.eigh(a)[1], factors + factors.swapaxes(1, 2))
     assert (vectors.max(axis=1) > -vectors.min(axis=1)).all()
 
 
@@ -83,6 +85,7 @@ def test_an_inverse_that_differs_from_numpys_is_refused():
     [
         (lambda a: np.linalg.solve(a, a), "singular"),
         (lambda a: np.linalg.cholesky(a), "not positive definite"),
+        (lambda a: stratus.solve_root(-a @ a, a), "not positive definite"),
         (lambda a: np.linalg.eigh(a * np.inf)[1], "not finite"),
         (lambda a: np.linalg.inv(a[:2]), "must be square"),
         (lambda a: a + np.linalg.inv(np.eye(600))[0, 0], "too large"),
@@ -91,3 +94,17 @@ def test_an_inverse_that_differs_from_numpys_is_refused():
 def test_a_bad_matrix_fails_at_the_users_line(function, message):
     with pytest.raises(stratus.ModelError, match=rf"(?s)lambda a: .*{message}"):
         on_matrices(function, np.ones((1, 3, 3)))
+
+
+@pytest.mark.parametrize("size", [1, 2, 9, 20])
+def test_solve_root_is_as_accurate_as_its_matrix_allows(size, monkeypatch):
+    monkeypatch.setenv("STRATUS_CROSS_CHECK", "0")
+    random, conditions = np.random.default_rng(size), 10.0 ** np.arange(8)
+    basis = np.linalg.qr(random.normal(size=(size, size)))[0]
+    spectra = [1e-40 * np.geomspace(1, condition, size) for condition in conditions]
+    matrices = np.array([(basis * values) @ basis.T for values in spectra])
+    found = on_matrices(lambda a: stratus.solve_root(a, np.eye(size)), matrices)
+    for got, values, condition in zip(found, spectra, conditions, strict=True):
+        np.testing.assert_allclose(
+            got, (basis * values**-0.5) @ basis.T, 0, 1e20 * 4e-15 * condition
+        )

@@ -3,10 +3,14 @@
 
 use std::array::from_fn;
 
-use crate::number::Number;
+use fearless_simd::prelude::*;
+use fearless_simd::u8x64;
+
+use crate::number::{Number, VECTOR_BYTES};
 use crate::predict::{MAX_PAST, ORDER, Past, Predictor, ResidualWidth, guess, width};
 
-const SAMPLES: usize = 64;
+/// A sample of values of `N` bytes fills `N` vectors.
+const SAMPLES: usize = VECTOR_BYTES;
 
 /// A change gets no weight if newer changes explain all but this fraction of it.
 const MIN_PIVOT: f64 = 1e-13;
@@ -20,8 +24,9 @@ type Column<T> = [T; SAMPLES];
 struct Sample<const N: usize>([Column<[u8; N]>; MAX_PAST + 1]);
 
 /// The predictor for `field` of `fields`, with weights for `order` changes.
-#[multiversion::multiversion(targets("x86_64+avx512f+avx512bw+avx512cd+avx512vl", "x86_64+avx2"))]
-pub fn fit<T: Number<N>, const N: usize>(
+#[inline(always)]
+pub fn fit<S: Simd, T: Number<N>, const N: usize>(
+    simd: S,
     values: &[u8],
     past: Past,
     (field, fields): (usize, usize),
@@ -37,25 +42,33 @@ pub fn fit<T: Number<N>, const N: usize>(
         }
     }
     // Plain least squares is best if errors are alike, but a few large changes can mislead it.
-    let mut changes = sample.changes::<T>();
-    let plain = sample.with_weights::<T>(least_squares(&changes, order));
+    let mut changes = sample.changes::<S, T>(simd);
+    let plain = sample.with_weights::<S, T>(simd, least_squares(&changes, order));
     if plain.0 <= GOOD_BITS * SAMPLES as i16 {
         return plain.1;
     }
     normalise(&mut changes);
-    let robust = sample.with_weights::<T>(least_squares(&changes, order));
+    let robust = sample.with_weights::<S, T>(simd, least_squares(&changes, order));
     if plain.0 <= robust.0 { plain.1 } else { robust.1 }
 }
 
 impl<const N: usize> Sample<N> {
+    #[inline(always)]
+    fn vector<S: Simd>(&self, simd: S, age: usize, index: usize) -> u8x64<S> {
+        u8x64::load_array(simd, self.0[age].as_flattened().as_chunks().0[index])
+    }
+
     /// The change to predict, and then the earlier ones. Those that are not finite count as zero.
     #[inline(always)]
-    fn changes<T: Number<N>>(&self) -> [Column<f64>; MAX_PAST] {
+    fn changes<S: Simd, T: Number<N>>(&self, simd: S) -> [Column<f64>; MAX_PAST] {
         let mut changes = [[0.0; SAMPLES]; MAX_PAST];
-        for (column, pair) in changes.iter_mut().zip(self.0.windows(2)) {
-            for (n, out) in column.iter_mut().enumerate() {
-                let change: f64 = T::change(pair[0][n], pair[1][n]).into();
-                *out = if change.is_finite() { change } else { 0.0 };
+        for (age, column) in changes.iter_mut().enumerate() {
+            for (n, outs) in column.chunks_exact_mut(VECTOR_BYTES / N).enumerate() {
+                let bytes =
+                    T::change(self.vector(simd, age, n), self.vector(simd, age + 1, n)).to_bytes();
+                for (out, &change) in outs.iter_mut().zip(bytes.as_chunks().0) {
+                    *out = if T::float(change).is_finite() { T::float(change) } else { 0.0 };
+                }
             }
         }
         changes
@@ -64,16 +77,32 @@ impl<const N: usize> Sample<N> {
     /// The predictor with these weights and the best residual width, and the bits that the sample
     /// would take with it.
     #[inline(always)]
-    fn with_weights<T: Number<N>>(&self, weights: [f64; ORDER]) -> (i16, Predictor<N>) {
+    fn with_weights<S: Simd, T: Number<N>>(
+        &self,
+        simd: S,
+        weights: [f64; ORDER],
+    ) -> (i16, Predictor<N>) {
         let weights = weights.map(T::weight_bytes);
+        let mut repeated = [[0; VECTOR_BYTES]; ORDER];
+        for (bytes, weight) in repeated.iter_mut().zip(weights) {
+            bytes.as_chunks_mut().0.fill(weight);
+        }
+        let [mut residuals, mut words] = [[[0u32; VECTOR_BYTES / 4]; N]; 2];
+        for n in 0..N {
+            let guess = guess::<S, T, N, ORDER>(
+                #[inline(always)]
+                |age| self.vector(simd, age + 1, n),
+                #[inline(always)]
+                |age| u8x64::load_array(simd, repeated[age]),
+            );
+            residuals[n] = T::residuals(self.vector(simd, 0, n), guess).into();
+            words[n] = T::exponents(guess.values).into();
+        }
         let (mut lengths, mut exponents) = ([0; SAMPLES], [0; SAMPLES]);
-        let [now, a, b, c, d, e] = &self.0;
-        for n in 0..SAMPLES {
-            let guess = guess::<T, N>([a[n], b[n], c[n], d[n], e[n]], weights);
-            let mut residual = [0; 8];
-            residual[..N].copy_from_slice(&T::residual(now[n], guess));
-            lengths[n] = 64 - u64::from_le_bytes(residual).leading_zeros() as i16;
-            exponents[n] = T::exponent(guess.value) as i16;
+        for (n, residual) in residuals.as_flattened().chunks_exact(N / 4).enumerate() {
+            let residual = residual.iter().rev().fold(0, |high, &low| high << 32 | u64::from(low));
+            lengths[n] = 64 - residual.leading_zeros() as i16;
+            exponents[n] = words.as_flattened()[n * N / 4] as i16;
         }
         let (bits, residual_width) = best_width(&lengths, &exponents);
         (bits, Predictor { weights, residual_width })

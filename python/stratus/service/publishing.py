@@ -11,7 +11,6 @@ from pathlib import Path
 from typing import Self
 
 from stratus import errors
-from stratus.client.history import Ack
 from stratus.client.simulation import Simulation
 from stratus.folder import flush
 from stratus.service import commands, metrics
@@ -103,7 +102,7 @@ class Publisher:
         lifetime = self._simulation._description["model"]["lifetime"]
         # A batch that was set aside is also listed with the first iteration that lacks it.
         acks = [it for it in acks if it.end(lifetime) + it.is_set_aside > cycle.first]
-        inputs = json.dumps([*map(_listed, acks)])
+        inputs = json.dumps([*map(asdict, acks)])
         digest, inputs_hash = (
             history.commits[-1].digest,
             hashlib.sha256(inputs.encode()).hexdigest(),
@@ -146,11 +145,6 @@ class Publisher:
         return self._simulation._altered(
             metadata=metadata | {"time": asdict(axis), "attributes": attributes}
         )
-
-
-def _listed(ack: Ack) -> dict[str, object]:
-    keys = "id", "sequence", "first_iteration", "rows", "lifetime", "is_assignment", "is_set_aside"
-    return {key: getattr(ack, key) for key in keys}
 
 
 def _attributes(store: Path) -> dict[str, str]:
