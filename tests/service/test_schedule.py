@@ -8,7 +8,9 @@ import time
 
 import numpy as np
 import pytest
+import xarray as xr
 
+import stratus
 from cluster.cases import eventually, nudging
 from service.running import CASE, ITERATIONS, Service, check, inputs
 from stratus.service.journal import Cycle, Journal
@@ -25,6 +27,14 @@ if os.environ["STRATUS_ITERATION"] == "9":
     sys.exit(1)
 analysis = xr.open_zarr(os.environ["STRATUS_INPUT"] + "/analysis.zarr", chunks=None)
 (analysis + 1).to_netcdf(os.environ["STRATUS_OUTPUT"] + "/first-guess.nc")
+"""
+MEMBERS_FORECAST = """
+import os, pathlib, shutil
+import netCDF4
+
+for number, path in enumerate(sorted(pathlib.Path(os.environ["STRATUS_INPUT"]).iterdir())):
+    with netCDF4.Dataset(shutil.copy(path, os.environ["STRATUS_OUTPUT"]), "r+") as file:
+        file["T"][...] += number
 """
 
 
@@ -125,3 +135,17 @@ def test_the_first_guess_and_the_readers_are_for_the_first_start_alone(cluster, 
     cluster.simulation(name, nudging(), CASE.initial)
     with pytest.raises(AssertionError, match="is not the simulation"):
         service.run()
+
+
+def test_an_outside_forecast_gets_and_gives_member_files(cluster, name, tmp_path):
+    (first := tmp_path / "first").mkdir()
+    paths = stratus.TwinExperiment(first, 3, (6, 20, 22)).paths
+    service = Service(cluster, tmp_path, name, "--every", "1s", "--members", first / "*")
+    (tmp_path / "job.py").write_text("import stratus\nmodel = stratus.models.letkf(3, 1, ['T'])")
+    command = shlex.join([sys.executable, "-c", MEMBERS_FORECAST])
+    assert "ERROR" not in service.run("--forecast", command, "--until", 3 * ITERATIONS)
+    wanted = np.stack([xr.load_dataset(path)["T"][0] for path in paths], axis=-1)
+    for analysis in service.analyses():
+        np.testing.assert_array_equal(analysis["T"], wanted)
+        wanted = wanted + np.arange(3, dtype="f4")
+    assert analysis.stratus_iteration == 3 * ITERATIONS

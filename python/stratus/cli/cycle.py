@@ -1,7 +1,9 @@
 """`stratus cycle`: the forecast as a service."""
 
+import glob
 import logging
 import math
+import re
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -55,6 +57,7 @@ _folder = click.Path(exists=True, file_okay=False, writable=True, path_type=Path
 @click.option("--renamed", is_flag=True, help="Files appear only when whole, so read them at once.")
 @click.option("--drop-invalid", is_flag=True, help="Leave out bad rows, and not their whole file.")
 @click.option("--forecast", metavar="COMMAND", help="Makes each cycle's first guess from the last.")
+@click.option("--members", metavar="PATTERN", help="The first guess as a file for each member.")
 @click.option("--export", type=_folder, help="Write each analysis into this folder, as Zarr.")
 @click.option("--notify", metavar="COMMAND", help="Run this after each analysis.")
 @click.option("--metrics", metavar="HOST:PORT", help="Serve metrics for Prometheus here.")
@@ -87,6 +90,7 @@ def cycle(model_file: str, folder: Path, every: float, **given: Any) -> None:
         is_renamed=given["renamed"],
         max_age_s=given["max_age"] or math.inf,
         invalid="drop" if given["drop_invalid"] else "raise",
+        members=_members(given["members"]),
         until=given["until"] or math.inf,
         **{it: given[it] for it in ("name_time", "backlog", "csv", "export", "notify", "forecast")},
     )
@@ -107,12 +111,20 @@ def _define(
     except NotFoundError:
         is_new = True
     first: dict[str, Any] = {
-        "initial": given["initial"] or job.initial,
+        "initial": given["initial"] or _members(given["members"]) or job.initial,
         "readers": given["readers"],
     }
     first["deadline_s"] = given["deadline"]
     options = {"grid": job.grid, "priority": given["priority"]} | (first if is_new else {})
     return cluster.simulation(name, job.model, progress=False, **options)
+
+
+def _members(pattern: str | None) -> tuple[Path, ...] | None:
+    """The files that match, in the order of their paths. Numbers count by value."""
+    if pattern is None:
+        return None
+    padded = partial(re.sub, r"\d+", lambda number: number[0].zfill(20))
+    return tuple(map(Path, sorted(glob.glob(pattern), key=padded)))  # noqa: PTH207  (it may be absolute)
 
 
 def _serve_metrics(address: str) -> None:

@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import math
 import subprocess
 from collections.abc import Iterable, Mapping, Sequence
 from typing import IO, Any, NamedTuple

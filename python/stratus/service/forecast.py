@@ -9,6 +9,7 @@ from typing import Any
 from stratus import errors
 from stratus.client.simulation import Simulation
 from stratus.folder import flush
+from stratus.member_files import MemberFiles
 from stratus.service import commands, metrics
 from stratus.service.journal import Cycle, Journal
 from stratus.service.settings import Settings
@@ -38,20 +39,21 @@ class Forecasts:
             if not self.has_result(cycle):
                 self._clear()
                 self._run(self._settings.forecast, last, cycle)
-        except (commands.CommandError, OSError) as error:
+        except (commands.CommandError, errors.InvalidError, OSError) as error:
             return _report(cycle.first, error)
         self.assign(cycle.first)
 
     def assign(self, first: int) -> None:
         """Assigns the result that iteration `first` is to read."""
         try:
-            paths = sorted(self._result(first).glob("[!.]*"))
+            paths = _files_in(self._result(first))
             if not paths:
                 raise errors.InvalidError("it has left no file")
-            source: Any = paths[0] if len(paths) == 1 else paths
+            source: Any = paths[0] if len(paths) == 1 and self._settings.members is None else paths
             ack = self._simulation.assign(source, _id(first), at=first, progress=False)
         except (errors.InvalidError, errors.ConflictError, OSError) as error:
             self._journal.forget_batch(_id(first))
+            shutil.rmtree(self._result(first), ignore_errors=True)
             return _report(first, error)
         self._journal.add_batches([ack] if ack else [])
 
@@ -64,7 +66,7 @@ class Forecasts:
         given, made = work / "input", work / "output"
         for folder in given, made:
             folder.mkdir(parents=True)
-        self._simulation.export(given / "analysis.zarr", cycle.first - 1, progress=False)
+        self._write_analysis(given, cycle.first - 1)
         variables = {"start": last.date(), "seconds": cycle.date_s - last.date_s}
         commands.run(command, self._settings, cycle, input=given, output=made, **variables)
         for path in [*made.rglob("*"), made]:
@@ -73,13 +75,30 @@ class Forecasts:
         flush(self._folder)
         shutil.rmtree(work, ignore_errors=True)
 
+    def _write_analysis(self, folder: Path, commit: int) -> None:
+        if self._settings.members is None:
+            self._simulation.export(folder / "analysis.zarr", commit, progress=False)
+            return
+        newest = self._newest()
+        files = MemberFiles(_files_in(newest) if newest else self._settings.members)
+        targets = (folder / f"member-{n + 1:04d}.nc" for n in range(len(files.paths)))
+        files.write(self._simulation.read(commit), to=targets)
+
+    def _newest(self) -> Path | None:
+        """The last result, from which the present analysis began."""
+        return max(self._folder.glob("[0-9]*"), key=lambda it: int(it.name), default=None)
+
     def _clear(self) -> None:
         """Deletes the results that no restore would need, and abandoned work."""
         status = self._simulation.status()
         safe = (status["archived"] or 0) if status["is_archived"] else status["committed"]
-        for folder in self._folder.glob("*"):
+        for folder in {*self._folder.glob("*")} - {self._newest() or self._folder}:
             if not folder.name.isdigit() or int(folder.name) <= safe:
                 shutil.rmtree(folder, ignore_errors=True)
+
+
+def _files_in(result: Path) -> list[Path]:
+    return sorted(result.glob("[!.]*"))
 
 
 def _id(first: int) -> str:

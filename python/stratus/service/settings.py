@@ -38,6 +38,8 @@ class Settings:
     export: Path | None = None
     notify: str | None = None
     forecast: str | None = None
+    #: The first guess as a file for each member, if the forecast works on such files.
+    members: tuple[Path, ...] | None = None
     #: The service ends after this iteration.
     until: float = math.inf
 
