@@ -140,7 +140,7 @@ def test_the_archive_and_the_rescue_have_no_routes_without_their_switch():
         admin = Client(cluster.url, cluster.token)
         admin.simulation("plain", until=1)
         messages = [send(admin, route, "plain").json["error"]["message"] for route in unreleased]
-        assert messages == ["there is no such route; see docs/http.md"] * 9
+        assert messages == ["there is no such route; see docs/http.md"] * 14
         assert b"archive" not in admin.send("GET", "/metrics").body
 
 

@@ -140,7 +140,9 @@ def test_the_first_guess_and_the_readers_are_for_the_first_start_alone(cluster, 
 def test_an_outside_forecast_gets_and_gives_member_files(cluster, name, tmp_path):
     (first := tmp_path / "first").mkdir()
     paths = stratus.TwinExperiment(first, 3, (6, 20, 22)).paths
-    service = Service(cluster, tmp_path, name, "--every", "1s", "--members", first / "*")
+    service = Service(
+        cluster, tmp_path, name, "--every", "1s", "--members", first / f"{paths[0].name[:3]}*"
+    )
     (tmp_path / "job.py").write_text("import stratus\nmodel = stratus.models.letkf(3, 1, ['T'])")
     command = shlex.join([sys.executable, "-c", MEMBERS_FORECAST])
     assert "ERROR" not in service.run("--forecast", command, "--until", 3 * ITERATIONS)

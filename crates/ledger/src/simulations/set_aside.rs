@@ -193,7 +193,8 @@ impl Ledger {
     /// Lets the predecessors' commits expire with the retention of `id`, and deletes those
     /// predecessors that have none left.
     pub(crate) fn expire_predecessors(&mut self, id: SimId) {
-        let Some(sim) = self.simulations.get(&id) else { return };
+        // A predecessor's last lease can end while its successor is idle.
+        let Ok(sim @ &Simulation { id, .. }) = self.newest_of(id) else { return };
         let past = sim.committed.unwrap_or(0).saturating_sub(sim.definition.retention);
         for old_id in sim.succession.predecessors.clone() {
             let old = &self.simulations[&old_id];
