@@ -1,6 +1,6 @@
 # 1430. The archive and the rescue are switched off
 
-Status: open
+Status: replaced by 1640
 
 **Problem.** The archive, its restore and the rescue came back with the rest of c66de0be. They pass their own tests. But a trial
 from outside, on that commit, lost data in ways that the tests do not stage:

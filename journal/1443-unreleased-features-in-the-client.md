@@ -1,6 +1,6 @@
 # 1443. Unreleased features are absent from the client
 
-Status: current
+Status: replaced by 1640
 
 The archive, its restore, the rescue and `stratus cycle` can still lose data or publish a wrong analysis. Leaving their code out would have meant a second
 merge through the same stored formats. A warning would not stop a loss.

@@ -1,6 +1,6 @@
 # 326. The cycling service keeps almost no state
 
-Status: current
+Status: replaced by 1642
 
 **Problem.** `stratus run` from cron sent every old file again, and one file with a NaN stopped every later cycle. A service
 has to survive being killed at any moment, with no file and no cycle skipped or repeated.

@@ -305,5 +305,8 @@ These ten entries explain today's design.
 
 ## Many cores, the filter and the service
 
+- [1640](1640-one-owner-of-an-archive.md) An archive has one owner, and a restore appears at once
+- [1641](1641-setting-a-batch-aside.md) A simulation sets a batch aside by becoming its own fork
+- [1642](1642-the-service-replays-its-journal.md) The cycling service replays its journal
 - [1690](1690-six-machines-of-eight-cores.md) Six machines of eight cores
 - [1691](1691-replays-take-turns-in-rounds.md) Replays take turns in rounds

@@ -6,13 +6,6 @@ from moto.server import ThreadedMotoServer
 from archive.s3 import new_bucket
 
 
-@pytest.fixture(scope="module", autouse=True)
-def unreleased():
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setenv("STRATUS_UNRELEASED", "1")
-        yield
-
-
 @pytest.fixture
 def folder(tmp_path):
     (tmp_path / "archive").mkdir()

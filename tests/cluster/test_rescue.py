@@ -14,8 +14,6 @@ from cluster.voting import complaint
 from stratus.client.credential import Credential
 from stratus.client.transport import Transport
 
-pytestmark = pytest.mark.usefixtures("unreleased")
-
 CASE = Case((4, 20, 30))
 
 

@@ -98,10 +98,7 @@ def needing(*roles, under=""):
 
 @pytest.fixture(scope="module")
 def cluster():
-    def with_every_route(node):
-        node.environment["STRATUS_UNRELEASED"] = "1"
-
-    with stratus.LocalCluster(nodes=3, configure=with_every_route) as cluster:
+    with stratus.LocalCluster(nodes=3) as cluster:
         yield cluster
         assert all(node.running for node in cluster.nodes)
 
@@ -132,16 +129,6 @@ def test_these_tests_know_every_route_of_the_server():
         for method in re.findall(r"\b(get|put|post|delete)\(", handlers)
     }
     assert served == {*ROUTES, ("GET", "/v1/health")}
-
-
-def test_the_archive_and_the_rescue_have_no_routes_without_their_switch():
-    unreleased = [route for route in ROUTES if re.search("archive|recall|rescue", route[1])]
-    with stratus.LocalCluster(nodes=2) as cluster:
-        admin = Client(cluster.url, cluster.token)
-        admin.simulation("plain", until=1)
-        messages = [send(admin, route, "plain").json["error"]["message"] for route in unreleased]
-        assert messages == ["there is no such route; see docs/http.md"] * 14
-        assert b"archive" not in admin.send("GET", "/metrics").body
 
 
 @pytest.mark.parametrize("token", [None, "stratus_made-up"])

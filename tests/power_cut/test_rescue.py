@@ -12,8 +12,6 @@ from cluster.cases import eventually
 from cluster.test_rescue import ask, assert_continues, command, lose_logs, rescue, start
 from power_cut.supply import PowerSupply
 
-pytestmark = pytest.mark.usefixtures("unreleased")
-
 #: Each node's part of a rescue takes fewer writes, flushes and renames than this.
 OPERATIONS = {"founder": 64, "other": 32}
 USUAL_CUTS = [("founder", 6), ("founder", 24), ("other", 14)]

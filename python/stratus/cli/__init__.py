@@ -6,8 +6,7 @@ from pathlib import Path
 
 import click
 
-from stratus import unreleased
-from stratus.cli import nodes, run, simulations, slurm, tokens
+from stratus.cli import archive, cycle, nodes, rescue, run, simulations, slurm, tokens
 from stratus.cli.paths import Picture
 from stratus.errors import Error
 
@@ -34,11 +33,8 @@ def demo(nodes: int, seed: int, picture: Path) -> None:
 
 for command in (*nodes.COMMANDS, run.run, *simulations.COMMANDS, tokens.token, slurm.slurm):
     stratus.add_command(command)
-if unreleased.is_enabled():
-    from stratus.cli import archive, cycle, rescue
-
-    for command in archive.archive, cycle.cycle, rescue.rescue:
-        stratus.add_command(command)
+for command in archive.archive, cycle.cycle, rescue.rescue:
+    stratus.add_command(command)
 
 
 def main() -> None:

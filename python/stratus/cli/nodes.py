@@ -9,8 +9,8 @@ from urllib.parse import urlsplit
 
 import click
 
-from stratus import binary, unreleased
-from stratus.cli import login
+from stratus import binary
+from stratus.cli import archive, login
 from stratus.cli.declare_lost import declare_lost
 from stratus.client.cluster import Cluster
 from stratus.errors import InvalidError, NotFoundError
@@ -91,9 +91,7 @@ def found(arguments: tuple[str, ...]) -> None:
 @click.argument("arguments", nargs=-1, type=click.UNPROCESSED)
 def restore(arguments: tuple[str, ...]) -> None:
     """Copy a node's folder back from a backup, and mark it. Or restore an --archive."""
-    if "--archive" in arguments and unreleased.is_enabled():
-        from stratus.cli import archive
-
+    if "--archive" in arguments:
         archive.restore([it for it in arguments if it != "--archive"], "stratus archive restore")
     program = str(binary.path())
     os.execv(program, [program, "restore", *arguments])

@@ -7,7 +7,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from stratus import errors, unreleased
+from stratus import errors
 from stratus.client.bounded_map import bounded_map
 from stratus.client.transport import Transport, segment
 from stratus.folder import StrPath
@@ -209,8 +209,6 @@ def recall(
 
     If the archive lacks the commit, or there is none, it raises `expired`.
     """
-    if not unreleased.is_enabled():
-        raise expired
     route = f"{path}/iterations/{which}/recall?purpose={purpose}"
     try:
         while True:

@@ -10,7 +10,7 @@ from pathlib import Path
 from types import EllipsisType
 from typing import TYPE_CHECKING, Any, Self
 
-from stratus import errors, unreleased
+from stratus import errors
 from stratus.client.archive import Archive
 from stratus.client.credential import Authorization, Credential
 from stratus.client.dashboard import Relay
@@ -109,8 +109,6 @@ class Cluster:
     @property
     def archive(self) -> Archive:
         """The cluster's archive, for administrators."""
-        if not unreleased.is_enabled():
-            raise AttributeError("archive")
         return Archive(self._transport)
 
     @property
