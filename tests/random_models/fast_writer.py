@@ -9,7 +9,7 @@ from dataclasses import replace
 
 from random_models import statements
 from random_models.statements import Template
-from random_models.writer import Scope, Writer
+from random_models.writer import FOLDS, Scope, Writer
 
 #: An expression with one of these reads another cell, uses a cell's index, or makes a list.
 _NEEDS_SANDBOX = ("$near", "$between", "$x", "np.mean", "np.polyval", "math.dist")
@@ -27,6 +27,11 @@ _EMITS = [
 
 class FastWriter(Writer):
     HAS_ARRAYS = False
+
+    def folds(self) -> list[str]:
+        # Fields with the same fold share vectors, and each number of them has its own loops.
+        alike = [FOLDS[:3], FOLDS[:3], ["Sum(0.001)"], ["Min()", "Max()"], ["Sum()"]]
+        return self.random.choice([*alike, *[[*FOLDS, "Sum()", "Sum(1e-7)"]] * 2])
 
     def declare(self, ordered: bool) -> str:
         declaration = super().declare(ordered=False)

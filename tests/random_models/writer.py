@@ -188,6 +188,11 @@ class Writer:
             [HEAD.format(seed=seed), *self.module, declaration, *stages, trigger, aggregate, tail]
         )
 
+    def folds(self) -> list[str]:
+        """The folds that the fields of the transition are drawn from."""
+        # Sums whose quanta are powers of two have their own loops in the kernel.
+        return FOLDS[:3] if self.random.random() < 0.6 else FOLDS
+
     def declare(self, ordered: bool) -> str:
         draw = self.random
         self.ndim, self.ordered = draw.choice([1, 2, 2, 2, 3, 3]), ordered
@@ -208,8 +213,7 @@ class Writer:
         extra = draw.choices(["f4", "f4", "f4", "f8", "i4", "i8"], k=draw.randint(0, 4))
         fields = [("t", "f8"), *zip("uvwq", extra, strict=False)]
         self.state = dict(draw.sample(fields, len(fields)))
-        # Sums whose quanta are powers of two have their own loops in the kernel.
-        folds = ["Ordered()"] if ordered else FOLDS[:3] if draw.random() < 0.6 else FOLDS
+        folds = ["Ordered()"] if ordered else self.folds()
         names = ["a", "size"] if ordered else ["a", "b", "c", "d", "e"][: draw.randint(1, 5)]
         self.transition = {name: draw.choice(folds) for name in names}
         self.exact = self.HAS_ARRAYS and not ordered and draw.random() < 0.4
