@@ -5,6 +5,7 @@
 //! The specimen must have a reach of 2, and only float32 fields. The state is too large for any
 //! cache, as a node's is. Builds that give the same bits print the same digest.
 
+use std::array::from_fn;
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
@@ -33,9 +34,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         Cells::new(*region, Vec::from_iter(values).into_flattened())
     }));
 
-    let (mut digest, mut times, only) = (Digest::default(), Vec::new(), argument(3, ""));
+    let (mut digest, only) = (Digest::default(), argument(3, ""));
+    let mut times = [(); 2].map(|()| vec![Vec::new(); blocks.len()]);
     for iteration in 1..=argument(2, "8").parse()? {
-        let mut spent = [Duration::ZERO; 2];
         for (number, &(region, ref rows)) in blocks.iter().enumerate() {
             let kind = usize::from(rows.count() * 16 > region.volume());
             if !["calm", "storm"][kind].contains(&only) {
@@ -57,17 +58,19 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
                 let bytes = &so_far[so_far.len() - part.volume() * model.state.bytes()..];
                 digest = digest + Digest::of_part(grid, &part, bytes);
             })?;
-            spent[kind] += processor_time() - before;
+            times[kind][number].push(processor_time() - before);
             digest = digest + outcome.statistics.iter().map(|&it| Digest(it as u64)).sum();
             state[number] = outcome.cells;
         }
-        times.push(spent);
     }
-    for (kind, name) in ["calm", "storm"].into_iter().enumerate() {
-        let mut each = Vec::from_iter(times.iter().map(|it| 50.0 * it[kind].as_secs_f64()));
-        let first = each[0];
-        each.sort_by(f64::total_cmp);
-        print!("{name} {:.2} (best {:.2}, first {first:.2}), ", each[each.len() / 2], each[0]);
+    for (name, times) in ["calm", "storm"].into_iter().zip(&mut times) {
+        let mut seconds = |pick: fn(&mut [Duration]) -> Duration| {
+            let stepped = times.iter_mut().filter(|times| !times.is_empty());
+            50.0 * stepped.map(|times| pick(times)).sum::<Duration>().as_secs_f64()
+        };
+        let (first, best) = (seconds(|it| it[0]), seconds(|it| *it.select_nth_unstable(0).1));
+        let median = seconds(|it| *it.select_nth_unstable(it.len() / 2).1);
+        print!("{name} {median:.2} (best {best:.2}, first {first:.2}), ");
     }
     println!("in seconds for 50 iterations; {} blocks, digest {digest}", blocks.len());
     Ok(())
@@ -91,9 +94,10 @@ fn rows(model: &Model) -> Vec<u8> {
 /// Appends the blocks of `region`, each with those of `rows` that reach it.
 fn divide(format: RowFormat, region: Region, rows: &[u8], out: &mut Vec<(Region, Observations)>) {
     let near = format.grid().surroundings(&region, [2; 3])[0];
-    let reaches =
-        |row: &&[u8]| format.nearest(&row[Origin::BYTES..]).is_some_and(|it| near.contains(it));
-    let rows = Vec::from_iter(rows.chunks(format.row_bytes()).filter(reaches)).concat();
+    let nearest = |bytes: [u8; 4]| (f64::from(f32::from_le_bytes(bytes)) + 0.5) as u32;
+    let (all, mut rows) = (rows.chunks(format.row_bytes()), Vec::with_capacity(rows.len()));
+    all.filter(|row| near.contains(from_fn(|n| nearest(row[Origin::BYTES..].as_chunks().0[n]))))
+        .for_each(|row| rows.extend_from_slice(row));
     if region.volume() <= MAX_CELLS && rows.len() <= MAX_ROWS * format.row_bytes() {
         return out.push((region, Observations::sort(format, &[rows.into()])));
     }

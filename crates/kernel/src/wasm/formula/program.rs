@@ -364,19 +364,22 @@ impl Program {
         Some(())
     }
 
-    /// If any item fails, returns a column that is not zero for those that do.
+    /// Computes at least the first `vectors` of the columns. If any item fails, returns a column that is
+    /// not zero for those that do.
     #[inline(always)]
     pub fn run<'a, const N: usize, S: Simd<N>>(
         &self,
         _: S,
         columns: &'a mut [Column],
+        vectors: usize,
     ) -> Option<&'a Column> {
+        assert!((1..=LANES / N).contains(&vectors));
         assert_eq!(columns.len(), self.constants.len(), "these are another program's columns");
         assert!(self.rows.list.is_empty(), "this program is for rows");
         #[cfg(target_arch = "x86_64")]
         if let Some(code) = self.native[N / 8].as_ref().filter(|_| S::IS_X86)
             // SAFETY: these are the program's columns, and the processor has the vectors of `S`.
-            && unsafe { code.run(columns.as_mut_ptr()) }
+            && unsafe { code.run(columns.as_mut_ptr(), vectors) }
         {
             return None;
         }

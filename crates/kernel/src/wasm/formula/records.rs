@@ -1,12 +1,11 @@
-//! Moves the fields of packed records to and from columns.
+//! Moves the fields of packed records to columns.
 
 use stratus_grid::{Dtype, Schema};
 
 use super::program::{Column, LANES, addresses};
 use super::simd::{QUAD, Simd};
-use crate::wasm::prefetch::prefetch;
 
-/// Which column each field of a record goes to, or comes from.
+/// Which column each field of a record goes to.
 pub(super) struct Layout {
     pub stride: usize,
     /// For each run of four float32 fields: its offset, and the four columns.
@@ -33,27 +32,24 @@ impl Layout {
         Layout { stride: lead_bytes + schema.bytes(), quads, singles }
     }
 
-    /// Loads `N` records from each of `firsts` into one vector of each column, and prefetches
-    /// `lead_bytes` ahead.
+    /// Loads records into the first `vectors` of each column.
     ///
     /// # Safety
     ///
-    /// Each of `firsts` must point to `N` records.
+    /// `records` must point to `N` records for each vector.
     #[inline(always)]
     pub unsafe fn load<const N: usize>(
         &self,
         s: impl Simd<N>,
-        firsts: &[*const u8],
-        lead_bytes: usize,
+        records: *const u8,
+        vectors: usize,
         columns: &mut [Column],
     ) {
-        let (firsts, stride) = (&firsts[..firsts.len().min(LANES / N)], self.stride);
+        let stride = self.stride;
+        let firsts = (0..vectors.min(LANES / N)).map(|it| records.wrapping_add(it * N * stride));
         for (offset, places) in &self.quads {
             let columns = addresses(columns, places);
-            for (index, first) in firsts.iter().enumerate() {
-                if lead_bytes > 0 {
-                    prefetch(first.wrapping_add(lead_bytes + *offset * N), N * 4 * QUAD);
-                }
+            for (index, first) in firsts.clone().enumerate() {
                 // SAFETY: each of the records has these fields, and a column has this vector.
                 unsafe {
                     let fields = s.load_records(first.add(*offset), stride);
@@ -64,7 +60,7 @@ impl Layout {
             }
         }
         for &(offset, dtype, column) in &self.singles {
-            for (first, words) in firsts.iter().zip(columns[column].0.as_chunks_mut::<N>().0) {
+            for (first, words) in firsts.clone().zip(columns[column].0.as_chunks_mut::<N>().0) {
                 for (lane, word) in words.iter_mut().enumerate() {
                     // SAFETY: each of the records has this field.
                     *word = unsafe {
@@ -75,51 +71,6 @@ impl Layout {
                             Dtype::F8 | Dtype::I8 => u64::from_le_bytes(*field.cast()),
                         }
                     };
-                }
-            }
-        }
-    }
-
-    /// The inverse of `load`, which also rounds to float32. Where records overlap, the last wins.
-    ///
-    /// # Safety
-    ///
-    /// It writes `N` records from each of `firsts`.
-    #[inline(always)]
-    pub unsafe fn store<const N: usize>(
-        &self,
-        s: impl Simd<N>,
-        firsts: &[*mut u8],
-        lead_bytes: usize,
-        columns: &mut [Column],
-    ) {
-        let (firsts, stride) = (&firsts[..firsts.len().min(LANES / N)], self.stride);
-        for (offset, places) in &self.quads {
-            let [a, b, c, d] = addresses(columns, places);
-            for (index, first) in firsts.iter().enumerate() {
-                prefetch(first.wrapping_add(lead_bytes + *offset * N), N * 4 * QUAD);
-                // SAFETY: each of the records has these fields, and a column has this vector.
-                unsafe {
-                    let (a, b) = (s.load(a.add(index * N)), s.load(b.add(index * N)));
-                    let fields = [a, b, s.load(c.add(index * N)), s.load(d.add(index * N))];
-                    s.store_records(first.add(*offset), stride, fields);
-                }
-            }
-        }
-        for &(offset, dtype, column) in &self.singles {
-            for (first, words) in firsts.iter().zip(columns[column].0.as_chunks::<N>().0) {
-                for (lane, &word) in words.iter().enumerate() {
-                    // SAFETY: each of the records has this field.
-                    unsafe {
-                        let field = first.add(lane * stride + offset);
-                        match dtype {
-                            Dtype::F4 => {
-                                *field.cast() = (f64::from_bits(word) as f32).to_le_bytes()
-                            }
-                            Dtype::I4 => *field.cast() = (word as u32).to_le_bytes(),
-                            Dtype::F8 | Dtype::I8 => *field.cast() = word.to_le_bytes(),
-                        }
-                    }
                 }
             }
         }

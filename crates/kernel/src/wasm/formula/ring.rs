@@ -1,228 +1,312 @@
-//! The totals of the open planes, in a ring buffer. [`spread`](super::spread) has the loops that
-//! add to them.
+//! The totals of the open rows of the open planes, in a ring buffer. [`fold`](super::fold) has the
+//! loops that add to them.
 //!
-//! An empty lane holds the bits of [`ROUNDER`]. A sum's total in quanta is in the low 51 bits, so
-//! the caller must keep every total below [`MAX_TOTAL`]. An extreme's lane holds the greatest value
-//! so far, exclusive-ored with [`EXTREME_MASK`].
+//! A row has a segment for each group of fields, in which each cell has the group's lanes. An empty
+//! lane is zero.
 //!
-//! Each group of fields has its own planes, in one of two layouts. In a quad, a vector holds all
-//! four fields of one or two cells. In a group of one field, a row's cells are consecutive lanes.
+//! - A sum's total in quanta is in the low 51 bits, so it must stay below [`MAX_TOTAL`].
+//! - An extreme's lane holds the greatest value so far, exclusive-ored with minus infinity.
+//! - An exact sum is `high + low + spill`, as in the sandbox. Its `low` is in a second segment.
+//!
+//! Spreads are not clipped along y and x. A segment has spare cells on each side, and a plane has a
+//! spare row. Those receive values that are never read.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use stratus_grid::Region;
 
-use super::plan::{Group, Kind};
-use super::program::LANES;
+use super::ahead::Ahead;
+use super::groups::{Group, Kind};
 use super::simd::{QUAD, Simd};
-use super::spread::{Clipped, Spreads};
-use crate::wasm::lane::{LINE_LANES, ROUNDER, rank};
+use super::spreads::Place;
+use crate::exact::SparseSum;
+use crate::wasm::lane::{LINE_LANES, rank};
 use crate::wasm::shard::ShardWriter;
 
 pub(super) const MAX_TOTAL: f64 = (1_u64 << 50) as f64;
 
-/// Turns an empty lane into minus infinity.
-pub(super) const EXTREME_MASK: f64 =
-    f64::from_bits(ROUNDER.to_bits() ^ f64::NEG_INFINITY.to_bits());
+/// A float whose unit in the last place is 1, and whose mantissa has only bit 50 set.
+const BIAS: f64 = (5_u64 << 50) as f64;
 
 /// A larger ring is left to the sandbox, whose totals take less memory.
 const MAX_RING_BYTES: usize = 128 << 20;
 
-/// In a group of one field, the lane of a row's first cell. Such spreads are not clipped along x,
-/// so the line before the row's cells and the line after them receive values that are discarded.
-const FIRST_SINGLE_LANE: usize = LINE_LANES;
-
-const EMPTY: Line = Line([ROUNDER.to_bits(); _]);
+/// The spare cells before a segment's own. Twice as many follow them.
+pub(super) const SPARE_CELLS: usize = LINE_LANES;
 
 /// One cache line.
 #[derive(Clone, Copy)]
 #[repr(C, align(64))]
-pub(super) struct Line(pub [u64; LINE_LANES]);
+pub(super) struct Line([u64; LINE_LANES]);
 
-/// Indexed by group, plane, row and lane. Every lane is empty between steps.
+impl Line {
+    pub const ZEROS: Line = Line([0; _]);
+}
+
 #[derive(Default)]
 pub(super) struct Ring {
     lines: Vec<Line>,
-    extent: [usize; 3],
-    /// The cells within reach along each axis.
-    widths: [usize; 3],
-    row_lanes: usize,
-    group_lanes: usize,
-    /// The first lane of each of the region's planes, within a group.
+    shape: Shape,
+    /// The spills of exact sums, by the lane of their `high`.
+    spills: BTreeMap<usize, SparseSum>,
+}
+
+/// Where things are in a ring, in lanes.
+#[derive(Default)]
+pub(super) struct Shape {
+    /// The start of each of the region's planes.
     planes: Vec<usize>,
+    /// The start within a plane of each row that a spread can reach, by the `y` of a [`Place`].
+    rows: Vec<usize>,
+    /// The `y` of the region's first row.
+    first_y: usize,
+    /// Each group's first segment, within a row.
+    segments: Vec<Range<usize>>,
+    lanes: usize,
 }
 
-/// The first plane, row and vector that a spread reaches, counted from the region's first.
-#[derive(Clone, Copy)]
-pub(super) struct Corner {
-    pub z: i64,
-    pub y: i64,
-    pub vector: i64,
+/// One group's totals, for the fold.
+pub(super) struct Target<'a> {
+    /// Adding the starts of a plane and of a row gives the start of the group's segment.
+    pub lanes: *mut u64,
+    /// The lanes from an exact sum's `high` to its `low`.
+    pub to_low: usize,
+    segment: usize,
+    spills: &'a mut BTreeMap<usize, SparseSum>,
 }
 
-/// Which of the `count` indices from `first` on lie in `0..length`, counted from `first`.
-#[inline(always)]
-fn clip(first: i64, count: usize, length: usize) -> Range<usize> {
-    (-first).max(0) as usize..(length as i64 - first).clamp(0, count as i64) as usize
-}
+impl Target<'_> {
+    /// The start of the spare row, which stands for every row outside the region.
+    pub const OUTSIDE: usize = 0;
 
-impl Ring {
-    /// The lines in a row and in a plane, and the number of planes.
-    fn shape(region: &Region, widths: [usize; 3]) -> [usize; 3] {
-        let [nz, ny, nx] = region.extent().map(|length| length as usize);
-        // An odd number of cache lines in a row, and in a plane, avoids conflict misses.
-        let row_lines = (nx.next_multiple_of(LINE_LANES) * QUAD / LINE_LANES) | 1;
-        [row_lines, (ny * row_lines) | 1, widths[0].min(nz)]
-    }
-
-    /// The memory that a step needs, or `None` if the ring would be too large.
-    pub fn bytes_for(region: &Region, widths: [usize; 3], groups: usize) -> Option<usize> {
-        let [_, plane_lines, depth] = Ring::shape(region, widths);
-        Some(groups * depth * plane_lines * size_of::<Line>()).filter(|&it| it <= MAX_RING_BYTES)
-    }
-
-    /// Starts a step that [`Ring::bytes_for`] has accepted.
-    pub fn begin(&mut self, region: &Region, widths: [usize; 3], groups: usize) {
-        let extent @ [nz, ..] = region.extent().map(|length| length as usize);
-        let [row_lines, plane_lines, depth] = Ring::shape(region, widths);
-        let lines = groups * depth * plane_lines;
-        if self.lines.len() < lines {
-            self.lines = vec![EMPTY; lines];
+    /// Adds floats to the spills of the lanes from `first` on. If one is not finite, the trigger's
+    /// bounds end the step.
+    #[inline(always)]
+    pub fn spill(&mut self, first: usize, values: &[u64]) {
+        #[cold]
+        #[inline(never)]
+        fn add(spills: &mut BTreeMap<usize, SparseSum>, first: usize, values: &[u64]) {
+            let values = (first..).zip(values.iter().map(|&bits| f64::from_bits(bits)));
+            for (lane, value) in values.filter(|&(_, it)| it != 0.0 && it.is_finite()) {
+                spills.entry(lane).or_default().add(value);
+            }
         }
-        self.planes.clear();
-        self.planes.extend((0..nz).map(|z| z % depth * plane_lines * LINE_LANES));
-        (self.extent, self.widths) = (extent, widths);
-        self.row_lanes = row_lines * LINE_LANES;
-        self.group_lanes = depth * plane_lines * LINE_LANES;
+        add(self.spills, self.segment + first, values);
+    }
+}
+
+impl Shape {
+    /// The shape of a ring with this many `open` planes, and rows in each. `None` if it is too large.
+    pub fn new(
+        region: &Region,
+        height: usize,
+        groups: &[Group],
+        open: [usize; 2],
+    ) -> Option<Shape> {
+        let [nz, ny, nx] = region.extent().map(|length| length as usize);
+        let (cells, mut end) = (nx.next_multiple_of(LINE_LANES) + 3 * SPARE_CELLS, 0);
+        let segments = Vec::from_iter(groups.iter().map(|group| {
+            let segment = end..end + cells * group.lanes;
+            end += segment.len() * if group.kind == Kind::Exact { 2 } else { 1 };
+            segment
+        }));
+        // An odd number of cache lines in a row, and in a plane, avoids conflict misses.
+        let (open_planes, open_rows) = (open[0].min(nz), open[1].min(ny));
+        let row_lanes = ((end / LINE_LANES) | 1) * LINE_LANES;
+        let plane_lanes = ((open_rows + 1) | 1) * row_lanes;
+        let (lanes, first_y) = (open_planes * plane_lanes, height - 1);
+        let has_places = ny + first_y < Place::MAX_Y && cells < Place::MAX_X;
+        (has_places && 8 * lanes <= MAX_RING_BYTES).then_some(())?;
+        let outside = || std::iter::repeat_n(Target::OUTSIDE, first_y);
+        let inside = (1..open_rows + 1).cycle().take(ny).map(|row| row * row_lanes);
+        let planes = (0..open_planes).cycle().take(nz).map(|plane| plane * plane_lanes).collect();
+        let rows = outside().chain(inside).chain(outside()).collect();
+        Some(Shape { planes, rows, first_y, segments, lanes })
     }
 
     pub fn bytes(&self) -> usize {
-        size_of_val(&*self.lines)
+        8 * self.lanes
+    }
+}
+
+impl Ring {
+    /// Starts a step, with every lane empty.
+    pub fn begin(&mut self, shape: Shape) {
+        self.lines.clear();
+        self.lines.reserve_exact(shape.lanes / LINE_LANES);
+        self.lines.resize(shape.lanes / LINE_LANES, Line::ZEROS);
+        self.spills.clear();
+        self.shape = shape;
     }
 
-    /// The first lane of one of the region's planes, and the lanes in a row.
-    pub fn plane(&self, z: usize) -> (usize, usize) {
-        (self.planes[z], self.row_lanes)
+    pub fn bytes(&self) -> usize {
+        const SPILL_BYTES: usize = 128;
+        size_of::<Line>() * self.lines.capacity() + SPILL_BYTES * self.spills.len()
     }
 
-    /// Empties a quad's lanes for the `N` cells from `lane` on, and returns them by field.
+    /// The start of one of the region's planes.
     #[inline(always)]
-    pub fn take_quad<const N: usize, S: Simd<N>>(
+    pub fn plane(&self, z: usize) -> usize {
+        self.shape.planes[z]
+    }
+
+    /// The start of each row within a plane, by the `y` of a [`Place`].
+    #[inline(always)]
+    pub fn rows(&self) -> &[usize] {
+        &self.shape.rows
+    }
+
+    /// The totals of the group with this number, and the [rows](Self::rows).
+    #[inline(always)]
+    pub fn target(&mut self, group: usize) -> (Target<'_>, &[usize]) {
+        let Range { start, end } = self.shape.segments[group];
+        let lanes = self.lines.as_mut_ptr().cast::<u64>().wrapping_add(start);
+        let spills = &mut self.spills;
+        (Target { lanes, to_low: end - start, segment: start, spills }, &self.shape.rows)
+    }
+
+    /// A group's first segment in one of the region's rows.
+    #[inline(always)]
+    fn segment(&self, group: usize, [z, y]: [usize; 2]) -> Range<usize> {
+        let Shape { planes, rows, first_y, segments, .. } = &self.shape;
+        let row = planes[z] + rows[first_y + y];
+        row + segments[group].start..row + segments[group].end
+    }
+
+    fn lane(&mut self, lane: usize) -> &mut u64 {
+        &mut self.lines[lane / LINE_LANES].0[lane % LINE_LANES]
+    }
+
+    /// Empties a group's lanes for some cells of a row, and writes the totals of each lane as floats.
+    /// It works in whole vectors, so the cells must be whole vectors unless they end the row.
+    ///
+    /// # Safety
+    ///
+    /// Each of `out` must have room for those vectors.
+    #[inline(always)]
+    pub unsafe fn take<const N: usize>(
         &mut self,
-        s: S,
-        group: usize,
-        lane: usize,
-    ) -> [S::Vector; QUAD] {
-        let first = (group * self.group_lanes + lane) / LINE_LANES;
-        let lanes = self.lines[first..first + N * QUAD / LINE_LANES].as_mut_ptr().cast::<u64>();
-        let mut totals = [s.splat(0.0); QUAD];
-        for (n, total) in totals.iter_mut().enumerate() {
-            // SAFETY: the slice above holds these four vectors.
-            unsafe {
-                *total = s.load(lanes.add(n * N));
-                s.store(lanes.add(n * N), s.splat(ROUNDER));
+        s: impl Simd<N>,
+        (number, group): (usize, &Group),
+        (row, xs): ([usize; 2], Range<usize>),
+        out: [*mut u64; QUAD],
+        ahead: &mut Ahead,
+    ) {
+        let segment = self.segment(number, row);
+        if !self.spills.is_empty() {
+            self.round_spills(segment.clone());
+        }
+        assert!((SPARE_CELLS + xs.end + N) * group.lanes <= segment.len());
+        let first = segment.start + (SPARE_CELLS + xs.start) * group.lanes;
+        let lanes = (self.lines.as_mut_ptr().cast::<u64>().wrapping_add(first), segment.len());
+        // SAFETY: the segment has these vectors, and so has `out`.
+        unsafe {
+            match group.lanes {
+                1 => take::<N, 1>(s, group, lanes, xs.len(), out, ahead),
+                2 => take::<N, 2>(s, group, lanes, xs.len(), out, ahead),
+                _ => take::<N, QUAD>(s, group, lanes, xs.len(), out, ahead),
             }
         }
-        s.fields_apart(totals)
     }
 
-    /// The same for a group of one field, given the row's first lane and the first cell's `x`.
-    #[inline(always)]
-    pub fn take_single<const N: usize, S: Simd<N>>(
-        &mut self,
-        s: S,
-        group: usize,
-        row: usize,
-        x: usize,
-    ) -> S::Vector {
-        let lines = &mut self.lines[(group * self.group_lanes + row) / LINE_LANES..];
-        let lane = FIRST_SINGLE_LANE + x;
-        let lanes = &mut lines[lane / LINE_LANES].0[lane % LINE_LANES..][..N];
-        // SAFETY: the slice is a whole vector.
-        let totals = unsafe { s.load(lanes.as_ptr()) };
-        lanes.fill(ROUNDER.to_bits());
-        if x + N >= self.extent[2] {
-            (lines[0], lines[lane / LINE_LANES], lines[lane / LINE_LANES + 1]) =
-                (EMPTY, EMPTY, EMPTY);
+    /// Rounds each exact sum in a segment that has a spill, and leaves it in `high`.
+    #[inline(never)]
+    fn round_spills(&mut self, segment: Range<usize>) {
+        let mut spills = std::mem::take(&mut self.spills);
+        for (lane, mut sum) in spills.extract_if(segment.clone(), |_, _| true) {
+            for part in [lane, lane + segment.len()] {
+                sum.add(f64::from_bits(std::mem::take(self.lane(part))));
+            }
+            *self.lane(lane) = sum.round().to_bits();
         }
-        totals
+        self.spills = spills;
     }
 
-    /// Moves the totals of the region's plane `z` into a shard.
-    pub fn export<const N: usize, S: Simd<N>>(
+    /// Moves the totals of one of the region's rows into a shard.
+    pub fn export(
         &mut self,
-        _: S,
         groups: &[Group],
-        z: usize,
+        region: &Region,
+        [z, y]: [usize; 2],
         writer: &mut ShardWriter,
     ) {
         let fields: usize = groups.iter().map(|group| group.fields.len()).sum();
-        let mut row = vec![0; self.extent[2] * fields];
-        for y in 0..self.extent[1] {
-            for (number, group) in groups.iter().enumerate() {
-                let first = number * self.group_lanes + self.planes[z] + y * self.row_lanes;
-                let lines = &mut self.lines[first / LINE_LANES..][..self.row_lanes / LINE_LANES];
-                for (x, cell) in row.chunks_mut(fields).enumerate() {
-                    for (n, &field) in group.fields.iter().enumerate() {
-                        let lane = match group.kind {
-                            Kind::Quad => x / S::CELLS * N + n * S::CELLS + x % S::CELLS,
-                            _ => FIRST_SINGLE_LANE + x,
-                        };
-                        let bits = lines[lane / LINE_LANES].0[lane % LINE_LANES];
-                        cell[field] = match group.kind {
-                            Kind::Extreme if bits == ROUNDER.to_bits() => 0,
-                            Kind::Extreme => rank(f64::from_bits(bits ^ EXTREME_MASK.to_bits())),
-                            _ => (bits << 13) as i64 >> 13,
-                        };
-                    }
+        let mut row = vec![0; region.extent()[2] as usize * fields];
+        for (number, group) in groups.iter().enumerate() {
+            let segment = self.segment(number, [z, y]);
+            for (x, totals) in row.chunks_mut(fields).enumerate() {
+                let first = segment.start + (SPARE_CELLS + x) * group.lanes;
+                for (lane, &field) in (first..).zip(&group.fields) {
+                    let bits = std::mem::take(self.lane(lane));
+                    totals[field] = match group.kind {
+                        Kind::Sum | Kind::DividedSum => (bits << 13) as i64 >> 13,
+                        Kind::Extreme if bits == 0 => 0,
+                        Kind::Extreme => rank(f64::from_bits(bits ^ f64::NEG_INFINITY.to_bits())),
+                        Kind::Exact => {
+                            let cell = [0, 1, 2].map(|n| region.low[n] + [z, y, x][n] as u32);
+                            for term in self.take_lesser_terms(lane, segment.len()) {
+                                writer.add_carry((cell, field), term.to_bits() as i64);
+                            }
+                            bits as i64
+                        }
+                    };
                 }
-                lines.fill(EMPTY);
             }
-            writer.add_row(&row);
         }
+        writer.add_row(&row);
     }
 
-    /// Adds one group's spreads for some `items`, which all have the same `corner`.
-    #[inline(always)]
-    pub fn add<const N: usize, S: Simd<N>>(
-        &mut self,
-        s: S,
-        spreads: &Spreads,
-        mut items: Range<usize>,
-        (group, corner): (usize, Corner),
-    ) {
-        let ([nz, ny, nx], [depth, height, width]) = (self.extent, self.widths);
-        let (planes, rows) = (clip(corner.z, depth, nz), clip(corner.y, height, ny));
-        let span = (width + S::CELLS - 1).div_ceil(S::CELLS);
-        let vectors = clip(corner.vector, span, nx.div_ceil(S::CELLS));
-        if planes.is_empty() || rows.is_empty() || vectors.is_empty() {
-            return;
-        }
-        assert!(items.end <= LANES && span * S::CELLS <= LINE_LANES);
-        assert!(spreads.face.len() == depth * height);
-        assert!((group + 1) * self.group_lanes <= self.lines.len() * LINE_LANES);
-        let y = (corner.y + rows.start as i64) as usize;
-        let (skipped, lane) = match spreads.kind {
-            Kind::Quad => (vectors.start, (corner.vector + vectors.start as i64) as usize * N),
-            _ => (0, (FIRST_SINGLE_LANE as i64 + corner.vector * S::CELLS as i64) as usize),
-        };
-        let first_lane = group * self.group_lanes + y * self.row_lanes + lane;
-        let face = spreads.face[planes.start * height + rows.start..].as_ptr().cast::<u64>();
-        while !items.is_empty() {
-            let along_x = spreads.along_x[items.start..].as_ptr().cast::<u64>();
-            let clipped = Clipped {
-                totals: self.lines.as_mut_ptr().cast::<u64>().wrapping_add(first_lane),
-                planes: &self.planes[(corner.z + planes.start as i64) as usize..][..planes.len()],
-                rows: rows.len(),
-                row_lanes: self.row_lanes,
-                face: face.wrapping_add(items.start),
-                height,
-                along_x: along_x.wrapping_add(skipped * S::CELLS),
-                values: spreads.values[items.start..].as_ptr().cast(),
-            };
-            // SAFETY: the planes, rows and vectors were clipped to the region, and the items are
-            // within the column.
-            items.start += unsafe { clipped.add(s, spreads, vectors.len(), items.len()) };
+    /// Empties the `low` and the spill of an exact sum, and returns floats that add up to them.
+    fn take_lesser_terms(&mut self, lane: usize, to_low: usize) -> impl Iterator<Item = f64> {
+        let low = f64::from_bits(std::mem::take(self.lane(lane + to_low)));
+        let spilled = self.spills.remove(&lane).into_iter().flat_map(SparseSum::into_terms);
+        spilled.chain((low != 0.0).then_some(low))
+    }
+}
+
+/// The loop of [`Ring::take`], for cells of `F` lanes.
+#[inline(always)]
+unsafe fn take<const N: usize, const F: usize>(
+    s: impl Simd<N>,
+    &Group { kind, units, .. }: &Group,
+    (first, to_low): (*mut u64, usize),
+    cells: usize,
+    out: [*mut u64; QUAD],
+    ahead: &mut Ahead,
+) {
+    // A sum's lanes and an extreme's are both `(lane & kept ^ flipped) - bias`. Flipping bit 50 turns
+    // a signed 51-bit total into the mantissa of `BIAS + total`.
+    let (kept, flipped, bias) = match kind {
+        Kind::Extreme => (u64::MAX, f64::NEG_INFINITY, 0.0),
+        _ => ((1 << 51) - 1, BIAS, BIAS),
+    };
+    let (kept, flipped, bias) = (s.splat(f64::from_bits(kept)), s.splat(flipped), s.splat(bias));
+    // SAFETY: the caller guarantees that the memory is valid.
+    unsafe {
+        let (units, zero) = (s.repeat::<F>(units.as_ptr().cast()), s.splat(0.0));
+        for x in (0..cells.div_ceil(N)).map(|vector| vector * N) {
+            ahead.advance();
+            let (lanes, mut totals) = (first.add(x * F), [zero; F]);
+            for (n, totals) in totals.iter_mut().enumerate() {
+                *totals = s.load(lanes.add(n * N));
+                s.store(lanes.add(n * N), zero);
+            }
+            if kind == Kind::Exact {
+                // One addition rounds correctly.
+                for (n, totals) in totals.iter_mut().enumerate() {
+                    *totals = s.add(*totals, s.load(lanes.add(to_low + n * N)));
+                    s.store(lanes.add(to_low + n * N), zero);
+                }
+            } else {
+                for totals in &mut totals {
+                    let in_units = s.subtract(s.xor(s.and(*totals, kept), flipped), bias);
+                    *totals = s.multiply(in_units, units);
+                }
+            }
+            for (field, &totals) in s.fields_apart(totals).iter().enumerate() {
+                s.store(out[field].add(x), totals);
+            }
         }
     }
 }

@@ -1,14 +1,13 @@
 //! Reads the old state in place, and computes `state.interpolate(obs)` for a column.
 
 use std::array::from_fn;
-use std::cmp::Reverse;
-use std::slice::from_raw_parts;
 
-use stratus_grid::{Cell, Cells, Region};
+use stratus_grid::{Cells, Dtype, Region};
 
-use super::program::{Column, LANES};
+use super::parts::{Part, Parts};
+use super::program::{Column, LANES, addresses};
 use super::records::Layout;
-use super::simd::{QUAD, load_narrow};
+use super::simd::{QUAD, Simd};
 use crate::wasm::lane::round_small;
 use crate::wasm::prefetch::prefetch;
 use crate::{Input, Model};
@@ -20,9 +19,8 @@ const CELLS_WORTH_A_ROW: usize = 6;
 pub(super) struct OldState<'a> {
     /// Encloses the region.
     pub main: Cells,
-    /// Every part of the input, sorted by how much of the region and its halo it holds.
-    parts: Vec<Part<'a>>,
-    cell_bytes: usize,
+    main_part: Part,
+    parts: Parts<'a>,
     shape: [u32; 3],
     /// Which axes the user's grid has.
     axes: [bool; 3],
@@ -32,36 +30,20 @@ pub(super) struct OldState<'a> {
     last_low: [f64; 3],
 }
 
-struct Part<'a> {
-    region: Region,
-    strides: [usize; 3],
-    bytes: &'a [u8],
-}
-
 /// For each observation, its *cube*: the eight cells that it is interpolated from.
 pub(super) struct Cubes {
     lows: [Column; 3],
-    /// The address of the first cell, and the bytes to the next cell along z and along y.
-    first: Column,
-    next: [Column; 2],
+    /// The address of each cell, in C order.
+    cells: [Column; 8],
     /// How far the observation lies from the first cell, along each axis.
     fractions: [Column; 3],
-    /// Copies of the cubes that span several parts.
-    copies: Vec<u8>,
 }
 
 impl Cubes {
-    pub fn new(model: &Model) -> Cubes {
-        let copies = vec![0; LANES * 8 * model.state.bytes()];
+    pub fn new() -> Cubes {
         let zeros = Column::ZEROS;
-        Cubes { lows: [zeros; 3], first: zeros, next: [zeros; 2], fractions: [zeros; 3], copies }
+        Cubes { lows: [zeros; 3], cells: [zeros; 8], fractions: [zeros; 3] }
     }
-}
-
-/// The bytes from one cell to the next along each axis.
-fn strides(cells: &Cells) -> [usize; 3] {
-    let [_, ny, nx] = cells.region().extent().map(|length| length as usize);
-    [ny * nx, nx, 1].map(|count| count * cells.cell_bytes())
 }
 
 /// The region and its halo, and the box that is worth having in one piece.
@@ -87,21 +69,14 @@ impl<'a> OldState<'a> {
     /// The input must have passed `check_input`.
     pub fn new(model: &Model, input: &Input<'a>) -> OldState<'a> {
         let (cell_bytes, shape) = (model.state.bytes(), input.grid.shape());
-        let (span, wanted) = boxes(model, input);
+        let (_, wanted) = boxes(model, input);
         let found = input.state.iter().find(|cells| cells.region().encloses(&wanted));
-        let part = |cells: &'a Cells| Part {
-            region: cells.region(),
-            strides: strides(cells),
-            bytes: cells.bytes(),
-        };
-        let mut parts = Vec::from_iter(input.state.iter().map(part));
-        parts.sort_by_key(|part| Reverse(part.region.intersect(&span).map(|both| both.volume())));
+        let main =
+            found.cloned().unwrap_or_else(|| Cells::assemble(wanted, cell_bytes, input.state));
         OldState {
-            main: found
-                .cloned()
-                .unwrap_or_else(|| Cells::assemble(wanted, cell_bytes, input.state)),
-            parts,
-            cell_bytes,
+            main_part: Part::of(&main),
+            main,
+            parts: Parts::new(input, model.reach.halo()),
             axes: model.reach.read.map(|cells| cells > 0),
             has_next: shape.map(|length| length > 1),
             shape,
@@ -112,12 +87,18 @@ impl<'a> OldState<'a> {
         }
     }
 
-    /// Finds the cube of each of the first `count` positions. Returns `None` if the input lacks a
-    /// cell, which means that an observation is out of the region's reach.
+    /// Finds the cube of each of the first `count` positions. Returns a bit for each cube that the input
+    /// lacks, which then has some other cells.
     #[inline(always)]
-    pub fn locate(&self, positions: [&Column; 3], count: usize, cubes: &mut Cubes) -> Option<()> {
+    pub fn locate<const N: usize>(
+        &self,
+        s: impl Simd<N>,
+        positions: [&Column; 3],
+        count: usize,
+        cubes: &mut Cubes,
+    ) -> u64 {
         let (region, mut offsets, mut outside) = (self.main.region(), [0.0; LANES], [0_u64; LANES]);
-        let strides = strides(&self.main);
+        let (strides, mut next) = (self.main_part.strides, [0; 3]);
         for axis in 0..3 {
             let (last, stride) = (self.last_low[axis], strides[axis] as f64);
             let least = f64::from(region.low[axis]);
@@ -125,142 +106,168 @@ impl<'a> OldState<'a> {
             for lane in 0..LANES {
                 let position = positions[axis].float(lane);
                 let low = if position.floor() < last { position.floor() } else { last };
-                cubes.lows[axis].0[lane] = low.to_bits();
+                cubes.lows[axis].0[lane] = round_small(low) as u64;
                 cubes.fractions[axis].0[lane] = (position - low).to_bits();
                 offsets[lane] += (low - least) * stride;
                 outside[lane] |= u64::from(!((least <= low) & (low <= most)));
             }
+            next[axis] = strides[axis] as u64 * u64::from(self.has_next[axis]);
         }
         let start = self.main.bytes().as_ptr().expose_provenance() as u64;
-        for (first, &offset) in cubes.first.0.iter_mut().zip(&offsets) {
+        let mut firsts = Column::ZEROS;
+        for (first, &offset) in firsts.0.iter_mut().zip(&offsets) {
             *first = start.wrapping_add(round_small(offset) as u64);
         }
-        for (axis, next) in cubes.next.iter_mut().enumerate() {
-            next.0.fill(if self.has_next[axis] { strides[axis] as u64 } else { 0 });
+        for (n, cells) in (0..).zip(&mut cubes.cells) {
+            let offset = f64::from_bits(n / 4 * next[0] + n / 2 % 2 * next[1] + n % 2 * next[2]);
+            for index in 0..LANES / N {
+                cells.set(s, index, s.add_integers(firsts.get(s, index), s.splat(offset)));
+            }
         }
         let mut left = (0..LANES).fold(0, |all, lane| all | outside[lane] << lane);
         left &= u64::MAX >> (64 - count);
-        if left != 0 { self.locate_elsewhere(left, cubes) } else { Some(()) }
+        if left != 0 { self.locate_elsewhere(left, cubes) } else { 0 }
     }
 
-    /// The bytes from `cell` on, in a part that holds it. The `recent` part is tried first.
-    #[inline(always)]
-    fn find<'b>(&'b self, cell: Cell, recent: &mut &'b Part<'a>) -> Option<&'b [u8]> {
-        if !recent.region.contains(cell) {
-            *recent = self.parts.iter().find(|part| part.region.contains(cell))?;
-        }
-        let Part { region, strides, bytes } = *recent;
-        let offset =
-            (0..3).map(|axis| (cell[axis] - region.low[axis]) as usize * strides[axis]).sum();
-        Some(&bytes[offset..])
-    }
-
-    /// Locates the cubes of `lanes`, which are not wholly in the main part. Their cells are seldom
-    /// in the cache, so all are prefetched before any is copied.
+    /// The same for the cubes of `lanes`, which are not wholly in the main part. Their cells are seldom
+    /// in the cache, so all are prefetched before any is read.
     #[inline(never)]
-    fn locate_elsewhere(&self, mut lanes: u64, cubes: &mut Cubes) -> Option<()> {
-        let (mut recent, mut scattered) = ([&self.parts[0]; 2], Vec::with_capacity(8 * LANES));
-        let next = self.has_next.map(u32::from);
-        // Only on a periodic axis can an index equal the length.
-        let wrap = |cell: Cell| from_fn(|n| if cell[n] == self.shape[n] { 0 } else { cell[n] });
+    fn locate_elsewhere(&self, mut lanes: u64, cubes: &mut Cubes) -> u64 {
+        let mut lacking = 0;
         while lanes != 0 {
-            let lane = lanes.trailing_zeros() as usize;
+            let (lane, mut indices) = (lanes.trailing_zeros() as usize % LANES, [[0; 2]; 3]);
             lanes &= lanes - 1;
-            let [z, y, x] = wrap(from_fn(|axis| round_small(cubes.lows[axis].float(lane)) as u32));
-            let (mut first, mut strides) =
-                (self.find([z, y, x], &mut recent[0])?.as_ptr(), recent[0].strides);
-            if recent[0].region.contains([z + next[0], y + next[1], x + next[2]]) {
-                for offset in [0, strides[1], strides[0], strides[0] + strides[1]] {
-                    prefetch(first.wrapping_add(offset), 1);
-                }
-            } else {
-                first = cubes.copies.as_ptr().wrapping_add(scattered.len() * self.cell_bytes);
-                strides = [4 * self.cell_bytes, 2 * self.cell_bytes, self.cell_bytes];
-                for n in 0..8 {
-                    let cell =
-                        wrap([z + (n >> 2 & next[0]), y + (n >> 1 & next[1]), x + (n & next[2])]);
-                    let side = usize::from(!recent[0].region.contains(cell));
-                    let found = self.find(cell, &mut recent[side])?;
-                    prefetch(found.as_ptr(), 1);
-                    scattered.push(found);
-                }
+            for (axis, indices) in indices.iter_mut().enumerate() {
+                // Only on a periodic axis can an index equal the length.
+                let wrap = |index| if index == self.shape[axis] { 0 } else { index };
+                let low = wrap(cubes.lows[axis].0[lane] as u32);
+                *indices = [low, wrap(low + u32::from(self.has_next[axis]))];
             }
-            cubes.first.0[lane] = first.expose_provenance() as u64;
-            for axis in 0..2 {
-                cubes.next[axis].0[lane] = strides[axis] as u64 * u64::from(next[axis]);
+            let cells = self.parts.cube(indices).unwrap_or_else(|| {
+                lacking |= 1 << lane;
+                [self.main.bytes().as_ptr().expose_provenance(); 8]
+            });
+            for (column, &cell) in cubes.cells.iter_mut().zip(&cells) {
+                prefetch(std::ptr::without_provenance(cell), 1);
+                column.0[lane] = cell as u64;
             }
         }
-        for (copy, found) in cubes.copies.chunks_mut(self.cell_bytes).zip(scattered) {
-            copy.copy_from_slice(&found[..self.cell_bytes]);
-        }
-        Some(())
+        lacking
     }
 
-    /// Fills the first `count` lanes of each field's column, and repeats the last in the others.
-    /// The arithmetic is `a + f * (b - a)` along x, then y, then z.
+    /// Fills the first `vectors` of each field's column.
     ///
     /// # Safety
     ///
-    /// This state must have just located `count` cubes, and `fields` must describe its cells.
+    /// This state must have located the cubes of those lanes, and `fields` must describe its cells.
     #[inline(always)]
-    pub unsafe fn interpolate(
+    pub unsafe fn interpolate<const N: usize>(
         &self,
-        cubes: &Cubes,
-        count: usize,
+        s: impl Simd<N>,
+        (cubes, vectors): (&Cubes, usize),
         fields: &Layout,
         columns: &mut [Column],
     ) {
-        for &(offset, places) in &fields.quads {
-            // SAFETY: the cubes were located, and each of their cells has these fields.
-            let results =
-                self.each_cube(cubes, count, |cell| unsafe { load_narrow(cell.add(offset)) });
-            for (field, column) in places.into_iter().enumerate() {
-                columns[column].0 = from_fn(|lane| results[lane][field].to_bits());
+        let vectors = 0..vectors.min(LANES / N);
+        for (offset, places) in &fields.quads {
+            let targets = addresses(columns, places);
+            for index in vectors.clone() {
+                let results = self.between::<N, QUAD, _>(
+                    s,
+                    (cubes, index),
+                    // SAFETY: the cubes were located, and each of their cells has these fields.
+                    #[inline(always)]
+                    |cells| unsafe { s.load_quads(cells, *offset) },
+                );
+                for (target, &values) in targets.iter().zip(&s.fields_apart(results)) {
+                    // SAFETY: a column has this vector.
+                    unsafe { s.store(target.add(index * N), values) };
+                }
             }
         }
         for &(offset, dtype, column) in &fields.singles {
-            // SAFETY: the cubes were located, and each of their cells has this field.
-            let field =
-                |cell: *const u8| unsafe { from_raw_parts(cell.add(offset), dtype.bytes()) };
-            let results = self.each_cube(cubes, count, |cell| [dtype.read(field(cell)); QUAD]);
-            columns[column].0 = results.map(|lanes| lanes[0].to_bits());
+            for index in vectors.clone() {
+                let [result] = self.between::<N, 1, _>(
+                    s,
+                    (cubes, index),
+                    // SAFETY: the cubes were located, and each of their cells has this field.
+                    #[inline(always)]
+                    |cells| unsafe {
+                        match dtype {
+                            Dtype::F4 => gather(s, cells, offset, |it: f32| it.into()),
+                            Dtype::F8 => gather(s, cells, offset, |it: f64| it),
+                            Dtype::I4 => gather(s, cells, offset, |it: i32| it.into()),
+                            Dtype::I8 => gather(s, cells, offset, |it: i64| it as f64),
+                        }
+                    },
+                );
+                columns[column].set(s, index, result);
+            }
         }
     }
 
-    /// Interpolates what `read` returns for the cells of each cube.
+    /// Computes `a + f * (b - a)` along x, then y, then z, for `F` fields of one vector of cubes. The
+    /// fields of a cube are in consecutive lanes. `read` fills a vector from the first of some cells.
     #[inline(always)]
-    fn each_cube(
+    fn between<const N: usize, const F: usize, S: Simd<N>>(
         &self,
-        cubes: &Cubes,
-        count: usize,
-        read: impl Fn(*const u8) -> [f64; QUAD],
-    ) -> [[f64; QUAD]; LANES] {
-        let mut results = [[0.0; QUAD]; LANES];
-        let next_x = if self.has_next[2] { self.cell_bytes } else { 0 };
-        for (lane, result) in results.iter_mut().enumerate().take(count) {
-            let first = std::ptr::with_exposed_provenance::<u8>(cubes.first.0[lane] as usize);
-            let (next_z, next_y) = (cubes.next[0].0[lane] as usize, cubes.next[1].0[lane] as usize);
-            let [along_z, along_y, along_x] = &cubes.fractions;
-            let mut rows = [[0.0; QUAD]; 4];
-            for (row, offset) in rows.iter_mut().zip([0, next_y, next_z, next_z + next_y]) {
-                let cell = first.wrapping_add(offset);
-                *row = between(read(cell), read(cell.wrapping_add(next_x)), along_x.float(lane));
+        s: S,
+        (cubes, index): (&Cubes, usize),
+        read: impl Fn(&[u64]) -> S::Vector,
+    ) -> [S::Vector; F] {
+        let (mut rows, mut fractions) = ([[s.splat(0.0); F]; 4], [[s.splat(0.0); F]; 3]);
+        for part in 0..F {
+            let lanes = from_fn(|lane| ((part * N + lane) / F) as u64);
+            for (fractions, Column(all)) in fractions.iter_mut().zip(&cubes.fractions) {
+                // SAFETY: the chunk is a whole vector.
+                fractions[part] = unsafe { s.pick(all.as_chunks::<N>().0[index].as_ptr(), &lanes) };
             }
-            // An axis that the grid lacks is skipped, since `a + 0 * (a - a)` turns -0.0 into 0.0.
-            let [mut lower, b, mut upper, d] = rows;
-            if self.axes[1] {
-                lower = between(lower, b, along_y.float(lane));
-                upper = between(upper, d, along_y.float(lane));
-            }
-            *result = if self.axes[0] { between(lower, upper, along_z.float(lane)) } else { lower };
         }
-        let last = results[count - 1];
-        results[count..].fill(last);
-        results
+        for (row, [Column(low), Column(high)]) in rows.iter_mut().zip(cubes.cells.as_chunks().0) {
+            let mut next = *row;
+            for part in 0..F {
+                let first = index * N + part * N / F;
+                (row[part], next[part]) = (read(&low[first..]), read(&high[first..]));
+            }
+            *row = mix(s, *row, next, fractions[2]);
+        }
+        // An axis that the grid lacks is skipped, since `a + 0 * (a - a)` turns -0.0 into 0.0.
+        let [mut lower, b, mut upper, d] = rows;
+        if self.axes[1] {
+            (lower, upper) = (mix(s, lower, b, fractions[1]), mix(s, upper, d, fractions[1]));
+        }
+        if self.axes[0] { mix(s, lower, upper, fractions[0]) } else { lower }
     }
 }
 
 #[inline(always)]
-fn between(a: [f64; QUAD], b: [f64; QUAD], fraction: f64) -> [f64; QUAD] {
-    from_fn(|n| a[n] + fraction * (b[n] - a[n]))
+fn mix<const N: usize, const F: usize, S: Simd<N>>(
+    s: S,
+    mut a: [S::Vector; F],
+    b: [S::Vector; F],
+    fractions: [S::Vector; F],
+) -> [S::Vector; F] {
+    for n in 0..F {
+        a[n] = s.add(a[n], s.multiply(fractions[n], s.subtract(b[n], a[n])));
+    }
+    a
+}
+
+/// Reads the field at `offset` in the cells with the first `N` of these addresses.
+#[inline(always)]
+unsafe fn gather<const N: usize, S: Simd<N>, T>(
+    s: S,
+    cells: &[u64],
+    offset: usize,
+    widen: impl Fn(T) -> f64,
+) -> S::Vector {
+    let mut lanes = [0.0; N];
+    // SAFETY: the caller guarantees that the memory is valid, and the array is a whole vector.
+    unsafe {
+        for lane in 0..N {
+            let field = std::ptr::with_exposed_provenance::<T>(cells[lane] as usize + offset);
+            lanes[lane] = widen(field.read_unaligned());
+        }
+        s.load(lanes.as_ptr().cast())
+    }
 }

@@ -13,7 +13,8 @@ use super::*;
 use crate::wasm::compiled::compile_here;
 use crate::{Observations, load, load_formulas, load_sandbox};
 
-const STENCILS: [&str; 5] = ["heat", "acoustic", "upwind", "hashed", "storm_with_a_stencil"];
+const STENCILS: [&str; 6] =
+    ["heat", "acoustic", "upwind", "hashed", "advection", "storm_with_a_stencil"];
 
 const FAST_SPECIMENS: [&str; 9] = [
     "storm",
@@ -61,17 +62,24 @@ fn assert_same_as_sandbox(name: &str) {
             let mut stencil = Stencil::new(&model, |_, _| Ok(())).unwrap();
             stencil.instructions = instructions;
             stencils.push(compile_here(&model).unwrap().sandbox(&model, Some(stencil)).unwrap());
-        } else {
+        }
+        // The triggers of the first two stencils have no formula.
+        if !STENCILS[..2].contains(&name) {
             forms.push(Formulas { instructions, ..Formulas::new(&model, |_, _| Ok(())).unwrap() });
         }
     }
     let along = || prop_oneof![8 => 0.0..1.0, 1 => Just(0.0), 1 => Just(0.5), 1 => Just(1.0)];
-    let places = prop::collection::vec(([along(), along(), along()], 1..20_usize), 0..40);
+    let places = |copies: usize, most: usize| {
+        prop::collection::vec(([along(), along(), along()], 1..=copies), 0..most)
+    };
+    // Crowded cells; a sparse region; and a region that is dense throughout.
+    let places = prop_oneof![8 => places(19, 40), 4 => places(1, 40), 1 => places(2, 1500)];
     // Along each axis: the cells before the region, in it, and after it.
-    let widest = if name == "heat" { 1200 } else { 21 };
-    let cuts = [(0..4_u32, 1..5_u32, 0..4_u32), (0..4, 1..9, 0..4), (0..4, 1..widest, 0..4)];
+    let widest = if name == "heat" { 1200 } else { 21_u32 };
+    let widths = prop_oneof![12 => 1..widest, 1 => 100..400_u32].boxed();
+    let cuts = [(1..5_u32).boxed(), (1..9_u32).boxed(), widths].map(|it| (0..4_u32, it, 0..4_u32));
     let numbers = prop::collection::vec(number(), 37);
-    proptest!(|(mut cuts in cuts, wraps: [bool; 3], places in places, numbers in numbers)| {
+    proptest!(ProptestConfig::with_cases(450), |(mut cuts in cuts, wraps: [bool; 3], places in places, numbers in numbers)| {
         if model.reach.halo()[0] == 0 {
             cuts[0] = (0, 1, 0);
         }
@@ -117,7 +125,14 @@ fn assert_same_as_sandbox(name: &str) {
         for formulas in &forms {
             let found = inputs.map(|input| formulas.step(&input, &mut |_, _| ()).ok());
             prop_assert_eq!(&found, &expected);
-            prop_assert_eq!(&formulas.totals(&inputs[0]).ok(), &totals);
+            let shard = formulas.totals(&inputs[0]).ok();
+            if model.transition.iter().all(|field| field.fold != crate::Fold::Exact) {
+                prop_assert_eq!(&shard, &totals);
+                continue;
+            }
+            // The terms of an exact sum depend on the order of its values.
+            let step = |shard| sandbox.step(&input((1, 0)), &[shard]).ok();
+            prop_assert_eq!(&shard.and_then(step), &expected[0]);
         }
     });
 }
@@ -150,6 +165,16 @@ fn a_gaussian_on_two_axes_has_the_bits_of_the_sandbox() {
 #[test]
 fn extremes_decimal_quanta_and_tables_have_the_bits_of_the_sandbox() {
     assert_same_as_sandbox("tabulated");
+}
+
+#[test]
+fn exact_sums_have_the_bits_of_the_sandbox() {
+    ["cancelling", "storm_with_exact_sums"].into_iter().for_each(assert_same_as_sandbox);
+}
+
+#[test]
+fn fixed_extremes_and_shared_decimal_quanta_have_the_bits_of_the_sandbox() {
+    ["storm_with_a_max", "storm_with_decimal_quanta"].into_iter().for_each(assert_same_as_sandbox);
 }
 
 #[test]
@@ -283,17 +308,12 @@ fn the_aggregate_of_one_large_plane_reaches_many_safepoints() {
 
 #[test]
 fn fixed_totals_are_cached_only_if_they_are_small_beside_the_state() {
-    let mut formulas = Formulas::new(&specimen("storm"), |_, _| Ok(())).unwrap();
-    // Rows are padded to whole vectors, so one cell of 4 bytes has at least 16 bytes of totals.
-    let mut narrow = Model::clone(&specimen("gaussian"));
-    narrow.transition[1].fold = crate::Fold::Sum(0.1);
-    for (is_cached, high) in [(true, [12, 4, 4]), (false, [12, 4, 1])] {
+    for (is_cached, name) in [(true, "storm"), (false, "census")] {
+        let formulas = Formulas::new(&specimen(name), |_, _| Ok(())).unwrap();
         with_input(&formulas.model, 1.0, 1, |input| {
-            let input = &Input { region: Region { low: [0; 3], high }, ..*input };
             formulas.step(input, &mut |_, _| ()).unwrap();
             assert_eq!(Entry::new(formulas.identity, input).unwrap().get().is_some(), is_cached);
         });
-        formulas = Formulas::new(&Arc::new(narrow.clone()), |_, _| Ok(())).unwrap();
     }
 }
 
@@ -319,7 +339,7 @@ fn results_of<const N: usize>(
     for &(source, values) in inputs {
         columns[program.input(source)].0 = values.map(f64::to_bits);
     }
-    program.run(s, &mut columns);
+    program.run(s, &mut columns, LANES / N);
     let canonical = |bits| if f64::from_bits(bits).is_nan() { u64::MAX } else { bits };
     results.iter().map(|&id| columns[program.column(id)].0.map(canonical)).collect()
 }

@@ -87,7 +87,7 @@ pub(super) struct Aggregate {
 
 /// The value that leaves a total unchanged.
 pub(super) fn neutral_bits(fold: Fold) -> u64 {
-    if matches!(fold, Fold::Sum(_)) { 0 } else { record::ABSENT }
+    if matches!(fold, Fold::Sum(_) | Fold::Exact) { 0 } else { record::ABSENT }
 }
 
 /// A formula that is nonzero exactly where `path` is, or `None` if `path` is always zero.

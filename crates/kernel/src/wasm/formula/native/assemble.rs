@@ -1,6 +1,6 @@
 //! Allocates registers, and encodes instructions for AVX2 or AVX-512.
 
-use super::super::program::{Column, LANES, Row, Rows};
+use super::super::program::{Column, Row, Rows};
 
 /// The number of a value. Each is computed once.
 pub(super) type Value = usize;
@@ -114,12 +114,12 @@ struct Assembler<'a> {
     uses: Vec<Vec<usize>>,
 }
 
-/// Returns the code of a function that takes the first column's address, and returns whether it ran
-/// to its end. `homes` has the column that each value is in from the start, if any.
+/// Returns the code of a function that takes the first column's address and a number of vectors, and
+/// returns whether it ran to its end. `homes` has the column that each value starts in, if any.
 ///
-/// The columns in `rows` stand for rows. If there are any, the function also takes a table of their
-/// addresses, the first lane and the end, and the addresses of the cells to prefetch. It uses only
-/// the first vector of other columns.
+/// The columns in `rows` stand for rows. If there are any, the function takes, in place of that
+/// number, a table of their addresses, the first lane and the end, and the addresses of the cells to
+/// prefetch. It uses only the first vector of other columns.
 pub(super) fn assemble(
     lanes: usize,
     steps: &[Step],
@@ -142,7 +142,7 @@ pub(super) fn assemble(
     let stop = it.code.len();
     it.code.extend([0x31, 0xc0, 0xc3]); // xor eax, eax; ret
     if rows.is_empty() {
-        it.code.extend([0xb9, (LANES / lanes) as u8, 0, 0, 0]); // mov ecx, vectors
+        it.code.extend([0x89, 0xf1]); // mov ecx, esi
     } else {
         for n in (0..3).rev() {
             it.code.extend([0x4d, 0x8b, 0x40 | n << 3, 8 * n]); // mov r(8 + n), [r8 + 8 * n]

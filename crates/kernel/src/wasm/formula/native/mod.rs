@@ -41,12 +41,13 @@ impl Code {
     ///
     /// # Safety
     ///
-    /// The columns must be its program's, and the processor must have its instructions.
+    /// The columns must be its program's, and the processor must have its instructions. A column must
+    /// have this many `vectors`, and at least one.
     #[inline(always)]
-    pub unsafe fn run(&self, columns: *mut Column) -> bool {
-        type Function = extern "sysv64" fn(*mut Column) -> bool;
+    pub unsafe fn run(&self, columns: *mut Column, vectors: usize) -> bool {
+        type Function = extern "sysv64" fn(*mut Column, usize) -> bool;
         // SAFETY: `assemble` wrote such a function there.
-        unsafe { std::mem::transmute::<*mut c_void, Function>(self.0)(columns) }
+        unsafe { std::mem::transmute::<*mut c_void, Function>(self.0)(columns, vectors) }
     }
 
     /// The same for a program with rows, on some `lanes` of them. It prefetches as many cells

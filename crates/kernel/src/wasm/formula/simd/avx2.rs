@@ -1,4 +1,4 @@
-//! Vectors of half a cache line, which hold the totals of one cell.
+//! Vectors of half a cache line.
 
 use std::arch::x86_64::{_mm256_castpd_si256 as bits, _mm256_castsi256_pd as floats, *};
 use std::arch::x86_64::{
@@ -30,12 +30,17 @@ impl Simd<4> for Avx2 {
     intrinsics! {
         subtract(a, b) => _mm256_sub_pd(a, b);
         multiply(a, b) => _mm256_mul_pd(a, b);
-        divide(a, b) => _mm256_div_pd(a, b);
+        add(a, b) => _mm256_add_pd(a, b);
+        add_integers(a, b) => floats(_mm256_add_epi64(bits(a), bits(b)));
+        divide(a, b, inverse) => {
+            let near = _mm256_mul_pd(a, inverse);
+            _mm256_fmadd_pd(_mm256_fnmadd_pd(near, b, a), inverse, near)
+        };
+        or(a, b) => _mm256_or_pd(a, b);
         and(a, b) => _mm256_and_pd(a, b);
         xor(a, b) => _mm256_xor_pd(a, b);
         greater_halves(a, b) => floats(_mm256_max_epu32(bits(a), bits(b)));
         narrow(a, b) => _mm256_castps_pd(_mm256_set_m128(_mm256_cvtpd_ps(b), _mm256_cvtpd_ps(a)));
-        choose(choice, a, b) => _mm256_blendv_pd(b, a, choice);
         // Of two equal numbers this keeps the bits that both have, which prefers 0.0 to -0.0.
         greater(a, b) => _mm256_and_pd(
             _mm256_max_pd(b, a),
@@ -76,16 +81,16 @@ impl Simd<4> for Avx2 {
     }
 
     #[inline(always)]
-    unsafe fn store_records(self, first: *mut u8, stride: usize, [a, b, c, d]: [__m256d; QUAD]) {
+    unsafe fn load_quads(self, addresses: &[u64], offset: usize) -> __m256d {
+        let first = std::ptr::with_exposed_provenance(addresses[0] as usize + offset);
         // SAFETY: the processor has the instructions, and the caller guarantees the memory.
-        unsafe {
-            let front = self.cross(_mm256_set_m128(_mm256_cvtpd_ps(b), _mm256_cvtpd_ps(a)));
-            let back = self.cross(_mm256_set_m128(_mm256_cvtpd_ps(d), _mm256_cvtpd_ps(c)));
-            let even = _mm256_shuffle_ps::<0b10_00_10_00>(front, back);
-            let odd = _mm256_shuffle_ps::<0b11_01_11_01>(front, back);
-            _mm256_storeu2_m128(first.add(2 * stride).cast(), first.cast(), even);
-            _mm256_storeu2_m128(first.add(3 * stride).cast(), first.add(stride).cast(), odd);
-        }
+        unsafe { _mm256_cvtps_pd(_mm_loadu_ps(first)) }
+    }
+
+    #[inline(always)]
+    fn is_zero(self, vector: __m256d) -> bool {
+        // SAFETY: `self` exists only if the processor has the instructions.
+        unsafe { _mm256_testz_si256(bits(vector), _mm256_set1_epi64x(i64::MAX)) == 1 }
     }
 
     #[inline(always)]
@@ -118,7 +123,11 @@ impl Simd<4> for Avx2 {
     }
 
     #[inline(always)]
-    fn fields_apart(self, totals: [__m256d; QUAD]) -> [__m256d; QUAD] {
-        self.transpose(totals)
+    fn unzip(self, a: __m256d, b: __m256d) -> [__m256d; 2] {
+        // SAFETY: `self` exists only if the processor has the instructions.
+        unsafe {
+            let (low, high) = (halves::<0x20>(a, b), halves::<0x31>(a, b));
+            [evens(low, high), odds(low, high)]
+        }
     }
 }

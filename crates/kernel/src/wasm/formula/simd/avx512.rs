@@ -1,4 +1,4 @@
-//! Vectors of a whole cache line, which hold the totals of two cells.
+//! Vectors of a whole cache line.
 
 use std::arch::x86_64::{_mm512_castpd_si512 as bits, _mm512_castsi512_pd as floats, *};
 
@@ -31,23 +31,6 @@ impl Avx512 {
             _mm512_insertf32x4::<3>(all, _mm_loadu_ps(first.add(3 * stride).cast()))
         }
     }
-
-    /// # Safety
-    ///
-    /// It writes what `load_four` reads.
-    #[inline(always)]
-    unsafe fn store_four(self, first: *mut u8, stride: usize, all: __m512) {
-        // SAFETY: the processor has the instructions, and the caller guarantees the memory.
-        unsafe {
-            if stride == 16 {
-                return _mm512_storeu_ps(first.cast(), all);
-            }
-            _mm_storeu_ps(first.cast(), _mm512_castps512_ps128(all));
-            _mm_storeu_ps(first.add(stride).cast(), _mm512_extractf32x4_ps::<1>(all));
-            _mm_storeu_ps(first.add(2 * stride).cast(), _mm512_extractf32x4_ps::<2>(all));
-            _mm_storeu_ps(first.add(3 * stride).cast(), _mm512_extractf32x4_ps::<3>(all));
-        }
-    }
 }
 
 impl Simd<8> for Avx512 {
@@ -56,7 +39,13 @@ impl Simd<8> for Avx512 {
     intrinsics! {
         subtract(a, b) => _mm512_sub_pd(a, b);
         multiply(a, b) => _mm512_mul_pd(a, b);
-        divide(a, b) => _mm512_div_pd(a, b);
+        add(a, b) => _mm512_add_pd(a, b);
+        add_integers(a, b) => floats(_mm512_add_epi64(bits(a), bits(b)));
+        divide(a, b, inverse) => {
+            let near = _mm512_mul_pd(a, inverse);
+            _mm512_fmadd_pd(_mm512_fnmadd_pd(near, b, a), inverse, near)
+        };
+        or(a, b) => _mm512_or_pd(a, b);
         and(a, b) => _mm512_and_pd(a, b);
         xor(a, b) => _mm512_xor_pd(a, b);
         greater_halves(a, b) => floats(_mm512_max_epu32(bits(a), bits(b)));
@@ -64,7 +53,6 @@ impl Simd<8> for Avx512 {
             _mm512_castps256_ps512(_mm512_cvtpd_ps(a)),
             _mm512_cvtpd_ps(b),
         ));
-        choose(choice, a, b) => _mm512_mask_blend_pd(_mm512_movepi64_mask(bits(choice)), b, a);
         // The constant selects the maximum, with its own sign.
         greater(a, b) => _mm512_range_pd::<0b01_01>(a, b);
         accumulate(totals, values) => {
@@ -84,9 +72,28 @@ impl Simd<8> for Avx512 {
     }
 
     #[inline(always)]
-    unsafe fn for_each_field(self, words: *const u64) -> __m512d {
+    unsafe fn repeat<const COUNT: usize>(self, words: *const u64) -> __m512d {
         // SAFETY: the processor has the instructions, and the caller guarantees the memory.
-        unsafe { _mm512_broadcast_f64x2(_mm_loadu_pd(words.cast())) }
+        unsafe {
+            match COUNT {
+                1 => _mm512_set1_pd(*words.cast()),
+                2 => _mm512_broadcast_f64x2(_mm_loadu_pd(words.cast())),
+                _ => _mm512_broadcast_f64x4(_mm256_loadu_pd(words.cast())),
+            }
+        }
+    }
+
+    #[inline(always)]
+    unsafe fn pick(self, words: *const u64, numbers: &[u64; 8]) -> __m512d {
+        // SAFETY: the processor has the instructions, and the caller guarantees the memory.
+        unsafe { _mm512_permutexvar_pd(bits(self.load(numbers.as_ptr())), self.load(words)) }
+    }
+
+    #[inline(always)]
+    unsafe fn load_quads(self, addresses: &[u64], offset: usize) -> __m512d {
+        let at = |n: usize| std::ptr::with_exposed_provenance(addresses[n] as usize + offset);
+        // SAFETY: the processor has the instructions, and the caller guarantees the memory.
+        unsafe { _mm512_cvtps_pd(_mm256_loadu2_m128(at(1), at(0))) }
     }
 
     #[inline(always)]
@@ -110,61 +117,63 @@ impl Simd<8> for Avx512 {
     }
 
     #[inline(always)]
-    unsafe fn store_records(self, first: *mut u8, stride: usize, [a, b, c, d]: [__m512d; QUAD]) {
-        // SAFETY: the processor has the instructions, and the caller guarantees the memory.
-        unsafe {
-            let front = _mm512_castps256_ps512(_mm512_cvtpd_ps(a));
-            let back = _mm512_castps256_ps512(_mm512_cvtpd_ps(c));
-            let front = _mm512_insertf32x8::<1>(front, _mm512_cvtpd_ps(b));
-            let back = _mm512_insertf32x8::<1>(back, _mm512_cvtpd_ps(d));
-            let low = _mm512_setr_epi32(0, 8, 16, 24, 1, 9, 17, 25, 2, 10, 18, 26, 3, 11, 19, 27);
-            let high = _mm512_add_epi32(low, _mm512_set1_epi32(4));
-            for (first, places) in [(first, low), (first.add(4 * stride), high)] {
-                self.store_four(first, stride, _mm512_permutex2var_ps(front, places, back));
-            }
-        }
+    fn two_sum(self, a: __m512d, b: __m512d) -> [__m512d; 2] {
+        // Sorting the two by magnitude allows Dekker's FastTwoSum, which has half the additions.
+        // SAFETY: `self` exists only if the processor has the instructions.
+        let (larger, smaller) =
+            unsafe { (_mm512_range_pd::<0b01_11>(a, b), _mm512_range_pd::<0b01_10>(a, b)) };
+        let sum = self.add(a, b);
+        [sum, self.subtract(smaller, self.subtract(sum, larger))]
     }
 
-    /// Three rounds of separating the even words of two rows from the odd ones.
+    #[inline(always)]
+    fn is_zero(self, vector: __m512d) -> bool {
+        // SAFETY: `self` exists only if the processor has the instructions.
+        unsafe { _mm512_test_epi64_mask(bits(vector), _mm512_set1_epi64(i64::MAX)) == 0 }
+    }
+
     #[inline(always)]
     fn permute(self, vectors: &[__m512d], numbers: __m512d) -> __m512d {
         // SAFETY: `self` exists only if the processor has the instructions.
         unsafe {
-            let mut words = _mm512_permutexvar_epi32(bits(numbers), bits(vectors[0]));
-            for (index, &vector) in (1..).zip(&vectors[1..]) {
-                let is_here = _mm512_cmpge_epu32_mask(bits(numbers), _mm512_set1_epi32(16 * index));
-                words = _mm512_mask_permutexvar_epi32(words, is_here, bits(numbers), bits(vector));
+            let (numbers, mut words) = (bits(numbers), _mm512_setzero_si512());
+            for pair in 0..vectors.len().div_ceil(2) {
+                let (a, b) = (vectors[2 * pair], vectors[(2 * pair + 1).min(vectors.len() - 1)]);
+                let is_here = _mm512_cmpge_epu32_mask(numbers, _mm512_set1_epi32(32 * pair as i32));
+                let here = _mm512_permutex2var_epi32(bits(a), numbers, bits(b));
+                words = _mm512_mask_blend_epi32(is_here, words, here);
             }
             floats(words)
         }
     }
 
     #[inline(always)]
-    fn transpose(self, mut rows: [__m512d; 8]) -> [__m512d; 8] {
+    fn transpose(self, rows: [__m512d; 8]) -> [__m512d; 8] {
+        let mut now = rows;
+        // SAFETY: `self` exists only if the processor has the instructions.
+        unsafe {
+            for n in 0..4 {
+                now[n] = _mm512_unpacklo_pd(rows[2 * n], rows[2 * n + 1]);
+                now[n + 4] = _mm512_unpackhi_pd(rows[2 * n], rows[2 * n + 1]);
+            }
+            for _ in 0..2 {
+                let before = now;
+                for n in 0..4 {
+                    now[n] = _mm512_shuffle_f64x2::<0x88>(before[2 * n], before[2 * n + 1]);
+                    now[n + 4] = _mm512_shuffle_f64x2::<0xdd>(before[2 * n], before[2 * n + 1]);
+                }
+            }
+        }
+        now
+    }
+
+    #[inline(always)]
+    fn unzip(self, a: __m512d, b: __m512d) -> [__m512d; 2] {
         // SAFETY: `self` exists only if the processor has the instructions.
         unsafe {
             let even = _mm512_setr_epi64(0, 2, 4, 6, 8, 10, 12, 14);
             let odd = _mm512_setr_epi64(1, 3, 5, 7, 9, 11, 13, 15);
-            for _ in 0..3 {
-                let before = rows;
-                for n in 0..4 {
-                    rows[n] = _mm512_permutex2var_pd(before[2 * n], even, before[2 * n + 1]);
-                    rows[n + 4] = _mm512_permutex2var_pd(before[2 * n], odd, before[2 * n + 1]);
-                }
-            }
-            rows
-        }
-    }
-
-    #[inline(always)]
-    fn fields_apart(self, [a, b, c, d]: [__m512d; QUAD]) -> [__m512d; QUAD] {
-        // SAFETY: `self` exists only if the processor has the instructions.
-        unsafe {
-            use _mm512_shuffle_f64x2 as pick;
-            let (low_ab, low_cd) = (pick::<0x44>(a, b), pick::<0x44>(c, d));
-            let (high_ab, high_cd) = (pick::<0xee>(a, b), pick::<0xee>(c, d));
-            let (first, second) = (pick::<0x88>(low_ab, low_cd), pick::<0xdd>(low_ab, low_cd));
-            [first, second, pick::<0x88>(high_ab, high_cd), pick::<0xdd>(high_ab, high_cd)]
+            [_mm512_permutex2var_pd(a, even, b), _mm512_permutex2var_pd(a, odd, b)]
         }
     }
 }

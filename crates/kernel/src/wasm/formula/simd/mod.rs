@@ -22,11 +22,11 @@ mod portable;
 #[cfg(target_arch = "x86_64")]
 pub(super) use {avx2::Avx2, avx512::Avx512};
 
-pub(super) use portable::{Portable, load_narrow};
+pub(super) use portable::Portable;
 
 use super::obstacle::{Obstacle, Part};
 
-/// The fields that are folded together. A vector of totals holds them for one cell or two.
+/// The most fields that share a vector.
 pub(super) const QUAD: usize = 4;
 
 /// An implementation of [`Simd`] that this processor supports.
@@ -98,8 +98,6 @@ pub(super) trait Simd<const N: usize>: Copy {
     /// It must have the layout of `[f64; N]`.
     type Vector: Copy;
 
-    /// The cells in a vector of a quad's totals. With two, the lanes are `u u v v w w ...`.
-    const CELLS: usize = N / QUAD;
     /// Whether programs are assembled for these instructions.
     #[cfg(target_arch = "x86_64")]
     const IS_X86: bool = true;
@@ -139,28 +137,69 @@ pub(super) trait Simd<const N: usize>: Copy {
         unsafe { words.cast::<Self::Vector>().write_unaligned(vector) }
     }
 
-    /// Reads a word for each of [`CELLS`](Self::CELLS), and repeats them for each field. The
-    /// default is for one cell.
     #[inline(always)]
-    unsafe fn for_each_field(self, words: *const u64) -> Self::Vector {
-        // SAFETY: the caller guarantees that the memory is valid.
-        self.splat(unsafe { *words.cast() })
+    fn lanes(self, vector: Self::Vector) -> [u64; N] {
+        let mut lanes = [0; N];
+        // SAFETY: the array is a whole vector.
+        unsafe { self.store(lanes.as_mut_ptr(), vector) };
+        lanes
     }
+
+    /// Reads `COUNT` words, which is 1, 2 or 4, and repeats them to fill a vector.
+    #[inline(always)]
+    unsafe fn repeat<const COUNT: usize>(self, words: *const u64) -> Self::Vector {
+        let mut lanes = [0.0; N];
+        // SAFETY: the caller guarantees that the memory is valid, and the array is a whole vector.
+        unsafe {
+            for (n, lane) in lanes.iter_mut().enumerate() {
+                *lane = *words.cast::<f64>().add(n % COUNT);
+            }
+            self.load(lanes.as_ptr().cast())
+        }
+    }
+
+    /// Reads the words with these `numbers`, which are below 8. It may also read the first `N` words.
+    #[inline(always)]
+    unsafe fn pick(self, words: *const u64, numbers: &[u64; N]) -> Self::Vector {
+        let mut lanes = [0.0; N];
+        // SAFETY: the caller guarantees that the memory is valid, and the array is a whole vector.
+        unsafe {
+            for n in 0..N {
+                lanes[n] = *words.cast::<f64>().add(numbers[n] as usize);
+            }
+            self.load(lanes.as_ptr().cast())
+        }
+    }
+
+    /// Reads and widens four float32 at `offset` from as many of `addresses` as fill a vector.
+    unsafe fn load_quads(self, addresses: &[u64], offset: usize) -> Self::Vector;
 
     /// Reads four float32 from each of `N` records, and gives a vector for each field.
     unsafe fn load_records(self, first: *const u8, stride: usize) -> [Self::Vector; QUAD];
 
-    /// Rounds to float32, and writes what `load_records` reads.
-    unsafe fn store_records(self, first: *mut u8, stride: usize, fields: [Self::Vector; QUAD]);
-
+    fn add(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
     fn subtract(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
     fn multiply(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
-    fn divide(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
+    fn add_integers(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
     fn and(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
+    fn or(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
     fn xor(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
 
-    /// `a` where the top bit of `choice` is set, and `b` elsewhere.
-    fn choose(self, choice: Self::Vector, a: Self::Vector, b: Self::Vector) -> Self::Vector;
+    /// `a / b`, given `1 / b`. Correcting `a * inverse` with two fused multiply-adds rounds correctly,
+    /// unless a step underflows or overflows. (Brisebarre, Muller and Raina 2004, "Accelerating
+    /// correctly rounded floating-point division when the divisor is known in advance".)
+    fn divide(self, a: Self::Vector, b: Self::Vector, inverse: Self::Vector) -> Self::Vector;
+
+    /// The rounded sum and its exact error, by Knuth's TwoSum.
+    #[inline(always)]
+    fn two_sum(self, a: Self::Vector, b: Self::Vector) -> [Self::Vector; 2] {
+        let sum = self.add(a, b);
+        let from_b = self.subtract(sum, a);
+        [sum, self.add(self.subtract(a, self.subtract(sum, from_b)), self.subtract(b, from_b))]
+    }
+
+    /// Whether every lane is 0.0 or -0.0.
+    fn is_zero(self, vector: Self::Vector) -> bool;
 
     /// The greater of two numbers, where -0.0 is less than 0.0; or `a`, if `b` is a quiet NaN.
     fn greater(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
@@ -180,6 +219,18 @@ pub(super) trait Simd<const N: usize>: Copy {
 
     fn transpose(self, rows: [Self::Vector; N]) -> [Self::Vector; N];
 
-    /// Transposes the totals of `N` cells into one vector for each field.
-    fn fields_apart(self, totals: [Self::Vector; QUAD]) -> [Self::Vector; QUAD];
+    /// The even lanes of `a` and then of `b`, and likewise the odd lanes.
+    fn unzip(self, a: Self::Vector, b: Self::Vector) -> [Self::Vector; 2];
+
+    /// Turns `N` items of `F` lanes each into one vector for each of those lanes. `F` is a power of two.
+    #[inline(always)]
+    fn fields_apart<const F: usize>(self, mut vectors: [Self::Vector; F]) -> [Self::Vector; F] {
+        for _ in 0..F.ilog2() {
+            let before = vectors;
+            for n in 0..F / 2 {
+                [vectors[n], vectors[n + F / 2]] = self.unzip(before[2 * n], before[2 * n + 1]);
+            }
+        }
+        vectors
+    }
 }

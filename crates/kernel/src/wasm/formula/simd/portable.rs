@@ -25,7 +25,7 @@ macro_rules! by_lane {
 
 /// Reads four float32, and widens them.
 #[inline(always)]
-pub unsafe fn load_narrow(bytes: *const u8) -> Vector {
+unsafe fn load_narrow(bytes: *const u8) -> Vector {
     // SAFETY: the caller guarantees that the memory is valid.
     let [a, b, c, d] = unsafe { bytes.cast::<[f32; 4]>().read_unaligned() };
     [a.into(), b.into(), c.into(), d.into()]
@@ -50,11 +50,13 @@ impl Simd<4> for Portable {
     by_lane! {
         subtract(a, b) => a - b;
         multiply(a, b) => a * b;
-        divide(a, b) => a / b;
+        add(a, b) => a + b;
+        add_integers(a, b) => f64::from_bits(a.to_bits().wrapping_add(b.to_bits()));
+        divide(a, b, _inverse) => a / b;
+        or(a, b) => f64::from_bits(a.to_bits() | b.to_bits());
         and(a, b) => f64::from_bits(a.to_bits() & b.to_bits());
         xor(a, b) => f64::from_bits(a.to_bits() ^ b.to_bits());
         greater_halves(a, b) => joined(from_fn(|n| half(a, n).max(half(b, n))));
-        choose(choice, a, b) => if choice.is_sign_negative() { a } else { b };
         greater(a, b) => if b >= a && b.total_cmp(&a).is_gt() { b } else { a };
         accumulate(a, b) => f64::from_bits(a.to_bits().wrapping_add((b + ROUNDER).to_bits()));
     }
@@ -71,11 +73,14 @@ impl Simd<4> for Portable {
     }
 
     #[inline(always)]
-    unsafe fn store_records(self, first: *mut u8, stride: usize, fields: [Vector; QUAD]) {
-        for (n, record) in self.transpose(fields).into_iter().enumerate() {
-            // SAFETY: the caller guarantees that the memory is valid.
-            unsafe { *first.add(n * stride).cast() = record.map(|it| (it as f32).to_le_bytes()) }
-        }
+    unsafe fn load_quads(self, addresses: &[u64], offset: usize) -> Vector {
+        // SAFETY: the caller guarantees that the memory is valid.
+        unsafe { load_narrow(std::ptr::with_exposed_provenance(addresses[0] as usize + offset)) }
+    }
+
+    #[inline(always)]
+    fn is_zero(self, vector: Vector) -> bool {
+        vector == [0.0; 4]
     }
 
     #[inline(always)]
@@ -95,7 +100,7 @@ impl Simd<4> for Portable {
     }
 
     #[inline(always)]
-    fn fields_apart(self, totals: [Vector; QUAD]) -> [Vector; QUAD] {
-        self.transpose(totals)
+    fn unzip(self, a: Vector, b: Vector) -> [Vector; 2] {
+        [[a[0], a[2], b[0], b[2]], [a[1], a[3], b[1], b[3]]]
     }
 }

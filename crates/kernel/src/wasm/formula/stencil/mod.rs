@@ -4,10 +4,9 @@
 //! grid's edge beyond it. A neighbour is then the same row, or another, at a constant offset, so the
 //! program reads it with one vector load and no clamping.
 //!
-//! The totals come from the sandbox's sweep, so any trigger will do. A row that no observation can
-//! reach does not ask for them.
+//! The totals come from the ring or from the sandbox's sweep, so any trigger will do. A row that no
+//! observation can reach does not ask the sandbox for them.
 
-mod packing;
 mod window;
 
 use std::ops::Range;
@@ -15,29 +14,20 @@ use std::sync::Arc;
 
 use stratus_grid::{Cell, Region};
 
-use super::graph::{Id, Node, Source, ZERO};
-use super::lift::{self, lift_aggregate};
-use super::operation::Operation;
-use super::program::{Column, Program};
-use super::simd::{self, Instructions, Simd, vectorised, with_simd};
-use super::{Obstacle, Part, Stop, slot_value};
+use super::graph::Source;
+use super::program::Column;
+use super::simd::{self, Instructions, QUAD, Simd, vectorised, with_simd};
+use super::strips::{Made, STRIP_CELLS, Strip, StripFormula};
+use super::sweep::Band;
+use super::totals::Reader;
+use super::{Obstacle, Stop, slot_value};
 use crate::wasm::Pool;
 use crate::wasm::abi::Word;
-use crate::wasm::lane::{LINE_LANES, add_rounded};
 use crate::wasm::sandbox::MAX_PATCH_CELLS;
 use crate::wasm::span::{Piece, check_input, pieces};
 use crate::wasm::watchdog::{Pacer, Safepoint};
-use crate::{Failure, Fold, Input, Model, exact};
-use packing::Packer;
+use crate::{Failure, Fold, Input, Model};
 use window::Window;
-
-/// The most cells that are computed at once. Their results stay in the first-level cache.
-const STRIP_CELLS: usize = 512;
-
-/// The extra line keeps strips from sharing the cache's sets.
-#[derive(Clone)]
-#[repr(C, align(64))]
-struct Strip([u64; STRIP_CELLS + LINE_LANES]);
 
 /// Writes a patch's totals, cell by cell, and clears them.
 pub(in crate::wasm) type Deliver<'a> = dyn FnMut(&Region, &mut [Word]) + 'a;
@@ -45,14 +35,10 @@ pub(in crate::wasm) type Deliver<'a> = dyn FnMut(&Region, &mut [Word]) + 'a;
 pub(in crate::wasm) struct Stencil {
     model: Arc<Model>,
     cell_bytes: usize,
-    program: Program,
+    pub(super) formula: StripFormula,
     /// How many of the program's rows are in windows. Each later row has a strip.
     window_rows: usize,
-    /// Which strip has each new field, and the values of each statistic.
-    fields: Vec<usize>,
-    statistics: Vec<(usize, usize)>,
     pub(super) instructions: Instructions,
-    packer: Packer,
     safepoint: Safepoint,
     pub idle: Pool<Workspace>,
 }
@@ -85,34 +71,13 @@ pub(in crate::wasm) struct StencilStep<'a> {
 impl Stencil {
     /// Prepares the aggregate's formula, or says why it has none. The module must be valid.
     pub fn new(model: &Arc<Model>, safepoint: Safepoint) -> Result<Stencil, Obstacle> {
-        let refuse = |reason| Part::Aggregate.obstacle(reason);
-        let lift::Aggregate { mut graph, fields, statistics, fails } =
-            lift_aggregate(model).map_err(refuse)?;
-        // A result gets a row only if it is an operation whose value varies along x.
-        let x = graph.add(Node::Input(Source::Index(2)));
-        let (zeros, varies) = (graph.binary(Operation::And, x, ZERO), graph.varying());
-        let mut in_row = |id: Id| match (graph.node(id), varies[id.0 as usize]) {
-            (Node::Apply(..), true) => id,
-            (_, true) => graph.binary(Operation::Or, id, id),
-            (_, false) => graph.binary(Operation::Or, id, zeros),
-        };
-        let counted = statistics.iter().flat_map(|values| values.iter().copied().enumerate());
-        let counted = counted.filter(|&(_, id)| id != ZERO);
-        let counted = Vec::from_iter(counted.map(|(number, id)| (number, in_row(id))));
-        let fields = Vec::from_iter(fields.into_iter().map(in_row));
-        let results = Vec::from_iter(fields.iter().copied().chain(counted.iter().map(|it| it.1)));
-        let program = Program::for_rows(&graph, &results, fails, &model.state).map_err(refuse)?;
-        let window_rows = program.row_sources().filter_map(Source::field).count();
-        let strip = |id| program.row(id) - window_rows;
+        let formula = StripFormula::new(model)?;
         Ok(Stencil {
-            window_rows,
+            window_rows: formula.program.row_sources().filter_map(Source::field).count(),
             cell_bytes: model.state.bytes(),
             model: model.clone(),
-            fields: fields.iter().map(|&id| strip(id)).collect(),
-            statistics: counted.iter().map(|&(number, id)| (number, strip(id))).collect(),
-            program,
+            formula,
             instructions: Instructions::choose()?,
-            packer: Packer::new(&model.state),
             safepoint,
             idle: Pool::default(),
         })
@@ -120,10 +85,10 @@ impl Stencil {
 
     /// Starts a step.
     pub fn begin<'a>(&'a self, input: &'a Input<'a>) -> Result<StencilStep<'a>, Failure> {
-        let Stencil { model, program, .. } = self;
+        let (model, program) = (&self.model, &self.formula.program);
         check_input(model, input)?;
         let (windows, window_bytes) = Window::for_sources(model, input, program.row_sources());
-        let strips = program.row_count() - self.window_rows;
+        let strips = program.row_count() + 1 - self.window_rows;
         let mut pacer = Pacer::new(self.safepoint);
         pacer.pause(window_bytes + strips * size_of::<Strip>())?;
         let mut workspace = self.idle.take().unwrap_or_else(|| Workspace {
@@ -144,7 +109,7 @@ impl Stencil {
             pieces: pieces(input, model.reach.neighbours),
             ends: [numbers().max_by_key(lag), numbers().min_by_key(lag)].map(|it| it.unwrap_or(0)),
             windows,
-            rows: vec![std::ptr::null_mut(); program.row_count()],
+            rows: vec![std::ptr::null_mut(); program.row_count() + 1],
             indexed_from: None,
             are_totals_empty: false,
             pacer,
@@ -160,58 +125,116 @@ fn aligned(bytes: &mut [u8]) -> &mut [u8] {
 }
 
 impl StencilStep<'_> {
-    /// Appends plane `z` to `cells`. `reached` says which of its rows may have totals, and
-    /// `other_bytes` is the rest of the step's memory.
+    /// Appends plane `z` to `cells`, with the sandbox's totals. `reached` says which of its rows may
+    /// have any, and `other_bytes` is the rest of the step's memory.
     pub fn aggregate(
         &mut self,
-        plane: (u32, &[bool]),
+        (z, reached): (u32, &[bool]),
         deliver: &mut Deliver<'_>,
         cells: &mut Vec<u8>,
         other_bytes: usize,
     ) -> Result<(), Stop> {
-        let bytes = other_bytes + self.bytes();
-        with_simd!(self.stencil.instructions, |s| {
-            vectorised!(s, self.aggregate_with(s, plane, deliver, cells, bytes))
+        let (low, mut statistics) = (self.input.region.low, std::mem::take(&mut self.statistics));
+        let fill = &mut |step: &mut Self, y: usize, xs: Range<usize>| {
+            if reached[y] || !step.are_totals_empty {
+                let first = [z, low[1] + y as u32, low[2] + xs.start as u32];
+                step.fill_totals(first, xs.len(), reached[y].then_some(&mut *deliver));
+            }
+        };
+        let (rows, made) =
+            ((z, 0..reached.len()), &mut Made { cells, statistics: &mut statistics });
+        let outcome = with_simd!(self.stencil.instructions, |s| {
+            self.aggregate_rows(s, rows, fill, made, other_bytes)
+        });
+        self.statistics = statistics;
+        outcome
+    }
+
+    /// Aggregates a band, with the ring's totals. They go to the rows with these `numbers`.
+    pub(super) fn run<const N: usize>(
+        &mut self,
+        s: impl Simd<N>,
+        band: &mut Band<'_>,
+        (totals, numbers): (&mut Reader<'_>, &[[usize; QUAD]]),
+        made: &mut Made<'_>,
+    ) -> Result<(), Stop> {
+        let (z, other_bytes) = (self.input.region.low[0] + band.z as u32, band.memory_bytes);
+        let ys = band.ys.clone();
+        let fill = &mut |step: &mut Self, y: usize, xs: Range<usize>| {
+            if !numbers.is_empty() {
+                // SAFETY: the rows of totals are strips.
+                vectorised!(s, unsafe {
+                    totals.take(s, band, &[y..y + 1, xs], numbers, &step.rows)
+                })
+            }
+        };
+        self.aggregate_rows(s, (z, ys), fill, made, other_bytes)
+    }
+
+    /// Aggregates some of the region's rows in plane `z`. `fill` fills the strips of totals for some
+    /// cells of one of those rows.
+    fn aggregate_rows<const N: usize>(
+        &mut self,
+        s: impl Simd<N>,
+        (z, ys): (u32, Range<usize>),
+        fill: &mut dyn FnMut(&mut Self, usize, Range<usize>),
+        made: &mut Made<'_>,
+        other_bytes: usize,
+    ) -> Result<(), Stop> {
+        let (Region { low, high }, program) = (self.input.region, &self.stencil.formula.program);
+        let (width, mut unpaced) = ((high[2] - low[2]) as usize, 0);
+        let memory_bytes = other_bytes + self.bytes();
+        self.pacer.pause(memory_bytes).map_err(Stop::Cancelled)?;
+        self.point_at_strips();
+        vectorised!(s, {
+            program.set_index(&mut self.workspace.columns, 0, z);
+            for (row, y) in ys.map(|row| (row, low[1] + row as u32)) {
+                let bytes = aligned(&mut self.workspace.windows);
+                for window in &mut self.windows {
+                    window.advance(s, [z, y], &self.pieces, bytes);
+                }
+                program.set_index(&mut self.workspace.columns, 1, y);
+                for start in (0..width).step_by(STRIP_CELLS) {
+                    let (xs, x) = (start..width.min(start + STRIP_CELLS), low[2] + start as u32);
+                    if self.indexed_from != Some(x) {
+                        self.fill_indices(x, xs.len());
+                    }
+                    fill(self, row, xs.clone());
+                    unpaced += xs.len();
+                    self.compute(s, xs, made).ok_or(Stop::UNUSUAL)?;
+                    if unpaced >= STRIP_CELLS {
+                        unpaced = 0;
+                        self.pacer.pause(memory_bytes).map_err(Stop::Cancelled)?;
+                    }
+                }
+            }
+            Ok(())
         })
     }
 
-    #[inline(always)]
-    fn aggregate_with<const N: usize>(
-        &mut self,
-        s: impl Simd<N>,
-        (z, reached): (u32, &[bool]),
-        deliver: &mut Deliver<'_>,
-        cells: &mut Vec<u8>,
-        memory_bytes: usize,
-    ) -> Result<(), Stop> {
-        let (Region { low, high }, stencil) = (self.input.region, self.stencil);
-        let (width, mut unpaced) = ((high[2] - low[2]) as usize, 0);
-        stencil.program.set_index(&mut self.workspace.columns, 0, z);
-        for (y, &is_reached) in (low[1]..high[1]).zip(reached) {
-            let bytes = aligned(&mut self.workspace.windows);
-            for window in &mut self.windows {
-                window.advance(s, [z, y], &self.pieces, bytes);
-            }
-            stencil.program.set_index(&mut self.workspace.columns, 1, y);
-            for start in (0..width).step_by(STRIP_CELLS) {
-                let (columns, x) = (start..width.min(start + STRIP_CELLS), low[2] + start as u32);
-                if is_reached || !self.are_totals_empty || self.indexed_from != Some(x) {
-                    self.fill_strips([z, y, x], columns.len(), is_reached.then_some(&mut *deliver));
-                }
-                unpaced += columns.len();
-                self.compute(s, columns, cells).ok_or(Stop::UNUSUAL)?;
-                if unpaced >= STRIP_CELLS {
-                    unpaced = 0;
-                    self.pacer.pause(memory_bytes).map_err(Stop::Cancelled)?;
-                }
-            }
+    /// Must follow each use of the strips that is not through `rows`.
+    fn point_at_strips(&mut self) {
+        let rows = self.rows[self.stencil.window_rows..].iter_mut();
+        for (row, strip) in rows.zip(&mut self.workspace.strips) {
+            *row = strip.0.as_mut_ptr().cast();
         }
-        Ok(())
     }
 
-    /// Fills the inputs that are not in a window, for `count` cells from `first` on.
+    #[inline(always)]
+    fn fill_indices(&mut self, first_x: u32, count: usize) {
+        if let Some(row) = self.stencil.formula.row(Source::Index(2)) {
+            let Strip(lanes) = &mut self.workspace.strips[row - self.stencil.window_rows];
+            for (number, lane) in lanes[..count].iter_mut().enumerate() {
+                *lane = u64::from(first_x) + number as u64;
+            }
+            self.point_at_strips();
+        }
+        self.indexed_from = Some(first_x);
+    }
+
+    /// Fills the strips of totals from the sandbox, for `count` cells from `first` on.
     #[inline(never)]
-    fn fill_strips(
+    fn fill_totals(
         &mut self,
         first @ [z, y, x]: Cell,
         count: usize,
@@ -219,21 +242,15 @@ impl StencilStep<'_> {
     ) {
         let (Workspace { strips, totals, .. }, fields) =
             (&mut self.workspace, &self.stencil.model.transition);
-        let sources = || self.stencil.program.row_sources().skip(self.stencil.window_rows).zip(0..);
+        let program = &self.stencil.formula.program;
+        let sources = || program.row_sources().skip(self.stencil.window_rows).zip(0..);
         for (source, place) in sources() {
-            match source {
-                Source::Index(_) if self.indexed_from != Some(x) => {
-                    let lanes = strips[place].0[..count].iter_mut().enumerate();
-                    lanes.for_each(|(number, lane)| *lane = u64::from(x) + number as u64);
-                }
-                Source::Total(field) if deliver.is_none() && !self.are_totals_empty => {
-                    strips[place].0.fill(empty_total(fields[field].fold).to_bits());
-                }
-                _ => {}
+            if let (Source::Total(field), None) = (source, &deliver) {
+                strips[place].0.fill(empty_total(fields[field].fold).to_bits());
             }
         }
-        (self.indexed_from, self.are_totals_empty) = (Some(x), deliver.is_none());
-        let Some(deliver) = deliver else { return };
+        self.are_totals_empty = deliver.is_none();
+        let Some(deliver) = deliver else { return self.point_at_strips() };
         for start in (0..count).step_by(MAX_PATCH_CELLS) {
             let end = count.min(start + MAX_PATCH_CELLS);
             let low = [z, y, first[2] + start as u32];
@@ -246,44 +263,30 @@ impl StencilStep<'_> {
                 }
             }
         }
+        self.point_at_strips();
     }
 
-    /// Computes some columns of the current row, and appends them to `cells`. Returns `None` if a cell
+    /// Computes some columns of the current row, and adds them to `made`. Returns `None` if a cell
     /// fails.
     #[inline(always)]
     fn compute<const N: usize>(
         &mut self,
         s: impl Simd<N>,
         lanes: Range<usize>,
-        cells: &mut Vec<u8>,
+        made: &mut Made<'_>,
     ) -> Option<()> {
-        let Stencil { model, program, fields, statistics, packer, .. } = self.stencil;
-        let Workspace { columns, windows, strips, .. } = &mut self.workspace;
+        let Workspace { columns, windows, .. } = &mut self.workspace;
         let (rings, mut rows) = (aligned(windows).as_mut_ptr(), &mut self.rows[..]);
         for window in &self.windows {
             rows = window.point(rings, lanes.start, rows);
         }
-        for (row, strip) in rows.iter_mut().zip(&mut *strips) {
-            *row = strip.0.as_mut_ptr().cast();
-        }
         assert!(lanes.len() <= STRIP_CELLS);
-        let (start, bytes) = (cells.len(), lanes.len() * self.stencil.cell_bytes);
-        let new = cells.as_ptr().wrapping_add(start + bytes);
+        let new = made.cells.as_ptr_range().end.wrapping_add(lanes.len() * self.stencil.cell_bytes);
         let old = |end: usize| self.windows.get(self.ends[end])?.upcoming(lanes.start);
         let upcoming = [old(0).unwrap_or(new), old(1).unwrap_or(new), new];
         // SAFETY: a window's rows span the region and the offsets that read them, and each result
         // has a strip of its own.
-        unsafe { program.run_rows(s, columns, &self.rows, lanes.len(), &upcoming) }?;
-        let row = |strip: usize| &strips[strip].0[..lanes.len()];
-        packer.pack(s, |field| row(fields[field]), lanes.len(), cells).then_some(())?;
-        for &(number, values) in statistics {
-            let (statistic, place) = model.statistic_places().nth(number)?;
-            match &mut self.statistics[place] {
-                [quanta] => add_rounded(quanta, statistic.quantum, row(values))?,
-                words => exact::add_all(words, row(values))?,
-            }
-        }
-        Some(())
+        unsafe { self.stencil.formula.run(s, columns, (&self.rows, lanes.len()), &upcoming, made) }
     }
 
     fn bytes(&self) -> usize {

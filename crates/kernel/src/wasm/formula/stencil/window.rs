@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::super::graph::Source;
+use super::super::packing::Unpacker;
 use super::super::simd::Simd;
-use super::packing::Unpacker;
 use crate::wasm::span::{Piece, around};
 use crate::{Input, Model};
 

@@ -7,7 +7,7 @@ use std::array::from_fn;
 
 use stratus_grid::{Dtype, Schema};
 
-use super::super::simd::Simd;
+use super::simd::Simd;
 use crate::wasm::finite::{FiniteCheck, exponent_bits};
 
 /// The first byte of each vector that covers `bytes`, which must be at least one vector.
@@ -207,7 +207,7 @@ mod tests {
     use proptest::prelude::*;
     use stratus_grid::Field;
 
-    use super::super::super::simd::{self, Instructions, with_simd};
+    use super::super::simd::{self, Instructions, with_simd};
     use super::*;
 
     fn schema() -> impl Strategy<Value = Schema> {

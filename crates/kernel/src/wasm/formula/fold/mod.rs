@@ -1,0 +1,188 @@
+//! Adds [spreads](super::spreads) to the totals in the [ring](super::ring).
+//!
+//! A transition is `((wz * wy) * wx) * value`. A lone spread is added by [`rows`]. Where a row of
+//! cells has more spreads than cells, totals stay in registers that [`slide`] along it.
+
+mod rows;
+pub(super) mod slide;
+
+use std::ops::Range;
+
+use super::ahead::Ahead;
+use super::groups::{Group, Kind};
+use super::ring::Ring;
+use super::simd::{Simd, vectorised};
+use super::spreads::List;
+use crate::wasm::lane::LINE_LANES;
+
+/// Starting and ending a slide costs about as much as it saves on this many spreads.
+const SPREADS_WORTH_A_SLIDE: usize = 8;
+
+/// The loops for one [`Kind`] of group, with `F` lanes in a cell and `W` cells within reach along x.
+/// These are const parameters, so that totals and weights stay in registers.
+#[derive(Clone, Copy)]
+struct Form<const KIND: usize, const F: usize, const W: usize>;
+
+/// Evaluates `body` with `form` bound to the [`Form`] of a group whose kind is among those listed.
+macro_rules! with_form {
+    ([$($kind:ident),*], $group:expr, $width:expr, |$form:ident| $body:expr) => {
+        match $group.kind {
+            $(Kind::$kind => with_form!(@lanes $kind, [1, 2, 4], $group, $width, |$form| $body),)*
+            #[allow(unreachable_patterns)]
+            _ => unreachable!("this kind has no such loop"),
+        }
+    };
+    (@lanes $kind:ident, [$($f:literal),*], $group:expr, $width:expr, |$form:ident| $body:expr) => {
+        match $group.lanes {
+            $($f => with_form!(@widths $kind, $f, [1, 3, 5, 7], $width, |$form| $body),)*
+            _ => unreachable!("a cell has 1, 2 or 4 lanes"),
+        }
+    };
+    (@widths $kind:ident, $f:literal, [$($w:literal),*], $width:expr, |$form:ident| $body:expr) => {
+        match $width {
+            $($w => {
+                let $form = Form::<{ Kind::$kind as usize }, $f, $w>;
+                $body
+            })*
+            _ => unreachable!("a row of a spread fits in a line"),
+        }
+    };
+}
+
+impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
+    const KIND: Kind = Kind::ALL[KIND];
+
+    /// Combines totals with the values of one transition. An exact sum has a loop of its own.
+    #[inline(always)]
+    fn combine<const N: usize, S: Simd<N>>(
+        s: S,
+        totals: S::Vector,
+        values: S::Vector,
+        [quantum, inverse]: [S::Vector; 2],
+    ) -> S::Vector {
+        match Self::KIND {
+            Kind::Extreme => s.greater(totals, values),
+            Kind::DividedSum => s.accumulate(totals, s.divide(values, quantum, inverse)),
+            _ => s.accumulate(totals, values),
+        }
+    }
+
+    /// Converts totals to the ring's lanes, or back.
+    #[inline(always)]
+    fn coded<const N: usize, S: Simd<N>>(s: S, totals: S::Vector) -> S::Vector {
+        match Self::KIND {
+            Kind::Extreme => s.xor(totals, s.splat(f64::NEG_INFINITY)),
+            _ => totals,
+        }
+    }
+}
+
+/// Folds some groups of fields into a ring that has been begun with them.
+pub(super) struct Folder<'a> {
+    pub groups: &'a [Group],
+    /// The cells within reach along each axis.
+    pub widths: [usize; 3],
+    pub ring: &'a mut Ring,
+    pub ahead: Ahead,
+    pub slides: &'a mut slide::Memory,
+}
+
+/// One plane of some spreads, and where it goes.
+#[derive(Clone, Copy)]
+pub(super) struct Layer<'a> {
+    list: List<'a>,
+    dz: usize,
+    /// The start of a plane of the ring.
+    plane: usize,
+    /// How many of the spreads have just been added.
+    added: usize,
+}
+
+impl Folder<'_> {
+    /// Plane `dz` of some spreads, which goes to the region's plane `z`.
+    pub fn layer<'a>(&self, list: List<'a>, dz: usize, z: usize) -> Layer<'a> {
+        Layer { list, dz, plane: self.ring.plane(z), added: 0 }
+    }
+
+    /// Adds the spreads whose `y` is below `end_y`, and removes them from their layers. They must come
+    /// first there.
+    pub fn add_layers<const N: usize>(
+        &mut self,
+        s: impl Simd<N>,
+        layers: &mut [Layer<'_>],
+        end_y: usize,
+    ) {
+        (0..self.groups.len()).for_each(|number| self.add_rows(s, number, layers, end_y));
+        for layer in layers {
+            layer.list = layer.list.part(std::mem::take(&mut layer.added)..);
+        }
+    }
+
+    /// Adds the `planes` of some spreads to the region's planes from `z` on.
+    pub fn add<const N: usize>(
+        &mut self,
+        s: impl Simd<N>,
+        list: List<'_>,
+        planes: Range<usize>,
+        z: usize,
+    ) {
+        let [depth, height, width] = self.widths;
+        for (number, group) in self.groups.iter().enumerate().filter(|it| list.has_values[it.0]) {
+            let can_slide = depth.max(height) <= LINE_LANES && group.kind != Kind::Exact;
+            let runs = list.places.chunk_by(|a, b| a.is_followed_by(*b, width));
+            let (mut added, mut seen) = (0, 0);
+            for run in runs.take_while(|_| can_slide) {
+                if run.len() >= run[0].cells_to(run[run.len() - 1]) + SPREADS_WORTH_A_SLIDE {
+                    self.add_singly(s, number, list.part(added..seen), planes.clone(), z);
+                    added = seen + run.len();
+                    self.slide(s, number, list.part(seen..added), planes.clone(), z);
+                }
+                seen += run.len();
+            }
+            self.add_singly(s, number, list.part(added..), planes.clone(), z);
+        }
+    }
+
+    /// The same for one group, a spread at a time.
+    fn add_singly<const N: usize>(
+        &mut self,
+        s: impl Simd<N>,
+        number: usize,
+        list: List<'_>,
+        planes: Range<usize>,
+        z: usize,
+    ) {
+        for (dz, z) in planes.zip(z..).take_while(|_| !list.places.is_empty()) {
+            self.add_rows(s, number, &mut [self.layer(list, dz, z)], usize::MAX);
+        }
+    }
+
+    #[inline(never)]
+    fn add_rows<const N: usize>(
+        &mut self,
+        s: impl Simd<N>,
+        number: usize,
+        layers: &mut [Layer<'_>],
+        end_y: usize,
+    ) {
+        with_form!([Sum, DividedSum, Extreme, Exact], self.groups[number], self.widths[2], |it| {
+            vectorised!(s, it.add_rows(s, self, number, layers, end_y))
+        });
+    }
+
+    /// Adds the `planes` of a run of spreads in one row, which are in the order of x.
+    #[inline(never)]
+    fn slide<const N: usize>(
+        &mut self,
+        s: impl Simd<N>,
+        number: usize,
+        run: List<'_>,
+        planes: Range<usize>,
+        z: usize,
+    ) {
+        let face = slide::Face::new(self.ring, run.places[0].y(), self.widths[1], planes, z);
+        with_form!([Sum, DividedSum, Extreme], self.groups[number], self.widths[2], |it| {
+            it.add_run(s, self, number, run, &face)
+        });
+    }
+}

@@ -1,0 +1,166 @@
+//! Folds one spread at a time. A vector holds consecutive cells of a row, with all their lanes.
+
+use super::super::groups::Kind;
+use super::super::ring::Target;
+use super::super::simd::Simd;
+use super::super::spreads::ALONG_Z;
+use super::{Folder, Form, Layer};
+use crate::wasm::lane::LINE_LANES;
+
+/// What all the rows of a spread share. Only the vectors that a row takes have weights.
+pub(super) struct RowFactors<V, const W: usize> {
+    along_x: [V; W],
+    values: V,
+    /// The first vector's lane within a segment.
+    first: usize,
+}
+
+impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
+    /// Adds each layer's spreads, up to the first whose `y` is `end_y` or more, to one group's totals.
+    #[inline(always)]
+    pub fn add_rows<const N: usize>(
+        self,
+        s: impl Simd<N>,
+        folder: &mut Folder<'_>,
+        number: usize,
+        layers: &mut [Layer<'_>],
+        end_y: usize,
+    ) {
+        let (group, [depth, height, _]) = (&folder.groups[number], folder.widths);
+        let (quantum, first_value) = (group.quantum(s), group.first_value);
+        let (mut target, rows) = folder.ring.target(number);
+        for layer in layers.iter_mut().filter(|layer| layer.list.has_values[number]) {
+            let (Layer { list, dz, plane, .. }, mut added) = (*layer, 0);
+            for &place in list.places.iter().take_while(|place| place.y() < end_y) {
+                folder.ahead.advance();
+                added += 1;
+                // SAFETY: the record has these words, and the ring has room for a spread at any place.
+                unsafe {
+                    let (record, rows) = (list.record(place), &rows[place.y()..]);
+                    let factors = Self::factors(s, record, first_value, place.x());
+                    let along_z = s.repeat::<1>(record.add(ALONG_Z + dz));
+                    let (along_y, target) = (record.add(ALONG_Z + depth), &mut target);
+                    // The first call has a constant number of rows, so its loop is unrolled.
+                    let layer = (plane, along_z, along_y);
+                    match height == W {
+                        true => Self::add_layer(s, target, &rows[..W], layer, &factors, quantum),
+                        false => {
+                            Self::add_layer(s, target, &rows[..height], layer, &factors, quantum)
+                        }
+                    }
+                }
+            }
+            layer.added = added;
+        }
+    }
+
+    /// Adds one plane of a spread to these `rows` of the ring's `plane`.
+    #[inline(always)]
+    unsafe fn add_layer<const N: usize, S: Simd<N>>(
+        s: S,
+        target: &mut Target<'_>,
+        rows: &[usize],
+        (plane, along_z, along_y): (usize, S::Vector, *const u64),
+        factors: &RowFactors<S::Vector, W>,
+        quantum: [S::Vector; 2],
+    ) {
+        for (dy, &row) in rows.iter().enumerate() {
+            if Self::KIND != Kind::Exact || row != Target::OUTSIDE {
+                // SAFETY: the caller guarantees that the memory is valid.
+                unsafe {
+                    let face = s.multiply(along_z, s.repeat::<1>(along_y.add(dy)));
+                    Self::add_row(s, target, plane + row, factors, face, quantum);
+                }
+            }
+        }
+    }
+
+    /// The factors of a spread that starts at cell `x` of a segment.
+    ///
+    /// # Safety
+    ///
+    /// The record must have the group's values.
+    #[inline(always)]
+    pub unsafe fn factors<const N: usize, S: Simd<N>>(
+        s: S,
+        record: *const u64,
+        first_value: usize,
+        x: usize,
+    ) -> RowFactors<S::Vector, W> {
+        // Where a vector has two cells, a row has one to spare. So its vectors can be aligned.
+        let (mut along_x, skipped) = ([s.splat(0.0); W], if N == 2 * F { x % 2 } else { 0 });
+        for (n, weights) in along_x[..(W * F).div_ceil(N)].iter_mut().enumerate() {
+            // Beyond the reach, a zero leaves a sum unchanged, and a NaN leaves an extreme unchanged.
+            let [cells, padding] = &(const { &Self::patterns::<N>() })[skipped][n];
+            // SAFETY: a record starts with a line of weights, and the array is a whole vector.
+            unsafe {
+                *weights = if F == 1 { s.load(record.add(n * N)) } else { s.pick(record, cells) };
+                if Self::KIND == Kind::Extreme {
+                    *weights = s.xor(*weights, s.load(padding.as_ptr()));
+                }
+            }
+        }
+        // SAFETY: the caller's guarantee.
+        RowFactors {
+            along_x,
+            values: unsafe { s.repeat::<F>(record.add(first_value)) },
+            first: (x - skipped) * F,
+        }
+    }
+
+    /// For each vector of a row that skips no cell, or one: the word of the record that has each
+    /// lane's weight, and a NaN in each lane that is beyond the reach.
+    const fn patterns<const N: usize>() -> [[[[u64; N]; 2]; W]; 2] {
+        let beyond = [[LINE_LANES as u64 - 1; N], [f64::NAN.to_bits(); N]];
+        let (mut all, mut index) = ([[beyond; W]; 2], 0);
+        while index < 2 * W * N {
+            let (skipped, lane) = (index % 2, index / 2);
+            if skipped <= lane / F && lane / F < skipped + W {
+                let [words, padding] = &mut all[skipped][lane / N];
+                (words[lane % N], padding[lane % N]) = ((lane / F - skipped) as u64, 0);
+            }
+            index += 1;
+        }
+        all
+    }
+
+    /// Adds the row of a spread whose `wz * wy` is `face` to the ring's `row`.
+    ///
+    /// # Safety
+    ///
+    /// The target must have those lanes, up to the end of a vector.
+    #[inline(always)]
+    pub unsafe fn add_row<const N: usize, S: Simd<N>>(
+        s: S,
+        target: &mut Target<'_>,
+        row: usize,
+        factors: &RowFactors<S::Vector, W>,
+        face: S::Vector,
+        quantum: [S::Vector; 2],
+    ) {
+        let (mut rests, mut any_rest) = ([s.splat(0.0); W], s.splat(0.0));
+        let (first, vectors) = (row + factors.first, (W * F).div_ceil(N));
+        for (n, &along_x) in factors.along_x[..vectors].iter().enumerate() {
+            let values = s.multiply(s.multiply(face, along_x), factors.values);
+            // SAFETY: the caller's guarantee.
+            unsafe {
+                let lanes = target.lanes.add(first + n * N);
+                if Self::KIND == Kind::Exact {
+                    let [high, error] = s.two_sum(s.load(lanes), values);
+                    let [low, rest] = s.two_sum(s.load(lanes.add(target.to_low)), error);
+                    s.store(lanes, high);
+                    s.store(lanes.add(target.to_low), low);
+                    (rests[n], any_rest) = (rest, s.or(any_rest, rest));
+                } else {
+                    let totals = Self::combine(s, Self::coded(s, s.load(lanes)), values, quantum);
+                    s.store(lanes, Self::coded(s, totals));
+                }
+            }
+        }
+        if Self::KIND == Kind::Exact && !s.is_zero(any_rest) {
+            for (n, &rest) in rests[..vectors].iter().enumerate() {
+                target.spill(first + n * N, &s.lanes(rest));
+            }
+        }
+    }
+}
