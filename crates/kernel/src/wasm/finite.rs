@@ -13,7 +13,7 @@ pub(super) struct FiniteCheck {
 }
 
 /// The exponent bits in eight bytes of values. A value is finite unless it has all of its own.
-pub(super) fn exponent_bits(dtype: Dtype) -> u64 {
+fn exponent_bits(dtype: Dtype) -> u64 {
     match dtype {
         Dtype::F4 => 0x7f80_0000_7f80_0000,
         Dtype::F8 => 0x7ff0_0000_0000_0000,
@@ -39,10 +39,10 @@ impl FiniteCheck {
     }
 }
 
+/// It also says no for the very largest float64.
 #[multiversion::multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
 fn all_finite(cells: &[u8], exponents: &[u32]) -> bool {
     let words = cells.as_chunks().0.iter().map(|&word| u32::from_le_bytes(word));
-    !words
-        .zip(exponents)
-        .fold(false, |found, (word, &bits)| found | (bits != 0) & (!word & bits == 0))
+    let largest = words.zip(exponents).fold(0, |most, (word, &bits)| (word & bits).max(most));
+    largest < exponent_bits(Dtype::F4) as u32
 }

@@ -24,11 +24,17 @@ pub(super) enum Source {
     Neighbour(usize, [i16; 3]),
     /// The aggregated cell's index along an axis.
     Index(usize),
+    /// A stored total, or a part of one.
     Total(usize),
     Slot(usize),
 }
 
 impl Source {
+    /// Whether it can differ between the items of a column, or the cells of a row.
+    pub fn varies(self) -> bool {
+        !matches!(self, Source::Slot(_) | Source::Index(0 | 1))
+    }
+
     /// The field of the state that an aggregate's input reads, and the offset of its cell.
     pub fn field(self) -> Option<(usize, [i64; 3])> {
         match self {
@@ -139,7 +145,7 @@ impl Graph {
 
     /// For each node, whether it can differ between the items of a column, or the cells of a row.
     pub fn varying(&self) -> Vec<bool> {
-        self.depending_on(|source| !matches!(source, Source::Slot(_) | Source::Index(0 | 1)))
+        self.depending_on(Source::varies)
     }
 
     /// For each node, whether it depends on an input that `is_chosen` accepts.

@@ -37,7 +37,7 @@ impl Part {
     }
 
     #[inline(always)]
-    fn address(&self, [z, y, x]: [u32; 3]) -> usize {
+    pub fn address(&self, [z, y, x]: [u32; 3]) -> usize {
         let [plane, row, cell] = self.strides;
         self.origin.wrapping_add(z as usize * plane + y as usize * row + x as usize * cell)
     }

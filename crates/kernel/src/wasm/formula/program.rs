@@ -5,18 +5,18 @@
 //!
 //! A value that is the same for every item, such as `state.iteration % 4`, is computed only once.
 //!
-//! A program for *rows* reads its inputs and writes its results through a table of addresses, so one
-//! call computes any number of cells and copies nothing.
+//! A program for [rows](super::rows) reads its inputs and writes its results through a table of
+//! addresses, so one call computes any number of cells and copies nothing.
 
 use std::sync::Arc;
-
-use stratus_grid::{Dtype, Schema};
 
 use super::graph::{Graph, Id, Node, Source};
 #[cfg(target_arch = "x86_64")]
 use super::native::{Code, Lowering};
 use super::operation::Operation;
-use super::simd::Simd;
+use super::rows::Access;
+use super::simd::{Simd, vectorised};
+use crate::wasm::lane::LINE_LANES;
 
 /// The items that are computed together. With 64, a trigger's columns and the totals that it adds
 /// to would not fit the first-level cache.
@@ -63,13 +63,14 @@ pub(super) struct Program {
     invariants: [Vec<(Operation, usize, [usize; 3])>; 3],
     /// The columns of a row's z and y.
     row_indices: [usize; 2],
-    rows: Rows,
-    row_sources: Vec<Source>,
+    /// For a program for rows: the columns that stand for its inputs, and those for its results.
+    reads: Vec<(usize, Access)>,
+    writes: Vec<(usize, Access)>,
     /// The column of each node that has one.
     places: Vec<Option<usize>>,
     inputs: Vec<(Source, usize)>,
-    /// What the columns hold at first.
-    constants: Vec<u64>,
+    /// What each line of each column holds at first.
+    constants: Vec<[u64; LINE_LANES]>,
     /// The column that is not zero for an item that fails.
     fails: Option<usize>,
     tables: Arc<[u8]>,
@@ -78,24 +79,13 @@ pub(super) struct Program {
     native: [Option<Code>; 2],
 }
 
-#[derive(Default)]
-pub(super) struct Rows {
-    /// First the inputs, and then the results.
-    pub list: Vec<Row>,
-    pub cell_bytes: usize,
+/// What a program for rows is made from.
+struct Rows<'a> {
+    input: &'a dyn Fn(Source) -> Access,
+    results: &'a [(Id, Access)],
+    #[cfg_attr(not(target_arch = "x86_64"), expect(dead_code, reason = "only code prefetches"))]
+    prefetched: &'a [(usize, usize)],
 }
-
-/// An input or a result that lies outside the columns.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) struct Row {
-    /// The column that it stands for.
-    pub column: usize,
-    /// The type of its lanes. A field's row keeps the field's type, and others have 64 bits.
-    pub dtype: Dtype,
-}
-
-/// Runs of cells that are prefetched while a row is computed.
-pub(super) type Upcoming = [*const u8; 3];
 
 /// The column for inputs that the formula does not use.
 pub(super) const SPARE: usize = 0;
@@ -110,29 +100,32 @@ impl Program {
         Program::compile(graph, results, fails, None)
     }
 
-    /// The same, for [`run_rows`](Self::run_rows). Every result must be an operation that varies along a
-    /// row.
+    /// The same, for [`run_rows`](Self::run_rows). `input` says where each input is that varies along a
+    /// row. The results for one row must be together and in order, and must fill its items. `prefetched`
+    /// has the rows that are not in the cache, each with the size of its items.
     pub fn for_rows(
         graph: &Graph,
-        results: &[Id],
+        input: impl Fn(Source) -> Access,
+        results: &[(Id, Access)],
         fails: Option<Id>,
-        state: &Schema,
+        prefetched: &[(usize, usize)],
     ) -> Result<Program, String> {
-        Program::compile(graph, results, fails, Some(state))
+        let ids = Vec::from_iter(results.iter().map(|&(id, _)| id));
+        Program::compile(graph, &ids, fails, Some(&Rows { input: &input, results, prefetched }))
     }
 
     fn compile(
         graph: &Graph,
         outputs: &[Id],
         fails: Option<Id>,
-        state: Option<&Schema>,
+        rows: Option<&Rows<'_>>,
     ) -> Result<Program, String> {
         let results = &Vec::from_iter(outputs.iter().copied().chain(fails));
         let needed = graph.needed_by(results.iter().copied());
         let ids =
             Vec::from_iter((0..graph.len() as u32).map(Id).filter(|id| needed[id.0 as usize]));
         let (places, tables) = (vec![None; graph.len()], graph.tables.clone());
-        let mut program = Program { places, constants: vec![0], tables, ..<_>::default() };
+        let mut program = Program { places, constants: vec![[0; _]], tables, ..<_>::default() };
         if ids.len() > MAX_NODES {
             return Err(format!("has over {MAX_NODES} operations"));
         }
@@ -154,22 +147,14 @@ impl Program {
             }
         }
         program.fails = fails.map(|id| program.column(id));
-        if let Some(state) = state {
-            let dtype = |it: Source| it.field().map_or(Dtype::I8, |(it, _)| state.0[it].dtype);
-            program.rows.cell_bytes = state.bytes();
-            program.row_sources.sort_by_key(|it| it.field().map_or(usize::MAX, |(field, _)| field));
-            let input = |&it| Row { column: program.input(it), dtype: dtype(it) };
-            program.rows.list = program.row_sources.iter().map(input).collect();
-            for &id in outputs {
-                let row = Row { column: program.column(id), dtype: Dtype::I8 };
-                if !program.rows.list.contains(&row) {
-                    program.rows.list.push(row);
-                }
-            }
+        if let Some(Rows { input, results, .. }) = rows {
+            let varying = program.inputs.iter().filter(|(source, _)| source.varies());
+            program.reads = varying.map(|&(source, column)| (column, input(source))).collect();
+            program.writes = results.iter().map(|&(id, it)| (program.column(id), it)).collect();
         }
         #[cfg(target_arch = "x86_64")]
         for (index, lanes) in [4, 8].into_iter().enumerate() {
-            program.native[index] = program.assemble(lanes, &tasks, results, fails);
+            program.native[index] = program.assemble(lanes, &tasks, results, fails, rows);
         }
         Ok(program)
     }
@@ -199,9 +184,6 @@ impl Program {
                 Node::Input(source) => {
                     let column = self.place(id, 0, &mut Vec::new());
                     self.inputs.push((source, column));
-                    if varies[id.0 as usize] {
-                        self.row_sources.push(source);
-                    }
                 }
                 Node::Unknown | Node::Place(_) => return Err(NO_FORMULA.into()),
             }
@@ -218,27 +200,36 @@ impl Program {
         tasks: &[Task],
         results: &[Id],
         fails: Option<Id>,
+        rows: Option<&Rows<'_>>,
     ) -> Option<Code> {
-        let mut code = Lowering::new(&mut self.constants);
+        let mut code = Lowering::new(lanes, &mut self.constants);
         for (id, place) in (0..).map(Id).zip(&self.places) {
             if let (Some(column), Err(_)) = (*place, tasks.binary_search_by_key(&id, |task| task.0))
             {
-                let row = self.rows.list.iter().find(|row| row.column == column);
-                code.given(id, column, row.map_or(Dtype::I8, |row| row.dtype));
+                let varies = self.inputs.iter().any(|it| it.1 == column && it.0.varies());
+                code.given(
+                    id,
+                    column,
+                    varies,
+                    self.reads.iter().find(|it| it.0 == column).map(|it| it.1),
+                );
             }
         }
         for &(id, operation, operands) in tasks {
             code.apply(id, operation, operands)?;
-            if results.contains(&id) {
+            if rows.is_none() && results.contains(&id) {
                 code.store(id, self.places[id.0 as usize]?);
             }
         }
-        code.finish(lanes, fails, &self.rows)
+        for fields in rows.iter().flat_map(|it| it.results.chunk_by(|a, b| a.1.row == b.1.row)) {
+            code.write(fields);
+        }
+        code.finish(fails, rows.map(|it| it.prefetched))
     }
 
     fn place(&mut self, id: Id, constant: u64, free: &mut Vec<usize>) -> usize {
         let column = free.pop().unwrap_or_else(|| {
-            self.constants.push(constant);
+            self.constants.push([constant; _]);
             self.constants.len() - 1
         });
         *self.places[id.0 as usize].insert(column)
@@ -255,7 +246,10 @@ impl Program {
     }
 
     pub fn new_columns(&self) -> Vec<Column> {
-        self.constants.iter().map(|&bits| Column([bits; LANES])).collect()
+        self.constants
+            .iter()
+            .map(|line| Column(std::array::from_fn(|n| line[n % LINE_LANES])))
+            .collect()
     }
 
     /// Fills the columns of the frame's slots, which are constant for a step.
@@ -287,78 +281,61 @@ impl Program {
         }
     }
 
-    pub fn sources(&self) -> impl Iterator<Item = Source> {
-        self.inputs.iter().map(|&(source, _)| source)
+    pub fn reads_row(&self, row: usize) -> bool {
+        self.reads.iter().any(|(_, access)| access.row == row)
     }
 
-    /// The inputs that vary along a row, beginning with the state's in the order of its fields.
-    /// Their rows come first.
-    pub fn row_sources(&self) -> impl Iterator<Item = Source> {
-        self.row_sources.iter().copied()
-    }
-
-    pub fn row_count(&self) -> usize {
-        self.rows.list.len()
-    }
-
-    /// Which row has one of the results.
-    pub fn row(&self, id: Id) -> usize {
-        self.rows
-            .list
-            .iter()
-            .position(|it| it.column == self.column(id))
-            .expect("every result has a row")
-    }
-
-    /// Computes `count` lanes of the rows. Returns `None` if a cell fails. `upcoming` has runs
-    /// of as many cells, which are prefetched.
+    /// Computes `count` items of the rows. Returns `None` if one fails.
     ///
     /// # Safety
     ///
-    /// Each of `rows` must have those lanes, and those of a result must overlap no others.
+    /// `rows` must have every row that the program was made with. Each that is read or written must
+    /// have those items, and one that is written must overlap no other.
     #[inline(always)]
     pub unsafe fn run_rows<const N: usize, S: Simd<N>>(
         &self,
-        _: S,
+        s: S,
         columns: &mut [Column],
         rows: &[*mut u8],
         count: usize,
-        upcoming: &Upcoming,
     ) -> Option<()> {
-        assert_eq!((columns.len(), rows.len()), (self.constants.len(), self.rows.list.len()));
-        #[cfg(not(target_arch = "x86_64"))]
-        let _ = upcoming;
+        assert_eq!(columns.len(), self.constants.len(), "these are another program's columns");
+        // A row that is too short for the widest vectors may still fill those of AVX2.
         #[cfg(target_arch = "x86_64")]
-        if let Some(code) = self.native[N / 8].as_ref().filter(|_| S::IS_X86 && count >= N) {
+        if let Some(code) = self.native[count.min(N) / 8].as_ref().filter(|_| S::IS_X86 && count >= 4)
             // SAFETY: these are the program's columns and rows, and the processor has the vectors.
-            let mut run =
-                |lanes| unsafe { code.run_rows(columns.as_mut_ptr(), rows, lanes, upcoming) };
-            // A last, partial vector overlaps the one before it.
-            let spare = count % N;
-            if run(0..count - spare) && (spare == 0 || run(count - N..count)) {
-                return Some(());
+            && unsafe { code.run_rows(columns.as_mut_ptr(), rows, count) }
+        {
+            return Some(());
+        }
+        // SAFETY: the caller's guarantee.
+        unsafe {
+            match count {
+                1 => vectorised!(s, self.interpret_rows::<1>(columns, rows, 1)),
+                _ => vectorised!(s, self.interpret_rows::<LANES>(columns, rows, count)),
             }
         }
-        for first in (0..count).step_by(LANES) {
-            let (used, inputs) = (LANES.min(count - first), self.row_sources.len());
-            for (&address, row) in rows.iter().zip(&self.rows.list).take(inputs) {
-                let lanes = (first..).zip(&mut columns[row.column].0[..used]);
-                let at = |lane: usize| address.wrapping_add(lane * row.dtype.bytes());
-                // SAFETY: the row has these lanes.
-                lanes.for_each(|(n, lane)| unsafe {
-                    *lane = match row.dtype {
-                        Dtype::F4 => f64::from(f32::from_le_bytes(*at(n).cast())).to_bits(),
-                        Dtype::I4 => u32::from_le_bytes(*at(n).cast()).into(),
-                        Dtype::F8 | Dtype::I8 => u64::from_le_bytes(*at(n).cast()),
-                    }
-                });
+    }
+
+    /// The same with no code, `STEP` items at a time.
+    #[inline(always)]
+    unsafe fn interpret_rows<const STEP: usize>(
+        &self,
+        columns: &mut [Column],
+        rows: &[*mut u8],
+        count: usize,
+    ) -> Option<()> {
+        for first in (0..count).step_by(STEP) {
+            let used = STEP.min(count - first);
+            for (column, access) in &self.reads {
+                // SAFETY: the row has these items.
+                unsafe { access.read(rows, first, &mut columns[*column].0[..used]) };
             }
-            let fails = self.interpret(columns);
+            let fails = self.interpret::<STEP>(columns);
             fails.is_none_or(|it| it.0[..used].iter().all(|&lane| lane == 0)).then_some(())?;
-            for (address, row) in rows.iter().zip(&self.rows.list).skip(inputs) {
-                let lanes = columns[row.column].0.as_ptr().cast();
+            for (column, access) in &self.writes {
                 // SAFETY: likewise.
-                unsafe { address.wrapping_add(8 * first).copy_from(lanes, 8 * used) };
+                unsafe { access.write(rows, first, &columns[*column].0[..used]) };
             }
         }
         Some(())
@@ -375,7 +352,7 @@ impl Program {
     ) -> Option<&'a Column> {
         assert!((1..=LANES / N).contains(&vectors));
         assert_eq!(columns.len(), self.constants.len(), "these are another program's columns");
-        assert!(self.rows.list.is_empty(), "this program is for rows");
+        assert!(self.writes.is_empty(), "this program is for rows");
         #[cfg(target_arch = "x86_64")]
         if let Some(code) = self.native[N / 8].as_ref().filter(|_| S::IS_X86)
             // SAFETY: these are the program's columns, and the processor has the vectors of `S`.
@@ -383,14 +360,16 @@ impl Program {
         {
             return None;
         }
-        self.interpret(columns)
+        self.interpret::<LANES>(columns)
     }
 
+    /// Computes the first `COUNT` lanes.
     #[inline(always)]
-    fn interpret<'a>(&self, columns: &'a mut [Column]) -> Option<&'a Column> {
+    fn interpret<'a, const COUNT: usize>(&self, columns: &'a mut [Column]) -> Option<&'a Column> {
         for &(operation, result, [a, b, c]) in &self.instructions {
-            let operands = [&columns[a].0, &columns[b].0, &columns[c].0];
-            columns[result].0 = operation.apply(operands, &self.tables);
+            let lanes = |column: usize| &columns[column].0.as_chunks::<COUNT>().0[0];
+            let values = operation.apply([lanes(a), lanes(b), lanes(c)], &self.tables);
+            columns[result].0[..COUNT].copy_from_slice(&values);
         }
         let fails = &columns[self.fails?];
         (fails.0.iter().fold(0, |a, b| a | b) != 0).then_some(fails)

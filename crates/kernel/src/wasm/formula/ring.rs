@@ -16,18 +16,13 @@ use std::ops::Range;
 
 use stratus_grid::Region;
 
-use super::ahead::Ahead;
 use super::groups::{Group, Kind};
-use super::simd::{QUAD, Simd};
 use super::spreads::Place;
 use crate::exact::SparseSum;
 use crate::wasm::lane::{LINE_LANES, rank};
 use crate::wasm::shard::ShardWriter;
 
 pub(super) const MAX_TOTAL: f64 = (1_u64 << 50) as f64;
-
-/// A float whose unit in the last place is 1, and whose mantissa has only bit 50 set.
-const BIAS: f64 = (5_u64 << 50) as f64;
 
 /// A larger ring is left to the sandbox, whose totals take less memory.
 const MAX_RING_BYTES: usize = 128 << 20;
@@ -174,39 +169,43 @@ impl Ring {
         row + segments[group].start..row + segments[group].end
     }
 
-    fn lane(&mut self, lane: usize) -> &mut u64 {
-        &mut self.lines[lane / LINE_LANES].0[lane % LINE_LANES]
+    #[inline(always)]
+    fn lanes(&mut self) -> &mut [u64] {
+        let (first, count) = (self.lines.as_mut_ptr().cast(), self.lines.len() * LINE_LANES);
+        // SAFETY: a line is nothing but its lanes.
+        unsafe { std::slice::from_raw_parts_mut(first, count) }
     }
 
-    /// Empties a group's lanes for some cells of a row, and writes the totals of each lane as floats.
-    /// It works in whole vectors, so the cells must be whole vectors unless they end the row.
-    ///
-    /// # Safety
-    ///
-    /// Each of `out` must have room for those vectors.
+    fn lane(&mut self, lane: usize) -> &mut u64 {
+        &mut self.lanes()[lane]
+    }
+
+    /// Closes a group's totals in a row, and returns the address of some cells in each segment.
     #[inline(always)]
-    pub unsafe fn take<const N: usize>(
+    pub fn complete(
         &mut self,
-        s: impl Simd<N>,
         (number, group): (usize, &Group),
-        (row, xs): ([usize; 2], Range<usize>),
-        out: [*mut u64; QUAD],
-        ahead: &mut Ahead,
-    ) {
+        row: [usize; 2],
+        xs: Range<usize>,
+    ) -> [*mut u8; 2] {
         let segment = self.segment(number, row);
         if !self.spills.is_empty() {
             self.round_spills(segment.clone());
         }
-        assert!((SPARE_CELLS + xs.end + N) * group.lanes <= segment.len());
+        assert!((SPARE_CELLS + xs.end) * group.lanes <= segment.len());
+        let first =
+            self.lanes()[segment.start + (SPARE_CELLS + xs.start) * group.lanes..].as_mut_ptr();
+        [first.cast(), first.wrapping_add(segment.len()).cast()]
+    }
+
+    /// Empties those cells.
+    #[inline(always)]
+    pub fn clear(&mut self, (number, group): (usize, &Group), row: [usize; 2], xs: Range<usize>) {
+        let (segment, count) = (self.segment(number, row), xs.len() * group.lanes);
         let first = segment.start + (SPARE_CELLS + xs.start) * group.lanes;
-        let lanes = (self.lines.as_mut_ptr().cast::<u64>().wrapping_add(first), segment.len());
-        // SAFETY: the segment has these vectors, and so has `out`.
-        unsafe {
-            match group.lanes {
-                1 => take::<N, 1>(s, group, lanes, xs.len(), out, ahead),
-                2 => take::<N, 2>(s, group, lanes, xs.len(), out, ahead),
-                _ => take::<N, QUAD>(s, group, lanes, xs.len(), out, ahead),
-            }
+        self.lanes()[first..][..count].fill(0);
+        if group.kind == Kind::Exact {
+            self.lanes()[first + segment.len()..][..count].fill(0);
         }
     }
 
@@ -262,51 +261,5 @@ impl Ring {
         let low = f64::from_bits(std::mem::take(self.lane(lane + to_low)));
         let spilled = self.spills.remove(&lane).into_iter().flat_map(SparseSum::into_terms);
         spilled.chain((low != 0.0).then_some(low))
-    }
-}
-
-/// The loop of [`Ring::take`], for cells of `F` lanes.
-#[inline(always)]
-unsafe fn take<const N: usize, const F: usize>(
-    s: impl Simd<N>,
-    &Group { kind, units, .. }: &Group,
-    (first, to_low): (*mut u64, usize),
-    cells: usize,
-    out: [*mut u64; QUAD],
-    ahead: &mut Ahead,
-) {
-    // A sum's lanes and an extreme's are both `(lane & kept ^ flipped) - bias`. Flipping bit 50 turns
-    // a signed 51-bit total into the mantissa of `BIAS + total`.
-    let (kept, flipped, bias) = match kind {
-        Kind::Extreme => (u64::MAX, f64::NEG_INFINITY, 0.0),
-        _ => ((1 << 51) - 1, BIAS, BIAS),
-    };
-    let (kept, flipped, bias) = (s.splat(f64::from_bits(kept)), s.splat(flipped), s.splat(bias));
-    // SAFETY: the caller guarantees that the memory is valid.
-    unsafe {
-        let (units, zero) = (s.repeat::<F>(units.as_ptr().cast()), s.splat(0.0));
-        for x in (0..cells.div_ceil(N)).map(|vector| vector * N) {
-            ahead.advance();
-            let (lanes, mut totals) = (first.add(x * F), [zero; F]);
-            for (n, totals) in totals.iter_mut().enumerate() {
-                *totals = s.load(lanes.add(n * N));
-                s.store(lanes.add(n * N), zero);
-            }
-            if kind == Kind::Exact {
-                // One addition rounds correctly.
-                for (n, totals) in totals.iter_mut().enumerate() {
-                    *totals = s.add(*totals, s.load(lanes.add(to_low + n * N)));
-                    s.store(lanes.add(to_low + n * N), zero);
-                }
-            } else {
-                for totals in &mut totals {
-                    let in_units = s.subtract(s.xor(s.and(*totals, kept), flipped), bias);
-                    *totals = s.multiply(in_units, units);
-                }
-            }
-            for (field, &totals) in s.fields_apart(totals).iter().enumerate() {
-                s.store(out[field].add(x), totals);
-            }
-        }
     }
 }

@@ -77,7 +77,7 @@ pub(super) struct List<'a> {
 }
 
 impl<'a> List<'a> {
-    /// A whole vector may be read from any word of the record.
+    /// A whole vector may be read from any word of the record, or of the one after it.
     #[inline(always)]
     pub fn record(&self, place: Place) -> *const u64 {
         let number = place.0 as usize % Place::MAX_RECORDS;
@@ -124,7 +124,7 @@ impl Spreads {
         count: usize,
     ) {
         assert!(words.len().is_multiple_of(LINE_LANES) && self.count + count <= Place::MAX_RECORDS);
-        let lines = (self.count + LANES) * words.len() / LINE_LANES + 1;
+        let lines = (self.count + LANES + 1) * words.len() / LINE_LANES + 1;
         if self.lines.len() < lines {
             self.lines.resize(lines, Line::ZEROS);
         }

@@ -16,6 +16,9 @@ use crate::{Input, Model};
 /// box. That costs less than finding the parts that the observations near the border read.
 const CELLS_WORTH_A_ROW: usize = 6;
 
+/// How far beyond a column's cubes the state is prefetched.
+const LEAD_BYTES: u64 = 512;
+
 pub(super) struct OldState<'a> {
     /// Encloses the region.
     pub main: Cells,
@@ -58,6 +61,12 @@ fn boxes(model: &Model, input: &Input<'_>) -> (Region, Region) {
     (span, if is_dense { span } else { input.region })
 }
 
+/// Cells that enclose `region`: one of `parts` if possible, and otherwise a copy.
+pub(super) fn in_one_piece(region: Region, cell_bytes: usize, parts: &[Cells]) -> Cells {
+    let found = parts.iter().find(|cells| cells.region().encloses(&region));
+    found.cloned().unwrap_or_else(|| Cells::assemble(region, cell_bytes, parts))
+}
+
 impl<'a> OldState<'a> {
     /// The size of the copy that [`OldState::new`] makes.
     pub fn copied_bytes(model: &Model, input: &Input<'_>) -> usize {
@@ -70,9 +79,7 @@ impl<'a> OldState<'a> {
     pub fn new(model: &Model, input: &Input<'a>) -> OldState<'a> {
         let (cell_bytes, shape) = (model.state.bytes(), input.grid.shape());
         let (_, wanted) = boxes(model, input);
-        let found = input.state.iter().find(|cells| cells.region().encloses(&wanted));
-        let main =
-            found.cloned().unwrap_or_else(|| Cells::assemble(wanted, cell_bytes, input.state));
+        let main = in_one_piece(wanted, cell_bytes, input.state);
         OldState {
             main_part: Part::of(&main),
             main,
@@ -124,6 +131,10 @@ impl<'a> OldState<'a> {
                 cells.set(s, index, s.add_integers(firsts.get(s, index), s.splat(offset)));
             }
         }
+        // Where observations are dense, later ones read the cells that follow these.
+        let farthest = firsts.0[..N].iter().fold(0, |most, &it| it.max(most));
+        let later = farthest.wrapping_add(next[0] + next[1] + LEAD_BYTES) as usize;
+        prefetch(std::ptr::without_provenance(later), LEAD_BYTES as usize / 2);
         let mut left = (0..LANES).fold(0, |all, lane| all | outside[lane] << lane);
         left &= u64::MAX >> (64 - count);
         if left != 0 { self.locate_elsewhere(left, cubes) } else { 0 }

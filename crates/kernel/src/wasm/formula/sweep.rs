@@ -8,7 +8,7 @@
 
 use std::ops::Range;
 
-use stratus_grid::{Cells, Region};
+use stratus_grid::Cells;
 
 use super::ahead::Ahead;
 use super::fold::{Folder, slide};
@@ -27,9 +27,9 @@ use crate::{Input, PhaseTimes};
 /// A region is sparse if none of its planes has more than one spread in this many cells.
 const SPARSE_CELLS: usize = 6;
 /// The size of a band's totals.
-const BAND_BYTES: usize = 10 << 10;
+const BAND_BYTES: usize = 16 << 10;
 /// In a dense region, spreads are folded once this many wait.
-const DENSE_SPREADS: usize = 128;
+const DENSE_SPREADS: usize = 256;
 
 /// The memory in which one thread triggers and folds.
 pub(super) struct Memory {
@@ -42,12 +42,9 @@ pub(super) struct Memory {
 
 /// Some rows of a plane, whose totals are complete. Indices count from the region's first cell.
 pub(super) struct Band<'a> {
-    pub region: Region,
     pub z: usize,
     pub ys: Range<usize>,
     pub ring: &'a mut Ring,
-    /// Encloses the region.
-    pub old: &'a Cells,
     pub ahead: &'a mut Ahead,
     pub pacer: &'a mut Pacer,
     pub memory_bytes: usize,
@@ -74,6 +71,8 @@ pub(super) struct Sweep<'a> {
     waiting: &'a mut [Vec<Spreads>],
     folder: Folder<'a>,
     pacer: Pacer,
+    /// The step's memory, apart from the ring and the spreads.
+    pub other_bytes: usize,
 }
 
 impl Memory {
@@ -89,7 +88,11 @@ impl Memory {
 }
 
 fn bytes(ring: &Ring, waiting: &[Vec<Spreads>]) -> usize {
-    ring.bytes() + waiting.iter().flatten().map(Spreads::bytes).sum::<usize>()
+    ring.bytes() + waiting.iter().map(|plane| spread_bytes(plane)).sum::<usize>()
+}
+
+fn spread_bytes(plane: &[Spreads]) -> usize {
+    plane.iter().map(Spreads::bytes).sum()
 }
 
 /// The rows in a band, or `None` if the region is dense.
@@ -124,8 +127,8 @@ impl<'a> Sweep<'a> {
         let open = band_rows.map_or([depth, usize::MAX], |rows| [1, rows + height - 1]);
         let shape = Shape::new(&region, height, groups, open).ok_or(Stop::UNUSUAL)?;
         let mut pacer = Pacer::new(*safepoint);
-        let memory_bytes = shape.bytes() + OldState::copied_bytes(model, input);
-        pacer.pause(memory_bytes).map_err(Stop::Cancelled)?;
+        let other_bytes = OldState::copied_bytes(model, input);
+        pacer.pause(shape.bytes() + other_bytes).map_err(Stop::Cancelled)?;
         ring.begin(shape);
 
         let state = OldState::new(model, input);
@@ -157,7 +160,13 @@ impl<'a> Sweep<'a> {
             waiting,
             folder: Folder { groups, widths, ring, ahead: Ahead::new(upcoming), slides },
             pacer,
+            other_bytes,
         })
+    }
+
+    /// Old cells that enclose the region.
+    pub fn old(&self) -> &Cells {
+        &self.state.main
     }
 
     /// Gives `finish` each band of the region's plane `z`. Planes must come in order.
@@ -177,8 +186,9 @@ impl<'a> Sweep<'a> {
         let (plan, region, number) = (self.plan, self.input.region, self.triggered);
         let (depth, is_dense) = (plan.widths[0], self.band_rows.is_none());
         let z = i64::from(region.low[0]) + number as i64 - depth as i64 / 2;
-        let memory_bytes = bytes(self.folder.ring, self.waiting);
+        let all_bytes = self.other_bytes + bytes(self.folder.ring, self.waiting);
         let waiting = &mut self.waiting[if is_dense { 0 } else { number % depth }];
+        let other_bytes = all_bytes - spread_bytes(waiting);
         waiting.iter_mut().for_each(Spreads::clear);
         (self.triggered, self.bounds[number % depth]) = (number + 1, 0.0);
         if !self.observed.contains(&z) {
@@ -202,7 +212,7 @@ impl<'a> Sweep<'a> {
         self.bounds[number % depth] =
             self.triggerer.trigger_plane(s, self.input, &plane, waiting, |waiting| {
                 fold(waiting, super::knob(0, DENSE_SPREADS));
-                pacer.pause(memory_bytes).map_err(Stop::Cancelled)
+                pacer.pause(other_bytes + spread_bytes(waiting)).map_err(Stop::Cancelled)
             })?;
         fold(waiting, 1);
         // Each set of observations, and each image, has given places in order.
@@ -224,13 +234,14 @@ impl<'a> Sweep<'a> {
             let lists = waiting.map(|(spreads, spread)| spreads.all(&spread.has_values));
             layers.extend(lists.map(|list| self.folder.layer(list, dz, z)));
         }
-        let (rows, memory_bytes) =
-            (self.band_rows.unwrap_or(ny), bytes(self.folder.ring, self.waiting));
+        let (rows, memory_bytes) = (
+            self.band_rows.unwrap_or(ny),
+            self.other_bytes + bytes(self.folder.ring, self.waiting),
+        );
         for ys in (0..ny).step_by(rows).map(|y| y..ny.min(y + rows)) {
             self.folder.add_layers(s, &mut layers, ys.end + height - 1);
             let (Folder { ring, ahead, .. }, pacer) = (&mut self.folder, &mut self.pacer);
-            let old = &self.state.main;
-            finish(&mut Band { region, z, ys, ring, old, ahead, pacer, memory_bytes })?;
+            finish(&mut Band { z, ys, ring, ahead, pacer, memory_bytes })?;
         }
         Ok(())
     }

@@ -1,72 +1,162 @@
-//! Gives the aggregate its totals, from the [ring](super::ring) or from the [cache](super::fixed).
+//! Gives the aggregate its totals where they are: in the [ring](super::ring), or in the
+//! [cache](super::fixed). Its formula begins by converting them to floats.
 
 use std::ops::Range;
 
-use super::fixed::Fixed;
-use super::groups::Group;
+use stratus_grid::Dtype;
+
+use super::fixed::{Fixed, Kept, Width};
+use super::graph::{Graph, Id, Node, Source};
+use super::groups::{Group, Kind};
+use super::operation::Operation;
 use super::plan::Plan;
-use super::simd::{QUAD, Simd};
+use super::rows::Access;
+use super::stencil::{STRIP_CELLS, Supplier, TotalsFormat};
 use super::sweep::Band;
 
-pub(super) struct Reader<'a> {
-    plan: &'a Plan,
-    pub fixed: Fixed,
+/// Each field has three rows. A group in the ring uses two of its first field's, for its segments. The
+/// totals of a fixed field are read from the cache through its first row, or are copied to its third.
+const ROWS: usize = 3;
+
+/// A float whose unit in the last place is 1, and whose mantissa is zero.
+const WHOLE: f64 = (1_u64 << 52) as f64;
+
+pub(super) struct Format<'a> {
+    pub plan: &'a Plan,
+    /// The width of the fixed totals, if they are in the cache.
+    pub cached: Option<Width>,
 }
 
-impl<'a> Reader<'a> {
-    pub fn new(plan: &'a Plan, fixed: Fixed) -> Reader<'a> {
-        Reader { plan, fixed }
+impl Format<'_> {
+    fn field_count(&self) -> usize {
+        self.plan.groups.iter().map(|group| group.fields.len()).sum()
     }
 
-    /// The groups whose totals must be in the ring.
-    #[inline(always)]
-    pub fn folded(&self) -> &'a [Group] {
-        let Plan { groups, varying, .. } = self.plan;
-        if matches!(self.fixed, Fixed::Known(_)) { &groups[..*varying] } else { groups }
+    /// A field's group and lane, and whether the group is fixed.
+    fn find(&self, field: usize) -> (&Group, usize, bool) {
+        let found = self.plan.groups.iter().enumerate().find_map(|(number, group)| {
+            let lane = group.fields.iter().position(|&it| it == field)?;
+            Some((group, lane, number >= self.plan.varying))
+        });
+        found.expect("every field is in a group")
+    }
+}
+
+/// The inputs are the fields' lanes, and then the `low` of each that is an exact sum.
+impl TotalsFormat for Format<'_> {
+    fn row_count(&self) -> usize {
+        ROWS * self.field_count()
     }
 
-    /// Takes the totals of a band's next cells, which are some whole rows or a part of one. `numbers`
-    /// says which of `strips` gets each lane of each group.
-    ///
-    /// # Safety
-    ///
-    /// Each of those strips must have room for the cells, and for a vector more.
+    fn total(&self, graph: &mut Graph, field: usize) -> Id {
+        use Operation::*;
+        let ((group, lane, is_fixed), low) = (self.find(field), self.field_count() + field);
+        let [stored, low] = [field, low].map(|input| graph.add(Node::Input(Source::Total(input))));
+        // Flipping the sign of an integer of this many bits gives the mantissa of `bias + integer`. A
+        // quantum that is a power of two only changes the exponent of both.
+        let unit = group.units[lane];
+        let (scale, factor) = if group.kind == Kind::Sum { (unit, 1.0) } else { (1.0, unit) };
+        let to_float = |graph: &mut Graph, integer, bits: u32| {
+            let bias = (WHOLE * scale).to_bits() | 1 << (bits - 1);
+            let biased = graph.with_constant(Xor, integer, bias);
+            graph.with_constant(Subtract, biased, bias)
+        };
+        let total = match (self.cached.filter(|_| is_fixed), group.kind) {
+            (Some(width), kind) if width.of(kind) == Dtype::I4 => to_float(graph, stored, 32),
+            (Some(_), _) => return stored,
+            // One addition rounds correctly.
+            (None, Kind::Exact) => graph.binary(Add, stored, low),
+            (None, Kind::Extreme) => graph.with_constant(Xor, stored, f64::NEG_INFINITY.to_bits()),
+            (None, Kind::Sum | Kind::DividedSum) => {
+                let integer = graph.with_constant(And, stored, (1 << 51) - 1);
+                to_float(graph, integer, 51)
+            }
+        };
+        if factor == 1.0 { total } else { graph.with_constant(Multiply, total, factor.to_bits()) }
+    }
+
+    fn access(&self, input: usize) -> Access {
+        let (segment, field) = (input / self.field_count(), input % self.field_count());
+        let (group, lane, is_fixed) = self.find(field);
+        let row = ROWS * group.fields[0] + segment;
+        match self.cached.filter(|_| is_fixed) {
+            Some(width) => Access::whole(ROWS * field, width.of(group.kind)),
+            None => Access { row, item_bytes: 8 * group.lanes, offset: 8 * lane, dtype: Dtype::I8 },
+        }
+    }
+
+    fn is_cold(&self, field: usize) -> bool {
+        self.cached.is_some() && self.find(field).2
+    }
+
+    fn copy(&self, field: usize) -> Option<Access> {
+        let is_copied = self.cached.is_none() && self.find(field).2;
+        is_copied.then(|| Access::whole(ROWS * field + 2, Dtype::F8))
+    }
+}
+
+/// Where one step's totals are.
+pub(super) struct Totals<'a> {
+    /// The groups that are in the ring.
+    pub folded: &'a [Group],
+    pub fixed: Fixed,
+    /// The fixed fields, and a strip for the copies of each.
+    fixed_fields: Vec<usize>,
+    copies: Vec<[f64; STRIP_CELLS]>,
+    /// The cells that have been aggregated, and the size of each.
+    done: usize,
+    cell_bytes: usize,
+}
+
+impl<'a> Totals<'a> {
+    pub fn new(plan: &'a Plan, fixed: Fixed, cell_bytes: usize) -> Totals<'a> {
+        let (varying, others) = plan.groups.split_at(plan.varying);
+        let fixed_fields = Vec::from_iter(others.iter().flat_map(|it| it.fields.iter().copied()));
+        let (folded, copied) = match fixed {
+            Fixed::Known(_) => (varying, 0),
+            _ => (&plan.groups[..], fixed_fields.len()),
+        };
+        Totals { folded, fixed, fixed_fields, copies: vec![[0.0; _]; copied], done: 0, cell_bytes }
+    }
+
+    /// What the [`Format`] must have.
+    pub fn cached(&self) -> Option<Width> {
+        if let Fixed::Known(kept) = &self.fixed { Some(Kept::width(kept)) } else { None }
+    }
+}
+
+// SAFETY: each row comes from a slice that has the cells.
+unsafe impl Supplier for (&mut Totals<'_>, &mut Band<'_>) {
     #[inline(always)]
-    pub unsafe fn take<const N: usize>(
-        &mut self,
-        s: impl Simd<N>,
-        band: &mut Band<'_>,
-        [ys, xs]: &[Range<usize>; 2],
-        numbers: &[[usize; QUAD]],
-        strips: &[*mut u8],
-    ) {
-        let ([_, ny, nx], count) = (band.region.extent(), ys.len() * xs.len());
-        let first = (band.z * ny as usize + ys.start) * nx as usize + xs.start;
-        let (folded, mut fixed_fields) = (self.folded().len(), 0..0);
-        for (number, (group, numbers)) in self.plan.groups.iter().zip(numbers).enumerate() {
-            let mut starts = [std::ptr::null_mut::<u64>(); QUAD];
-            for lane in 0..QUAD {
-                starts[lane] = strips[numbers[lane]].cast();
-            }
-            let mut out = starts;
-            for y in ys.clone().take_while(|_| number < folded) {
-                let cells = ([band.z, y], xs.clone());
-                // SAFETY: the caller's guarantee.
-                unsafe { band.ring.take(s, (number, group), cells, out, band.ahead) };
-                out.iter_mut().for_each(|lanes| *lanes = lanes.wrapping_add(xs.len()));
-            }
-            if number >= self.plan.varying {
-                fixed_fields = fixed_fields.end..fixed_fields.end + group.fields.len();
-            }
-            for (field, start) in fixed_fields.clone().zip(&starts) {
-                // SAFETY: the strip has these lanes, and nothing else refers to it.
-                let totals = unsafe { std::slice::from_raw_parts_mut(start.cast(), count) };
-                match &mut self.fixed {
-                    Fixed::Known(kept) => kept[field].recall(first, totals),
-                    Fixed::Recorded(kept) => kept[field].extend(totals),
-                    Fixed::Folded => {}
+    fn supply(&mut self, y: usize, xs: Range<usize>, rows: &mut [*mut u8]) {
+        let (totals, band) = self;
+        for (number, group) in totals.folded.iter().enumerate() {
+            let segments = band.ring.complete((number, group), [band.z, y], xs.clone());
+            rows[ROWS * group.fields[0]..][..2].copy_from_slice(&segments);
+        }
+        for (number, field) in totals.fixed_fields.iter().enumerate() {
+            match &totals.fixed {
+                Fixed::Known(kept) => {
+                    let bytes = kept.bytes_of(number, totals.done..totals.done + xs.len());
+                    rows[ROWS * field] = bytes.as_ptr().cast_mut();
                 }
+                _ => rows[ROWS * field + 2] = totals.copies[number].as_mut_ptr().cast(),
             }
         }
+    }
+
+    #[inline(always)]
+    fn release(&mut self, y: usize, xs: Range<usize>) {
+        let (totals, band) = self;
+        for group in totals.folded.iter().enumerate() {
+            band.ring.clear(group, [band.z, y], xs.clone());
+        }
+        if let Fixed::Recorded(kept) = &mut totals.fixed {
+            for (number, copies) in totals.copies.iter().enumerate() {
+                kept.extend(number, &copies[..xs.len()]);
+            }
+        }
+        totals.done += xs.len();
+        band.ahead.pass(totals.done * totals.cell_bytes);
     }
 }

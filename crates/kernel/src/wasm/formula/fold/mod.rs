@@ -119,9 +119,9 @@ impl Folder<'_> {
     }
 
     /// Adds the `planes` of some spreads to the region's planes from `z` on.
-    pub fn add<const N: usize>(
+    pub fn add<const N: usize, S: Simd<N>>(
         &mut self,
-        s: impl Simd<N>,
+        s: S,
         list: List<'_>,
         planes: Range<usize>,
         z: usize,
@@ -132,7 +132,9 @@ impl Folder<'_> {
             let runs = list.places.chunk_by(|a, b| a.is_followed_by(*b, width));
             let (mut added, mut seen) = (0, 0);
             for run in runs.take_while(|_| can_slide) {
-                if run.len() >= run[0].cells_to(run[run.len() - 1]) + SPREADS_WORTH_A_SLIDE {
+                if S::IS_X86
+                    && run.len() >= run[0].cells_to(run[run.len() - 1]) + SPREADS_WORTH_A_SLIDE
+                {
                     self.add_singly(s, number, list.part(added..seen), planes.clone(), z);
                     added = seen + run.len();
                     self.slide(s, number, list.part(seen..added), planes.clone(), z);

@@ -38,7 +38,7 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
                 unsafe {
                     let (record, rows) = (list.record(place), &rows[place.y()..]);
                     let factors = Self::factors(s, record, first_value, place.x());
-                    let along_z = s.repeat::<1>(record.add(ALONG_Z + dz));
+                    let along_z = s.in_order(s.repeat::<1>(record.add(ALONG_Z + dz)));
                     let (along_y, target) = (record.add(ALONG_Z + depth), &mut target);
                     // The first call has a constant number of rows, so its loop is unrolled.
                     let layer = (plane, along_z, along_y);
@@ -64,11 +64,13 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
         factors: &RowFactors<S::Vector, W>,
         quantum: [S::Vector; 2],
     ) {
-        for (dy, &row) in rows.iter().enumerate() {
-            if Self::KIND != Kind::Exact || row != Target::OUTSIDE {
-                // SAFETY: the caller guarantees that the memory is valid.
-                unsafe {
-                    let face = s.multiply(along_z, s.repeat::<1>(along_y.add(dy)));
+        // SAFETY: the caller guarantees that the memory is valid.
+        unsafe {
+            let mut next = s.multiply(along_z, s.repeat::<1>(along_y));
+            for (dy, &row) in rows.iter().enumerate() {
+                let ahead = s.in_order(s.multiply(along_z, s.repeat::<1>(along_y.add(dy + 1))));
+                let face = std::mem::replace(&mut next, ahead);
+                if Self::KIND != Kind::Exact || row != Target::OUTSIDE {
                     Self::add_row(s, target, plane + row, factors, face, quantum);
                 }
             }

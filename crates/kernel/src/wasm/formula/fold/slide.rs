@@ -89,8 +89,9 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
     ) {
         let (group, along_y) = (&folder.groups[number], ALONG_Z + folder.widths[0]);
         let (quantum, first_value) = (group.quantum(s), group.first_value);
-        let (mut target, mut record) = (folder.ring.target(number).0, run.record(run.places[0]));
-        for place in run.places {
+        let mut target = folder.ring.target(number).0;
+        for &place in run.places {
+            let record = run.record(place);
             // SAFETY: the record has these words, and the ring has room for a spread at any place.
             unsafe {
                 let along_z = s.repeat::<1>(record.add(ALONG_Z + usize::from(dz)));
@@ -98,7 +99,6 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
                     s.multiply(along_z, s.repeat::<1>(record.add(along_y + usize::from(dy))));
                 let factors = &Self::factors(s, record, first_value, place.x());
                 Self::add_row(s, &mut target, lane as usize, factors, face, quantum);
-                record = record.add(run.record_words);
             }
         }
     }
@@ -122,25 +122,27 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
         let (ends, passed) = (&folder.slides.ends[..], folder.slides.passed.as_mut_ptr().cast());
         let (first, empty) = (run.record(run.places[0]), [Self::coded(s, s.splat(0.0)); F]);
         let (mut record, mut out, mut totals): (_, *mut u64, _) = (first, passed, [empty; W]);
-        // SAFETY: the records have these words, `passed` has a line for each field of each cell, and a
-        // row of the ring has room for those cells.
+        // SAFETY: the records and one more have these words, `passed` has a line for each field of each
+        // cell, and a row of the ring has room for those cells.
         unsafe {
+            let mut face = Self::face(s, record, along_y, [&dzs, &dys]);
             for &end in ends {
                 while record < first.add(end as usize) {
-                    let along_z = s.pick(record.add(ALONG_Z), &dzs);
-                    let face = s.multiply(along_z, s.pick(record.add(along_y), &dys));
-                    let mut values = empty;
-                    for (field, value) in values.iter_mut().enumerate() {
-                        *value = s.repeat::<1>(record.add(first_value + field));
+                    let (mut weights, next) = ([face; W], record.add(run.record_words));
+                    for (dx, weights) in weights.iter_mut().enumerate() {
+                        *weights = s.in_order(s.multiply(face, s.repeat::<1>(record.add(dx))));
                     }
-                    for (dx, totals) in totals.iter_mut().enumerate() {
-                        let weights = s.multiply(face, s.repeat::<1>(record.add(dx)));
-                        for field in 0..F {
-                            let values = s.multiply(weights, values[field]);
-                            totals[field] = Self::combine(s, totals[field], values, quantum);
+                    // Everything else waits for the face, so it is computed one spread ahead.
+                    face = s.in_order(Self::face(s, next, along_y, [&dzs, &dys]));
+                    for field in 0..F {
+                        let value = s.repeat::<1>(record.add(first_value + field));
+                        for dx in 0..W {
+                            let values = s.multiply(weights[dx], value);
+                            let total = Self::combine(s, totals[dx][field], values, quantum);
+                            totals[dx][field] = s.in_order(total);
                         }
                     }
-                    record = record.add(run.record_words);
+                    record = next;
                 }
                 for &totals in &totals[0] {
                     s.store(out, totals);
@@ -153,6 +155,18 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
             let lanes = folder.ring.target(number).0.lanes.add(run.places[0].x() * F);
             Self::merge(s, passed, ends.len(), lanes, rows);
         }
+    }
+
+    /// `wz * wy` for the rows with these numbers of weights.
+    #[inline(always)]
+    unsafe fn face<const N: usize, S: Simd<N>>(
+        s: S,
+        record: *const u64,
+        along_y: usize,
+        [dzs, dys]: [&[u64; N]; 2],
+    ) -> S::Vector {
+        // SAFETY: the caller guarantees that the memory is valid.
+        unsafe { s.multiply(s.pick(record.add(ALONG_Z), dzs), s.pick(record.add(along_y), dys)) }
     }
 
     /// Transposes the `passed` totals of some cells, and merges them into `rows` from `first` on.

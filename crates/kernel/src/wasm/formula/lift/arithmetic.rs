@@ -130,9 +130,9 @@ fn describe(operator: &Operator<'_>) -> Option<(Lanes, Lanes, Rule)> {
         I64And I32And V128And => Integer(And),
         I64Or I32Or V128Or => Integer(Or),
         I64Xor I32Xor V128Xor => Integer(Xor),
-        I64Shl I32Shl => Integer(ShiftLeft),
-        I64ShrU I32ShrU => Integer(ShiftRight),
-        I64ShrS I32ShrS => Integer(ShiftRightSigned),
+        I64Shl I32Shl I64x2Shl => Integer(ShiftLeft),
+        I64ShrU I32ShrU I64x2ShrU => Integer(ShiftRight),
+        I64ShrS I32ShrS I64x2ShrS => Integer(ShiftRightSigned),
     }
     Some(match operator {
         Op::F64Copysign => same(WIDE, Binary(CopySign)),
@@ -217,7 +217,13 @@ impl Values {
         else {
             return rearrange(operator, stack);
         };
-        let operands = stack.split_off(stack.len().checked_sub(rule.operands())?);
+        let mut operands = stack.split_off(stack.len().checked_sub(rule.operands())?);
+        if matches!(operator, Operator::I64x2Shl | Operator::I64x2ShrU | Operator::I64x2ShrS) {
+            // One int32 is the count for both lanes.
+            let shift = self.read(&operands[1], Form::Integer32)?;
+            let lane = self.write(shift, Form::Wide);
+            operands[1] = from_fn(|index| lane[index % 8]);
+        }
         let mut result = ZEROS;
         for lane in 0..count {
             let mut ids = [ZERO; 3];

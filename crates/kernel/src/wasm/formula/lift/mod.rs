@@ -180,8 +180,11 @@ fn read_logs(model: &Model, machine: &mut Machine<'_>) -> Option<(Vec<Spread>, V
     Some((spreads, statistics))
 }
 
-/// The same for the aggregate.
-pub(super) fn lift_aggregate(model: &Model) -> Result<Aggregate, String> {
+/// The same for the aggregate. `total` gives the formula for a field's total.
+pub(super) fn lift_aggregate(
+    model: &Model,
+    total: impl Fn(&mut Graph, usize) -> Id,
+) -> Result<Aggregate, String> {
     let module = &parse(model)?;
     let (mut values, mut state) = start(model, module);
     let mut set = |slot, node| set_slot(&mut values, &mut state, slot, node);
@@ -219,7 +222,7 @@ pub(super) fn lift_aggregate(model: &Model) -> Result<Aggregate, String> {
         return Err("has `Ordered` fields, or too many neighbours".into());
     }
     for field in 0..model.transition.len() {
-        let total = values.graph.add(Node::Input(Source::Total(field)));
+        let total = total(&mut values.graph, field);
         state.store(address::ITEMS + 8 * field as u64, &values.write(total, Form::Wide)[..8]);
     }
 

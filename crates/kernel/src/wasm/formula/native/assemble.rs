@@ -1,11 +1,13 @@
 //! Allocates registers, and encodes instructions for AVX2 or AVX-512.
 
-use super::super::program::{Column, Row, Rows};
+use super::super::program::Column;
+use super::super::rows::Access;
+use crate::wasm::lane::LINE_LANES;
 
 /// The number of a value. Each is computed once.
 pub(super) type Value = usize;
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) struct Opcode {
     /// 1 for 0F, 2 for 0F38, 3 for 0F3A.
     map: u8,
@@ -15,7 +17,7 @@ pub(super) struct Opcode {
     compares: bool,
 }
 
-/// All but `WIDEN` and `ZERO_EXTEND` work on float64 or int64 lanes.
+/// All but `WIDEN`, `ZERO_EXTEND` and the permutations work on float64 or int64 lanes.
 pub(super) mod opcode {
     use super::Opcode;
 
@@ -31,15 +33,20 @@ pub(super) mod opcode {
         Opcode { immediate: Some(predicate), compares: true, ..plain(1, 0xc2) }
     }
 
-    pub(super) const LOAD: Opcode = plain(1, 0x10);
+    pub const LOAD: Opcode = plain(1, 0x10);
     pub(super) const STORE: Opcode = plain(1, 0x11);
     pub(super) const TEST: Opcode = plain(2, 0x17);
     pub(super) const TEST_TO_MASK: Opcode = plain(2, 0x27);
     pub(super) const MASK_TO_LANES: Opcode = plain(2, 0x38);
     /// Takes the third operand's bits where the first's are set, and the second's elsewhere.
-    pub(super) const BLEND_BITS: Opcode = Opcode { immediate: Some(0xac), ..plain(3, 0x25) };
+    pub const BLEND: Opcode = Opcode { immediate: Some(0xac), ..plain(3, 0x25) };
     /// The same for AVX2. The next byte names the mask's register.
-    pub(super) const BLEND_LANES: Opcode = plain(3, 0x4b);
+    pub(super) const BLEND_WORDS: Opcode = plain(3, 0x4a);
+    /// The 32-bit words of `b` whose numbers are in `a`.
+    pub const PERMUTE: Opcode = plain(2, 0x36);
+    /// For AVX-512, a blend whose mask has the numbers of words in `zeros` and then `ones`.
+    pub const PERMUTE_TWO: Opcode = plain(2, 0x76);
+    pub(super) const PERMUTE_TWO_IN_PLACE: Opcode = plain(2, 0x7e);
     pub const ROOT: Opcode = plain(1, 0x51);
     pub const AND: Opcode = plain(1, 0x54);
     pub const OR: Opcode = plain(1, 0x56);
@@ -71,16 +78,23 @@ pub(super) mod opcode {
 pub(super) enum Step {
     /// An operation on one value has only `b`.
     Compute { opcode: Opcode, result: Value, a: Option<Value>, b: Value },
-    /// Chooses between two values by a mask, whose lanes are all ones or all zeros.
-    Blend { result: Value, mask: Value, ones: Value, zeros: Value },
-    /// Writes a value to a column.
-    Store(Value, usize),
+    /// Chooses between two values by a mask, whose words are all ones or all zeros.
+    Blend { opcode: Opcode, result: Value, mask: Value, ones: Value, zeros: Value },
+    /// Writes a value to memory.
+    Store(Value, Home),
     /// Ends the function if two values have any bit in common.
     StopIfAny(Value, Value),
 }
 
 impl Step {
-    fn operands(&self) -> impl Iterator<Item = Value> {
+    pub fn result(&self) -> Option<Value> {
+        match *self {
+            Step::Compute { result, .. } | Step::Blend { result, .. } => Some(result),
+            Step::Store(..) | Step::StopIfAny(..) => None,
+        }
+    }
+
+    pub fn operands(&self) -> impl Iterator<Item = Value> {
         let operands = match *self {
             Step::Compute { a, b, .. } => [a, Some(b), None],
             Step::Blend { mask, ones, zeros, .. } => [mask, ones, zeros].map(Some),
@@ -91,14 +105,29 @@ impl Step {
     }
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum Operand {
-    Register(usize),
+/// Where a vector is in memory.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum Home {
     /// The current vector of a column.
     Column(usize),
+    /// The same, for a column whose vectors are all equal.
+    Constant(usize),
+    /// From an offset in the current item of a row on. With a type of 32 bits, it is half a vector.
+    Row(Access),
 }
 
+#[derive(Clone, Copy)]
+enum Operand {
+    Register(usize),
+    Memory(Home),
+}
+
+/// How far ahead a row is prefetched, and the most of it for one vector.
+const LEAD_ITEMS: usize = 192;
 const MAX_PREFETCHED_BYTES: usize = 1024;
+
+/// The last use of a value that keeps its register from one pass of the loop to the next.
+const NEXT_PASS: usize = usize::MAX;
 
 /// The mask register that comparisons pass through.
 const MASK: usize = 1;
@@ -107,56 +136,65 @@ struct Assembler<'a> {
     is_wide: bool,
     code: Vec<u8>,
     registers: Vec<Option<Value>>,
-    homes: Vec<Option<usize>>,
-    columns: &'a mut Vec<u64>,
-    rows: &'a [Row],
+    homes: Vec<Option<Home>>,
+    columns: &'a mut Vec<[u64; LINE_LANES]>,
+    /// The row that each of r8 to r11 addresses, with that register. The last was used last.
+    addressed: [(Option<usize>, u8); 4],
     /// For each value, the steps that will still read it, the last one first.
     uses: Vec<Vec<usize>>,
 }
 
 /// Returns the code of a function that takes the first column's address and a number of vectors, and
-/// returns whether it ran to its end. `homes` has the column that each value starts in, if any.
+/// returns whether it ran to its end. `homes` says where each value starts, if anywhere.
 ///
-/// The columns in `rows` stand for rows. If there are any, the function takes, in place of that
-/// number, a table of their addresses, the first lane and the end, and the addresses of the cells to
-/// prefetch. It uses only the first vector of other columns.
+/// A program for rows has a list of those that are `prefetched`, each with the size of its items. In
+/// place of that number, its function takes a table of the rows' addresses, and a number of items. It
+/// uses only the first vector of each column.
 pub(super) fn assemble(
     lanes: usize,
     steps: &[Step],
-    homes: Vec<Option<usize>>,
-    columns: &mut Vec<u64>,
-    Rows { list: rows, cell_bytes }: &Rows,
+    homes: Vec<Option<Home>>,
+    columns: &mut Vec<[u64; LINE_LANES]>,
+    prefetched: Option<&[(usize, usize)]>,
 ) -> Vec<u8> {
     let mut uses = vec![Vec::new(); homes.len()];
-    let mut live = Vec::new();
+    let (mut live, mut alive, mut most_alive) = (Vec::new(), 0, 0);
     for (index, step) in steps.iter().enumerate().rev() {
         if !matches!(*step, Step::Compute { result, .. } if uses[result].is_empty()) {
-            step.operands().for_each(|value| uses[value].push(index));
+            alive -= usize::from(step.result().is_some_and(|it| !uses[it].is_empty()));
+            for value in step.operands() {
+                alive += usize::from(uses[value].is_empty() && homes[value].is_none());
+                uses[value].push(index);
+            }
+            most_alive = alive.max(most_alive);
             live.push(step);
         }
     }
-    let registers = vec![None; 4 * lanes];
+    let (is_wide, registers) = (lanes == 8, vec![None; 4 * lanes]);
+    let addressed = [0, 1, 2, 3].map(|register| (None, register));
     let mut it =
-        Assembler { is_wide: lanes == 8, code: Vec::new(), registers, homes, columns, rows, uses };
+        Assembler { is_wide, code: Vec::new(), registers, homes, columns, addressed, uses };
     it.code.extend([0xeb, 0x03]); // jmp past the next line
     let stop = it.code.len();
     it.code.extend([0x31, 0xc0, 0xc3]); // xor eax, eax; ret
-    if rows.is_empty() {
-        it.code.extend([0x89, 0xf1]); // mov ecx, esi
-    } else {
-        for n in (0..3).rev() {
-            it.code.extend([0x4d, 0x8b, 0x40 | n << 3, 8 * n]); // mov r(8 + n), [r8 + 8 * n]
-        }
+    match prefetched {
+        None => it.code.extend([0x89, 0xf1]), // mov ecx, esi
+        // lea rcx, [rdx - lanes]; xor edx, edx
+        Some(_) => it.code.extend([0x48, 0x8d, 0x4a, (lanes as u8).wrapping_neg(), 0x31, 0xd2]),
     }
+    it.pin_constants(most_alive);
     let again = it.code.len();
     for step in live.into_iter().rev() {
         it.add(step, stop);
     }
-    if rows.is_empty() {
-        it.code.extend([0x48, 0x83, 0xc7, 8 * lanes as u8, 0xff, 0xc9]); // add rdi, bytes; dec ecx
+    if let Some(rows) = prefetched {
+        rows.iter().for_each(|&(row, item_bytes)| it.prefetch(row, item_bytes, lanes));
+        // A last, partial vector overlaps the one before it.
+        it.code.extend([0x48, 0x8d, 0x42, lanes as u8]); // lea rax, [rdx + lanes]
+        it.code.extend([0x48, 0x39, 0xc8, 0x48, 0x0f, 0x47, 0xc1]); // cmp rax, rcx; cmova rax, rcx
+        it.code.extend([0x48, 0x39, 0xca, 0x48, 0x89, 0xc2]); // cmp rdx, rcx; mov rdx, rax
     } else {
-        it.prefetch(lanes * cell_bytes);
-        it.code.extend([0x48, 0x83, 0xc2, lanes as u8, 0x48, 0x39, 0xca]); // add rdx; cmp rdx, rcx
+        it.code.extend([0x48, 0x83, 0xc7, 8 * lanes as u8, 0xff, 0xc9]); // add rdi, bytes; dec ecx
     }
     it.jump_unless_zero(again);
     it.code.extend([0xb8, 1, 0, 0, 0, 0xc3]); // mov eax, 1; ret
@@ -164,6 +202,26 @@ pub(super) fn assemble(
 }
 
 impl Assembler<'_> {
+    /// Loads the most used constants into the registers that this many other values leave free.
+    fn pin_constants(&mut self, others: usize) {
+        const MAX_OPERANDS: usize = 3;
+        let is_constant = |&value: &Value| matches!(self.homes[value], Some(Home::Constant(_)));
+        let mut constants = Vec::from_iter((0..self.homes.len()).filter(is_constant));
+        constants.retain(|&value| !self.uses[value].is_empty());
+        constants.sort_by_key(|&value| std::cmp::Reverse(self.uses[value].len()));
+        constants.truncate(
+            self.registers
+                .len()
+                .saturating_sub(others.max(1) + MAX_OPERANDS)
+                .min(super::super::knob(5, 99)),
+        );
+        for (register, &value) in constants.iter().enumerate() {
+            self.encode(opcode::LOAD, register, 0, self.operand(value));
+            self.registers[register] = Some(value);
+            self.uses[value].insert(0, NEXT_PASS);
+        }
+    }
+
     fn add(&mut self, step: &Step, stop: usize) {
         match *step {
             Step::Compute { opcode, result, a, b } => {
@@ -179,22 +237,31 @@ impl Assembler<'_> {
                 }
                 self.registers[target] = Some(result);
             }
-            Step::Blend { result, mask, ones, zeros } => {
+            Step::Blend { opcode: opcode::PERMUTE_TWO, result, mask, ones, zeros }
+                if self.last_use_of(zeros, step).is_some() =>
+            {
+                let (mask, target) = (self.in_register(mask, step), self.in_register(zeros, step));
+                self.encode(opcode::PERMUTE_TWO_IN_PLACE, target, mask, self.operand(ones));
+                self.registers[target] = Some(result);
+            }
+            Step::Blend { opcode, result, mask, ones, zeros } => {
                 let zeros = self.in_register(zeros, step);
                 let target = self.last_use_of(mask, step).unwrap_or_else(|| {
                     let copy = self.vacate(step);
                     self.encode(opcode::LOAD, copy, 0, self.operand(mask));
                     copy
                 });
-                let opcode = if self.is_wide { opcode::BLEND_BITS } else { opcode::BLEND_LANES };
+                let opcode = if self.is_wide { opcode } else { opcode::BLEND_WORDS };
                 self.encode(opcode, target, zeros, self.operand(ones));
                 self.code.extend((!self.is_wide).then_some((target as u8) << 4));
                 self.registers[target] = Some(result);
             }
-            Step::Store(value, column) => {
+            Step::Store(value, home) => {
                 let register = self.in_register(value, step);
-                self.encode(opcode::STORE, register, 0, Operand::Column(column));
-                self.homes[value] = Some(column);
+                self.encode(opcode::STORE, register, 0, Operand::Memory(home));
+                if let Home::Column(_) = home {
+                    self.homes[value] = Some(home);
+                }
             }
             Step::StopIfAny(a, b) => {
                 let (a, b) = (self.in_register(a, step), self.operand(b));
@@ -212,8 +279,8 @@ impl Assembler<'_> {
 
     fn operand(&self, value: Value) -> Operand {
         let register = self.registers.iter().position(|&it| it == Some(value));
-        let column = || Operand::Column(self.homes[value].expect("an evicted value is spilled"));
-        register.map_or_else(column, Operand::Register)
+        let home = || Operand::Memory(self.homes[value].expect("an evicted value is spilled"));
+        register.map_or_else(home, Operand::Register)
     }
 
     fn in_register(&mut self, value: Value, step: &Step) -> usize {
@@ -237,6 +304,7 @@ impl Assembler<'_> {
     fn vacate(&mut self, step: &Step) -> usize {
         let next_use = |register: usize| match self.registers[register] {
             Some(value) if step.operands().any(|it| it == value) => 0,
+            Some(value) if self.uses[value].first() == Some(&NEXT_PASS) => 0,
             Some(value) => self.uses[value].last().map_or(usize::MAX, |index| index + 1),
             None => usize::MAX,
         };
@@ -246,23 +314,39 @@ impl Assembler<'_> {
             && !self.uses[value].is_empty()
             && self.homes[value].is_none()
         {
-            self.homes[value] = Some(self.columns.len());
-            self.columns.push(0);
-            self.encode(opcode::STORE, register, 0, Operand::Column(self.columns.len() - 1));
+            let home = *self.homes[value].insert(Home::Column(self.columns.len()));
+            self.columns.push([0; _]);
+            self.encode(opcode::STORE, register, 0, Operand::Memory(home));
         }
         register
     }
 
-    /// Prefetches the next `bytes` at each of r8, r9 and r10. Within the loop, the memory's latency
-    /// overlaps with the arithmetic.
-    fn prefetch(&mut self, bytes: usize) {
-        for register in 0..3 {
-            for offset in (0..bytes.min(MAX_PREFETCHED_BYTES) as u32).step_by(64) {
-                self.code.extend([0x41, 0x0f, 0x18, 0x88 | register]); // prefetcht0 [r8 + offset]
-                self.code.extend(offset.to_le_bytes());
+    /// Makes one of r8 to r11 address a row, and returns the SIB byte for the row's current item.
+    fn address(&mut self, row: usize, item_bytes: usize) -> u8 {
+        const RDX: u8 = 2;
+        const NO_INDEX: u8 = 4;
+        let found = self.addressed.iter().position(|&(it, _)| it == Some(row));
+        self.addressed[found.unwrap_or(0)..].rotate_left(1);
+        self.addressed[3].0 = Some(row);
+        let (base, is_scaled) = (self.addressed[3].1, item_bytes <= 8);
+        if found.is_none() {
+            if !is_scaled {
+                self.code.extend([0x4c, 0x69, 0xc0 | base << 3 | RDX]); // imul r8, rdx, item_bytes
+                self.code.extend((item_bytes as u32).to_le_bytes());
             }
-            self.code.extend([0x49, 0x81, 0xc0 | register]); // add r8, bytes
-            self.code.extend((bytes as u32).to_le_bytes());
+            // mov or add r8, [rsi + 8 * row]
+            self.code.extend([0x4c, if is_scaled { 0x8b } else { 0x03 }, 0x86 | base << 3]);
+            self.code.extend((8 * row as u32).to_le_bytes());
+        }
+        base | if is_scaled { (item_bytes.ilog2() as u8) << 6 | RDX << 3 } else { NO_INDEX << 3 }
+    }
+
+    /// Within the loop, the memory's latency overlaps with the arithmetic.
+    fn prefetch(&mut self, row: usize, item_bytes: usize, lanes: usize) {
+        for offset in (0..(lanes * item_bytes).min(MAX_PREFETCHED_BYTES)).step_by(64) {
+            let item = self.address(row, item_bytes);
+            self.code.extend([0x41, 0x0f, 0x18, 0x8c, item]); // prefetcht0 [item + offset]
+            self.code.extend(((LEAD_ITEMS * item_bytes.max(16) + offset) as u32).to_le_bytes());
         }
     }
 
@@ -275,21 +359,22 @@ impl Assembler<'_> {
     /// operand.
     fn encode(&mut self, opcode: Opcode, first: usize, second: usize, third: Operand) {
         const RDI: usize = 7;
-        const WITH_INDEX: usize = 4;
-        let row = self.rows.iter().position(|it| third == Operand::Column(it.column));
-        let (mode, base) = match (third, row) {
-            (Operand::Register(register), _) => (0b11, register),
-            (Operand::Column(_), None) => (0b10, RDI),
-            (_, Some(row)) => {
-                self.code.extend([0x48, 0x8b, 0x86]); // mov rax, [rsi + 8 * row]
-                self.code.extend((8 * row as u32).to_le_bytes());
-                (0b00, WITH_INDEX)
+        const WITH_INDEX_FROM_R8: usize = 12;
+        let (mode, base, item, is_half) = match third {
+            Operand::Register(register) => (0b11, register, None, false),
+            Operand::Memory(Home::Column(_) | Home::Constant(_)) => (0b10, RDI, None, false),
+            Operand::Memory(Home::Row(Access { row, item_bytes, dtype, .. })) => {
+                (0b10, WITH_INDEX_FROM_R8, Some(self.address(row, item_bytes)), dtype.bytes() == 4)
             }
         };
+        let takes_half = matches!(opcode, opcode::WIDEN | opcode::ZERO_EXTEND | opcode::STORE);
+        assert!(takes_half || !is_half, "this instruction would read a whole vector");
+        let is_short = is_half && opcode == opcode::STORE;
         let (map, wide_lanes, prefix) = match opcode {
             opcode::WIDEN => (1, 0, 0b00),
-            opcode::ZERO_EXTEND => (2, 0, 0b01),
-            opcode::BLEND_LANES => (3, 0, 0b01),
+            opcode::ZERO_EXTEND | opcode::PERMUTE => (2, 0, 0b01),
+            opcode::PERMUTE_TWO | opcode::PERMUTE_TWO_IN_PLACE => (2, 0, 0b01),
+            opcode::BLEND_WORDS => (3, 0, 0b01),
             opcode::MASK_TO_LANES => (2, 1, 0b10),
             _ => (opcode.map, 1, 0b01),
         };
@@ -298,17 +383,16 @@ impl Assembler<'_> {
             without(first, 3) << 7 | without(base, 4) << 6 | without(base, 3) << 5 | map;
         let middle = wide_lanes << 7 | (!second as u8 & 15) << 3 | 0b100 | prefix;
         if self.is_wide {
-            let last = 0x40 | without(second, 4) << 3;
+            let last = 0x40 >> u8::from(is_short) | without(second, 4) << 3;
             self.code.extend([0x62, high_bits | without(first, 4) << 4, middle, last]);
         } else {
-            self.code.extend([0xc4, high_bits, middle]);
+            self.code.extend([0xc4, high_bits, middle ^ u8::from(is_short) << 2]);
         }
         self.code.extend([opcode.byte, mode << 6 | (first as u8 & 7) << 3 | base as u8 & 7]);
-        if let Some(is_narrow) = row.map(|row| self.rows[row].dtype.bytes() == 4) {
-            let widens = matches!(opcode, opcode::WIDEN | opcode::ZERO_EXTEND);
-            assert!(is_narrow == widens, "only widening reads half a vector");
-            self.code.push(if is_narrow { 0x90 } else { 0xd0 }); // [rax + 4 * rdx], or 8 * rdx
-        } else if let Operand::Column(column) = third {
+        self.code.extend(item);
+        if let Operand::Memory(Home::Row(Access { offset, .. })) = third {
+            self.code.extend((offset as u32).to_le_bytes());
+        } else if let Operand::Memory(Home::Column(column) | Home::Constant(column)) = third {
             assert!(column < self.columns.len(), "the code may address only its own columns");
             self.code.extend(((column * size_of::<Column>()) as u32).to_le_bytes());
         }

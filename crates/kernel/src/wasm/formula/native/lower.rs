@@ -2,51 +2,63 @@
 
 use std::collections::HashMap;
 
-use stratus_grid::Dtype;
-
 use super::super::graph::Id;
 use super::super::operation::Operation;
-use super::super::program::Rows;
+use super::super::rows::Access;
 use super::Code;
-use super::assemble::{Opcode, Step, Value, assemble, opcode::*};
-use crate::wasm::lane::ROUNDER;
+use super::assemble::{Home, Opcode, Step, Value, assemble, opcode::*};
+use super::schedule::schedule;
+use crate::wasm::lane::{LINE_LANES, ROUNDER};
 
 const SIGN: u64 = 1 << 63;
 
 pub struct Lowering<'a> {
-    /// The initial bits of each column. Constants and spilled values add columns.
-    columns: &'a mut Vec<u64>,
-    /// For each value, the column that holds it from the start, if any.
-    homes: Vec<Option<usize>>,
+    /// The lanes in a vector.
+    pub(super) lanes: usize,
+    /// What each line of each column holds at first. Constants and spilled values add columns.
+    columns: &'a mut Vec<[u64; LINE_LANES]>,
+    /// For each value, where it is from the start, if anywhere.
+    homes: Vec<Option<Home>>,
     values: HashMap<Id, Value>,
-    /// The inputs that are rows of 32-bit lanes. Each is widened when it is first used.
-    narrow: HashMap<Id, (Opcode, Value)>,
-    constants: HashMap<u64, Value>,
+    /// The inputs that are in rows. Each is read when it is first used.
+    unread: HashMap<Id, Access>,
+    constants: HashMap<[u64; LINE_LANES], Value>,
+    /// The value at each home, and that of each instruction on given operands.
+    housed: HashMap<Home, Value>,
+    computed: HashMap<(Opcode, [Option<Value>; 3]), Value>,
     /// For a condition, a value that is all ones or all zeros, and whether ones mean true.
     masks: HashMap<Value, (Value, bool)>,
-    steps: Vec<Step>,
+    pub(super) steps: Vec<Step>,
 }
 
 impl<'a> Lowering<'a> {
-    pub fn new(columns: &'a mut Vec<u64>) -> Lowering<'a> {
-        let (homes, values, narrow, constants, masks, steps) = Default::default();
-        Lowering { columns, homes, values, narrow, constants, masks, steps }
+    pub fn new(lanes: usize, columns: &'a mut Vec<[u64; LINE_LANES]>) -> Lowering<'a> {
+        let (homes, values, unread, constants, housed, computed, masks, steps) = Default::default();
+        Lowering {
+            lanes,
+            columns,
+            homes,
+            values,
+            unread,
+            constants,
+            housed,
+            computed,
+            masks,
+            steps,
+        }
     }
 
-    /// Declares an input or a constant.
-    pub fn given(&mut self, id: Id, column: usize, dtype: Dtype) {
-        match dtype {
-            Dtype::F4 => _ = self.narrow.insert(id, (WIDEN, self.homes.len())),
-            Dtype::I4 => _ = self.narrow.insert(id, (ZERO_EXTEND, self.homes.len())),
-            Dtype::F8 | Dtype::I8 => _ = self.values.insert(id, self.homes.len()),
-        }
-        self.homes.push(Some(column));
+    /// Declares an input or a constant, which is in a column unless it has an `access`.
+    pub fn given(&mut self, id: Id, column: usize, varies: bool, access: Option<Access>) {
+        let value = self.at(if varies { Home::Column(column) } else { Home::Constant(column) });
+        self.values.insert(id, value);
+        self.unread.extend(access.map(|access| (id, access)));
     }
 
     fn value(&mut self, id: Id) -> Value {
-        if let Some((opcode, narrow)) = self.narrow.remove(&id) {
-            let wide = self.unary(opcode, narrow);
-            self.values.insert(id, wide);
+        if let Some(access) = self.unread.remove(&id) {
+            let value = self.read(access);
+            self.values.insert(id, value);
         }
         self.values[&id]
     }
@@ -91,7 +103,7 @@ impl<'a> Lowering<'a> {
                     known.unwrap_or_else(|| (self.with_constant(SAME_BITS, a, 0), false));
                 self.masks.insert(a, (mask, is_true));
                 let [ones, zeros] = if is_true { [b, c] } else { [c, b] };
-                self.define(|result| Step::Blend { result, mask, ones, zeros })
+                self.blend(BLEND, mask, ones, zeros)
             }
             _ => self.in_steps(it, a, b)?,
         };
@@ -153,14 +165,25 @@ impl<'a> Lowering<'a> {
     }
 
     pub fn store(&mut self, id: Id, column: usize) {
-        self.steps.push(Step::Store(self.values[&id], column));
+        self.steps.push(Step::Store(self.values[&id], Home::Column(column)));
     }
 
-    /// Assembles for vectors of `lanes`. The code stops if `fails` is nonzero in any lane.
-    pub fn finish(mut self, lanes: usize, fails: Option<Id>, rows: &Rows) -> Option<Code> {
+    /// Writes the fields of one row.
+    pub fn write(&mut self, fields: &[(Id, Access)]) {
+        let fields = Vec::from_iter(fields.iter().map(|&(id, access)| (self.value(id), access)));
+        self.write_items(&fields);
+    }
+
+    /// The code stops if `fails` is nonzero in any lane. `prefetched` is as for [`assemble`].
+    pub fn finish(
+        mut self,
+        fails: Option<Id>,
+        prefetched: Option<&[(usize, usize)]>,
+    ) -> Option<Code> {
         let fails = fails.map(|id| self.value(id));
         self.steps.extend(fails.map(|value| Step::StopIfAny(value, value)));
-        Code::new(&assemble(lanes, &self.steps, self.homes, self.columns, rows))
+        let steps = schedule(self.steps, self.homes.len());
+        Code::new(&assemble(self.lanes, &steps, self.homes, self.columns, prefetched))
     }
 
     /// Stops unless the bits of `value` are among the `2^bits` integers from `first` on.
@@ -171,25 +194,61 @@ impl<'a> Lowering<'a> {
     }
 
     fn constant(&mut self, bits: u64) -> Value {
-        *self.constants.entry(bits).or_insert_with(|| {
-            self.homes.push(Some(self.columns.len()));
-            self.columns.push(bits);
+        self.line([bits; _])
+    }
+
+    /// A constant whose lanes may differ.
+    pub(super) fn line(&mut self, lanes: [u64; LINE_LANES]) -> Value {
+        *self.constants.entry(lanes).or_insert_with(|| {
+            self.homes.push(Some(Home::Constant(self.columns.len())));
+            self.columns.push(lanes);
             self.homes.len() - 1
         })
     }
 
-    fn define(&mut self, step: impl FnOnce(Value) -> Step) -> Value {
-        self.steps.push(step(self.homes.len()));
-        self.homes.push(None);
-        self.homes.len() - 1
+    pub(super) fn at(&mut self, home: Home) -> Value {
+        *self.housed.entry(home).or_insert_with(|| {
+            self.homes.push(Some(home));
+            self.homes.len() - 1
+        })
     }
 
-    fn unary(&mut self, opcode: Opcode, a: Value) -> Value {
-        self.define(|result| Step::Compute { opcode, result, a: None, b: a })
+    /// Adds a step, unless an earlier one has the same `key`.
+    fn define(
+        &mut self,
+        key: (Opcode, [Option<Value>; 3]),
+        step: impl FnOnce(Value) -> Step,
+    ) -> Value {
+        *self.computed.entry(key).or_insert_with(|| {
+            self.steps.push(step(self.homes.len()));
+            self.homes.push(None);
+            self.homes.len() - 1
+        })
     }
 
-    fn binary(&mut self, opcode: Opcode, a: Value, b: Value) -> Value {
-        self.define(|result| Step::Compute { opcode, result, a: Some(a), b })
+    pub(super) fn unary(&mut self, opcode: Opcode, b: Value) -> Value {
+        self.define((opcode, [None, Some(b), None]), |result| Step::Compute {
+            opcode,
+            result,
+            a: None,
+            b,
+        })
+    }
+
+    pub(super) fn binary(&mut self, opcode: Opcode, a: Value, b: Value) -> Value {
+        let a = Some(a);
+        self.define((opcode, [a, Some(b), None]), |result| Step::Compute { opcode, result, a, b })
+    }
+
+    pub(super) fn blend(
+        &mut self,
+        opcode: Opcode,
+        mask: Value,
+        ones: Value,
+        zeros: Value,
+    ) -> Value {
+        let key = (opcode, [mask, ones, zeros].map(Some));
+        self.define(key, |result| Step::Blend { opcode, result, mask, ones, zeros })
     }
 
     fn with_constant(&mut self, opcode: Opcode, a: Value, bits: u64) -> Value {

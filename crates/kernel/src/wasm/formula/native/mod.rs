@@ -7,13 +7,14 @@
 
 mod assemble;
 mod lower;
+mod packed;
+mod schedule;
 
 use std::ffi::c_void;
-use std::ops::Range;
 
 use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect, munmap};
 
-use super::program::{Column, Upcoming};
+use super::program::Column;
 pub(super) use lower::Lowering;
 
 /// Executable memory: its address and its length.
@@ -50,25 +51,17 @@ impl Code {
         unsafe { std::mem::transmute::<*mut c_void, Function>(self.0)(columns, vectors) }
     }
 
-    /// The same for a program with rows, on some `lanes` of them. It prefetches as many cells
-    /// from each of `upcoming` on, which need not be valid.
+    /// The same for a program with rows, on their first `count` items.
     ///
     /// # Safety
     ///
-    /// Also, `lanes` must be one or more whole vectors, and every row must have them.
+    /// Also, those must fill at least one vector, and every row must have them.
     #[inline(always)]
-    pub unsafe fn run_rows(
-        &self,
-        columns: *mut Column,
-        rows: &[*mut u8],
-        lanes: Range<usize>,
-        upcoming: &Upcoming,
-    ) -> bool {
-        type Function =
-            extern "sysv64" fn(*mut Column, *const *mut u8, usize, usize, &Upcoming) -> bool;
+    pub unsafe fn run_rows(&self, columns: *mut Column, rows: &[*mut u8], count: usize) -> bool {
+        type Function = extern "sysv64" fn(*mut Column, *const *mut u8, usize) -> bool;
         // SAFETY: `assemble` wrote such a function there.
         let function = unsafe { std::mem::transmute::<*mut c_void, Function>(self.0) };
-        function(columns, rows.as_ptr(), lanes.start, lanes.end, upcoming)
+        function(columns, rows.as_ptr(), count)
     }
 }
 

@@ -40,7 +40,6 @@ impl Simd<4> for Avx2 {
         and(a, b) => _mm256_and_pd(a, b);
         xor(a, b) => _mm256_xor_pd(a, b);
         greater_halves(a, b) => floats(_mm256_max_epu32(bits(a), bits(b)));
-        narrow(a, b) => _mm256_castps_pd(_mm256_set_m128(_mm256_cvtpd_ps(b), _mm256_cvtpd_ps(a)));
         // Of two equal numbers this keeps the bits that both have, which prefers 0.0 to -0.0.
         greater(a, b) => _mm256_and_pd(
             _mm256_max_pd(b, a),
@@ -91,20 +90,6 @@ impl Simd<4> for Avx2 {
     fn is_zero(self, vector: __m256d) -> bool {
         // SAFETY: `self` exists only if the processor has the instructions.
         unsafe { _mm256_testz_si256(bits(vector), _mm256_set1_epi64x(i64::MAX)) == 1 }
-    }
-
-    #[inline(always)]
-    fn permute(self, vectors: &[__m256d], numbers: __m256d) -> __m256d {
-        // SAFETY: `self` exists only if the processor has the instructions.
-        unsafe {
-            let mut words = _mm256_setzero_si256();
-            for (index, &vector) in (0..).zip(vectors) {
-                let is_here = _mm256_cmpgt_epi32(bits(numbers), _mm256_set1_epi32(8 * index - 1));
-                let here = _mm256_permutevar8x32_epi32(bits(vector), bits(numbers));
-                words = if index == 0 { here } else { _mm256_blendv_epi8(words, here, is_here) };
-            }
-            floats(words)
-        }
     }
 
     #[inline(always)]

@@ -1,5 +1,6 @@
 //! Vectors of a whole cache line.
 
+use std::arch::asm;
 use std::arch::x86_64::{_mm512_castpd_si512 as bits, _mm512_castsi512_pd as floats, *};
 
 use super::{Avx2, QUAD, Simd};
@@ -49,10 +50,6 @@ impl Simd<8> for Avx512 {
         and(a, b) => _mm512_and_pd(a, b);
         xor(a, b) => _mm512_xor_pd(a, b);
         greater_halves(a, b) => floats(_mm512_max_epu32(bits(a), bits(b)));
-        narrow(a, b) => _mm512_castps_pd(_mm512_insertf32x8::<1>(
-            _mm512_castps256_ps512(_mm512_cvtpd_ps(a)),
-            _mm512_cvtpd_ps(b),
-        ));
         // The constant selects the maximum, with its own sign.
         greater(a, b) => _mm512_range_pd::<0b01_01>(a, b);
         accumulate(totals, values) => {
@@ -69,6 +66,21 @@ impl Simd<8> for Avx512 {
         }
         // SAFETY: `self` exists only if the processor has the features.
         unsafe { enter(work) }
+    }
+
+    #[inline(always)]
+    fn in_order(self, vector: __m512d) -> __m512d {
+        #[inline]
+        #[target_feature(enable = "avx512f")]
+        fn pass(mut vector: __m512d) -> __m512d {
+            // SAFETY: it has no instruction.
+            unsafe {
+                asm!("/* {} */", inout(zmm_reg) vector, options(nomem, nostack, preserves_flags))
+            };
+            vector
+        }
+        // SAFETY: `self` exists only if the processor has the features.
+        unsafe { pass(vector) }
     }
 
     #[inline(always)]
@@ -130,21 +142,6 @@ impl Simd<8> for Avx512 {
     fn is_zero(self, vector: __m512d) -> bool {
         // SAFETY: `self` exists only if the processor has the instructions.
         unsafe { _mm512_test_epi64_mask(bits(vector), _mm512_set1_epi64(i64::MAX)) == 0 }
-    }
-
-    #[inline(always)]
-    fn permute(self, vectors: &[__m512d], numbers: __m512d) -> __m512d {
-        // SAFETY: `self` exists only if the processor has the instructions.
-        unsafe {
-            let (numbers, mut words) = (bits(numbers), _mm512_setzero_si512());
-            for pair in 0..vectors.len().div_ceil(2) {
-                let (a, b) = (vectors[2 * pair], vectors[(2 * pair + 1).min(vectors.len() - 1)]);
-                let is_here = _mm512_cmpge_epu32_mask(numbers, _mm512_set1_epi32(32 * pair as i32));
-                let here = _mm512_permutex2var_epi32(bits(a), numbers, bits(b));
-                words = _mm512_mask_blend_epi32(is_here, words, here);
-            }
-            floats(words)
-        }
     }
 
     #[inline(always)]

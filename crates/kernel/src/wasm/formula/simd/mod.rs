@@ -98,8 +98,7 @@ pub(super) trait Simd<const N: usize>: Copy {
     /// It must have the layout of `[f64; N]`.
     type Vector: Copy;
 
-    /// Whether programs are assembled for these instructions.
-    #[cfg(target_arch = "x86_64")]
+    /// Whether a vector is one register, and programs are assembled for these instructions.
     const IS_X86: bool = true;
 
     /// Calls `work` from a function that is compiled with these instructions. `work`, and every
@@ -110,17 +109,6 @@ pub(super) trait Simd<const N: usize>: Copy {
     fn splat(self, value: f64) -> Self::Vector {
         // SAFETY: the array is a whole vector.
         unsafe { self.load([value.to_bits(); N].as_ptr()) }
-    }
-
-    /// A vector of 32-bit words.
-    #[inline(always)]
-    fn words(self, word: impl Fn(usize) -> usize) -> Self::Vector {
-        let mut lanes = [0; N];
-        for (n, lane) in lanes.iter_mut().enumerate() {
-            *lane = word(2 * n) as u64 | (word(2 * n + 1) as u64) << 32;
-        }
-        // SAFETY: the array is a whole vector.
-        unsafe { self.load(lanes.as_ptr()) }
     }
 
     /// Reads `N` words.
@@ -135,6 +123,12 @@ pub(super) trait Simd<const N: usize>: Copy {
     unsafe fn store(self, words: *mut u64, vector: Self::Vector) {
         // SAFETY: the caller guarantees that the memory is valid.
         unsafe { words.cast::<Self::Vector>().write_unaligned(vector) }
+    }
+
+    /// The same vector, which the compiler then computes in the order of these calls.
+    #[inline(always)]
+    fn in_order(self, vector: Self::Vector) -> Self::Vector {
+        vector
     }
 
     #[inline(always)]
@@ -210,12 +204,6 @@ pub(super) trait Simd<const N: usize>: Copy {
     /// Rounds `values` to integers, and adds them to the low 51 bits of `totals`. The high bits of
     /// the result are arbitrary.
     fn accumulate(self, totals: Self::Vector, values: Self::Vector) -> Self::Vector;
-
-    /// Rounds the lanes of `a` and then of `b` to float32.
-    fn narrow(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
-
-    /// For each 32-bit word of `numbers`, the word of `vectors` with that number.
-    fn permute(self, vectors: &[Self::Vector], numbers: Self::Vector) -> Self::Vector;
 
     fn transpose(self, rows: [Self::Vector; N]) -> [Self::Vector; N];
 

@@ -44,7 +44,6 @@ fn joined([low, high]: [u32; 2]) -> f64 {
 impl Simd<4> for Portable {
     type Vector = Vector;
 
-    #[cfg(target_arch = "x86_64")]
     const IS_X86: bool = false;
 
     by_lane! {
@@ -81,17 +80,6 @@ impl Simd<4> for Portable {
     #[inline(always)]
     fn is_zero(self, vector: Vector) -> bool {
         vector == [0.0; 4]
-    }
-
-    #[inline(always)]
-    fn narrow(self, a: Vector, b: Vector) -> Vector {
-        self.words(|n| ([a, b][n / 4][n % 4] as f32).to_bits() as usize)
-    }
-
-    #[inline(always)]
-    fn permute(self, vectors: &[Vector], numbers: Vector) -> Vector {
-        let word = |lanes: &[f64], n: usize| half(lanes[n / 2], n % 2) as usize;
-        self.words(|n| word(vectors.as_flattened(), word(&numbers, n)))
     }
 
     #[inline(always)]

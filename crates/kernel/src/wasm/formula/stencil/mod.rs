@@ -1,44 +1,59 @@
-//! Computes the formula of an aggregate that reads other cells, along whole rows.
+//! Computes the aggregate's formula along whole rows. An aggregate that reads only its own cell is the
+//! smallest stencil.
 //!
-//! Each field that the formula reads is unpacked once into a [`window`] of rows, which repeat the
+//! The program reads a cell and its totals where they are, and writes the new cell in place. A field
+//! that it also reads in other cells is first unpacked into a [`window`] of rows, which repeat the
 //! grid's edge beyond it. A neighbour is then the same row, or another, at a constant offset, so the
 //! program reads it with one vector load and no clamping.
-//!
-//! The totals come from the ring or from the sandbox's sweep, so any trigger will do. A row that no
-//! observation can reach does not ask the sandbox for them.
 
+mod delivered;
+mod formula;
 mod window;
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use stratus_grid::{Cell, Region};
+use stratus_grid::Cells;
 
-use super::graph::Source;
+use super::parts::Part as Addresses;
 use super::program::Column;
-use super::simd::{self, Instructions, QUAD, Simd, vectorised, with_simd};
-use super::strips::{Made, STRIP_CELLS, Strip, StripFormula};
-use super::sweep::Band;
-use super::totals::Reader;
-use super::{Obstacle, Stop, slot_value};
+use super::simd::{self, Instructions, Simd, vectorised, with_simd};
+use super::state::in_one_piece;
+use super::{Obstacle, Part, Stop, slot_value};
 use crate::wasm::Pool;
 use crate::wasm::abi::Word;
-use crate::wasm::sandbox::MAX_PATCH_CELLS;
-use crate::wasm::span::{Piece, check_input, pieces};
+use crate::wasm::finite::FiniteCheck;
+use crate::wasm::lane::add_rounded;
+use crate::wasm::span::check_input;
 use crate::wasm::watchdog::{Pacer, Safepoint};
-use crate::{Failure, Fold, Input, Model};
+use crate::{Failure, Input, Model, exact};
+use delivered::{Deliver, Delivered, Floats};
+use formula::Formula;
+pub(super) use formula::TotalsFormat;
 use window::Window;
 
-/// Writes a patch's totals, cell by cell, and clears them.
-pub(in crate::wasm) type Deliver<'a> = dyn FnMut(&Region, &mut [Word]) + 'a;
+/// The most cells that are computed at once. Their results stay in the first-level cache.
+pub(super) const STRIP_CELLS: usize = 512;
+
+/// Gives a step the totals of its cells, in order.
+///
+/// # Safety
+///
+/// The rows must be valid for the [`TotalsFormat`] that the stencil was made with.
+pub(super) unsafe trait Supplier {
+    /// Points `rows` at the totals of up to [`STRIP_CELLS`] cells of the region's row `y`.
+    fn supply(&mut self, y: usize, xs: Range<usize>, rows: &mut [*mut u8]);
+
+    /// Is called when those have been used.
+    fn release(&mut self, _y: usize, _xs: Range<usize>) {}
+}
 
 pub(in crate::wasm) struct Stencil {
     model: Arc<Model>,
     cell_bytes: usize,
-    pub(super) formula: StripFormula,
-    /// How many of the program's rows are in windows. Each later row has a strip.
-    window_rows: usize,
+    formula: Formula,
     pub(super) instructions: Instructions,
+    finite: FiniteCheck,
     safepoint: Safepoint,
     pub idle: Pool<Workspace>,
 }
@@ -46,9 +61,10 @@ pub(in crate::wasm) struct Stencil {
 /// The memory that one thread needs for a step.
 pub(in crate::wasm) struct Workspace {
     columns: Vec<Column>,
-    windows: Vec<u8>,
-    strips: Vec<Strip>,
-    totals: Vec<Word>,
+    window: Vec<u64>,
+    /// The x of each cell of a strip, and then its value for each statistic that has a row.
+    strips: Vec<[u64; STRIP_CELLS]>,
+    delivered: Option<[Vec<Word>; 2]>,
 }
 
 /// One step in progress.
@@ -56,28 +72,33 @@ pub(in crate::wasm) struct StencilStep<'a> {
     stencil: &'a Stencil,
     input: &'a Input<'a>,
     workspace: Workspace,
-    pieces: Vec<Piece<'a>>,
-    windows: Vec<Window<'a>>,
-    /// The windows that are the first and the last to read each cell.
-    ends: [usize; 2],
+    /// Encloses the region, unless the formula reads every field from the window.
+    old: Option<Cells>,
+    window: Option<Window<'a>>,
     rows: Vec<*mut u8>,
-    /// The first x of the strip that holds indices, and whether the totals' strips are empty.
-    indexed_from: Option<u32>,
-    are_totals_empty: bool,
     pacer: Pacer,
     statistics: Vec<i128>,
 }
 
 impl Stencil {
-    /// Prepares the aggregate's formula, or says why it has none. The module must be valid.
+    /// Prepares the aggregate's formula for the sandbox's totals, or says why it has none. The module
+    /// must be valid.
     pub fn new(model: &Arc<Model>, safepoint: Safepoint) -> Result<Stencil, Obstacle> {
-        let formula = StripFormula::new(model)?;
+        Stencil::for_totals(model, safepoint, &Floats(model.transition.len()))
+    }
+
+    /// The same, for totals of any format.
+    pub(super) fn for_totals(
+        model: &Arc<Model>,
+        safepoint: Safepoint,
+        format: &dyn TotalsFormat,
+    ) -> Result<Stencil, Obstacle> {
         Ok(Stencil {
-            window_rows: formula.program.row_sources().filter_map(Source::field).count(),
+            formula: Formula::new(model, format).map_err(|it| Part::Aggregate.obstacle(it))?,
             cell_bytes: model.state.bytes(),
             model: model.clone(),
-            formula,
             instructions: Instructions::choose()?,
+            finite: FiniteCheck::new(&model.state),
             safepoint,
             idle: Pool::default(),
         })
@@ -85,43 +106,45 @@ impl Stencil {
 
     /// Starts a step.
     pub fn begin<'a>(&'a self, input: &'a Input<'a>) -> Result<StencilStep<'a>, Failure> {
-        let (model, program) = (&self.model, &self.formula.program);
-        check_input(model, input)?;
-        let (windows, window_bytes) = Window::for_sources(model, input, program.row_sources());
-        let strips = program.row_count() + 1 - self.window_rows;
+        check_input(&self.model, input)?;
+        self.begin_with(input, input.state)
+    }
+
+    /// The same for an input that has been checked. `state` has the region's old cells.
+    pub(super) fn begin_with<'a>(
+        &'a self,
+        input: &'a Input<'a>,
+        state: &[Cells],
+    ) -> Result<StencilStep<'a>, Failure> {
+        let Stencil { model, formula, cell_bytes, .. } = self;
+        let window = formula.reads.as_ref().map(|reads| Window::new(reads, input));
+        let (window_words, reads_old) =
+            (window.as_ref().map_or(0, Window::words), formula.program.reads_row(formula::OLD));
+        let is_copied = reads_old && !state.iter().any(|it| it.region().encloses(&input.region));
         let mut pacer = Pacer::new(self.safepoint);
-        pacer.pause(window_bytes + strips * size_of::<Strip>())?;
+        let copied_bytes = usize::from(is_copied) * input.region.volume() * cell_bytes;
+        pacer.pause(8 * (window_words + STRIP_CELLS) + copied_bytes)?;
         let mut workspace = self.idle.take().unwrap_or_else(|| Workspace {
-            columns: program.new_columns(),
-            totals: vec![[0; 8]; MAX_PATCH_CELLS * model.transition.len()],
-            strips: vec![Strip([0; _]); strips],
-            windows: Vec::new(),
+            columns: formula.program.new_columns(),
+            window: Vec::new(),
+            strips: vec![[0; _]; 1 + formula.statistics.len()],
+            delivered: None,
         });
-        if workspace.windows.len() < window_bytes + align_of::<Strip>() {
-            workspace.windows = vec![0; window_bytes + align_of::<Strip>()];
+        if workspace.window.len() < window_words {
+            workspace.window = vec![0; window_words];
         }
-        program.set_slots(&mut workspace.columns, slot_value(input));
-        let (numbers, lag) = (|| 0..windows.len(), |&it: &usize| windows[it].last_lag());
+        formula.program.set_slots(&mut workspace.columns, slot_value(input));
         Ok(StencilStep {
             stencil: self,
             input,
             workspace,
-            pieces: pieces(input, model.reach.neighbours),
-            ends: [numbers().max_by_key(lag), numbers().min_by_key(lag)].map(|it| it.unwrap_or(0)),
-            windows,
-            rows: vec![std::ptr::null_mut(); program.row_count() + 1],
-            indexed_from: None,
-            are_totals_empty: false,
+            old: reads_old.then(|| in_one_piece(input.region, *cell_bytes, state)),
+            window,
+            rows: vec![std::ptr::null_mut(); formula.row_count()],
             pacer,
             statistics: vec![0; model.statistic_words()],
         })
     }
-}
-
-/// The bytes from the first that starts a cache line.
-fn aligned(bytes: &mut [u8]) -> &mut [u8] {
-    let skipped = bytes.as_ptr().addr().wrapping_neg() % align_of::<Strip>();
-    &mut bytes[skipped..]
 }
 
 impl StencilStep<'_> {
@@ -134,178 +157,110 @@ impl StencilStep<'_> {
         cells: &mut Vec<u8>,
         other_bytes: usize,
     ) -> Result<(), Stop> {
-        let (low, mut statistics) = (self.input.region.low, std::mem::take(&mut self.statistics));
-        let fill = &mut |step: &mut Self, y: usize, xs: Range<usize>| {
-            if reached[y] || !step.are_totals_empty {
-                let first = [z, low[1] + y as u32, low[2] + xs.start as u32];
-                step.fill_totals(first, xs.len(), reached[y].then_some(&mut *deliver));
-            }
-        };
-        let (rows, made) =
-            ((z, 0..reached.len()), &mut Made { cells, statistics: &mut statistics });
-        let outcome = with_simd!(self.stencil.instructions, |s| {
-            self.aggregate_rows(s, rows, fill, made, other_bytes)
-        });
-        self.statistics = statistics;
-        outcome
+        let (strips, plane) = (self.workspace.delivered.take(), self.input.region.plane(z));
+        let mut strips = strips.unwrap_or_else(|| delivered::new_strips(&self.stencil.model));
+        let totals = &mut Delivered { plane, reached, deliver, strips: &mut strips };
+        with_simd!(self.stencil.instructions, |s| {
+            self.aggregate_rows(s, (z, 0..reached.len()), totals, cells, other_bytes)
+        })?;
+        self.workspace.delivered = Some(strips);
+        Ok(())
     }
 
-    /// Aggregates a band, with the ring's totals. They go to the rows with these `numbers`.
-    pub(super) fn run<const N: usize>(
-        &mut self,
-        s: impl Simd<N>,
-        band: &mut Band<'_>,
-        (totals, numbers): (&mut Reader<'_>, &[[usize; QUAD]]),
-        made: &mut Made<'_>,
-    ) -> Result<(), Stop> {
-        let (z, other_bytes) = (self.input.region.low[0] + band.z as u32, band.memory_bytes);
-        let ys = band.ys.clone();
-        let fill = &mut |step: &mut Self, y: usize, xs: Range<usize>| {
-            if !numbers.is_empty() {
-                // SAFETY: the rows of totals are strips.
-                vectorised!(s, unsafe {
-                    totals.take(s, band, &[y..y + 1, xs], numbers, &step.rows)
-                })
-            }
-        };
-        self.aggregate_rows(s, (z, ys), fill, made, other_bytes)
-    }
-
-    /// Aggregates some of the region's rows in plane `z`. `fill` fills the strips of totals for some
-    /// cells of one of those rows.
-    fn aggregate_rows<const N: usize>(
+    /// Appends some of the region's rows in plane `z` to `cells`.
+    pub(super) fn aggregate_rows<const N: usize>(
         &mut self,
         s: impl Simd<N>,
         (z, ys): (u32, Range<usize>),
-        fill: &mut dyn FnMut(&mut Self, usize, Range<usize>),
-        made: &mut Made<'_>,
+        totals: &mut impl Supplier,
+        cells: &mut Vec<u8>,
         other_bytes: usize,
     ) -> Result<(), Stop> {
-        let (Region { low, high }, program) = (self.input.region, &self.stencil.formula.program);
-        let (width, mut unpaced) = ((high[2] - low[2]) as usize, 0);
-        let memory_bytes = other_bytes + self.bytes();
-        self.pacer.pause(memory_bytes).map_err(Stop::Cancelled)?;
-        self.point_at_strips();
+        let (Stencil { formula, finite, .. }, region) = (self.stencil, self.input.region);
+        let (width, memory_bytes) = (region.extent()[2] as usize, other_bytes + self.bytes());
+        let (old, mut checked) = (self.old.as_ref().map(Addresses::of), cells.len());
+        let mut check = |step: &mut Self, cells: &mut Vec<u8>| {
+            let start = std::mem::replace(&mut checked, cells.len());
+            finite.passes(&mut cells[start..]).then_some(()).ok_or(Stop::UNUSUAL)?;
+            step.pacer.pause(memory_bytes).map_err(Stop::Cancelled)
+        };
         vectorised!(s, {
-            program.set_index(&mut self.workspace.columns, 0, z);
-            for (row, y) in ys.map(|row| (row, low[1] + row as u32)) {
-                let bytes = aligned(&mut self.workspace.windows);
-                for window in &mut self.windows {
-                    window.advance(s, [z, y], &self.pieces, bytes);
+            let mut unchecked = 0;
+            formula.program.set_index(&mut self.workspace.columns, 0, z);
+            for (row, y) in ys.map(|row| (row, region.low[1] + row as u32)) {
+                if let Some(window) = &mut self.window {
+                    window.advance(s, [z, y], &mut self.workspace.window);
                 }
-                program.set_index(&mut self.workspace.columns, 1, y);
-                for start in (0..width).step_by(STRIP_CELLS) {
-                    let (xs, x) = (start..width.min(start + STRIP_CELLS), low[2] + start as u32);
-                    if self.indexed_from != Some(x) {
-                        self.fill_indices(x, xs.len());
+                formula.program.set_index(&mut self.workspace.columns, 1, y);
+                let mut xs = 0..0;
+                while xs.end < width {
+                    if unchecked >= STRIP_CELLS {
+                        check(self, cells)?;
+                        unchecked = 0;
                     }
-                    fill(self, row, xs.clone());
-                    unpaced += xs.len();
-                    self.compute(s, xs, made).ok_or(Stop::UNUSUAL)?;
-                    if unpaced >= STRIP_CELLS {
-                        unpaced = 0;
-                        self.pacer.pause(memory_bytes).map_err(Stop::Cancelled)?;
-                    }
+                    xs = xs.end..width.min(xs.end + STRIP_CELLS);
+                    let first =
+                        old.map_or(0, |it| it.address([z, y, region.low[2] + xs.start as u32]));
+                    self.rows[formula::OLD] = std::ptr::with_exposed_provenance_mut(first);
+                    totals.supply(row, xs.clone(), &mut self.rows[formula.totals.clone()]);
+                    self.compute(s, xs.clone(), cells).ok_or(Stop::UNUSUAL)?;
+                    totals.release(row, xs.clone());
+                    unchecked += xs.len();
                 }
             }
-            Ok(())
+            check(self, cells)
         })
     }
 
-    /// Must follow each use of the strips that is not through `rows`.
-    fn point_at_strips(&mut self) {
-        let rows = self.rows[self.stencil.window_rows..].iter_mut();
-        for (row, strip) in rows.zip(&mut self.workspace.strips) {
-            *row = strip.0.as_mut_ptr().cast();
-        }
-    }
-
-    #[inline(always)]
-    fn fill_indices(&mut self, first_x: u32, count: usize) {
-        if let Some(row) = self.stencil.formula.row(Source::Index(2)) {
-            let Strip(lanes) = &mut self.workspace.strips[row - self.stencil.window_rows];
-            for (number, lane) in lanes[..count].iter_mut().enumerate() {
-                *lane = u64::from(first_x) + number as u64;
-            }
-            self.point_at_strips();
-        }
-        self.indexed_from = Some(first_x);
-    }
-
-    /// Fills the strips of totals from the sandbox, for `count` cells from `first` on.
-    #[inline(never)]
-    fn fill_totals(
-        &mut self,
-        first @ [z, y, x]: Cell,
-        count: usize,
-        deliver: Option<&mut Deliver<'_>>,
-    ) {
-        let (Workspace { strips, totals, .. }, fields) =
-            (&mut self.workspace, &self.stencil.model.transition);
-        let program = &self.stencil.formula.program;
-        let sources = || program.row_sources().skip(self.stencil.window_rows).zip(0..);
-        for (source, place) in sources() {
-            if let (Source::Total(field), None) = (source, &deliver) {
-                strips[place].0.fill(empty_total(fields[field].fold).to_bits());
-            }
-        }
-        self.are_totals_empty = deliver.is_none();
-        let Some(deliver) = deliver else { return self.point_at_strips() };
-        for start in (0..count).step_by(MAX_PATCH_CELLS) {
-            let end = count.min(start + MAX_PATCH_CELLS);
-            let low = [z, y, first[2] + start as u32];
-            deliver(&Region { low, high: [z + 1, y + 1, x + end as u32] }, totals);
-            for (source, place) in sources() {
-                let Source::Total(field) = source else { continue };
-                let cells = totals.chunks_exact(fields.len());
-                for (lane, cell) in strips[place].0[start..end].iter_mut().zip(cells) {
-                    *lane = u64::from_le_bytes(cell[field]);
-                }
-            }
-        }
-        self.point_at_strips();
-    }
-
-    /// Computes some columns of the current row, and adds them to `made`. Returns `None` if a cell
-    /// fails.
+    /// Computes some cells of the current row, and appends them to `cells`. Returns `None` if one fails.
     #[inline(always)]
     fn compute<const N: usize>(
         &mut self,
         s: impl Simd<N>,
-        lanes: Range<usize>,
-        made: &mut Made<'_>,
+        xs: Range<usize>,
+        cells: &mut Vec<u8>,
     ) -> Option<()> {
-        let Workspace { columns, windows, .. } = &mut self.workspace;
-        let (rings, mut rows) = (aligned(windows).as_mut_ptr(), &mut self.rows[..]);
-        for window in &self.windows {
-            rows = window.point(rings, lanes.start, rows);
+        let (formula, bytes) = (&self.stencil.formula, xs.len() * self.stencil.cell_bytes);
+        let (Workspace { columns, window: ring, strips, .. }, rows) =
+            (&mut self.workspace, &mut self.rows[..]);
+        if let Some(window) = &self.window {
+            window.point(ring, xs.start, &mut rows[formula.first_window_row()..]);
+            rows[formula::UPCOMING] = window.upcoming(xs.start).cast_mut();
         }
-        assert!(lanes.len() <= STRIP_CELLS);
-        let new = made.cells.as_ptr_range().end.wrapping_add(lanes.len() * self.stencil.cell_bytes);
-        let old = |end: usize| self.windows.get(self.ends[end])?.upcoming(lanes.start);
-        let upcoming = [old(0).unwrap_or(new), old(1).unwrap_or(new), new];
-        // SAFETY: a window's rows span the region and the offsets that read them, and each result
-        // has a strip of its own.
-        unsafe { self.stencil.formula.run(s, columns, (&self.rows, lanes.len()), &upcoming, made) }
+        let x = u64::from(self.input.region.low[2]) + xs.start as u64;
+        if strips[0][1] != x + 1 && formula.program.reads_row(formula::X) {
+            strips[0].iter_mut().enumerate().for_each(|(number, lane)| *lane = x + number as u64);
+        }
+        rows[formula::X] = strips[0].as_mut_ptr().cast();
+        for (row, strip) in rows[formula.totals.end..].iter_mut().zip(&mut strips[1..]) {
+            *row = strip.as_mut_ptr().cast();
+        }
+        cells.reserve(bytes);
+        rows[formula::NEW] = cells.spare_capacity_mut().as_mut_ptr().cast();
+        // SAFETY: every row has these cells, the window's also have those around them, and the program
+        // writes every field of each new cell.
+        unsafe {
+            formula.program.run_rows(s, columns, rows, xs.len())?;
+            cells.set_len(cells.len() + bytes);
+        }
+        for ((words, quantum), strip) in formula.statistics.iter().zip(&strips[1..]) {
+            match &mut self.statistics[words.clone()] {
+                [quanta] => add_rounded(quanta, *quantum, &strip[..xs.len()])?,
+                words => exact::add_all(words, &strip[..xs.len()])?,
+            }
+        }
+        Some(())
     }
 
-    fn bytes(&self) -> usize {
-        let Workspace { windows, strips, totals, .. } = &self.workspace;
-        windows.len() + size_of_val(&**strips) + size_of_val(&**totals)
+    pub(super) fn bytes(&self) -> usize {
+        let Workspace { window, strips, delivered, .. } = &self.workspace;
+        let totals: usize = delivered.iter().flatten().map(Vec::len).sum();
+        8 * (window.len() + totals) + size_of_val(&**strips)
     }
 
     /// Ends the step, and returns the words of its cells' statistics.
     pub fn finish(self) -> Vec<i128> {
         self.stencil.idle.put(self.bytes(), self.workspace);
         self.statistics
-    }
-}
-
-/// The total of a cell that has received nothing.
-fn empty_total(fold: Fold) -> f64 {
-    match fold {
-        Fold::Min => f64::INFINITY,
-        Fold::Max => f64::NEG_INFINITY,
-        _ => 0.0,
     }
 }

@@ -1,241 +1,256 @@
-//! One field of the old state, unpacked into a ring buffer of the rows that a stencil reads.
+//! The fields that a stencil reads in other cells, unpacked into a ring buffer of rows of 64-bit lanes.
 //!
 //! Rows are numbered in C order over the region and its margin. So the rows that one row of cells
 //! reads lie at constant distances from it, and the ring holds just the span of those distances.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::ops::Range;
 
-use super::super::graph::Source;
-use super::super::packing::Unpacker;
-use super::super::simd::Simd;
-use crate::wasm::span::{Piece, around};
-use crate::{Input, Model};
+use stratus_grid::{Dtype, Schema};
 
-const LINE_BYTES: usize = 64;
+use super::super::graph::{Graph, Node, Source};
+use super::super::program::{Column, Program};
+use super::super::rows::Access;
+use super::super::simd::Simd;
+use crate::Input;
+use crate::wasm::lane::LINE_LANES;
+use crate::wasm::span::{Piece, around, pieces};
+
+/// What a formula reads from its window.
+pub(super) struct Reads {
+    /// The fields in the window, and the size of a cell.
+    fields: Vec<usize>,
+    cell_bytes: usize,
+    /// Each of the formula's rows: its offsets along z and y, and its field's place in `fields`.
+    rows: Vec<([i64; 2], usize)>,
+    margin: [i64; 3],
+    /// Copies each field from row 0 to one of the following rows.
+    unpack: Program,
+}
+
+impl Reads {
+    /// Takes each field and offset that a formula reads. `None` if it needs no window.
+    pub fn new(state: &Schema, reads: Vec<(usize, [i64; 3])>) -> Result<Option<Reads>, String> {
+        let fields = BTreeSet::from_iter(reads.iter().filter(|it| it.1 != [0; 3]).map(|it| it.0));
+        let (fields, item_bytes) = (Vec::from_iter(fields), state.bytes());
+        let row =
+            |&(field, [z, y, _]): &(_, [_; 3])| Some(([z, y], fields.binary_search(&field).ok()?));
+        let rows = Vec::from_iter(BTreeSet::from_iter(reads.iter().filter_map(row)));
+        let most = |axis: usize| reads.iter().map(|it| it.1[axis].abs()).max().unwrap_or(0);
+        if fields.is_empty() {
+            return Ok(None);
+        }
+
+        let (mut graph, offsets) = (Graph::new([].into()), Vec::from_iter(state.offsets()));
+        let results = Vec::from_iter(fields.iter().zip(1..).map(|(&field, row)| {
+            (graph.add(Node::Input(Source::Cell(field))), Access::whole(row, Dtype::I8))
+        }));
+        let access = |source: Source| {
+            let (field, offset) = offsets[source.field().expect("it reads only fields").0];
+            Access { row: 0, item_bytes, offset, dtype: field.dtype }
+        };
+        let unpack = Program::for_rows(&graph, access, &results, None, &[])?;
+        Ok(Some(Reads {
+            fields,
+            cell_bytes: item_bytes,
+            rows,
+            margin: [0, 1, 2].map(most),
+            unpack,
+        }))
+    }
+
+    pub fn row_count(&self) -> usize {
+        self.rows.len()
+    }
+
+    /// Where a field of the cell at an offset is, if it is in the window, whose rows start at `first_row`.
+    pub fn access(&self, first_row: usize, field: usize, [z, y, x]: [i64; 3]) -> Option<Access> {
+        let row =
+            self.rows.binary_search(&([z, y], self.fields.binary_search(&field).ok()?)).ok()?;
+        let offset = 8 * (self.margin[2] + x) as usize;
+        Some(Access { offset, ..Access::whole(first_row + row, Dtype::I8) })
+    }
+}
 
 /// Part of some consecutive rows, which one piece of the input holds.
 struct Segment<'a> {
     /// The piece's cells, from this segment's first on.
     cells: &'a [u8],
     row_bytes: usize,
-    /// Where it goes in a row of the ring.
-    bytes: Range<usize>,
+    /// Where it goes in a field's row.
+    lanes: Range<usize>,
 }
 
+/// A *slot* of the ring has one row of each field. Places in the ring are counted in lanes.
 pub(super) struct Window<'a> {
-    field: Unpacker,
-    /// For each of the program's rows that is here, its distance from the start of the first row
-    /// that is read.
+    reads: &'a Reads,
+    pieces: Vec<Piece<'a>>,
+    /// For each of the formula's rows, its distance from the start of the first slot that is read.
     readers: Vec<usize>,
-    /// The region's first cell, the cells within the margin that exist, and the margin.
+    /// The region's first cell, and the cells within the margin that exist.
     low: [i64; 3],
     span: [Range<i64>; 3],
-    margin: [i64; 3],
     height: i64,
     /// The distance from a row of cells to the first row that it reads.
     first_lag: i64,
-    /// The ring's first byte, its rows, and the bytes in a row. The region's first x is at `left`.
-    start: usize,
-    capacity: usize,
+    slots: usize,
+    /// The lanes in a field's row. The region's first x is at `left`.
     stride: usize,
     left: usize,
-    /// The bytes of a row that are read, and those of them that are on the grid.
+    /// The lanes of a row that are read, and those of them that are on the grid.
     used: Range<usize>,
     known: Range<usize>,
-    /// The next row to unpack: its number, its place in the ring, and its z and y.
+    /// The next row to unpack: its number, its slot, and its z and y.
     next: (i64, usize, [i64; 2]),
-    /// The segments of the rows that were last unpacked, with their z and the y that they hold for.
+    /// The segments of the rows that were last unpacked, with their z and the y that they hold for. The
+    /// widest is the last.
     segments: Vec<Segment<'a>>,
     segment_rows: (i64, Range<i64>),
+    /// For the program that unpacks.
+    columns: Vec<Column>,
+    rows: Vec<*mut u8>,
+}
+
+/// The lanes from the first that starts a cache line.
+#[inline(always)]
+fn aligned(lanes: &mut [u64]) -> &mut [u64] {
+    let skipped = (lanes.as_ptr().addr() / 8).wrapping_neg() % LINE_LANES;
+    &mut lanes[skipped..]
 }
 
 impl<'a> Window<'a> {
-    /// A window for each field that the program's rows read, and the bytes that they take.
-    pub fn for_sources(
-        model: &Model,
-        input: &Input<'_>,
-        sources: impl Iterator<Item = Source>,
-    ) -> (Vec<Window<'a>>, usize) {
-        let mut reads: BTreeMap<usize, Vec<[i64; 3]>> = BTreeMap::new();
-        for (field, offset) in sources.filter_map(Source::field) {
-            reads.entry(field).or_default().push(offset);
-        }
-        let (mut windows, mut end) = (Vec::new(), 0);
-        for (number, (field, offset)) in model.state.offsets().enumerate() {
-            if let Some(reads) = reads.get(&number) {
-                let field = Unpacker::new(offset, field.dtype.bytes(), model.state.bytes());
-                let window = Window::new(input, field, reads, end);
-                end = window.end();
-                windows.push(window);
-            }
-        }
-        (windows, end)
-    }
-
-    fn new(
-        Input { grid, region, .. }: &Input<'_>,
-        field: Unpacker,
-        reads: &[[i64; 3]],
-        start: usize,
-    ) -> Window<'a> {
-        let most = |axis: usize| reads.iter().map(|it| it[axis].abs()).max().unwrap_or(0);
-        let (margin, [_, ny, nx]) = ([0, 1, 2].map(most), region.extent());
-        let height = i64::from(ny) + 2 * margin[1];
-        let lags = reads.iter().map(|[dz, dy, _]| dz * height + dy);
+    pub fn new(reads: &'a Reads, input @ Input { grid, region, .. }: &Input<'a>) -> Window<'a> {
+        let (margin, [_, ny, nx]) = (reads.margin, region.extent().map(i64::from));
+        let (height, cells) = (ny + 2 * margin[1], margin.map(|cells| cells as u32));
+        let lags = reads.rows.iter().map(|([dz, dy], _)| dz * height + dy);
         let (first_lag, last_lag) = (lags.clone().min().unwrap_or(0), lags.clone().max());
-        let (lane, span) =
-            (field.lane_bytes, around(grid, region, margin.map(|cells| cells as u32)));
-        let left = (margin[2] as usize * lane).next_multiple_of(LINE_BYTES);
-        let byte = |dx: i64| (left as i64 + dx * lane as i64) as usize;
-        let (used, first_x) =
-            (byte(-margin[2])..byte(i64::from(nx) + margin[2]), i64::from(region.low[2]));
+        let left = (margin[2] as usize).next_multiple_of(LINE_LANES);
+        let (lane, span) = (|dx: i64| (left as i64 + dx) as usize, around(grid, region, cells));
+        let (used, first_x) = (lane(-margin[2])..lane(nx + margin[2]), i64::from(region.low[2]));
         // An odd number of cache lines in a row avoids conflict misses.
-        let stride = (used.end.div_ceil(LINE_BYTES) | 1) * LINE_BYTES;
-        let reader =
-            |(&[.., dx], lag): (&[i64; 3], i64)| (lag - first_lag) as usize * stride + byte(dx);
+        let stride = (used.end.div_ceil(LINE_LANES) | 1) * LINE_LANES;
+        let reader = |(&(_, field), lag): (&(_, usize), i64)| {
+            ((lag - first_lag) as usize * reads.fields.len() + field) * stride + used.start
+        };
         Window {
-            field,
-            readers: reads.iter().zip(lags).map(reader).collect(),
+            reads,
+            pieces: pieces(input, cells),
+            readers: reads.rows.iter().zip(lags).map(reader).collect(),
             low: region.low.map(i64::from),
-            known: byte(span[2].start - first_x)..byte(span[2].end - first_x),
+            known: lane(span[2].start - first_x)..lane(span[2].end - first_x),
             span,
-            margin,
             height,
             first_lag,
-            start,
-            capacity: (last_lag.unwrap_or(0) - first_lag) as usize + 1,
+            slots: (last_lag.unwrap_or(0) - first_lag) as usize + 1,
             stride,
             left,
             used,
             next: (-1, 0, [0; 2]),
             segments: Vec::new(),
             segment_rows: (0, 0..0),
+            columns: reads.unpack.new_columns(),
+            rows: vec![std::ptr::null_mut(); 1 + reads.fields.len()],
         }
     }
 
-    /// The first byte after the ring.
-    pub fn end(&self) -> usize {
-        self.start + self.capacity * self.stride
+    #[inline(always)]
+    fn slot_lanes(&self) -> usize {
+        self.reads.fields.len() * self.stride
+    }
+
+    /// The length of the `ring` that the other methods need.
+    pub fn words(&self) -> usize {
+        self.slots * self.slot_lanes() + LINE_LANES
     }
 
     /// Unpacks what the row of cells at z and y reads. Rows must come in C order.
     #[inline(always)]
-    pub fn advance<const N: usize>(
-        &mut self,
-        s: impl Simd<N>,
-        at: [u32; 2],
-        pieces: &[Piece<'a>],
-        bytes: &mut [u8],
-    ) {
-        let corner = [0, 1].map(|axis| self.low[axis] - self.margin[axis]);
+    pub fn advance<const N: usize>(&mut self, s: impl Simd<N>, at: [u32; 2], ring: &mut [u64]) {
+        let corner = [0, 1].map(|axis| self.low[axis] - self.reads.margin[axis]);
         let [z, y] = [0, 1].map(|axis| i64::from(at[axis]) - corner[axis]);
         let first = z * self.height + y + self.first_lag;
         if self.next.0 < first {
             self.next =
                 (first, 0, [corner[0] + first / self.height, corner[1] + first % self.height]);
         }
-        while self.next.0 < first + self.capacity as i64 {
-            let (number, slot, [z, y]) = self.next;
-            self.unpack_row(s, [z, y], pieces, &mut bytes[self.start + slot * self.stride..]);
+        while self.next.0 < first + self.slots as i64 {
+            let ((number, slot, [z, y]), lanes) = (self.next, self.slot_lanes());
+            self.unpack_row(s, [z, y], &mut aligned(ring)[slot * lanes..][..lanes]);
             let after =
                 if y + 1 < corner[1] + self.height { [z, y + 1] } else { [z + 1, corner[1]] };
-            self.next = (number + 1, if slot + 1 < self.capacity { slot + 1 } else { 0 }, after);
+            self.next = (number + 1, if slot + 1 < self.slots { slot + 1 } else { 0 }, after);
         }
     }
 
-    /// Points the first of `rows` at what they read in `bytes`, `skipped` cells after the region's
-    /// first x. Returns the other rows.
+    /// Points the formula's `rows` into the ring, `skipped` cells after the region's first x.
     #[inline(always)]
-    pub fn point<'b>(
-        &self,
-        bytes: *mut u8,
-        skipped: usize,
-        rows: &'b mut [*mut u8],
-    ) -> &'b mut [*mut u8] {
-        let (own, others) = rows.split_at_mut(self.readers.len());
-        let ring = bytes.wrapping_add(self.start + skipped * self.field.lane_bytes);
+    pub fn point(&self, ring: &mut [u64], skipped: usize, rows: &mut [*mut u8]) {
+        let ring = aligned(ring).as_mut_ptr().wrapping_add(skipped);
         // The ring is full, so the next row to be overwritten is the first that is read.
-        let (head, ring_bytes) = (self.next.1 * self.stride, self.capacity * self.stride);
-        for (row, distance) in own.iter_mut().zip(&self.readers) {
+        let (head, lanes) = (self.next.1 * self.slot_lanes(), self.slots * self.slot_lanes());
+        for (row, distance) in rows.iter_mut().zip(&self.readers) {
             let place = head + distance;
-            *row = ring.wrapping_add(place.min(place.wrapping_sub(ring_bytes)));
+            *row = ring.wrapping_add(place.min(place.wrapping_sub(lanes))).cast();
         }
-        others
     }
 
     /// Beyond an edge of the grid, the edge's own cell stands in.
     #[inline(always)]
-    fn unpack_row<const N: usize>(
-        &mut self,
-        s: impl Simd<N>,
-        [z, y]: [i64; 2],
-        pieces: &[Piece<'a>],
-        row: &mut [u8],
-    ) {
+    fn unpack_row<const N: usize>(&mut self, s: impl Simd<N>, [z, y]: [i64; 2], slot: &mut [u64]) {
         let [zs, ys, _] = &self.span;
         let (z, y) = (z.max(zs.start).min(zs.end - 1), y.max(ys.start).min(ys.end - 1));
         if self.segment_rows.0 != z || !self.segment_rows.1.contains(&y) {
-            self.find_segments([z, y], pieces);
+            self.find_segments([z, y]);
         }
-        let (later, lane) = ((y - self.segment_rows.1.start) as usize, self.field.lane_bytes);
-        for Segment { cells, row_bytes, bytes } in &self.segments {
-            let cells = &cells[later * row_bytes..];
-            self.field.unpack(s, cells, &mut row[bytes.clone()]);
+        let (later, first) = ((y - self.segment_rows.1.start) as usize, slot.as_mut_ptr());
+        for Segment { cells, row_bytes, lanes } in &self.segments {
+            let cells = &cells[later * row_bytes..][..lanes.len() * self.reads.cell_bytes];
+            // The processor does not foresee the next rows of a narrow halo.
+            crate::wasm::prefetch::prefetch(cells.as_ptr().wrapping_add(4 * row_bytes), 1);
+            self.rows[0] = cells.as_ptr().cast_mut();
+            for (field, row) in self.rows[1..].iter_mut().enumerate() {
+                *row = first.wrapping_add(field * self.stride + lanes.start).cast();
+            }
+            // SAFETY: the cells are only read, and the slot has these lanes of each field.
+            unsafe { self.reads.unpack.run_rows(s, &mut self.columns, &self.rows, lanes.len()) };
         }
         let (Range { start, end }, used) = (self.known.clone(), &self.used);
-        for (beyond, edge) in [(used.start..start, start), (end..used.end, end - lane)] {
-            match lane {
-                _ if beyond.is_empty() => {}
-                4 => repeat::<4>(row, edge, beyond),
-                _ => repeat::<8>(row, edge, beyond),
-            }
+        for field in (0..self.reads.fields.len()).take_while(|_| self.known != *used) {
+            let row = &mut slot[field * self.stride..];
+            let (first, last) = (row[start], row[end - 1]);
+            row[used.start..start].fill(first);
+            row[end..used.end].fill(last);
         }
     }
 
-    /// Where the cells of the row after the next are, from this many after the region's first x.
+    /// Where the cells of the next row are, from this many after the region's first x.
     #[inline(always)]
-    pub fn upcoming(&self, skipped: usize) -> Option<*const u8> {
-        let widest = self.segments.iter().max_by_key(|it| it.bytes.len())?;
-        let later = (self.next.2[1] - self.segment_rows.1.start + 1).max(0) as usize;
-        Some(
-            widest
-                .cells
-                .as_ptr()
-                .wrapping_add(later * widest.row_bytes + skipped * self.field.cell_bytes),
-        )
+    pub fn upcoming(&self, skipped: usize) -> *const u8 {
+        let later = (self.next.2[1] - self.segment_rows.1.start).max(0) as usize;
+        self.segments.last().map_or(std::ptr::null(), |Segment { cells, row_bytes, .. }| {
+            cells.as_ptr().wrapping_add(later * row_bytes + skipped * self.reads.cell_bytes)
+        })
     }
 
-    /// The distance from a row of cells to the last row that it reads.
-    pub fn last_lag(&self) -> i64 {
-        self.first_lag + self.capacity as i64 - 1
-    }
-
-    fn find_segments(&mut self, [z, y]: [i64; 2], pieces: &[Piece<'a>]) {
-        let (mut end, lane) = (i64::MAX, self.field.lane_bytes as i64);
-        let byte = |x: i64| (self.left as i64 + (x - self.low[2]) * lane) as usize;
+    fn find_segments(&mut self, [z, y]: [i64; 2]) {
+        let (mut end, cell_bytes) = (i64::MAX, self.reads.cell_bytes);
+        let lane = |x: i64| (self.left as i64 + x - self.low[2]) as usize;
         self.segments.clear();
-        for piece in pieces {
+        for piece in &self.pieces {
             let [zs, ys, xs] = piece.span();
             let xs = xs.start.max(self.span[2].start)..xs.end.min(self.span[2].end);
             if zs.contains(&z) && ys.contains(&y) && !xs.is_empty() {
                 let (whole, first) = (piece.cells.region(), [z, y, xs.start]);
                 let first = [0, 1, 2].map(|axis| (first[axis] - piece.offset[axis]) as u32);
                 self.segments.push(Segment {
-                    cells: &piece.cells.bytes()[whole.index_of(first) * self.field.cell_bytes..],
-                    row_bytes: whole.extent()[2] as usize * self.field.cell_bytes,
-                    bytes: byte(xs.start)..byte(xs.end),
+                    cells: &piece.cells.bytes()[whole.index_of(first) * cell_bytes..],
+                    row_bytes: whole.extent()[2] as usize * cell_bytes,
+                    lanes: lane(xs.start)..lane(xs.end),
                 });
                 end = end.min(ys.end);
             }
         }
+        self.segments.sort_unstable_by_key(|it| it.lanes.len());
         self.segment_rows = (z, y..end);
     }
-}
-
-/// Fills `beyond` with the lane of `B` bytes that starts at `edge`.
-#[inline(always)]
-fn repeat<const B: usize>(row: &mut [u8], edge: usize, beyond: Range<usize>) {
-    let lane = row[edge..].as_chunks::<B>().0[0];
-    row[beyond].as_chunks_mut().0.fill(lane);
 }
