@@ -66,3 +66,84 @@ impl Access {
         (first..usize::MAX).map(move |item| start.wrapping_add(item * self.item_bytes))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use stratus_grid::{Field, Schema};
+
+    use super::super::graph::{Graph, Node, Source};
+    use super::super::program::Program;
+    use super::super::simd::{self, Instructions, with_simd};
+    use super::*;
+    use crate::wasm::finite::FiniteCheck;
+
+    fn schema() -> impl Strategy<Value = Schema> {
+        use Dtype::*;
+        let fields = |dtypes: &'static [Dtype], most: usize| {
+            let field = (prop::sample::select(dtypes), any::<bool>());
+            prop::collection::vec(field, 1..most)
+        };
+        let field = |(dtype, may_be_missing)| Field { may_be_missing, ..Field::new("a", dtype) };
+        let any = &[F4, I4, F8, I8];
+        prop_oneof![fields(&[F4, I4], 9), fields(&[F8, I8], 6), fields(any, 6), fields(any, 24)]
+            .prop_map(move |fields| Schema(fields.into_iter().map(field).collect()))
+    }
+
+    /// A program that copies each field from one place to another.
+    fn copier(from: &[Access], to: &[Access]) -> Program {
+        let mut graph = Graph::new([].into());
+        let ids = Vec::from_iter((0..to.len()).map(|n| graph.add(Node::Input(Source::Cell(n)))));
+        let results = Vec::from_iter(ids.into_iter().zip(to.iter().copied()));
+        Program::for_rows(&graph, |it| from[it.field().unwrap().0], &results, None, &[]).unwrap()
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(2000))]
+
+        #[test]
+        fn cells_of_any_fields_are_packed_checked_and_unpacked(
+            schema in schema(),
+            count in 1..50_usize,
+            place: prop::sample::Index,
+            unusual in prop::sample::select(&[3e38, 4e38, f64::MAX, f64::INFINITY, -f64::NAN]),
+        ) {
+            let (fields, item_bytes) = (schema.0.len(), schema.bytes());
+            let value = |n| if n == place.index(fields * count) { unusual } else { 0.1 * n as f64 };
+            let lanes = Vec::from_iter((0..fields * count).map(|n| value(n).to_bits()));
+            let (mut expected, mut rounded) = (Vec::new(), lanes.clone());
+            for (cell, field) in (0..count).flat_map(|cell| (0..fields).map(move |n| (cell, n))) {
+                let (lane, dtype) = (&mut rounded[field * count + cell], schema.0[field].dtype);
+                let (single, bits) = (f64::from_bits(*lane) as f32, *lane);
+                let (stored, read) = match dtype {
+                    Dtype::F4 => (single.to_bits().into(), f64::from(single).to_bits()),
+                    Dtype::I4 => (bits, bits & u64::from(u32::MAX)),
+                    _ => (bits, bits),
+                };
+                expected.extend(&stored.to_le_bytes()[..dtype.bytes()]);
+                *lane = read;
+            }
+            let is_finite = schema.normalise(&mut expected).is_none();
+
+            let in_cell = |(it, offset): (&Field, _)| Access { row: fields, item_bytes, offset, dtype: it.dtype };
+            let packed = Vec::from_iter(schema.offsets().map(in_cell));
+            let apart = Vec::from_iter((0..fields).map(|row| Access::whole(row, Dtype::I8)));
+            let programs = [copier(&apart, &packed), copier(&packed, &apart)];
+            for (_, instructions) in Instructions::supported() {
+                let mut cells = vec![7_u8; count * item_bytes + 64];
+                let mut both = [lanes.clone(), vec![0; lanes.len()]];
+                for (program, lanes) in programs.iter().zip(&mut both) {
+                    let mut rows = Vec::from_iter(lanes.chunks_mut(count).map(|it| it.as_mut_ptr().cast()));
+                    rows.push(cells.as_mut_ptr());
+                    let columns = &mut program.new_columns();
+                    // SAFETY: each row has these items.
+                    unsafe { with_simd!(instructions, |s| program.run_rows(s, columns, &rows, count)) };
+                }
+                prop_assert_eq!(cells.split_off(count * item_bytes), [7; 64]);
+                prop_assert_eq!(FiniteCheck::new(&schema).passes(&mut cells), is_finite);
+                prop_assert!(!is_finite || cells == expected);
+                prop_assert_eq!(&both[1], &rounded);
+            }
+        }
+    }
+}

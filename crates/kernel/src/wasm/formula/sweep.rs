@@ -105,8 +105,8 @@ fn band_rows(plan: &Plan, input: &Input<'_>, groups: &[Group], zs: Range<i64>) -
     let most = zs.map(bytes).max()? / plan.trigger.rows.stride * plan.trigger.spreads.len();
     let lanes = |it: &Group| it.lanes * if it.kind == Kind::Exact { 2 } else { 1 };
     let row_bytes = 8 * nx * groups.iter().map(lanes).sum::<usize>().max(1);
-    (most * super::knob(3, SPARSE_CELLS) <= ny * nx && most < Place::MAX_RECORDS)
-        .then(|| (super::knob(1, BAND_BYTES) / row_bytes).max(1))
+    (most * SPARSE_CELLS <= ny * nx && most < Place::MAX_RECORDS)
+        .then(|| (BAND_BYTES / row_bytes).max(1))
 }
 
 impl<'a> Sweep<'a> {
@@ -132,20 +132,10 @@ impl<'a> Sweep<'a> {
         ring.begin(shape);
 
         let state = OldState::new(model, input);
-        if state.main.region() == region {
-            // The old cells are first read by the trigger, this many planes ahead of the aggregate.
-            let lead = if input.row_count() == 0 { 0 } else { depth / 2 + 2 };
-            let cells = state.main.bytes();
-            let lead_bytes = lead * cells.len() / region.extent()[0] as usize;
-            crate::wasm::prefetch::prefetch(
-                cells.as_ptr(),
-                lead_bytes.min(cells.len()).min(1 << 19),
-            );
-            upcoming.push(cells.as_ptr().wrapping_add(if lead_bytes < cells.len() {
-                lead_bytes
-            } else {
-                0
-            }));
+        // The old cells are first read by the trigger, this many planes ahead of the aggregate.
+        let (lead, planes, old) = (depth / 2 + 2, region.extent()[0] as usize, state.main.bytes());
+        if state.main.region() == region && input.row_count() > 0 && lead < planes {
+            upcoming.push(old[lead * (old.len() / planes)..].as_ptr());
         }
         Ok(Sweep {
             plan,
@@ -211,7 +201,7 @@ impl<'a> Sweep<'a> {
         let plane = Plane { plan, state: &self.state, images: &self.images, region, z, groups };
         self.bounds[number % depth] =
             self.triggerer.trigger_plane(s, self.input, &plane, waiting, |waiting| {
-                fold(waiting, super::knob(0, DENSE_SPREADS));
+                fold(waiting, DENSE_SPREADS);
                 pacer.pause(other_bytes + spread_bytes(waiting)).map_err(Stop::Cancelled)
             })?;
         fold(waiting, 1);

@@ -30,9 +30,9 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
         let (quantum, first_value) = (group.quantum(s), group.first_value);
         let (mut target, rows) = folder.ring.target(number);
         for layer in layers.iter_mut().filter(|layer| layer.list.has_values[number]) {
+            folder.ahead.advance();
             let (Layer { list, dz, plane, .. }, mut added) = (*layer, 0);
             for &place in list.places.iter().take_while(|place| place.y() < end_y) {
-                folder.ahead.advance();
                 added += 1;
                 // SAFETY: the record has these words, and the ring has room for a spread at any place.
                 unsafe {

@@ -87,14 +87,14 @@ pub(super) enum Step {
 }
 
 impl Step {
-    pub fn result(&self) -> Option<Value> {
+    fn result(&self) -> Option<Value> {
         match *self {
             Step::Compute { result, .. } | Step::Blend { result, .. } => Some(result),
             Step::Store(..) | Step::StopIfAny(..) => None,
         }
     }
 
-    pub fn operands(&self) -> impl Iterator<Item = Value> {
+    fn operands(&self) -> impl Iterator<Item = Value> {
         let operands = match *self {
             Step::Compute { a, b, .. } => [a, Some(b), None],
             Step::Blend { mask, ones, zeros, .. } => [mask, ones, zeros].map(Some),
@@ -209,12 +209,7 @@ impl Assembler<'_> {
         let mut constants = Vec::from_iter((0..self.homes.len()).filter(is_constant));
         constants.retain(|&value| !self.uses[value].is_empty());
         constants.sort_by_key(|&value| std::cmp::Reverse(self.uses[value].len()));
-        constants.truncate(
-            self.registers
-                .len()
-                .saturating_sub(others.max(1) + MAX_OPERANDS)
-                .min(super::super::knob(5, 99)),
-        );
+        constants.truncate(self.registers.len().saturating_sub(others.max(1) + MAX_OPERANDS));
         for (register, &value) in constants.iter().enumerate() {
             self.encode(opcode::LOAD, register, 0, self.operand(value));
             self.registers[register] = Some(value);

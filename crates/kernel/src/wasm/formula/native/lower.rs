@@ -7,7 +7,6 @@ use super::super::operation::Operation;
 use super::super::rows::Access;
 use super::Code;
 use super::assemble::{Home, Opcode, Step, Value, assemble, opcode::*};
-use super::schedule::schedule;
 use crate::wasm::lane::{LINE_LANES, ROUNDER};
 
 const SIGN: u64 = 1 << 63;
@@ -182,8 +181,7 @@ impl<'a> Lowering<'a> {
     ) -> Option<Code> {
         let fails = fails.map(|id| self.value(id));
         self.steps.extend(fails.map(|value| Step::StopIfAny(value, value)));
-        let steps = schedule(self.steps, self.homes.len());
-        Code::new(&assemble(self.lanes, &steps, self.homes, self.columns, prefetched))
+        Code::new(&assemble(self.lanes, &self.steps, self.homes, self.columns, prefetched))
     }
 
     /// Stops unless the bits of `value` are among the `2^bits` integers from `first` on.

@@ -8,7 +8,6 @@
 mod assemble;
 mod lower;
 mod packed;
-mod schedule;
 
 use std::ffi::c_void;
 
