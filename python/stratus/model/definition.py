@@ -1,6 +1,7 @@
 """`Model`: what a user declares."""
 
 import copy
+import dataclasses
 import functools
 import inspect
 import keyword
@@ -12,10 +13,10 @@ from typing import Any, TypeVar
 import numpy as np
 
 from stratus.errors import ModelError
-from stratus.grid import AXES
+from stratus.grid import AXES, Grid
 from stratus.model import stages, vectors
 from stratus.model.compiled import CompiledModel, cache_key, compile_model
-from stratus.model.compiler.abi import VERSION
+from stratus.model.compiler.abi import ABSOLUTE_VERSION, VERSION
 from stratus.model.fast_path import FastPath, examine
 from stratus.model.folds import Fold, Ordered, Sum
 from stratus.model.resolved import MAX_REACH, Margin, ResolvedModel
@@ -43,12 +44,16 @@ class Model:
         reach: How far from an observation's nearest cell its trigger emits, in cells: one number,
             or one for each axis.
         lifetime: How many iterations a batch takes part in; `None` for all that follow.
+        kinds: The name of each kind of observation, with its own reach. A table's column `kind`
+            has these names, and `obs.kind` is the name's position.
+        outside: Whether an observation may lie up to `reach` cells beyond the grid's edges.
         read: How far from that cell a trigger reads `state[...]`. The default is `reach`, or 1.
         neighbours: How far from its own cell `aggregate(cell, total, state)` reads `state`.
         statistics: Exact sums over each iteration, which `emit.statistics` adds to in either
             function. The next iteration reads them as `state.statistics.name`.
         parameters: Numbers and arrays that the functions read as `state.parameters.name`.
         diagnostics: What `emit.diagnostics` can say of each observation, with types as in `state`.
+        defaults: The initial values of any fields of the state that `initial` may leave out.
         scratch: Fields that cells have within a substep, and that are never stored.
         substeps: How many times an iteration runs the stages, the trigger and the aggregate.
         attributes: For each field of the state, what output says of it, such as its `units`.
@@ -63,11 +68,14 @@ class Model:
         reach: Reach = 0,
         lifetime: int | None = 1,
         *,
+        kinds: Mapping[str, Reach] | None = None,
+        outside: bool = False,
         read: Reach | None = None,
         neighbours: Reach = 0,
         statistics: Mapping[str, Sum] | None = None,
         parameters: Mapping[str, Any] | None = None,
         diagnostics: Mapping[str, Any] | None = None,
+        defaults: Mapping[str, Any] | None = None,
         scratch: Mapping[str, Any] | None = None,
         substeps: int = 1,
         attributes: Mapping[str, Mapping[str, Any]] | None = None,
@@ -75,6 +83,12 @@ class Model:
     ) -> None:
         self.state = _fields("state", state, reserved=(*AXES, "iteration"))
         self.observation = dict.fromkeys(AXES, "f4") | _fields("observation", observation or {})
+        _check_names("kinds", kinds or {})
+        self.kinds = {name: _reach(f"kind {name!r}", it) for name, it in (kinds or {}).items()}
+        self.observation |= {"kind": "i4"} if kinds else {}
+        self.outside = bool(outside)
+        if outside and any(self.observation[axis].startswith("i") for axis in AXES):
+            raise ModelError("With outside=True, z, y and x must be floats.")
         #: The fields of the state and of an observation that may be missing.
         self.missing_state = _may_be_missing(state, self.state)
         self.missing_observation = _may_be_missing(observation or {}, self.observation, AXES)
@@ -94,6 +108,9 @@ class Model:
         self.parameters = SimpleNamespace(**dict(parameters or {}))
         self.attributes = _attributes(attributes or {}, self.state)
         self.cross_check = cross_check
+        self.defaults = dict(defaults or {})
+        for name in self.defaults.keys() - self.state.keys():
+            raise ModelError(f"{name!r} has a default, but is not a field of the state.")
         self.trigger_function: Callable[..., Any] | None = None
         self.aggregate_function: Callable[..., Any] | None = None
         _check_vectors(self)
@@ -154,6 +171,22 @@ class Model:
         changed.parameters = SimpleNamespace(**(vars(self.parameters) | values))
         return changed
 
+    def on(self, grid: Grid | None) -> "Model":
+        """The model as it runs on a grid. Heights that vary by column become the field `height`."""
+        return self if grid is None or grid.heights is None else self.with_heights(grid.heights)
+
+    def with_heights(self, heights: np.ndarray | None) -> "Model":
+        """A copy whose state has the field `height`, with these initial values if there are any."""
+        if self.state.get("height", "f4") not in ("f4", "f8") or "height" in self.scratch:
+            raise ModelError("On this grid, `height` is each cell's height. Rename that field.")
+        changed = copy.copy(self)
+        changed.state = self.state | {"height": self.state.get("height", "f4")}
+        changed.attributes = self.attributes | {
+            "height": {"standard_name": "altitude", "units": "m"}
+        }
+        changed.defaults = self.defaults | ({} if heights is None else {"height": heights})
+        return changed
+
     def resolve(self, ndim: int = 3) -> ResolvedModel:
         """The declaration, for a grid of `ndim` dimensions. Raises if the model is incomplete."""
         if ndim not in (1, 2, 3):
@@ -164,6 +197,11 @@ class Model:
             raise ModelError("The model has no trigger. Decorate one with @model.trigger.")
         emit = _margin("reach", self.reach, ndim)
         read = [max(cells, 1) for cells in emit[-ndim:]] if self.read is None else self.read
+        kinds = {name: _margin(f"kind {name!r}", it, ndim) for name, it in self.kinds.items()}
+        for name in (name for name, reach in kinds.items() if np.greater(reach, emit).any()):
+            raise ModelError(
+                f"Kind {name!r} reaches {self.kinds[name]}, beyond the model's {self.reach}."
+            )
         return ResolvedModel(
             ndim,
             self.state,
@@ -178,6 +216,8 @@ class Model:
             stage=self._sweep or 0,
             missing_state=self.missing_state,
             missing_observation=self.missing_observation,
+            outside=self.outside,
+            kinds=kinds,
         )
 
     def compile(self, ndim: int = 3, *, interface: int = VERSION) -> CompiledModel:
@@ -188,7 +228,10 @@ class Model:
         """
         if self.is_staged:
             return stages.join(self.resolve(ndim), [it.compile(ndim) for it in self.sweeps()])
-        return compile_model(self.resolve(ndim), self.lifetime, interface, **self._code())
+        resolved = self.resolve(ndim)
+        if interface == ABSOLUTE_VERSION:
+            resolved = dataclasses.replace(resolved, outside=False)
+        return compile_model(resolved, self.lifetime, interface, **self._code())
 
     def fast_path(self, ndim: int = 3) -> FastPath:
         """Whether nodes take the fast path for this model, and if not, which lines prevent it.
@@ -214,7 +257,15 @@ class Model:
         own = {k: v for k, v in self.observation.items() if k not in AXES or v != "f4"}
         shown: dict[str, Any] = {"state": self.state, "observation": own}
         shown |= {"transition": self.transition, "reach": self.reach, "lifetime": self.lifetime}
-        optional = ("read", "neighbours", "statistics", "diagnostics", "scratch")
+        optional = (
+            "kinds",
+            "outside",
+            "read",
+            "neighbours",
+            "statistics",
+            "diagnostics",
+            "scratch",
+        )
         for name in ("missing_state", "missing_observation", *optional):
             if value := getattr(self, name):
                 shown[name] = value
