@@ -25,6 +25,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let path =
         format!("{}/tests/specimens/{}.json", env!("CARGO_MANIFEST_DIR"), argument(1, "storm"));
     let model: Model = serde_json::from_slice(&std::fs::read(path)?)?;
+    if let Err(obstacle) = stratus_kernel::load_formulas(&model) {
+        println!("It needs the sandbox: {obstacle:?}");
+    }
     let (kernel, grid) = (stratus_kernel::load(&model)?, &Grid::new(SHAPE, [false; 3])?);
     let (format, mut blocks) = (RowFormat::new(*grid, &model.observation), Vec::new());
     divide(format, grid.whole(), &rows(&model), &mut blocks);

@@ -55,6 +55,15 @@ pub(crate) fn add_all(words: &mut [i128], values: &[u64]) -> Option<()> {
     Some(())
 }
 
+/// The rounded sum and its exact error, by Knuth's TwoSum.
+#[cfg(feature = "wasm")]
+#[inline(always)]
+pub(crate) fn two_sum(a: f64, b: f64) -> (f64, f64) {
+    let sum = a + b;
+    let from_b = sum - a;
+    (sum, (a - (sum - from_b)) + (b - from_b))
+}
+
 /// The float nearest to a sum whose words from number `first` on are given. Ties go to even, and a
 /// sum that is too large gives an infinity.
 pub(crate) fn round(first: usize, words: &[i128]) -> f64 {

@@ -11,7 +11,7 @@ thread_local!(static SPENT: Cell<PhaseTimes> = Cell::default());
 pub struct PhaseTimes {
     /// The time spent triggering observations and combining their transitions.
     pub trigger: Duration,
-    /// The time spent aggregating cells.
+    /// The time spent aggregating cells. In a sparse block, the fast path combines transitions then.
     pub aggregate: Duration,
 }
 

@@ -14,7 +14,7 @@ from stratus.model import Model, Sum
 #: Damping that is added to a cell's total weight. With only 0.5, errors grow by 1% each cycle.
 DAMPING = 32
 
-#: Sums in whole quanta are several times faster than exact ones, and take the fast path.
+#: Sums in whole quanta are two or three times as fast as exact ones.
 ROUNDED = Sum(quantum=2**-24)
 
 storm = Model(

@@ -50,7 +50,7 @@ pub(super) fn is_power_of_two(quantum: f64) -> bool {
 #[inline(always)]
 pub(super) fn rank(value: f64) -> i64 {
     let bits = value.to_bits() as i64;
-    if bits < 0 { !bits } else { bits | i64::MIN }
+    bits ^ (bits >> 63 | i64::MIN)
 }
 
 /// The inverse of [`rank`], and minus infinity for an empty lane.

@@ -6,19 +6,18 @@
 //!
 //! - A sum's total in quanta is in the low 51 bits, so it must stay below [`MAX_TOTAL`].
 //! - An extreme's lane holds the greatest value so far, exclusive-ored with minus infinity.
-//! - An exact sum is `high + low + spill`, as in the sandbox. Its `low` is in a second segment.
+//! - An exact sum is `high + low` and a [spill](super::spills). Its `low` is in a second segment.
 //!
 //! Spreads are not clipped along y and x. A segment has spare cells on each side, and a plane has a
 //! spare row. Those receive values that are never read.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use stratus_grid::Region;
 
 use super::groups::{Group, Kind};
+use super::spills::Spills;
 use super::spreads::Place;
-use crate::exact::SparseSum;
 use crate::wasm::lane::{LINE_LANES, rank};
 use crate::wasm::shard::ShardWriter;
 
@@ -39,12 +38,17 @@ impl Line {
     pub const ZEROS: Line = Line([0; _]);
 }
 
+#[inline(always)]
+fn lanes(lines: &mut [Line]) -> &mut [u64] {
+    // SAFETY: a line is nothing but its lanes.
+    unsafe { std::slice::from_raw_parts_mut(lines.as_mut_ptr().cast(), lines.len() * LINE_LANES) }
+}
+
 #[derive(Default)]
 pub(super) struct Ring {
     lines: Vec<Line>,
     shape: Shape,
-    /// The spills of exact sums, by the lane of their `high`.
-    spills: BTreeMap<usize, SparseSum>,
+    spills: Spills,
 }
 
 /// Where things are in a ring, in lanes.
@@ -68,26 +72,24 @@ pub(super) struct Target<'a> {
     /// The lanes from an exact sum's `high` to its `low`.
     pub to_low: usize,
     segment: usize,
-    spills: &'a mut BTreeMap<usize, SparseSum>,
+    spills: &'a mut Spills,
 }
 
 impl Target<'_> {
     /// The start of the spare row, which stands for every row outside the region.
     pub const OUTSIDE: usize = 0;
 
-    /// Adds floats to the spills of the lanes from `first` on. If one is not finite, the trigger's
-    /// bounds end the step.
+    /// Adds a float to the spill of a lane.
     #[inline(always)]
-    pub fn spill(&mut self, first: usize, values: &[u64]) {
-        #[cold]
-        #[inline(never)]
-        fn add(spills: &mut BTreeMap<usize, SparseSum>, first: usize, values: &[u64]) {
-            let values = (first..).zip(values.iter().map(|&bits| f64::from_bits(bits)));
-            for (lane, value) in values.filter(|&(_, it)| it != 0.0 && it.is_finite()) {
-                spills.entry(lane).or_default().add(value);
-            }
-        }
-        add(self.spills, self.segment + first, values);
+    pub fn spill(&mut self, lane: usize, bits: u64) {
+        self.spills.add(self.segment + lane, bits);
+    }
+
+    /// The same for the lanes from `first` on.
+    #[cold]
+    #[inline(never)]
+    pub fn spill_all(&mut self, first: usize, floats: &[u64]) {
+        (first..).zip(floats).for_each(|(lane, &bits)| self.spill(lane, bits));
     }
 }
 
@@ -136,8 +138,7 @@ impl Ring {
     }
 
     pub fn bytes(&self) -> usize {
-        const SPILL_BYTES: usize = 128;
-        size_of::<Line>() * self.lines.capacity() + SPILL_BYTES * self.spills.len()
+        size_of::<Line>() * self.lines.capacity() + self.spills.bytes()
     }
 
     /// The start of one of the region's planes.
@@ -171,9 +172,7 @@ impl Ring {
 
     #[inline(always)]
     fn lanes(&mut self) -> &mut [u64] {
-        let (first, count) = (self.lines.as_mut_ptr().cast(), self.lines.len() * LINE_LANES);
-        // SAFETY: a line is nothing but its lanes.
-        unsafe { std::slice::from_raw_parts_mut(first, count) }
+        lanes(&mut self.lines)
     }
 
     fn lane(&mut self, lane: usize) -> &mut u64 {
@@ -189,8 +188,9 @@ impl Ring {
         xs: Range<usize>,
     ) -> [*mut u8; 2] {
         let segment = self.segment(number, row);
-        if !self.spills.is_empty() {
-            self.round_spills(segment.clone());
+        if group.kind == Kind::Exact && !self.spills.is_empty() {
+            let (highs, lows) = lanes(&mut self.lines)[segment.start..].split_at_mut(segment.len());
+            self.spills.round(segment.clone(), highs, lows);
         }
         assert!((SPARE_CELLS + xs.end) * group.lanes <= segment.len());
         let first =
@@ -207,19 +207,6 @@ impl Ring {
         if group.kind == Kind::Exact {
             self.lanes()[first + segment.len()..][..count].fill(0);
         }
-    }
-
-    /// Rounds each exact sum in a segment that has a spill, and leaves it in `high`.
-    #[inline(never)]
-    fn round_spills(&mut self, segment: Range<usize>) {
-        let mut spills = std::mem::take(&mut self.spills);
-        for (lane, mut sum) in spills.extract_if(segment.clone(), |_, _| true) {
-            for part in [lane, lane + segment.len()] {
-                sum.add(f64::from_bits(std::mem::take(self.lane(part))));
-            }
-            *self.lane(lane) = sum.round().to_bits();
-        }
-        self.spills = spills;
     }
 
     /// Moves the totals of one of the region's rows into a shard.
@@ -259,7 +246,6 @@ impl Ring {
     /// Empties the `low` and the spill of an exact sum, and returns floats that add up to them.
     fn take_lesser_terms(&mut self, lane: usize, to_low: usize) -> impl Iterator<Item = f64> {
         let low = f64::from_bits(std::mem::take(self.lane(lane + to_low)));
-        let spilled = self.spills.remove(&lane).into_iter().flat_map(SparseSum::into_terms);
-        spilled.chain((low != 0.0).then_some(low))
+        self.spills.take(lane).chain([low]).filter(|&term| term != 0.0)
     }
 }

@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use super::ahead::Ahead;
 use super::groups::{Group, Kind};
-use super::ring::Ring;
+use super::ring::{Ring, Target};
 use super::simd::{Simd, vectorised};
 use super::spreads::List;
 use crate::wasm::lane::LINE_LANES;
@@ -23,13 +23,14 @@ const SPREADS_WORTH_A_SLIDE: usize = 8;
 #[derive(Clone, Copy)]
 struct Form<const KIND: usize, const F: usize, const W: usize>;
 
-/// Evaluates `body` with `form` bound to the [`Form`] of a group whose kind is among those listed.
+/// Evaluates `body` with `form` bound to the [`Form`] of a group.
 macro_rules! with_form {
-    ([$($kind:ident),*], $group:expr, $width:expr, |$form:ident| $body:expr) => {
+    ($group:expr, $width:expr, |$form:ident| $body:expr) => {
+        with_form!(@kinds [Sum, DividedSum, Extreme, Exact], $group, $width, |$form| $body)
+    };
+    (@kinds [$($kind:ident),*], $group:expr, $width:expr, |$form:ident| $body:expr) => {
         match $group.kind {
             $(Kind::$kind => with_form!(@lanes $kind, [1, 2, 4], $group, $width, |$form| $body),)*
-            #[allow(unreachable_patterns)]
-            _ => unreachable!("this kind has no such loop"),
         }
     };
     (@lanes $kind:ident, [$($f:literal),*], $group:expr, $width:expr, |$form:ident| $body:expr) => {
@@ -52,7 +53,7 @@ macro_rules! with_form {
 impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
     const KIND: Kind = Kind::ALL[KIND];
 
-    /// Combines totals with the values of one transition. An exact sum has a loop of its own.
+    /// Combines totals with the values of one transition, unless they are exact sums.
     #[inline(always)]
     fn combine<const N: usize, S: Simd<N>>(
         s: S,
@@ -64,6 +65,38 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
             Kind::Extreme => s.greater(totals, values),
             Kind::DividedSum => s.accumulate(totals, s.divide(values, quantum, inverse)),
             _ => s.accumulate(totals, values),
+        }
+    }
+
+    /// Adds values to the `high` and `low` of exact sums, and returns what must be spilled.
+    #[inline(always)]
+    fn add_exactly<const N: usize, S: Simd<N>>(
+        s: S,
+        [high, low]: &mut [S::Vector; 2],
+        values: S::Vector,
+    ) -> S::Vector {
+        let (error, rest);
+        [*high, error] = s.two_sum(*high, values);
+        [*low, rest] = s.two_sum(*low, error);
+        rest
+    }
+
+    /// The same for a vector of the target's lanes, which must exist.
+    #[inline(always)]
+    unsafe fn add_exactly_at<const N: usize, S: Simd<N>>(
+        s: S,
+        target: &Target<'_>,
+        lane: usize,
+        values: S::Vector,
+    ) -> S::Vector {
+        // SAFETY: the caller's guarantee.
+        unsafe {
+            let (high, low) = (target.lanes.add(lane), target.lanes.add(lane + target.to_low));
+            let mut sums = [s.load(high), s.load(low)];
+            let rest = Self::add_exactly(s, &mut sums, values);
+            s.store(high, sums[0]);
+            s.store(low, sums[1]);
+            rest
         }
     }
 
@@ -127,8 +160,8 @@ impl Folder<'_> {
         z: usize,
     ) {
         let [depth, height, width] = self.widths;
-        for (number, group) in self.groups.iter().enumerate().filter(|it| list.has_values[it.0]) {
-            let can_slide = depth.max(height) <= LINE_LANES && group.kind != Kind::Exact;
+        for number in (0..self.groups.len()).filter(|&number| list.has_values[number]) {
+            let can_slide = depth.max(height) <= LINE_LANES;
             let runs = list.places.chunk_by(|a, b| a.is_followed_by(*b, width));
             let (mut added, mut seen) = (0, 0);
             for run in runs.take_while(|_| can_slide) {
@@ -167,7 +200,7 @@ impl Folder<'_> {
         layers: &mut [Layer<'_>],
         end_y: usize,
     ) {
-        with_form!([Sum, DividedSum, Extreme, Exact], self.groups[number], self.widths[2], |it| {
+        with_form!(self.groups[number], self.widths[2], |it| {
             vectorised!(s, it.add_rows(s, self, number, layers, end_y))
         });
     }
@@ -183,7 +216,7 @@ impl Folder<'_> {
         z: usize,
     ) {
         let face = slide::Face::new(self.ring, run.places[0].y(), self.widths[1], planes, z);
-        with_form!([Sum, DividedSum, Extreme], self.groups[number], self.widths[2], |it| {
+        with_form!(self.groups[number], self.widths[2], |it| {
             it.add_run(s, self, number, run, &face)
         });
     }

@@ -148,11 +148,8 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
             unsafe {
                 let lanes = target.lanes.add(first + n * N);
                 if Self::KIND == Kind::Exact {
-                    let [high, error] = s.two_sum(s.load(lanes), values);
-                    let [low, rest] = s.two_sum(s.load(lanes.add(target.to_low)), error);
-                    s.store(lanes, high);
-                    s.store(lanes.add(target.to_low), low);
-                    (rests[n], any_rest) = (rest, s.or(any_rest, rest));
+                    rests[n] = Self::add_exactly_at(s, target, first + n * N, values);
+                    any_rest = s.or(any_rest, rests[n]);
                 } else {
                     let totals = Self::combine(s, Self::coded(s, s.load(lanes)), values, quantum);
                     s.store(lanes, Self::coded(s, totals));
@@ -161,7 +158,7 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
         }
         if Self::KIND == Kind::Exact && !s.is_zero(any_rest) {
             for (n, &rest) in rests[..vectors].iter().enumerate() {
-                target.spill(first + n * N, &s.lanes(rest));
+                target.spill_all(first + n * N, &s.lanes(rest));
             }
         }
     }

@@ -32,7 +32,7 @@ pub(super) struct Face {
 pub(in super::super) struct Memory {
     /// For each cell of a run, the words up to the end of its last record. It is zero if it has none.
     ends: Vec<u32>,
-    /// The totals that have left the registers.
+    /// The totals that have left the registers, and then the `low` of each if they are exact sums.
     passed: Vec<Line>,
 }
 
@@ -70,7 +70,7 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
             end += run.record_words as u32;
             ends[first.cells_to(place)] = end;
         }
-        passed.resize(passed.len().max(cells * F), Line::ZEROS);
+        passed.resize(passed.len().max(2 * cells * F), Line::ZEROS);
         // Every odd square leaves one row, which is not worth a vector.
         let left = if face.count % N <= N / 4 { face.count % N } else { 0 };
         let (rows, left) = face.rows[..face.count].split_at(face.count - left);
@@ -119,41 +119,99 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
             let row = rows[lane.min(rows.len() - 1)];
             (dzs[lane], dys[lane]) = (row.dz.into(), row.dy.into());
         }
-        let (ends, passed) = (&folder.slides.ends[..], folder.slides.passed.as_mut_ptr().cast());
-        let (first, empty) = (run.record(run.places[0]), [Self::coded(s, s.splat(0.0)); F]);
-        let (mut record, mut out, mut totals): (_, *mut u64, _) = (first, passed, [empty; W]);
-        // SAFETY: the records and one more have these words, `passed` has a line for each field of each
-        // cell, and a row of the ring has room for those cells.
+        let (ends, passed) =
+            (&folder.slides.ends[..], folder.slides.passed.as_mut_ptr().cast::<u64>());
+        let (first, to_low) = (run.record(run.places[0]), ends.len() * F * N);
+        let (mut target, first_lane) = (folder.ring.target(number).0, run.places[0].x() * F);
+        // An exact sum takes two registers, so fewer fields fit.
+        let fields = if Self::KIND == Kind::Exact { F.min(N / 4) } else { F };
+        let empty = [[Self::coded(s, s.splat(0.0)); 2]; F];
+        // SAFETY: the records and one more have these words, `passed` has two lines for each field of
+        // each cell, and a row of the ring has room for those cells.
         unsafe {
-            let mut face = Self::face(s, record, along_y, [&dzs, &dys]);
-            for &end in ends {
-                while record < first.add(end as usize) {
-                    let (mut weights, next) = ([face; W], record.add(run.record_words));
-                    for (dx, weights) in weights.iter_mut().enumerate() {
-                        *weights = s.in_order(s.multiply(face, s.repeat::<1>(record.add(dx))));
+            for skipped in (0..F / fields).map(|part| part * fields) {
+                let (mut record, mut totals) = (first, [empty; W]);
+                let mut face = Self::face(s, record, along_y, [&dzs, &dys]);
+                for (cell, &end) in ends.iter().enumerate() {
+                    let lane = cell * F + skipped;
+                    while record < first.add(end as usize) {
+                        let (mut weights, next) = ([face; W], record.add(run.record_words));
+                        for (dx, weights) in weights.iter_mut().enumerate() {
+                            *weights = s.in_order(s.multiply(face, s.repeat::<1>(record.add(dx))));
+                        }
+                        // Everything else waits for the face, so it is computed one spread ahead.
+                        face = s.in_order(Self::face(s, next, along_y, [&dzs, &dys]));
+                        for field in 0..fields {
+                            let value = s.repeat::<1>(record.add(first_value + skipped + field));
+                            let rests =
+                                Self::add_field(s, &mut totals, field, (weights, value), quantum);
+                            if let Some(rests) = rests {
+                                Self::spill(&mut target, first_lane + lane + field, rows, &rests);
+                            }
+                        }
+                        record = next;
                     }
-                    // Everything else waits for the face, so it is computed one spread ahead.
-                    face = s.in_order(Self::face(s, next, along_y, [&dzs, &dys]));
-                    for field in 0..F {
-                        let value = s.repeat::<1>(record.add(first_value + field));
-                        for dx in 0..W {
-                            let values = s.multiply(weights[dx], value);
-                            let total = Self::combine(s, totals[dx][field], values, quantum);
-                            totals[dx][field] = s.in_order(total);
+                    for (field, &[high, low]) in totals[0][..fields].iter().enumerate() {
+                        s.store(passed.add((lane + field) * N), high);
+                        if Self::KIND == Kind::Exact {
+                            s.store(passed.add((lane + field) * N + to_low), low);
                         }
                     }
-                    record = next;
-                }
-                for &totals in &totals[0] {
-                    s.store(out, totals);
-                    out = out.add(N);
-                }
-                for dx in 0..W {
-                    totals[dx] = if dx + 1 < W { totals[dx + 1] } else { empty };
+                    for dx in 0..W {
+                        totals[dx] = if dx + 1 < W { totals[dx + 1] } else { empty };
+                    }
                 }
             }
-            let lanes = folder.ring.target(number).0.lanes.add(run.places[0].x() * F);
-            Self::merge(s, passed, ends.len(), lanes, rows);
+            let lanes = first_lane..first_lane + ends.len() * F;
+            Self::merge(s, passed, &mut target, rows, lanes.clone());
+            if Self::KIND == Kind::Exact {
+                Self::merge(s, passed.add(to_low), &mut target, rows, lanes);
+            }
+        }
+    }
+
+    /// Adds one field of a spread to the totals within its reach. Returns what must be spilled, if any.
+    #[inline(always)]
+    fn add_field<const N: usize, S: Simd<N>>(
+        s: S,
+        totals: &mut [[[S::Vector; 2]; F]; W],
+        field: usize,
+        (weights, value): ([S::Vector; W], S::Vector),
+        quantum: [S::Vector; 2],
+    ) -> Option<[[u64; N]; W]> {
+        let (mut rests, mut any_rest) = (weights, s.splat(0.0));
+        for dx in 0..W {
+            let (values, total) = (s.multiply(weights[dx], value), &mut totals[dx][field]);
+            if Self::KIND == Kind::Exact {
+                rests[dx] = Self::add_exactly(s, total, values);
+                any_rest = s.or(any_rest, rests[dx]);
+            } else {
+                total[0] = s.in_order(Self::combine(s, total[0], values, quantum));
+            }
+        }
+        if Self::KIND != Kind::Exact || s.is_zero(any_rest) {
+            return None;
+        }
+        let mut lanes = [[0; N]; W];
+        for dx in 0..W {
+            lanes[dx] = s.lanes(rests[dx]);
+        }
+        Some(lanes)
+    }
+
+    /// Spills one field of the cells from lane `first` on, in each of `rows`.
+    #[cold]
+    #[inline(never)]
+    fn spill<const N: usize>(
+        target: &mut Target<'_>,
+        first: usize,
+        rows: &[Row],
+        rests: &[[u64; N]],
+    ) {
+        for (dx, rests) in rests.iter().enumerate() {
+            for (row, &rest) in rows.iter().zip(rests) {
+                target.spill(row.lane as usize + first + dx * F, rest);
+            }
         }
     }
 
@@ -169,30 +227,38 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
         unsafe { s.multiply(s.pick(record.add(ALONG_Z), dzs), s.pick(record.add(along_y), dys)) }
     }
 
-    /// Transposes the `passed` totals of some cells, and merges them into `rows` from `first` on.
+    /// Transposes the `passed` totals, and merges them into these `lanes` of `rows`.
     #[inline(always)]
     unsafe fn merge<const N: usize>(
         s: impl Simd<N>,
         passed: *const u64,
-        cells: usize,
-        first: *mut u64,
+        target: &mut Target<'_>,
         rows: &[Row],
+        lanes: Range<usize>,
     ) {
-        for lane in (0..cells * F).step_by(N) {
+        for done in (0..lanes.len() / N).map(|vector| vector * N) {
             // SAFETY: the caller guarantees that the memory is valid.
             unsafe {
                 let mut vectors = [s.splat(0.0); N];
                 for (n, vector) in vectors.iter_mut().enumerate() {
-                    *vector = s.load(passed.add((lane + n) * N));
+                    *vector = s.load(passed.add((done + n) * N));
                 }
                 for (n, &more) in s.transpose(vectors).iter().enumerate() {
                     let Some(row) = rows.get(n) else { continue };
-                    let lanes = first.add(row.lane as usize + lane);
-                    let totals = match Self::KIND {
-                        Kind::Extreme => s.greater(Self::coded(s, s.load(lanes)), more),
-                        _ => s.add_integers(s.load(lanes), more),
-                    };
-                    s.store(lanes, Self::coded(s, totals));
+                    let lane = row.lane as usize + lanes.start + done;
+                    let (place, stored) = (target.lanes.add(lane), s.load(target.lanes.add(lane)));
+                    match Self::KIND {
+                        Kind::Exact => {
+                            let rest = Self::add_exactly_at(s, target, lane, more);
+                            if !s.is_zero(rest) {
+                                target.spill_all(lane, &s.lanes(rest));
+                            }
+                        }
+                        Kind::Extreme => {
+                            s.store(place, Self::coded(s, s.greater(Self::coded(s, stored), more)))
+                        }
+                        _ => s.store(place, s.add_integers(stored, more)),
+                    }
                 }
             }
         }

@@ -236,12 +236,8 @@ impl Values {
             }
             let mut id = self.apply_rule(rule, from == Form::Integer32, ids);
             if matches!(rule, Rule::Compare(..)) && count > 1 {
-                // Each byte is a choice, so that any shuffle of such masks can be read.
-                for byte in &mut result[lane * to.bytes()..][..to.bytes()] {
-                    *byte = Byte::Known(u8::MAX);
-                    self.choose(id, byte, Byte::Known(0));
-                }
-                continue;
+                let ones = self.graph.constant(u64::MAX);
+                id = self.graph.select(id, ones, ZERO);
             }
             if to == Form::Float32 {
                 id = self.graph.unary(Operation::Narrow, id);

@@ -96,7 +96,12 @@ impl Values {
         let choice =
             |byte: &Byte| if let Byte::Either(n) = *byte { Some(n as usize) } else { None };
         let Some(newest) = bytes.iter().filter_map(choice).max() else {
-            return Some(self.read_plain(bytes, form));
+            let id = self.read_plain(bytes, form);
+            return Some(if id == UNKNOWN && form == Form::Wide {
+                self.read_halves(bytes)
+            } else {
+                id
+            });
         };
         if let Some(&id) = self.read.get(&(bytes.to_vec(), form)) {
             return Some(id);
@@ -112,6 +117,13 @@ impl Values {
         let id = self.graph.select(condition, then, otherwise);
         self.read.insert((bytes.to_vec(), form), id);
         Some(id)
+    }
+
+    /// The compiler builds the mask for a choice between vectors from 32-bit halves.
+    fn read_halves(&mut self, bytes: &[Byte]) -> Id {
+        let [low, high] = [0, 4].map(|at| self.read_plain(&bytes[at..at + 4], Form::Integer32));
+        let high = self.graph.with_constant(Operation::ShiftLeft, high, 32);
+        self.graph.binary(Operation::Or, low, high)
     }
 
     fn read_plain(&mut self, bytes: &[Byte], form: Form) -> Id {

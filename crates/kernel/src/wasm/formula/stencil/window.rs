@@ -14,6 +14,7 @@ use super::super::rows::Access;
 use super::super::simd::Simd;
 use crate::Input;
 use crate::wasm::lane::LINE_LANES;
+use crate::wasm::prefetch::prefetch;
 use crate::wasm::span::{Piece, around, pieces};
 
 /// What a formula reads from its window.
@@ -206,7 +207,9 @@ impl<'a> Window<'a> {
         for Segment { cells, row_bytes, lanes } in &self.segments {
             let cells = &cells[later * row_bytes..][..lanes.len() * self.reads.cell_bytes];
             // The processor does not foresee the next rows of a narrow halo.
-            crate::wasm::prefetch::prefetch(cells.as_ptr().wrapping_add(4 * row_bytes), 1);
+            for end in [0, cells.len() - 1] {
+                prefetch(cells.as_ptr().wrapping_add(4 * row_bytes + end), 1);
+            }
             self.rows[0] = cells.as_ptr().cast_mut();
             for (field, row) in self.rows[1..].iter_mut().enumerate() {
                 *row = first.wrapping_add(field * self.stride + lanes.start).cast();

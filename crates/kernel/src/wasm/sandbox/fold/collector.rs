@@ -218,7 +218,9 @@ impl Collector {
         match (self.inside(item, offset), &mut self.store) {
             (None, Store::Combined(_)) => Ok(()),
             (Some(cell), Store::Combined(lanes)) if values.len() >= fields + LINE_LANES => {
-                lanes.add_box::<PLAIN>(cell, [1, 1, fields], |_, _, lane| *vector_at(values, lane))
+                lanes.add_box::<PLAIN>(cell, [1, 1, fields], None, |_, _, lane| {
+                    *vector_at(values, lane)
+                })
             }
             (Some(cell), Store::Combined(lanes)) => lanes.add_singly(cell, &values[..fields]),
             (cell, Store::Ordered(lists)) => {
@@ -257,8 +259,9 @@ impl Collector {
                 return lanes.add_box::<PLAIN>(
                     *first,
                     [planes.len(), rows.len(), cells.len() * values.len()],
+                    Some(lane_values),
                     |z, y, lane| {
-                        weigh::<PLAIN>(
+                        weigh(
                             face(z, y),
                             vector_at(lane_weights, lane),
                             vector_at(lane_values, lane),
@@ -301,6 +304,7 @@ impl Collector {
         lanes.add_box::<PLAIN>(
             *first,
             [planes.len(), rows.len(), cells.len() * fields],
+            None,
             |z, y, lane| *vector_at(words, (z * height + y) * width * fields + lane),
         )
     }

@@ -6,15 +6,14 @@
 //! a dozen vector instructions. The three parts depend on the order of the values, and their sum
 //! does not. (Collange et al. 2015, "Numerical reproducibility for the parallel reduction".)
 
-use std::array::from_fn;
 use std::ops::Range;
 
 use super::vector::Vector;
-use crate::exact::SparseSum;
+use crate::exact::{SparseSum, two_sum};
 use crate::wasm::lane::LINE_LANES;
 
 /// Larger values go straight to the spill, so `high` never overflows.
-const MAX_PAIRED: f64 = 1e270;
+pub(super) const MAX_PAIRED: f64 = 1e270;
 
 #[derive(Default)]
 pub(super) struct ExactLanes {
@@ -24,14 +23,6 @@ pub(super) struct ExactLanes {
     /// Empty until some lane spills.
     spills: Vec<Option<Box<SparseSum>>>,
     spill_bytes: usize,
-}
-
-/// The rounded sum, and its error.
-#[inline(always)]
-fn two_sum(a: f64, b: f64) -> (f64, f64) {
-    let sum = a + b;
-    let from_b = sum - a;
-    (sum, (a - (sum - from_b)) + (b - from_b))
 }
 
 impl ExactLanes {
@@ -45,46 +36,58 @@ impl ExactLanes {
         }
     }
 
-    /// Adds the values whose `mask` is all ones to the lanes from `first` on. If one is not finite,
-    /// returns its place in the vector, and the value.
+    /// Adds the values whose `mask` is all ones to the lanes from `first` on. They must be smaller
+    /// than [`MAX_PAIRED`].
     #[inline(always)]
-    pub fn add_vector(
-        &mut self,
-        first: usize,
-        mask: &[u64; LINE_LANES],
-        values: Vector,
-    ) -> Result<(), (usize, f64)> {
+    pub fn add_vector(&mut self, first: usize, mask: &[u64; LINE_LANES], values: Vector) {
         let high: &mut [f64; LINE_LANES] = self.high[first..].first_chunk_mut().expect("padded");
         let low: &mut [f64; LINE_LANES] = self.low[first..].first_chunk_mut().expect("padded");
         let (mut highs, mut lows, mut rests) = (*high, *low, [0.0; LINE_LANES]);
         for n in 0..LINE_LANES {
             let value = f64::from_bits(u64::from_le_bytes(values[n]) & mask[n]);
-            let is_paired = value.abs() < MAX_PAIRED;
-            let (error, rest);
-            (highs[n], error) = two_sum(highs[n], if is_paired { value } else { 0.0 });
-            (lows[n], rest) = two_sum(lows[n], error);
-            rests[n] = if is_paired { rest } else { value };
+            let error;
+            (highs[n], error) = two_sum(highs[n], value);
+            (lows[n], rests[n]) = two_sum(lows[n], error);
         }
         (*high, *low) = (highs, lows);
-        match rests.iter().fold(0, |all, rest| all | rest.to_bits()) << 1 {
-            0 => Ok(()),
-            _ => self.spill(first, rests),
+        if rests.iter().fold(0, |all, rest| all | rest.to_bits()) << 1 != 0 {
+            self.spill(first, rests);
         }
+    }
+
+    /// The same for any values. If one is not finite, returns its place in the vector, and the value.
+    #[inline(never)]
+    pub fn add_each(
+        &mut self,
+        first: usize,
+        mask: [u64; LINE_LANES],
+        values: Vector,
+    ) -> Result<(), (usize, f64)> {
+        (0..LINE_LANES).filter(|&n| mask[n] != 0).try_for_each(|n| {
+            let value = f64::from_le_bytes(values[n]);
+            self.add(first + n, value).ok_or((n, value))
+        })
     }
 
     /// Adds one value, unless it is not finite.
+    #[inline(always)]
     pub fn add(&mut self, lane: usize, value: f64) -> Option<()> {
-        let mask = from_fn(|n| if n == 0 { u64::MAX } else { 0 });
-        self.add_vector(lane, &mask, [value.to_le_bytes(); LINE_LANES]).ok()
+        if value.is_nan() || value.abs() >= MAX_PAIRED {
+            return value.is_finite().then(|| self.spill(lane, [value]));
+        }
+        let (high, error) = two_sum(self.high[lane], value);
+        let (low, rest) = two_sum(self.low[lane], error);
+        (self.high[lane], self.low[lane]) = (high, low);
+        if rest != 0.0 {
+            self.spill(lane, [rest]);
+        }
+        Some(())
     }
 
     #[inline(never)]
-    fn spill(&mut self, first: usize, rests: [f64; LINE_LANES]) -> Result<(), (usize, f64)> {
+    fn spill<const N: usize>(&mut self, first: usize, rests: [f64; N]) {
         self.spills.resize_with(self.high.len(), || None);
         for (n, rest) in rests.into_iter().enumerate().filter(|&(_, rest)| rest != 0.0) {
-            if !rest.is_finite() {
-                return Err((n, rest));
-            }
             let spill = &mut self.spills[first + n];
             self.spill_bytes -= spill.as_deref().map_or(0, SparseSum::bytes);
             let spill = spill.get_or_insert_default();

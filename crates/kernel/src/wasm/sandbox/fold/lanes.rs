@@ -13,8 +13,8 @@ use std::collections::BTreeMap;
 use stratus_grid::{Cell, Region};
 
 use super::error::{FoldError, MAX_TOTALS_BYTES, too_many_totals};
-use super::exact_lanes::ExactLanes;
-use super::vector::{Vector, VectorFolds, is_large};
+use super::exact_lanes::{ExactLanes, MAX_PAIRED};
+use super::vector::{Vector, VectorFolds, is_large, reaches};
 use crate::wasm::abi::{Word, record::ABSENT};
 use crate::wasm::lane::{LINE_LANES, is_power_of_two, rank, round, unrank};
 use crate::wasm::shard::{Shard, ShardWriter};
@@ -121,12 +121,14 @@ impl Lanes {
 
     /// Folds a box of transitions that starts at cell `first`. It has `planes` times `rows` rows of
     /// `count` values. `vector(z, y, lane)` returns a row's values from `lane` on, of which those
-    /// past the row's end are ignored. `PLAIN` must equal `is_plain`.
+    /// past the row's end are ignored. `PLAIN` must equal `is_plain`. A spread has the same
+    /// `factors` in each row, and those say which values are absent.
     #[inline(always)]
     pub fn add_box<const PLAIN: bool>(
         &mut self,
         first: [usize; 3],
         [planes, rows, count]: [usize; 3],
+        factors: Option<&[Word]>,
         vector: impl Fn(usize, usize, usize) -> Vector,
     ) -> Result<(), FoldError> {
         if !PLAIN && self.exact_fields > 0 {
@@ -136,19 +138,27 @@ impl Lanes {
             }
         }
         let strips = || (0..count).step_by(LINE_LANES).zip(self.pattern.iter().cycle());
+        let is_box = factors.is_none();
+        let factors = |lane: usize| factors?[lane..].first_chunk::<LINE_LANES>();
         let (mut faults, mut large) = ([0; LINE_LANES], [0; LINE_LANES]);
         for (lane, folds) in strips() {
-            let folds = folds.first(count - lane);
+            let folds = folds.first(count - lane).given(factors(lane));
             for z in 0..planes {
                 for y in 0..rows {
-                    folds.check::<PLAIN>(&mut faults, vector(z, y, lane));
+                    let values = vector(z, y, lane);
+                    folds.given(is_box.then_some(&values)).check::<PLAIN>(&mut faults, values);
                 }
             }
         }
         if self.has_large_sum || faults.iter().fold(0, |all, bits| all | bits) < 0 {
             for (z, y) in (0..planes).flat_map(|z| (0..rows).map(move |y| (z, y))) {
                 for lane in (0..count).step_by(LINE_LANES) {
-                    let values = &vector(z, y, lane)[..LINE_LANES.min(count - lane)];
+                    let values = &mut vector(z, y, lane)[..LINE_LANES.min(count - lane)];
+                    for (value, &factor) in
+                        values.iter_mut().zip(factors(lane).into_iter().flatten())
+                    {
+                        *value = if u64::from_le_bytes(factor) == ABSENT { factor } else { *value };
+                    }
                     self.add_to_ring([first[0] + z, first[1] + y, first[2]], lane, values)?;
                 }
             }
@@ -157,15 +167,12 @@ impl Lanes {
         let (ring, row_lanes) = (&mut self.ring[..], self.row_lanes);
         let corner = first[1] * row_lanes + first[2] * self.folds.len();
         for (lane, folds) in strips() {
-            let folds = folds.first(count - lane);
+            let folds = folds.first(count - lane).given(factors(lane));
             for (z, plane) in self.planes[first[0]..][..planes].iter().enumerate() {
                 for y in 0..rows {
                     let lanes = ring[plane + corner + y * row_lanes + lane..].first_chunk_mut();
-                    folds.fold::<PLAIN>(
-                        lanes.expect("it is padded"),
-                        &mut large,
-                        vector(z, y, lane),
-                    );
+                    let (lanes, values) = (lanes.expect("it is padded"), vector(z, y, lane));
+                    folds.given(is_box.then_some(&values)).fold::<PLAIN>(lanes, &mut large, values);
                 }
             }
         }
@@ -183,11 +190,25 @@ impl Lanes {
         let (fields, row_lanes) = (self.folds.len(), self.row_lanes);
         let corner = first[1] * row_lanes + first[2] * fields;
         for (lane, folds) in (0..count).step_by(LINE_LANES).zip(self.pattern.iter().cycle()) {
-            let mask = folds.first(count - lane).exact;
+            let (mask, mut large) = (folds.first(count - lane).exact, [0; LINE_LANES]);
+            for z in 0..planes {
+                for y in 0..rows {
+                    let values = vector(z, y, lane);
+                    for n in 0..LINE_LANES {
+                        large[n] |= reaches(u64::from_le_bytes(values[n]) & mask[n], MAX_PAIRED);
+                    }
+                }
+            }
+            // The compiler vectorises the loop above only if its lanes are stored.
+            let has_large = std::hint::black_box(large).iter().fold(0, |all, bits| all | bits) < 0;
             for (z, plane) in self.planes[first[0]..][..planes].iter().enumerate() {
                 for y in 0..rows {
                     let start = plane + corner + y * row_lanes + lane;
-                    let added = self.exact.add_vector(start, &mask, vector(z, y, lane));
+                    if !has_large {
+                        self.exact.add_vector(start, &mask, vector(z, y, lane));
+                        continue;
+                    }
+                    let added = self.exact.add_each(start, mask, vector(z, y, lane));
                     added.map_err(|(n, value)| FoldError::Value((lane + n) % fields, value))?;
                 }
             }

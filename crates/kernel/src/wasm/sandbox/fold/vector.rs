@@ -55,6 +55,16 @@ impl VectorFolds {
         self
     }
 
+    /// The same, but the extremes that are absent from `values` ignore their values.
+    #[inline(always)]
+    pub fn given(mut self, values: Option<&Vector>) -> VectorFolds {
+        let Some(values) = values else { return self };
+        for (mask, &value) in self.extremes.iter_mut().zip(values) {
+            *mask &= all_ones_if(u64::from_le_bytes(value) != ABSENT);
+        }
+        self
+    }
+
     /// Makes a lane of `faults` negative if its value is not finite, or is a large addend.
     #[inline(always)]
     pub fn check<const PLAIN: bool>(&self, faults: &mut [i64; LINE_LANES], values: Vector) {
@@ -66,7 +76,7 @@ impl VectorFolds {
         }
         for n in 0..if PLAIN { 0 } else { LINE_LANES } {
             let bits = u64::from_le_bytes(values[n]);
-            let given = bits & self.extremes[n] & all_ones_if(bits != ABSENT);
+            let given = bits & self.extremes[n];
             faults[n] |= reaches(given, f64::INFINITY);
         }
     }
@@ -89,8 +99,7 @@ impl VectorFolds {
         }
         for n in 0..if PLAIN { 0 } else { LINE_LANES } {
             let bits = u64::from_le_bytes(values[n]);
-            let is_given = self.extremes[n] & all_ones_if(bits != ABSENT);
-            let candidate = rank(f64::from_bits(bits ^ self.signs[n])) as u64 & is_given;
+            let candidate = rank(f64::from_bits(bits ^ self.signs[n])) as u64 & self.extremes[n];
             new[n] = (new[n] as u64).max(candidate) as i64;
         }
         *lanes = new;
@@ -102,15 +111,13 @@ pub(super) fn is_large(sum: i64) -> bool {
     sum ^ sum << 1 < 0
 }
 
-/// `(face * weight) * value` in each lane. An absent value stays absent.
+/// `(face * weight) * value` in each lane.
 #[inline(always)]
-pub(super) fn weigh<const PLAIN: bool>(face: f64, weights: &Vector, values: &Vector) -> Vector {
+pub(super) fn weigh(face: f64, weights: &Vector, values: &Vector) -> Vector {
     let mut products = [[0; 8]; LINE_LANES];
     for n in 0..LINE_LANES {
-        let (weight, value) = (f64::from_le_bytes(weights[n]), u64::from_le_bytes(values[n]));
-        let product = ((face * weight) * f64::from_bits(value)).to_bits();
-        let is_absent = all_ones_if(!PLAIN && value == ABSENT);
-        products[n] = (product & !is_absent | ABSENT & is_absent).to_le_bytes();
+        let (weight, value) = (f64::from_le_bytes(weights[n]), f64::from_le_bytes(values[n]));
+        products[n] = ((face * weight) * value).to_le_bytes();
     }
     products
 }
@@ -122,6 +129,6 @@ fn all_ones_if(condition: bool) -> u64 {
 
 /// Negative if the float with these bits is a NaN, or has a magnitude of at least `limit`.
 #[inline(always)]
-fn reaches(bits: u64, limit: f64) -> i64 {
+pub(super) fn reaches(bits: u64, limit: f64) -> i64 {
     (limit.to_bits() - 1).wrapping_sub(bits << 1 >> 1) as i64
 }

@@ -36,7 +36,7 @@ fn value() -> impl Strategy<Value = f64> {
 fn many_small_values_carry_like_one_large_value() {
     let mut lanes = lanes_for(&[Fold::Sum(1.0)]);
     for _ in 0..10_000 {
-        lanes.add_box::<true>([0; 3], [1; 3], |_, _, _| [1e15_f64.to_le_bytes(); _]).unwrap();
+        lanes.add_box::<true>([0; 3], [1; 3], None, |_, _, _| [1e15_f64.to_le_bytes(); _]).unwrap();
     }
     assert_eq!(lanes.complete(0), Err(([0; 3], 0)));
 }
@@ -52,8 +52,8 @@ proptest! {
             let (count, words) = (cells * folds.len(), values.map(f64::to_le_bytes).repeat(16));
             let vector = |_, _, lane: usize| *words[lane..].first_chunk().unwrap();
             let found = match by_rows.is_plain {
-                true => by_rows.add_box::<true>([0, 0, x], [1, 1, count], vector),
-                false => by_rows.add_box::<false>([0, 0, x], [1, 1, count], vector),
+                true => by_rows.add_box::<true>([0, 0, x], [1, 1, count], None, vector),
+                false => by_rows.add_box::<false>([0, 0, x], [1, 1, count], None, vector),
             };
             let expected = singly.add_to_ring([0, 0, x], 0, &words[..count]);
             prop_assert_eq!(format!("{found:?}"), format!("{expected:?}"));
