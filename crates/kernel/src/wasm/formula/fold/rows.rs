@@ -103,11 +103,8 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
             }
         }
         // SAFETY: the caller's guarantee.
-        RowFactors {
-            along_x,
-            values: unsafe { s.repeat::<F>(record.add(first_value)) },
-            first: (x - skipped) * F,
-        }
+        let values = unsafe { s.repeat::<F>(record.add(first_value)) };
+        RowFactors { along_x, values, first: (x - skipped) * F }
     }
 
     /// For each vector of a row that skips no cell, or one: the word of the record that has each

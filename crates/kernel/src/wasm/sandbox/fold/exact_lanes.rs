@@ -94,7 +94,6 @@ impl ExactLanes {
             spill.add(rest);
             self.spill_bytes += spill.bytes();
         }
-        Ok(())
     }
 
     fn take_spill(&mut self, lane: usize) -> Option<Box<SparseSum>> {
