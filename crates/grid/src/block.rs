@@ -72,18 +72,21 @@ impl Block {
     }
 
     /// Its first key.
+    #[inline]
     pub fn first_key(self) -> Key {
-        *self.keys().start()
+        Key(self.0.get() << self.0.leading_zeros() << 1)
     }
 }
 
 impl Ord for Block {
+    #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
-        (self.first_key(), self.depth()).cmp(&(other.first_key(), other.depth()))
+        (self.first_key(), self.0).cmp(&(other.first_key(), other.0))
     }
 }
 
 impl PartialOrd for Block {
+    #[inline]
     fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
         Some(self.cmp(other))
     }
