@@ -13,3 +13,11 @@ pub const LONG_POLL_TIMEOUT: Duration = Duration::from_secs(30);
 /// Replaces `LONG_POLL_TIMEOUT` for a recomputation, or a scan of a parcel. It is longer, because a
 /// retry restarts the work.
 pub const RECOMPUTATION_TIMEOUT: Duration = Duration::from_secs(600);
+
+// Used by `mod.rs`.
+
+/// Events may wait for the time that the queued steps will take, divided by this. So the wait ends
+/// long before a thread could run out of work.
+pub const BACKLOG_DIVISOR: u32 = 4;
+/// The longest such wait. Each hop of a read or of a commit may be this much later.
+pub const MAX_BUSY_DELAY: Duration = Duration::from_millis(5);

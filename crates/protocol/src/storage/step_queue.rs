@@ -6,33 +6,61 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use super::settings::MAX_LINGER;
 use crate::runtime::{OnDrop, Runtime, Signal};
-use crate::{Name, StateId};
+use crate::{Iteration, Name, SimId, StateId};
 
 #[derive(Default)]
 pub(crate) struct StepQueue {
-    /// How many steps are running or queued, by the state that they compute.
-    steps: RefCell<BTreeMap<StateId, usize>>,
+    /// The steps that are running or queued, by the state that they compute.
+    steps: RefCell<BTreeMap<StateId, Steps>>,
     /// Notified when a write begins, so that the waiting writes share its flush.
     flushing: Signal,
     /// Notified when the last step of an iteration has ended.
     drained: Signal,
 }
 
+#[derive(Default)]
+struct Steps {
+    count: u32,
+    /// How many steps have ended since there were none, and their time in all.
+    ended: u32,
+    spent: Duration,
+}
+
 impl StepQueue {
     /// Counts a step that computes part of `state`, until the guard is dropped.
     pub fn count_step(&self, state: StateId) -> impl Drop {
-        *self.steps.borrow_mut().entry(state).or_default() += 1;
+        self.steps.borrow_mut().entry(state).or_default().count += 1;
         OnDrop(move || {
             let mut steps = self.steps.borrow_mut();
-            if let Some(count @ 2..) = steps.remove(&state) {
-                steps.insert(state, count - 1);
-            } else {
-                self.drained.notify();
+            match steps.get_mut(&state) {
+                Some(Steps { count: count @ 2.., .. }) => *count -= 1,
+                _ => {
+                    steps.remove(&state);
+                    self.drained.notify();
+                }
             }
         })
+    }
+
+    /// Records how long a step of `state` has taken.
+    pub fn note_time(&self, state: StateId, time: Duration) {
+        if let Some(steps) = self.steps.borrow_mut().get_mut(&state) {
+            (steps.ended, steps.spent) = (steps.ended + 1, steps.spent + time);
+        }
+    }
+
+    /// About how long `threads` will take to start all the steps of `sim` that wait for one.
+    pub fn backlog(&self, sim: SimId, threads: u32) -> Duration {
+        let [first, last] = [0, Iteration::MAX].map(|iteration| StateId { sim, iteration });
+        let (mut count, mut ended, mut spent) = (0, 0, Duration::ZERO);
+        for (_, steps) in self.steps.borrow().range(first..=last) {
+            (count, ended, spent) = (count + steps.count, ended + steps.ended, spent + steps.spent);
+        }
+        spent / ended.max(1) * count.saturating_sub(threads) / threads
     }
 
     /// Waits until the write of `name` should begin.
