@@ -27,6 +27,8 @@ const MAX_WRITTEN_ZEROS: usize = 8 << 20;
 /// small node within `MIN_RELEASE_MARGIN_BYTES`, which it can allocate between two measurements.
 const RELEASE_MARGIN_DIVISOR: u64 = 16;
 const MIN_RELEASE_MARGIN_BYTES: u64 = 40 << 20;
+/// Huge pages are used while the resident memory is this far from that margin.
+const HUGE_PAGE_MARGIN_BYTES: u64 = 512 << 20;
 /// How fast a node can touch new pages. The monitor sleeps until it could have reached the margin.
 const MAX_GROWTH_BYTES_PER_S: f64 = 2e9;
 const MIN_MONITOR_PERIOD: Duration = Duration::from_millis(10);
@@ -132,7 +134,8 @@ fn make_room(bytes: usize) {
 /// - One arena, large buffers included, so that what any thread frees serves every other.
 /// - Freed pages are kept for half a minute: the next iteration finds them mapped, and a node that
 ///   has gone idle gives them back.
-const OPTIONS: &CStr = c"narenas:1,oversize_threshold:0,dirty_decay_ms:30000";
+/// - Huge pages are asked for, and [`allow_huge_pages`] decides whether they are given.
+const OPTIONS: &CStr = c"narenas:1,oversize_threshold:0,dirty_decay_ms:30000,thp:always";
 
 #[repr(transparent)]
 struct Options(*const c_char);
@@ -154,6 +157,13 @@ pub fn keep_large_runs() {
     debug_assert_eq!(error, 0);
 }
 
+/// A huge page saves 512 page faults and many misses of the TLB, which are slow in a virtual
+/// machine. But it is resident as a whole, so only a node with memory to spare takes them.
+pub fn allow_huge_pages(is_allowed: bool) {
+    #[cfg(target_os = "linux")]
+    rustix::thread::disable_transparent_huge_pages(!is_allowed).ok();
+}
+
 /// Starts a thread that tells `pool` the resident memory, and releases the allocator's free pages
 /// when the node is close to its limit. It ends at once on a system without `/proc`.
 pub fn monitor(pool: Arc<MemoryPool>) -> io::Result<()> {
@@ -171,6 +181,7 @@ pub fn monitor(pool: Arc<MemoryPool>) -> io::Result<()> {
                 release_free_pages();
                 resident = with_children().unwrap_or(resident);
             }
+            allow_huge_pages(resident + HUGE_PAGE_MARGIN_BYTES < threshold);
             pool.set_resident(resident, !is_close);
             pool.request_eviction();
             if before_release > peak {

@@ -69,6 +69,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    allocator::allow_huge_pages(false);
     allocator::keep_large_runs();
     let outcome = match Command::parse() {
         Command::Init { dir, domains } => cluster_folder::init(&dir, &domains),
