@@ -1,6 +1,7 @@
 //! The values of a box of cells.
 
 use std::fmt;
+use std::hint::black_box;
 
 use bytes::Bytes;
 
@@ -101,7 +102,17 @@ impl Cells {
 
     /// Appends the values of `part` to `out`.
     pub fn append_to(&self, part: Region, out: &mut Vec<u8>) {
-        self.runs(part).for_each(|(_, run)| out.extend_from_slice(run));
+        assert!(self.region.encloses(&part), "{part} is not within {}", self.region);
+        let (cell_bytes, [_, y, x]) = (self.cell_bytes(), part.low);
+        let [row_bytes, run_bytes] =
+            [self.region, part].map(|it| it.extent()[2] as usize * cell_bytes);
+        for z in (part.low[0]..part.high[0]).filter(|_| !part.is_empty()) {
+            let rows = self.bytes[self.region.index_of([z, y, x]) * cell_bytes..].chunks(row_bytes);
+            let runs = rows.take(part.extent()[1] as usize).map(|row| &row[..run_bytes]);
+            // Each short run misses the cache. Reading their ends first makes those waits overlap.
+            black_box(runs.clone().fold(0, |all, run| all ^ run[0] ^ run[run_bytes - 1]));
+            runs.for_each(|run| out.extend_from_slice(run));
+        }
     }
 }
 
