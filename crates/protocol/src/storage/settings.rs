@@ -10,6 +10,11 @@ pub const IDLE_RUNNING: Duration = Duration::from_secs(2);
 /// How long a parcel stays cached after its last use. Every node requests it at the start of a
 /// cycle.
 pub const IDLE_PARCEL: Duration = Duration::from_secs(20);
+/// Once every runner has a parcel's rows, the parcel gives way to all other values after this long.
+pub const IDLE_DISTRIBUTED: Duration = Duration::from_millis(500);
+/// A block's records are three times as large with two states to code against as with this many, and
+/// only a third smaller with five.
+pub const ESSENTIAL_PAST: u64 = 3;
 /// How long a block or halo stays cached when its simulation is stopped. A user may then read it
 /// field by field, or run one more iteration.
 pub const IDLE_STOPPED: Duration = Duration::from_secs(30);
