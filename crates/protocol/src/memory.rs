@@ -19,11 +19,10 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::ledger::{large_step_room_bytes, pool_bytes, small_step_bytes};
+use crate::ledger::{WRITE_MEMORY_DIVISOR, large_step_room_bytes, pool_bytes, small_step_bytes};
 use crate::settings::{
     EVICTION_STEP_DIVISOR, HALO_MEMORY_DIVISOR, HTTP_MEMORY_DIVISOR, LOAD_MEMORY_DIVISOR,
     MIN_EVICTION_STEP_BYTES, MIN_LOAD_BYTES, REQUEST_MEMORY_DIVISOR, RESPONSE_MEMORY_DIVISOR,
-    WRITE_MEMORY_DIVISOR,
 };
 
 /// What memory is used for.

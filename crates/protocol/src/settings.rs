@@ -28,8 +28,6 @@ pub const HTTP_MEMORY_DIVISOR: u64 = 2;
 pub const RESPONSE_MEMORY_DIVISOR: u64 = REQUEST_MEMORY_DIVISOR;
 /// Cached halos may take the node's memory divided by this. Beyond that, fewer iterations are kept.
 pub const HALO_MEMORY_DIVISOR: u64 = 12;
-/// However full the pool is, records that wait for the disk may take the memory divided by this.
-pub const WRITE_MEMORY_DIVISOR: u64 = 32;
 /// Chains and parcels that are being read and decoded may take the node's memory divided by this.
 pub const LOAD_MEMORY_DIVISOR: u64 = 16;
 /// The least memory for them, so that small blocks are never read one at a time.

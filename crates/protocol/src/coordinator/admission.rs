@@ -156,7 +156,8 @@ impl Admission {
         }
         let sim = &ledger.simulations[&run.sim];
         let promised = self.promised.range(ledger.priority_of(run)..).map(|(_, bytes)| bytes);
-        promised.sum::<u64>() + sim.definition.run_memory_bytes(sim.live_rows(run.done + 1), 1)
+        promised.sum::<u64>()
+            + ledger.run_memory_bytes(&sim.definition, sim.live_rows(run.done + 1), 1)
             <= self.capacity_bytes
     }
 
@@ -248,7 +249,7 @@ impl Admission {
         let run = &ledger.runs[&id];
         let (definition, inputs) = (&ledger.simulations[&run.sim].definition, inputs(ledger, run));
         let Some(plan) = ledger.plan_of(run) else {
-            return Need::spread_evenly(definition, inputs);
+            return Need::spread_evenly(ledger, definition, inputs);
         };
         let known = self.footprints.remove(&id).filter(|it| it.is_for(plan, row_shares));
         let footprint =
