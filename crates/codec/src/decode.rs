@@ -122,7 +122,7 @@ fn follow(
     if links.is_empty() {
         return Some(Vec::new());
     }
-    let (mut tiles, raw_bytes) = (Tiles::new(schema), known[0].bytes().len());
+    let (tiles, raw_bytes) = (Tiles::new(schema), known[0].bytes().len());
     let kept = links.len().min(MAX_PAST);
     let mut made = Vec::from_iter((0..kept).map(|_| vec![0; raw_bytes]));
     // One tile for each iteration that is not returned. A tile is reused once no later iteration

@@ -33,7 +33,7 @@ pub fn encode(cells: &[u8], region: Region, schema: &Schema) -> Option<Box<[u8]>
 
 /// The inverse of [`encode`], once the mark has been popped.
 pub fn decode(mut unpacker: Unpacker, region: Region, schema: &Schema) -> Option<Vec<u8>> {
-    let (plane_bytes, mut tiles) = (plane_bytes(region, schema)?, Tiles::new(schema));
+    let (plane_bytes, tiles) = (plane_bytes(region, schema)?, Tiles::new(schema));
     let mut cells = vec![0; region.volume() * schema.bytes()];
     let last = cells.len() - plane_bytes;
     cells[last..].copy_from_slice(unpacker.pop_bytes(plane_bytes)?);

@@ -14,9 +14,9 @@ const SMOOTH_RATIO: f64 = 0.11;
 /// Thinning stops for the rest of the block when a tile exceeds the baseline by this factor.
 const MAX_LOSS: f64 = 1.12;
 
-/// Repeats one iteration, so that one change is zero and the next spans two iterations.
+/// Leaves out one iteration, so that the second of three changes spans two iterations.
 pub fn thinned([a, b, _, d, e]: Past) -> Past {
-    [a, b, b, d, e]
+    [a, b, d, e, e]
 }
 
 #[derive(Default)]
