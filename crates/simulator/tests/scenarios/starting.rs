@@ -30,6 +30,8 @@ fn opening(run: RunId) -> Decision {
 fn a_batch_joins_the_iteration_after_the_one_that_is_being_computed() {
     each_seed(|seed| {
         let mut scene = slow_scene(seed);
+        // On the slowest networks, one message of a batch can take as long as an iteration.
+        scene.world.set_message_time(Duration::from_millis(1));
         scene.start_running(20);
         for (id, commit) in [("a", 2), ("b", 5), ("c", 8)] {
             let sim = scene.sim;
