@@ -3,7 +3,8 @@
 //!
 //!     cargo run --release -p stratus-store --example churn -- FOLDER PROCESSES MEGABYTES
 //!
-//! MEGABYTES is written by all the processes together each iteration.
+//! MEGABYTES is written by all the processes together each iteration. Writes are pipelined unless
+//! the program is confined to one core.
 
 use std::error::Error;
 use std::io::{BufRead, BufReader, Read};
@@ -55,6 +56,9 @@ fn main() -> Result<(), Box<dyn Error>> {
 
 fn churn(path: &Path, share_bytes: usize) -> Result<(), Box<dyn Error>> {
     let (store, _) = Store::open(FileDisk::open(path)?, 0, u64::MAX)?;
+    if std::thread::available_parallelism()?.get() > 1 {
+        store.pipeline_writes();
+    }
     let mut payload = vec![0; share_bytes / RECORDS_IN_A_GROUP];
     fastrand::fill(&mut payload);
     let payload = Bytes::from(payload);

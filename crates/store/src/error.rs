@@ -47,6 +47,39 @@ pub enum Error {
         /// This release's format.
         expected: u32,
     },
+    /// The disk at this position among several is empty, or holds something else.
+    #[error(
+        "it holds no part of this node's records: check that the right disk is mounted. \
+         To change a node's disks, drain it and empty all its folders"
+    )]
+    NoPart(usize),
+    /// Not every part of a striped disk was given.
+    #[error(
+        "its records are spread over {parts} disks, and each must be given once, by --dir or \
+         --data-dir. If a disk is lost, empty all the node's folders"
+    )]
+    MissingParts {
+        /// How many there are.
+        parts: usize,
+    },
+    /// The parts of a striped disk were not written together. They have been left as they were.
+    #[error(
+        "one of this node's disks is older than the others, or is another node's: put the right \
+         one back, or empty all the node's folders"
+    )]
+    MixedParts,
+}
+
+/// For a [`Disk`](crate::Disk) that is made of others. The conversion below reverses it.
+impl From<Error> for io::Error {
+    fn from(error: Error) -> io::Error {
+        match error {
+            Error::Full => io::ErrorKind::StorageFull.into(),
+            Error::Lost => io::ErrorKind::StaleNetworkFileHandle.into(),
+            Error::Failed(error) => error,
+            other => io::Error::other(other),
+        }
+    }
 }
 
 impl From<io::Error> for Error {

@@ -46,6 +46,12 @@ impl Generations {
         Superblock { generation, ..self.superblock }.write_page(disk, page)
     }
 
+    /// Like [`Generations::begin_group`], with a `generation` that other disks share.
+    pub fn begin(&mut self, disk: &dyn Disk, generation: u64) -> Result<(), Error> {
+        self.next = generation;
+        self.begin_group(disk)
+    }
+
     /// Flushes the group, and fails unless it has reached the right file and that file can be read.
     pub fn end_group(&mut self, disk: &dyn Disk) -> Result<(), Error> {
         disk.flush()?;

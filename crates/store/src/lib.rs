@@ -22,6 +22,8 @@
 //! disk; `open` finds the fragments as it verifies them. Released pages are overwritten in place, so
 //! in the steady state a flush has no file system metadata to write.
 //!
+//! A [`StripedDisk`] spreads those pages over a file on each of several disks.
+//!
 //! The scan map says where records that are not [deferred](Store::open_deferring) may be, so that
 //! the time to open a store does not depend on how many are.
 //!
@@ -50,6 +52,7 @@ mod scan_map;
 mod simulated;
 mod space;
 mod store;
+mod striped;
 mod superblock;
 mod writer;
 
@@ -61,4 +64,5 @@ pub use record::{Entry, MAX_LABEL_BYTES, MAX_NAME_BYTES, Record};
 #[cfg(feature = "simulated")]
 pub use simulated::{Failure, SimulatedDisk};
 pub use store::{Scrubbed, Store, Usage};
+pub use striped::StripedDisk;
 pub use superblock::MAGIC;

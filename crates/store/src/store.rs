@@ -50,7 +50,8 @@ pub struct Store {
 struct Writer {
     next: Stamp,
     generations: Generations,
-    buffer: Buffer,
+    /// One, or two if the writer is pipelined.
+    buffers: Vec<Buffer>,
     /// The scan map on the disk, if this opening has flushed it and no write has failed since.
     map: Option<ScanMap>,
     /// Whether the last generation was that of a group of records.
@@ -190,7 +191,7 @@ impl Store {
             writer: Mutex::new(Writer {
                 next,
                 generations,
-                buffer: Buffer::reused(),
+                buffers: vec![Buffer::reused()],
                 map: None,
                 has_written: false,
             }),
@@ -208,6 +209,12 @@ impl Store {
             background_reads: reads,
         };
         Ok((store, entries))
+    }
+
+    /// Lets a second thread copy and checksum each part of a large group while the part before it is
+    /// being written. That takes 4 MiB more memory.
+    pub fn pipeline_writes(&self) {
+        lock(&self.writer).buffers.resize_with(2, Buffer::reused);
     }
 
     /// Reads the rest of the disk, and lists the deferred records whose every byte verifies and
@@ -335,7 +342,7 @@ impl Store {
         let written = (writer.generations.begin_group(&*self.disk))
             .and_then(|()| self.update_map(&mut writer, &covered, has_deferred))
             .and_then(|()| {
-                layout.write(records, &*self.disk, self.superblock.secret, &mut writer.buffer)
+                layout.write(records, &*self.disk, self.superblock.secret, &mut writer.buffers)
             })
             .and_then(|()| writer.generations.end_group(&*self.disk));
         if written.is_err() {
@@ -505,7 +512,7 @@ impl Store {
     fn tidy(&self) {
         let is_damaged = !Superblock::damaged_pages(&*self.disk).is_empty();
         let mut writer = lock(&self.writer);
-        writer.buffer = Buffer::reused();
+        writer.buffers.fill_with(Buffer::reused);
         // Check first, because a repair would hide that the file has been overwritten.
         if is_damaged && writer.generations.check(&*self.disk).is_ok() {
             writer.generations.repair(&*self.disk);
@@ -604,6 +611,6 @@ impl Index {
     }
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("a broken invariant stops the node")
 }

@@ -3,6 +3,9 @@
 //! Small records share a write, and a large record is cut wherever an extent ends. Records that are
 //! written together are adjacent and tend to be released together, which keeps holes large.
 
+use std::sync::mpsc;
+use std::thread;
+
 use crate::disk::{Buffer, pages_for};
 use crate::fragment::{self, Fragment, Place, Stamp};
 use crate::space::{Extent, Space};
@@ -83,36 +86,60 @@ impl Layout {
     }
 
     /// Writes the `records` that it was made for. The caller flushes the disk.
+    ///
+    /// With several `buffers`, another thread fills them. Only the caller's thread uses the disk.
     pub fn write(
         &self,
         records: &[Record],
         disk: &dyn Disk,
         secret: u128,
-        buffer: &mut Buffer,
+        buffers: &mut [Buffer],
     ) -> Result<(), Error> {
-        for (extent, cuts) in &self.writes {
-            let bytes = buffer.pages(extent.pages);
-            let mut page = extent.first;
-            for cut in cuts {
-                let Record { name, label, payload } = &records[cut.record];
-                let fragment = Fragment {
-                    stamp: self.places[cut.record].stamp,
-                    name,
-                    label,
-                    total_bytes: payload.len() as u64,
-                    offset: cut.bytes.start as u64,
-                    part: &payload[cut.bytes.clone()],
-                };
-                fragment.seal(
-                    secret,
-                    page,
-                    &mut bytes[(page - extent.first) as usize * PAGE_BYTES..],
-                );
-                page += fragment.pages();
+        if buffers.len().min(self.writes.len()) <= 1 {
+            for write @ (extent, _) in &self.writes {
+                self.fill(write, records, secret, &mut buffers[0]);
+                disk.write(extent.first, buffers[0].pages(extent.pages))?;
             }
-            assert_eq!(page, extent.end(), "the pieces do not fill their extent");
-            disk.write(extent.first, bytes)?;
+            return Ok(());
         }
-        Ok(())
+        thread::scope(|scope| {
+            let ((give_back, written), (hand_over, filled)) = (mpsc::channel(), mpsc::channel());
+            thread::Builder::new().name("checksum".into()).spawn_scoped(scope, move || {
+                for (write, buffer) in self.writes.iter().zip(buffers.iter_mut().chain(written)) {
+                    self.fill(write, records, secret, buffer);
+                    hand_over.send((write.0, buffer)).ok();
+                }
+            })?;
+            for (extent, buffer) in filled {
+                disk.write(extent.first, buffer.pages(extent.pages))?;
+                give_back.send(buffer).ok();
+            }
+            Ok(())
+        })
+    }
+
+    /// Puts the fragments of one write into `buffer`.
+    fn fill(
+        &self,
+        (extent, cuts): &(Extent, Vec<Cut>),
+        records: &[Record],
+        secret: u128,
+        buffer: &mut Buffer,
+    ) {
+        let (bytes, mut page) = (buffer.pages(extent.pages), extent.first);
+        for cut in cuts {
+            let Record { name, label, payload } = &records[cut.record];
+            let fragment = Fragment {
+                stamp: self.places[cut.record].stamp,
+                name,
+                label,
+                total_bytes: payload.len() as u64,
+                offset: cut.bytes.start as u64,
+                part: &payload[cut.bytes.clone()],
+            };
+            fragment.seal(secret, page, &mut bytes[(page - extent.first) as usize * PAGE_BYTES..]);
+            page += fragment.pages();
+        }
+        assert_eq!(page, extent.end(), "the pieces do not fill their extent");
     }
 }
