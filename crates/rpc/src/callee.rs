@@ -20,7 +20,7 @@ use crate::endpoint::{Endpoint, IDLE_TICKS, STUCK_TICKS};
 use crate::frame::{CallId, Message, Reader};
 use crate::outbox::Sent;
 use crate::socket::Socket;
-use crate::tls::CONSENSUS_NAME;
+use crate::tls::{CONSENSUS_NAME, CONTROL_NAME};
 use crate::{LinkError, MAX_MESSAGE_BYTES, Payload};
 
 /// While this many arrivals wait, connections stop reading and TCP holds the senders back.
@@ -116,6 +116,10 @@ impl Callee {
             let mut greeting = timeout(endpoint.handshake_limit(), greeting).await??;
             let inbound =
                 inbounds.choose(greeting.client_hello().server_name() == Some(CONSENSUS_NAME));
+            if matches!(greeting.client_hello().server_name(), Some(CONSENSUS_NAME | CONTROL_NAME))
+            {
+                greeting.io.make_urgent();
+            }
             greeting.io = greeting.io.move_to(&inbound.runtime)?;
             io::Result::Ok((Box::new(greeting), inbound.clone()))
         };

@@ -17,13 +17,13 @@ use crate::endpoint::{Endpoint, IDLE_TICKS, SILENT_TICKS};
 use crate::frame::{CallId, Message, Reader};
 use crate::outbox::Sent;
 use crate::socket::{self, Socket};
-use crate::tls::{CONSENSUS_NAME, NODE_NAME};
+use crate::tls::{CONSENSUS_NAME, CONTROL_NAME, NODE_NAME};
 use crate::{LinkError, MAX_MESSAGE_BYTES, Payload};
 
 type CallResult = Result<Bytes, LinkError>;
 pub(crate) type Caller = Connection<oneshot::Sender<CallResult>>;
 
-/// A class of traffic. Each lane has its own TCP connection, so lanes share no buffer.
+/// A class of traffic. Each lane has its own TCP connections, so lanes share no buffer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Lane {
     /// Calls between voters, which may have their own [`Inbound`](crate::Inbound).
@@ -117,7 +117,14 @@ impl Caller {
     ) -> io::Result<tokio_rustls::client::TlsStream<Socket>> {
         let stream = socket::connect(endpoint.address.ip(), to).await?;
         let socket = Socket::new(stream, endpoint.meter.clone(), self.activity.clone())?;
-        let name = if lane == Lane::Consensus { CONSENSUS_NAME } else { NODE_NAME };
+        let name = match lane {
+            Lane::Consensus => CONSENSUS_NAME,
+            Lane::Control => CONTROL_NAME,
+            Lane::Halo | Lane::Bulk => NODE_NAME,
+        };
+        if name != NODE_NAME {
+            socket.make_urgent();
+        }
         let name = name.try_into().map_err(io::Error::other)?;
         let mut stream = endpoint.tls.connector.connect(name, socket).await?;
         stream.get_mut().1.set_buffer_limit(TLS_BUFFER_BYTES);

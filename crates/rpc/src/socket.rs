@@ -88,6 +88,40 @@ impl Socket {
         Ok(Self { stream, meter, activity, read_ahead: Vec::new(), consumed: 0 })
     }
 
+    /// Lets this socket's packets pass those of data, and repeats them soon if a full queue drops
+    /// them. A system that lacks an option does without it.
+    pub fn make_urgent(&self) {
+        #[cfg(target_os = "linux")]
+        {
+            use std::os::fd::AsRawFd;
+
+            use nix::libc::{IPPROTO_TCP, c_int, setsockopt};
+
+            /// Linux's priority for interactive traffic, and the matching class for switches: AF21.
+            const INTERACTIVE: (u32, u32) = (6, 0x48);
+            /// `TCP_RTO_MIN_US` and `TCP_DELACK_MAX_US` of Linux 6.15. Both are 200 ms by default.
+            const TIMERS_US: [(c_int, c_int); 2] = [(45, 40_000), (46, 20_000)];
+
+            let socket = socket2::SockRef::from(&self.stream);
+            socket.set_tos_v4(INTERACTIVE.1).ok();
+            socket.set_tclass_v6(INTERACTIVE.1).ok();
+            socket.set_priority(INTERACTIVE.0).ok();
+            socket.set_tcp_thin_linear_timeouts(true).ok();
+            for (option, value) in TIMERS_US {
+                // SAFETY: the socket is open, and the value has the 4 bytes that are read.
+                unsafe {
+                    setsockopt(
+                        socket.as_raw_fd(),
+                        IPPROTO_TCP,
+                        option,
+                        (&raw const value).cast(),
+                        4,
+                    )
+                };
+            }
+        }
+    }
+
     /// Makes `runtime` the one that is woken when the socket is ready.
     pub fn move_to(self, runtime: &Handle) -> io::Result<Self> {
         if runtime.id() == Handle::current().id() {

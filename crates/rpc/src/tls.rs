@@ -14,6 +14,7 @@ use crate::{Authority, IdentityError};
 /// The server names in every node's certificate, which proves cluster membership and not an
 /// address. The name that a caller asks for tells the callee which lane the connection is for.
 pub(crate) const CONSENSUS_NAME: &str = "consensus.stratus.internal";
+pub(crate) const CONTROL_NAME: &str = "control.stratus.internal";
 pub(crate) const NODE_NAME: &str = "node.stratus.internal";
 
 /// The version of the frame format. The handshake compares it, and the payloads' version.
@@ -36,8 +37,10 @@ pub(crate) struct Tls {
 impl Tls {
     pub fn new(authority: &Authority, wire_version: u32) -> Result<Self, IdentityError> {
         // A large cluster makes 100,000 handshakes in its first iteration, and Ed25519 is cheapest.
-        let own = authority
-            .issue_with(&rcgen::PKCS_ED25519, vec![CONSENSUS_NAME.into(), NODE_NAME.into()])?;
+        let own = authority.issue_with(
+            &rcgen::PKCS_ED25519,
+            [CONSENSUS_NAME, CONTROL_NAME, NODE_NAME].map(String::from).into(),
+        )?;
         let mut roots = RootCertStore::empty();
         roots.add(authority.certificate()?).map_err(IdentityError::new)?;
         let roots = Arc::new(roots);

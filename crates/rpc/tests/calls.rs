@@ -307,3 +307,20 @@ async fn calls_beyond_the_limits_are_refused_unsent() {
     let _open: Vec<_> = (0..16_384).map(|_| call(Payload::default())).collect();
     assert_eq!(call(Payload::default()).await, Err(LinkError::Busy));
 }
+
+#[tokio::test]
+async fn calls_for_data_take_more_connections_only_while_they_overlap() {
+    let (caller, callee, arrivals) = pair(&Config { data_connections: 3, ..config() });
+    tokio::spawn(echo(arrivals));
+    let call = |lane| caller.call(callee.address(), lane, vec![1]);
+    for _ in 0..5 {
+        call(Lane::Bulk).await.unwrap();
+    }
+    assert_eq!(caller.traffic().connections, 1);
+    for open in [[Lane::Bulk; 5], [Lane::Control; 5]].map(|lanes| lanes.map(call)) {
+        for call in open {
+            assert_eq!(call.await.unwrap(), [1][..]);
+        }
+    }
+    assert_eq!(caller.traffic().connections, 3 + 1);
+}
