@@ -35,6 +35,7 @@ fn config(dir: &Path, name: &str, authority: &Authority) -> Config {
         memory_bytes: None,
         disk_bytes: None,
         disk_slack_bytes: 0,
+        data_dirs: Vec::new(),
     }
 }
 

@@ -17,6 +17,9 @@ pub struct Options {
     /// This node's own folder, on a local disk.
     #[arg(long, value_name = "NODE_DIR")]
     dir: PathBuf,
+    /// A folder on a further disk. Repeat it for each; records are spread over these and --dir.
+    #[arg(long, value_name = "DIR")]
+    data_dir: Vec<PathBuf>,
     /// The folder made by `stratus-node init`, or a copy of it.
     #[arg(long, value_name = "CLUSTER_DIR")]
     cluster: PathBuf,
@@ -89,6 +92,7 @@ pub fn run(options: Options) -> Result<()> {
     );
     private::create_only_private_files();
     private::close_folder(&options.dir);
+    options.data_dir.iter().for_each(|dir| private::close_folder(dir));
     let runtime = stratus_node::runtime(options.threads)?;
     let outcome = runtime.block_on(serve(options));
     // Do not wait for other threads: no guarantee depends on their unfinished work.
@@ -107,6 +111,7 @@ async fn serve(options: Options) -> Result<()> {
     let drained = options.dir.join(DRAINED_FILE);
     let (driver, handle) = stratus_node::start(stratus_node::Config {
         dir: options.dir.clone(),
+        data_dirs: options.data_dir,
         authority,
         listen: options.listen,
         advertise: options.advertise,
