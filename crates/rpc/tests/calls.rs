@@ -309,8 +309,8 @@ async fn calls_beyond_the_limits_are_refused_unsent() {
 }
 
 #[tokio::test]
-async fn calls_for_data_take_more_connections_only_while_they_overlap() {
-    let (caller, callee, arrivals) = pair(&Config { data_connections: 3, ..config() });
+async fn bulk_calls_take_more_connections_only_while_they_overlap() {
+    let (caller, callee, arrivals) = pair(&Config { bulk_connections: 3, ..config() });
     tokio::spawn(echo(arrivals));
     let call = |lane| caller.call(callee.address(), lane, vec![1]);
     for _ in 0..5 {
