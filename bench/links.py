@@ -33,12 +33,12 @@ def run(args: Namespace) -> int:
     command = [sys.executable, "-m", "bench", *sys.argv[1:], "--hosts", ",".join(ips)]
     command += ["--cluster", args.dir / "cluster", "--dir", args.dir, "--memory", memory]
     with contextlib.ExitStack() as stack:
-        switch = stack.enter_context(_namespace("switch"))
-        _call(f"ip -n {switch} link add name switch up type bridge")
+        switch = stack.enter_context(namespace("switch"))
+        call(f"ip -n {switch} link add name switch up type bridge")
         ranks = []
         for rank, cores in enumerate(_divided_cores(args.nodes)):
-            host = stack.enter_context(_namespace(str(rank)))
-            _connect(host, ips[rank], switch, f"port{rank}", args.link_mb_s * 1e6)
+            host = stack.enter_context(namespace(str(rank)))
+            connect(host, ips[rank], switch, f"port{rank}", args.link_mb_s * 1e6)
             confined = ["ip", "netns", "exec", host, "taskset", "-c", cores]
             process = subprocess.Popen([*confined, *command, "--rank", str(rank)])
             ranks.append(stack.enter_context(process))
@@ -50,7 +50,7 @@ def isolate() -> None:
     """Gives this process a network of its own, so that its firewall's rules affect no other."""
     if ctypes.CDLL(None, use_errno=True).unshare(_CLONE_NEWNET):
         raise OSError(ctypes.get_errno(), "cannot make a network namespace")
-    _call("ip link set lo up")
+    call("ip link set lo up")
 
 
 def _divided_cores(parts: int) -> list[str]:
@@ -60,24 +60,27 @@ def _divided_cores(parts: int) -> list[str]:
 
 
 @contextlib.contextmanager
-def _namespace(label: str) -> Iterator[str]:
+def namespace(label: str) -> Iterator[str]:
+    """Makes a network namespace, and gives its name."""
     name = f"stratus-bench-{os.getpid()}-{label}"
-    _call(f"ip netns add {name}")
+    call(f"ip netns add {name}")
     try:
         yield name
     finally:
-        _call(f"ip netns delete {name}")
+        call(f"ip netns delete {name}")
 
 
-def _connect(host: str, ip: str, switch: str, port: str, bytes_per_s: float) -> None:
-    _call(f"ip -n {switch} link add {port} up master switch type veth peer eth0 netns {host}")
-    _call(f"ip -n {host} address add {ip}/{_NETWORK.prefixlen} dev eth0")
+def connect(host: str, ip: str, switch: str, port: str, bytes_per_s: float) -> None:
+    """Joins the namespace `host` to the bridge in `switch`, with a cap in each direction."""
+    call(f"ip -n {switch} link add {port} up master switch type veth peer eth0 netns {host}")
+    call(f"ip -n {host} address add {ip}/{_NETWORK.prefixlen} dev eth0")
     for device in ("lo", "eth0"):
-        _call(f"ip -n {host} link set {device} up")
+        call(f"ip -n {host} link set {device} up")
     cap = f"tbf rate {bytes_per_s:.0f}bps burst {bytes_per_s * _BURST_S:.0f} latency {_QUEUE_MS}ms"
     for namespace, device in ((host, "eth0"), (switch, port)):
-        _call(f"tc -n {namespace} qdisc add dev {device} root {cap}")
+        call(f"tc -n {namespace} qdisc add dev {device} root handle 1: {cap}")
 
 
-def _call(command: str) -> None:
+def call(command: str) -> None:
+    """Runs a command whose arguments have no spaces."""
     subprocess.run(command.split(), check=True)

@@ -305,4 +305,7 @@ These ten entries explain today's design.
 
 ## Many cores, the filter and the service
 
+- [1580](1580-the-coder-written-once.md) The coder keeps its lanes, and is written once
+- [1581](1581-votes-beside-data.md) Where a report or a vote waits behind data
+- [1582](1582-several-disks.md) Several disks are striped, and fail together
 - [1690](1690-six-machines-of-eight-cores.md) Six machines of eight cores

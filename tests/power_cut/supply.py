@@ -97,7 +97,7 @@ class PowerSupply:
         for node in nodes:
             node.kill()
             self._undo_names(node, loses_all)
-            for path in node.dir.iterdir():
+            for path in node.dir.rglob("*"):
                 changes = self._journal(node) / f"{path.stat().st_ino}.undo"
                 if changes.exists():
                     survival = 0 if loses_all else self._random.choice([0, 0.5, 0.9, 0.99])

@@ -76,12 +76,22 @@ def check_against_the_reference(sim: stratus.Simulation) -> None:
     assert (sim.read(last).t.values == expected.t.values).all()
 
 
-def cut_power_repeatedly(folder: Path, seed: int, nodes: int, cuts: int, lost_disks: int) -> None:
-    """The first cut, and half of the others, lose everything that was not flushed."""
+def cut_power_repeatedly(
+    folder: Path, seed: int, nodes: int, cuts: int, lost_disks: int, *, is_large: bool = False
+) -> None:
+    """The first cut, and half of the others, lose everything that was not flushed.
+
+    A large node has two disks, I/O threads and a pipelined writer.
+    """
     print(f"seed {seed}")
     random, clients = Random(seed), workload.Clients()
     power = PowerSupply(folder, random)
-    options = {"threads": 1, "configure": power.connect, "timeout_s": PROGRESS_TIMEOUT_S}
+
+    def configure(node: LocalNode) -> None:
+        power.connect(node)
+        node.arguments += ["--data-dir", str(node.dir / "second")] if is_large else []
+
+    options = {"threads": 4 if is_large else 1, "configure": configure, "timeout_s": PROGRESS_TIMEOUT_S}
     with stratus.LocalCluster(nodes, folder / "cluster", **options) as cluster:
         sim = cluster.simulation("forecast", workload.model, workload.initial_state())
         sim.run(1)
@@ -118,6 +128,10 @@ def cut_power_repeatedly(folder: Path, seed: int, nodes: int, cuts: int, lost_di
 
 def test_power_cuts_lose_nothing_that_was_confirmed(tmp_path: Path) -> None:
     cut_power_repeatedly(tmp_path.resolve(), seed=1, nodes=5, cuts=6, lost_disks=0)
+
+
+def test_power_cuts_lose_nothing_on_large_nodes(tmp_path: Path) -> None:
+    cut_power_repeatedly(tmp_path.resolve(), seed=3, nodes=3, cuts=4, lost_disks=0, is_large=True)
 
 
 @pytest.mark.parametrize("nodes", [3, 4])
