@@ -309,3 +309,4 @@ These ten entries explain today's design.
 - [1581](1581-votes-beside-data.md) Where a report or a vote waits behind data
 - [1582](1582-several-disks.md) Several disks are striped, and fail together
 - [1690](1690-six-machines-of-eight-cores.md) Six machines of eight cores
+- [1691](1691-replays-take-turns-in-rounds.md) Replays take turns in rounds
