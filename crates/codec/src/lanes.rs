@@ -21,8 +21,44 @@ static SHUFFLES: [[[u8; 16]; 256]; 2] = {
     shuffles
 };
 
-#[inline(always)]
-fn is_avx512<S: Simd>() -> bool {
+/// Evaluates `$body` with this processor's instructions. The library's `dispatch!` would also compile
+/// it for SSE4.2, which takes minutes.
+#[cfg(target_arch = "x86_64")]
+macro_rules! vectorised {
+    ($simd:ident => $body:expr) => {
+        match fearless_simd::Level::new() {
+            fearless_simd::Level::Avx512($simd) => fearless_simd::Simd::vectorize(
+                $simd,
+                #[inline(always)]
+                || $body,
+            ),
+            fearless_simd::Level::Avx2($simd) => fearless_simd::Simd::vectorize(
+                $simd,
+                #[inline(always)]
+                || $body,
+            ),
+            level => {
+                let $simd = level.as_sse2().expect("every x86-64 processor has SSE2");
+                $body
+            }
+        }
+    };
+}
+#[cfg(not(target_arch = "x86_64"))]
+macro_rules! vectorised {
+    ($simd:ident => $body:expr) => {
+        fearless_simd::dispatch!(fearless_simd::Level::new(), $simd => $body)
+    };
+}
+pub(crate) use vectorised;
+
+/// Whether vectors have only 16 bytes. The packer's code is then so long that it is not inlined: a
+/// copy in each loop would take minutes to compile.
+pub const fn is_narrow<S: Simd>() -> bool {
+    S::u8s::LEN == 16
+}
+
+const fn is_avx512<S: Simd>() -> bool {
     S::u8s::LEN == 64
 }
 
@@ -30,7 +66,7 @@ fn is_avx512<S: Simd>() -> bool {
 #[inline(always)]
 pub fn store_chosen<S: Simd>(lanes: u16x32<S>, chosen: mask16x32<S>, room: &mut [u8; 64]) -> usize {
     let bits = chosen.to_bitmask() as u32;
-    if is_avx512::<S>() {
+    if const { is_avx512::<S>() } {
         lanes.compress(chosen).to_bytes().store_array(room);
     } else {
         let (bytes, mut used) = (lanes.to_bytes().to_array(), 0);
@@ -47,7 +83,7 @@ pub fn store_chosen<S: Simd>(lanes: u16x32<S>, chosen: mask16x32<S>, room: &mut 
 /// Spreads the first of `bytes` over the `chosen` lanes. The other lanes are arbitrary.
 #[inline(always)]
 pub fn load_chosen<S: Simd>(simd: S, chosen: u16, bytes: &[u8; 32]) -> u16x16<S> {
-    if is_avx512::<S>() {
+    if const { is_avx512::<S>() } {
         let lanes = u16x16::from_bytes(SimdFrom::simd_from(simd, *bytes));
         return lanes.expand(mask16x16::from_bitmask(simd, chosen.into()));
     }
@@ -61,7 +97,7 @@ pub fn load_chosen<S: Simd>(simd: S, chosen: u16, bytes: &[u8; 32]) -> u16x16<S>
 /// The shifted lanes, and the bits that were shifted out. Each count must be below 16.
 #[inline(always)]
 pub fn shift_left<S: Simd>(lanes: u16x32<S>, counts: u16x32<S>) -> (u16x32<S>, u16x32<S>) {
-    if is_avx512::<S>() {
+    if const { is_avx512::<S>() } {
         return (lanes << (counts & 15), lanes >> 1 >> (!counts & 15));
     }
     let powers = [1, 2, 4, 8, 16, 32, 64, 128, 0, 0, 0, 0, 0, 0, 0, 0];
@@ -72,7 +108,7 @@ pub fn shift_left<S: Simd>(lanes: u16x32<S>, counts: u16x32<S>) -> (u16x32<S>, u
 /// Each count must be below 16.
 #[inline(always)]
 pub fn shift_right<S: Simd>(lanes: u16x32<S>, counts: u16x32<S>) -> u16x32<S> {
-    if is_avx512::<S>() {
+    if const { is_avx512::<S>() } {
         return lanes >> (counts & 15);
     }
     let powers = [0, 128, 64, 32, 16, 8, 4, 2, 1, 0, 0, 0, 0, 0, 0, 0];

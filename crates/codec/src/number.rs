@@ -12,6 +12,10 @@ pub const VECTOR_BYTES: usize = 64;
 
 /// A type of `N` bytes. Values, weights and residuals are all passed as vectors of bytes.
 pub trait Number<const N: usize> {
+    /// Whether a prediction leaves out the terms that have no weight. Only float32 does, because
+    /// each number of terms is compiled separately. It is part of the format.
+    const HAS_SHORT_SUMS: bool;
+
     /// A vector of changes or of their weights, which have the same size as the values.
     type Floats<S: Simd>: SimdFloat<S> + Bytes<Bytes = u8x64<S>>;
 
@@ -50,6 +54,8 @@ macro_rules! number {
         is_float: $is_float:literal
     ) => {
         impl Number<$bytes> for $number {
+            const HAS_SHORT_SUMS: bool = $is_float && $bytes == 4;
+
             type Floats<S: Simd> = $floats<S>;
 
             #[inline(always)]

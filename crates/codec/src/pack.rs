@@ -13,7 +13,7 @@
 use fearless_simd::prelude::*;
 use fearless_simd::{f32x16, i16x32, i32x16, u16x32, u32x16};
 
-use crate::lanes::{bit_length, load_chosen, shift_left, shift_right, store_chosen};
+use crate::lanes::{bit_length, is_narrow, load_chosen, shift_left, shift_right, store_chosen};
 
 pub const LANES: usize = 32;
 /// A row has a 32-bit word for each lane.
@@ -98,10 +98,24 @@ impl Packer {
 }
 
 impl<S: Simd> Pusher<'_, S> {
+    #[inline(always)]
+    pub fn push(&mut self, residuals: [u32x16<S>; 2], widths: u16x32<S>) {
+        if const { is_narrow::<S>() } {
+            self.push_out_of_line(residuals, widths);
+        } else {
+            self.push_inline(residuals, widths);
+        }
+    }
+
+    #[inline(never)]
+    fn push_out_of_line(&mut self, residuals: [u32x16<S>; 2], widths: u16x32<S>) {
+        self.push_inline(residuals, widths);
+    }
+
     /// Most rows of a converging field have no code of 16 bits or more. Those are coded in 16-bit
     /// lanes, which takes half as many instructions.
     #[inline(always)]
-    pub fn push(&mut self, residuals: [u32x16<S>; 2], widths: u16x32<S>) {
+    fn push_inline(&mut self, residuals: [u32x16<S>; 2], widths: u16x32<S>) {
         let (low, high) = halves(residuals);
         let excess = bit_length(shift_right(low, widths & 15).min(255));
         let counts = widths + (excess + excess).max(1);
@@ -186,6 +200,20 @@ impl<'a> Unpacker<'a> {
     /// Pops a row, given the widths that it was pushed with.
     #[inline(always)]
     pub fn pop<S: Simd>(&mut self, widths: u16x32<S>) -> Option<[u32x16<S>; 2]> {
+        if const { is_narrow::<S>() } {
+            self.pop_out_of_line(widths)
+        } else {
+            self.pop_inline(widths)
+        }
+    }
+
+    #[inline(never)]
+    fn pop_out_of_line<S: Simd>(&mut self, widths: u16x32<S>) -> Option<[u32x16<S>; 2]> {
+        self.pop_inline(widths)
+    }
+
+    #[inline(always)]
+    fn pop_inline<S: Simd>(&mut self, widths: u16x32<S>) -> Option<[u32x16<S>; 2]> {
         let (simd, widths) = (widths.simd, widths.widen());
         let excess = [self.next_excess(simd, 0), self.next_excess(simd, 1)];
         let plain = [plain_bits(widths.0, excess[0]), plain_bits(widths.1, excess[1])];

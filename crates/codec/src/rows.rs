@@ -4,8 +4,9 @@
 //! A last row that is not whole is padded with zeros, whose widths are zero.
 
 use fearless_simd::prelude::*;
-use fearless_simd::{Level, dispatch, u8x64, u16x32};
+use fearless_simd::{u8x64, u16x32};
 
+use crate::lanes::vectorised;
 use crate::number::{Guess, Number};
 use crate::pack::{LANES, Packer, ROW_BYTES, Row, Unpacker, WORD_BITS, halves};
 use crate::predict::{MAX_PAST, Past, RowPredictor, guess};
@@ -25,14 +26,15 @@ pub struct Prediction<'a> {
 
 /// Calls a method with this processor's instructions, and with the fewest terms that it needs.
 macro_rules! specialised {
-    ($prediction:ident.$method:ident($($argument:expr),*)) => {{
-        let level = Level::new();
-        match $prediction.terms {
-            ..=2 => dispatch!(level, simd => $prediction.$method::<_, T, N, 2>(simd, $($argument),*)),
-            3 => dispatch!(level, simd => $prediction.$method::<_, T, N, 3>(simd, $($argument),*)),
-            _ => dispatch!(level, simd => $prediction.$method::<_, T, N, 4>(simd, $($argument),*)),
+    ($prediction:ident.$method:ident($($argument:expr),*)) => {
+        if T::HAS_SHORT_SUMS && $prediction.terms <= 2 {
+            vectorised!(simd => $prediction.$method::<_, T, N, 2>(simd, $($argument),*))
+        } else if T::HAS_SHORT_SUMS && $prediction.terms == 3 {
+            vectorised!(simd => $prediction.$method::<_, T, N, 3>(simd, $($argument),*))
+        } else {
+            vectorised!(simd => $prediction.$method::<_, T, N, 4>(simd, $($argument),*))
         }
-    }};
+    };
 }
 
 impl Prediction<'_> {
