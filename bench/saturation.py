@@ -1,7 +1,7 @@
 """How long a report or a vote waits on a link that data has filled. This needs root.
 
-    cargo build --release -p stratus-rpc --example saturate
-    python -m bench.saturation --link-mb-s 40 --connections 50
+cargo build --release -p stratus-rpc --example saturate
+python -m bench.saturation --link-mb-s 40 --connections 50
 """
 
 import argparse

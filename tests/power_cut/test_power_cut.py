@@ -91,7 +91,11 @@ def cut_power_repeatedly(
         power.connect(node)
         node.arguments += ["--data-dir", str(node.dir / "second")] if is_large else []
 
-    options = {"threads": 4 if is_large else 1, "configure": configure, "timeout_s": PROGRESS_TIMEOUT_S}
+    options = {
+        "threads": 4 if is_large else 1,
+        "configure": configure,
+        "timeout_s": PROGRESS_TIMEOUT_S,
+    }
     with stratus.LocalCluster(nodes, folder / "cluster", **options) as cluster:
         sim = cluster.simulation("forecast", workload.model, workload.initial_state())
         sim.run(1)
