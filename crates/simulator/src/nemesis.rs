@@ -20,7 +20,7 @@ use crate::host::Slowness;
 use crate::ids::{CLUSTER, HostId, ProcessId};
 
 pub(crate) use links::afflict_network;
-pub(crate) use racks::{afflict_rack, choose_rack};
+pub(crate) use racks::{afflict_rack, choose_rack, depose_leaders_until_down};
 
 pub(crate) const MAX_HOSTS: usize = 24;
 

@@ -12,7 +12,8 @@ use crate::World;
 use crate::check::Promise;
 use crate::consensus::seats_in_racks;
 use crate::nemesis::{
-    Nemesis, afflict, afflict_network, afflict_rack, choose_rack, staying_machines,
+    Nemesis, afflict, afflict_network, afflict_rack, choose_rack, depose_leaders_until_down,
+    staying_machines,
 };
 
 /// An idle period that is longer than any time for which a node caches data.
@@ -214,9 +215,13 @@ impl World {
         });
         self.perhaps_begin_work();
         afflict_rack(self, &rack);
+        if self.one_in(3) {
+            depose_leaders_until_down(self, &rack);
+        }
         self.clients.shunned = rack;
         self.exercise_all();
         self.await_repair();
+        self.perhaps_begin_work();
         self.clients.shunned.clear();
         self.heal();
         self.hear_from_every_node();

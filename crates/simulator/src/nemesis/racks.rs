@@ -1,6 +1,7 @@
 //! Faults that take a whole rack, and do not end by themselves.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use super::staying_machines;
 use crate::World;
@@ -21,6 +22,16 @@ pub(crate) fn choose_rack(world: &mut World) -> Option<Vec<HostId>> {
         world.hosts().into_iter().filter(|&it| third.contains(&world[it].machine)).collect()
     };
     (staying_machines(world, &hosts) >= 3).then_some(hosts)
+}
+
+/// Requires that the nodes of `rack` are declared down, although no leader lasts as long as that takes.
+pub(crate) fn depose_leaders_until_down(world: &mut World, rack: &[HostId]) {
+    let addresses = Vec::from_iter(rack.iter().map(|&host| world[host].address));
+    world.until("the rack is down although leaders change", |world| {
+        world.pass(Duration::from_secs(7));
+        world.elect();
+        world.ledger().members.iter().all(|it| !it.is_alive() || !addresses.contains(&it.address))
+    });
 }
 
 /// Destroys `rack`, or else cuts its power or its links.
