@@ -305,6 +305,9 @@ These ten entries explain today's design.
 
 ## Many cores, the filter and the service
 
+- [1501](1501-a-lost-rack-costs-one-timeout.md) A lost rack costs one timeout
+- [1502](1502-a-full-link-is-no-fault.md) A full link is no fault, and a verdict can be undone
+- [1503](1503-a-drain-beside-a-rack-that-is-down.md) A drain beside a rack that is down has to wait
 - [1580](1580-the-coder-written-once.md) The coder keeps its lanes, and is written once
 - [1581](1581-votes-beside-data.md) Where a report or a vote waits behind data
 - [1582](1582-several-disks.md) Several disks are striped, and fail together
