@@ -25,6 +25,8 @@ class Endpoints:
         self.seeds = list(seeds)
         self._urls: list[str] = []
         self.unwell: set[str] = set()
+        #: The nodes on this machine that should take its large batches. `None` until it has asked.
+        self.nearby: tuple[str, ...] | None = None
         self._avoided_until: dict[str, float] = {}
         self._last_good: str | None = None
         self._turn = _random.randrange(1 << 30)
@@ -47,15 +49,25 @@ class Endpoints:
         self._know({*self._urls, *seeds})
 
     def choose(
-        self, tried: Collection[str], busy: Collection[str], *, among_all: bool = False
+        self,
+        tried: Collection[str],
+        busy: Collection[str],
+        *,
+        among_all: bool = False,
+        preferred: Iterable[str] = (),
     ) -> str | None:
         """The best node that is not `busy`.
 
-        First attempts rotate, to spread the load: over `REGULARS` nodes, or `among_all` of them.
+        First attempts rotate, to spread the load: over the `preferred` nodes that are well, or else
+        over `REGULARS` nodes, or `among_all` of them.
         """
         if tried and self._last_good and self._last_good not in {*tried, *busy}:
             return self._last_good
         now, urls = time.monotonic(), self._urls
+        known = (url for url in preferred if url in urls and url not in self.unwell)
+        well = [url for url in known if self._avoided_until.get(url, 0) <= now]
+        if well and not tried:
+            return _random.choice(well)
         best: tuple[tuple[bool, ...], str] | None = None
         regulars, start = len(urls) if among_all else min(len(urls), REGULARS), self._turn
         for step in range(1, len(urls) + 1):
@@ -88,6 +100,8 @@ class LatencyTracker:
 
     def __init__(self) -> None:
         self._recent_s: dict[Hashable, deque[float]] = defaultdict(lambda: deque(maxlen=15))
+        #: When each node last completed a large request of each kind.
+        self.answered_at: dict[tuple[str, str], float] = {}
 
     def record(self, kind: str, size_bytes: int, took_s: float) -> None:
         """Records the latency of a successful request."""

@@ -15,12 +15,13 @@ from stratus.client import batches, kinds
 from stratus.client.batch_ids import default_id
 from stratus.client.bounded_map import bounded_map
 from stratus.client.columns import usable_types
+from stratus.client.connections import body_bytes
 from stratus.client.division import Division, Known, Parts, Sizes, division
 from stratus.client.history import Ack
 from stratus.client.iterations import first_iteration, positive
 from stratus.client.members import Labels
 from stratus.client.table_files import InputFile, Rows
-from stratus.client.transport import Request, Transport, segment
+from stratus.client.transport import MIN_LARGE_BODY_BYTES, Request, Transport, segment
 from stratus.grid import Grid, for_kernel
 from stratus.time_axis import TimeAxis
 
@@ -235,8 +236,11 @@ class Sender:
 
     def _upload(self, batch: Batch) -> Ack:
         path = f"{self._path}/batches/{segment(batch.id)}?{self._booking.query()}"
+        is_large = body_bytes(batch.body) >= MIN_LARGE_BODY_BYTES
+        nearby = self._transport.nearby() if is_large else ()
+        request = Request("POST", path, batch.body, kind="batch", preferred=nearby)
         try:
-            _, answer = self._transport.send(Request("POST", path, batch.body, kind="batch"))
+            _, answer = self._transport.send(request)
         except (errors.InvalidError, errors.UnavailableError) as refusal:
             # A small node refuses a large body before it looks at the id.
             known = self.find(batch.id) if batches.is_too_large(refusal) else None

@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 
+use super::row_coding::{decode_rows, is_over_link};
 use crate::ledger::{Cohort, Holders};
 use crate::message::{Area, DataRequest, PeerResponse};
 use crate::peers::{Peers, call, fetch_one};
@@ -75,10 +76,14 @@ async fn request_areas(
     let mut rows = Vec::with_capacity(areas.len());
     while rows.len() < areas.len() {
         let rest = &areas[rows.len()..];
-        let want = DataRequest::Rows { sim, cohort, parcels: parcels.into(), areas: rest.into() };
-        let (PeerResponse::Rows(sizes), mut body) = call(cx, source, want, Bytes::new()).await?
-        else {
-            return None;
+        let (parcels, may_code) = (parcels.into(), is_over_link(cx, source));
+        let want = DataRequest::Rows { sim, cohort, parcels, areas: rest.into(), may_code };
+        let (sizes, mut body) = match call(cx, source, want, Bytes::new()).await? {
+            (PeerResponse::Rows(sizes), body) => (sizes, body),
+            (PeerResponse::CodedRows(sizes, coding), body) => {
+                (sizes, decode_rows(cx, body, coding).await?)
+            }
+            _ => return None,
         };
         let is_sound = (1..=rest.len()).contains(&sizes.len());
         (is_sound && sizes.iter().sum::<usize>() == body.len()).then_some(())?;
