@@ -3,12 +3,15 @@
 import json
 import socket
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
 import stratus
+from cluster.cases import eventually
+from stratus.client.connections import Attempt
 from stratus.client.credential import Credential
 from stratus.client.endpoints import REGULARS, Endpoints, LatencyTracker
 from stratus.client.transport import MIN_LARGE_BODY_BYTES, Request, Transport
@@ -66,6 +69,33 @@ def test_dead_and_paused_nodes_are_passed_over_even_in_the_middle_of_an_upload(s
     bad = [silent(stack, listening=listening) for listening in (True, False, True, False)]
     assert post([good, *bad], times=5, body=bytes(8 << 20)) == {good}
     assert set(asked) == {8 << 20}
+
+
+def test_bulk_requests_leave_a_preferred_node_only_if_it_is_paused(stack):
+    (near, _), (far, _), body = answering(stack, 200), answering(stack, 200), bytes(8 << 20)
+    assert post([near, far], times=6, body=body, preferred=(near,)) == {near}
+    paused = silent(stack, listening=True)
+    transport = Transport([paused, far], Credential.of("token"), discover=False)
+    with ThreadPoolExecutor(6) as pool:
+        answers = pool.map(transport.send, [Request("POST", "/", body, preferred=(paused,))] * 6)
+    assert {url for url, _ in answers} == {far}
+
+
+def test_of_many_late_bulk_requests_only_one_is_hedged(stack, monkeypatch):
+    urls, sent, send = [silent(stack, listening=True) for _ in range(2)], [], Attempt.send
+    transport = Transport(urls, Credential.of("token"), timeout_s=6, discover=False)
+
+    def noted(attempt, *arguments, **options):
+        sent.extend([] if any(call.done() for call in calls) else [attempt.url])
+        return send(attempt, *arguments, **options)
+
+    monkeypatch.setattr(Attempt, "send", noted)
+    request, calls = Request("POST", "/", bytes(2 << 20), preferred=(urls[0],)), []
+    with ThreadPoolExecutor(4) as pool:
+        calls.append(pool.submit(transport.send, request))
+        eventually(lambda: urls[1] in sent)
+        calls += [pool.submit(transport.send, request, 2) for _ in range(3)]
+    assert sent.count(urls[1]) == 1
 
 
 def test_more_paused_nodes_than_may_be_asked_at_once_do_not_block_a_call(stack):

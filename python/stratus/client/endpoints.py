@@ -64,8 +64,7 @@ class Endpoints:
         if tried and self._last_good and self._last_good not in {*tried, *busy}:
             return self._last_good
         now, urls = time.monotonic(), self._urls
-        known = (url for url in preferred if url in urls and url not in self.unwell)
-        well = [url for url in known if self._avoided_until.get(url, 0) <= now]
+        well = [url for url in preferred if url in urls and self.is_well(url)]
         if well and not tried:
             return _random.choice(well)
         best: tuple[tuple[bool, ...], str] | None = None
@@ -78,6 +77,10 @@ class Endpoints:
                 if not any(faults):
                     break
         return best[1] if best else None
+
+    def is_well(self, url: str) -> bool:
+        """Whether nothing is known against a node."""
+        return url not in self.unwell and self._avoided_until.get(url, 0) <= time.monotonic()
 
     def answered(self, url: str) -> None:
         """Records that a node responded."""
