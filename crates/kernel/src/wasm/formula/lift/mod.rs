@@ -87,7 +87,7 @@ pub(super) struct Aggregate {
 
 /// The value that leaves a total unchanged.
 pub(super) fn neutral_bits(fold: Fold) -> u64 {
-    if matches!(fold, Fold::Sum(_)) { 0 } else { record::ABSENT }
+    if matches!(fold, Fold::Sum(_) | Fold::Exact) { 0 } else { record::ABSENT }
 }
 
 /// A formula that is nonzero exactly where `path` is, or `None` if `path` is always zero.
@@ -186,8 +186,11 @@ fn read_logs(model: &Model, machine: &mut Machine<'_>) -> Option<(Vec<Spread>, V
     Some((spreads, statistics))
 }
 
-/// The same for the aggregate.
-pub(super) fn lift_aggregate(model: &Model) -> Result<Aggregate, String> {
+/// The same for the aggregate. `total` gives the formula for a field's total.
+pub(super) fn lift_aggregate(
+    model: &Model,
+    total: impl Fn(&mut Graph, usize) -> Id,
+) -> Result<Aggregate, String> {
     let module = &parse(model)?;
     let (mut values, mut state) = start(model, module);
     let mut set = |slot, node| set_slot(&mut values, &mut state, slot, node);
@@ -225,7 +228,7 @@ pub(super) fn lift_aggregate(model: &Model) -> Result<Aggregate, String> {
         return Err("has `Ordered` fields, or too many neighbours".into());
     }
     for field in 0..model.transition.len() {
-        let total = values.graph.add(Node::Input(Source::Total(field)));
+        let total = total(&mut values.graph, field);
         state.store(address::ITEMS + 8 * field as u64, &values.write(total, Form::Wide)[..8]);
     }
 
