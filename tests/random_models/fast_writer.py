@@ -19,7 +19,7 @@ _SPREAD = "emit.spread(obs, window_, $values)"
 _EMITS = [
     Template("spread", _SPREAD, "window_ = $window", weight=3),
     Template("conditional spread", f"if $B:\n    {_SPREAD}", "window_ = $window", weight=2),
-    Template("tabulated window", _SPREAD, "window_ = lambda d: TABLE[int(d)]"),
+    Template("tabulated window", _SPREAD, "window_ = lambda d: TABLE[int(d) % 5]"),
     Template("separable loop", "$factors\nfor $cell in nearby(obs):\n    $weighted"),
     Template("statistics", "emit.statistics(count=1, value=$F)"),
 ]

@@ -25,6 +25,8 @@ pub struct Lowering<'a> {
     /// The value at each home, and that of each instruction on given operands.
     housed: HashMap<Home, Value>,
     computed: HashMap<(Opcode, [Option<Value>; 3]), Value>,
+    /// For a float32 that has been read, the value that was widened.
+    pub(super) unwidened: HashMap<Value, Value>,
     /// For a condition, a value that is all ones or all zeros, and whether ones mean true.
     masks: HashMap<Value, (Value, bool)>,
     pub(super) steps: Vec<Step>,
@@ -32,7 +34,8 @@ pub struct Lowering<'a> {
 
 impl<'a> Lowering<'a> {
     pub fn new(lanes: usize, columns: &'a mut Vec<[u64; LINE_LANES]>) -> Lowering<'a> {
-        let (homes, values, unread, constants, housed, computed, masks, steps) = Default::default();
+        let (homes, values, unread, constants, housed, computed, unwidened, masks, steps) =
+            Default::default();
         Lowering {
             lanes,
             columns,
@@ -42,6 +45,7 @@ impl<'a> Lowering<'a> {
             constants,
             housed,
             computed,
+            unwidened,
             masks,
             steps,
         }

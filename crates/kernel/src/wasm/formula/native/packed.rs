@@ -28,7 +28,12 @@ impl Lowering<'_> {
             self.gather(&words)
         };
         match access.dtype {
-            Dtype::F4 => self.unary(WIDEN, packed),
+            Dtype::F4 => {
+                let wide = self.unary(WIDEN, packed);
+                // A field that is only copied need not be converted.
+                self.unwidened.extend((access.item_bytes > size).then_some((wide, packed)));
+                wide
+            }
             Dtype::I4 => self.unary(ZERO_EXTEND, packed),
             Dtype::F8 | Dtype::I8 => packed,
         }
@@ -66,7 +71,8 @@ impl Lowering<'_> {
                 continue;
             }
             // A float32 fills half a vector, so two are joined.
-            let narrow = self.unary(NARROW, value);
+            let narrow =
+                self.unwidened.get(&value).copied().unwrap_or_else(|| self.unary(NARROW, value));
             let Some(other) = unpaired.take() else {
                 unpaired = Some(sources.len());
                 sources.push(((narrow, 0), 1));

@@ -61,7 +61,7 @@ pub(in crate::wasm) struct Stencil {
 /// The memory that one thread needs for a step.
 pub(in crate::wasm) struct Workspace {
     columns: Vec<Column>,
-    window: Vec<u64>,
+    window: Vec<u8>,
     /// The x of each cell of a strip, and then its value for each statistic that has a row.
     strips: Vec<[u64; STRIP_CELLS]>,
     delivered: Option<[Vec<Word>; 2]>,
@@ -118,20 +118,20 @@ impl Stencil {
     ) -> Result<StencilStep<'a>, Failure> {
         let Stencil { model, formula, cell_bytes, .. } = self;
         let window = formula.reads.as_ref().map(|reads| Window::new(reads, input));
-        let (window_words, reads_old) =
-            (window.as_ref().map_or(0, Window::words), formula.program.reads_row(formula::OLD));
+        let (window_bytes, reads_old) =
+            (window.as_ref().map_or(0, Window::bytes), formula.program.reads_row(formula::OLD));
         let is_copied = reads_old && !state.iter().any(|it| it.region().encloses(&input.region));
         let mut pacer = Pacer::new(self.safepoint);
         let copied_bytes = usize::from(is_copied) * input.region.volume() * cell_bytes;
-        pacer.pause(8 * (window_words + STRIP_CELLS) + copied_bytes)?;
+        pacer.pause(window_bytes + 8 * STRIP_CELLS + copied_bytes)?;
         let mut workspace = self.idle.take().unwrap_or_else(|| Workspace {
             columns: formula.program.new_columns(),
             window: Vec::new(),
             strips: vec![[0; _]; 1 + formula.statistics.len()],
             delivered: None,
         });
-        if workspace.window.len() < window_words {
-            workspace.window = vec![0; window_words];
+        if workspace.window.len() < window_bytes {
+            workspace.window = vec![0; window_bytes];
         }
         formula.program.set_slots(&mut workspace.columns, slot_value(input));
         Ok(StencilStep {
@@ -255,7 +255,7 @@ impl StencilStep<'_> {
     pub(super) fn bytes(&self) -> usize {
         let Workspace { window, strips, delivered, .. } = &self.workspace;
         let totals: usize = delivered.iter().flatten().map(Vec::len).sum();
-        8 * (window.len() + totals) + size_of_val(&**strips)
+        window.len() + 8 * totals + size_of_val(&**strips)
     }
 
     /// Ends the step, and returns the words of its cells' statistics.

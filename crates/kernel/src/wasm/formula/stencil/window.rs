@@ -1,4 +1,4 @@
-//! The fields that a stencil reads in other cells, unpacked into a ring buffer of rows of 64-bit lanes.
+//! The fields that a stencil reads in other cells, unpacked into a ring buffer of rows.
 //!
 //! Rows are numbered in C order over the region and its margin. So the rows that one row of cells
 //! reads lie at constant distances from it, and the ring holds just the span of those distances.
@@ -13,9 +13,10 @@ use super::super::program::{Column, Program};
 use super::super::rows::Access;
 use super::super::simd::Simd;
 use crate::Input;
-use crate::wasm::lane::LINE_LANES;
 use crate::wasm::prefetch::prefetch;
 use crate::wasm::span::{Piece, around, pieces};
+
+const LINE_BYTES: usize = 64;
 
 /// What a formula reads from its window.
 pub(super) struct Reads {
@@ -25,6 +26,8 @@ pub(super) struct Reads {
     /// Each of the formula's rows: its offsets along z and y, and its field's place in `fields`.
     rows: Vec<([i64; 2], usize)>,
     margin: [i64; 3],
+    /// The type of every lane.
+    dtype: Dtype,
     /// Copies each field from row 0 to one of the following rows.
     unpack: Program,
 }
@@ -42,9 +45,12 @@ impl Reads {
             return Ok(None);
         }
 
+        // Widening a float32 at each use costs less than a window of twice the size.
+        let is_narrow = fields.iter().all(|&it| state.0[it].dtype == Dtype::F4);
+        let dtype = if is_narrow { Dtype::F4 } else { Dtype::I8 };
         let (mut graph, offsets) = (Graph::new([].into()), Vec::from_iter(state.offsets()));
         let results = Vec::from_iter(fields.iter().zip(1..).map(|(&field, row)| {
-            (graph.add(Node::Input(Source::Cell(field))), Access::whole(row, Dtype::I8))
+            (graph.add(Node::Input(Source::Cell(field))), Access::whole(row, dtype))
         }));
         let access = |source: Source| {
             let (field, offset) = offsets[source.field().expect("it reads only fields").0];
@@ -56,6 +62,7 @@ impl Reads {
             cell_bytes: item_bytes,
             rows,
             margin: [0, 1, 2].map(most),
+            dtype,
             unpack,
         }))
     }
@@ -68,8 +75,8 @@ impl Reads {
     pub fn access(&self, first_row: usize, field: usize, [z, y, x]: [i64; 3]) -> Option<Access> {
         let row =
             self.rows.binary_search(&([z, y], self.fields.binary_search(&field).ok()?)).ok()?;
-        let offset = 8 * (self.margin[2] + x) as usize;
-        Some(Access { offset, ..Access::whole(first_row + row, Dtype::I8) })
+        let offset = self.dtype.bytes() * (self.margin[2] + x) as usize;
+        Some(Access { offset, ..Access::whole(first_row + row, self.dtype) })
     }
 }
 
@@ -112,11 +119,20 @@ pub(super) struct Window<'a> {
     rows: Vec<*mut u8>,
 }
 
-/// The lanes from the first that starts a cache line.
+/// The bytes from the first that starts a cache line.
 #[inline(always)]
-fn aligned(lanes: &mut [u64]) -> &mut [u64] {
-    let skipped = (lanes.as_ptr().addr() / 8).wrapping_neg() % LINE_LANES;
-    &mut lanes[skipped..]
+fn aligned(bytes: &mut [u8]) -> &mut [u8] {
+    let skipped = bytes.as_ptr().addr().wrapping_neg() % LINE_BYTES;
+    &mut bytes[skipped..]
+}
+
+/// Fills the `used` lanes of `B` bytes that are not `known` with the nearest that is.
+#[inline(always)]
+fn repeat_edges<const B: usize>(row: &mut [u8], used: &Range<usize>, known: &Range<usize>) {
+    let row = row.as_chunks_mut::<B>().0;
+    let (first, last) = (row[known.start], row[known.end - 1]);
+    row[used.start..known.start].fill(first);
+    row[known.end..used.end].fill(last);
 }
 
 impl<'a> Window<'a> {
@@ -125,11 +141,12 @@ impl<'a> Window<'a> {
         let (height, cells) = (ny + 2 * margin[1], margin.map(|cells| cells as u32));
         let lags = reads.rows.iter().map(|([dz, dy], _)| dz * height + dy);
         let (first_lag, last_lag) = (lags.clone().min().unwrap_or(0), lags.clone().max());
-        let left = (margin[2] as usize).next_multiple_of(LINE_LANES);
+        let line_lanes = LINE_BYTES / reads.dtype.bytes();
+        let left = (margin[2] as usize).next_multiple_of(line_lanes);
         let (lane, span) = (|dx: i64| (left as i64 + dx) as usize, around(grid, region, cells));
         let (used, first_x) = (lane(-margin[2])..lane(nx + margin[2]), i64::from(region.low[2]));
         // An odd number of cache lines in a row avoids conflict misses.
-        let stride = (used.end.div_ceil(LINE_LANES) | 1) * LINE_LANES;
+        let stride = (used.end.div_ceil(line_lanes) | 1) * line_lanes;
         let reader = |(&(_, field), lag): (&(_, usize), i64)| {
             ((lag - first_lag) as usize * reads.fields.len() + field) * stride + used.start
         };
@@ -160,13 +177,13 @@ impl<'a> Window<'a> {
     }
 
     /// The length of the `ring` that the other methods need.
-    pub fn words(&self) -> usize {
-        self.slots * self.slot_lanes() + LINE_LANES
+    pub fn bytes(&self) -> usize {
+        self.slots * self.slot_lanes() * self.reads.dtype.bytes() + LINE_BYTES
     }
 
     /// Unpacks what the row of cells at z and y reads. Rows must come in C order.
     #[inline(always)]
-    pub fn advance<const N: usize>(&mut self, s: impl Simd<N>, at: [u32; 2], ring: &mut [u64]) {
+    pub fn advance<const N: usize>(&mut self, s: impl Simd<N>, at: [u32; 2], ring: &mut [u8]) {
         let corner = [0, 1].map(|axis| self.low[axis] - self.reads.margin[axis]);
         let [z, y] = [0, 1].map(|axis| i64::from(at[axis]) - corner[axis]);
         let first = z * self.height + y + self.first_lag;
@@ -175,8 +192,9 @@ impl<'a> Window<'a> {
                 (first, 0, [corner[0] + first / self.height, corner[1] + first % self.height]);
         }
         while self.next.0 < first + self.slots as i64 {
-            let ((number, slot, [z, y]), lanes) = (self.next, self.slot_lanes());
-            self.unpack_row(s, [z, y], &mut aligned(ring)[slot * lanes..][..lanes]);
+            let ((number, slot, [z, y]), bytes) =
+                (self.next, self.slot_lanes() * self.reads.dtype.bytes());
+            self.unpack_row(s, [z, y], &mut aligned(ring)[slot * bytes..][..bytes]);
             let after =
                 if y + 1 < corner[1] + self.height { [z, y + 1] } else { [z + 1, corner[1]] };
             self.next = (number + 1, if slot + 1 < self.slots { slot + 1 } else { 0 }, after);
@@ -185,25 +203,26 @@ impl<'a> Window<'a> {
 
     /// Points the formula's `rows` into the ring, `skipped` cells after the region's first x.
     #[inline(always)]
-    pub fn point(&self, ring: &mut [u64], skipped: usize, rows: &mut [*mut u8]) {
-        let ring = aligned(ring).as_mut_ptr().wrapping_add(skipped);
+    pub fn point(&self, ring: &mut [u8], skipped: usize, rows: &mut [*mut u8]) {
+        let (ring, shift) = (aligned(ring).as_mut_ptr(), self.reads.dtype.bytes().ilog2());
         // The ring is full, so the next row to be overwritten is the first that is read.
         let (head, lanes) = (self.next.1 * self.slot_lanes(), self.slots * self.slot_lanes());
         for (row, distance) in rows.iter_mut().zip(&self.readers) {
             let place = head + distance;
-            *row = ring.wrapping_add(place.min(place.wrapping_sub(lanes))).cast();
+            *row = ring.wrapping_add((place.min(place.wrapping_sub(lanes)) + skipped) << shift);
         }
     }
 
     /// Beyond an edge of the grid, the edge's own cell stands in.
     #[inline(always)]
-    fn unpack_row<const N: usize>(&mut self, s: impl Simd<N>, [z, y]: [i64; 2], slot: &mut [u64]) {
+    fn unpack_row<const N: usize>(&mut self, s: impl Simd<N>, [z, y]: [i64; 2], slot: &mut [u8]) {
         let [zs, ys, _] = &self.span;
         let (z, y) = (z.max(zs.start).min(zs.end - 1), y.max(ys.start).min(ys.end - 1));
         if self.segment_rows.0 != z || !self.segment_rows.1.contains(&y) {
             self.find_segments([z, y]);
         }
         let (later, first) = ((y - self.segment_rows.1.start) as usize, slot.as_mut_ptr());
+        let size = self.reads.dtype.bytes();
         for Segment { cells, row_bytes, lanes } in &self.segments {
             let cells = &cells[later * row_bytes..][..lanes.len() * self.reads.cell_bytes];
             // The processor does not foresee the next rows of a narrow halo.
@@ -212,17 +231,17 @@ impl<'a> Window<'a> {
             }
             self.rows[0] = cells.as_ptr().cast_mut();
             for (field, row) in self.rows[1..].iter_mut().enumerate() {
-                *row = first.wrapping_add(field * self.stride + lanes.start).cast();
+                *row = first.wrapping_add((field * self.stride + lanes.start) * size);
             }
             // SAFETY: the cells are only read, and the slot has these lanes of each field.
             unsafe { self.reads.unpack.run_rows(s, &mut self.columns, &self.rows, lanes.len()) };
         }
-        let (Range { start, end }, used) = (self.known.clone(), &self.used);
-        for field in (0..self.reads.fields.len()).take_while(|_| self.known != *used) {
-            let row = &mut slot[field * self.stride..];
-            let (first, last) = (row[start], row[end - 1]);
-            row[used.start..start].fill(first);
-            row[end..used.end].fill(last);
+        for field in (0..self.reads.fields.len()).take_while(|_| self.known != self.used) {
+            let row = &mut slot[field * self.stride * size..];
+            match size {
+                4 => repeat_edges::<4>(row, &self.used, &self.known),
+                _ => repeat_edges::<8>(row, &self.used, &self.known),
+            }
         }
     }
 
