@@ -74,9 +74,9 @@ pub(super) struct Program {
     /// The column that is not zero for an item that fails.
     fails: Option<usize>,
     tables: Arc<[u8]>,
-    /// The code for AVX2 and for AVX-512, if every operation has any.
+    /// If every operation has code: that for AVX2, for AVX-512, and perhaps for two such vectors at once.
     #[cfg(target_arch = "x86_64")]
-    native: [Option<Code>; 2],
+    native: Vec<Code>,
 }
 
 /// What a program for rows is made from.
@@ -153,8 +153,9 @@ impl Program {
             program.writes = results.iter().map(|&(id, it)| (program.column(id), it)).collect();
         }
         #[cfg(target_arch = "x86_64")]
-        for (index, lanes) in [4, 8].into_iter().enumerate() {
-            program.native[index] = program.assemble(lanes, &tasks, results, fails, rows);
+        {
+            let codes = [4, 8].map(|lanes| program.assemble(lanes, &tasks, results, fails, rows));
+            program.native = codes.into_iter().map_while(|codes| codes).flatten().collect();
         }
         Ok(program)
     }
@@ -201,7 +202,7 @@ impl Program {
         results: &[Id],
         fails: Option<Id>,
         rows: Option<&Rows<'_>>,
-    ) -> Option<Code> {
+    ) -> Option<Vec<Code>> {
         let mut code = Lowering::new(lanes, &mut self.constants);
         for (id, place) in (0..).map(Id).zip(&self.places) {
             if let (Some(column), Err(_)) = (*place, tasks.binary_search_by_key(&id, |task| task.0))
@@ -302,7 +303,10 @@ impl Program {
         assert_eq!(columns.len(), self.constants.len(), "these are another program's columns");
         // A row that is too short for the widest vectors may still fill those of AVX2.
         #[cfg(target_arch = "x86_64")]
-        if let Some(code) = self.native[count.min(N) / 8].as_ref().filter(|_| S::IS_X86 && count >= 4)
+        if S::IS_X86
+            && count >= 4
+            && let widest = count.min(N) / 8 + usize::from(N == 8 && count > 3 * N)
+            && let Some(code) = self.native.get(widest).or(self.native.last())
             // SAFETY: these are the program's columns and rows, and the processor has the vectors.
             && unsafe { code.run_rows(columns.as_mut_ptr(), rows, count) }
         {
@@ -354,7 +358,7 @@ impl Program {
         assert_eq!(columns.len(), self.constants.len(), "these are another program's columns");
         assert!(self.writes.is_empty(), "this program is for rows");
         #[cfg(target_arch = "x86_64")]
-        if let Some(code) = self.native[N / 8].as_ref().filter(|_| S::IS_X86)
+        if let Some(code) = self.native.get(N / 8).filter(|_| S::IS_X86)
             // SAFETY: these are the program's columns, and the processor has the vectors of `S`.
             && unsafe { code.run(columns.as_mut_ptr(), vectors) }
         {

@@ -20,7 +20,7 @@ const CELLS_WORTH_A_ROW: usize = 6;
 const LEAD_BYTES: u64 = 512;
 
 pub(super) struct OldState<'a> {
-    /// Encloses the region.
+    /// Encloses the region, if there are any observations.
     pub main: Cells,
     main_part: Part,
     parts: Parts<'a>,
@@ -49,16 +49,19 @@ impl Cubes {
     }
 }
 
-/// The region and its halo, and the box that is worth having in one piece.
-fn boxes(model: &Model, input: &Input<'_>) -> (Region, Region) {
+/// The box that is worth having in one piece.
+fn wanted(model: &Model, input: &Input<'_>) -> Region {
     let (shape, halo) = (input.grid.shape(), model.reach.halo());
     // The part of a halo that wraps round a periodic axis is always read from its own part.
     let span = Region {
         low: from_fn(|axis| input.region.low[axis].saturating_sub(halo[axis])),
         high: from_fn(|axis| (input.region.high[axis] + halo[axis]).min(shape[axis])),
     };
-    let is_dense = input.row_count() * CELLS_WORTH_A_ROW > span.volume();
-    (span, if is_dense { span } else { input.region })
+    match input.row_count() {
+        0 => Region { high: input.region.low.map(|low| low + 1), ..input.region },
+        rows if rows * CELLS_WORTH_A_ROW > span.volume() => span,
+        _ => input.region,
+    }
 }
 
 /// Cells that enclose `region`: one of `parts` if possible, and otherwise a copy.
@@ -70,7 +73,7 @@ pub(super) fn in_one_piece(region: Region, cell_bytes: usize, parts: &[Cells]) -
 impl<'a> OldState<'a> {
     /// The size of the copy that [`OldState::new`] makes.
     pub fn copied_bytes(model: &Model, input: &Input<'_>) -> usize {
-        let (_, wanted) = boxes(model, input);
+        let wanted = wanted(model, input);
         let is_whole = input.state.iter().any(|cells| cells.region().encloses(&wanted));
         if is_whole { 0 } else { wanted.volume() * model.state.bytes() }
     }
@@ -78,7 +81,7 @@ impl<'a> OldState<'a> {
     /// The input must have passed `check_input`.
     pub fn new(model: &Model, input: &Input<'a>) -> OldState<'a> {
         let (cell_bytes, shape) = (model.state.bytes(), input.grid.shape());
-        let (_, wanted) = boxes(model, input);
+        let wanted = wanted(model, input);
         let main = in_one_piece(wanted, cell_bytes, input.state);
         OldState {
             main_part: Part::of(&main),

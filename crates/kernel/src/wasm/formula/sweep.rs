@@ -154,7 +154,7 @@ impl<'a> Sweep<'a> {
         })
     }
 
-    /// Old cells that enclose the region.
+    /// The largest piece of the old cells, which may be a copy.
     pub fn old(&self) -> &Cells {
         &self.state.main
     }

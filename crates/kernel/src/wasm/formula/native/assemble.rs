@@ -149,14 +149,16 @@ struct Assembler<'a> {
 ///
 /// A program for rows has a list of those that are `prefetched`, each with the size of its items. In
 /// place of that number, its function takes a table of the rows' addresses, and a number of items. It
-/// uses only the first vector of each column.
+/// uses only the first vector of each column, and may compute several `vectors` in each pass.
 pub(super) fn assemble(
-    lanes: usize,
+    (lanes, vectors): (usize, usize),
     steps: &[Step],
-    homes: Vec<Option<Home>>,
+    homes: &[Option<Home>],
     columns: &mut Vec<[u64; LINE_LANES]>,
     prefetched: Option<&[(usize, usize)]>,
 ) -> Vec<u8> {
+    let (steps, homes) = side_by_side(steps, homes, lanes, vectors);
+    let (is_wide, registers, lanes) = (lanes == 8, vec![None; 4 * lanes], lanes * vectors);
     let mut uses = vec![Vec::new(); homes.len()];
     let (mut live, mut alive, mut most_alive) = (Vec::new(), 0, 0);
     for (index, step) in steps.iter().enumerate().rev() {
@@ -170,7 +172,6 @@ pub(super) fn assemble(
             live.push(step);
         }
     }
-    let (is_wide, registers) = (lanes == 8, vec![None; 4 * lanes]);
     let addressed = [0, 1, 2, 3].map(|register| (None, register));
     let mut it =
         Assembler { is_wide, code: Vec::new(), registers, homes, columns, addressed, uses };
@@ -199,6 +200,42 @@ pub(super) fn assemble(
     it.jump_unless_zero(again);
     it.code.extend([0xb8, 1, 0, 0, 0, 0xc3]); // mov eax, 1; ret
     it.code
+}
+
+/// Repeats each step for several vectors of the rows. The processor can hold only some dozens of waiting
+/// instructions, so by itself it overlaps little of one pass with the next.
+fn side_by_side(
+    steps: &[Step],
+    homes: &[Option<Home>],
+    lanes: usize,
+    vectors: usize,
+) -> (Vec<Step>, Vec<Option<Home>>) {
+    let home = |home: Home, vector: usize| match home {
+        Home::Row(it) => {
+            Home::Row(Access { offset: it.offset + vector * lanes * it.item_bytes, ..it })
+        }
+        _ => home,
+    };
+    let copy = |step: &Step, vector: usize| {
+        let own = |value: Value| match homes[value] {
+            Some(Home::Constant(_)) => value,
+            _ => value + vector * homes.len(),
+        };
+        match *step {
+            Step::Compute { opcode, result, a, b } => {
+                Step::Compute { opcode, result: own(result), a: a.map(own), b: own(b) }
+            }
+            Step::Blend { opcode, result, mask, ones, zeros } => {
+                let [result, mask, ones, zeros] = [result, mask, ones, zeros].map(own);
+                Step::Blend { opcode, result, mask, ones, zeros }
+            }
+            Step::Store(value, at) => Step::Store(own(value), home(at, vector)),
+            Step::StopIfAny(a, b) => Step::StopIfAny(own(a), own(b)),
+        }
+    };
+    let steps = steps.iter().flat_map(|step| (0..vectors).map(move |vector| copy(step, vector)));
+    let copies = |vector| homes.iter().map(move |it| it.map(|it| home(it, vector)));
+    (steps.collect(), (0..vectors).flat_map(copies).collect())
 }
 
 impl Assembler<'_> {

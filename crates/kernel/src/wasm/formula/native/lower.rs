@@ -10,6 +10,8 @@ use super::assemble::{Home, Opcode, Step, Value, assemble, opcode::*};
 use crate::wasm::lane::{LINE_LANES, ROUNDER};
 
 const SIGN: u64 = 1 << 63;
+/// A longer program has enough independent steps, and two copies would not fit the registers.
+const MAX_PAIRED_STEPS: usize = 128;
 
 pub struct Lowering<'a> {
     /// The lanes in a vector.
@@ -177,15 +179,27 @@ impl<'a> Lowering<'a> {
         self.write_items(&fields);
     }
 
+    /// Returns code for one vector at a time, and for a small program for rows, code for two.
     /// The code stops if `fails` is nonzero in any lane. `prefetched` is as for [`assemble`].
     pub fn finish(
         mut self,
         fails: Option<Id>,
         prefetched: Option<&[(usize, usize)]>,
-    ) -> Option<Code> {
+    ) -> Option<Vec<Code>> {
         let fails = fails.map(|id| self.value(id));
         self.steps.extend(fails.map(|value| Step::StopIfAny(value, value)));
-        Code::new(&assemble(self.lanes, &self.steps, self.homes, self.columns, prefetched))
+        let is_small = prefetched.is_some()
+            && self.lanes == 8
+            && self.steps.len()
+                <= std::env::var("K")
+                    .ok()
+                    .and_then(|it| it.parse().ok())
+                    .unwrap_or(MAX_PAIRED_STEPS);
+        let code = |vectors| {
+            let shape = (self.lanes, vectors);
+            Code::new(&assemble(shape, &self.steps, &self.homes, self.columns, prefetched))
+        };
+        (1..=1 + usize::from(is_small)).map(code).collect()
     }
 
     /// Stops unless the bits of `value` are among the `2^bits` integers from `first` on.
