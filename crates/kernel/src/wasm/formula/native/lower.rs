@@ -29,6 +29,8 @@ pub struct Lowering<'a> {
     computed: HashMap<(Opcode, [Option<Value>; 3]), Value>,
     /// For a float32 that has been read, the value that was widened.
     pub(super) unwidened: HashMap<Value, Value>,
+    /// The vectors that [`find`](Self::find) has made, by row, count, first item and first word.
+    pub(super) found: HashMap<[usize; 4], Value>,
     /// For a condition, a value that is all ones or all zeros, and whether ones mean true.
     masks: HashMap<Value, (Value, bool)>,
     pub(super) steps: Vec<Step>,
@@ -36,7 +38,7 @@ pub struct Lowering<'a> {
 
 impl<'a> Lowering<'a> {
     pub fn new(lanes: usize, columns: &'a mut Vec<[u64; LINE_LANES]>) -> Lowering<'a> {
-        let (homes, values, unread, constants, housed, computed, unwidened, masks, steps) =
+        let (homes, values, unread, constants, housed, computed, unwidened, found, masks, steps) =
             Default::default();
         Lowering {
             lanes,
@@ -48,6 +50,7 @@ impl<'a> Lowering<'a> {
             housed,
             computed,
             unwidened,
+            found,
             masks,
             steps,
         }
@@ -188,13 +191,8 @@ impl<'a> Lowering<'a> {
     ) -> Option<Vec<Code>> {
         let fails = fails.map(|id| self.value(id));
         self.steps.extend(fails.map(|value| Step::StopIfAny(value, value)));
-        let is_small = prefetched.is_some()
-            && self.lanes == 8
-            && self.steps.len()
-                <= std::env::var("K")
-                    .ok()
-                    .and_then(|it| it.parse().ok())
-                    .unwrap_or(MAX_PAIRED_STEPS);
+        let is_small =
+            prefetched.is_some() && self.lanes == 8 && self.steps.len() <= MAX_PAIRED_STEPS;
         let code = |vectors| {
             let shape = (self.lanes, vectors);
             Code::new(&assemble(shape, &self.steps, &self.homes, self.columns, prefetched))

@@ -51,12 +51,17 @@ impl Lowering<'_> {
             let memory = self.at(Home::Row(Access { offset: 4 * start, dtype: Dtype::I8, ..row }));
             return (self.unary(LOAD, memory), item * item_words + word - start);
         }
-        let mut words = Vec::new();
-        for n in 0..vector_words {
-            let word = (first_word + n % width).min(item_words - 1);
-            words.push(self.find(row, count / 2, first_item + n / width, word));
+        let key = [row.row, count, first_item, first_word];
+        if !self.found.contains_key(&key) {
+            let mut words = Vec::new();
+            for n in 0..vector_words {
+                let word = (first_word + n % width).min(item_words - 1);
+                words.push(self.find(row, count / 2, first_item + n / width, word));
+            }
+            let vector = self.gather(&words);
+            self.found.insert(key, vector);
         }
-        (self.gather(&words), (item - first_item) * width + word - first_word)
+        (self.found[&key], (item - first_item) * width + word - first_word)
     }
 
     /// Writes every field of a row's items. The fields must be in order.
