@@ -308,6 +308,9 @@ These ten entries explain today's design.
 - [1501](1501-a-lost-rack-costs-one-timeout.md) A lost rack costs one timeout
 - [1502](1502-a-full-link-is-no-fault.md) A full link is no fault, and a verdict can be undone
 - [1503](1503-a-drain-beside-a-rack-that-is-down.md) A drain beside a rack that is down has to wait
+- [1520](1520-the-order-of-a-step.md) Slide the dense fold, and fold sparse spreads a band at a time
+- [1521](1521-the-assembled-aggregate.md) The aggregate's loads and stores are assembled too
+- [1522](1522-no-cliffs-in-the-fold.md) Exact sums, extremes and decimal quanta share the fold's loops
 - [1580](1580-the-coder-written-once.md) The coder keeps its lanes, and is written once
 - [1581](1581-votes-beside-data.md) Where a report or a vote waits behind data
 - [1582](1582-several-disks.md) Several disks are striped, and fail together

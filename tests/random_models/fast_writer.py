@@ -27,6 +27,9 @@ _EMITS = [
 
 class FastWriter(Writer):
     HAS_ARRAYS = False
+    #: Enough for the fold to slide along their row.
+    CROWDED_ROWS = 16
+    VARIANTS = 1
 
     def folds(self) -> list[str]:
         # Fields with the same fold share vectors, and each number of them has its own loops.

@@ -97,13 +97,15 @@ def values(dtype, size):
     return np.where(random.random(size) < 0.2, np.round(drawn * 2) / 2, drawn).astype(dtype)
 
 
-def batch(rows):
+def batch(rows, crowded=0):
     columns = {{name: values(dtype, rows) for name, dtype in model.observation.items()}}
     for name in model.missing_observation:
         columns[name][columns[name] > 2] = np.nan
     for axis, n, wraps in zip("xyz", (*shape[::-1], 1, 1), (*periodic[::-1], False, False)):
         at = random.uniform(-0.1 * n, 1.1 * n, rows)
         at = np.where(random.random(rows) < 0.2, np.round(at * 2) / 2, at)
+        width = 3 if axis == "x" else 0.9
+        at[rows - crowded :] = random.integers(n) + width * random.uniform(-0.5, 0.5, crowded)
         columns[axis] = at.clip(0, n - 0.25 if wraps else n - 1)
     if levels:
         columns["height"] = np.interp(columns.pop("z"), range(shape[0]), levels)
@@ -113,17 +115,18 @@ def batch(rows):
 initial = {{name: values(dtype, shape) for name, dtype in model.state.items()}}
 for name in model.missing_state:
     initial[name][initial[name] > 2] = np.nan
-batches = [(1, batch({rows})), (2, batch(5), {lifetime})]
+batches = [(1, batch({rows} + {crowded}, {crowded})), (2, batch(5), {lifetime})]
 own_reach = model.reach
-if seed % 7 in (1, 2):
+variant = seed % {variants}
+if variant in (1, 2):
     model.reach = tuple(cells + int(random.integers(2)) for cells in own_reach)
-if seed % 7 == 1:
+if variant == 1:
     batches = [(*batches[0], None, own_reach), (*batches[1], own_reach)]
-if seed % 7 == 2:
+if variant == 2:
     model.kinds, model.observation["kind"] = dict.fromkeys("abc", own_reach), "i4"
     for _, columns, *_ in batches:
         columns["kind"] %= 3
-if seed % 7 == 3:
+if variant == 3:
     model.outside = True
     for axis, n, wraps, cells in zip("xyz", shape[::-1], periodic[::-1], own_reach[::-1]):
         if (at := batches[0][1].get(axis)) is not None and not wraps:
@@ -175,6 +178,10 @@ class Writer:
     numbers: itertools.count = field(default_factory=itertools.count)
     #: Whether models may have vector fields and exact transitions.
     HAS_ARRAYS = True
+    #: How many further observations lie in a few neighbouring cells of one row.
+    CROWDED_ROWS = 0
+    #: Three models in this many have shorter reaches, or observations outside the grid.
+    VARIANTS = 7
 
     def script(self, seed: int, wanted: str | None) -> str:
         draw, self.seed = self.random, seed
@@ -195,6 +202,7 @@ class Writer:
         rows = 12 if self.ndim == 3 else 30
         assigned = [name for name in self.state if draw.random() < 0.2]
         inputs = {"rows": rows, "lifetime": draw.choice([None, None, 1, 3]), "assigned": assigned}
+        inputs |= {"crowded": self.CROWDED_ROWS, "variants": self.VARIANTS}
         inputs["stop"] = 'stratus.Below("value", 0)' if self.sums and draw.random() < 0.5 else None
         has_levels = self.ndim == 3 and not periodic[0] and draw.random() < 0.5
         inputs["levels"] = sorted(draw.sample(range(0, 9000, 50), shape[0])) if has_levels else None
