@@ -63,6 +63,11 @@ impl Region {
 
     /// Whether each of its cells is in at least one of `parts`, which may overlap.
     pub fn is_covered_by(&self, parts: impl IntoIterator<Item = Region>) -> bool {
+        self.uncovered_by(parts).is_empty()
+    }
+
+    /// Disjoint boxes that make up what `parts` leave of this region.
+    pub fn uncovered_by(&self, parts: impl IntoIterator<Item = Region>) -> Vec<Region> {
         let mut uncovered = Vec::from_iter(self.intersect(self));
         for part in parts {
             for position in (0..uncovered.len()).rev() {
@@ -71,7 +76,7 @@ impl Region {
                 }
             }
         }
-        uncovered.is_empty()
+        uncovered
     }
 
     /// Appends up to six boxes that cover this region outside `inner`, which it must enclose.

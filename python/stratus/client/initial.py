@@ -20,7 +20,7 @@ from stratus.decoding import is_labelled
 from stratus.errors import ConflictError, InvalidError
 from stratus.folder import StrPath
 from stratus.grid import Grid
-from stratus.member_files import MemberFiles
+from stratus.member_files import MemberFiles, as_member_files
 from stratus.model import vectors
 from stratus.model.resolved import record_dtype
 
@@ -83,6 +83,8 @@ class Initial:
         #: Whether a box was found to have other cells alone than in the slabs.
         self.has_cut_boxes = False
         opened = fields.opened(source, self._model)
+        #: Member files have been copied, so their cells cannot change, and are read as whole vectors.
+        self._is_copied = as_member_files(source) is not None
         if not isinstance(opened, Mapping) and not callable(opened):
             raise InvalidError(
                 f"{'An assignment' if is_assigned else '`initial`'} is a dict of fields, an xarray "
@@ -107,7 +109,7 @@ class Initial:
             given = self._prepared(opened, shape or stored_shape, may_copy=not is_shared)
         is_computed = bool(self._function) or any(map(_is_computed, given.split.values()))
         #: Whether two reads may differ though nothing has changed, as with unseeded random numbers.
-        self._may_be_noise = is_computed and not isinstance(source, str | os.PathLike)
+        self._may_be_noise = is_computed and not (self._is_copied or isinstance(source, str | os.PathLike))
         is_first = is_assigned or existing is None
         self._may_load_noise = self._may_be_noise and is_first and not is_shared
         shape = shape or fields.implied_shape(given.split) or stored_shape
@@ -183,7 +185,7 @@ class Initial:
         A box that gives other cells when it is read alone, as a function of its box or noise does,
         is cut from the slabs. It overlaps many, so all such boxes are cut in one pass, onto disk.
         """
-        if not boxes or not self._hashed:
+        if not boxes or not self._hashed or self._is_copied:
             return self.cells
         own, hashed = self._digests(boxes), self._digests_in_slabs(boxes)
         digests = dict(zip(map(corner, boxes), hashed, strict=True))
@@ -219,6 +221,12 @@ class Initial:
             given, shape = self._fitted(given, box), extent
             window = tuple(slice(0, length) for length in extent)
         cells = np.zeros(extent, self._dtype)
+        if self._is_copied:
+            whole = cells.view(record_dtype(self._model.state))
+            for name, field in given.whole.items():
+                own = (*window, slice(None))[: whole[name].ndim]
+                whole[name] = fields.read(name, field, shape, own, self._model, given.fills)
+            return cells
         for name, field in given.split.items():
             cells[name] = fields.read(name, field, shape, window, self._model, given.fills)
         if self._version and fields.version(self._source) != self._version:

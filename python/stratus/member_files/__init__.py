@@ -192,16 +192,7 @@ class _Spooled:
         )
         self._file.flush()
 
-    def __getitem__(self, box: tuple[Any, ...]) -> np.ndarray:
-        """One member's cells. It reads from the first to the last of their rows in each plane."""
-        *sides, member = box
-        planes, rows, width = (1, *self.shape[:-1])[-3:]
-        zs, ys = (
-            range(n)[side]
-            for n, side in zip((planes, rows), (slice(None), *sides)[-3:], strict=False)
-        )
-        cells = np.empty((len(zs), len(ys), width), self.dtype)
-        for plane, z in zip(cells, zs, strict=True):
-            start = ((member * planes + z) * rows + ys.start) * width * self.dtype.itemsize
-            os.preadv(self._file.fileno(), [plane], start)
-        return (cells if len(sides) == 3 else cells[0])[..., sides[-1]]
+    def __getitem__(self, box: tuple[slice, ...]) -> np.ndarray:
+        # A mapping that stayed open would keep every page that was read in this process's memory.
+        stored = np.memmap(self._file, self.dtype, "r", shape=(self.shape[-1], *self.shape[:-1]))
+        return np.moveaxis(np.array(stored[box[-1], *box[:-1]]), 0, -1)

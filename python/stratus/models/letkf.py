@@ -216,11 +216,11 @@ def _aggregate(
     per_height = np.array([1 / kind.radii[0] for kind in kinds])
     # The fields that the same kinds update share one analysis.
     sources = {name: tuple(name in _updated(kind, names) for kind in kinds) for name in names}
-    groups = tuple(
-        (np.array(uses, float), tuple(name for name in names if sources[name] == uses))
-        for uses in dict.fromkeys(sources.values())
-        if any(uses)
-    )
+    groups = []
+    for uses in filter(any, dict.fromkeys(sources.values())):
+        updated = tuple(name for name in names if sources[name] == uses)
+        floors = np.array([0 if name in positive else -math.inf for name in updated], float)
+        groups.append((np.array(uses, float), updated, floors))
 
     def analyse(cell, total, state):
         numbers, precisions, misses = (
@@ -234,16 +234,14 @@ def _aggregate(
             taper = gaspari_cohn(2 * math.sqrt(seen.squared + up**2))
             tapers[n] = taper if taper > min_taper else 0.0
         widening = cell.inflation if deviation else 1.0
-        for uses, updated in groups:
+        for uses, updated, floors in groups:
             weights = tapers * precisions * uses[numbers]
             if weights.any():
                 background = np.stack([getattr(cell, name) for name in updated])
                 analysis = _analysis(background, total.anomaly, misses, weights, widening)
+                _inflate(analysis, background, floors, state.parameters)
                 for row, name in enumerate(updated):
-                    # A field that is missing here, or on which the members agree, keeps its bits.
-                    if np.ptp(background[row]) > 0:
-                        new = _inflated(background[row], analysis[row], state.parameters)
-                        setattr(cell, name, np.maximum(new, 0) if name in positive else new)
+                    setattr(cell, name, analysis[row])
         if deviation:
             cell.inflation = _estimate(
                 cell.inflation, deviation, total.anomaly, misses, tapers, precisions
@@ -266,11 +264,18 @@ def _analysis(background, anomalies, misses, weights, widening):
     return means + (solved[:-1] @ solved[-1])[:, None] + math.sqrt(members - 1) * solved[:-1]
 
 
-def _inflated(background, analysis, parameters):
-    """One field's analysis, relaxed towards the background's spread and then widened."""
-    mean, spread = analysis.mean(), analysis.std()
-    relaxed = 1 + parameters.rtps * (background.std() - spread) / spread if spread > 0 else 1.0
-    return mean + (analysis - mean) * (relaxed * parameters.inflation)
+def _inflate(analysis, background, floors, parameters):
+    """Relaxes each field's spread towards the background's, widens it, and clips it."""
+    for row in range(len(analysis)):
+        old, new = background[row], analysis[row]
+        # A field that is missing here, or on which the members agree, keeps its bits.
+        if not np.ptp(old) > 0:
+            new[:] = old
+            continue
+        mean, spread = new.mean(), new.std()
+        relaxed = 1 + parameters.rtps * (old.std() - spread) / spread if spread > 0 else 1.0
+        for member in range(len(new)):
+            new[member] = max(mean + (new[member] - mean) * relaxed * parameters.inflation, floors[row])
 
 
 def _estimate(inflation, deviation, anomalies, misses, tapers, precisions):

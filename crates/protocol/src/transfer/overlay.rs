@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
+use futures_util::lock::Mutex;
 use stratus_grid::{Cells, Grid, Margin, Region};
 
 use super::{Transfer, roomy_first};
@@ -16,11 +17,26 @@ use crate::in_flight::InFlight;
 use crate::ledger::{Assignment, Definition, Fields};
 use crate::message::{DataRequest, PeerResponse};
 use crate::peers::fetch_one;
-use crate::{Ledger, MemoryUse, Name, ParcelId};
+use crate::{Ledger, MemoryUse, Name, ParcelId, Reservation};
+
+/// Steps share their copies if each reads more than this many times its own cells.
+const MIN_SHARED_HALO_RATIO: usize = 4;
 
 /// Gives the steps of one iteration, cone or request their assigned values, as memory allows.
 #[derive(Default)]
-pub(crate) struct Overlays(InFlight);
+pub(crate) struct Overlays {
+    in_use: InFlight,
+    /// The copies of steps whose halos are so wide that most of each is in the others. They are made
+    /// one at a time.
+    shared: Mutex<Vec<Rc<Overlaid>>>,
+}
+
+/// Some cells with `assignments` applied, and their memory.
+struct Overlaid {
+    assignments: Vec<Arc<Assignment>>,
+    parts: Vec<Cells>,
+    _memory: Reservation,
+}
 
 impl Overlays {
     /// Replaces `state` by the cells within `halo` of `region`, with `assignments` applied in
@@ -35,29 +51,55 @@ impl Overlays {
     ) -> Option<impl Sized + use<'a>> {
         let widest = assignments.iter().map(|it| it.fields.bytes()).max()?;
         let (grid, cell_bytes) = (definition.grid, definition.cell_bytes());
-        let regions = grid.surroundings(&region, halo);
-        let cells: usize = regions.iter().map(Region::volume).sum();
-        let bytes = (cells * (cell_bytes + widest)) as u64;
+        let volume = |regions: &[Region]| regions.iter().map(Region::volume).sum::<usize>();
         let most = || match cx.pool.is_overcommitted() {
             true => 0,
             false => cx.pool.max_bytes(MemoryUse::Loads).max(cx.pool.available_bytes() / 2),
         };
-        let turn = self.0.enter(bytes, most).await;
+        let needed = grid.surroundings(&region, halo);
+        let is_wide = volume(&needed) > MIN_SHARED_HALO_RATIO * region.volume();
+        let mut shared = if is_wide { Some(self.shared.lock().await) } else { None };
+        let overlaps =
+            |part: &Cells| needed.iter().any(|it| it.intersect(&part.region()).is_some());
+        let is_useful = |copy: &&Rc<Overlaid>| {
+            let [own, wanted] =
+                [&copy.assignments, assignments].map(|it| it.iter().map(Arc::as_ptr));
+            own.eq(wanted) && copy.parts.iter().any(overlaps)
+        };
+        let mut copies =
+            Vec::from_iter(shared.iter().flat_map(|it| it.iter()).filter(is_useful).cloned());
+        let known = || copies.iter().flat_map(|it| &it.parts).map(Cells::region);
+        let regions = Vec::from_iter(needed.iter().flat_map(|it| it.uncovered_by(known())));
+
+        let bytes = (volume(&regions) * (cell_bytes + widest)) as u64;
+        // What is kept for other steps takes at most half of the free memory.
+        let kept = shared.iter().flat_map(|it| it.iter()).flat_map(|it| &it.parts);
+        let kept_bytes = bytes + kept.map(|it| it.bytes().len() as u64).sum::<u64>();
+        if let Some(shared) = shared.as_mut().filter(|_| kept_bytes > cx.pool.available_bytes()) {
+            shared.clone_from(&copies);
+        }
+        let turn = self.in_use.enter(bytes, most).await;
         let mut memory = cx.pool.reservation(MemoryUse::Loads);
         memory.resize(bytes);
         cx.make_room();
 
         let (before, wanted) = (std::mem::take(state), regions.clone());
         let copy = move |region| Cells::assemble(region, cell_bytes, &before);
-        *state = cx.compute_urgent(move || wanted.into_iter().map(copy).collect()).await;
+        let mut parts: Vec<_> =
+            cx.compute_urgent(move || wanted.into_iter().map(copy).collect()).await;
         for assignment in assignments {
-            let parts = Box::pin(fetch_assigned(cx, grid, assignment, &regions)).await;
-            let (before, fields) = (std::mem::take(state), assignment.fields.clone());
-            let replace = move |cells| replace(cells, &fields, &parts);
-            *state = cx.compute_urgent(move || before.into_iter().map(replace).collect()).await;
+            let values = Box::pin(fetch_assigned(cx, grid, assignment, &regions)).await;
+            let fields = assignment.fields.clone();
+            let replace = move |cells| replace(cells, &fields, &values);
+            parts = cx.compute_urgent(move || parts.into_iter().map(replace).collect()).await;
         }
-        memory.resize((cells * cell_bytes) as u64);
-        Some((memory, turn))
+        memory.resize((volume(&regions) * cell_bytes) as u64);
+        let own = Rc::new(Overlaid { assignments: assignments.to_vec(), parts, _memory: memory });
+        shared.iter_mut().for_each(|shared| shared.push(own.clone()));
+        copies.push(own);
+        *state =
+            copies.iter().flat_map(|it| &it.parts).filter(|it| overlaps(it)).cloned().collect();
+        Some((copies, turn))
     }
 }
 

@@ -352,8 +352,7 @@ fn tridiagonalise(a: &mut Matrix, rows: &mut Matrix, m: usize) -> (Vec<f64>, Vec
         let (inverse, start) = (1.0 / (squares - couplings[k] * u[k + 1]), k / WIDTH * WIDTH);
         u[k + 1] -= couplings[k];
 
-        p.fill(0.0);
-        (k + 1..m).for_each(|r| add_multiple(&mut p[start..], u[r] * inverse, &a.row(r)[start..]));
+        combine(a, (&u, inverse), k + 1..m, start, &mut p);
         p[..=k].fill(0.0);
         let along: f64 = (k + 1..m).map(|r| u[r] * p[r]).sum();
         add_multiple(&mut p, -0.5 * along * inverse, &u);
@@ -373,9 +372,31 @@ fn tridiagonalise(a: &mut Matrix, rows: &mut Matrix, m: usize) -> (Vec<f64>, Vec
 /// Multiplies `matrix` by `I - inverse u u'`, where `u` is zero beyond `rows`.
 #[inline(always)]
 fn reflect(matrix: &mut Matrix, (u, inverse): (&[f64], f64), rows: Range<usize>, sums: &mut [f64]) {
-    sums.fill(0.0);
-    rows.clone().for_each(|r| add_multiple(sums, u[r] * inverse, matrix.row(r)));
-    rows.for_each(|r| add_multiple(matrix.row_mut(r), -u[r], sums));
+    combine(matrix, (u, inverse), rows.clone(), 0, sums);
+    for r in rows {
+        add_multiple(matrix.row_mut(r), -u[r], sums);
+    }
+}
+
+/// Adds up these rows times `u * factor`, from the column `start` on. The loops are plain, since a
+/// closure that is not inlined loses the processor's wide vectors.
+#[inline(always)]
+fn combine(
+    matrix: &Matrix,
+    (u, factor): (&[f64], f64),
+    rows: Range<usize>,
+    start: usize,
+    sums: &mut [f64],
+) {
+    let (values, stride) = (vectors(&matrix.values), matrix.stride / WIDTH);
+    for column in start / WIDTH..stride {
+        let mut sum = [0.0; WIDTH];
+        for r in rows.clone() {
+            let (weight, source) = (u[r] * factor, values[r * stride + column]);
+            sum = from_fn(|n| sum[n] + weight * source[n]);
+        }
+        sums.as_chunks_mut().0[column] = sum;
+    }
 }
 
 /// Sweeps until `d[0]` is an eigenvalue of the tridiagonal matrix with diagonal `d` and couplings
