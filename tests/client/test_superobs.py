@@ -38,7 +38,7 @@ def test_superobs_average_each_moment_and_leave_out_folds():
     gates = radar.read(volume(dbz, vr), GRID, site=SITE, superob=2000, clear_air=6000, outside=1)
     rows = dict(list(gates.table.to_pandas().groupby("kind")))
     winds, clear = rows["radial_velocity"], rows["clear_air"]
-    assert winds.gates.sum() + gates.dropped["aliased"] == vr.size
+    assert (winds.gates.sum(), gates.dropped["aliased"]) == (vr.size - 1, 1)
     np.testing.assert_allclose(winds.value, 10 * winds.east, atol=0.02)
     assert (winds.nyquist == 25).all()
     assert (winds.time == "2026-05-20T20:00").all()

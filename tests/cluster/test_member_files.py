@@ -74,6 +74,8 @@ def test_a_cycle_with_no_observations_changes_no_value(cluster, name, experiment
     assert sim.fork(f"{name}-fork", model=model).grid == MemberFiles(experiment.paths).grid
     MemberFiles(experiment.paths).write(sim.run(1))
     assert contents(experiment.paths).identical(before)
+    sim.assign(experiment.paths[:1], member=3)
+    np.testing.assert_array_equal(sim.run(2).U, sim.read(1).U[..., [0, 1, 2, 0, 4]])
 
 
 def test_a_staggered_wind_gets_the_change_once_however_often_it_is_written(experiment):

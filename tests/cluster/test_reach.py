@@ -120,6 +120,22 @@ def test_mistakes_are_named(cluster, name):
         sim.run(1)
 
 
+def test_a_table_of_kinds_may_lack_the_columns_of_other_kinds(cluster, name, tmp_path):
+    model = stratus.Model({"n": "f8"}, {"hx": ("f8?", 2)}, {"n": Sum()}, kinds={"a": 0, "b": 0})
+    model.trigger(lambda obs, state, emit: emit(int(obs.x), n=10 * obs.kind + np.nansum(obs.hx)))
+
+    @model.aggregate
+    def aggregate(cell, total):
+        cell.n = total.n
+
+    sim = cluster.simulation(name, model, {"n": np.zeros(3)})
+    (tmp_path / "rows.csv").write_text("kind,x\nb,0\n")
+    sim.ingest(tmp_path / "rows.csv")
+    parts = [{"kind": ["a"], "x": 1, "hx": [np.ones(2)]}, {"kind": ["b"], "x": 2}]
+    sim.observe(pd.concat(map(pd.DataFrame, parts)))
+    assert sim.run(1).n.values.tolist() == [10, 2, 10]
+
+
 def test_a_gate_below_the_lowest_level_counts_at_its_own_height():
     grid = stratus.Grid.around(41.6, -88.1, shape=(4, 9, 9), spacing=1000, bottom=500)
     model = stratus.models.cressman(2500, grid.spacing)

@@ -83,7 +83,7 @@ class Initial:
         #: Whether a box was found to have other cells alone than in the slabs.
         self.has_cut_boxes = False
         opened = fields.opened(source, self._model)
-        #: Member files have been copied, so their cells cannot change, and are read as whole vectors.
+        #: Member files have been copied, so they cannot change, and are read as whole vectors.
         self._is_copied = as_member_files(source) is not None
         if not isinstance(opened, Mapping) and not callable(opened):
             raise InvalidError(
@@ -109,7 +109,9 @@ class Initial:
             given = self._prepared(opened, shape or stored_shape, may_copy=not is_shared)
         is_computed = bool(self._function) or any(map(_is_computed, given.split.values()))
         #: Whether two reads may differ though nothing has changed, as with unseeded random numbers.
-        self._may_be_noise = is_computed and not (self._is_copied or isinstance(source, str | os.PathLike))
+        self._may_be_noise = is_computed and not (
+            self._is_copied or isinstance(source, str | os.PathLike)
+        )
         is_first = is_assigned or existing is None
         self._may_load_noise = self._may_be_noise and is_first and not is_shared
         shape = shape or fields.implied_shape(given.split) or stored_shape
@@ -144,6 +146,8 @@ class Initial:
     ) -> Self:
         """New values for some fields of the simulation that has this description."""
         model, shape = Declaration.of(description), description["shape"]
+        if member is not None and (files := as_member_files(source)):
+            source = files.fields_of_member(model.state, model.missing_state)
         return cls(
             source, model, None, shape, description, is_shared, is_assigned=True, member=member
         )

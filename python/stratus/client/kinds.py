@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 
-from stratus.client.columns import named_columns, usable_types
+from stratus.client.columns import named_columns, usable_types, vector_sizes
 from stratus.client.table_files import InputFile, Rows
 from stratus.errors import InvalidError
 from stratus.grid import Grid
@@ -34,8 +34,7 @@ def adapted(
         return table
     types = {field["name"]: field["dtype"] for field in fields}
     if isinstance(table, str | os.PathLike):
-        numbers = {name: dtype for name, dtype in types.items() if name != "kind"}
-        table = Rows(InputFile.of(table), usable_types(numbers, grid)).table()
+        table = Rows(InputFile.of(table), file_types(types, kinds, grid)).table()
     columns = named_columns(table, types, grid)
     count = next(
         (len(columns[it]) for it in ("kind", "x", "longitude") if _is_column(columns.get(it))), 0
@@ -50,7 +49,18 @@ def adapted(
     for name in (field["name"] for field in fields if field["may_be_missing"]):
         if name not in columns and name.partition("[")[0] not in columns:
             columns[name] = np.full(count, np.nan, "f4")
+    for name, size in vector_sizes(types).items():
+        # Where pandas joins tables, a vector that one of them lacks becomes a single NaN.
+        if getattr(columns.get(name), "dtype", None) == np.dtype(object) and count:
+            columns[name] = [
+                it if np.ndim(it) else np.full(size, it, float) for it in columns[name]
+            ]
     return columns
+
+
+def file_types(types: Mapping[str, str], kinds: Sequence[str], grid: Grid) -> dict[str, str]:
+    """The type of each column of a file that has numbers."""
+    return usable_types({k: v for k, v in types.items() if not (kinds and k == "kind")}, grid)
 
 
 def _along_axes(columns: Mapping[str, Any], grid: Grid) -> dict[str, Any]:

@@ -14,7 +14,6 @@ from stratus import binary, errors
 from stratus.client import batches, kinds
 from stratus.client.batch_ids import default_id
 from stratus.client.bounded_map import bounded_map
-from stratus.client.columns import usable_types
 from stratus.client.division import Division, Known, Parts, Sizes, division
 from stratus.client.history import Ack
 from stratus.client.iterations import first_iteration, positive
@@ -185,7 +184,7 @@ class Sender:
             yield from self._jobs_of_file(file)
 
     def _divide(self, file: InputFile, sizes: Sizes, parts: Parts) -> Division:
-        rows = Rows(file, usable_types(self._fields, self._grid))
+        rows = Rows(file, kinds.file_types(self._fields, self._kinds, self._grid))
         parts.update(self._batches_from)
         for alias in filter(self.find, parts.possible_aliases(file)):
             # Another file may have that name.

@@ -18,10 +18,16 @@ def completed(
     if grid is None and existing is None and (files := as_member_files(initial)):
         grid = files.grid
     model = checked(model).on(grid if isinstance(grid, Grid) else None)
-    if grid is None and existing and heights_digest(existing["metadata"].get("coordinates", {})):
+    if grid is None and existing and stored_heights(existing):
         files = as_member_files(initial)
         return model.with_heights(getattr(files and files.grid, "heights", None)), None
     return model, grid
+
+
+def stored_heights(description: Mapping[str, Any]) -> str | None:
+    """The hash of a simulation's field `height`, if its grid's heights are that field."""
+    has_field = any(field["name"] == "height" for field in description["model"]["state"])
+    return heights_digest(description["metadata"].get("coordinates", {})) if has_field else None
 
 
 def check_place(source: Any, description: Mapping[str, Any]) -> None:

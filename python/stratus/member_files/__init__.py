@@ -119,6 +119,16 @@ class MemberFiles:
                         spooled.append(values)
         return fields
 
+    def fields_of_member(
+        self, state: Mapping[str, str], missing: Collection[str]
+    ) -> dict[str, Any]:
+        """The vector fields of a model's `state`, from the only file."""
+        if len(self.paths) > 1:
+            raise InvalidError(f"One member has one file, and not {len(self.paths)}.")
+        with self._open(0) as member:
+            names = [name for name in state if vectors.size_of(state[name])]
+            return {name: _checked(name, member.centred(name), name in missing) for name in names}
+
     def check_place(self, grid: Grid) -> None:
         """Raises unless the files' latitudes and longitudes, if they have any, are the grid's."""
         with self._open(0) as member:

@@ -275,7 +275,9 @@ def _inflate(analysis, background, floors, parameters):
         mean, spread = new.mean(), new.std()
         relaxed = 1 + parameters.rtps * (old.std() - spread) / spread if spread > 0 else 1.0
         for member in range(len(new)):
-            new[member] = max(mean + (new[member] - mean) * relaxed * parameters.inflation, floors[row])
+            new[member] = max(
+                mean + (new[member] - mean) * relaxed * parameters.inflation, floors[row]
+            )
 
 
 def _estimate(inflation, deviation, anomalies, misses, tapers, precisions):

@@ -25,9 +25,10 @@ def departures(simulation: "Simulation", table: Any, iteration: Any = None) -> p
         prediction; and `status`, which is DART's code for what the filter does with the row.
     """
     added: dict[str, Any] = {"iteration": simulation.committed if iteration is None else iteration}
+    frame = as_frame(table)
     sides: Any = {"background": "omb", "analysis": "oma"}
     for on, name in sides.items():
-        found = simulation.diagnostics(table, added["iteration"], on=on)
+        found = simulation.diagnostics(frame, added["iteration"], on=on)
         if lacking := {"miss", "spread", "qc", "hx"} - {*found.column_names}:
             raise InvalidError(
                 f"The model of {simulation.name} lacks the diagnostics {sorted(lacking)}."
@@ -37,4 +38,4 @@ def departures(simulation: "Simulation", table: Any, iteration: Any = None) -> p
         added[on] = list(np.where(np.asarray(predicted.is_null())[:, None], np.nan, matrix))
         added[name], added[f"{on}_spread"] = found["miss"].to_numpy(), found["spread"].to_numpy()
         added.setdefault("status", found["qc"].fill_null(OPERATOR_FAILED).to_numpy())
-    return as_frame(table).assign(**added)
+    return frame.assign(**added)

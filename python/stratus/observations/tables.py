@@ -1,9 +1,12 @@
 """What the readers and writers share about a table of observations."""
 
+import os
 from typing import Any
 
 import numpy as np
 import pandas as pd
+
+from stratus.errors import InvalidError
 
 #: The kinds, in DART's and JEDI's names, that are the wind towards the east or the north.
 _WINDS = {
@@ -15,6 +18,8 @@ DIRECTION = ("east", "north", "up")
 
 def as_frame(table: Any) -> pd.DataFrame:
     """A DataFrame, from that or an Arrow table or a dict of columns."""
+    if isinstance(table, str | os.PathLike):
+        raise InvalidError(f"{table!r} is not a table. Use `stratus.observations.read` for a file.")
     if isinstance(table, dict):
         return pd.DataFrame({k: list(v) if np.ndim(v) == 2 else v for k, v in table.items()})
     return table.to_pandas() if hasattr(table, "to_pandas") else pd.DataFrame(table)

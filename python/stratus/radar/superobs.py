@@ -82,15 +82,19 @@ class Averaging:
         is_echo = gates["value"].notna().to_numpy()
         echoes = gates[is_echo].assign(gates=1)
         if self.superob_m:
-            boxes = gates[is_echo].groupby([*(offsets_m[:, is_echo] // self.superob_m)])
-            echoes = boxes.mean().assign(gates=boxes.size())
+            keys = offsets_m[:, is_echo] // self.superob_m
             if kind == "radial_velocity":
                 # The mean across a fold is no velocity at all.
-                is_mixed = boxes["value"].max() - boxes["value"].min() > (
-                    sweep.nyquist_m_s or np.inf
+                median = (
+                    echoes["value"].groupby([*keys]).transform("quantile", interpolation="lower")
                 )
-                dropped["aliased"] += int(echoes["gates"][is_mixed].sum())
-                echoes = echoes[~is_mixed]
+                is_folded = (
+                    abs(echoes["value"] - median) > (sweep.nyquist_m_s or np.inf)
+                ).to_numpy()
+                dropped["aliased"] += int(is_folded.sum())
+                echoes, keys = echoes[~is_folded], keys[:, ~is_folded]
+            boxes = echoes.groupby([*keys])
+            echoes = boxes.mean().assign(gates=boxes.size())
         yield echoes.assign(kind=kind).reset_index(drop=True)
         if self.clear_air_m and kind == "reflectivity":
             boxes = gates.groupby([*(offsets_m // self.clear_air_m)])
