@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import itertools
 import os
 import shutil
 import tempfile
@@ -65,9 +66,9 @@ class MemberFiles:
     def write(self, state: Any, to: Iterable[StrPath] | None = None) -> None:
         """Writes an analysis into the files that it began from, or into copies of them at `to`.
 
-        Every vector field of `state` is written, one member at a time. A staggered variable gets
-        the change at the centres, so it is not smoothed. No file changes until all are ready, and
-        repeating the call changes nothing more.
+        Every vector field of `state` is written, in parts of one member's size. A staggered
+        variable gets the change at the centres, so it is not smoothed. No file changes until all
+        are ready, and repeating the call changes nothing more.
         """
         targets = self.paths if to is None else MemberFiles(to).paths
         if not len(targets) == len({it.resolve() for it in targets}) == len(self.paths):
@@ -79,17 +80,21 @@ class MemberFiles:
             raise InvalidError(
                 f"There are {len(targets)} files, but the state has {dict(state.sizes)}."
             )
+        labels = [f"Member {number}, {target}" for number, target in enumerate(targets)]
         with replacing(targets) as drafts:
-            for number, (source, draft) in enumerate(zip(self.paths, drafts, strict=True)):
-                label = f"Member {number}, {targets[number]}"
-                analysis = state[names].isel(member=number).load()
+            for source, draft, label in zip(self.paths, drafts, labels, strict=True):
                 try:
                     shutil.copy(source, draft)
                 except OSError as error:
                     raise InvalidError(f"{label}: {error}.") from error
-                with wrf.opened(draft, label, "r+") as member:
-                    for name in names:
-                        _write(member, name, analysis[name].transpose(..., "y", "x").to_numpy())
+            # A cell's members are stored together, so several cost little more than one.
+            for name, first in itertools.product(names, range(0, len(drafts), len(names))):
+                part = state[name].isel(member=slice(first, first + len(names))).load()
+                for number, values in enumerate(
+                    part.transpose("member", ..., "y", "x").values, first
+                ):
+                    with wrf.opened(drafts[number], labels[number], "r+") as member:
+                        _write(member, name, values)
 
     def fields(self, state: Mapping[str, str], missing: Collection[str]) -> dict[str, Any]:
         """The fields of a model's `state` that the files have. Those in `missing` may have NaN.

@@ -27,6 +27,7 @@ def add_trigger(flow: "ModelFlow", trigger: Any, diagnoses: bool = False) -> Mar
     With `diagnoses`, adds the copy of the trigger that writes diagnostics and emits nothing.
     """
     model, state = flow.model, views.State(flow.model.read)
+    flow.only_diagnoses = diagnoses
     item_bytes = ITEM_HEADER_BYTES + record_dtype(model.observation).itemsize
     with _export(flow, "diagnose" if diagnoses else "trigger", I32) as scope:
         if not diagnoses:

@@ -5,7 +5,8 @@ The loop is first compiled plainly, and analysed. It may then be rolled back and
 - as a spread, if it is separable;
 - with its emits logged as boxes;
 - *clipped*, so that a block skips the cells that belong to other blocks. An observation outside a
-  block reaches only a few of the block's cells, so this saves most of its iterations.
+  block reaches only a few of the block's cells, so this saves most of its iterations;
+- with no iterations, in the copy of the trigger that gives only diagnostics.
 """
 
 import contextlib
@@ -44,6 +45,15 @@ def loop_over_nearby(flow: "ModelFlow", place: int, body: Callable[[Any], None])
     if plain.end is None or any(loop.exits_early for loop in plain.loops):
         return
     analysis = LoopAnalysis(plain.blocks, plain.indices)
+    # In a recursive function, every array is in the arena.
+    may_skip = not (flow.recursions or place in flow.hints.complete)
+    may_skip = may_skip and not (flow.model.ordered and flow.is_absolute)
+    may_skip = may_skip and analysis.leaves_no_trace() and not any(it.carries for it in plain.loops)
+    if may_skip and flow.only_diagnoses:
+        flow.roll_back(point)
+        for loop in _Nest(flow, place, since, body, is_skipped=True).generate():
+            flow.forget(loop, place, since)
+        return
     own_cell = [id(index) for index in plain.indices]
     if not analysis.emits or not analysis.only_emits_write_the_log():
         return
@@ -52,10 +62,6 @@ def loop_over_nearby(flow: "ModelFlow", place: int, body: Callable[[Any], None])
     once = all(emit.loops[-1] is plain.loops[-1] for emit in analysis.emits)
     once = once and place not in flow.hints.single_emits
     always_run = analysis.dominators(plain.end)
-    # In a recursive function, every array is in the arena.
-    may_skip = not (flow.recursions or place in flow.hints.complete)
-    may_skip = may_skip and not (flow.model.ordered and flow.is_absolute)
-    may_skip = may_skip and analysis.leaves_no_trace() and not any(it.carries for it in plain.loops)
     if (
         may_skip
         and once
@@ -93,7 +99,9 @@ class _Nest:
         body: Callable[[Any], None],
         boxes: list[Box] | None = None,
         clipped: bool = False,
+        is_skipped: bool = False,
     ) -> None:
+        self.is_skipped = is_skipped
         self.flow, self.scope, self.place, self.body = flow, flow.scope, place, body
         self.since, self.boxes, self.clipped = since, boxes or [], clipped
         #: Whether a row has a constant length, so that LLVM can unroll it.
@@ -129,6 +137,7 @@ class _Nest:
         first, last = self._bounds(axis)
         is_whole = axis == 2 and self.has_whole_rows
         start, count = (-reach, 2 * reach + 1) if is_whole else (first, last - first + 1)
+        count = 0 if self.is_skipped else count
 
         def visit(loop: Loop) -> None:
             loop.over, self.loops[len(offsets) :] = "nearby", [loop]

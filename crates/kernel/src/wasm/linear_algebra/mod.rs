@@ -3,6 +3,17 @@
 //! The loops run along rows, and each column's arithmetic is done in a fixed order and never fused.
 //! So vectors of any width give the same bits. Matrices are f64 in C order.
 
+/// A vector of these values. `from_fn` is not always inlined, and then loses the wide vectors.
+macro_rules! lanes {
+    (|$lane:ident| $value:expr) => {{
+        let mut vector = [0.0; WIDTH];
+        for ($lane, value) in vector.iter_mut().enumerate() {
+            *value = $value;
+        }
+        vector
+    }};
+}
+
 mod root;
 
 use std::array::from_fn;
@@ -45,6 +56,23 @@ mod status {
     /// The matrix is singular, or is not positive definite, or is not finite.
     pub const NO_SOLUTION: u32 = 1;
     pub const TOO_LARGE: u32 = 2;
+}
+
+/// Calls `part::<VECTORS>(.., first)` for up to five of these vectors of a row at a time, which then
+/// stay in registers.
+macro_rules! in_parts {
+    ($vectors:expr, $part:ident($($argument:expr),*)) => {
+        let Range { start, end } = $vectors;
+        for first in (start..end).step_by(5) {
+            match end - first {
+                1 => $part::<1>($($argument,)* first),
+                2 => $part::<2>($($argument,)* first),
+                3 => $part::<3>($($argument,)* first),
+                4 => $part::<4>($($argument,)* first),
+                _ => $part::<5>($($argument,)* first),
+            }
+        }
+    };
 }
 
 /// A matrix whose rows are padded with zeros to whole vectors.
@@ -162,7 +190,13 @@ pub(super) fn compute(
         _ if is_product => {
             b.load(memory, b_at, [k, n])?;
             let a = memory.get(a_at..)?.as_chunks().0.get(..m * k)?;
-            multiply((a, if is_transposed { [1, m] } else { [k, 1] }), b, out, [m, n]);
+            multiply(
+                (a, if is_transposed { [1, m] } else { [k, 1] }),
+                b,
+                out,
+                [m, n],
+                is_transposed && (a_at, m) == (b_at, n),
+            );
             (Some(()), n)
         }
         operation::SOLVE => {
@@ -185,7 +219,7 @@ pub(super) fn compute(
 #[inline(always)]
 fn add_multiple(target: &mut [f64], factor: f64, source: &[f64]) {
     for (target, source) in target.as_chunks_mut::<WIDTH>().0.iter_mut().zip(vectors(source)) {
-        *target = from_fn(|n| target[n] + factor * source[n]);
+        *target = lanes!(|n| target[n] + factor * source[n]);
     }
 }
 
@@ -197,21 +231,18 @@ fn vectors(row: &[f64]) -> &[[f64; WIDTH]] {
 /// A matrix in a module's memory, and the words from one of its rows, and columns, to the next.
 type Strided<'a> = (&'a [Word], [usize; 2]);
 
-/// Works on four rows and up to five vectors at a time, so that the sums stay in registers.
+/// Works on four rows at a time. Of a symmetric product, it computes about half.
 #[inline(always)]
-fn multiply(a: Strided<'_>, b: &Matrix, out: &mut Matrix, [m, n]: [usize; 2]) {
+fn multiply(a: Strided<'_>, b: &Matrix, out: &mut Matrix, [m, n]: [usize; 2], is_symmetric: bool) {
     out.reset(m, n);
-    let count = n.div_ceil(WIDTH);
-    for column in (0..count).step_by(5) {
-        for first in (0..m).step_by(4) {
-            let rows = from_fn(|r| (first + r).min(m - 1));
-            match count - column {
-                1 => multiply_part::<1>(a, b, out, rows, column),
-                2 => multiply_part::<2>(a, b, out, rows, column),
-                3 => multiply_part::<3>(a, b, out, rows, column),
-                4 => multiply_part::<4>(a, b, out, rows, column),
-                _ => multiply_part::<5>(a, b, out, rows, column),
-            }
+    for first in (0..m).step_by(4) {
+        let (rows, start) =
+            (from_fn(|r| (first + r).min(m - 1)), if is_symmetric { first } else { 0 });
+        in_parts!(start / WIDTH..n.div_ceil(WIDTH), multiply_part(a, b, out, rows));
+    }
+    for row in (0..m).filter(|_| is_symmetric) {
+        for column in 0..row / WIDTH * WIDTH {
+            out.values[row * out.stride + column] = out.values[column * out.stride + row];
         }
     }
 }
@@ -230,7 +261,7 @@ fn multiply_part<const VECTORS: usize>(
         for r in 0..4 {
             let factor = f64::from_le_bytes(a[rows[r] * down + index * across]);
             for v in 0..VECTORS {
-                sums[r][v] = from_fn(|n| sums[r][v][n] + factor * sources[v][n]);
+                sums[r][v] = lanes!(|n| sums[r][v][n] + factor * sources[v][n]);
             }
         }
     }
@@ -352,50 +383,80 @@ fn tridiagonalise(a: &mut Matrix, rows: &mut Matrix, m: usize) -> (Vec<f64>, Vec
         let (inverse, start) = (1.0 / (squares - couplings[k] * u[k + 1]), k / WIDTH * WIDTH);
         u[k + 1] -= couplings[k];
 
-        combine(a, (&u, inverse), k + 1..m, start, &mut p);
+        let stride = a.stride / WIDTH;
+        let (rest, columns) =
+            (&mut a.values.as_chunks_mut().0[(k + 1) * stride..], start / WIDTH..stride);
+        in_parts!(columns.clone(), combine((rest, stride), (&u[k + 1..], inverse), &mut p));
         p[..=k].fill(0.0);
         let along: f64 = (k + 1..m).map(|r| u[r] * p[r]).sum();
         add_multiple(&mut p, -0.5 * along * inverse, &u);
-        for r in k + 1..m {
-            let row = a.row_mut(r)[start..].as_chunks_mut::<WIDTH>().0.iter_mut();
-            for (it, (us, ps)) in row.zip(vectors(&u[start..]).iter().zip(vectors(&p[start..]))) {
-                *it = from_fn(|n| it[n] - (u[r] * ps[n] + p[r] * us[n]));
-            }
-        }
-        reflect(rows, (&u, inverse), k + 1..m, &mut sums);
+        in_parts!(columns, subtract_both((rest, stride), [&u, &p], k + 1));
+        reflect(rows, (&u, inverse), k + 1, &mut sums);
         a.row_mut(k)[k + 1..].copy_from_slice(&u[k + 1..]);
         inverses[k] = inverse;
     }
     ((0..m).map(|k| a.row(k)[k]).collect(), couplings, inverses)
 }
 
-/// Multiplies `matrix` by `I - inverse u u'`, where `u` is zero beyond `rows`.
+/// Multiplies `matrix` by `I - inverse u u'`, where `u` counts as zero before `first`.
 #[inline(always)]
-fn reflect(matrix: &mut Matrix, (u, inverse): (&[f64], f64), rows: Range<usize>, sums: &mut [f64]) {
-    combine(matrix, (u, inverse), rows.clone(), 0, sums);
-    for r in rows {
-        add_multiple(matrix.row_mut(r), -u[r], sums);
+fn reflect(matrix: &mut Matrix, (u, inverse): (&[f64], f64), first: usize, sums: &mut [f64]) {
+    let (stride, u) = (matrix.stride / WIDTH, &u[first..]);
+    let rest = &mut matrix.values.as_chunks_mut().0[first * stride..];
+    in_parts!(0..stride, combine((rest, stride), (u, inverse), sums));
+    in_parts!(0..stride, subtract((rest, stride), u, sums));
+}
+
+/// Some rows, and the number of vectors in each.
+type Rows<'a> = (&'a mut [[f64; WIDTH]], usize);
+
+/// Adds up the rows, each times its `u * factor`.
+#[inline(always)]
+fn combine<const VECTORS: usize>(
+    (rows, stride): Rows<'_>,
+    (u, factor): (&[f64], f64),
+    out: &mut [f64],
+    first: usize,
+) {
+    let mut sums = [[0.0; WIDTH]; VECTORS];
+    for (row, u) in rows.chunks_exact(stride).zip(u) {
+        let (row, weight) = (&row[first..][..VECTORS], u * factor);
+        for v in 0..VECTORS {
+            sums[v] = lanes!(|n| sums[v][n] + weight * row[v][n]);
+        }
+    }
+    out.as_chunks_mut().0[first..][..VECTORS].copy_from_slice(&sums);
+}
+
+/// Subtracts `u p'`.
+#[inline(always)]
+fn subtract<const VECTORS: usize>((rows, stride): Rows<'_>, u: &[f64], p: &[f64], first: usize) {
+    let ps = vectors(p)[first..].as_chunks::<VECTORS>().0[0];
+    for (row, u) in rows.chunks_exact_mut(stride).zip(u) {
+        let row = &mut row[first..][..VECTORS];
+        for v in 0..VECTORS {
+            let old = row[v];
+            row[v] = lanes!(|n| old[n] - u * ps[v][n]);
+        }
     }
 }
 
-/// Adds up these rows times `u * factor`, from the column `start` on. The loops are plain, since a
-/// closure that is not inlined loses the processor's wide vectors.
+/// Subtracts `u p' + p u'`, from the rows that begin with number `top`.
 #[inline(always)]
-fn combine(
-    matrix: &Matrix,
-    (u, factor): (&[f64], f64),
-    rows: Range<usize>,
-    start: usize,
-    sums: &mut [f64],
+fn subtract_both<const VECTORS: usize>(
+    (rows, stride): Rows<'_>,
+    [u, p]: [&[f64]; 2],
+    top: usize,
+    first: usize,
 ) {
-    let (values, stride) = (vectors(&matrix.values), matrix.stride / WIDTH);
-    for column in start / WIDTH..stride {
-        let mut sum = [0.0; WIDTH];
-        for r in rows.clone() {
-            let (weight, source) = (u[r] * factor, values[r * stride + column]);
-            sum = from_fn(|n| sum[n] + weight * source[n]);
+    let us = vectors(u)[first..].as_chunks::<VECTORS>().0[0];
+    let ps = vectors(p)[first..].as_chunks::<VECTORS>().0[0];
+    for (row, (u, p)) in rows.chunks_exact_mut(stride).zip(u[top..].iter().zip(&p[top..])) {
+        let row = &mut row[first..][..VECTORS];
+        for v in 0..VECTORS {
+            let old = row[v];
+            row[v] = lanes!(|n| old[n] - (u * ps[v][n] + p * us[v][n]));
         }
-        sums.as_chunks_mut().0[column] = sum;
     }
 }
 
@@ -426,8 +487,8 @@ fn converge(d: &mut [f64], e: &mut [f64], basis: &mut Matrix, first: usize) -> O
             let [upper, lower] = [upper, lower].map(|row| row.as_chunks_mut::<WIDTH>().0);
             for (upper, lower) in upper.iter_mut().zip(lower) {
                 let (x, y) = (*upper, *lower);
-                *upper = from_fn(|n| cosine * x[n] - sine * y[n]);
-                *lower = from_fn(|n| sine * x[n] + cosine * y[n]);
+                *upper = lanes!(|n| cosine * x[n] - sine * y[n]);
+                *lower = lanes!(|n| sine * x[n] + cosine * y[n]);
             }
         }
         (d[0], e[0], e[end]) = (d[0] - moved, g, 0.0);

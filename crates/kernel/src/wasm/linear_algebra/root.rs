@@ -77,17 +77,18 @@ pub(super) fn solve_root(
             let (pivot, sides) = (pivots[row], &x.row(row)[..n]);
             for (column, side) in sides.iter().enumerate() {
                 let known = solved[earlier * n + column];
-                solved[row * n + column] = from_fn(|l| (side - coupling * known[l]) * pivot[l]);
+                solved[row * n + column] = lanes!(|l| (side - coupling * known[l]) * pivot[l]);
             }
         }
         for row in (0..m).rev() {
             // The last row's coupling is zero.
-            let (later, factor) = ((row + 1).min(m - 1), pivots[row].map(|it| it * couplings[row]));
+            let (later, factor) =
+                ((row + 1).min(m - 1), lanes!(|l| pivots[row][l] * couplings[row]));
             for column in 0..n {
                 let (at, known) = (row * n + column, solved[later * n + column]);
                 let (own, sum) = (solved[at], sums[at]);
-                let value: Lanes = from_fn(|l| own[l] - factor[l] * known[l]);
-                (solved[at], sums[at]) = (value, from_fn(|l| sum[l] + weights[l] * value[l]));
+                let value: Lanes = lanes!(|l| own[l] - factor[l] * known[l]);
+                (solved[at], sums[at]) = (value, lanes!(|l| sum[l] + weights[l] * value[l]));
             }
         }
     }
@@ -99,7 +100,7 @@ pub(super) fn solve_root(
     }
     let mut along = vec![0.0; x.stride];
     for k in (0..m).rev().filter(|&k| inverses[k] != 0.0) {
-        reflect(x, (a.row(k), inverses[k]), k + 1..m, &mut along);
+        reflect(x, (a.row(k), inverses[k]), k + 1, &mut along);
     }
     Some(())
 }
@@ -109,7 +110,7 @@ pub(super) fn solve_root(
 fn factorise(diagonal: &[f64], couplings: &[f64], shifts: Lanes, pivots: &mut [Lanes]) {
     let mut removed = [0.0; WIDTH];
     for ((pivot, value), coupling) in pivots.iter_mut().zip(diagonal).zip(couplings) {
-        *pivot = from_fn(|l| (value + shifts[l] - removed[l]).recip());
-        removed = pivot.map(|it| coupling * coupling * it);
+        *pivot = lanes!(|l| (value + shifts[l] - removed[l]).recip());
+        removed = lanes!(|l| coupling * coupling * pivot[l]);
     }
 }

@@ -224,7 +224,8 @@ impl Collector {
             (cell, Store::Ordered(lists)) => {
                 let Item { origin, emitted, .. } = &mut self.items[item];
                 *emitted += 1;
-                cell.map_or(Ok(()), |cell| lists.add(cell, (*origin, *emitted), &values[..fields]))
+                let Some(cell) = cell else { return Ok(()) };
+                lists.add(cell, (*origin, *emitted), &values[..fields])
             }
         }
     }
