@@ -22,7 +22,7 @@ module's own code does for the smallest matrices.
 ## Signs
 
 An eigenvector's sign is arbitrary, and LAPACK's depends on its version and on rounding. Stratus makes the largest
-component positive. The cross-check runs NumPy, so for a model that uses `eigh` a disagreement is a warning.
+component positive. The cross-check runs NumPy, so a model that depends on the signs must turn it off.
 Replacing `np.linalg.eigh` while plain Python runs would have hidden the difference from a debugger too, and is not
 safe with threads.
 

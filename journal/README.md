@@ -308,5 +308,8 @@ These ten entries explain today's design.
 - [1580](1580-the-coder-written-once.md) The coder keeps its lanes, and is written once
 - [1581](1581-votes-beside-data.md) Where a report or a vote waits behind data
 - [1582](1582-several-disks.md) Several disks are striped, and fail together
+- [1620](1620-a-reach-for-each-batch-and-kind.md) A reach for each batch and each kind
+- [1621](1621-lists-in-tiles.md) Ordered lists are built in tiles
+- [1622](1622-member-files-and-observation-files.md) Member files, heights by column, and observation files
 - [1690](1690-six-machines-of-eight-cores.md) Six machines of eight cores
 - [1691](1691-replays-take-turns-in-rounds.md) Replays take turns in rounds

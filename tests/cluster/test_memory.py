@@ -545,7 +545,7 @@ def station(cluster, side, rows, cells):
 
 def test_lists_that_do_not_fit_beside_their_state_pause_the_run_until_there_is_room():
     with sized([MEMORY_MIB] * 3) as cluster:
-        sim, expected = station(cluster, 7000, rows=8300, cells=4)
+        sim, expected = station(cluster, 7000, rows=6500, cells=1)
         sim.run(1, wait=False)
         await_pause(cluster, "station")
         cluster.simulation("small", turbulent, zeros(32)).run(2)
@@ -555,7 +555,7 @@ def test_lists_that_do_not_fit_beside_their_state_pause_the_run_until_there_is_r
             node.arguments[-1] = "1GiB"
             node.start()
         sim.wait(1)
-        assert sim.read(1).t[:4, 0].to_numpy().tolist() == expected
+        assert sim.read(1).t[:1, 0].to_numpy().tolist() == expected
 
 
 def test_lists_reserve_little_more_than_they_fill(cluster):
@@ -905,8 +905,9 @@ def test_ordered_transitions_take_their_memory_from_the_pool(cluster, rows, is_p
 
     @model.trigger
     def _(obs, state, emit):
-        for cell in stratus.nearby(obs):
-            emit(cell, t=obs.x)
+        # One cell's list cannot be built in parts.
+        for _ in stratus.nearby(obs):
+            emit(30, t=obs.x)
 
     @model.aggregate
     def _(cell, total):

@@ -7,6 +7,9 @@ use std::time::Duration;
 /// A step is offered only if it has an observation for this many cells. With fewer observations,
 /// sending the halo and decoding the block cost too much of the saving (journal 165).
 pub const MAX_CELLS_PER_OBSERVATION: usize = 2;
+/// The largest halo that is sent with an offer. That of an ensemble with a wide reach can be a
+/// hundred times its block.
+pub const MAX_OFFER_BYTES: usize = 16 << 20;
 /// Steps for each thread that are not offered, because the runner will finish them before a second
 /// holder could.
 pub const RESERVED_STEPS: usize = 2;
