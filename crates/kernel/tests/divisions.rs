@@ -108,6 +108,7 @@ impl Specimen {
                 state,
                 observations,
                 statistics: &[],
+                upcoming: &[],
             },
             &[],
         )
@@ -136,6 +137,7 @@ impl Specimen {
             state,
             observations,
             statistics: &[],
+            upcoming: &[],
         };
         let totals = shares[1..].iter().map(|share| self.kernel.totals(&input(share)));
         self.kernel.step(&input(&shares[0]), &totals.collect::<Result<Vec<_>, _>>()?)

@@ -52,6 +52,7 @@ pub fn run() -> anyhow::Result<()> {
             state,
             observations,
             statistics: &statistics,
+            upcoming: &[],
         };
         match kernel.as_ref().ok().and_then(|kernel| kernel.step(&step, &[]).ok()) {
             Some(outcome) => {

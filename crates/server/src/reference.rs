@@ -125,6 +125,7 @@ pub fn run() -> anyhow::Result<()> {
             state,
             observations,
             statistics: &statistics,
+            upcoming: &[],
         };
         let outcome = match kernel.step(&step, &[]) {
             Ok(outcome) => outcome,

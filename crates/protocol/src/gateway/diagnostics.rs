@@ -169,8 +169,16 @@ impl Work {
         let job = move || {
             let state = &state;
             let (grid, observations, statistics) = (&grid, &[rows], &statistics);
-            let input =
-                Input { grid, region, iteration, substep: 0, state, observations, statistics };
+            let input = Input {
+                grid,
+                region,
+                iteration,
+                substep: 0,
+                state,
+                observations,
+                statistics,
+                upcoming: &[],
+            };
             // The kernel's clock is reset, or the next step on this thread would be charged.
             (kernel.diagnose(&input), PhaseTimes::take()).0
         };
