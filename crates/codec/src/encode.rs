@@ -6,7 +6,6 @@ use stratus_grid::{Cells, Region, Schema};
 use crate::pack::Packer;
 use crate::planes;
 use crate::predict::MAX_PAST;
-use crate::thinning::SKIPPED_AGE;
 use crate::tile::Tiles;
 
 /// Codes `cells`. `previous` holds the same region in the iterations before, newest first.
@@ -36,16 +35,6 @@ impl<'a> Encoder<'a> {
         let room_bytes = raw_bytes / [usize::MAX, 1, 2, 4][previous.len().min(3)];
         let (tiles, packer) = (Tiles::new(schema), Packer::with_capacity(room_bytes));
         Encoder { schema, previous, raw_bytes, done_bytes: 0, tiles, packer }
-    }
-
-    /// The iterations that coding will fetch from memory. A step reads the newest itself, and most
-    /// blocks skip one of five.
-    pub fn upcoming(&self) -> Vec<&'a [u8]> {
-        let mut older = Vec::from_iter(self.previous.iter().skip(1).map(|it| &it.bytes()[..]));
-        if self.previous.len() == MAX_PAST {
-            older.remove(SKIPPED_AGE - 1);
-        }
-        older
     }
 
     /// Codes every complete tile in `so_far`, which holds all the cells computed until now.

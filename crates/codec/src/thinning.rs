@@ -14,13 +14,9 @@ const SMOOTH_RATIO: f64 = 0.11;
 /// Thinning stops for the rest of the block when a tile exceeds the baseline by this factor.
 const MAX_LOSS: f64 = 1.12;
 
-/// The position in the past of the iteration that is left out.
-pub const SKIPPED_AGE: usize = 2;
-
 /// Leaves out one iteration, so that the second of three changes spans two iterations.
-pub fn thinned(mut past: Past) -> Past {
-    past.copy_within(SKIPPED_AGE + 1.., SKIPPED_AGE);
-    past
+pub fn thinned([a, b, _, d, e]: Past) -> Past {
+    [a, b, d, e, e]
 }
 
 #[derive(Default)]

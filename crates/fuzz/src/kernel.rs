@@ -58,16 +58,8 @@ fn check_step(model: &Model, kernel: &dyn Kernel, has_only_formulas: bool) {
     let row = [&Origin::new(0, 0).to_bytes()[..], &vec![0; model.observation.bytes()]].concat();
     let observations =
         &[Observations::sort(RowFormat::new(*grid, &model.observation), &[row.into()])];
-    let input = Input {
-        grid,
-        region,
-        iteration: 1,
-        substep: 0,
-        state,
-        observations,
-        statistics: &[],
-        upcoming: &[],
-    };
+    let input =
+        Input { grid, region, iteration: 1, substep: 0, state, observations, statistics: &[] };
     let shards = if model.ordered { None } else { kernel.totals(&input).ok() };
     // Only the sandbox adds shards.
     let shards = shards.filter(|_| !has_only_formulas);

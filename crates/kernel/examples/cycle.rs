@@ -55,7 +55,6 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
                 state: &Vec::from_iter(parts.cloned()),
                 observations: std::slice::from_ref(rows),
                 statistics: &[],
-                upcoming: &[],
             };
             let before = processor_time();
             let outcome = kernel.step_in_parts(&input, &[], &mut |part, so_far| {

@@ -69,7 +69,6 @@ fn cold_cell_ns(model: &Model, kernel: &dyn Kernel) -> Result<f64, Box<dyn std::
                 state: &state,
                 observations,
                 statistics: &[],
-                upcoming: &[],
             };
             Ok(kernel.step(&input, &[])?.cells)
         });
@@ -103,16 +102,7 @@ fn fastest_step_ns(
     let observations = &[scatter(model, grid, near, count, &mut random)];
 
     let (input, started) = (
-        Input {
-            grid,
-            region,
-            iteration: 1,
-            substep: 0,
-            state,
-            observations,
-            statistics: &[],
-            upcoming: &[],
-        },
+        Input { grid, region, iteration: 1, substep: 0, state, observations, statistics: &[] },
         Instant::now(),
     );
     let mut fastest = f64::INFINITY;

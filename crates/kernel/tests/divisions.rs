@@ -108,7 +108,6 @@ impl Specimen {
                 state,
                 observations,
                 statistics: &[],
-                upcoming: &[],
             },
             &[],
         )
@@ -137,7 +136,6 @@ impl Specimen {
             state,
             observations,
             statistics: &[],
-            upcoming: &[],
         };
         let totals = shares[1..].iter().map(|share| self.kernel.totals(&input(share)));
         self.kernel.step(&input(&shares[0]), &totals.collect::<Result<Vec<_>, _>>()?)

@@ -33,7 +33,6 @@ fn exp_in_a_module_has_the_bits_of_libm() {
             state,
             observations: &[],
             statistics: &[],
-            upcoming: &[],
         };
         let expected = Vec::from_iter(arguments.iter().flat_map(|&x| libm::exp(x).to_le_bytes()));
         let made = kernel.step(&input, &[]).unwrap().cells;

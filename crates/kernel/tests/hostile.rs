@@ -48,7 +48,6 @@ fn step_with(model: &Model, kernel: &dyn Kernel) -> Result<Outcome, Failure> {
             state,
             observations,
             statistics: &[],
-            upcoming: &[],
         },
         &[],
     )
@@ -120,7 +119,6 @@ fn a_reach_cannot_wind_round_a_grid_until_memory_runs_out() {
         state,
         observations: &[],
         statistics: &[],
-        upcoming: &[],
     };
     assert!(load(&model).unwrap().step(&input, &[]).unwrap_err().certain);
 }
@@ -177,7 +175,6 @@ fn a_fold_of_wide_spreads_can_be_cancelled_between_records() {
         state,
         observations,
         statistics: &[],
-        upcoming: &[],
     };
     assert!(kernel.step(&input, &[]).unwrap_err().message.contains("was cancelled"));
 }

@@ -52,7 +52,6 @@ pub fn run() -> anyhow::Result<()> {
             state,
             observations,
             statistics: &statistics,
-            upcoming: &[],
         };
         match kernel.as_ref().ok().and_then(|kernel| kernel.step(&step, &[]).ok()) {
             Some(outcome) => {

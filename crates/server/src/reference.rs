@@ -125,7 +125,6 @@ pub fn run() -> anyhow::Result<()> {
             state,
             observations,
             statistics: &statistics,
-            upcoming: &[],
         };
         let outcome = match kernel.step(&step, &[]) {
             Ok(outcome) => outcome,

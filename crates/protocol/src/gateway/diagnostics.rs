@@ -169,16 +169,8 @@ impl Work {
         let job = move || {
             let state = &state;
             let (grid, observations, statistics) = (&grid, &[rows], &statistics);
-            let input = Input {
-                grid,
-                region,
-                iteration,
-                substep: 0,
-                state,
-                observations,
-                statistics,
-                upcoming: &[],
-            };
+            let input =
+                Input { grid, region, iteration, substep: 0, state, observations, statistics };
             // The kernel's clock is reset, or the next step on this thread would be charged.
             (kernel.diagnose(&input), PhaseTimes::take()).0
         };

@@ -106,7 +106,7 @@ fn assert_same_as_sandbox(name: &str) {
         let (first, second) = rows.split_at(rows.len() / 3);
         let observations = [first, second].map(|rows| Observations::sort(format, rows));
         let input = |(iteration, runs)| {
-            Input { grid, region, iteration, substep: 0, state, observations: &observations[..runs], statistics: &[], upcoming: &[] }
+            Input { grid, region, iteration, substep: 0, state, observations: &observations[..runs], statistics: &[] }
         };
         // The second step reuses the first's fixed totals, and the third must not.
         let inputs = [(1, 2), (2, 2), (3, 1)].map(input);
@@ -223,7 +223,6 @@ fn with_input<T>(model: &Model, dbz: f64, count: usize, work: impl FnOnce(&Input
         state,
         observations,
         statistics: &[],
-        upcoming: &[],
     })
 }
 
@@ -302,7 +301,6 @@ fn the_aggregate_of_one_large_plane_reaches_many_safepoints() {
         observations: &[],
         substep: 0,
         statistics: &[],
-        upcoming: &[],
     };
     let stepped = Formulas::new(&model, cancel_late).unwrap().step(&input, &mut |_, _| ());
     assert!(matches!(stepped, Err(Stop::Cancelled(_))));
