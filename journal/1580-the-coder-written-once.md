@@ -65,6 +65,11 @@ three weights and not four, which saves 0.6% of a calm record.
 
 ## What else failed
 
+- **Prefetching the past during the step** (commit a41761fe) moved the wait. In two cycles of one share on two nodes, coding
+  took 1.8, 1.9, 1.7 and 2.0 processor seconds with it, and 2.0, 2.4, 2.5 and 2.3 without. But whole steps took 16.3, 17.5,
+  16.7 and 17.0, against 14.9, 16.7, 17.0 and 15.9. The kernel's lead of 12 KiB was not tuned for it.
+- Inlining everything for four instruction sets, four types and three numbers of terms took four minutes to compile. Only
+  float32 now has short sums, SSE4.2 is left out, and so are the crate's line tables. That takes 25 s.
 - Plain loops for the compiler to vectorise were slower than the old code (5.4 against 4.7). It kept their arrays in memory,
   and tested for overlap in every row. The arithmetic now uses the vectors of `fearless_simd`, which also gives ARM its NEON.
   That library uses AVX-512 only from Ice Lake on, so Skylake takes the AVX2 code.

@@ -6,7 +6,7 @@ Status: current
 batches filled the links. Reports and votes already had connections of their own.
 
 **Method.** `python -m bench.saturation`: two network namespaces, a link of 40 MB/s with a queue of 20 ms, and 50
-connections that fetch data, under BBR. CUBIC could not be selected, and was not measured. Figures are round trips of a
+connections that fetch data, under BBR. CUBIC was not measured. Figures are round trips of a
 2 kB call in ms, on a busy 32-core VM. The data ran at 37 MB/s throughout.
 
 | | median, before | after | longest, before | after |
