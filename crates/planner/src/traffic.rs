@@ -1,5 +1,8 @@
 //! What a plan sends over each node's link in one iteration, and how long that takes.
 //!
+//! That time is added to the time of the node's steps. The two hardly overlap: traffic takes
+//! processor time, a record follows its step, and large shares have few open iterations (journal 1540).
+//!
 //! Halos are estimated from the number of cells in each range of adjacent blocks, as if the range
 //! were a cube. Finding every block's neighbours would take longer than the rest of the planning.
 
@@ -8,14 +11,6 @@ use crate::granularity::halo_share;
 use crate::tiling::WorkUnit;
 use crate::workers::Workers;
 use crate::{Assignment, Problem};
-
-/// The share of a link's peak rate that a plan may use. Links drift, transfers wait for steps, and
-/// anchors and readers need some of the rest.
-const USABLE_LINK: f64 = 0.7;
-/// A link that is full both ways takes about this share of a node's cores, and at most this many.
-/// No node can measure that, because the kernel or a tunnel spends most of it (journal 1540).
-const FULL_LINK_SHARE: f64 = 0.25;
-const FULL_LINK_CORES: f64 = 2.5;
 
 /// A block, and the workers that hold it.
 #[derive(Clone, Copy)]
@@ -40,29 +35,11 @@ pub fn held_blocks<'a>(
     assignments.iter().zip(units.iter().filter(|unit| unit.shard == 0)).map(held).collect()
 }
 
-/// What the traffic of an iteration takes, on the scale of the blocks' costs.
-#[derive(Clone, Copy, Default)]
-pub struct LinkTimes {
-    /// The longest time for which a link is occupied.
-    pub busiest_ns: f64,
-    /// The processor time of the mean worker.
-    pub carrying_ns: f64,
-}
-
-impl LinkTimes {
-    /// How long an iteration takes, if its steps take `work_ns`.
-    pub fn beside(self, work_ns: f64) -> f64 {
-        (work_ns + self.carrying_ns).max(self.busiest_ns)
-    }
-}
-
 pub struct Traffic<'a> {
     problem: &'a Problem<'a>,
     costs: &'a Costs,
     /// For each worker, the work that a node of mean speed does while the link carries a byte.
     byte_ns: Vec<f64>,
-    /// The share of a node's processor time that one direction of its link takes while occupied.
-    carrying_share: f64,
 }
 
 impl<'a> Traffic<'a> {
@@ -72,26 +49,14 @@ impl<'a> Traffic<'a> {
         let work_ns_per_s = 1e9 * mean_cores / costs.real_time(problem);
         let byte_ns = |worker_index| {
             let known = problem.resources.of(workers.node(worker_index));
-            known.map_or(0.0, |it| work_ns_per_s / (USABLE_LINK * it.link_bytes_per_s))
+            known.map_or(0.0, |it| work_ns_per_s / it.link_bytes_per_s)
         };
-        let carrying_share =
-            FULL_LINK_SHARE.min(FULL_LINK_CORES / mean_cores.max(1.0)) * USABLE_LINK / 2.0;
-        Traffic {
-            problem,
-            costs,
-            carrying_share,
-            byte_ns: (0..workers.len()).map(byte_ns).collect(),
-        }
+        Traffic { problem, costs, byte_ns: (0..workers.len()).map(byte_ns).collect() }
     }
 
-    /// The time for which `bytes` occupy a worker's link, on the scale of the blocks' costs.
-    pub fn ns(&self, worker_index: usize, bytes: f64) -> f64 {
-        self.byte_ns[worker_index] * bytes
-    }
-
-    /// The processor time for which sending or receiving `bytes` occupies a worker.
-    pub fn carrying_ns(&self, worker_index: usize, bytes: f64) -> f64 {
-        self.carrying_share * self.ns(worker_index, bytes)
+    /// The time in which a worker sends and receives these bytes, on the scale of the blocks' costs.
+    pub fn ns(&self, worker_index: usize, [sent, received]: [f64; 2]) -> f64 {
+        self.byte_ns[worker_index] * sent.midpoint(received)
     }
 
     /// What a second holder receives for one block, apart from halos: its rows or its record.
@@ -125,12 +90,9 @@ impl<'a> Traffic<'a> {
         bytes
     }
 
-    pub fn times(&self, blocks: &[HeldBlock<'_>]) -> LinkTimes {
-        let (mut times, count) = (LinkTimes::default(), self.byte_ns.len() as f64);
-        for (index, [sent, received]) in self.bytes(blocks).into_iter().enumerate() {
-            times.busiest_ns = times.busiest_ns.max(self.ns(index, sent.max(received)));
-            times.carrying_ns += self.carrying_ns(index, sent + received) / count;
-        }
-        times
+    /// The time that each worker spends on its traffic.
+    pub fn times_ns(&self, blocks: &[HeldBlock<'_>]) -> Vec<f64> {
+        let each = self.bytes(blocks).into_iter().enumerate();
+        each.map(|(worker_index, bytes)| self.ns(worker_index, bytes)).collect()
     }
 }

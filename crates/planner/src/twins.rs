@@ -1,8 +1,8 @@
 //! Chooses the blocks whose second holders compute them, instead of receiving their records.
 //!
 //! A twin takes bytes off two links and puts a step on one processor. The aim is that the busiest
-//! resource of the busiest node is as little busy as possible. That maximum does not change with
-//! most single choices, so the search minimizes a high power of every resource's time instead, by
+//! node needs as little time as possible. That maximum does not change with most single choices, so
+//! the search minimizes the sum of a high power of every node's time instead, by
 //! coordinate descent. Its coordinates are ranges of adjacent blocks with the same two holders. Of
 //! each range the first few blocks get twins, so that twins lie together and share their halos.
 
@@ -11,9 +11,12 @@ use crate::traffic::{HeldBlock, Traffic, held_blocks};
 use crate::workers::Workers;
 use crate::{Assignment, Resources};
 
-/// With this power, a link that is half as busy as the processors counts for under 1%.
+/// With this power, a node that is half as busy as the busiest counts for under 1%.
 const POWER: i32 = 8;
 const MAX_ROUNDS: usize = 16;
+/// The steps of a block that has a twin count for this share of their cost. Measured costs vary by
+/// such a factor, and a twin that is dropped and chosen again has to decode its chain.
+const KEPT_TWIN_WEIGHT: f64 = 0.5;
 
 /// What the second copies of some blocks cost.
 #[derive(Clone, Copy, Default)]
@@ -70,12 +73,15 @@ pub fn choose_twins(
 /// compute come first.
 fn ranges(tiler: &Tiler<'_>, traffic: &Traffic<'_>, blocks: &[HeldBlock<'_>]) -> Vec<Range> {
     let kind = |it: &HeldBlock<'_>| (it.runner, it.holder, tiler.is_hot(it.unit), it.unit.shards);
-    let had_twin = |it: &&HeldBlock<'_>| tiler.previous(it.unit.block).is_some_and(|a| a.has_twin);
+
     let (mut ranges, mut start) = (Vec::new(), 0);
     for range in blocks.chunk_by(|a, b| kind(a) == kind(b)) {
         let HeldBlock { runner, holder, unit, .. } = range[0];
         if unit.shards == 1 {
-            let (demands, twins) = (demands(traffic, range), range.iter().filter(had_twin).count());
+            let (demands, twins) = (
+                demands(tiler, traffic, range),
+                range.iter().filter(|it| had_twin(tiler, it.unit)).count(),
+            );
             ranges.push(Range { start, runner, holder, demands, twins });
         }
         start += range.len();
@@ -85,9 +91,13 @@ fn ranges(tiler: &Tiler<'_>, traffic: &Traffic<'_>, blocks: &[HeldBlock<'_>]) ->
     ranges
 }
 
-fn demands(traffic: &Traffic<'_>, range: &[HeldBlock<'_>]) -> Vec<Demand> {
+fn had_twin(tiler: &Tiler<'_>, unit: &WorkUnit) -> bool {
+    tiler.previous(unit.block).is_some_and(|it| it.has_twin)
+}
+
+fn demands(tiler: &Tiler<'_>, traffic: &Traffic<'_>, range: &[HeldBlock<'_>]) -> Vec<Demand> {
     let sums = range.iter().scan(Demand::default(), |sum, &HeldBlock { unit, .. }| {
-        sum.work_ns += unit.ns();
+        sum.work_ns += unit.ns() * if had_twin(tiler, unit) { KEPT_TWIN_WEIGHT } else { 1.0 };
         sum.cells += unit.cells();
         sum.bytes += traffic.block_bytes(unit, true) - traffic.block_bytes(unit, false);
         Some(Demand { bytes: sum.bytes + traffic.halo_bytes(sum.cells), ..*sum })
@@ -147,13 +157,8 @@ impl<'a> Search<'a> {
     }
 
     fn strain(&self, index: usize, Load { work_ns, sent_bytes, received_bytes, .. }: Load) -> f64 {
-        let carrying_ns = self.traffic.carrying_ns(index, sent_bytes + received_bytes);
-        let times_ns = [
-            work_ns / self.workers.speed(index) + carrying_ns,
-            self.traffic.ns(index, sent_bytes),
-            self.traffic.ns(index, received_bytes),
-        ];
-        times_ns.iter().map(|ns| ns.powi(POWER)).sum()
+        (work_ns / self.workers.speed(index) + self.traffic.ns(index, [sent_bytes, received_bytes]))
+            .powi(POWER)
     }
 
     /// The best number of twins for a range that is not counted in the loads.

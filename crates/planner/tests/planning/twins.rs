@@ -45,13 +45,13 @@ fn twinned(weather: &Weather, plan: &Plan, wanted: impl Fn(&[NodeId]) -> bool) -
 }
 
 #[test]
-fn the_slower_the_links_are_the_more_cells_have_twins() {
+fn sparse_blocks_have_twins_unless_links_are_free() {
     let weather = storm(0);
-    let [free, middling, slow] = [4000.0, 500.0, 60.0].map(|mb_s| {
+    let [free, middling, slow] = [4000.0, 300.0, 60.0].map(|mb_s| {
         twinned(&weather, &plan_for(&weather, &[mb_s; 6], AMPLE_CELLS, None).unwrap(), |_| true)
     });
     assert!(
-        free == 0.0 && (0.2..0.8).contains(&middling) && slow > 0.9,
+        free == 0.0 && middling > 0.9 && slow >= middling && slow < 0.995,
         "{free} {middling} {slow}"
     );
 }
@@ -86,6 +86,14 @@ fn noise_in_the_links_changes_no_plan_back_and_forth() {
         }
     }
     assert!(changes <= 1, "{changes} new plans");
+}
+
+#[test]
+fn twins_stay_when_links_seem_five_times_as_cheap_beside_the_steps() {
+    let weather = storm(0);
+    let first = plan_for(&weather, &[300.0; 6], AMPLE_CELLS, None).unwrap();
+    let next = plan_for(&weather, &[1500.0; 6], AMPLE_CELLS, Some(&first)).unwrap_or(first);
+    assert!(twinned(&weather, &next, |_| true) > 0.9);
 }
 
 /// The cells that nodes read from other nodes, as a share of the grid. Corners count more than once.
