@@ -26,6 +26,12 @@ The mended switch still gave three false verdicts. Nodes that had been down repo
 |---|---|---|---|
 | `lost-rack` | 14.2 | 14.0 | 0.7 |
 | `cut-rack`, while a new leader waited its usual timeout (its readers did not work) | 17.4 | 20.9 | 3.5 |
+| `dark-rack` | 16.9 | 18.6 | 4.0 |
 
 A new leader now waits only the least timeout for nodes that it has not heard, if iterations are open: they have already waited through the election.
+Its verdict came after 0.8 s in place of 1.5 s. The rest of the 4.0 s was not traced. In the cycles in which the rack returned, no iteration took over 0.9 s.
 On one machine a lost rack leaves its cores to the others, so these runs show the pause and not the lost capacity.
+
+**Repair.** On six machines, iterations took 2 to 5 s while a lost node was repaired. Two copies at once, each resting four times as long as it took, use two fifths of a link's time.
+A lost third copy now rests 19 times as long while a forecast iterates, and goes on at once when it stops. The gain was not measured on separate machines.
+Resting also while batches arrive made an idle cluster's repair much slower, since a run counts as prefetching long after its last batch. So no lost copy rests for batches.
