@@ -19,7 +19,7 @@ _SPREAD = "emit.spread(obs, window_, $values)"
 _EMITS = [
     Template("spread", _SPREAD, "window_ = $window", weight=3),
     Template("conditional spread", f"if $B:\n    {_SPREAD}", "window_ = $window", weight=2),
-    Template("tabulated window", _SPREAD, "window_ = lambda d: TABLE[int(d)]"),
+    Template("tabulated window", _SPREAD, "window_ = lambda d: TABLE[int(d) % 5]"),
     Template("separable loop", "$factors\nfor $cell in nearby(obs):\n    $weighted"),
     Template("statistics", "emit.statistics(count=1, value=$F)"),
 ]
@@ -27,6 +27,9 @@ _EMITS = [
 
 class FastWriter(Writer):
     HAS_ARRAYS = False
+    #: Enough for the fold to slide along their row.
+    CROWDED_ROWS = 16
+    VARIANTS = 1
 
     def folds(self) -> list[str]:
         # Fields with the same fold share vectors, and each number of them has its own loops.
