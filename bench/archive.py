@@ -18,7 +18,7 @@ from bench import job
 
 
 def run(args: argparse.Namespace, folder: str) -> dict:
-    storm = job.workload(job.sizes(args.nodes)[args.size], args.seed)
+    storm = job.workload(args.shares or job.sizes(args.nodes)[args.size], args.seed)
     cycles = [
         [
             (f"{cycle}-{index}", pa.table(storm.batch(cycle, index)))
@@ -51,6 +51,7 @@ def main() -> None:
     parser = argparse.ArgumentParser("python -m bench.archive", description=__doc__)
     parser.add_argument("--nodes", type=int, default=16)
     parser.add_argument("--size", choices=job.sizes(1), default="stand-in")
+    parser.add_argument("--shares", type=int, help="any size, in place of --size")
     parser.add_argument("--cycles", type=int, default=6)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--archive", help="an empty folder, or s3://BUCKET/PREFIX")
