@@ -5,9 +5,10 @@ use std::ffi::{CStr, c_char, c_int};
 use std::fs::File;
 use std::io::{self, Read};
 use std::ptr::null_mut;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicI64};
+use std::sync::{Arc, OnceLock};
+use std::thread::Thread;
 use std::time::Duration;
 
 use stratus_node::{MemoryPool, MemoryUse};
@@ -29,8 +30,9 @@ const RELEASE_MARGIN_DIVISOR: u64 = 16;
 const MIN_RELEASE_MARGIN_BYTES: u64 = 40 << 20;
 /// Huge pages are used while the resident memory is this far from that margin.
 const HUGE_PAGE_MARGIN_BYTES: u64 = 512 << 20;
-/// How fast a node can touch new pages. The monitor sleeps until it could have reached the margin.
-const MAX_GROWTH_BYTES_PER_S: f64 = 2e9;
+/// How fast small allocations can take new pages. The monitor sleeps until they could have reached
+/// the margin, or until a large allocation reaches it.
+const MAX_GROWTH_BYTES_PER_S: f64 = 1e8;
 const MIN_MONITOR_PERIOD: Duration = Duration::from_millis(10);
 const MAX_MONITOR_PERIOD: Duration = Duration::from_secs(1);
 
@@ -45,6 +47,7 @@ const MIN_ALLOWANCE_BYTES: i64 = 4 << 20;
 const MIN_CACHING_LIMIT_BYTES: u64 = 1 << 30;
 const MAX_CACHED_BYTES: usize = 128;
 
+static MONITOR: OnceLock<Thread> = OnceLock::new();
 static IS_SMALL_NODE: AtomicBool = AtomicBool::new(false);
 /// The resident memory above which free pages are released.
 static THRESHOLD_BYTES: AtomicI64 = AtomicI64::new(i64::MAX);
@@ -126,6 +129,7 @@ fn make_room(bytes: usize) {
         let room = THRESHOLD_BYTES.load(Relaxed) - resident_bytes().unwrap_or(0) as i64;
         if room < wanted {
             release_free_pages();
+            MONITOR.get().into_iter().for_each(Thread::unpark);
         }
         ALLOWANCE_BYTES.store(room.saturating_sub(wanted).max(MIN_ALLOWANCE_BYTES), Relaxed);
     }
@@ -173,6 +177,7 @@ pub fn monitor(pool: Arc<MemoryPool>) -> io::Result<()> {
     THRESHOLD_BYTES.store(i64::try_from(threshold).unwrap_or(i64::MAX), Relaxed);
     ALLOWANCE_BYTES.store(0, Relaxed);
     let watch = move || {
+        MONITOR.get_or_init(std::thread::current);
         let mut peak = pool.limit_bytes();
         let with_children = || Some(resident_bytes()? + pool.used_bytes(MemoryUse::Helpers));
         while let Some(mut resident) = with_children() {
@@ -190,9 +195,12 @@ pub fn monitor(pool: Arc<MemoryPool>) -> io::Result<()> {
                 let (resident_mib, after_mib) = (peak >> 20, resident >> 20);
                 tracing::warn!(resident_mib, after_mib, ?uses, "this node has passed its --memory");
             }
-            let room_s = threshold.saturating_sub(resident) as f64 / MAX_GROWTH_BYTES_PER_S;
+            // What a child process takes wakes nothing here.
+            let is_alone = pool.used_bytes(MemoryUse::Helpers) == 0;
+            let room_bytes = if is_alone { threshold.saturating_sub(resident) } else { 0 };
+            let room_s = room_bytes as f64 / MAX_GROWTH_BYTES_PER_S;
             let period = Duration::from_secs_f64(room_s);
-            std::thread::sleep(period.clamp(MIN_MONITOR_PERIOD, MAX_MONITOR_PERIOD));
+            std::thread::park_timeout(period.clamp(MIN_MONITOR_PERIOD, MAX_MONITOR_PERIOD));
         }
     };
     std::thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
