@@ -23,6 +23,7 @@ use crate::ledger::{WRITE_MEMORY_DIVISOR, large_step_room_bytes, pool_bytes, sma
 use crate::settings::{
     EVICTION_STEP_DIVISOR, HALO_MEMORY_DIVISOR, HTTP_MEMORY_DIVISOR, LOAD_MEMORY_DIVISOR,
     MIN_EVICTION_STEP_BYTES, MIN_LOAD_BYTES, REQUEST_MEMORY_DIVISOR, RESPONSE_MEMORY_DIVISOR,
+    SMALL_NODE_BYTES, UNCHARGED_DIVISOR,
 };
 
 /// What memory is used for.
@@ -291,6 +292,8 @@ impl MemoryPool {
         self.resident_bytes.store(bytes, Relaxed);
         let before = self.used_bytes(MemoryUse::Other);
         let unreserved = bytes.saturating_sub(self.total_bytes().saturating_sub(before));
+        let covered = self.limit_bytes.saturating_sub(SMALL_NODE_BYTES) / UNCHARGED_DIVISOR;
+        let unreserved = unreserved.saturating_sub(covered);
         let other = if includes_free_pages { unreserved.min(before) } else { unreserved };
         self.used[MemoryUse::Other as usize].store(other, Relaxed);
     }

@@ -32,6 +32,10 @@ pub const HALO_MEMORY_DIVISOR: u64 = 12;
 pub const LOAD_MEMORY_DIVISOR: u64 = 16;
 /// The least memory for them, so that small blocks are never read one at a time.
 pub const MIN_LOAD_BYTES: u64 = 8 << 20;
+/// Resident memory without a reservation is charged to the pool only beyond the node's memory, less
+/// the first figure, divided by the second. A large node's headroom covers that much.
+pub const SMALL_NODE_BYTES: u64 = 1 << 30;
+pub const UNCHARGED_DIVISOR: u64 = 24;
 /// A full pool may grow by its capacity divided by this before its caches shrink again. A pass over
 /// the cache for each block would cost too much.
 pub const EVICTION_STEP_DIVISOR: u64 = 32;
