@@ -1,6 +1,7 @@
 //! The allocator. Blocks are made on one thread and freed on another, at gigabytes a second.
 
 use std::alloc::{GlobalAlloc, Layout};
+use std::cell::Cell;
 use std::ffi::{CStr, c_char, c_int};
 use std::fs::File;
 use std::io::{self, Read};
@@ -30,14 +31,14 @@ const RELEASE_MARGIN_DIVISOR: u64 = 16;
 const MIN_RELEASE_MARGIN_BYTES: u64 = 40 << 20;
 /// Huge pages are used while the resident memory is this far from that margin.
 const HUGE_PAGE_MARGIN_BYTES: u64 = 512 << 20;
-/// How fast small allocations can take new pages. The monitor sleeps until they could have reached
-/// the margin, or until a large allocation reaches it.
+/// How fast a node takes pages that it has not just allocated. The monitor sleeps until those could
+/// have reached the margin, or until an allocation reaches it.
 const MAX_GROWTH_BYTES_PER_S: f64 = 1e8;
 const MIN_MONITOR_PERIOD: Duration = Duration::from_millis(10);
 const MAX_MONITOR_PERIOD: Duration = Duration::from_secs(1);
 
-/// Smaller allocations are left to the monitor. At least the second figure may be allocated between
-/// two measurements.
+/// A thread adds up its allocations to this size before it counts them. At least the second figure may
+/// be allocated between two measurements.
 const MIN_COUNTED_BYTES: usize = 64 << 10;
 const MIN_ALLOWANCE_BYTES: i64 = 4 << 20;
 
@@ -53,6 +54,8 @@ static IS_SMALL_NODE: AtomicBool = AtomicBool::new(false);
 static THRESHOLD_BYTES: AtomicI64 = AtomicI64::new(i64::MAX);
 /// What may be allocated before the resident memory could pass the threshold.
 static ALLOWANCE_BYTES: AtomicI64 = AtomicI64::new(i64::MAX);
+
+thread_local!(static UNCOUNTED_BYTES: Cell<usize> = const { Cell::new(0) });
 
 struct Allocator;
 
@@ -124,7 +127,9 @@ fn uncached_flags(bytes: usize, align: usize) -> Option<c_int> {
 /// Releases free pages first, if `bytes` more could take the node close to its limit. On busy cores
 /// the monitor is too late for that.
 fn make_room(bytes: usize) {
-    let wanted = bytes as i64;
+    let bytes = UNCOUNTED_BYTES.get() + bytes;
+    UNCOUNTED_BYTES.set(if bytes < MIN_COUNTED_BYTES { bytes } else { 0 });
+    let wanted = i64::try_from(bytes).unwrap_or(i64::MAX);
     if bytes >= MIN_COUNTED_BYTES && ALLOWANCE_BYTES.fetch_sub(wanted, Relaxed) < wanted {
         let room = THRESHOLD_BYTES.load(Relaxed) - resident_bytes().unwrap_or(0) as i64;
         if room < wanted {
@@ -210,7 +215,7 @@ fn fit_thread_caches(limit_bytes: u64) {
     IS_SMALL_NODE.store(limit_bytes < MIN_CACHING_LIMIT_BYTES, Relaxed);
 }
 
-/// The resident memory, with the program's own code. It allocates nothing that [`make_room`] counts.
+/// The resident memory, with the program's own code. It allocates too little to be counted.
 fn resident_bytes() -> Option<u64> {
     let mut status = String::with_capacity(4096);
     let file = File::open("/proc/self/status").ok()?;
