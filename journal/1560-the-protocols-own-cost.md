@@ -76,7 +76,8 @@ A job that decodes halos now counts as a step of the iteration that reads them.
 
 With 104 nodes of one thread and one share, steps took 18 of 123 processor seconds, the protocol's threads 83, the writers 11, consensus 5
 and the memory monitors 4. A node woke 61 times in an iteration, and no function of the protocol stands out: the cost is that of
-each message on cold caches. The monitors polled as if memory grew at 2 GB/s; large allocations now wake them, and they take 0.3 s.
+each message on cold caches. The monitors polled as if memory grew at 2 GB/s; allocations now wake them, and they take 0.3 s.
+At first only large allocations did, and parsing JSON took a node of 512 MiB to 594. Small ones now count too.
 
 Opening half a window at a time (43c46a85) lets three requests share a packet. It did not pay: two runs took 89 and 91 processor seconds,
 and the run between them, without it, took 80. The next step would be one request for a whole window of halos, which would nearly halve the messages.

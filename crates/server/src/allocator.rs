@@ -7,10 +7,10 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::ptr::null_mut;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicI64};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::thread::Thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use stratus_node::{MemoryPool, MemoryUse};
 use tikv_jemalloc_sys::{MALLOCX_ALIGN, MALLOCX_TCACHE_NONE, mallctl, mallocx, rallocx, sdallocx};
@@ -34,6 +34,8 @@ const HUGE_PAGE_MARGIN_BYTES: u64 = 512 << 20;
 /// How fast a node takes pages that it has not just allocated. The monitor sleeps until those could
 /// have reached the margin, or until an allocation reaches it.
 const MAX_GROWTH_BYTES_PER_S: f64 = 1e8;
+/// A node that allocates less than its resident memory in this time is idle, and releases its free pages.
+const IDLE_PERIOD: Duration = Duration::from_secs(30);
 const MIN_MONITOR_PERIOD: Duration = Duration::from_millis(10);
 const MAX_MONITOR_PERIOD: Duration = Duration::from_secs(1);
 
@@ -50,6 +52,8 @@ const MAX_CACHED_BYTES: usize = 128;
 
 static MONITOR: OnceLock<Thread> = OnceLock::new();
 static IS_SMALL_NODE: AtomicBool = AtomicBool::new(false);
+/// What has been allocated in the present `IDLE_PERIOD`.
+static ALLOCATED_BYTES: AtomicU64 = AtomicU64::new(0);
 /// The resident memory above which free pages are released.
 static THRESHOLD_BYTES: AtomicI64 = AtomicI64::new(i64::MAX);
 /// What may be allocated before the resident memory could pass the threshold.
@@ -130,7 +134,11 @@ fn make_room(bytes: usize) {
     let bytes = UNCOUNTED_BYTES.get() + bytes;
     UNCOUNTED_BYTES.set(if bytes < MIN_COUNTED_BYTES { bytes } else { 0 });
     let wanted = i64::try_from(bytes).unwrap_or(i64::MAX);
-    if bytes >= MIN_COUNTED_BYTES && ALLOWANCE_BYTES.fetch_sub(wanted, Relaxed) < wanted {
+    if bytes < MIN_COUNTED_BYTES {
+        return;
+    }
+    ALLOCATED_BYTES.fetch_add(bytes as u64, Relaxed);
+    if ALLOWANCE_BYTES.fetch_sub(wanted, Relaxed) < wanted {
         let room = THRESHOLD_BYTES.load(Relaxed) - resident_bytes().unwrap_or(0) as i64;
         if room < wanted {
             release_free_pages();
@@ -141,8 +149,8 @@ fn make_room(bytes: usize) {
 }
 
 /// - One arena, large buffers included, so that what any thread frees serves every other.
-/// - Freed pages are kept for half a minute: the next iteration finds them mapped, and a node that
-///   has gone idle gives them back.
+/// - Freed pages are kept for half a minute: the next iteration finds them mapped. In a node, the
+///   [`monitor`] decides instead.
 /// - Huge pages are asked for, and [`allow_huge_pages`] decides whether they are given.
 const OPTIONS: &CStr = c"narenas:1,oversize_threshold:0,dirty_decay_ms:30000,thp:always";
 
@@ -159,9 +167,14 @@ static CONFIGURATION: Options = Options(OPTIONS.as_ptr());
 /// Sets `oversize_threshold` on the first arena, which is created before the options are read. With
 /// the default, jemalloc releases every free range of 8 MiB at once, which is a few blocks.
 pub fn keep_large_runs() {
-    let (name, mut never) = (c"arena.0.oversize_threshold", usize::MAX);
+    set_to_never(c"arena.0.oversize_threshold");
+}
+
+/// Gives a setting the largest `size_t`, which is also the `ssize_t` of -1.
+fn set_to_never(name: &CStr) {
+    let mut never = usize::MAX;
     let (value, size) = ((&raw mut never).cast(), size_of::<usize>());
-    // SAFETY: the setting is a `size_t`, and its old value is not asked for.
+    // SAFETY: jemalloc checks the setting's size, and its old value is not asked for.
     let error = unsafe { mallctl(name.as_ptr(), null_mut(), null_mut(), value, size) };
     debug_assert_eq!(error, 0);
 }
@@ -185,7 +198,18 @@ pub fn monitor(pool: Arc<MemoryPool>) -> io::Result<()> {
         MONITOR.get_or_init(std::thread::current);
         let mut peak = pool.limit_bytes();
         let with_children = || Some(resident_bytes()? + pool.used_bytes(MemoryUse::Helpers));
+        if resident_bytes().is_some() {
+            // jemalloc's decay releases whole ranges, so it would take gigabytes between two cycles.
+            set_to_never(c"arena.0.dirty_decay_ms");
+        }
+        let mut period_began = Instant::now();
         while let Some(mut resident) = with_children() {
+            if period_began.elapsed() >= IDLE_PERIOD {
+                period_began = Instant::now();
+                if ALLOCATED_BYTES.swap(0, Relaxed) < resident {
+                    release_free_pages();
+                }
+            }
             let (is_close, before_release) = (resident > threshold, resident);
             if is_close {
                 release_free_pages();
