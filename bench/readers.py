@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from multiprocessing.connection import Connection
 
 import stratus
-from stratus.client.lease import Lease, box_query
+from stratus.client.lease import Lease
 from stratus.synthetic import FIELDS
 
 _SIDE = 64
@@ -75,7 +75,7 @@ def _read_window(sim: stratus.Simulation) -> None:
     size_bytes, start = 4 * math.prod(sides), time.monotonic()
 
     lease = Lease(sim._transport, sim._path, "newest")
-    body = lease.cells(f"{box_query(box)}&field={random.choice(FIELDS)}", size_bytes)
+    body = lease.cells(box, f"field={random.choice(FIELDS)}", size_bytes)
     if len(body) != size_bytes:
         raise ValueError(f"{box} gave {len(body)} bytes, not {size_bytes}")
     if time.monotonic() - start > _TIMEOUT_S:

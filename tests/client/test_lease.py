@@ -75,5 +75,5 @@ def test_a_lease_that_another_process_may_have_is_left_to_lapse(share):
 
 def test_a_commit_that_is_not_stored_is_asked_for_again_in_the_way_that_recomputes_it():
     transport = Recorder(is_stored=False)
-    assert Lease(transport, "/a", "2").cells("field=t", 4) == bytes(4)
+    assert Lease(transport, "/a", "2").cells((slice(0, 1),), "field=t", 4) == bytes(4)
     assert "if_stored" not in transport.seen.reads[-1]

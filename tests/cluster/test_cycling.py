@@ -138,6 +138,7 @@ def test_a_forecast_that_changes_while_it_is_sent_is_not_assigned(cluster, name,
         return send(request, *arguments)
 
     monkeypatch.setattr(pieces, "LOADING_THREADS", (1, 1))
+    monkeypatch.setattr("stratus.client.initial.SLAB_BYTES", 1 << 20)
     monkeypatch.setattr(sim._transport, "send", changing)
     with pytest.raises(stratus.ConflictError, match="while it was read"):
         sim.assign({"terrain": terrain})

@@ -33,6 +33,7 @@ ROUTES = {
     ("POST", SIM + "/iterations/{k}/recall"): ("read", None),
     ("POST", SIM + "/release"): ("read", lambda: {"readers": [1]}),
     ("GET", SIM + "/iterations/{k}/cells"): ("read", None),
+    ("GET", SIM + "/iterations/{k}/holders"): ("read", None),
     ("GET", SIM + "/iterations/{k}/state.zarr/{*key}"): ("read", None),
     ("PUT", SIM): ("write", definition),
     ("DELETE", SIM): ("write", None),

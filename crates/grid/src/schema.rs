@@ -152,6 +152,10 @@ impl Schema {
     /// Gives each missing value in `records` its stored form. Returns the first other value that is
     /// not finite, as the number of its record and the offset of its field.
     pub fn normalise(&self, records: &mut [u8]) -> Option<(usize, usize)> {
+        // Any float that is not finite has a word with these bits set. Vector instructions look for one.
+        const EXPONENT: u32 = 0x7f80_0000;
+        let words = records.as_chunks().0.iter().map(|&word| u32::from_le_bytes(word));
+        words.fold(false, |found, word| found | (word & EXPONENT == EXPONENT)).then_some(())?;
         let (record_bytes, mut first) = (self.bytes(), None);
         for (field, offset) in self.offsets() {
             let missing = field.dtype.missing().filter(|_| field.may_be_missing);

@@ -9,8 +9,9 @@ from urllib.parse import urlencode
 from stratus import errors
 from stratus.client.history import Ack
 from stratus.client.initial import Initial
-from stratus.client.pieces import send_pieces, share_of, uploads
+from stratus.client.pieces import prepared, send_pieces, share_of
 from stratus.client.transport import Request, Transport
+from stratus.progress import bar
 
 #: How often the pieces are sent. The cluster drops pieces only if another client has interfered.
 MAX_ATTEMPTS = 3
@@ -36,11 +37,14 @@ def send(
     listed = transport.json("GET", f"{path}/pieces{query}", kind="pieces")["pieces"]
     if not (pieces := share_of(listed, part)):
         return None
-    stage = uploads(cells, pieces, path, query)
+    upload = prepared(cells, pieces)
 
     def send_and_confirm() -> dict[str, Any]:
-        answers = send_pieces(transport, cells, [stage], "assignment", progress)
-        digests = [json.loads(answer)["digest"] for answer in answers]
+        with bar(progress, "assignment", len(pieces), " pieces") as shown:
+            answers = send_pieces(
+                transport, cells, upload, lambda index: f"{path}/pieces/{index}{query}", shown
+            )
+        digests = [json.loads(answers[piece["index"]])["digest"] for piece in pieces]
         sent = {"digests": digests, "first_piece": pieces[0]["index"], "at": at}
         request = Request("POST", path + query, json.dumps(sent).encode(), kind="batch")
         return json.loads(transport.send(request)[1])

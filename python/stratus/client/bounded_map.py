@@ -1,5 +1,6 @@
 """A parallel `map` with a bound on the number of items in memory."""
 
+import os
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
@@ -10,6 +11,11 @@ Result = TypeVar("Result")
 
 #: While one item is slow, the other threads may process this many later items for each thread.
 MAX_AHEAD = 4
+
+
+def cores() -> int:
+    """How many cores this process may use."""
+    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
 
 
 def bounded_map(

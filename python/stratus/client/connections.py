@@ -133,13 +133,36 @@ def _has_ended(idle: http.client.HTTPConnection) -> bool:
     return bool(poll.poll(0))
 
 
+def _read_cells(response: http.client.HTTPResponse, sock: socket.socket) -> Any:
+    """A body, as a `memoryview`.
+
+    TLS gives 16 KiB a call. The layers of `response.read` hold the GIL for several times as long
+    for each as this loop does, which limits how many threads can receive.
+    """
+    import numpy as np
+
+    size = response.length or 0
+    body, first = np.empty(size, "u1").data, response.read1(size)
+    body[: (done := len(first))] = first
+    while done < size:
+        if isinstance(sock, ssl.SSLSocket):
+            count: Any = sock.read(size - done, body[done:])
+        else:
+            count = sock.recv_into(body[done:], 0, socket.MSG_WAITALL)
+        if not count:
+            raise http.client.IncompleteRead(b"", size - done)
+        done += count
+    response.close()
+    return body
+
+
 class Attempt:
     """One request to one node."""
 
     CONNECT_TIMEOUT_S = 10.0
 
-    def __init__(self, pool: Pool, url: str) -> None:
-        self.url = url
+    def __init__(self, pool: Pool, url: str, *, expects_cells: bool = False) -> None:
+        self.url, self._expects_cells = url, expects_cells
         self.sent = False
         #: Whether the node hung up before it had the whole request.
         self.is_cut_short = False
@@ -199,9 +222,11 @@ class Attempt:
             response = connection.getresponse()
             avoid = tuple(response.getheader(AVOID_HEADER, "").split())
             received = {name.lower(): value for name, value in response.getheaders()}
-            answer = Answer(response.status, response.read(), avoid, received)
-            reusable = response.status == 200 and not response.will_close
-            return answer
+            is_kept = response.status == 200 and not response.will_close
+            is_large = is_kept and self._expects_cells and response.length
+            content = _read_cells(response, connection.sock) if is_large else response.read()
+            reusable = is_kept
+            return Answer(response.status, content, avoid, received)
         finally:
             with self._lock:
                 self._socket = None

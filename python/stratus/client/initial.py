@@ -1,5 +1,6 @@
 """Initial or assigned cells, produced one piece at a time so that no process holds them all."""
 
+import contextlib
 import hashlib
 import itertools
 import math
@@ -12,10 +13,11 @@ from typing import TYPE_CHECKING, Any, NamedTuple, Self
 import numpy as np
 
 from stratus.client import altitudes, coordinates, fields, grid_mappings, members
-from stratus.client.bounded_map import bounded_map
+from stratus.client.bounded_map import bounded_map, cores
+from stratus.client.box_sums import BoxSums
 from stratus.client.fields import Declaration
 from stratus.client.rechunk import unchunked
-from stratus.client.spool import Box, corner, spooled
+from stratus.client.spool import Box, Spool, corner, spooled
 from stratus.decoding import is_labelled
 from stratus.errors import ConflictError, InvalidError
 from stratus.folder import StrPath
@@ -35,7 +37,7 @@ InitialLike = (
 MAX_HASHED_FUNCTION_BYTES = 64 << 20
 SLAB_BYTES = 16 << 20
 SAMPLES, SAMPLE_SIDE = 32, 4
-THREADS = 4
+MAX_THREADS = 16
 #: Sparse noise soon gives a slab's hashed cells again. A source that has changed never does.
 MAX_READS = 64
 
@@ -79,6 +81,7 @@ class Initial:
         self._source, self._version = source, fields.version(source)
         #: Each slab with its digest, once all the cells have been hashed.
         self._hashed: list[tuple[Box, bytes]] = []
+        self._sums: BoxSums | None = None
         self._cutting = threading.Lock()
         #: Whether a box was found to have other cells alone than in the slabs.
         self.has_cut_boxes = False
@@ -107,7 +110,9 @@ class Initial:
             given = self._prepared(opened, shape or stored_shape, may_copy=not is_shared)
         is_computed = bool(self._function) or any(map(_is_computed, given.split.values()))
         #: Whether two reads may differ though nothing has changed, as with unseeded random numbers.
-        self._may_be_noise = is_computed and not isinstance(source, str | os.PathLike)
+        self._may_be_noise = is_computed and not (
+            self._version or isinstance(source, str | os.PathLike)
+        )
         is_first = is_assigned or existing is None
         self._may_load_noise = self._may_be_noise and is_first and not is_shared
         shape = shape or fields.implied_shape(given.split) or stored_shape
@@ -117,6 +122,12 @@ class Initial:
             )
         self.shape = Grid(shape).shape
         self.size_bytes = math.prod(self.shape) * self._dtype.itemsize
+        #: The size of one member, if the state is an ensemble. A client should hold about as much.
+        sizes = (vectors.size_of(declared) or 1 for declared in self._model.state.values())
+        self.member_bytes = self.size_bytes // max(sizes, default=1)
+        #: How many threads read at once, and the most cells that each is asked for.
+        self.threads = max(2, min(self.member_bytes // (2 * SLAB_BYTES), cores(), MAX_THREADS))
+        self.box_cells = SLAB_BYTES // self._dtype.itemsize
         self._check_shapes(given, self.shape)
         self._crs = grid_mappings.projection(opened, given.split)
         if grid is None and existing and tuple(existing["shape"]) == self.shape:
@@ -161,16 +172,13 @@ class Initial:
         """Does the cheap checks, so that a bad state is refused before the name is taken."""
         if self._function:
             self.cells(tuple(slice(0, 1) for _ in self.shape))
-        for name, given in self._given.split.items():
-            if isinstance(given, np.ndarray) or np.ndim(given) == 0:
-                fields.read(name, given, self.shape, self.whole, self._model, self._given.fills)
 
     def fingerprint(self, *, in_full: bool = False) -> str:
         """Hashes of the state, as "SAMPLE-ALL". A large function gives ALL only `in_full`."""
         if self._function and self.size_bytes > MAX_HASHED_FUNCTION_BYTES and not in_full:
             return self._sample()
         slabs = self._slabs()
-        digests = self._settled(slabs) if self._may_load_noise else self._digests(slabs)
+        digests = self._settled(slabs) if self._may_load_noise else self._hash(slabs)
         if digests is None:
             # No other call can have these cells, so none may go on with their load.
             return f"{self._sample()}-{secrets.token_hex(8)}"
@@ -181,21 +189,24 @@ class Initial:
         """Reads the cells that these boxes had in the hashed slabs, or raises if it cannot.
 
         A box that gives other cells when it is read alone, as a function of its box or noise does,
-        is cut from the slabs. It overlaps many, so all such boxes are cut in one pass, onto disk.
+        is cut from the slabs. It overlaps many, so all unread boxes are cut in one pass, onto disk.
         """
-        if not boxes or not self._hashed:
+        if not self._hashed or (sums := self._sums) is None:
             return self.cells
-        own, hashed = self._digests(boxes), self._digests_in_slabs(boxes)
-        digests = dict(zip(map(corner, boxes), hashed, strict=True))
-        odd = [
-            box for box, digest in zip(boxes, own, strict=True) if digest != digests[corner(box)]
-        ]
-        self.has_cut_boxes |= bool(odd)
-        spool = spooled(odd, self._dtype, self._parts_in_slabs(odd)) if odd else None
+        unread, spools = {corner(box): box for box in boxes}, list[Spool | None]()
 
         def read(box: Box) -> np.ndarray:
-            cells = spool.cells(box) if spool and box in spool else self.cells(box)
-            return cells if _digest(cells) == digests[corner(box)] else self._from_slabs(box)
+            if not any(spool and box in spool for spool in spools) and sums.has(
+                box, cells := self.cells(box)
+            ):
+                unread.pop(corner(box), None)
+                return cells
+            self.has_cut_boxes = True
+            with self._cutting:
+                if not spools:
+                    rest = list((unread | {corner(box): box}).values())
+                    spools.append(spooled(rest, self._dtype, self._parts_in_slabs(rest)))
+            return spools[0].cells(box) if spools[0] and box in spools[0] else self._from_slabs(box)
 
         return read
 
@@ -218,12 +229,28 @@ class Initial:
             self._check_shapes(given, extent)
             given, shape = self._fitted(given, box), extent
             window = tuple(slice(0, length) for length in extent)
-        cells = np.zeros(extent, self._dtype)
-        for name, field in given.split.items():
-            cells[name] = fields.read(name, field, shape, window, self._model, given.fills)
+        cells = np.empty(extent, record_dtype(self._model.state))
+        for name in self.names:
+            cells[name] = self._values(name, given, shape, window)
         if self._version and fields.version(self._source) != self._version:
             raise _replaced(self._source)
-        return cells
+        return cells.view(self._dtype)
+
+    def _values(self, name: str, given: _Given, shape: Sequence[int], box: Box) -> np.ndarray:
+        """A field's checked values, which broadcast to a box. Any members are the last axis."""
+
+        def read(key: str) -> np.ndarray:
+            return fields.read(key, given.split[key], shape, box, self._model, given.fills)
+
+        if not (size := vectors.size_of(declared := self._model.state[name])):
+            return read(name)
+        if type(whole := given.whole[name]) is np.ndarray and whole.shape == (*shape, size):
+            # Its members lie side by side. They are read one by one only to name a bad one.
+            with contextlib.suppress(InvalidError):
+                return fields.read(
+                    name, whole, shape, (*box, slice(0, size)), self._model, given.fills
+                )
+        return np.moveaxis(np.stack(list(map(read, vectors.member_names(name, declared)))), 0, -1)
 
     def _prepared(self, source: Any, shape: Sequence[int] | None, *, may_copy: bool) -> _Given:
         whole, split = fields.plain(source, self._model), dict[str, Any]()
@@ -253,21 +280,21 @@ class Initial:
         }
         return given._replace(split=given.split | fitted)
 
-    def _digests(self, boxes: Iterable[Box]) -> list[bytes]:
-        return list(bounded_map(lambda box: _digest(self.cells(box)), boxes, THREADS))
+    def _hash(self, slabs: Sequence[Box]) -> list[bytes]:
+        """The digest of each slab. The same read gives the sums by which boxes are checked."""
+        self._sums = sums = BoxSums(self.shape)
 
-    def _digests_in_slabs(self, boxes: Sequence[Box]) -> list[bytes]:
-        """The digests of the cells that these boxes had when the slabs were hashed."""
-        hashes = [hashlib.sha256() for _ in boxes]
-        for n, part in self._parts_in_slabs(boxes):
-            hashes[n].update(part)
-        return [each.digest() for each in hashes]
+        def digest(slab: Box) -> bytes:
+            sums.add(slab, cells := self.cells(slab))
+            return _digest(cells)
+
+        return list(bounded_map(digest, slabs, self.threads))
 
     def _parts_in_slabs(self, boxes: Sequence[Box]) -> Iterator[tuple[int, memoryview]]:
         """The bytes that the hashed slabs have of each box, in order, with the box's position."""
-        slabs = self._slabs_of(_hull(boxes))
+        slabs = self._slabs_of(hull(boxes))
         sides = np.array([[(side.start, side.stop) for side in box] for box in boxes])
-        read = bounded_map(self._hashed_cells, slabs, THREADS)
+        read = bounded_map(self._hashed_cells, slabs, self.threads)
         # The slabs are in C order, so the parts of each box are too.
         for (slab, _), cells in zip(slabs, read, strict=True):
             starts, stops = np.array([(side.start, side.stop) for side in slab]).T
@@ -275,19 +302,21 @@ class Initial:
             for n in np.flatnonzero(overlaps).tolist():
                 yield (
                     n,
-                    np.ascontiguousarray(cells[_within(boxes[n], slab)]).ravel().view("u1").data,
+                    np.ascontiguousarray(cells[within(boxes[n], slab)]).ravel().view("u1").data,
                 )
 
     def _slabs(self) -> list[Box]:
-        return list(_slabs(self.shape, SLAB_BYTES // self._dtype.itemsize))
+        return list(_slabs(self.shape, self.box_cells))
 
     def _sample(self) -> str:
-        return _combined(self._digests(_samples(self.shape)))
+        return _combined(
+            bounded_map(lambda box: _digest(self.cells(box)), _samples(self.shape), self.threads)
+        )
 
     def _settled(self, slabs: Sequence[Box]) -> list[bytes] | None:
         """The digests on which two reads in a row agree. `None` if a slab changes twice first."""
-        digests, changed = self._digests(slabs), set[int]()
-        while (again := self._digests(slabs)) != digests:
+        digests, changed = self._hash(slabs), set[int]()
+        while (again := self._hash(slabs)) != digests:
             differing = {n for n, digest in enumerate(again) if digest != digests[n]}
             if differing & changed:
                 return None
@@ -311,7 +340,7 @@ class Initial:
         # A slab is far larger than a piece, and many threads read pieces.
         with self._cutting:
             for slab, digest in self._slabs_of(box):
-                cells[_within(slab, box)] = self._hashed_cells((slab, digest))[_within(box, slab)]
+                cells[within(slab, box)] = self._hashed_cells((slab, digest))[within(box, slab)]
         return cells
 
 
@@ -322,7 +351,7 @@ def _is_computed(field: Any) -> bool:
     return hasattr(field, "shape") and not isinstance(field, np.ndarray | np.generic)
 
 
-def _within(box: Box, outer: Box) -> Box:
+def within(box: Box, outer: Box) -> Box:
     """The part of a box that lies in `outer`, counted from the corner of `outer`."""
     return tuple(
         slice(max(a.start, b.start) - b.start, min(a.stop, b.stop) - b.start)
@@ -345,7 +374,7 @@ def _replaced(what: object) -> ConflictError:
     )
 
 
-def _hull(boxes: Sequence[Box]) -> Box:
+def hull(boxes: Sequence[Box]) -> Box:
     return tuple(
         slice(min(side.start for side in sides), max(side.stop for side in sides))
         for sides in zip(*boxes, strict=True)

@@ -1,27 +1,47 @@
 """Sends the cells of an initial state or an assignment, in the pieces that the cluster lists."""
 
+import itertools
 import math
+import threading
+import time
+from collections import deque
 from collections.abc import Callable, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from stratus.client.bounded_map import bounded_map
-from stratus.client.initial import Initial
+from stratus.client.initial import Initial, hull, within
 from stratus.client.spool import Box
 from stratus.client.transport import Request, Transport
+from stratus.client.trust import node_url
 from stratus.errors import InvalidError
 from stratus.progress import bar
 
 #: Sending a piece waits for the log, and a large cluster has thousands of small pieces. So the
 #: client sends as many at once as fit in `LOADING_BYTES`, within these bounds.
 LOADING_THREADS = (8, 128)
-LOADING_BYTES = 32 << 20
+#: It begins with the first size, and adds a piece for each that is stored within `PROMPT_S`, up to
+#: the second. On a slow link, more pieces would only time out.
+LOADING_BYTES = (32 << 20, 128 << 20)
+PROMPT_S = 0.5
 
 #: A piece as a node lists it.
 Piece = dict[str, Any]
-#: The route that takes a piece, the piece's box, and the function that reads its cells.
-Upload = tuple[str, Box, Callable[[Box], np.ndarray]]
+
+
+class Group(NamedTuple):
+    """Adjacent pieces that fill a box. They are read together, as many small reads cost more."""
+
+    box: Box
+    pieces: list[Piece]
+
+
+class Upload(NamedTuple):
+    """Groups, and the function that reads their cells."""
+
+    groups: list[Group]
+    read: Callable[[Box], np.ndarray]
 
 
 def check_part(part: tuple[int, int] | None) -> None:
@@ -36,37 +56,71 @@ def share_of(pieces: list[Piece], part: tuple[int, int] | None) -> list[Piece]:
     return pieces[index * len(pieces) // count : (index + 1) * len(pieces) // count]
 
 
-def uploads(source: Initial, pieces: Sequence[Piece], path: str, query: str = "") -> list[Upload]:
+def _box(piece: Piece) -> Box:
+    return tuple(map(slice, piece["low"], piece["high"]))
+
+
+def _volume(box: Box) -> int:
+    return math.prod(side.stop - side.start for side in box)
+
+
+def prepared(source: Initial, pieces: Sequence[Piece]) -> Upload:
     """Prepares to send pieces. If `source` has been hashed, they will have the hashed cells."""
-    boxes = [tuple(map(slice, piece["low"], piece["high"])) for piece in pieces]
-    read = source.reader(boxes)
-    routes = (f"{path}/pieces/{piece['index']}{query}" for piece in pieces)
-    return [(route, box, read) for route, box in zip(routes, boxes, strict=True)]
+    groups: list[Group] = []
+    for piece in pieces:
+        group = Group(_box(piece), [piece])
+        while groups:
+            both = hull([groups[-1].box, group.box])
+            if (
+                not _volume(groups[-1].box) + _volume(group.box)
+                == _volume(both)
+                <= source.box_cells
+            ):
+                break
+            group = Group(both, groups.pop().pieces + group.pieces)
+        groups.append(group)
+    # Neighbours go to the same nodes. In bit-reversed order, all nodes work at once.
+    order = sorted(range(len(groups)), key=lambda number: f"{number:b}"[::-1])
+    return Upload([groups[number] for number in order], source.reader([it.box for it in groups]))
 
 
 def send_pieces(
     transport: Transport,
     source: Initial,
-    stages: Sequence[Sequence[Upload]],
-    label: str,
-    progress: bool | None,
-) -> list[bytes]:
-    """Sends many pieces at once, one stage after another. Returns the answers in order."""
-    sizes = [math.prod(it.stop - it.start for it in box) for stage in stages for _, box, _ in stage]
-    fitting = LOADING_BYTES * math.prod(source.shape) // (max(sizes, default=1) * source.size_bytes)
-    threads = min(max(fitting, LOADING_THREADS[0]), LOADING_THREADS[1])
+    upload: Upload,
+    route: Callable[[int], str],
+    shown: Any,
+) -> dict[int, bytes]:
+    """Sends many pieces at once, each to a node that is to hold it. Returns answers by index."""
+    cells = max((_volume(_box(it)) for group in upload.groups for it in group.pieces), default=1)
+    piece_bytes = cells * source.size_bytes // math.prod(source.shape)
+    most_bytes = min(max(source.member_bytes, LOADING_BYTES[0]), LOADING_BYTES[1])
+    least, most = (
+        min(max(size_bytes // piece_bytes, LOADING_THREADS[0]), LOADING_THREADS[1])
+        for size_bytes in (LOADING_BYTES[0], most_bytes)
+    )
+    window = threading.Semaphore(least)
 
-    def send(upload: Upload) -> bytes:
-        route, box, read = upload
-        body = read(box).reshape(-1).view("u1").data
-        return transport.send(Request("PUT", route, body, kind="piece"))[1]
+    def cut(group: Group) -> list[tuple[Piece, np.ndarray]]:
+        words = upload.read(group.box)[..., None].view("u4")
+        return [(it, words[within(_box(it), group.box)].ravel()) for it in group.pieces]
 
-    answers = []
-    with bar(progress, label, len(sizes), " pieces") as shown:
-        for stage in stages:
-            for answer in bounded_map(send, stage, threads):
-                answers.append(answer)
-                shown.update()
+    def send(job: tuple[Piece, np.ndarray]) -> tuple[int, bytes]:
+        piece, words = job
+        path, holder = route(piece["index"]), tuple(map(node_url, piece.get("urls", ())))
+        request = Request("PUT", path, words.view("u1").data, kind="piece", preferred=holder)
+        with window:
+            due = time.monotonic() + PROMPT_S
+            _, answer = transport.send(request)
+        if time.monotonic() < due:
+            window.release()
+        return piece["index"], answer
+
+    answers = {}
+    jobs = itertools.chain.from_iterable(bounded_map(cut, upload.groups, -(-source.threads // 2)))
+    for index, answer in bounded_map(send, jobs, most):
+        answers[index] = answer
+        shown.update()
     return answers
 
 
@@ -85,8 +139,14 @@ def load(
     """
     pieces = transport.json("GET", f"{path}/pieces", kind="pieces")["pieces"]
     share = share_of(pieces, part)
-    lacking = uploads(initial, [piece for piece in share if not piece["loaded"]], path)
-    # 0.2.0 did not cut pieces from the hashed slabs, so the hash says nothing of its pieces.
+    lacking = [piece for piece in share if not piece["loaded"]]
+    upload = prepared(initial, lacking)
+    if any(piece["loaded"] for piece in pieces):
+        # 0.2.0 did not cut pieces from the hashed slabs. If any must be, the hash says nothing of
+        # the pieces that it loaded.
+        deque(bounded_map(upload.read, (it.box for it in upload.groups), initial.threads), 0)
     doubted = pieces if initial.has_cut_boxes else [] if is_compared else share
-    loaded = uploads(initial, [piece for piece in doubted if piece["loaded"]], path)
-    send_pieces(transport, initial, [loaded, lacking], "initial state", progress)
+    loaded = [piece for piece in doubted if piece["loaded"]]
+    with bar(progress, "initial state", len(loaded) + len(lacking), " pieces") as shown:
+        for stage in prepared(initial, loaded), upload:
+            send_pieces(transport, initial, stage, lambda index: f"{path}/pieces/{index}", shown)

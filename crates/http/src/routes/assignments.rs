@@ -10,6 +10,7 @@ use stratus_protocol::ledger::{Confirmation, DraftId, Fields};
 use stratus_protocol::{Iteration, Request, Response};
 
 use super::history::Acknowledgment;
+use super::holders::url_of;
 use super::inputs::{await_turn, check_batch_id, checked_piece};
 use super::{HttpResult, brief, changed};
 use crate::Shared;
@@ -105,10 +106,15 @@ pub(super) async fn pieces(
     Path((_, id)): Path<(String, String)>,
     Query(selection): Query<Selection>,
 ) -> HttpResult {
-    let pieces = Layout::of(&sim, id, &selection)?.pieces.into_iter().enumerate();
-    let pieces = pieces.map(move |(index, block)| {
+    let (blocks, id) = (Layout::of(&sim, id, &selection)?.pieces, sim.id);
+    let pieces = server.cluster.look(move |ledger| {
+        let place = |block| (block, url_of(ledger, ledger.readers_of_piece(id, block)));
+        Ok(Vec::from_iter(blocks.into_iter().map(place)))
+    });
+    let pieces = pieces.await?.into_iter().enumerate().map(move |(index, (block, url))| {
         let region = sim.definition.grid.region(block);
-        json!({"index": index, "low": sim.seen(region.low), "high": sim.seen(region.high)})
+        let (low, high) = (sim.seen(region.low), sim.seen(region.high));
+        json!({"index": index, "low": low, "high": high, "urls": url.as_slice()})
     });
     render(&server, &caller, || json!({"pieces": pieces.collect::<Vec<_>>()})).await
 }

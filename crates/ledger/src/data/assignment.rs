@@ -14,14 +14,14 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use stratus_grid::{Block, Digest};
+use stratus_grid::{Block, Digest, Field, Schema};
 use twox_hash::XxHash3_64;
 
 use super::disk_space::PAGE_BYTES;
 use super::settings::MAX_DRAFTS;
 use crate::{
-    Ack, Booking, Definition, Error, Index, Iteration, Ledger, NodeIncarnation, Parcel, ParcelId,
-    SimId, Simulation,
+    Ack, Booking, Definition, Error, Index, Iteration, Ledger, NodeId, NodeIncarnation, Parcel,
+    ParcelId, SimId, Simulation,
 };
 
 /// Some fields of the state, as ascending ranges of a cell's bytes. A piece of an assignment has
@@ -97,6 +97,13 @@ impl Fields {
         self.0.iter().map(Range::len).sum()
     }
 
+    /// The types of the assigned values of a cell of `definition`, as fields with no names.
+    pub fn schema(&self, definition: &Definition) -> Schema {
+        let all = definition.model.state.offsets();
+        let assigned = all.filter(|(_, at)| self.0.iter().any(|it| it.contains(at)));
+        Schema(assigned.map(|(field, _)| Field::new("", field.dtype)).collect())
+    }
+
     /// An error unless the ranges are in order, and are whole words of a cell of `definition`.
     pub fn check(&self, definition: &Definition) -> Result<(), Error> {
         let is_words = |it: &Range<usize>| !it.is_empty() && (it.start | it.end).is_multiple_of(4);
@@ -152,6 +159,13 @@ impl Simulation {
 }
 
 impl Ledger {
+    /// The nodes that hold the state where `piece` begins. Their steps will read that piece.
+    pub fn readers_of_piece(&self, sim: SimId, piece: Block) -> &[NodeId] {
+        let Some(plan) = self.head(sim).and_then(|(_, run)| self.plan_of(run)) else { return &[] };
+        let nodes = &plan.assignments[plan.position_of_key(piece.first_key())].nodes;
+        &nodes[..nodes.len().min(2)]
+    }
+
     /// An error unless a simulation can take this piece.
     pub fn check_piece(&self, to: &DraftId, block: Block, digest: Digest) -> Result<(), Error> {
         let sim = self.simulation(to.sim)?;

@@ -69,10 +69,10 @@ async fn read_assignment(
     let find = |ledger: &Ledger| {
         let sim = ledger.simulation(sim)?;
         let expired = || Error::Expired("the assignment has expired".into());
-        Ok((sim.definition.grid, sim.assignments.get(&key).ok_or_else(expired)?.clone()))
+        Ok((sim.definition.clone(), sim.assignments.get(&key).ok_or_else(expired)?.clone()))
     };
-    let ((grid, assignment), regions) = (lookup_or_sync(cx, find).await?, [region]);
-    let fetch = fetch_assigned(&cx.transfer, grid, &assignment, &regions);
+    let ((definition, assignment), regions) = (lookup_or_sync(cx, find).await?, [region]);
+    let fetch = fetch_assigned(&cx.transfer, &definition, &assignment, &regions);
     let Some(parts) = cx.rt.timeout(PROGRESS_TIMEOUT, fetch).await else { return Ok(None) };
     let assemble = move || Cells::assemble(region, assignment.fields.bytes(), &parts).into();
     Ok(Some(cx.compute_urgent(assemble).await))

@@ -4,16 +4,17 @@ use std::rc::Rc;
 use std::slice::from_ref;
 
 use bytes::Bytes;
-use stratus_grid::{Block, Digest};
+use stratus_grid::{Block, Cells, Digest};
 
 use super::ingest::{acknowledge, parcel_targets};
+use super::settings::MAX_CODED_PIECE_BYTES;
 use super::{Gateway, check_name, lookup_or_sync, submit};
 use crate::ledger::{Ack, Command, Confirmation, DraftId, NewPiece};
 use crate::lsm::{Checked, check_ids};
 use crate::message::RecordMeta;
 use crate::request::ClientResult;
 use crate::transfer::{UploadId, upload};
-use crate::{Error, Ledger, Name, Requester, Response};
+use crate::{Error, Ledger, Name, Priority, Requester, Response};
 
 pub(super) async fn store_piece(
     cx: &Rc<Gateway>,
@@ -30,16 +31,25 @@ pub(super) async fn store_piece(
     if cells.len() != size || size == 0 {
         return Err(Error::Invalid(format!("the piece takes {size} bytes, not {}", cells.len())));
     }
-    let (_admission, hashed) = (cx.admit(size, Some(to.sim))?, cells.clone());
-    let digest = cx.compute_urgent(move || Digest::of_part(&grid, &region, &hashed)).await;
+    let (_admission, schema) = (cx.admit(size, Some(to.sim))?, to.fields.schema(&definition));
+    let encode = move || {
+        let digest = Digest::of_part(&grid, &region, &cells);
+        match size <= MAX_CODED_PIECE_BYTES {
+            true => (digest, stratus_codec::encode(&Cells::new(region, cells), &schema, &[])),
+            false => (digest, cells),
+        }
+    };
+    let (digest, payload) = cx.compute(Priority::Coding, encode).await;
     // A resent assignment needs only its digest, even while new data is refused.
     let accepted = lookup_or_sync(cx, |ledger| ledger.check_piece(&to, block, digest)).await;
     if check_ids(&cx.transfer, to.sim, from_ref(&to.id)).await?.acks[0].is_none() {
         accepted?;
         let (me, upload_id) = (cx.joined().await.node, UploadId::new(&cx.transfer).await);
         let (parcel, label) = (upload_id.id, RecordMeta::default());
-        let nodes = parcel_targets(&cx.ledger(), me, parcel, (0, size));
-        let acked_by = upload(&cx.transfer, Name::Parcel(parcel), label, cells, nodes).await?;
+        let mut nodes = parcel_targets(&cx.ledger(), me, parcel, (0, size));
+        let readers = cx.ledger().readers_of_piece(to.sim, block).to_vec();
+        nodes.sort_by_key(|node| !readers.contains(node));
+        let acked_by = upload(&cx.transfer, Name::Parcel(parcel), label, payload, nodes).await?;
         submit(cx, requester, Command::AddPiece(to, NewPiece { block, digest, parcel, acked_by }))
             .await?;
     }

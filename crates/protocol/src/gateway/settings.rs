@@ -2,6 +2,12 @@
 
 use std::time::Duration;
 
+// Used by `assign.rs`.
+
+/// Every node can have a piece of this size whole. A larger one is stored raw, so that it can be
+/// read in slices.
+pub const MAX_CODED_PIECE_BYTES: usize = 16 << 20;
+
 // Used by `history.rs`.
 
 /// The most commits or batches in a page, which bounds the size of a response.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use stratus_grid::{Cells, Grid, Margin, Region};
+use stratus_grid::{Cells, Margin, Region, Schema};
 
 use super::{Transfer, roomy_first};
 use crate::in_flight::InFlight;
@@ -51,7 +51,7 @@ impl Overlays {
         let copy = move |region| Cells::assemble(region, cell_bytes, &before);
         *state = cx.compute_urgent(move || wanted.into_iter().map(copy).collect()).await;
         for assignment in assignments {
-            let parts = Box::pin(fetch_assigned(cx, grid, assignment, &regions)).await;
+            let parts = Box::pin(fetch_assigned(cx, definition, assignment, &regions)).await;
             let (before, fields) = (std::mem::take(state), assignment.fields.clone());
             let replace = move |cells| replace(cells, &fields, &parts);
             *state = cx.compute_urgent(move || before.into_iter().map(replace).collect()).await;
@@ -77,17 +77,18 @@ fn replace(cells: Cells, fields: &Fields, parts: &[Cells]) -> Cells {
 /// Fetches the values that `assignment` has in `regions`, however long that takes.
 pub(crate) async fn fetch_assigned(
     cx: &Rc<Transfer>,
-    grid: Grid,
+    definition: &Definition,
     Assignment { fields, pieces }: &Assignment,
     regions: &[Region],
 ) -> Vec<Cells> {
+    let (grid, schema) = (definition.grid, fields.schema(definition));
     let mut wanted = BTreeMap::<usize, Vec<Region>>::new();
     for (position, part) in regions.iter().flat_map(|it| grid.overlaps(pieces, |p| p.0, it)) {
         wanted.entry(position).or_default().push(part);
     }
     let fetches = wanted.into_iter().map(|(position, boxes)| {
         let (block, parcel) = pieces[position];
-        fetch_boxes(cx, parcel, grid.region(block), boxes, fields.bytes())
+        fetch_boxes(cx, parcel, grid.region(block), boxes, &schema)
     });
     join_all(fetches).await.concat()
 }
@@ -108,8 +109,9 @@ async fn fetch_boxes(
     parcel: ParcelId,
     region: Region,
     boxes: Vec<Region>,
-    cell_bytes: usize,
+    schema: &Schema,
 ) -> Vec<Cells> {
+    let cell_bytes = schema.bytes();
     let sources = |ledger: &Ledger| {
         let mut holders = ledger.holders(Name::Parcel(parcel));
         holders.sort_by_key(|&holder| Some(holder) != cx.id());
@@ -121,6 +123,6 @@ async fn fetch_boxes(
         let cut = |&part: &Region| Cells::new(part, body.split_to(part.volume() * cell_bytes));
         Some(boxes.iter().map(cut).collect())
     };
-    fetch_one(&cx.peers, sources, || DataRequest::Assigned(parcel, region, boxes.clone()), accept)
-        .await
+    let want = || DataRequest::Assigned(parcel, (region, schema.clone()), boxes.clone());
+    fetch_one(&cx.peers, sources, want, accept).await
 }
