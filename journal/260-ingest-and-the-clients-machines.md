@@ -1,6 +1,6 @@
 # 260. Keep the cluster's traffic off the machines that send batches
 
-Status: current
+Status: current for nodes with few cores; for others, replaced by 1600
 
 **Problem.** On 270 machines ingest took 9 to 11 s ([187](187-270-machines.md)). Sixteen clients each send 600 MB from a
 machine that also runs a node, and the slowest of them sets the time. On the one-core VMs a byte costs about 8 ns, so a

@@ -311,5 +311,7 @@ These ten entries explain today's design.
 - [1580](1580-the-coder-written-once.md) The coder keeps its lanes, and is written once
 - [1581](1581-votes-beside-data.md) Where a report or a vote waits behind data
 - [1582](1582-several-disks.md) Several disks are striped, and fail together
+- [1600](1600-a-row-crosses-each-link-once.md) A row crosses each link once, coded
+- [1601](1601-moving-a-state-by-blocks.md) Move a state by whole blocks, and hash it once
 - [1690](1690-six-machines-of-eight-cores.md) Six machines of eight cores
 - [1691](1691-replays-take-turns-in-rounds.md) Replays take turns in rounds
