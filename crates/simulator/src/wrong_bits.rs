@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use stratus_grid::Region;
 use stratus_protocol::ledger::{Member, Run, Simulation};
-use stratus_protocol::{Iteration, Ledger, Request, SimId, StateId, working_for};
+use stratus_protocol::{Iteration, Request, SimId, StateId, working_for};
 
 use crate::World;
 use crate::host::Process;
@@ -212,8 +212,14 @@ impl World {
             .map(|it| (it.id, it.until + 1))
             .next()?;
         ledger.has_machines(3, Member::is_schedulable).then_some(())?;
-        let is_open = move |ledger: &Ledger| ledger.is_open(sim, next);
-        self.when(is_open, move |world| _ = world.corrupt_a_twin(StateId { sim, iteration: next }));
+        self.persist(Request::Run { sim, until: next + 4 }, 3, Box::new(|_, _| {}));
+        for _ in 0..MAX_EVENTS_BEFORE_A_STEP {
+            if self.ledger().is_open(sim, next) {
+                break;
+            }
+            self.step();
+        }
+        self.corrupt_a_twin(StateId { sim, iteration: next });
         drop(self.run(sim, next + 4));
         for host in self.hosts() {
             self.set_wrong_bits(host, &[]);
