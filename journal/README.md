@@ -308,10 +308,19 @@ These ten entries explain today's design.
 - [1501](1501-a-lost-rack-costs-one-timeout.md) A lost rack costs one timeout
 - [1502](1502-a-full-link-is-no-fault.md) A full link is no fault, and a verdict can be undone
 - [1503](1503-a-drain-beside-a-rack-that-is-down.md) A drain beside a rack that is down has to wait
+- [1520](1520-the-order-of-a-step.md) Slide the dense fold, and fold sparse spreads a band at a time
+- [1521](1521-the-assembled-aggregate.md) The aggregate's loads and stores are assembled too
+- [1522](1522-no-cliffs-in-the-fold.md) Exact sums, extremes and decimal quanta share the fold's loops
 - [1580](1580-the-coder-written-once.md) The coder keeps its lanes, and is written once
 - [1581](1581-votes-beside-data.md) Where a report or a vote waits behind data
 - [1582](1582-several-disks.md) Several disks are striped, and fail together
 - [1600](1600-a-row-crosses-each-link-once.md) A row crosses each link once, coded
 - [1601](1601-moving-a-state-by-blocks.md) Move a state by whole blocks, and hash it once
+- [1620](1620-a-reach-for-each-batch-and-kind.md) A reach for each batch and each kind
+- [1621](1621-lists-in-tiles.md) Ordered lists are built in tiles
+- [1622](1622-member-files-and-observation-files.md) Member files, heights by column, and observation files
+- [1640](1640-one-owner-of-an-archive.md) An archive has one owner, and a restore appears at once
+- [1641](1641-setting-a-batch-aside.md) A simulation sets a batch aside by becoming its own fork
+- [1642](1642-the-service-replays-its-journal.md) The cycling service replays its journal
 - [1690](1690-six-machines-of-eight-cores.md) Six machines of eight cores
 - [1691](1691-replays-take-turns-in-rounds.md) Replays take turns in rounds

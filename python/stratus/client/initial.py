@@ -22,7 +22,7 @@ from stratus.decoding import is_labelled
 from stratus.errors import ConflictError, InvalidError
 from stratus.folder import StrPath
 from stratus.grid import Grid
-from stratus.member_files import MemberFiles
+from stratus.member_files import MemberFiles, as_member_files
 from stratus.model import vectors
 from stratus.model.resolved import record_dtype
 
@@ -86,6 +86,8 @@ class Initial:
         #: Whether a box was found to have other cells alone than in the slabs.
         self.has_cut_boxes = False
         opened = fields.opened(source, self._model)
+        #: Member files have been copied, so they cannot change, and are read as whole vectors.
+        self._is_copied = as_member_files(source) is not None
         if not isinstance(opened, Mapping) and not callable(opened):
             raise InvalidError(
                 f"{'An assignment' if is_assigned else '`initial`'} is a dict of fields, an xarray "
@@ -111,7 +113,7 @@ class Initial:
         is_computed = bool(self._function) or any(map(_is_computed, given.split.values()))
         #: Whether two reads may differ though nothing has changed, as with unseeded random numbers.
         self._may_be_noise = is_computed and not (
-            self._version or isinstance(source, str | os.PathLike)
+            self._is_copied or isinstance(source, str | os.PathLike)
         )
         is_first = is_assigned or existing is None
         self._may_load_noise = self._may_be_noise and is_first and not is_shared
@@ -153,6 +155,8 @@ class Initial:
     ) -> Self:
         """New values for some fields of the simulation that has this description."""
         model, shape = Declaration.of(description), description["shape"]
+        if member is not None and (files := as_member_files(source)):
+            source = files.fields_of_member(model.state, model.missing_state)
         return cls(
             source, model, None, shape, description, is_shared, is_assigned=True, member=member
         )
@@ -191,7 +195,7 @@ class Initial:
         A box that gives other cells when it is read alone, as a function of its box or noise does,
         is cut from the slabs. It overlaps many, so all unread boxes are cut in one pass, onto disk.
         """
-        if not self._hashed or (sums := self._sums) is None:
+        if not self._hashed or self._is_copied or (sums := self._sums) is None:
             return self.cells
         unread, spools = {corner(box): box for box in boxes}, list[Spool | None]()
 
@@ -244,7 +248,8 @@ class Initial:
 
         if not (size := vectors.size_of(declared := self._model.state[name])):
             return read(name)
-        if type(whole := given.whole[name]) is np.ndarray and whole.shape == (*shape, size):
+        whole = given.whole[name]
+        if (self._is_copied or type(whole) is np.ndarray) and whole.shape == (*shape, size):
             # Its members lie side by side. They are read one by one only to name a bad one.
             with contextlib.suppress(InvalidError):
                 return fields.read(

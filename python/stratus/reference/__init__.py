@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import math
 import subprocess
 from collections.abc import Iterable, Mapping, Sequence
 from typing import IO, Any, NamedTuple
@@ -124,7 +123,7 @@ def _run_plainly(problem: Problem, span: _Span, seed: int, watch: Watch) -> xr.D
         live = [
             (rows, _reach(ack))
             for ack, rows in problem.batches
-            if 0 <= iteration - ack.first_iteration < (ack.lifetime or model.lifetime or math.inf)
+            if ack.first_iteration <= iteration < ack.end(model.lifetime)
         ]
         result = plain.iterate(model, problem.grid, cells, live, moment)
         watch.samples.append(result.cells.reshape(-1)[watch.cells])

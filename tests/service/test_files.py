@@ -1,0 +1,151 @@
+"""What `stratus cycle` does with each file, also while it is killed at random."""
+
+import gzip
+import os
+import random
+import shutil
+import time
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import stratus
+from cluster.cases import assert_same_bits, eventually, nudging
+from service.running import CASE, ITERATIONS, Service, bad_file, check
+
+
+def parquet(columns):
+    pq.write_table(pa.table(columns), sink := pa.BufferOutputStream())
+    return sink.getvalue().to_pybytes()
+
+
+def deliver_through_faults(service, cluster, seed):
+    """Delivers files, and kills the service and nodes, until the service ends by itself."""
+    rng, good, bad = random.Random(seed), {}, set()
+    while True:
+        with service:
+            for _ in range(rng.randrange(10, 80)):
+                name = f"scan-{(number := len(good) + len(bad)):05d}.parquet"
+                if rng.random() < 0.2:
+                    bad.add(name)
+                    service.deliver(name, bad_file(number))
+                else:
+                    good[name] = CASE.batch(number, 20)
+                    service.deliver(name, good[name])
+                if rng.random() < 0.03:
+                    (node := rng.choice(cluster.nodes)).kill()
+                    node.start()
+                time.sleep(0.1)
+                if (status := service.process.poll()) is not None:
+                    assert status == 0, service.log.read_text()
+                    return good, bad
+
+
+@pytest.mark.parametrize("cycles", [12, pytest.param(100, marks=pytest.mark.soak)])
+def test_nothing_is_skipped_or_repeated_through_kills_and_bad_files(tmp_path, cycles):
+    print("seed", seed := random.randrange(10**6))
+    until = cycles * ITERATIONS
+    with stratus.LocalCluster(3, threads=1) as cluster:
+        service = Service(cluster, tmp_path, "forecast", "--every", "1s", "--until", until)
+        good, bad = deliver_through_faults(service, cluster, seed)
+        sim = cluster.open("forecast")
+        acks, waiting = list(sim.batches()), service.names(".")
+
+        assert sim.committed == until
+        assert sorted(ack.id for ack in acks) == sorted(good.keys() - waiting)
+        assert service.names("taken") == good.keys() - waiting
+        assert service.names("rejected") == bad - waiting != set()
+        assert all(ack.first_iteration % ITERATIONS == 1 for ack in acks)
+        batches = [(ack.first_iteration, good[ack.id]) for ack in acks]
+        expected = stratus.reference(nudging(), CASE.initial, batches, until)
+        assert_same_bits(sim.read(), expected)
+    exported = [analysis.stratus_digest for analysis in service.analyses()]
+    assert exported == expected.attrs["digests"][-until:][ITERATIONS - 1 :: ITERATIONS]
+
+
+def test_a_file_that_is_set_aside_is_named_with_its_reason(cluster, name, tmp_path):
+    with Service(cluster, tmp_path, name, "--every", "3650d") as service:
+        for contents in CASE.batch(0), CASE.batch(0), CASE.batch(1), bad_file(1):
+            service.deliver("radar-17.parquet", contents)
+            service.await_file("radar-17.parquet")
+    assert [ack.id for ack in cluster.open(name).batches()] == ["radar-17.parquet"]
+    assert "radar-17.parquet is set aside" in service.log.read_text()
+    assert "other" in (service.inbox / "rejected/radar-17.parquet.reason").read_text()
+    assert "not finite" in (service.inbox / "rejected/radar-17.parquet.2.reason").read_text()
+
+
+def test_no_file_stops_the_service(cluster, name, tmp_path):
+    sound = parquet(CASE.batch(0) | {"spare": np.zeros(400)})
+    text = pd.DataFrame(CASE.batch(0)).to_csv().encode()
+    files = {
+        os.fsdecode(b"caf\xe9.parquet"): sound,
+        "n" * 255: sound,
+        "damaged.parquet": sound.replace(b"spare", b"sp\xadre"),
+        "page.parquet": sound[:4] + bytes(40) + sound[44:],
+        "maybe-whole.csv": text,
+        "half.csv.gz": gzip.compress(text)[:-200],
+        "empty": b"",
+    }
+    service = Service(cluster, tmp_path, name, "--every", "3650d")
+    for file, contents in (files | {"whole.csv.gz": gzip.compress(text)}).items():
+        (service.inbox / file).write_bytes(contents)
+    with service:
+        for file in [*files, "whole.csv.gz"]:
+            service.await_file(file)
+        assert service.process.poll() is None
+    assert len(list(service.inbox.glob("rejected/*.reason"))) == len(files)
+    assert [(it.id, it.rows) for it in cluster.open(name).batches()] == [("whole.csv.gz", 400)]
+
+
+def test_a_file_whose_writer_pauses_counts_once_it_is_whole(cluster, name, tmp_path):
+    contents = parquet(CASE.batch(0))
+    service = Service(cluster, tmp_path, name, "--every", "3650d", "--settle", "1s")
+    with service, (service.inbox / "slow.parquet").open("wb", buffering=0) as file:
+        file.write(contents[:999])
+        eventually(lambda: "still be being written" in service.log.read_text())
+        file.write(contents[999:])
+        service.await_file("slow.parquet")
+    assert [ack.rows for ack in cluster.open(name).batches()] == [400]
+
+
+def test_a_file_that_ingest_has_divided_counts_once(cluster, name, tmp_path):
+    service = Service(cluster, tmp_path, name, "--every", "3650d")
+    service.deliver("long.parquet", CASE.batch(0))
+    sim = cluster.simulation(name, nudging(), CASE.initial)
+    acks = sim.ingest(service.inbox, batch_rows=150)
+    with service:
+        service.await_file("long.parquet")
+    assert (service.names("taken"), len(acks), len([*sim.batches()])) == ({"long.parquet"}, 3, 3)
+
+
+def test_the_folders_of_taken_and_rejected_files_may_be_removed(cluster, name, tmp_path):
+    with Service(cluster, tmp_path, name, "--every", "3650d") as service:
+        for number in range(2):
+            for folder, contents in ("taken", CASE.batch(number)), ("rejected", bad_file(1)):
+                service.deliver(file := f"{folder}-{number}.parquet", contents)
+                eventually((service.inbox / folder / file).exists)
+                shutil.rmtree(service.inbox / folder)
+
+
+def test_files_that_make_the_model_fail_are_set_aside(cluster, name, tmp_path):
+    # One row's value is too large. The rows of the other are too large only in their sum.
+    crowd = {"z": [2.0] * 400, "y": [9.0] * 400, "x": [9.0] * 400, "t": [1e10] * 400}
+    files = {"a": CASE.batch(0), "b": CASE.batch(1) | {"t": np.full(400, 1e30)}, "c": crowd}
+    files = {f"{id}.parquet": it for id, it in (files | {"d": CASE.batch(2)}).items()}
+    service = Service(cluster, tmp_path, name, "--every", "1s", "--deadline", "5min")
+    for file, contents in files.items():
+        service.deliver(file, contents)
+    service.run("--until", 2 * ITERATIONS)
+    listed = check(service.analyses(), files)
+    assert sorted(listed.values(), key=lambda it: it.sequence) == [*cluster.open(name).batches()]
+    assert {id for id in files if listed[id].is_set_aside} == {"b.parquet", "c.parquet"}
+    assert "made iteration 1 fail" in (service.inbox / "rejected/c.parquet.reason").read_text()
+
+
+def test_ingest_names_the_file_that_it_refuses(cluster, name, tmp_path):
+    pq.write_table(pa.table(bad_file(1)), tmp_path / "radar-17.parquet")
+    with pytest.raises(stratus.InvalidError, match=r"^radar-17\.parquet: "):
+        cluster.simulation(name, nudging(), CASE.initial).ingest(tmp_path)
