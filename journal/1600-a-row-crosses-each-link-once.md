@@ -52,6 +52,14 @@ every run, so bytes mean more than seconds. Each figure is one run, with the sam
 A client hedged each of its eight batches after 1.8 s, and again after 4.7 s, over the link that was the cause. Now one bulk
 request at a time is hedged. If the hedge wins, its node is avoided and the others follow at once.
 
+## On six real machines it gained no time
+
+Ingest took 6.5 and 6.2 s, against 6.9 and 5.4 before, though on slower links: 190 to 290 MB/s against 310 to 380. A client's machine
+sent a steady 125 MB/s, up to 690 MB in all, where we had counted 470. Twins' rows, moved blocks and an anchor's copies are not in
+that count. A machine's traffic in and out together was near the speed of its tunnel, so those links may not be duplex as the table
+assumes. The two machines with no client sent far less than the others. With four senders among six none is spared, so the next thing
+to try is to give the first hop to a machine with no client. Selecting and sorting rows also took 1.3 s after the last acknowledgment.
+
 ## What did not pay
 
 | option | result |
