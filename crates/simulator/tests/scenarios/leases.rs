@@ -393,10 +393,10 @@ fn readers_of_older_commits_do_not_keep_a_tag_waiting() {
                 scene.world.call_and_forget(scene.follower(), tag, 60 * SECOND);
             }
             scene.world.until("a reader is served", |world| {
-                awaited.iter().any(|&k| is_stored(&world.ledger(), k))
+                awaited.iter().any(|&k| is_stored(world.ledger(), k))
             });
-            awaited.retain(|&k| !is_stored(&scene.world.ledger(), k));
-            if is_stored(&scene.world.ledger(), 95) {
+            awaited.retain(|&k| !is_stored(scene.world.ledger(), k));
+            if is_stored(scene.world.ledger(), 95) {
                 break;
             }
             assert!(served < 2 * READERS, "the tag waits for more than two rounds");
