@@ -32,7 +32,7 @@ class Recorder:
     def send(self, request, _timeout_s=None):
         if "/pin?" in request.path:
             self.seen.readers.append(request.path.rpartition("=")[2])
-            return "", b'{"iteration": 3, "digest": "d"}'
+            return "", b'{"iteration": 3, "digest": "d", "instance": 1}'
         if request.path.endswith("/release"):
             self.seen.released.put(request.body.decode())
             return "", b"{}"
