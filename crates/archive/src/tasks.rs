@@ -71,7 +71,7 @@ fn job(ledger: &Ledger, sim: &Simulation) -> Option<Job> {
             delay = COPY_TIMEOUT;
             vec![Task::DeleteCopy(sim.id)]
         }
-        (None, Some(watermark)) if sim.has_unarchived() => {
+        (None, Some(watermark)) if sim.has_unarchived() && !watermark.awaits_predecessor => {
             lagging_at = Some(watermark.lineage.stretches);
             let config = ledger.archive.writable();
             if let Some(config) = config.filter(|_| watermark.pending.is_none()) {
@@ -116,6 +116,7 @@ fn restore_tasks(ledger: &Ledger, sim: &Simulation, restoring: &Restoring) -> Ve
     match Vec::from_iter(parts.chain(history)) {
         loading if !loading.is_empty() => loading,
         _ if !restoring.is_loaded => vec![Task::Run(sim.id)],
+        _ if restoring.is_verified => Vec::new(),
         _ if sim.committed == Some(restoring.restore.last) => vec![Task::Verify(sim.id)],
         _ => Vec::new(),
     }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use serde::Deserialize;
-use stratus_protocol::SimId;
 use stratus_protocol::ledger::{Definition, Simulation};
+use stratus_protocol::{Ledger, SimId};
 
 use crate::caller::Caller;
 use crate::error::{Error, Kind, Result};
@@ -18,6 +18,8 @@ use crate::{Server, Shared};
 #[derive(Clone, Debug)]
 pub(crate) struct PathSimulation {
     pub id: SimId,
+    /// The id that clients are given, which a restore keeps.
+    pub public_id: SimId,
     pub name: String,
     pub definition: Arc<Definition>,
 }
@@ -29,7 +31,12 @@ pub(crate) struct Owned(pub PathSimulation);
 
 impl PathSimulation {
     pub fn of(sim: &Simulation) -> PathSimulation {
-        PathSimulation { id: sim.id, name: sim.name.clone(), definition: sim.definition.clone() }
+        PathSimulation {
+            id: sim.id,
+            public_id: sim.public_id(),
+            name: sim.name.clone(),
+            definition: sim.definition.clone(),
+        }
     }
 
     pub fn is_readable_by(&self, caller: &Caller) -> bool {
@@ -59,17 +66,37 @@ impl PathSimulation {
 
     async fn find(server: &Server, caller: &Caller, name: String) -> Result<PathSimulation> {
         let cluster = &server.cluster;
-        if let Some(id) = name.strip_prefix('~').and_then(|id| id.parse().ok()).map(SimId) {
-            let found = cluster
-                .find(caller.arrived, move |ledger| Ok(PathSimulation::of(ledger.simulation(id)?)));
+        let (id, instance) =
+            name.split_once('.').map_or((&*name, None), |it| (it.0, Some(it.1.to_owned())));
+        if let Some(id) = id.strip_prefix('~').and_then(|id| id.parse().ok()).map(SimId) {
+            let found = cluster.find(caller.arrived, move |ledger| {
+                ledger.check_not_restoring()?;
+                let sim = ledger.with_public_id(id)?;
+                if instance.is_some_and(|it| it != instance_of(ledger, sim.id)) {
+                    let message =
+                        "the simulation may have gone back since it was opened; open it again";
+                    return Err(Kind::NotFound.with_message(message));
+                }
+                Ok(PathSimulation::of(sim))
+            });
             return found.await.map_err(|error| error.recast(Kind::NotFound, Kind::Expired));
         }
         // Sync first: in a stale ledger, the name may still belong to a deleted simulation.
         cluster.sync(caller.arrived).await?;
         let missing =
             Kind::NotFound.with_message(format!("there is no simulation named '{name:.200}'"));
-        cluster.look(move |ledger| ledger.named(&name).map(PathSimulation::of).ok_or(missing)).await
+        let found = cluster.look(move |ledger| {
+            ledger.check_not_restoring()?;
+            ledger.named(&name).map(PathSimulation::of).ok_or(missing)
+        });
+        found.await
     }
+}
+
+/// Names a time in which a simulation has lost nothing. It changes with a restore of any kind, and
+/// so with each start of the whole cluster, and when batches are set aside.
+pub(crate) fn instance_of(ledger: &Ledger, sim: SimId) -> String {
+    format!("{:016x}-{sim}", ledger.author(sim).epoch.0)
 }
 
 /// Extends `seen` to three axes, with `value` on the leading axes that the user did not declare.

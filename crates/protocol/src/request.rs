@@ -9,9 +9,9 @@ use stratus_grid::{Block, Digest, Region, Span};
 use stratus_planner::NodeId;
 
 use crate::ledger::{
-    Ack, Applied, ArchiveConfig, ArchiveStep, Booking, Call, Command, CommitRecord, Confirmation,
-    Contents, Definition, Diagnosed, DraftId, Fork, Probe, Proposal, Resource, Restore, Side,
-    StopRule, Token,
+    Ack, Applied, ArchiveConfig, ArchiveStep, Booking, Call, ClusterRestore, Command, CommitRecord,
+    Confirmation, Contents, Definition, Diagnosed, DraftId, Fork, Probe, Proposal, Resource,
+    Restore, Side, StopRule, Token,
 };
 use crate::{Error, Iteration, ParcelId, Reader, SimId, Status};
 
@@ -126,6 +126,8 @@ pub enum Request {
     Untag { sim: SimId, tag: String },
     /// Start a new simulation from a commit: [`Response::Simulation`].
     Fork(Fork),
+    /// Let a failed simulation go on without the batches that have these ids.
+    SetAside { sim: SimId, ids: Vec<String> },
     /// Remove a simulation and its data.
     Delete { sim: SimId },
     /// Have a node hand over its work and data, and stop.
@@ -142,6 +144,8 @@ pub enum Request {
     SetArchive(Option<ArchiveConfig>),
     /// Create a simulation that the nodes then restore from the archive: [`Response::Simulation`].
     Restore { name: String, definition: Definition, restore: Box<Restore> },
+    /// Begin or finish the restore of the whole cluster.
+    RestoreCluster(Box<ClusterRestore>),
     /// Do a part of the work of archiving or restoring.
     Archive(ArchiveRequest),
     /// What the coordinator sees: [`Response::Status`].
@@ -178,6 +182,7 @@ impl Request {
             SetRetention { .. } | SetReaders { .. } | Tag { .. } | Untag { .. } => true,
             Drain { .. } | Remove { .. } | Grant { .. } | Revoke { .. } | SetLimits { .. } => true,
             DiscardDraft { .. } | AddProbe { .. } | SetArchive(_) | Restore { .. } => true,
+            RestoreCluster(_) | SetAside { .. } => true,
             Load { .. } | Observe { .. } | TakeLease { .. } | Release { .. } => false,
             Sync | Wait { .. } | Read { .. } | Commits { .. } | Batches { .. } => false,
             TryRead { .. } | Replay { .. } | ReadInMemory { .. } | ReadSeries { .. } => false,
