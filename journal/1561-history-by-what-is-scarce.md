@@ -44,8 +44,9 @@ But a takeover that is promised to pause on nodes of 256 MiB then went on. It st
 responses of several partners by so little. The least room is 128 MiB.
 
 **Between cycles.** On six machines of eight cores, a node gave back up to 3 GB within a second of a cycle's end, and took it again in the
-next, although jemalloc was set to keep free pages for 30 s. Its decay releases whole free ranges, and the freed states had merged into
-a few. A node now turns that decay off, and releases its free pages when it nears its limit or has been idle for 30 s.
+next, although jemalloc was set to keep free pages for 30 s. The likely cause is that its decay releases whole free ranges, into which the
+freed states had merged. A node now turns that decay off, and releases its free pages when it nears its limit or has been idle for 30 s.
+In one pair of runs with ample memory and small pages, a second cycle's page faults fell from 88,000 to 50,000, and the peak rose from 163 to 187 bytes a cell.
 
 **Not built.** A pool of state buffers. Near its limit a node releases its free pages and takes them again, which here was 550,000 to 750,000
 page faults a cycle, of which first touches explain 460,000 or more. So at most about 1 of 40 processor seconds is left to gain.
