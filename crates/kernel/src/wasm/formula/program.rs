@@ -74,7 +74,7 @@ pub(super) struct Program {
     /// The column that is not zero for an item that fails.
     fails: Option<usize>,
     tables: Arc<[u8]>,
-    /// If every operation has code: that for AVX2, for AVX-512, and perhaps for two such vectors at once.
+    /// If every operation has code: that for AVX2, for AVX-512, and perhaps for two such vectors.
     #[cfg(target_arch = "x86_64")]
     native: Vec<Code>,
 }

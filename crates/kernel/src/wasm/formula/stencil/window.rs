@@ -71,7 +71,7 @@ impl Reads {
         self.rows.len()
     }
 
-    /// Where a field of the cell at an offset is, if it is in the window, whose rows start at `first_row`.
+    /// Where a field of the cell at an offset is, if the window has it. Its rows start at `first_row`.
     pub fn access(&self, first_row: usize, field: usize, [z, y, x]: [i64; 3]) -> Option<Access> {
         let row =
             self.rows.binary_search(&([z, y], self.fields.binary_search(&field).ok()?)).ok()?;

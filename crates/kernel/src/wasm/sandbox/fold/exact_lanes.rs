@@ -69,6 +69,21 @@ impl ExactLanes {
         })
     }
 
+    /// Adds values to lanes that are `step` apart. Returns the first that is not finite.
+    #[inline(always)]
+    pub fn add_spaced(
+        &mut self,
+        mut lane: usize,
+        step: usize,
+        values: impl Iterator<Item = f64>,
+    ) -> Result<(), f64> {
+        for value in values {
+            self.add(lane, value).ok_or(value)?;
+            lane += step;
+        }
+        Ok(())
+    }
+
     /// Adds one value, unless it is not finite.
     #[inline(always)]
     pub fn add(&mut self, lane: usize, value: f64) -> Option<()> {

@@ -189,22 +189,20 @@ impl Lanes {
     ) -> Result<(), FoldError> {
         let (fields, row_lanes) = (self.folds.len(), self.row_lanes);
         let corner = first[1] * row_lanes + first[2] * fields;
+        // Among many other fields, most lanes of a vector would be idle.
+        if 2 * self.exact_fields <= fields {
+            let exact = (0..fields).filter(|&field| self.folds[field] == Fold::Exact);
+            for lane in exact.flat_map(|field| (field..count).step_by(fields)) {
+                for (z, plane) in self.planes[first[0]..][..planes].iter().enumerate() {
+                    let values = (0..rows).map(|y| f64::from_le_bytes(vector(z, y, lane)[0]));
+                    let added = self.exact.add_spaced(plane + corner + lane, row_lanes, values);
+                    added.map_err(|value| FoldError::Value(lane % fields, value))?;
+                }
+            }
+            return Ok(());
+        }
         for (lane, folds) in (0..count).step_by(LINE_LANES).zip(self.pattern.iter().cycle()) {
             let (mask, mut large) = (folds.first(count - lane).exact, [0; LINE_LANES]);
-            // Among other fields, most lanes of a vector would be idle.
-            if 2 * self.exact_fields <= fields {
-                for n in (0..LINE_LANES).filter(|&n| mask[n] != 0) {
-                    for (z, plane) in self.planes[first[0]..][..planes].iter().enumerate() {
-                        for y in 0..rows {
-                            let value = f64::from_le_bytes(vector(z, y, lane)[n]);
-                            let added =
-                                self.exact.add(plane + corner + y * row_lanes + lane + n, value);
-                            added.ok_or_else(|| FoldError::Value((lane + n) % fields, value))?;
-                        }
-                    }
-                }
-                continue;
-            }
             for z in 0..planes {
                 for y in 0..rows {
                     let values = vector(z, y, lane);
