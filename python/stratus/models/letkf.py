@@ -151,6 +151,8 @@ def _trigger(
     fates = np.array([ASSIMILATED if _updated(kind, names) else EVALUATED for kind in kinds])
     levels = None if grid and grid.periodic[0] else Levels.of(grid)
     by_column = grid is not None and grid.heights is not None
+    side, lowest, highest = localisation.patches(grid, levels)
+    last_row, last_column = (side * length - 1 for length in lowest.shape[:2])
 
     def height_of(obs, at):
         given = obs.height if has_kinds else math.nan
@@ -190,12 +192,19 @@ def _trigger(
         (dz, dy, dx), per_height = steps[kind], 1 / radii[kind, 0]
         for cell in nearby(obs):
             k, j, i = (0, 0, cell) if len(state.shape) == 1 else (0, *cell)[-3:]
+            across = ((j - obs.y) * dy) ** 2 + ((i - obs.x) * dx) ** 2
+            if across >= 1:
+                continue
             if levels is None:
                 up = (k - obs.z) * dz
             else:
                 # Heights that vary by column are not read here, which would double the halo.
-                up = max(levels.lowest[k] - height, height - levels.highest[k], 0.0) * per_height
-            across = ((j - obs.y) * dy) ** 2 + ((i - obs.x) * dx) ** 2
+                patch = (
+                    (min(j, last_row) // side, min(i, last_column) // side, k)
+                    if side
+                    else (0, 0, k)
+                )
+                up = max(lowest[patch] - height, height - highest[patch], 0.0) * per_height
             if across + up**2 < 1:
                 emit(
                     cell, squared=across + (0 if by_column else up**2), about=about, anomaly=anomaly
@@ -237,11 +246,12 @@ def _aggregate(
         for uses, updated, floors in groups:
             weights = tapers * precisions * uses[numbers]
             if weights.any():
-                background = np.stack([getattr(cell, name) for name in updated])
-                analysis = _analysis(background, total.anomaly, misses, weights, widening)
-                _inflate(analysis, background, floors, state.parameters)
+                values = np.stack([getattr(cell, name) for name in updated])
+                _update(
+                    values, floors, (total.anomaly, misses, weights), widening, state.parameters
+                )
                 for row, name in enumerate(updated):
-                    setattr(cell, name, analysis[row])
+                    getattr(cell, name)[:] = values[row]
         if deviation:
             cell.inflation = _estimate(
                 cell.inflation, deviation, total.anomaly, misses, tapers, precisions
@@ -250,34 +260,51 @@ def _aggregate(
     return analyse
 
 
-def _analysis(background, anomalies, misses, weights, widening):
-    """The analysis of each row of `background`. The other arrays run over observations."""
-    members, near = background.shape[1], np.flatnonzero(weights)
-    roots = np.sqrt(weights[near])
-    scaled = anomalies[near] * roots[:, None]
-    precision = scaled.T @ scaled
+def _update(values, floors, seen, widening, parameters):
+    """Replaces each field's members, a row of `values`, by their analysis."""
+    members, count = values.shape[1], 0
+    rows, means, spreads = np.zeros(len(values), int), np.zeros(len(values)), np.zeros(len(values))
+    sides = np.zeros((len(values) + 1, members))
+    for row, old in enumerate(values):
+        # A field that is missing here, or on which the members agree, keeps its bits.
+        mean, spread = _moments(old)
+        if spread > 0 and _varies(old):
+            rows[count], means[count], spreads[count] = row, mean, spread
+            count += 1
+            for member in range(members):
+                sides[count, member] = old[member] - mean
+    precision, sides[0] = _information(*seen)
     for member in range(members):
         precision[member, member] += (members - 1) / widening
-    means = background.mean(axis=1)[:, None]
-    sides = np.vstack([background - means, (roots * misses[near]) @ scaled])
-    solved = solve_root(precision, sides.T).T
-    return means + (solved[:-1] @ solved[-1])[:, None] + math.sqrt(members - 1) * solved[:-1]
+    solved = solve_root(precision, sides[: count + 1].T).T
+    for n in range(count):
+        new, anomalies, floor = values[rows[n]], solved[n + 1], floors[rows[n]]
+        mean, spread = means[n] + anomalies @ solved[0], _moments(anomalies)[1]
+        factor = math.sqrt(members - 1)
+        factor += parameters.rtps * (spreads[n] / spread - factor) if spread > 0 else 0.0
+        for member in range(members):
+            new[member] = max(mean + anomalies[member] * (factor * parameters.inflation), floor)
 
 
-def _inflate(analysis, background, floors, parameters):
-    """Relaxes each field's spread towards the background's, widens it, and clips it."""
-    for row in range(len(analysis)):
-        old, new = background[row], analysis[row]
-        # A field that is missing here, or on which the members agree, keeps its bits.
-        if not np.ptp(old) > 0:
-            new[:] = old
-            continue
-        mean, spread = new.mean(), new.std()
-        relaxed = 1 + parameters.rtps * (old.std() - spread) / spread if spread > 0 else 1.0
-        for member in range(len(new)):
-            new[member] = max(
-                mean + (new[member] - mean) * relaxed * parameters.inflation, floors[row]
-            )
+def _information(anomalies, misses, weights):
+    """What the observations add to the precision of the members' weights, and to their pull."""
+    scaled, roots = np.zeros(anomalies.shape), np.sqrt(weights)
+    for n, root in enumerate(roots):
+        for member in range(anomalies.shape[1]):
+            scaled[n, member] = anomalies[n, member] * root
+    return scaled.T @ scaled, (roots * misses) @ scaled
+
+
+def _moments(values):
+    """The mean and the standard deviation."""
+    mean, squares = values.mean(), 0.0
+    for value in values:
+        squares += (value - mean) ** 2
+    return mean, np.sqrt(squares / len(values))
+
+
+def _varies(values):
+    return any(value != values[0] for value in values)
 
 
 def _estimate(inflation, deviation, anomalies, misses, tapers, precisions):

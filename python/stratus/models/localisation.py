@@ -9,6 +9,9 @@ from stratus.errors import ModelError
 from stratus.grid import Grid
 from stratus.model.resolved import MAX_REACH
 
+#: The most patches along an axis, which bounds the tables in a model.
+MAX_PATCHES = 32
+
 
 class Levels(NamedTuple):
     """The least and the greatest coordinate of each level, over all columns."""
@@ -32,6 +35,25 @@ class Levels(NamedTuple):
         up = np.searchsorted(low, (high[:-1] + high[1:]) / 2 + radius) - 1 - numbers[:-1]
         down = numbers[1:] - np.searchsorted(high, (low[:-1] + low[1:]) / 2 - radius, "right")
         return int(np.max([up, down], initial=0))
+
+
+def patches(grid: Grid | None, levels: Levels | None) -> tuple[int, np.ndarray, np.ndarray]:
+    """The side of square patches of columns, and each one's least and greatest height by level.
+
+    A side of 0 stands for one patch of all columns.
+    """
+    if grid is None or grid.heights is None or any(grid.periodic):
+        lowest, highest = np.array(levels or [[0.0], [0.0]])[:, None, None]
+        return 0, lowest, highest
+    side = max(4, 1 << (max(grid.shape[1:]) // MAX_PATCHES).bit_length())
+    rows, columns = (range(0, length, side) for length in grid.shape[1:])
+    lowest, highest = (
+        it.reduceat(it.reduceat(grid.heights, rows, 1), columns, 2)
+        .transpose(1, 2, 0)
+        .astype(float, order="C")
+        for it in (np.minimum, np.maximum)
+    )
+    return side, lowest, highest
 
 
 def cell_sizes(grid: Grid | None) -> tuple[float, ...]:

@@ -239,14 +239,9 @@ impl Lists {
     /// Appends the values of some transitions to the current chunk of plane `z`.
     #[inline(always)]
     fn append(&mut self, z: u32, values: &[Word]) -> Result<(), FoldError> {
-        let floats = values.iter().map(|&word| f64::from_le_bytes(word));
-        if !floats.clone().fold(true, |all, value| all & value.is_finite())
-            && let Some((index, value)) = floats.enumerate().find(|(_, it)| !it.is_finite())
-        {
-            return Err(FoldError::Value(index % self.lanes, value));
-        }
         let (slot, count) = (z as usize % self.ring.len(), self.variables.len());
         if count == self.lanes {
+            check_finite(values, 0, self.lanes)?;
             let Plane { chunks, current, .. } = &mut self.ring[slot];
             chunks[*current].values.extend_from_slice(values);
             return Ok(());
@@ -257,17 +252,24 @@ impl Lists {
             }
             let Plane { chunks, current, vectors, .. } = &mut self.ring[slot];
             let kept = &mut chunks[*current].values;
-            for members in self.variables.iter().map(|lanes| &transition[lanes.clone()]) {
+            for lanes in &self.variables {
+                let members = &transition[lanes.clone()];
                 let before = kept.len().checked_sub(count).map(|index| kept[index]);
-                kept.push(match before {
-                    _ if members.len() == 1 => members[0],
-                    Some(place) if vector_at(vectors, place, members.len()) == members => place,
-                    _ => {
-                        self.open_bytes += 8 * members.len();
-                        vectors.extend_from_slice(members);
-                        ((vectors.len() - members.len()) as u64).to_le_bytes()
-                    }
-                });
+                let repeats = |&it: &Word| {
+                    members.len() > 1 && vector_at(vectors, it, members.len()) == members
+                };
+                if let Some(place) = before.filter(repeats) {
+                    kept.push(place);
+                    continue;
+                }
+                check_finite(members, lanes.start, self.lanes)?;
+                if let [scalar] = members {
+                    kept.push(*scalar);
+                } else {
+                    kept.push((vectors.len() as u64).to_le_bytes());
+                    vectors.extend_from_slice(members);
+                    self.open_bytes += 8 * members.len();
+                }
             }
         }
         Ok(())
@@ -377,6 +379,18 @@ impl Chunk {
         let filled = self.cells.len();
         filled + length <= self.cells.capacity() && filled <= usize::from(u16::MAX)
     }
+}
+
+/// `values` start at lane `first` of a transition that has `lanes` of them.
+#[inline(always)]
+fn check_finite(values: &[Word], first: usize, lanes: usize) -> Result<(), FoldError> {
+    let floats = values.iter().map(|&word| f64::from_le_bytes(word));
+    if !floats.clone().fold(true, |all, value| all & value.is_finite())
+        && let Some((index, value)) = floats.enumerate().find(|(_, it)| !it.is_finite())
+    {
+        return Err(FoldError::Value((first + index) % lanes, value));
+    }
+    Ok(())
 }
 
 #[inline(always)]
