@@ -10,6 +10,8 @@ use super::assemble::{Home, Opcode, Step, Value, assemble, opcode::*};
 use crate::wasm::lane::{LINE_LANES, ROUNDER};
 
 const SIGN: u64 = 1 << 63;
+/// A longer program has enough independent steps, and two copies would not fit the registers.
+const MAX_PAIRED_STEPS: usize = 128;
 
 pub struct Lowering<'a> {
     /// The lanes in a vector.
@@ -25,6 +27,10 @@ pub struct Lowering<'a> {
     /// The value at each home, and that of each instruction on given operands.
     housed: HashMap<Home, Value>,
     computed: HashMap<(Opcode, [Option<Value>; 3]), Value>,
+    /// For a float32 that has been read, the value that was widened.
+    pub(super) unwidened: HashMap<Value, Value>,
+    /// The vectors that [`find`](Self::find) has made, by row, count, first item and first word.
+    pub(super) found: HashMap<[usize; 4], Value>,
     /// For a condition, a value that is all ones or all zeros, and whether ones mean true.
     masks: HashMap<Value, (Value, bool)>,
     pub(super) steps: Vec<Step>,
@@ -32,7 +38,8 @@ pub struct Lowering<'a> {
 
 impl<'a> Lowering<'a> {
     pub fn new(lanes: usize, columns: &'a mut Vec<[u64; LINE_LANES]>) -> Lowering<'a> {
-        let (homes, values, unread, constants, housed, computed, masks, steps) = Default::default();
+        let (homes, values, unread, constants, housed, computed, unwidened, found, masks, steps) =
+            Default::default();
         Lowering {
             lanes,
             columns,
@@ -42,6 +49,8 @@ impl<'a> Lowering<'a> {
             constants,
             housed,
             computed,
+            unwidened,
+            found,
             masks,
             steps,
         }
@@ -173,15 +182,22 @@ impl<'a> Lowering<'a> {
         self.write_items(&fields);
     }
 
+    /// Returns code for one vector at a time, and for a small program for rows, code for two.
     /// The code stops if `fails` is nonzero in any lane. `prefetched` is as for [`assemble`].
     pub fn finish(
         mut self,
         fails: Option<Id>,
         prefetched: Option<&[(usize, usize)]>,
-    ) -> Option<Code> {
+    ) -> Option<Vec<Code>> {
         let fails = fails.map(|id| self.value(id));
         self.steps.extend(fails.map(|value| Step::StopIfAny(value, value)));
-        Code::new(&assemble(self.lanes, &self.steps, self.homes, self.columns, prefetched))
+        let is_small =
+            prefetched.is_some() && self.lanes == 8 && self.steps.len() <= MAX_PAIRED_STEPS;
+        let code = |vectors| {
+            let shape = (self.lanes, vectors);
+            Code::new(&assemble(shape, &self.steps, &self.homes, self.columns, prefetched))
+        };
+        (1..=1 + usize::from(is_small)).map(code).collect()
     }
 
     /// Stops unless the bits of `value` are among the `2^bits` integers from `first` on.

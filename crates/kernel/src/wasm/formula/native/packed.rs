@@ -28,7 +28,12 @@ impl Lowering<'_> {
             self.gather(&words)
         };
         match access.dtype {
-            Dtype::F4 => self.unary(WIDEN, packed),
+            Dtype::F4 => {
+                let wide = self.unary(WIDEN, packed);
+                // A field that is only copied need not be converted.
+                self.unwidened.extend((access.item_bytes > size).then_some((wide, packed)));
+                wide
+            }
             Dtype::I4 => self.unary(ZERO_EXTEND, packed),
             Dtype::F8 | Dtype::I8 => packed,
         }
@@ -46,12 +51,17 @@ impl Lowering<'_> {
             let memory = self.at(Home::Row(Access { offset: 4 * start, dtype: Dtype::I8, ..row }));
             return (self.unary(LOAD, memory), item * item_words + word - start);
         }
-        let mut words = Vec::new();
-        for n in 0..vector_words {
-            let word = (first_word + n % width).min(item_words - 1);
-            words.push(self.find(row, count / 2, first_item + n / width, word));
+        let key = [row.row, count, first_item, first_word];
+        if !self.found.contains_key(&key) {
+            let mut words = Vec::new();
+            for n in 0..vector_words {
+                let word = (first_word + n % width).min(item_words - 1);
+                words.push(self.find(row, count / 2, first_item + n / width, word));
+            }
+            let vector = self.gather(&words);
+            self.found.insert(key, vector);
         }
-        (self.gather(&words), (item - first_item) * width + word - first_word)
+        (self.found[&key], (item - first_item) * width + word - first_word)
     }
 
     /// Writes every field of a row's items. The fields must be in order.
@@ -66,7 +76,8 @@ impl Lowering<'_> {
                 continue;
             }
             // A float32 fills half a vector, so two are joined.
-            let narrow = self.unary(NARROW, value);
+            let narrow =
+                self.unwidened.get(&value).copied().unwrap_or_else(|| self.unary(NARROW, value));
             let Some(other) = unpaired.take() else {
                 unpaired = Some(sources.len());
                 sources.push(((narrow, 0), 1));
