@@ -82,6 +82,10 @@ def test_a_staggered_wind_gets_the_change_once_however_often_it_is_written(exper
     files, before = MemberFiles(experiment.paths), contents(experiment.paths)
     state = stratus.reference(letkf(5, 1, ["U", "T"], dtype="f4"), files, until=0)
     np.testing.assert_array_equal(state.U[2, 3, 4], before.U[:, 2, 3, 4:6].mean("west_east_stag"))
+    joined = stratus.reference(
+        letkf(5, 1, ["U", "T"], dtype="f4"), before.rename(Time="member"), until=0
+    )
+    np.testing.assert_array_equal(joined.U, state.U)
     state.U[2, 3, 4, 1] += 2
     state.T[2, 3, 4, 1] = 9
     before.U[1, 2, 3, 4:6] += 1

@@ -15,7 +15,7 @@ from stratus.decoding import FILLS, PACKING, coding_of, decoded, is_labelled, wi
 from stratus.errors import InvalidError
 from stratus.folder import StrPath, local_path
 from stratus.grid import AXES
-from stratus.member_files import as_member_files
+from stratus.member_files import as_member_files, wrf
 from stratus.model import vectors
 from stratus.units import conversion, split_units
 
@@ -79,7 +79,7 @@ def opened(source: Any, model: Declaration) -> Any:
     is_path = isinstance(source, str | os.PathLike)
     found, is_export = _open(source, model.state) if is_path else (source, False)
     if not _is_commit(found):
-        return found
+        return wrf.unstaggered(found, model.state) if hasattr(found, "data_vars") else found
     found = found.copy()
     for name in found.data_vars.keys() & model.state.keys():
         field, declared = found.variables[name], model.attributes.get(name, {})

@@ -1,7 +1,8 @@
 """One file in WRF's layout: its fields at the cells' centres, and its grid."""
 
 import contextlib
-from collections.abc import Iterator
+import itertools
+from collections.abc import Collection, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -122,6 +123,21 @@ def midpoints(values: np.ndarray, axes: list[int]) -> np.ndarray:
         along = np.moveaxis(values, axis, 0)
         values = np.moveaxis((along[1:] + along[:-1]) / 2, 0, axis)
     return values
+
+
+def unstaggered(dataset: Any, names: Collection[str]) -> Any:
+    """A Dataset in which each of these variables lies at the centres, if another of them does."""
+    import xarray as xr
+
+    fields = [dataset[name] for name in names if name in dataset.data_vars]
+    centres = {dimension for field in fields for dimension in field.dims}
+    for field, centre in itertools.product(fields, centres.intersection(DIMENSIONS)):
+        if (faces := f"{centre}_stag") in field.dims:
+            values = xr.decode_cf(dataset[[field.name]], decode_times=False)[field.name].variable
+            mean = (values[{faces: slice(1, None)}] + values[{faces: slice(-1)}]) / 2
+            dimensions = [centre if it == faces else it for it in mean.dims]
+            dataset = dataset.assign({field.name: (dimensions, mean.data, values.attrs)})
+    return dataset
 
 
 @contextlib.contextmanager
