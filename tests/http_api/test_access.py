@@ -49,13 +49,19 @@ ROUTES = {
     ("PUT", SIM + "/readers"): ("write", lambda: {"readers": ["*"]}),
     ("PUT", SIM + "/retention"): ("write", lambda: {"retention": 100}),
     ("POST", SIM + "/run"): ("write", lambda: {"until": 9}),
+    ("POST", SIM + "/set-aside"): ("write", lambda: {"batches": ["known"]}),
     ("PUT", SIM + "/tags/{tag}"): ("write", lambda: {"iteration": 1}),
     ("DELETE", SIM + "/tags/{tag}"): ("write", None),
     ("GET", "/v1/archive"): ("admin", None),
     ("PUT", "/v1/archive"): ("admin", lambda: {"location": "/tmp"}),
     ("DELETE", "/v1/archive"): ("admin", None),
     ("POST", "/v1/archive/restore"): ("admin", lambda: {"location": "/tmp"}),
-    ("POST", "/v1/archive/restore/{name}"): ("admin", None),
+    ("PUT", "/v1/archive/restore"): ("admin", None),
+    ("POST", "/v1/archive/restore/{name}"): ("admin", dict),
+    ("DELETE", "/v1/archive/restore/{name}"): ("admin", None),
+    ("GET", "/v1/archive/deleted"): ("admin", None),
+    ("POST", "/v1/archive/prune"): ("admin", lambda: {"before_s": 0}),
+    ("POST", "/v1/archive/verify"): ("admin", dict),
     ("POST", "/v1/nodes/{id}/drain"): ("admin", None),
     ("DELETE", "/v1/nodes/{id}"): ("admin", None),
     ("GET", "/v1/rescue"): ("admin", None),
@@ -92,10 +98,7 @@ def needing(*roles, under=""):
 
 @pytest.fixture(scope="module")
 def cluster():
-    def with_every_route(node):
-        node.environment["STRATUS_UNRELEASED"] = "1"
-
-    with stratus.LocalCluster(nodes=3, configure=with_every_route) as cluster:
+    with stratus.LocalCluster(nodes=3) as cluster:
         yield cluster
         assert all(node.running for node in cluster.nodes)
 
@@ -126,16 +129,6 @@ def test_these_tests_know_every_route_of_the_server():
         for method in re.findall(r"\b(get|put|post|delete)\(", handlers)
     }
     assert served == {*ROUTES, ("GET", "/v1/health")}
-
-
-def test_the_archive_and_the_rescue_have_no_routes_without_their_switch():
-    unreleased = [route for route in ROUTES if re.search("archive|recall|rescue", route[1])]
-    with stratus.LocalCluster(nodes=2) as cluster:
-        admin = Client(cluster.url, cluster.token)
-        admin.simulation("plain", until=1)
-        messages = [send(admin, route, "plain").json["error"]["message"] for route in unreleased]
-        assert messages == ["there is no such route; see docs/http.md"] * 9
-        assert b"archive" not in admin.send("GET", "/metrics").body
 
 
 @pytest.mark.parametrize("token", [None, "stratus_made-up"])

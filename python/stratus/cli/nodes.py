@@ -10,7 +10,7 @@ from urllib.parse import urlsplit
 import click
 
 from stratus import binary
-from stratus.cli import login
+from stratus.cli import archive, login
 from stratus.cli.declare_lost import declare_lost
 from stratus.client.cluster import Cluster
 from stratus.errors import InvalidError, NotFoundError
@@ -90,7 +90,9 @@ def found(arguments: tuple[str, ...]) -> None:
 @click.command(add_help_option=False, context_settings={"ignore_unknown_options": True})
 @click.argument("arguments", nargs=-1, type=click.UNPROCESSED)
 def restore(arguments: tuple[str, ...]) -> None:
-    """Copy a node's folder back from a backup, and mark it."""
+    """Copy a node's folder back from a backup, and mark it. Or restore an --archive."""
+    if "--archive" in arguments:
+        archive.restore([it for it in arguments if it != "--archive"], "stratus archive restore")
     program = str(binary.path())
     os.execv(program, [program, "restore", *arguments])
 
