@@ -24,6 +24,7 @@ ROUTES = {
     ("GET", SIM + "/acknowledgments/{id}"): ("read", None),
     ("GET", SIM + "/blocks"): ("read", None),
     ("GET", SIM + "/batches/{id}/diagnostics"): ("read", None),
+    ("POST", SIM + "/diagnostics"): ("read", lambda: arrow(table())),
     ("GET", SIM + "/history"): ("read", None),
     ("GET", SIM + "/pieces"): ("read", None),
     ("GET", SIM + "/probes"): ("read", None),
@@ -89,6 +90,9 @@ def send(client, route, sim):
 
 def allowed(route):
     """The status for a reader. Only a reader is told that there is no such batch or archive."""
+    if route == ("POST", SIM + "/diagnostics"):
+        # The model declares none.
+        return 400
     return 404 if route[1].endswith(("/diagnostics", "/recall")) else 200
 
 
