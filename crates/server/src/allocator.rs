@@ -1,14 +1,16 @@
 //! The allocator. Blocks are made on one thread and freed on another, at gigabytes a second.
 
 use std::alloc::{GlobalAlloc, Layout};
+use std::cell::Cell;
 use std::ffi::{CStr, c_char, c_int};
 use std::fs::File;
 use std::io::{self, Read};
 use std::ptr::null_mut;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicI64};
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
+use std::sync::{Arc, OnceLock};
+use std::thread::Thread;
+use std::time::{Duration, Instant};
 
 use stratus_node::{MemoryPool, MemoryUse};
 use tikv_jemalloc_sys::{MALLOCX_ALIGN, MALLOCX_TCACHE_NONE, mallctl, mallocx, rallocx, sdallocx};
@@ -29,13 +31,16 @@ const RELEASE_MARGIN_DIVISOR: u64 = 16;
 const MIN_RELEASE_MARGIN_BYTES: u64 = 40 << 20;
 /// Huge pages are used while the resident memory is this far from that margin.
 const HUGE_PAGE_MARGIN_BYTES: u64 = 512 << 20;
-/// How fast a node can touch new pages. The monitor sleeps until it could have reached the margin.
-const MAX_GROWTH_BYTES_PER_S: f64 = 2e9;
+/// How fast a node takes pages that it has not just allocated. The monitor sleeps until those could
+/// have reached the margin, or until an allocation reaches it.
+const MAX_GROWTH_BYTES_PER_S: f64 = 1e8;
+/// A node that allocates less than its resident memory in this time is idle, and releases its free pages.
+const IDLE_PERIOD: Duration = Duration::from_secs(30);
 const MIN_MONITOR_PERIOD: Duration = Duration::from_millis(10);
 const MAX_MONITOR_PERIOD: Duration = Duration::from_secs(1);
 
-/// Smaller allocations are left to the monitor. At least the second figure may be allocated between
-/// two measurements.
+/// A thread adds up its allocations to this size before it counts them. At least the second figure may
+/// be allocated between two measurements.
 const MIN_COUNTED_BYTES: usize = 64 << 10;
 const MIN_ALLOWANCE_BYTES: i64 = 4 << 20;
 
@@ -45,11 +50,16 @@ const MIN_ALLOWANCE_BYTES: i64 = 4 << 20;
 const MIN_CACHING_LIMIT_BYTES: u64 = 1 << 30;
 const MAX_CACHED_BYTES: usize = 128;
 
+static MONITOR: OnceLock<Thread> = OnceLock::new();
 static IS_SMALL_NODE: AtomicBool = AtomicBool::new(false);
+/// What has been allocated in the present `IDLE_PERIOD`.
+static ALLOCATED_BYTES: AtomicU64 = AtomicU64::new(0);
 /// The resident memory above which free pages are released.
 static THRESHOLD_BYTES: AtomicI64 = AtomicI64::new(i64::MAX);
 /// What may be allocated before the resident memory could pass the threshold.
 static ALLOWANCE_BYTES: AtomicI64 = AtomicI64::new(i64::MAX);
+
+thread_local!(static UNCOUNTED_BYTES: Cell<usize> = const { Cell::new(0) });
 
 struct Allocator;
 
@@ -121,19 +131,26 @@ fn uncached_flags(bytes: usize, align: usize) -> Option<c_int> {
 /// Releases free pages first, if `bytes` more could take the node close to its limit. On busy cores
 /// the monitor is too late for that.
 fn make_room(bytes: usize) {
-    let wanted = bytes as i64;
-    if bytes >= MIN_COUNTED_BYTES && ALLOWANCE_BYTES.fetch_sub(wanted, Relaxed) < wanted {
+    let bytes = UNCOUNTED_BYTES.get() + bytes;
+    UNCOUNTED_BYTES.set(if bytes < MIN_COUNTED_BYTES { bytes } else { 0 });
+    let wanted = i64::try_from(bytes).unwrap_or(i64::MAX);
+    if bytes < MIN_COUNTED_BYTES {
+        return;
+    }
+    ALLOCATED_BYTES.fetch_add(bytes as u64, Relaxed);
+    if ALLOWANCE_BYTES.fetch_sub(wanted, Relaxed) < wanted {
         let room = THRESHOLD_BYTES.load(Relaxed) - resident_bytes().unwrap_or(0) as i64;
         if room < wanted {
             release_free_pages();
+            MONITOR.get().into_iter().for_each(Thread::unpark);
         }
         ALLOWANCE_BYTES.store(room.saturating_sub(wanted).max(MIN_ALLOWANCE_BYTES), Relaxed);
     }
 }
 
 /// - One arena, large buffers included, so that what any thread frees serves every other.
-/// - Freed pages are kept for half a minute: the next iteration finds them mapped, and a node that
-///   has gone idle gives them back.
+/// - Freed pages are kept for half a minute: the next iteration finds them mapped. In a node, the
+///   [`monitor`] decides instead.
 /// - Huge pages are asked for, and [`allow_huge_pages`] decides whether they are given.
 const OPTIONS: &CStr = c"narenas:1,oversize_threshold:0,dirty_decay_ms:30000,thp:always";
 
@@ -150,9 +167,14 @@ static CONFIGURATION: Options = Options(OPTIONS.as_ptr());
 /// Sets `oversize_threshold` on the first arena, which is created before the options are read. With
 /// the default, jemalloc releases every free range of 8 MiB at once, which is a few blocks.
 pub fn keep_large_runs() {
-    let (name, mut never) = (c"arena.0.oversize_threshold", usize::MAX);
+    set_to_never(c"arena.0.oversize_threshold");
+}
+
+/// Gives a setting the largest `size_t`, which is also the `ssize_t` of -1.
+fn set_to_never(name: &CStr) {
+    let mut never = usize::MAX;
     let (value, size) = ((&raw mut never).cast(), size_of::<usize>());
-    // SAFETY: the setting is a `size_t`, and its old value is not asked for.
+    // SAFETY: jemalloc checks the setting's size, and its old value is not asked for.
     let error = unsafe { mallctl(name.as_ptr(), null_mut(), null_mut(), value, size) };
     debug_assert_eq!(error, 0);
 }
@@ -173,9 +195,21 @@ pub fn monitor(pool: Arc<MemoryPool>) -> io::Result<()> {
     THRESHOLD_BYTES.store(i64::try_from(threshold).unwrap_or(i64::MAX), Relaxed);
     ALLOWANCE_BYTES.store(0, Relaxed);
     let watch = move || {
+        MONITOR.get_or_init(std::thread::current);
         let mut peak = pool.limit_bytes();
         let with_children = || Some(resident_bytes()? + pool.used_bytes(MemoryUse::Helpers));
+        if resident_bytes().is_some() {
+            // jemalloc's decay releases whole ranges, so it would take gigabytes between two cycles.
+            set_to_never(c"arena.0.dirty_decay_ms");
+        }
+        let mut period_began = Instant::now();
         while let Some(mut resident) = with_children() {
+            if period_began.elapsed() >= IDLE_PERIOD {
+                period_began = Instant::now();
+                if ALLOCATED_BYTES.swap(0, Relaxed) < resident {
+                    release_free_pages();
+                }
+            }
             let (is_close, before_release) = (resident > threshold, resident);
             if is_close {
                 release_free_pages();
@@ -190,9 +224,12 @@ pub fn monitor(pool: Arc<MemoryPool>) -> io::Result<()> {
                 let (resident_mib, after_mib) = (peak >> 20, resident >> 20);
                 tracing::warn!(resident_mib, after_mib, ?uses, "this node has passed its --memory");
             }
-            let room_s = threshold.saturating_sub(resident) as f64 / MAX_GROWTH_BYTES_PER_S;
+            // What a child process takes wakes nothing here.
+            let is_alone = pool.used_bytes(MemoryUse::Helpers) == 0;
+            let room_bytes = if is_alone { threshold.saturating_sub(resident) } else { 0 };
+            let room_s = room_bytes as f64 / MAX_GROWTH_BYTES_PER_S;
             let period = Duration::from_secs_f64(room_s);
-            std::thread::sleep(period.clamp(MIN_MONITOR_PERIOD, MAX_MONITOR_PERIOD));
+            std::thread::park_timeout(period.clamp(MIN_MONITOR_PERIOD, MAX_MONITOR_PERIOD));
         }
     };
     std::thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
@@ -202,7 +239,7 @@ fn fit_thread_caches(limit_bytes: u64) {
     IS_SMALL_NODE.store(limit_bytes < MIN_CACHING_LIMIT_BYTES, Relaxed);
 }
 
-/// The resident memory, with the program's own code. It allocates nothing that [`make_room`] counts.
+/// The resident memory, with the program's own code. It allocates too little to be counted.
 fn resident_bytes() -> Option<u64> {
     let mut status = String::with_capacity(4096);
     let file = File::open("/proc/self/status").ok()?;
