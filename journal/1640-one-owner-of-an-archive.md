@@ -50,3 +50,10 @@ ledger records what is given up before the first file goes. Pruning and verifyin
 
 `object_store` has no profiles. `aws-config` would bring a second HTTP stack, so `reqsign` reads the profile's files and runs its process. A named profile that has no keys is an error, and
 never falls through to the machine's role. A batch is at most 256 MiB, so it stays one upload, with a time limit that grows with its size.
+
+## What it costs, and what is left
+
+[Performance](../docs/performance.md#the-archive-and-the-cycling-service) has the figures. The cost of archiving is below the noise of those runs, which is about 10%. Shuffling and Zstandard save only 22% of the storm's
+state, whose low bits are noise. A restore now logs many manifests in one command, but it still reads them all, so its time still grows with age. Going live on the recent ones alone would need an index of batch ids in the archive.
+
+A rescue's founder could lead alone at every later start. So a copy of its folder, beside an empty one, began a second history that then replaced the confirmed one. The order now permits one start.

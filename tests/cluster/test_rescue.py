@@ -9,6 +9,7 @@ import time
 import pytest
 
 import stratus
+from cluster import voting
 from cluster.cases import Case, assert_same_bits, eventually, nudging
 from cluster.voting import complaint
 from stratus.client.credential import Credential
@@ -45,8 +46,8 @@ def start(cluster):
     simulation.run(3)
     wanted = min(len(cluster.nodes), 7)
     eventually(lambda: sum(node["voter"] for node in cluster.status()["nodes"]) == wanted)
-    voting = {node["address"] for node in cluster.status()["nodes"] if node["voter"]}
-    voters = [node for node in cluster.nodes if node.address in voting]
+    addresses = {node["address"] for node in cluster.status()["nodes"] if node["voter"]}
+    voters = [node for node in cluster.nodes if node.address in addresses]
     return simulation, voters, [node for node in cluster.nodes if node not in voters]
 
 
@@ -160,3 +161,38 @@ def test_a_cluster_that_has_half_of_its_logs_is_not_rescued():
         cluster.simulation("cycle", nudging(), CASE.initial)
         cluster.nodes[0].wipe()
         assert "declare-lost" in command(cluster, "rescue").stderr
+
+
+def test_a_copy_of_a_rescues_founder_beside_an_empty_folder_is_no_cluster(tmp_path):
+    with stratus.LocalCluster(5, threads=1) as cluster:
+        founder, second, *rest = cluster.nodes
+        for node in second, *rest:
+            node.wipe()
+        rescue(cluster)
+        voting.copy_folder(founder, tmp_path / "copy")
+        voting.start(cluster.nodes)
+        cluster.wait()
+        start(cluster)
+        voting.cut_power(cluster.nodes)
+        voting.put_back(founder, tmp_path / "copy")
+        second.wipe()
+        voting.start([founder, second])
+        options = {"discover": False, "timeout_s": 15}
+        with pytest.raises(stratus.UnavailableError, match="old copy"):
+            stratus.connect(founder.url, cluster.token, **options).simulations()
+        voting.start(rest)
+        assert_continues(cluster)
+
+
+def test_a_founder_that_restarts_alone_is_rescued_again():
+    with stratus.LocalCluster(3, threads=1) as cluster:
+        start(cluster)
+        founder, *rest = cluster.nodes
+        for node in rest:
+            node.wipe()
+        rescue(cluster)
+        founder.kill()
+        founder.start()
+        rescue(cluster)
+        voting.start(rest)
+        assert_continues(cluster)

@@ -11,6 +11,7 @@ import stratus
 from cluster.cases import eventually
 from cluster.test_rescue import ask, assert_continues, command, lose_logs, rescue, start
 from power_cut.supply import PowerSupply
+from stratus.folder import permit_founding
 
 #: Each node's part of a rescue takes fewer writes, flushes and renames than this.
 OPERATIONS = {"founder": 64, "other": 32}
@@ -72,7 +73,8 @@ def test_a_founder_that_was_given_up_by_the_next_attempt_serves_no_client():
         assert founder.url in rescue(cluster)[0]
         assert_continues(cluster)
 
-        # It would say that the newest commit is 3.
+        # It would say that the newest commit is 3. It leads alone only if an operator permits that.
+        permit_founding(founder.dir)
         founder.start()
         eventually(leads)
         assert founder.health() == 503

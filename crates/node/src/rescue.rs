@@ -215,14 +215,15 @@ impl Rescuer {
     }
 }
 
-/// Changes the folder as its stored order says, if it has one. Every step can be repeated.
+/// Changes the folder as its stored order says, if it has one. Every step can be repeated. Returns
+/// whether it has founded a cluster.
 pub(crate) fn carry_out_order(
     dir: &Path,
     identity: &ClusterIdentity,
     address: SocketAddr,
     machine: &str,
-) -> io::Result<()> {
-    let Some(cluster) = ids_named(dir, ORDER_PREFIX)?.pop() else { return Ok(()) };
+) -> io::Result<bool> {
+    let Some(cluster) = ids_named(dir, ORDER_PREFIX)?.pop() else { return Ok(false) };
     let (order, log) = (file_named(dir, ORDER_PREFIX, cluster), dir.join(Folder::FILE));
     let flush_names = || File::open(dir)?.sync_all();
     if identity.id() != Some(cluster) {
@@ -234,10 +235,11 @@ pub(crate) fn carry_out_order(
     }
     flush_names()?;
     let state = fs::read(&order)?;
-    if !state.is_empty() {
+    let is_founder = !state.is_empty();
+    if is_founder {
         let founder = Config { machine: machine.into(), ..Config::new(address) };
         Consensus::found_with(&Folder::new(dir), &founder, state.into())?;
     }
     fs::remove_file(order)?;
-    flush_names()
+    flush_names().map(|()| is_founder)
 }

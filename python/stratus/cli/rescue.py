@@ -119,7 +119,9 @@ def _choose(nodes: list[Survey]) -> tuple[Survey, list[Survey]]:
         raise ConflictError(f"{founder['url']} has a leader, so the cluster needs no rescue.")
     own = [node for node in nodes if node["cluster"] == founder["cluster"]]
     logs = sum(node["has_log"] for node in own)
-    is_stuck = any(node["is_refusing"] for node in own)
+    # A rescue's founder that restarts before it has a second voter never leads again.
+    is_alone = founder["former_cluster"] and logs == 1 and len(founder["voters"]) <= 1
+    is_stuck = is_alone or any(node["is_refusing"] for node in own)
     if not (founder["has_leader"] or is_stuck) and 2 * logs >= max(len(founder["voters"]), 1):
         raise ConflictError(
             f"{logs} voters have their logs, so the cluster may go on with no loss. Follow the "
