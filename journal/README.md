@@ -311,6 +311,8 @@ These ten entries explain today's design.
 - [1520](1520-the-order-of-a-step.md) Slide the dense fold, and fold sparse spreads a band at a time
 - [1521](1521-the-assembled-aggregate.md) The aggregate's loads and stores are assembled too
 - [1522](1522-no-cliffs-in-the-fold.md) Exact sums, extremes and decimal quanta share the fold's loops
+- [1540](1540-twins-by-cost.md) Let the planner choose twins
+- [1541](1541-when-twins-disagree.md) Let a third machine decide between twins
 - [1560](1560-the-protocols-own-cost.md) Cut what the protocol's thread does for each block and each event
 - [1561](1561-history-by-what-is-scarce.md) Choose each block's history by what is scarce, and admit runs by what they hold at once
 - [1580](1580-the-coder-written-once.md) The coder keeps its lanes, and is written once
