@@ -323,6 +323,7 @@ These ten entries explain today's design.
 - [1620](1620-a-reach-for-each-batch-and-kind.md) A reach for each batch and each kind
 - [1621](1621-lists-in-tiles.md) Ordered lists are built in tiles
 - [1622](1622-member-files-and-observation-files.md) Member files, heights by column, and observation files
+- [1623](1623-the-filter-against-pdaf.md) The filter solves with a square root, and needs no eigenvectors
 - [1640](1640-one-owner-of-an-archive.md) An archive has one owner, and a restore appears at once
 - [1641](1641-setting-a-batch-aside.md) A simulation sets a batch aside by becoming its own fork
 - [1642](1642-the-service-replays-its-journal.md) The cycling service replays its journal

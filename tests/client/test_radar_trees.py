@@ -59,6 +59,8 @@ def test_a_part_of_a_sweep_is_read_without_the_gates_that_the_user_removed(opene
     expected = polar(path).query("90 < bearing < 180 and km > 5 and dbz < 40")
     assert len(expected) > 50
     np.testing.assert_allclose(polar(tree).dropna(subset="dbz"), expected)
+    velocities = polar(path).query("90 < bearing < 180 and km > 5 and ez > 0 and not dbz < 40")
+    np.testing.assert_allclose(polar(tree).query("dbz != dbz"), velocities.assign(dbz=np.nan))
 
 
 def test_a_tree_that_was_saved_keeps_its_empty_gates(opened, tmp_path):
