@@ -31,5 +31,14 @@ sandbox differ only in those first nodes. An aggregate that reads only its own c
 | A list scheduler (d763a80d) | within 1%, for windows of 24 to 128 steps. Removed |
 | One division shared by four quotients | not built: a zero divisor behind an `if` would need a slow path, to save about 0.2 ns a cell |
 
+## Against Numba
+
+The target was 1.5 times Numba's time. `python -m bench.stencils`, which includes a digest of a fifth to a third, gave 1.5 for heat,
+1.8 for acoustic and 1.6 for shallow water in one run. Only heat gained clearly, from 2.7. With the old build on the same core at the
+same time, acoustic went from 2.3 to 1.9, and shallow water from 2.1 to 2.0. Prefetching the fields outside the window gained nothing.
+
+Five advected fields on four nodes, at ten substeps to a commit, went from 3.5 to 2.4 processor seconds, against Numba's 0.3 to 0.4.
+Over half of that is outside the sweeps: the protocol, the codec and consensus.
+
 **The cost.** Where there is no code, packed rows are read one value at a time. That is so on other processors, for rows of under four
 cells, and for formulas with tables or `exp`.

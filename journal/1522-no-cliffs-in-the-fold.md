@@ -32,6 +32,21 @@ are cached, as floats if an int32 cannot hold them.
 **Wrong guess:** that spills are rare. A window that ends in a cube gives corner weights below 1e-15, so a crowded cell often
 needs more than 106 bits. The map took a third of the time. Three floats are rounded at once by rounding to odd.
 
+## A whole cycle
+
+Processor seconds of `python -m bench --nodes 3 --shares 1` on three cores, with each specimen in place of the stock model, in turn.
+The benchmark's judge knows only the stock answer. The variants' bits are checked against the sandbox, by the kernel's tests.
+
+| model | three runs | worst ratio within a round |
+|---|---|---|
+| `storm` | 10.6, 11.3, 13.6 | |
+| `storm_with_a_max` | 11.8, 11.3, 13.4 | 1.11 |
+| `storm_with_decimal_quanta` | 11.5, 12.8, 12.0 | 1.13 |
+| `storm_with_exact_sums` | 18.9, 21.9, 19.7 | 1.93 |
+
+Of 2,269 random models, 2,136 took the fast path. Each was stepped at three densities under each instruction set, and all 34,276
+steps that finished there had the sandbox's bits. Another 4,730 were handed to the sandbox, probably for their quantum of 2^-40.
+
 ## The sandbox
 
 | cause | change | the reference, over one with only plain sums |
