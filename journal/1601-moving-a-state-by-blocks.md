@@ -40,6 +40,13 @@ not what more cores give. There was one run before, and three after, all before 
 | read | 1.6 | 2.6 | 1.5 to 1.6 | 2.3 to 3.3 |
 | export | 2.5 | 3.1 | 2.0 to 2.1 | 3.7 to 4.2 |
 
+In turn with 0.2.0, three runs each, loading took 1.9 to 2.1 s against 3.1 to 6.6, exporting 1.3 to 1.7 against 1.6 to 2.1, and reading
+1.1 to 1.6 against 0.6 to 1.4. So reading is slower than that release on so few cores. The iteration that applies an assignment took
+the nodes 4 to 10 s, against 2 before. Decoding the pieces is a part of that, and other changes lie between the two.
+
+**Not explained.** In one of five assignments of 1.2 GB by two clients, the nodes stored about three quarters, and then nothing for
+32 s, until the run was ended. They logged no warning.
+
 **A wrong guess.** We expected TLS and the GIL to lead a read's profile. Clearing new pages did: 43% of the client's time in a read,
 and 38% in an export, because this VM returns free pages to its host. Decryption took 10%. A result's pages cannot be
 avoided, so larger machines use more threads for them.
