@@ -10,7 +10,7 @@ import stratus
 from stratus.client.fields import Declaration
 from stratus.client.initial import Initial
 
-MODEL = Declaration({"t": "f4"}, (), {"t": {"units": "K"}})
+MODEL = Declaration({"t": "f4"}, (), {"t": {"units": "K"}}, {})
 SPHERE = {"grid_mapping_name": "azimuthal_equidistant", "earth_radius": 6_371_000.0}
 HERE = SPHERE | {"latitude_of_projection_origin": 52.0, "longitude_of_projection_origin": 5.0}
 THERE = HERE | {"longitude_of_projection_origin": 10.0}
@@ -54,7 +54,7 @@ def test_no_other_mapping_stands_in_for_a_fields_own():
     assert middle(state.assign(u=("n", [0], {"grid_mapping": "other"}))) == pytest.approx((52, 5))
     both = projected().assign(u=state.t.assign_attrs(grid_mapping="other"))
     with pytest.raises(stratus.InvalidError, match="different grid mappings"):
-        Initial(both, Declaration({"t": "f4", "u": "f4"}, (), {}), None, None)
+        Initial(both, Declaration({"t": "f4", "u": "f4"}, (), {}, {}), None, None)
 
 
 @pytest.mark.parametrize("units", ["m", "km", "US_survey_foot"])
@@ -208,7 +208,10 @@ def test_arrays_whose_labels_would_be_lost_are_refused():
 
 @pytest.mark.filterwarnings("ignore:Failed to open Zarr")
 def test_zeros_of_zarr_2_do_not_become_missing(tmp_path):
-    group, model = zarr.open_group(tmp_path, zarr_format=2), Declaration({"t": "f4"}, ("t",), {})
+    group, model = (
+        zarr.open_group(tmp_path, zarr_format=2),
+        Declaration({"t": "f4"}, ("t",), {}, {}),
+    )
     group.create_array("t", data=np.array([0.0, 1]), attributes={"_ARRAY_DIMENSIONS": ["x"]})
     with pytest.raises(stratus.InvalidError, match="For Zarr 2"):
         Initial(tmp_path, model, None, None).all_cells()

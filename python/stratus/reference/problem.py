@@ -75,7 +75,8 @@ class Problem:
             table = _table(model, grid, ack.sequence, values)
             rows = packed(model, grid, ack.sequence, table, on_invalid)
             problem.sizes.append((ack.sequence, table.num_rows))
-            reach = tables.checked_reach(ack.reach, model.resolve(cells.ndim).emit[-cells.ndim :])
+            if (reach := ack.reach) is not None:
+                reach = tables.checked_reach(reach, model.resolve(cells.ndim).emit[-cells.ndim :])
             problem.batches.append((replace(ack, reach=reach), rows))
         for ack, values, member in sorted(assigned, key=lambda it: it[0].sequence):
             new = Initial.assigned(values, _description(model, source, grid), member)
