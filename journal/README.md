@@ -329,3 +329,4 @@ These ten entries explain today's design.
 - [1642](1642-the-service-replays-its-journal.md) The cycling service replays its journal
 - [1690](1690-six-machines-of-eight-cores.md) Six machines of eight cores
 - [1691](1691-replays-take-turns-in-rounds.md) Replays take turns in rounds
+- [1692](1692-fifty-machines-of-eight-cores.md) The full forecast on fifty machines of eight cores
