@@ -54,6 +54,16 @@ fn subject(request: &Request) -> (Option<SimId>, Option<Iteration>) {
     }
 }
 
+/// The commit that must be within the retention, if the request is for diagnostics. A batch's rows
+/// are kept only while their iteration could be computed again, whichever side is asked for.
+fn retained_for_diagnosis(request: &Request) -> Option<Iteration> {
+    match *request {
+        Request::Diagnose { of: Diagnosed::Batch(_), iteration, .. } => Some(iteration - 1),
+        Request::Diagnose { iteration, on, .. } => Some(on.commit(iteration)),
+        _ => None,
+    }
+}
+
 impl World {
     /// Records the circumstances of a request that is about to be sent.
     pub(crate) fn note_request(&mut self, node: ProcessId, request: &Request) -> Circumstances {
@@ -127,8 +137,9 @@ impl World {
             Err(error) if self.is_due_to_batch(error, request, then) => return,
             // A tag keeps a commit, but not the batches that follow it.
             Err(Error::Expired(_))
-                if matches!(request, Request::Diagnose { .. })
-                    && now.is_some_and(|sim| iteration < Some(sim.oldest())) =>
+                if retained_for_diagnosis(request)
+                    .zip(now)
+                    .is_some_and(|(commit, sim)| commit < sim.oldest()) =>
             {
                 return;
             }
