@@ -395,7 +395,8 @@ fn a_gateway_that_was_paused_does_not_use_a_grant_that_has_ended() {
         scene.world.set_paused(gateway, true);
         scene.world.pass(3 * SECOND);
         scene.world.set_paused(gateway, false);
-        scene.world.until("it uploads", |world| sent(world, "Store(Parcel") > 0);
+        let uploads = |world: &World| sent(world, "Store(Parcel") + sent(world, "StoreCoded(");
+        scene.world.until("it uploads", |world| uploads(world) > 0);
         assert!(sent(&scene.world, "Room(Parcel") > 2);
     });
 }
