@@ -35,6 +35,12 @@ fn expire_and_seal(scene: &mut Scene) {
     let sim = scene.sim;
     scene.world.run(sim, 300).unwrap();
     scene.world.until("they expire", |it| it.ledger().simulations[&sim].oldest() == 300);
+    // A seal may fall between the last two batches. One is never sealed alone, but five are.
+    let unsealed = |it: &World| it.ledger().simulations[&sim].recent_batches.len();
+    scene.world.until("no seal is due", |it| unsealed(it) < 2);
+    if unsealed(&scene.world) == 1 {
+        (0..4).for_each(|it| _ = scene.observe(&format!("after {it}")));
+    }
     scene.await_sealing();
 }
 
