@@ -30,8 +30,6 @@ fn opening(run: RunId) -> Decision {
 fn a_batch_joins_the_iteration_after_the_one_that_is_being_computed() {
     each_seed(|seed| {
         let mut scene = slow_scene(seed);
-        // On the slowest networks, one message of a batch can take 0.2 s.
-        scene.world.set_times(Duration::from_millis(1), Duration::from_millis(4));
         scene.start_running(20);
         for (id, commit) in [("a", 2), ("b", 5), ("c", 8)] {
             let sim = scene.sim;
