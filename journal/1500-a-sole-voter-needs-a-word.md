@@ -17,4 +17,4 @@ In the staged case the pair now waits, and the cluster recovers with no declarat
 | Let the founder lead, and refuse only joins | Its log then forks, and has to be set aside. A voter that never leads is an ordinary old disk |
 | Trust a joiner that already has the cluster's id | It may have been off since its first message, while the cluster grew |
 
-**What is left.** The founder of a rescue, which is unreleased, still restarts alone with no word. Its ledger waits for a second node, and an empty one will do.
+The founder of a rescue was exempt at first, which lost a batch in a test ([1660](bugs/1660-attacks-on-twins-folds-ingest-and-founders.md)). Its order now permits one start.

@@ -510,3 +510,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [1486](1486-suspicions-staged.md) Spans, surplus copies and the older suspicions, staged
 - [1492](1492-trying-to-break-the-voters-and-the-racks.md) Trying to break the rules for voters and racks
 - [1498](1498-old-reproductions-under-the-new-rules.md) The old reproductions under the new rules
+- [1660](1660-attacks-on-twins-folds-ingest-and-founders.md) Attacks on twins, folds, ingest, disks and founders
