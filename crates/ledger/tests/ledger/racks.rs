@@ -66,3 +66,14 @@ fn without_labels_no_third_of_the_names_keeps_half_of_the_votes() {
         }
     }
 }
+
+#[test]
+fn a_machine_keeps_its_rack_when_its_disk_takes_the_place_of_anothers() {
+    let mut cluster = labelled(&[2, 2, 2]);
+    let Command::Join(mut join) = cluster.join_command(0, 2, 2) else { unreachable!() };
+    join.rack = Some("1".into());
+    cluster.command(Command::Join(join)).unwrap();
+    let left = cluster.ledger().members.iter().find(|it| it.machine == "machine-0").unwrap();
+    assert_eq!(left.rack.as_deref(), Some("0"));
+    assert!(left.location.shares_rack(cluster.ledger().member(NodeId(1)).location));
+}
