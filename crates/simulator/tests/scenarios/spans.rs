@@ -33,14 +33,15 @@ fn lease_after_inputs(scene: &mut Scene, iteration: Iteration) {
 
 fn expire_and_seal(scene: &mut Scene) {
     let sim = scene.sim;
+    // A seal may fall between the last two batches, and a batch is never sealed alone.
+    scene
+        .world
+        .until("no seal is due", |it| it.ledger().simulations[&sim].recent_batches.len() < 2);
+    if !scene.simulation().recent_batches.is_empty() {
+        scene.observe("second of a pair");
+    }
     scene.world.run(sim, 300).unwrap();
     scene.world.until("they expire", |it| it.ledger().simulations[&sim].oldest() == 300);
-    // A seal may fall between the last two batches. One is never sealed alone, but five are.
-    let unsealed = |it: &World| it.ledger().simulations[&sim].recent_batches.len();
-    scene.world.until("no seal is due", |it| unsealed(it) < 2);
-    if unsealed(&scene.world) == 1 {
-        (0..4).for_each(|it| _ = scene.observe(&format!("after {it}")));
-    }
     scene.await_sealing();
 }
 
