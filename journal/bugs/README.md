@@ -511,5 +511,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [1492](1492-trying-to-break-the-voters-and-the-racks.md) Trying to break the rules for voters and racks
 - [1498](1498-old-reproductions-under-the-new-rules.md) The old reproductions under the new rules
 - [1660](1660-attacks-on-twins-folds-ingest-and-founders.md) Attacks on twins, folds, ingest, disks and founders
-||||||| parent of bf638bdf (journal: record the rack that moved with a disk)
 - [1670](1670-a-rack-that-moved-with-a-disk.md) A rack that moved with a disk, and three checks that were wrong
