@@ -17,3 +17,8 @@ and count two copies in one rack as apart. The node now takes the label with the
 
 The scenario in which a batch races an iteration had failed in one seed, where one message took the rest of the iteration. It was given a quick network, and then a longer
 iteration. It has its original times again, and passes 40 seeds. It still assumes that a batch is quicker than an iteration.
+
+**A seat for an address.** In a fresh seed, 1799414153204094, three drains never ended. A voter had moved to the address of a node that was down and had never voted.
+The leader took that node for a voter too, and asked for both, so the voters were never as it had asked and nobody could leave. Ignoring the second request
+in that comparison ended the drains, but left the request unmet for ever. Such a node now gets no seat. Only the seed tests this.
+The checker made the same mistake: it required that request, and at the end required that every request be met. It now counts the voter at that address once.

@@ -236,7 +236,19 @@ impl World {
                 it.health != NodeHealth::Gone
                     && configured.iter().any(|voter| voter.0 == it.address)
             };
-            let has_seat = |it: &Member| it.is_staying() || is_configured(it);
+            // Another machine's voter may have moved to the address of a machine that has none.
+            let has_no_voter = |it: &Member| {
+                let runs_there = |machine: &String| {
+                    let mut live = ledger.members.iter().filter(|other| other.is_alive());
+                    live.any(|other| other.address == it.address && other.machine == *machine)
+                };
+                !it.is_alive()
+                    && configured.iter().all(|(at, machine)| {
+                        machine.as_ref() != Some(&it.machine)
+                            && (*at != it.address || machine.as_ref().is_some_and(runs_there))
+                    })
+            };
+            let has_seat = |it: &Member| it.is_staying() || is_configured(it) && !has_no_voter(it);
             let floor = if enrolled >= 5 { 4 } else { 2 };
             min_voters < floor
                 || wanted.len() < count_machines(ledger, |it| has_seat(it) && !is_leaving(it))

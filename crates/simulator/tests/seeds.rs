@@ -89,3 +89,8 @@ fn the_seed_that_coded_a_block_against_a_wrong_one_passes() {
 fn the_seed_that_read_from_a_cut_off_holder_passes() {
     assert_eq!(simulate(631_034_744, false).err(), None);
 }
+
+#[test]
+fn the_seed_that_seated_two_machines_at_one_address_passes() {
+    assert_eq!(simulate(1_799_414_153_204_094, false).err(), None);
+}
