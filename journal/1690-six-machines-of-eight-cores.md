@@ -25,3 +25,29 @@ Six AMD EPYC VMs of 8 cores, 3 ms apart, all sending and receiving random bytes 
 So a connection is a limit of its own, and a gigabyte costs about 6 processor seconds, which no node's account shows.
 On e8a45c21 a calm cycle took 43.0 and 33.0 s. Its two anchors took 6 to 9 s of that, ingest 5 to 7, and the first iteration 3 to 4.
 One cycle of a forecast day took 71.6 s.
+
+## As the work went on
+
+Each row had six other machines, and one run. Single iterations were checked in five windows, and were right.
+
+| commit | what it added | calm cycles, s | ingest, s | wire, GB | cycles of a forecast day, s |
+|---|---|---|---|---|---|
+| e8a45c21 | | 43.0, 33.0 | 6.9, 5.4 | 29, 30 | 71.6 |
+| abe68f3f | twins, whose number flapped; the new coder | 43.2, 37.6 | 8.7, 6.1 | 18, 20 | 85.1, 78.1 |
+| 5a0bbb3f | the new step, several connections, coded rows | 29.6, 27.1 | 6.5, 6.2 | 6, 8 | 65.7 |
+| the same, under `perf` | | 28.2, 28.1 | 6.2, 6.3 | 6, 7 | |
+
+In that profile, nodes gave 6 to 8 GB back between cycles, and spent five cores for 3 s on faulting it in again. Selecting rows took every core
+for 1.3 s after the last batch. In steady iterations 28% of the cores were idle. Fewer bytes a row did not shorten ingest.
+
+## On one machine
+
+In turn on an idle 32-core VM, with the stand-in's first cycle on 8 nodes, **the same changes gained nothing**. The parts that are cheaper alone do not show in the whole.
+We suspect the first touches of huge pages, which a first cycle pays for. Only the newer commit timed the C programs before its cycle.
+
+| | bce1a305 | 058afdf0 | the warmed rival |
+|---|---|---|---|
+| 8 cores, s | 7.5, 7.4, 8.0 | 7.7, 8.1, 7.8 | 6.3, 4.3, 5.9 |
+| their processor s | 56, 56, 60 | 58, 61, 58 | |
+| 32 cores, s | 3.6, 3.3, 3.8 | 4.0, 4.9, 3.3 | 2.9, 2.8, 2.8 |
+| their processor s | 82, 77, 85 | 97, 116, 77 | |
