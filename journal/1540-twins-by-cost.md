@@ -77,3 +77,5 @@ copy takes as many bytes as before, but no longer runs at full speed while the n
 
 A speed includes a node's number of threads, and measured costs were scaled by it, though processor time does not depend on threads. The
 blocks of a node with half the threads looked half as costly. Costs are now scaled by the speed of one thread.
+
+Commit 4e169917 has the switches that forced copies, twins or no backup steps for these comparisons. It is in the history, and not in the tree.

@@ -51,3 +51,27 @@ We suspect the first touches of huge pages, which a first cycle pays for. Only t
 | their processor s | 56, 56, 60 | 58, 61, 58 | |
 | 32 cores, s | 3.6, 3.3, 3.8 | 4.0, 4.9, 3.3 | 2.9, 2.8, 2.8 |
 | their processor s | 82, 77, 85 | 97, 116, 77 | |
+
+## Three runs of 0b3f05df
+
+These were on six further machines. They are not in turn with bce1a305, whose runs were given a wrong option. The sampled iterations were right.
+
+| | first cycle, s | second, s |
+|---|---|---|
+| calm | 27.7, 25.7, 28.2 | 22.5, 25.3, 22.9 |
+| a forecast day, once | 40.3 | |
+| calm with `--memory 3427MB`, which is 85 bytes a cell, once | 65.0 | |
+
+In the calm runs no node was declared late, and no voter was replaced. With little memory the wire carried 55 GB, against 6 to 7.
+
+## Moving a state
+
+`python -m bench.bulk --gb 2 --nodes 4`, on 32 idle cores, one run each:
+
+| seconds | bce1a305, which has no TLS on loopback | 01d9ffc6 | with a third of its reading threads | with plain HTTP |
+|---|---|---|---|---|
+| load | 8.4 | 4.7 | 4.6 | 4.6 |
+| read | 1.9 | **6.2** | 6.3 | 1.3 |
+| export | 3.3 | **6.5** | 6.3 | 1.7 |
+
+So TLS in the Python client limits large reads, and more threads do not help. That is not fixed.

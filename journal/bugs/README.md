@@ -512,3 +512,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [1498](1498-old-reproductions-under-the-new-rules.md) The old reproductions under the new rules
 - [1660](1660-attacks-on-twins-folds-ingest-and-founders.md) Attacks on twins, folds, ingest, disks and founders
 - [1670](1670-a-rack-that-moved-with-a-disk.md) A rack that moved with a disk, and three checks that were wrong
+- [1693](1693-the-audit-took-a-returned-node-for-silent.md) The audit took a node that had returned for a silent one
