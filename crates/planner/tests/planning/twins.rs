@@ -2,12 +2,23 @@
 
 use stratus_planner::{Capacity, NodeId, NodeResources, Plan, Problem, Resources, plan};
 
+use crate::figures::moved;
 use crate::weather::{Random, Shape, Weather, nodes};
 
 const AMPLE_CELLS: f64 = 1e9;
 const SHARE_CELLS: f64 = 8.0 * 5.04e6;
 
 fn plan_for(
+    weather: &Weather,
+    links_mb_s: &[f64],
+    max_cells: f64,
+    previous: Option<&Plan>,
+) -> Option<Plan> {
+    plan_to_gain(1.0, weather, links_mb_s, max_cells, previous)
+}
+
+fn plan_to_gain(
+    min_gain: f64,
     weather: &Weather,
     links_mb_s: &[f64],
     max_cells: f64,
@@ -28,7 +39,7 @@ fn plan_for(
         row_bytes: 0.8,
         last: None,
     };
-    plan(&Problem { resources, previous, ..weather.problem(&nodes) })
+    plan(&Problem { resources, previous, min_gain, ..weather.problem(&nodes) })
 }
 
 fn storm(cycle: u32) -> Weather {
@@ -124,4 +135,16 @@ fn twins_lie_together_as_a_storm_moves() {
         println!("{twins} {halo}");
         assert!(twins > 0.9 && halo < 0.08, "twins for {twins}, and halos of {halo}");
     }
+}
+
+#[test]
+fn after_a_loss_within_a_cycle_the_new_holders_become_twins_and_nothing_moves_again() {
+    let (weather, lost) = (storm(0), NodeId(5));
+    let first = plan_for(&weather, &[250.0; 6], AMPLE_CELLS, None).unwrap();
+    let mut taken_over = first.clone();
+    taken_over.assignments.iter_mut().for_each(|it| it.nodes.retain(|&node| node != lost));
+    let plan = plan_to_gain(1.8, &weather, &[250.0; 5], AMPLE_CELLS, Some(&first)).unwrap();
+    assert!(plan.nodes().all(|node| node != lost));
+    assert_eq!(moved(&weather.grid, &taken_over, &plan), [0.0; 2]);
+    assert!(twinned(&weather, &plan, |_| true) > 0.9 && halo_share(&weather, &plan) < 0.08);
 }
