@@ -62,6 +62,7 @@ pub(super) fn of_nodes(view: &RunView, nodes: &[Capacity], next: Iteration) -> V
         let report = health.last_report(node).map(|(report, _)| report);
         let tested = report.and_then(|it| it.usage.link_bytes_per_s);
         let link_bytes_per_s = tested.or(view.cx.meter.link.bytes_per_s())?;
+        let link_bytes_per_s = tw().unwrap_or(link_bytes_per_s); //TEMP
         let cores = report.and_then(cores).unwrap_or(threads.into());
         let pool_bytes = pool_bytes(view.ledger.member(node).memory_bytes);
         let spare_bytes = pool_bytes.saturating_sub(row_bytes / nodes.len() as u64);
@@ -79,3 +80,4 @@ pub(super) fn of_nodes(view: &RunView, nodes: &[Capacity], next: Iteration) -> V
 fn cores(Report { counters, usage, .. }: &Report) -> Option<f64> {
     (usage.stepping_s > 0.0).then(|| counters.step_s / usage.stepping_s)
 }
+#[rustfmt::skip] fn tw() -> Option<f64> { std::env::var("TW").ok()?.parse().ok() } //TEMP
