@@ -27,8 +27,7 @@ nav:
       - The cycling service: docs/cycling-service.md
       - The archive: docs/archive.md
       - Guarantees: docs/guarantees.md
-      - Promises and their tests: docs/promises.md
-      - Upgrades and formats: docs/upgrades.md
+      - Upgrades: docs/upgrades.md
       - Security: SECURITY.md
       - Performance: docs/performance.md
       - The benchmark: bench/README.md
@@ -43,6 +42,7 @@ nav:
   - Develop:
       - Architecture: ARCHITECTURE.md
       - Consensus: docs/consensus.md
+      - Promises and their tests: docs/promises.md
       - Contributing: CONTRIBUTING.md
       - Journal: journal/README.md
   - Changelog: CHANGELOG.md

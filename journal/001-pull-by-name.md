@@ -1,6 +1,6 @@
 # 1. Everything is pulled by name
 
-Status: current
+Status: current, and extended by 1540
 
 **Problem.** Data moves between nodes for seven reasons: halos, second copies, takeovers, migration
 under a new plan, repair, observations, and reads. If each had its own messages, each would need its

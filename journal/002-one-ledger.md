@@ -1,6 +1,6 @@
 # 2. Every node keeps the ledger, and a restart is a new incarnation
 
-Status: current
+Status: current, and extended by 121 and 123
 
 **Problem.** A thousand nodes have to know what to compute, whom to ask, and what they may delete. A
 scheduler that tells them is a bottleneck, and a second source of truth.

@@ -1,6 +1,6 @@
 # 3. A protocol with no I/O, written as async functions
 
-Status: current
+Status: current, and extended by 1560
 
 **Problem.** The simulator must run the real protocol, so the protocol may have no socket, file, clock
 or thread. The usual shape is a hand-written state machine for each activity. Storing a batch alone has

@@ -1,6 +1,6 @@
 # 8. Copy the observations at a border, or send totals across it?
 
-Status: current
+Status: current, and extended by 11
 
 **Problem.** An observation near a border emits to cells on both sides.
 

@@ -1,6 +1,6 @@
 # 15. A restarted voter counts only in a wide quorum
 
-Status: current, and amended by 114
+Status: replaced by 1450
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # 25. The link frames its own calls, inside rustls
 
-Status: current
+Status: current, and extended by 1480 and 1581
 
 ## The problem
 

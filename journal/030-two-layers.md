@@ -1,6 +1,6 @@
 # 30. Plan in two layers, starting from the last plan
 
-Status: current
+Status: current, and extended by 1540
 
 **Problem.** With equal volumes, the node under the storm does 6 to 37 times the mean arithmetic.
 Balancing that alone would give a few nodes nearly all the cells, and flushing is the larger cost.

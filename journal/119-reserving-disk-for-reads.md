@@ -1,6 +1,6 @@
 # 119. Reserving the disk that retained commits need to be read
 
-Status: current
+Status: current, and extended by 1490
 
 **Problem.** With a long retention, four disks of 40 MiB filled with anchors. Commit 25 was within its retention
 and could not be read, because reading it is a replay, and a replay writes. The error blamed unreachable machines.

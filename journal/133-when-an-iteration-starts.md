@@ -1,6 +1,6 @@
 # 133. Start an iteration only when a block is ready for it
 
-Status: current
+Status: current, and extended by 340
 
 **Problem.** An observation must be in the first iteration that starts after its acknowledgment. The leader
 opened up to six iterations at once, and opening an iteration fixed its batches. With iterations of 0.5 s

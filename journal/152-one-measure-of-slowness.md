@@ -1,6 +1,6 @@
 # 152. One measure of slowness, in place of eight detectors
 
-Status: current
+Status: current, and extended by 1502
 
 **Problem.** Each slow-node fault had been given a detector of its own: eight files and 1,381 lines. Nine of their rules
 could be turned off together without failing a test. On 357 machines they made 215 speed revisions and 64 plans, and the

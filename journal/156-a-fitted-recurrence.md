@@ -1,6 +1,6 @@
 # 156. A predictor that is fitted to each tile
 
-Status: current
+Status: current, and extended by 1561 and 1580
 
 **Problem.** On one-core machines each byte on the wire costs about 6 ns at each end, and copies of
 records were the largest part of the 1.2 GB that a node received in a cycle. A prototype in C showed

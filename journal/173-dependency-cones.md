@@ -1,6 +1,6 @@
 # 173. Recompute a dependency cone, not the grid
 
-Status: current
+Status: current, and extended by 1490
 
 **Problem.** Two cases recomputed the whole grid from the last anchor. When both holders of some blocks were
 destroyed at iteration 47, on 24 machines, commits stopped for 73 s. And reading one value of an old commit

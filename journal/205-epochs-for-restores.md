@@ -1,6 +1,6 @@
 # 205. Epochs separate a restored cluster from the history that it abandoned
 
-Status: current
+Status: current, and extended by 1640
 
 **Problem.** Three machines were backed up at commit 10. A fourth was added, a bad batch was run, and the backup
 was restored. The restored cluster then used the same simulation ids and iterations again. When the fourth node

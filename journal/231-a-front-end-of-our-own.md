@@ -1,6 +1,6 @@
 # 231. A front end of our own, in place of Numba
 
-Status: current
+Status: current, and extended by 1421
 
 **Problem.** Of 34 small models written as a scientist would write them, 12 compiled
 (`tests/model/natural_models.py`). The compiler replaced 23 of Numba's internals and pinned its version,

@@ -1,6 +1,6 @@
 # 250. Derive formulas from a module, and compute them outside the sandbox
 
-Status: current
+Status: current, and extended by 1520 and 1521
 
 **Problem.** A stand-in cycle on 8 nodes took 5.4 times the processor time of the C limit, and steps were 57 of its
 78 seconds. Three ideas had each been priced alone and rejected: a cached total weight at 2% ([144](144-totals-that-do-not-depend-on-the-state.md)),

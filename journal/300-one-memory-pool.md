@@ -1,6 +1,6 @@
 # One memory pool, and admission of runs
 
-Status: current
+Status: current, and extended by 1561
 
 ## The problem
 

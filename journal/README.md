@@ -8,18 +8,36 @@ Reports of single bugs, and of the checks that found them, are in [bugs/](bugs/R
 
 ## Start here
 
-These ten entries explain today's design.
+These decisions explain today's design.
 
-- [1](001-pull-by-name.md) Everything is pulled by name
-- [2](002-one-ledger.md) Every node keeps the ledger, and a restart is a new incarnation
-- [3](003-async-without-io.md) A protocol with no I/O, written as async functions
-- [15](015-disks-that-forget.md) A restarted voter counts only in a wide quorum
-- [30](030-two-layers.md) Plan in two layers, starting from the last plan
-- [125](125-archive-of-ids-and-commits.md) Keep batch ids, old commits and modules on disk, not in the ledger
-- [152](152-one-measure-of-slowness.md) One measure of slowness, in place of eight detectors
-- [156](156-a-fitted-recurrence.md) A predictor that is fitted to each tile
-- [173](173-dependency-cones.md) Recompute a dependency cone, not the grid
-- [250](250-formulas.md) Derive formulas from a module, and compute them outside the sandbox
+| entry | the decision | changed or extended by |
+|---|---|---|
+| [1](001-pull-by-name.md) | Every value has a name, and whoever needs it asks for it | [1540](1540-twins-by-cost.md) |
+| [2](002-one-ledger.md) | Every node keeps the ledger, and a restart is a new incarnation | [121](121-departed-members.md), [123](123-shared-snapshots.md) |
+| [3](003-async-without-io.md) | The protocol does no I/O, and is written as async functions | [1560](1560-the-protocols-own-cost.md) |
+| [22](022-simulating-the-protocol.md) | A seeded simulator runs that protocol, and checks the promises |  |
+| [8](008-gather-or-scatter.md) | Observations are copied at a border, so transitions never travel | [11](011-the-cost-of-gathering.md) |
+| [133](133-when-an-iteration-starts.md) | An iteration's batches are fixed only when a block is ready for it | [340](340-slack.md) |
+| [30](030-two-layers.md) | Plans have two layers, and start from the last plan | [1540](1540-twins-by-cost.md) |
+| [1540](1540-twins-by-cost.md) | The planner chooses whether a second holder computes its block | [1541](1541-when-twins-disagree.md) |
+| [152](152-one-measure-of-slowness.md) | One measure says which nodes are slow | [1502](1502-a-full-link-is-no-fault.md) |
+| [1450](1450-one-fault-model-for-the-voters.md) | Only a voter's own log answers for it. This replaces [15](015-disks-that-forget.md) | [1451](1451-a-silent-voter-gives-up-its-vote.md), [1500](1500-a-sole-voter-needs-a-word.md) |
+| [1475](1475-racks.md) | Copies and votes lie in different racks | [1501](1501-a-lost-rack-costs-one-timeout.md) |
+| [205](205-epochs-for-restores.md) | Epochs separate a restored cluster from the history that it abandoned | [1640](1640-one-owner-of-an-archive.md) |
+| [215](215-a-change-carries-its-callers-sequence-number.md) | A change carries its caller's sequence number |  |
+| [210](210-checkpoints-are-never-replaced.md) | A checkpoint is never replaced |  |
+| [290](290-a-recomputed-block-counts-once-it-is-verified.md) | A recomputed block counts only once it is verified | [661](bugs/661-a-commit-lists-digests-unless-it-was-placed-once.md) |
+| [173](173-dependency-cones.md) | An old window is computed from its dependency cone | [1490](1490-a-lease-keeps-its-anchor.md) |
+| [119](119-reserving-disk-for-reads.md) | Disk is reserved for reading retained commits | [1490](1490-a-lease-keeps-its-anchor.md) |
+| [21](021-one-file-no-index.md) | The store is one file with no index | [170](170-direct-writes.md), [1582](1582-several-disks.md) |
+| [156](156-a-fitted-recurrence.md) | A block is coded by a predictor that is fitted to each tile | [1561](1561-history-by-what-is-scarce.md), [1580](1580-the-coder-written-once.md) |
+| [125](125-archive-of-ids-and-commits.md) | Batch ids and old commits are on disk, and not in the ledger |  |
+| [300](300-one-memory-pool.md) | One pool accounts for a node's memory | [1561](1561-history-by-what-is-scarce.md) |
+| [25](025-link.md) | The link frames its own calls, inside rustls | [1480](1480-tls-on-every-listener.md), [1581](1581-votes-beside-data.md) |
+| [280](280-relays.md) | The leader hears from one node in every 20 |  |
+| [231](231-a-front-end-of-our-own.md) | Stratus compiles models itself, and checks them against plain Python ([104](104-cross-check.md)) | [1421](1421-exact-sums-replace-the-gauges.md) |
+| [250](250-formulas.md) | A fast path computes formulas that are derived from the module | [1520](1520-the-order-of-a-step.md), [1521](1521-the-assembled-aggregate.md) |
+| [821](821-reading-the-previous-format.md) | Every release reads the earlier formats | [1410](1410-old-logs-after-the-merge.md) |
 
 ## The protocol
 
@@ -51,7 +69,7 @@ These ten entries explain today's design.
 
 ## Consensus
 
-- [15](015-disks-that-forget.md) A restarted voter counts only in a wide quorum
+- [15](015-disks-that-forget.md) A restarted voter counts only in a wide quorum *(replaced by 1450)*
 - [114](114-empty-disks-and-quorums.md) An empty disk does not widen a quorum
 - [113](113-voters-that-are-down.md) A voter that is down keeps its seat *(replaced by 201)*
 - [112](112-one-founding-for-each-folder.md) Bind each folder to one founding of its cluster
@@ -305,6 +323,7 @@ These ten entries explain today's design.
 
 ## Many cores, the filter and the service
 
+- [1500](1500-a-sole-voter-needs-a-word.md) A restarted sole voter leads only on an operator's word
 - [1501](1501-a-lost-rack-costs-one-timeout.md) A lost rack costs one timeout
 - [1502](1502-a-full-link-is-no-fault.md) A full link is no fault, and a verdict can be undone
 - [1503](1503-a-drain-beside-a-rack-that-is-down.md) A drain beside a rack that is down has to wait
@@ -330,3 +349,4 @@ These ten entries explain today's design.
 - [1690](1690-six-machines-of-eight-cores.md) Six machines of eight cores
 - [1691](1691-replays-take-turns-in-rounds.md) Replays take turns in rounds
 - [1692](1692-fifty-machines-of-eight-cores.md) The full forecast on fifty machines of eight cores
+- [1860](1860-the-long-changelog.md) The long changelog of the first releases
