@@ -4,16 +4,12 @@
 //! do all its work after its inner call, and would then run for hours and meet neither. So an empty
 //! loop is put after each such call. It changes no value.
 
+use wasm_encoder::{BlockType, CodeSection, InstructionSink, Module, RawSection, Section};
 use wasmtime::wasmparser::{FunctionBody, Operator, Parser, Payload, Result, TypeRef};
-
-const EMPTY_LOOP: [u8; 3] = [0x03, 0x40, 0x0b];
-const CODE_SECTION: u8 = 10;
-/// The magic number and the version.
-const PREAMBLE_BYTES: usize = 8;
 
 /// The same module with the empty loops. It must be valid.
 pub(super) fn with_safepoints(module: &[u8]) -> Result<Vec<u8>> {
-    let (mut imported, mut code, mut sections) = (0, Vec::new(), Vec::new());
+    let (mut imported, mut code, mut sections) = (0, CodeSection::new(), Vec::new());
     for payload in Parser::new(0).parse_all(module) {
         let payload = payload?;
         sections.extend(payload.as_section());
@@ -22,19 +18,21 @@ pub(super) fn with_safepoints(module: &[u8]) -> Result<Vec<u8>> {
                 let all = imports.into_imports().flatten();
                 imported = all.filter(|it| matches!(it.ty, TypeRef::Func(_))).count();
             }
-            Payload::CodeSectionStart { count, .. } => push_number(&mut code, count as usize),
             Payload::CodeSectionEntry(body) => {
-                push_sized(&mut code, &rewrite(module, &body, imported)?);
+                code.raw(&rewrite(module, &body, imported)?);
             }
             _ => {}
         }
     }
-    let mut rewritten = module[..PREAMBLE_BYTES].to_vec();
+    let mut rewritten = Module::new();
     for (id, range) in sections {
-        rewritten.push(id);
-        push_sized(&mut rewritten, if id == CODE_SECTION { &code } else { &module[range] });
+        if id == code.id() {
+            rewritten.section(&code);
+        } else {
+            rewritten.section(&RawSection { id, data: &module[range] });
+        }
     }
-    Ok(rewritten)
+    Ok(rewritten.finish())
 }
 
 fn rewrite(module: &[u8], body: &FunctionBody<'_>, imported: usize) -> Result<Vec<u8>> {
@@ -48,26 +46,12 @@ fn rewrite(module: &[u8], body: &FunctionBody<'_>, imported: usize) -> Result<Ve
         };
         if may_recurse {
             rewritten.extend(&module[copied..operators.original_position()]);
-            rewritten.extend(EMPTY_LOOP);
+            InstructionSink::new(&mut rewritten).loop_(BlockType::Empty).end();
             copied = operators.original_position();
         }
     }
     rewritten.extend(&module[copied..body.range().end]);
     Ok(rewritten)
-}
-
-fn push_sized(out: &mut Vec<u8>, contents: &[u8]) {
-    push_number(out, contents.len());
-    out.extend(contents);
-}
-
-/// Appends an unsigned LEB128 number.
-fn push_number(out: &mut Vec<u8>, mut number: usize) {
-    while number >= 0x80 {
-        out.push(number as u8 | 0x80);
-        number >>= 7;
-    }
-    out.push(number as u8);
 }
 
 #[cfg(test)]

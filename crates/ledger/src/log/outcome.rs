@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::users::quota::FAILURE_BYTES;
+use crate::users::charges::FAILURE_BYTES;
 use crate::{Ack, Index, Iteration, SimId};
 
 /// It leaves room for a simulation's failure, and for the advice that follows it.

@@ -6,9 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::data::disk_space::{MAX_COPIES, PAGE_BYTES, RUN_STATES};
 use crate::data::settings::{SEAL_COMMITS, SEAL_READING_BYTES};
-use crate::users::quota::FAILURE_BYTES;
 use crate::{ANCHOR_INTERVAL, Definition, Format, Iteration, ParcelRef, Resource, Simulation};
 
+/// A failure's message quotes the model's source, so it is cut to this size, which quotas reserve.
+pub(crate) const FAILURE_BYTES: u64 = 4096;
 /// A new simulation is charged for its first anchor, its head and a replay.
 const INITIAL_STATES: u64 = MAX_COPIES + 2 * RUN_STATES;
 /// About what the ledger keeps for each parcel of a simulation.
