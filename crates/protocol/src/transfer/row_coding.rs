@@ -1,17 +1,14 @@
 //! Compresses rows for a link, without loss. Disks and memory have them plain.
 //!
-//! Rows are transposed so that equal places of each are together, as in Blosc and Parquet's
-//! `BYTE_STREAM_SPLIT`, and Zstandard codes each such plane with a table of its own. In sorted rows,
-//! the high bytes of origins and positions then nearly vanish. Low bytes are noise, and are copied.
+//! This is frame-of-reference coding. In a group of sorted rows, the words at one place span a small
+//! range, so each is packed as its distance from the least, in as few bits as the largest needs.
 
 use std::array::from_fn;
-use std::io;
 
-use bytes::Bytes;
-use zstd::bulk::{Compressor, Decompressor};
-use zstd::zstd_safe::{CParameter, compress_bound, find_frame_compressed_size};
+use bitpacking::{BitPacker, BitPacker4x};
+use bytes::{Buf, BufMut, Bytes};
 
-use super::settings::{CODED_MEMORY_DIVISOR, STRIPE_BYTES};
+use super::settings::CODED_MEMORY_DIVISOR;
 use crate::NodeId;
 use crate::context::Context;
 use crate::message::RowCoding;
@@ -29,63 +26,67 @@ pub(super) fn is_over_link(cx: &Context, peer: NodeId) -> bool {
 }
 
 /// `None` unless `coded` has exactly the rows that `coding` describes, and they fit in memory.
-pub(crate) async fn decode_rows(cx: &Context, coded: Bytes, coding: RowCoding) -> Option<Bytes> {
+pub(super) async fn decode_rows(cx: &Context, coded: Bytes, coding: RowCoding) -> Option<Bytes> {
     (coding.bytes as u64 <= cx.pool.limit_bytes()).then_some(())?;
     cx.compute_urgent(move || decode(&coded, coding)).await
 }
 
-/// A row is whole words, so the transposition moves words, and divides them with vector instructions.
+/// A row is whole words.
 const WORD_BYTES: usize = 4;
-
-fn stripe_bytes(row_bytes: usize) -> usize {
-    STRIPE_BYTES.next_multiple_of(row_bytes)
-}
+/// The rows after the last whole group are not coded.
+const GROUP_ROWS: usize = BitPacker4x::BLOCK_LEN;
+/// Each place of a group has its least word, and the numbers of dropped and of packed bits.
+const HEADER_BYTES: usize = WORD_BYTES + 2;
 
 pub(super) fn encode(rows: &[u8], row_bytes: usize) -> Bytes {
-    let write = || -> io::Result<Vec<u8>> {
-        // Runs and frequent bytes are all that there is to find, so the search is the shortest.
-        let mut coder = Compressor::new(1)?;
-        coder.set_parameter(CParameter::HashLog(6))?;
-        coder.set_parameter(CParameter::MinMatch(7))?;
-        let (mut coded, mut frame) = (Vec::with_capacity(rows.len()), Vec::new());
-        for stripe in rows.chunks(stripe_bytes(row_bytes)) {
-            for place in (0..row_bytes).step_by(WORD_BYTES) {
-                let word = |row: &[u8]| *row[place..].first_chunk().expect("a row is whole words");
-                let words = Vec::from_iter(stripe.chunks_exact(row_bytes).map(word));
-                for shift in [0, 8, 16, 24] {
-                    let bytes = words.iter().map(|&word| (u32::from_le_bytes(word) >> shift) as u8);
-                    frame.reserve(compress_bound(words.len()));
-                    coder.compress_to_buffer(&Vec::from_iter(bytes), &mut frame)?;
-                    coded.append(&mut frame);
-                }
+    let (packer, groups) = (BitPacker4x::new(), rows.chunks_exact(GROUP_ROWS * row_bytes));
+    let headers = rows.len() / (GROUP_ROWS * WORD_BYTES);
+    let mut coded = Vec::with_capacity(rows.len() + headers * HEADER_BYTES);
+    let (mut words, mut packed) = ([0; GROUP_ROWS], [0; GROUP_ROWS * WORD_BYTES]);
+    for group in groups.clone() {
+        let group = group.as_chunks::<WORD_BYTES>().0.chunks_exact(row_bytes / WORD_BYTES);
+        for place in 0..row_bytes / WORD_BYTES {
+            for (word, row) in words.iter_mut().zip(group.clone()) {
+                // With its sign last, a float is near those of its size.
+                *word = u32::from_le_bytes(row[place]).rotate_left(1);
             }
+            let least = words.into_iter().fold(u32::MAX, u32::min);
+            let varying = words.into_iter().fold(0, |bits, word| bits | (word - least));
+            let dropped = varying.trailing_zeros() % u32::BITS;
+            let width = (u32::BITS - (varying >> dropped).leading_zeros()) as u8;
+            let distances: [_; GROUP_ROWS] = from_fn(|row| (words[row] - least) >> dropped);
+            let bytes = packer.compress(&distances, &mut packed, width);
+            coded.put_u32_le(least);
+            coded.put_slice(&[dropped as u8, width]);
+            coded.put_slice(&packed[..bytes]);
         }
-        Ok(coded)
-    };
-    write().expect("each frame has room").into()
+    }
+    coded.put_slice(groups.remainder());
+    coded.into()
 }
 
 fn decode(mut coded: &[u8], RowCoding { row_bytes, bytes }: RowCoding) -> Option<Bytes> {
     let are_words = (1..=bytes).contains(&row_bytes) && row_bytes.is_multiple_of(WORD_BYTES);
     (are_words && bytes.is_multiple_of(row_bytes)).then_some(())?;
-    let (mut decoder, mut rows) = (Decompressor::new().ok()?, vec![0; bytes]);
-    for stripe in rows.chunks_mut(stripe_bytes(row_bytes)) {
-        let count = stripe.len() / row_bytes;
-        let mut planes: [_; WORD_BYTES] = from_fn(|_| vec![0; count]);
-        for place in (0..row_bytes).step_by(WORD_BYTES) {
-            for plane in &mut planes {
-                let frame = coded.split_off(..find_frame_compressed_size(coded).ok()?)?;
-                let size = decoder.decompress_to_buffer(frame, &mut plane[..]).ok()?;
-                (size == count).then_some(())?;
-            }
-            let [a, b, c, d] = planes.each_ref().map(|plane| &plane[..count]);
-            let words = Vec::from_iter((0..count).map(|n| [a[n], b[n], c[n], d[n]]));
-            for (row, word) in stripe.chunks_exact_mut(row_bytes).zip(&words) {
-                row[place..][..WORD_BYTES].copy_from_slice(word);
+    let (packer, group_bytes) = (BitPacker4x::new(), GROUP_ROWS * row_bytes);
+    let (mut rows, mut distances) = (Vec::with_capacity(bytes), [0; GROUP_ROWS]);
+    for start in (0..bytes / group_bytes).map(|group| group * group_bytes) {
+        rows.resize(start + group_bytes, 0);
+        let group = rows[start..].as_chunks_mut::<WORD_BYTES>().0;
+        for place in 0..row_bytes / WORD_BYTES {
+            let mut header = coded.split_off(..HEADER_BYTES)?;
+            let (least, dropped, width) = (header.get_u32_le(), header.get_u8(), header.get_u8());
+            (u32::from(dropped) < u32::BITS && u32::from(width) <= u32::BITS).then_some(())?;
+            let packed = coded.split_off(..BitPacker4x::compressed_block_size(width))?;
+            packer.decompress(packed, &mut distances, width);
+            for (row, distance) in group.chunks_exact_mut(row_bytes / WORD_BYTES).zip(&distances) {
+                row[place] = least.wrapping_add(distance << dropped).rotate_right(1).to_le_bytes();
             }
         }
     }
-    coded.is_empty().then(|| rows.into())
+    (rows.len() + coded.len() == bytes).then_some(())?;
+    rows.extend_from_slice(coded);
+    Some(rows.into())
 }
 
 #[cfg(test)]
@@ -99,13 +100,35 @@ mod tests {
 
     #[test]
     fn rows_come_back_whole_and_cost_little_more_than_their_noise() {
-        for count in [1, 5, stripe_bytes(12) / 12, 200_001] {
+        for count in [1, 5, GROUP_ROWS, 200_001] {
             let rows = rows(count as u32);
             let coded = encode(&rows, 12);
             assert!(coded.len() < 200 + count * 9 / 2, "{} bytes for {count} rows", coded.len());
             assert!(
                 decode(&coded, RowCoding { row_bytes: 12, bytes: rows.len() }).unwrap() == rows
             );
+        }
+    }
+
+    #[test]
+    fn words_of_every_range_come_back_whole() {
+        let hash = |n: u32| twox_hash::XxHash3_64::oneshot(&n.to_le_bytes()) as u32;
+        for (low, high) in (0..32).flat_map(|low| (0..32).map(move |high| (low, high))) {
+            let word = |n| hash(low).wrapping_add(hash(n) >> high << low).to_le_bytes();
+            let rows = Vec::from_iter((0..390).flat_map(word));
+            let coding = RowCoding { row_bytes: 12, bytes: rows.len() };
+            assert!(decode(&encode(&rows, 12), coding).unwrap() == rows, "bits {low} and {high}");
+        }
+    }
+
+    #[test]
+    fn a_damaged_body_never_gives_rows_of_another_size() {
+        let (sound, coding) = (encode(&rows(300), 12), RowCoding { row_bytes: 12, bytes: 3600 });
+        for (place, bit) in (0..sound.len()).flat_map(|place| (0..8).map(move |bit| (place, bit))) {
+            let mut coded = sound.to_vec();
+            coded[place] ^= 1 << bit;
+            assert!(decode(&coded, coding).is_none_or(|rows| rows.len() == coding.bytes));
+            assert_eq!(decode(&sound[..place], coding), None);
         }
     }
 
