@@ -132,6 +132,8 @@ docs: dependencies
 wheel: dependencies
 	$(BIN)/python tests/release/licences.py --notices python/stratus/THIRD_PARTY_LICENCES.txt
 	rm -f dist/*.whl
+	$(BIN)/python python/build_backend.py --zig --compatibility manylinux_2_28 \
+		--target-dir $(CURDIR)/target/wheel
 	$(BIN)/maturin build --release --locked --zig --compatibility manylinux_2_28 \
 		--target-dir target/wheel --out dist
 
@@ -167,6 +169,7 @@ dependencies: $(BIN)/uv
 # uv's cache would keep every build of the node, so only the dependencies go through it.
 .venv/built: pyproject.toml Cargo.toml Cargo.lock $(shell find crates python/stratus.data) | dependencies
 	@echo "Building the node. The first time takes a few minutes, or a quarter of an hour on two cores."
+	@$(BIN)/python python/build_backend.py --quiet --compatibility linux
 	@UV_NO_CACHE=1 UV_OFFLINE=1 VIRTUAL_ENV=$(CURDIR)/.venv env -u CONDA_PREFIX \
 		maturin develop --uv --group build --release --strip --compression-method stored
 	@touch $@

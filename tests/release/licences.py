@@ -1,6 +1,6 @@
 """Checks the licence of every package that users receive: `make licences`.
 
-Those packages are the Rust crates that are linked into the node, and the Python packages that the
+Those packages are the Rust crates that are in the node or the extension, and the Python packages that the
 wheel and its extras require. Tools that only build or test Stratus are not checked.
 """
 
@@ -60,12 +60,12 @@ def is_allowed(expression: str, allowed: set[str]) -> bool:
 
 
 def linked_crates() -> list[dict]:
-    """The `cargo metadata` of each crate from a registry that the node is built from."""
+    """The `cargo metadata` of each crate from a registry that the wheel is built from."""
 
     def cargo(*arguments: str) -> str:
         return subprocess.check_output(["cargo", *arguments, "--locked"], cwd=ROOT, text=True)
 
-    tree = cargo("tree", "-p", "stratus-server", "--edges=normal", "--prefix=none")
+    tree = cargo("tree", "-pstratus-server", "-pstratus-native", "--edges=normal", "--prefix=none")
     linked = {tuple(line.split()[:2]) for line in tree.splitlines()}
     crates = json.loads(cargo("metadata", "--format-version=1"))["packages"]
     return [c for c in crates if c["source"] and (c["name"], f"v{c['version']}") in linked]

@@ -20,6 +20,7 @@ from typing import Any
 from urllib.parse import urlsplit
 
 from stratus import __version__
+from stratus.client.trust import Trust
 
 #: Every request states these, so that a node can refuse a client that it would misunderstand.
 VERSION_HEADERS = {"Stratus-Client": "3", "User-Agent": f"stratus-python/{__version__}"}
@@ -71,8 +72,8 @@ class Answer:
 class Pool:
     """Idle connections. Beyond `MAX_IDLE`, the one unused for longest is closed."""
 
-    def __init__(self, tls: ssl.SSLContext) -> None:
-        self._tls = tls
+    def __init__(self, trust: Trust) -> None:
+        self._trust = trust
         self._idle: deque[tuple[str, http.client.HTTPConnection]] = deque()
         self._lock = threading.Lock()
         self._pid = os.getpid()
@@ -95,8 +96,10 @@ class Pool:
 
     def open(self, url: str, timeout_s: float) -> http.client.HTTPConnection:
         """A new connection to `url`."""
-        connection = connection_to(url, self._tls, timeout_s)
-        connection.connect()
+        connection = connection_to(url, self._trust, timeout_s)
+        http.client.HTTPConnection.connect(connection)
+        if isinstance(connection, http.client.HTTPSConnection):
+            connection.sock = self._trust.secure(connection.sock, connection.host, timeout_s)
         # A connection that reopened by itself could not be abandoned.
         connection.auto_open = 0
         connection.sock.settimeout(None)
@@ -134,22 +137,14 @@ def _has_ended(idle: http.client.HTTPConnection) -> bool:
 
 
 def _read_cells(response: http.client.HTTPResponse, sock: socket.socket) -> Any:
-    """A body, as a `memoryview`.
-
-    TLS gives 16 KiB a call. The layers of `response.read` hold the GIL for several times as long
-    for each as this loop does, which limits how many threads can receive.
-    """
+    """A body, as a `memoryview`. `response.read` would take the GIL for each TLS record."""
     import numpy as np
 
     size = response.length or 0
     body, first = np.empty(size, "u1").data, response.read1(size)
     body[: (done := len(first))] = first
     while done < size:
-        if isinstance(sock, ssl.SSLSocket):
-            count: Any = sock.read(size - done, body[done:])
-        else:
-            count = sock.recv_into(body[done:], 0, socket.MSG_WAITALL)
-        if not count:
+        if not (count := sock.recv_into(body[done:], 0, socket.MSG_WAITALL)):
             raise http.client.IncompleteRead(b"", size - done)
         done += count
     response.close()
@@ -190,8 +185,7 @@ class Attempt:
         with self._lock, contextlib.suppress(OSError):
             self._abandoned = True
             if self._socket is not None:
-                # Bypass `SSLSocket.shutdown`, which discards state that the sending thread uses.
-                socket.socket.shutdown(self._socket, socket.SHUT_RDWR)
+                self._socket.shutdown(socket.SHUT_RDWR)
 
     def _use(self, connection: http.client.HTTPConnection) -> None:
         with self._lock:
@@ -216,7 +210,7 @@ class Attempt:
             try:
                 with _full_packets(connection.sock):
                     connection.request(method, urlsplit(self.url).path + path, body, headers)
-            except (BrokenPipeError, ConnectionResetError, ssl.SSLEOFError):
+            except (BrokenPipeError, ConnectionResetError):
                 # A node may refuse a request and hang up before it has read the body.
                 self.is_cut_short = True
             response = connection.getresponse()

@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any, Self
 from urllib.parse import urlsplit
 
+from stratus import native
 from stratus.errors import InvalidError
 from stratus.folder import state_folder
 
@@ -24,6 +25,19 @@ def node_url(url: str) -> str:
     return f"{scheme if has_opted_out else 'https'}://{rest}"
 
 
+class _SecureSocket(socket.socket):
+    """What `http.client` needs of a TLS socket. It takes the GIL once a call, not once a record."""
+
+    session: native.Session
+
+    def sendall(self, data: Any, flags: int = 0) -> None:
+        self.session.send(data)
+
+    def recv_into(self, buffer: Any, nbytes: int = 0, flags: int = 0) -> int:
+        into = memoryview(buffer)[: nbytes or None]
+        return self.session.receive(into, fill=bool(flags & socket.MSG_WAITALL))
+
+
 class Trust(ssl.SSLContext):
     """A TLS context that can be pickled. It trusts the certificates in `pem`, and the system's."""
 
@@ -32,10 +46,23 @@ class Trust(ssl.SSLContext):
 
     def __init__(self, pem: str, with_system: bool = True) -> None:
         self._arguments = pem, with_system
+        self._settings: native.TlsSettings | None = None
         if pem:
             self.load_verify_locations(cadata=pem)
         if with_system:
             self.load_default_certs()
+
+    def secure(self, plain: socket.socket, host: str, timeout_s: float) -> socket.socket:
+        """Takes over a connected socket. Raises `native.UntrustedError` if `host` is not trusted."""
+        secure = _SecureSocket(fileno=plain.detach())
+        try:
+            secure.setblocking(True)
+            self._settings = self._settings or native.TlsSettings(*self._arguments)
+            secure.session = native.Session(self._settings, host, secure.fileno(), timeout_s)
+        except BaseException:
+            secure.close()
+            raise
+        return secure
 
     def __reduce__(self) -> tuple[Any, ...]:
         return Trust, self._arguments

@@ -1,0 +1,14 @@
+//! `stratus.native`: the Python client's loops over bulk data.
+//!
+//! Each call releases the GIL once for a whole buffer, so a client's threads add up.
+//! `python/stratus/native.pyi` has the interface as Python sees it.
+
+mod buffers;
+mod tls;
+mod trust;
+
+#[pyo3::pymodule]
+mod native {
+    #[pymodule_export]
+    use crate::tls::{Session, TlsSettings, UntrustedError};
+}
