@@ -1,6 +1,6 @@
 """Checks the licence of every package that users receive: `make licences`.
 
-Those packages are the Rust crates that are in the node or the extension, and the Python packages that the
+Those packages are the Rust crates that are linked into the wheel, and the Python packages that the
 wheel and its extras require. Tools that only build or test Stratus are not checked.
 """
 

@@ -31,7 +31,9 @@ impl Contiguous {
             _ if self.0.readonly() => Err(PyValueError::new_err("the buffer is read-only")),
             0 => Ok(&mut []),
             // SAFETY: as in `bytes`, and the buffer is writable.
-            length => Ok(unsafe { std::slice::from_raw_parts_mut(self.0.buf_ptr().cast(), length) }),
+            length => {
+                Ok(unsafe { std::slice::from_raw_parts_mut(self.0.buf_ptr().cast(), length) })
+            }
         }
     }
 }

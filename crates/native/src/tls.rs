@@ -86,7 +86,9 @@ impl Session {
             return Ok(session);
         };
         Err(match error.get_ref().and_then(|it| it.downcast_ref()) {
-            Some(rustls::Error::InvalidCertificate(why)) => UntrustedError::new_err(why.to_string()),
+            Some(rustls::Error::InvalidCertificate(why)) => {
+                UntrustedError::new_err(why.to_string())
+            }
             _ if error.kind() == ErrorKind::WouldBlock => {
                 io::Error::new(ErrorKind::TimedOut, "the TLS handshake timed out").into()
             }
@@ -131,7 +133,10 @@ impl Session {
         while self.tls.is_handshaking() {
             self.send_records()?;
             if self.receive_records()? == 0 {
-                return Err(io::Error::new(ErrorKind::ConnectionReset, "the TLS handshake was cut"));
+                return Err(io::Error::new(
+                    ErrorKind::ConnectionReset,
+                    "the TLS handshake was cut",
+                ));
             }
         }
         self.send_records()?;

@@ -53,7 +53,7 @@ class Trust(ssl.SSLContext):
             self.load_default_certs()
 
     def secure(self, plain: socket.socket, host: str, timeout_s: float) -> socket.socket:
-        """Takes over a connected socket. Raises `native.UntrustedError` if `host` is not trusted."""
+        """Takes over a connected socket. Raises `native.UntrustedError` for a stranger."""
         secure = _SecureSocket(fileno=plain.detach())
         try:
             secure.setblocking(True)
