@@ -30,8 +30,8 @@ impl Contiguous {
         match self.0.len_bytes() {
             _ if self.0.readonly() => Err(PyValueError::new_err("the buffer is read-only")),
             0 => Ok(&mut []),
-            // SAFETY: as in `bytes`, and the buffer is writable.
             length => {
+                // SAFETY: as in `bytes`, and the buffer is writable.
                 Ok(unsafe { std::slice::from_raw_parts_mut(self.0.buf_ptr().cast(), length) })
             }
         }
