@@ -60,8 +60,6 @@ pub enum Activity {
 pub struct Counters {
     /// Steps taken, repeated ones included.
     pub steps: u64,
-    /// Steps that the node took as a block's second holder, and finished before the runner did.
-    pub backup_steps: u64,
     /// Steps that the node took as a block's twin.
     pub twin_steps: u64,
     /// Blocks with twins whose records the node asked for, because its own steps failed or were late.

@@ -14,7 +14,6 @@ fn every_promise_is_kept_and_the_rare_paths_are_reached() {
     let sweep = sweep(0..260, cores(), 1);
     assert_eq!(sweep.violations, []);
     let rare = [
-        "a backup step won",
         "a batch was booked ahead",
         "a broken chain was read",
         "a client was held back",

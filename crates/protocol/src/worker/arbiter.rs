@@ -45,7 +45,6 @@ impl IterationWork {
             let digest = Digest::of(input.grid, &outcome.cells);
             Ok(Summary { digest, statistics: outcome.statistics })
         };
-        self.call(block, Inputs { kernel, state, observations, turn: Turn::Border }, None, step)
-            .await
+        self.call(block, Inputs { kernel, state, observations, turn: Turn::Border }, step).await
     }
 }

@@ -2,21 +2,6 @@
 
 use std::time::Duration;
 
-// Used by `backup.rs`.
-
-/// A step is offered only if it has an observation for this many cells. With fewer observations,
-/// sending the halo and decoding the block cost too much of the saving (journal 165).
-pub const MAX_CELLS_PER_OBSERVATION: usize = 2;
-/// The largest halo that is sent with an offer. That of an ensemble with a wide reach can be a
-/// hundred times its block.
-pub const MAX_OFFER_BYTES: usize = 16 << 20;
-/// Steps for each thread that are not offered, because the runner will finish them before a second
-/// holder could.
-pub const RESERVED_STEPS: usize = 2;
-/// The least speed, as a fraction of the runner's, at which a node takes backup steps. A slower
-/// node would only delay the steps.
-pub const MIN_HELPER_SPEED: f64 = 0.5;
-
 // Used by `copy.rs`.
 
 /// The pause before a copy is requested or sent again after a failed write.
@@ -42,9 +27,6 @@ pub const MAX_EVICTION_PERIOD: Duration = Duration::from_secs(1);
 /// Rows are kept for this many iterations after their last use, because a degraded node usually
 /// gets its blocks back soon.
 pub const GRACE_ITERATIONS: u64 = 8;
-/// The rows of a backup step are kept for this many iterations, because a runner that fell behind
-/// will probably do so again.
-pub const BORROWED_ITERATIONS: u64 = 32;
 /// Above this many members, connections are costly enough that a node fetches rows from only a
 /// third of the members.
 pub const MANY_MEMBERS: usize = 64;

@@ -50,7 +50,6 @@ impl World {
         let (jobs, writes) = (process.processor.queue.len(), process.disk_queue.len());
         let how = format_args!("{id} has queued {calls} calls, {jobs} jobs and {writes} writes");
         Promise::Bounds.require(calls.max(jobs).max(writes) <= MAX_QUEUED, how);
-        self.marks.extend((counters.backup_steps > 0).then_some("a backup step won"));
         self.marks.extend((counters.twin_steps > 0).then_some("a twin took a step"));
         self.marks.extend((counters.twin_fallbacks > 0).then_some("a twin asked for a record"));
         self.marks.extend((counters.relayed_reports > 0).then_some("a report was relayed"));

@@ -6,7 +6,6 @@
 mod age;
 mod archive;
 mod assignments;
-mod backups;
 mod broken_chains;
 mod chains;
 mod cones;
