@@ -52,11 +52,13 @@ impl Grid {
     }
 
     /// The number of cells along each axis.
+    #[inline]
     pub fn shape(&self) -> [u32; 3] {
         self.shape
     }
 
     /// Which axes wrap round.
+    #[inline]
     pub fn periodic(&self) -> [bool; 3] {
         self.periodic
     }

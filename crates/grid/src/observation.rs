@@ -17,6 +17,7 @@ impl Origin {
     pub const MAX_ROWS: usize = 1 << 24;
 
     /// Row number `row` of the batch numbered `sequence`.
+    #[inline]
     pub fn new(sequence: u64, row: u32) -> Origin {
         assert!((row as usize) < Origin::MAX_ROWS && sequence >> 40 == 0);
         Origin(sequence << 24 | u64::from(row))
@@ -29,16 +30,19 @@ impl Origin {
     }
 
     /// The batch's number.
+    #[inline]
     pub fn sequence(self) -> u64 {
         self.0 >> 24
     }
 
     /// The row's position in its batch.
+    #[inline]
     pub fn row(self) -> u32 {
         self.0 as u32 & 0xff_ffff
     }
 
     /// Its encoding at the start of a row.
+    #[inline]
     pub fn to_bytes(self) -> [u8; Origin::BYTES] {
         self.0.to_le_bytes()
     }
@@ -93,7 +97,7 @@ impl RowFormat {
     /// The cell nearest to the observation with these `fields`, or `None` if it is off the grid.
     /// An axis of `n` cells takes positions from 0 to `n - 1`, or up to `n` if it is periodic. If the
     /// format takes positions beyond an edge, their nearest cell is on that edge.
-    #[inline]
+    #[inline(always)]
     pub fn nearest(&self, fields: &[u8]) -> Option<Cell> {
         let mut cell = [0; 3];
         for (axis, &(dtype, offset)) in self.position.iter().enumerate() {

@@ -63,7 +63,7 @@ pub const MIN_WHOLE_PARCEL_BYTES: u64 = 16 << 20;
 // Used by `parcel.rs`.
 
 /// A range of at most this many rows is scanned, which is quicker than dividing it further.
-pub const LINEAR_SCAN_ROWS: usize = 64;
+pub const LINEAR_SCAN_ROWS: usize = 128;
 
 // Used by `slices.rs`.
 
