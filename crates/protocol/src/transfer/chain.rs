@@ -75,6 +75,7 @@ impl Chains {
         OnDrop(move || {
             let (mut peers, now) = (self.peers.borrow_mut(), cx.rt.now());
             let hops = peers.entry(node).or_default();
+            tracing::debug!(target: "ingest", to = node.0, ms = (now - began).as_millis(), "hop");
             let before = if hops.took.is_zero() { now - began } else { hops.took };
             (hops.took, hops.ended_at) = ((before + now - began) / 2, now);
         })
