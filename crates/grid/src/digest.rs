@@ -4,11 +4,14 @@ use std::fmt;
 use std::iter::Sum;
 use std::ops::Add;
 
+use fearless_simd::{Level, dispatch, prelude::*, u64x8};
 use serde::{Deserialize, Serialize};
 
 use crate::{Cells, Grid, Region};
 
 const STEP: u64 = 0x9e37_79b9_7f4a_7c15;
+/// The words that are hashed together.
+const LANES: usize = 8;
 
 /// The sum, modulo 2^64, of a hash of every word of the state and its place.
 ///
@@ -27,42 +30,68 @@ impl Digest {
 
     /// Likewise, for the `bytes` of a `region` that is not empty.
     pub fn of_part(grid: &Grid, region: &Region, bytes: &[u8]) -> Digest {
-        Digest(if bytes.is_empty() { 0 } else { hash_rows(&grid.whole(), region, bytes) })
+        if bytes.is_empty() {
+            return Digest(0);
+        }
+        Digest(dispatch!(Level::new(), simd => hash_rows(simd, &grid.whole(), region, bytes)))
     }
 }
 
-#[multiversion::multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
-fn hash_rows(whole: &Region, region: &Region, bytes: &[u8]) -> u64 {
+#[inline(always)]
+fn hash_rows<S: Simd>(simd: S, whole: &Region, region: &Region, bytes: &[u8]) -> u64 {
     let cell_bytes = bytes.len() / region.volume();
     let word_bytes = if cell_bytes.is_multiple_of(8) { 8 } else { 4 };
     let cell_step = ((cell_bytes / word_bytes) as u64).wrapping_mul(STEP);
-    let mut sum = 0_u64;
-    for (first, run) in region.rows().zip(bytes.chunks(region.extent()[2] as usize * cell_bytes)) {
-        let place = (whole.index_of(first) as u64).wrapping_mul(cell_step);
-        sum = sum.wrapping_add(hash_run(run, word_bytes, place));
-    }
-    sum
-}
-
-#[inline(always)]
-fn hash_run(run: &[u8], word_bytes: usize, place: u64) -> u64 {
-    let hashes = match word_bytes {
-        8 => run.as_chunks().0.iter().map(|&word| u64::from_le_bytes(word)).fold((place, 0), mix),
-        _ => {
-            let words = run.as_chunks().0.iter().map(|&word| u32::from_le_bytes(word).into());
-            words.fold((place, 0), mix)
+    let (mut sums, [_, ny, nx]) =
+        (u64x8::splat(simd, 0), region.extent().map(|length| length as usize));
+    let row_step = u64::from(whole.extent()[2]).wrapping_mul(cell_step);
+    for (z, plane) in (region.low[0]..).zip(bytes.chunks(ny * nx * cell_bytes)) {
+        let first = whole.index_of([z, region.low[1], region.low[2]]);
+        let mut place = (first as u64).wrapping_mul(cell_step);
+        for run in plane.chunks(nx * cell_bytes) {
+            match word_bytes {
+                8 => add_run(simd, &mut sums, run, place, u64::from_le_bytes),
+                _ => add_run(simd, &mut sums, run, place, |word| u32::from_le_bytes(word).into()),
+            }
+            place = place.wrapping_add(row_step);
         }
-    };
-    hashes.1
+    }
+    <[u64; LANES]>::from(sums).into_iter().fold(0, u64::wrapping_add)
+}
+
+/// Adds the hashes of a row's words to partial sums. `place` is that of the word before them.
+#[inline(always)]
+fn add_run<S: Simd, const B: usize>(
+    simd: S,
+    sums: &mut u64x8<S>,
+    run: &[u8],
+    place: u64,
+    read: impl Fn([u8; B]) -> u64 + Copy,
+) {
+    let numbers = u64x8::simd_from(simd, [1, 2, 3, 4, 5, 6, 7, 8]);
+    let (words, mut places) = (run.as_chunks::<B>().0, numbers * STEP + place);
+    let (vectors, rest) = words.as_chunks::<LANES>();
+    for vector in vectors {
+        *sums += mix(u64x8::simd_from(simd, vector.map(read)) + places);
+        places += STEP.wrapping_mul(LANES as u64);
+    }
+    // The words that are left go in the last lanes of a vector.
+    let skipped = LANES - rest.len();
+    let last = words.last_chunk::<LANES>().copied().unwrap_or_else(|| {
+        let mut last = [[0; B]; LANES];
+        last[skipped..].copy_from_slice(rest);
+        last
+    });
+    places -= STEP.wrapping_mul(skipped as u64);
+    let hashes = mix(u64x8::simd_from(simd, last.map(read)) + places);
+    *sums = numbers.simd_gt(skipped as u64).select(*sums + hashes, *sums);
 }
 
 #[inline(always)]
-fn mix((place, sum): (u64, u64), word: u64) -> (u64, u64) {
-    let place = place.wrapping_add(STEP);
-    let hash = word.wrapping_add(place);
-    let hash = (hash ^ hash >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    let hash = (hash ^ hash >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
-    (place, sum.wrapping_add(hash ^ hash >> 31))
+fn mix<S: Simd>(hash: u64x8<S>) -> u64x8<S> {
+    let hash = (hash ^ hash >> 30) * 0xbf58_476d_1ce4_e5b9;
+    let hash = (hash ^ hash >> 27) * 0x94d0_49bb_1331_11eb;
+    hash ^ hash >> 31
 }
 
 impl Add for Digest {

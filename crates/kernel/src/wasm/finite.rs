@@ -4,11 +4,13 @@
 use stratus_grid::{Dtype, Schema};
 
 /// The cells that one vectorised loop checks.
-const CHUNK_CELLS: usize = 256;
+const CHUNK_CELLS: usize = 512;
 
 pub(super) struct FiniteCheck {
     /// For each 32-bit word of a chunk, the exponent bits that it holds.
     exponents: Vec<u32>,
+    /// Whether those are all the same, so that they need not be read.
+    is_uniform: bool,
     state: Schema,
 }
 
@@ -27,22 +29,26 @@ impl FiniteCheck {
             let bits = exponent_bits(field.dtype);
             [bits as u32, (bits >> 32) as u32].into_iter().take(field.dtype.bytes() / 4)
         });
-        FiniteCheck { exponents: Vec::from_iter(cell).repeat(CHUNK_CELLS), state: state.clone() }
+        let exponents = Vec::from_iter(cell).repeat(CHUNK_CELLS);
+        let is_uniform = exponents.iter().all(|&bits| bits == exponents[0]);
+        FiniteCheck { exponents, is_uniform, state: state.clone() }
     }
 
     /// Whether every value is finite or missing. Missing values are normalised.
     pub fn passes(&self, cells: &mut [u8]) -> bool {
         let mut chunks = cells.chunks_mut(4 * self.exponents.len());
-        chunks.all(|chunk| {
-            all_finite(chunk, &self.exponents) || self.state.normalise(chunk).is_none()
-        })
+        chunks.all(|chunk| all_finite(chunk, self) || self.state.normalise(chunk).is_none())
     }
 }
 
 /// It also says no for the very largest float64.
 #[multiversion::multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
-fn all_finite(cells: &[u8], exponents: &[u32]) -> bool {
+fn all_finite(cells: &[u8], check: &FiniteCheck) -> bool {
+    let FiniteCheck { exponents, is_uniform, .. } = check;
     let words = cells.as_chunks().0.iter().map(|&word| u32::from_le_bytes(word));
-    let largest = words.zip(exponents).fold(0, |most, (word, &bits)| (word & bits).max(most));
+    let largest = match (is_uniform, exponents[0]) {
+        (true, bits) => words.fold(0, |most, word| (word & bits).max(most)),
+        _ => words.zip(exponents).fold(0, |most, (word, &bits)| (word & bits).max(most)),
+    };
     largest < exponent_bits(Dtype::F4) as u32
 }

@@ -55,6 +55,12 @@ impl Kind {
 }
 
 impl Group {
+    /// The segments that it has in a row of the ring.
+    #[inline(always)]
+    pub fn segments(&self) -> usize {
+        if self.kind == Kind::Exact { 2 } else { 1 }
+    }
+
     /// The quantum of a [`Kind::DividedSum`], and its inverse.
     #[inline(always)]
     pub fn quantum<const N: usize, S: Simd<N>>(&self, s: S) -> [S::Vector; 2] {

@@ -93,6 +93,8 @@ operations! { |a, b, c, tables|
     SameBits => u64::from(a == b),
     LessSigned => u64::from((a as i64) < b as i64),
     LessUnsigned => u64::from(a < b),
+    /// In each half, the greater of the two as unsigned integers.
+    GreaterHalves => u64::from(((a >> 32) as u32).max((b >> 32) as u32)) << 32 | u64::from((a as u32).max(b as u32)),
     /// `b` if `a` is not zero, and otherwise `c`.
     Select => if a != 0 { b } else { c },
     /// The eight bytes at index `a` of the module's tables.

@@ -87,7 +87,11 @@ impl<'a> Parts<'a> {
         let mut intervals = [[0; 2]; 3];
         for axis in 0..3 {
             let [low, high] = indices[axis];
-            intervals[axis] = [self.interval(axis, low), self.interval(axis, high)];
+            let first = self.interval(axis, low);
+            intervals[axis] = match high > low {
+                true => [first, first + usize::from(self.cuts[axis].get(first) == Some(&high))],
+                false => [first, self.interval(axis, high)],
+            };
         }
         let (mut addresses, mut are_found) = ([0; 8], true);
         for (n, address) in addresses.iter_mut().enumerate() {

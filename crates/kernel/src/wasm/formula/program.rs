@@ -74,7 +74,7 @@ pub(super) struct Program {
     /// The column that is not zero for an item that fails.
     fails: Option<usize>,
     tables: Arc<[u8]>,
-    /// If every operation has code: that for AVX2, for AVX-512, and perhaps for two such vectors.
+    /// If every operation has code: that for AVX2, and that for AVX-512.
     #[cfg(target_arch = "x86_64")]
     native: Vec<Code>,
 }
@@ -155,7 +155,7 @@ impl Program {
         #[cfg(target_arch = "x86_64")]
         {
             let codes = [4, 8].map(|lanes| program.assemble(lanes, &tasks, results, fails, rows));
-            program.native = codes.into_iter().map_while(|codes| codes).flatten().collect();
+            program.native = codes.into_iter().map_while(|code| code).collect();
         }
         Ok(program)
     }
@@ -202,7 +202,7 @@ impl Program {
         results: &[Id],
         fails: Option<Id>,
         rows: Option<&Rows<'_>>,
-    ) -> Option<Vec<Code>> {
+    ) -> Option<Code> {
         let mut code = Lowering::new(lanes, &mut self.constants);
         for (id, place) in (0..).map(Id).zip(&self.places) {
             if let (Some(column), Err(_)) = (*place, tasks.binary_search_by_key(&id, |task| task.0))
@@ -266,8 +266,10 @@ impl Program {
     /// Fills the columns that depend on z (axis 0) or, after those, on y (axis 1).
     #[inline(always)]
     pub fn set_index(&self, columns: &mut [Column], axis: usize, index: u32) {
-        columns[self.row_indices[axis]].0.fill(index.into());
-        self.compute_once(&self.invariants[axis + 1], columns);
+        if self.row_indices[axis] != SPARE {
+            columns[self.row_indices[axis]].0.fill(index.into());
+            self.compute_once(&self.invariants[axis + 1], columns);
+        }
     }
 
     #[inline(always)]
@@ -305,8 +307,7 @@ impl Program {
         #[cfg(target_arch = "x86_64")]
         if S::IS_X86
             && count >= 4
-            && let widest = count.min(N) / 8 + usize::from(N == 8 && count > 3 * N)
-            && let Some(code) = self.native.get(widest).or(self.native.last())
+            && let Some(code) = self.native.get(count.min(N) / 8)
             // SAFETY: these are the program's columns and rows, and the processor has the vectors.
             && unsafe { code.run_rows(columns.as_mut_ptr(), rows, count) }
         {

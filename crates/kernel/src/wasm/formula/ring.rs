@@ -16,6 +16,7 @@ use std::ops::Range;
 use stratus_grid::Region;
 
 use super::groups::{Group, Kind};
+use super::simd::Simd;
 use super::spills::Spills;
 use super::spreads::Place;
 use crate::wasm::lane::{LINE_LANES, rank};
@@ -62,6 +63,9 @@ pub(super) struct Shape {
     first_y: usize,
     /// Each group's first segment, within a row.
     segments: Vec<Range<usize>>,
+    width: usize,
+    open_rows: usize,
+    row_lanes: usize,
     lanes: usize,
 }
 
@@ -105,7 +109,7 @@ impl Shape {
         let (cells, mut end) = (nx.next_multiple_of(LINE_LANES) + 3 * SPARE_CELLS, 0);
         let segments = Vec::from_iter(groups.iter().map(|group| {
             let segment = end..end + cells * group.lanes;
-            end += segment.len() * if group.kind == Kind::Exact { 2 } else { 1 };
+            end += segment.len() * group.segments();
             segment
         }));
         // An odd number of cache lines in a row, and in a plane, avoids conflict misses.
@@ -119,7 +123,7 @@ impl Shape {
         let inside = (1..open_rows + 1).cycle().take(ny).map(|row| row * row_lanes);
         let planes = (0..open_planes).cycle().take(nz).map(|plane| plane * plane_lanes).collect();
         let rows = outside().chain(inside).chain(outside()).collect();
-        Some(Shape { planes, rows, first_y, segments, lanes })
+        Some(Shape { planes, rows, first_y, segments, width: nx, open_rows, row_lanes, lanes })
     }
 
     pub fn bytes(&self) -> usize {
@@ -153,6 +157,12 @@ impl Ring {
         &self.shape.rows
     }
 
+    /// The cells of a segment that are not spare.
+    #[inline(always)]
+    pub fn own_cells(&self) -> Range<usize> {
+        SPARE_CELLS..SPARE_CELLS + self.shape.width
+    }
+
     /// The totals of the group with this number, and the [rows](Self::rows).
     #[inline(always)]
     pub fn target(&mut self, group: usize) -> (Target<'_>, &[usize]) {
@@ -179,33 +189,63 @@ impl Ring {
         &mut self.lanes()[lane]
     }
 
-    /// Closes a group's totals in a row, and returns the address of some cells in each segment.
+    /// The bytes from one row to the next, up to the [wrap](Self::next_wrap).
+    #[inline(always)]
+    pub fn row_bytes(&self) -> usize {
+        8 * self.shape.row_lanes
+    }
+
+    /// The first of the region's rows after `y` that does not follow the one before it.
+    #[inline(always)]
+    pub fn next_wrap(&self, y: usize) -> usize {
+        (y + 1).next_multiple_of(self.shape.open_rows)
+    }
+
+    /// Closes a group's totals in some rows of plane `z`, and returns the address of the first of `xs`
+    /// in each segment of the first row.
     #[inline(always)]
     pub fn complete(
         &mut self,
         (number, group): (usize, &Group),
-        row: [usize; 2],
-        xs: Range<usize>,
+        z: usize,
+        [ys, xs]: [&Range<usize>; 2],
     ) -> [*mut u8; 2] {
-        let segment = self.segment(number, row);
         if group.kind == Kind::Exact && !self.spills.is_empty() {
-            let (highs, lows) = lanes(&mut self.lines)[segment.start..].split_at_mut(segment.len());
-            self.spills.round(segment.clone(), highs, lows);
+            for y in ys.clone() {
+                let segment = self.segment(number, [z, y]);
+                let (highs, lows) =
+                    lanes(&mut self.lines)[segment.start..].split_at_mut(segment.len());
+                self.spills.round(segment, highs, lows);
+            }
         }
+        let segment = self.segment(number, [z, ys.start]);
         assert!((SPARE_CELLS + xs.end) * group.lanes <= segment.len());
         let first =
             self.lanes()[segment.start + (SPARE_CELLS + xs.start) * group.lanes..].as_mut_ptr();
         [first.cast(), first.wrapping_add(segment.len()).cast()]
     }
 
-    /// Empties those cells.
+    /// Empties those cells, which must not wrap, up to the end of a vector.
     #[inline(always)]
-    pub fn clear(&mut self, (number, group): (usize, &Group), row: [usize; 2], xs: Range<usize>) {
-        let (segment, count) = (self.segment(number, row), xs.len() * group.lanes);
+    pub fn clear<const N: usize>(
+        &mut self,
+        s: impl Simd<N>,
+        (number, group): (usize, &Group),
+        z: usize,
+        [ys, xs]: [&Range<usize>; 2],
+    ) {
+        let (segment, row_lanes) = (self.segment(number, [z, ys.start]), self.shape.row_lanes);
         let first = segment.start + (SPARE_CELLS + xs.start) * group.lanes;
-        self.lanes()[first..][..count].fill(0);
-        if group.kind == Kind::Exact {
-            self.lanes()[first + segment.len()..][..count].fill(0);
+        let count = (xs.len() * group.lanes).next_multiple_of(N);
+        // A constant would make this a call of `memset`, which is slow to start.
+        let zeros = s.in_order(s.splat(0.0));
+        for first in (0..group.segments()).map(|it| first + it * segment.len()) {
+            for row in self.lanes()[first..].chunks_mut(row_lanes).take(ys.len()) {
+                for vector in row[..count].as_chunks_mut::<N>().0 {
+                    // SAFETY: the chunk is a whole vector.
+                    unsafe { s.store(vector.as_mut_ptr(), zeros) };
+                }
+            }
         }
     }
 

@@ -4,6 +4,11 @@
 
 use stratus_grid::Dtype;
 
+/// How far ahead a row with items of this size is prefetched.
+pub(super) fn lead_bytes(item_bytes: usize) -> usize {
+    192 * item_bytes.max(16)
+}
+
 /// One field of a row's items. A float32 is widened when it is read, and rounded when it is written.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) struct Access {

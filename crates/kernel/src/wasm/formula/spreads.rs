@@ -49,9 +49,15 @@ impl Place {
         next.x() - self.x()
     }
 
+    /// The first place after those that are this many `cells` further along the row.
+    #[inline(always)]
+    pub fn end_of_cell(self, cells: usize) -> Place {
+        Place(((self.0 >> X_SHIFT) + cells as u64 + 1) << X_SHIFT)
+    }
+
     /// Whether `next` has the next record, and is in the same row and at most `cells` further.
     #[inline(always)]
-    pub fn is_followed_by(self, next: Place, cells: usize) -> bool {
+    fn is_followed_by(self, next: Place, cells: usize) -> bool {
         next.0.wrapping_sub(self.0 + 1).rotate_right(X_SHIFT) <= cells as u64
     }
 }
@@ -82,6 +88,21 @@ impl<'a> List<'a> {
     pub fn record(&self, place: Place) -> *const u64 {
         let number = place.0 as usize % Place::MAX_RECORDS;
         self.lines.as_ptr().cast::<u64>().wrapping_add(number * self.record_words)
+    }
+
+    /// How many of the places, from the first on, each [follow](Place::is_followed_by) the one before.
+    #[inline(always)]
+    pub fn first_run(&self, cells: usize) -> usize {
+        const STEP: usize = 16;
+        let (places, mut last) = (self.places, 0);
+        while let Some(some) = places[last..].first_chunk::<{ STEP + 1 }>()
+            && some[0].y() == some[STEP].y()
+            && (0..STEP).fold(true, |all, n| all & some[n].is_followed_by(some[n + 1], cells))
+        {
+            last += STEP;
+        }
+        let pairs = places[last..].windows(2);
+        last + 1 + pairs.take_while(|it| it[0].is_followed_by(it[1], cells)).count()
     }
 
     #[inline(always)]

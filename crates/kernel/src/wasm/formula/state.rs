@@ -1,6 +1,7 @@
 //! Reads the old state in place, and computes `state.interpolate(obs)` for a column.
 
 use std::array::from_fn;
+use std::ops::Range;
 
 use stratus_grid::{Cells, Dtype, Region};
 
@@ -8,7 +9,7 @@ use super::parts::{Part, Parts};
 use super::program::{Column, LANES, addresses};
 use super::records::Layout;
 use super::simd::{QUAD, Simd};
-use crate::wasm::lane::round_small;
+use crate::wasm::lane::{ROUNDER, round_small};
 use crate::wasm::prefetch::prefetch;
 use crate::{Input, Model};
 
@@ -17,27 +18,37 @@ use crate::{Input, Model};
 const CELLS_WORTH_A_ROW: usize = 6;
 
 /// How far beyond a column's cubes the state is prefetched.
-const LEAD_BYTES: u64 = 512;
+const LEAD_BYTES: usize = 512;
+
+const ALL_AXES: [bool; 3] = [true; 3];
+
+/// The bytes from a cube's first cell to each, if all cubes share them; and which axes the grid has.
+type Form = (Option<[usize; 8]>, [bool; 3]);
 
 pub(super) struct OldState<'a> {
     /// Encloses the region, if there are any observations.
     pub main: Cells,
-    main_part: Part,
+    /// Along each axis: the first and the last index in `main` at which a cube can start, the last that
+    /// is in the grid, and the bytes from one cell of `main` to the next.
+    limits: [[f64; 4]; 3],
+    /// In `main`, the bytes from the first cell of a cube to each.
+    corners: [usize; 8],
     parts: Parts<'a>,
     shape: [u32; 3],
     /// Which axes the user's grid has.
     axes: [bool; 3],
     /// Along which axes a cube has two different cells.
     has_next: [bool; 3],
-    /// The last index along each axis that can be the lower of two cells.
-    last_low: [f64; 3],
 }
 
 /// For each observation, its *cube*: the eight cells that it is interpolated from.
 pub(super) struct Cubes {
+    /// The indices of the first cell, as floats.
     lows: [Column; 3],
     /// The address of each cell, in C order.
     cells: [Column; 8],
+    /// Whether all have three axes and lie in the main part. Only their first cells are then filled in.
+    are_in_main: bool,
     /// How far the observation lies from the first cell, along each axis.
     fractions: [Column; 3],
 }
@@ -45,7 +56,7 @@ pub(super) struct Cubes {
 impl Cubes {
     pub fn new() -> Cubes {
         let zeros = Column::ZEROS;
-        Cubes { lows: [zeros; 3], cells: [zeros; 8], fractions: [zeros; 3] }
+        Cubes { lows: [zeros; 3], cells: [zeros; 8], are_in_main: false, fractions: [zeros; 3] }
     }
 }
 
@@ -83,64 +94,69 @@ impl<'a> OldState<'a> {
         let (cell_bytes, shape) = (model.state.bytes(), input.grid.shape());
         let wanted = wanted(model, input);
         let main = in_one_piece(wanted, cell_bytes, input.state);
-        OldState {
-            main_part: Part::of(&main),
-            main,
-            parts: Parts::new(input, model.reach.halo()),
-            axes: model.reach.read.map(|cells| cells > 0),
-            has_next: shape.map(|length| length > 1),
-            shape,
-            last_low: from_fn(|axis| match input.grid.periodic()[axis] {
+        let (Region { low, high }, strides) = (main.region(), Part::of(&main).strides);
+        let has_next = shape.map(|length| length > 1);
+        let limits = from_fn(|axis| {
+            let last = match input.grid.periodic()[axis] {
                 true => f64::INFINITY,
                 false => shape[axis].saturating_sub(2).into(),
-            }),
+            };
+            let most = f64::from(high[axis] - 1) - f64::from(has_next[axis]);
+            [low[axis].into(), most, last, strides[axis] as f64]
+        });
+        let [z, y, x] = from_fn(|axis| strides[axis] * usize::from(has_next[axis]));
+        OldState {
+            main,
+            limits,
+            corners: from_fn(|n| n / 4 * z + n / 2 % 2 * y + n % 2 * x),
+            parts: Parts::new(input, model.reach.halo()),
+            axes: model.reach.read.map(|cells| cells > 0),
+            has_next,
+            shape,
         }
     }
 
-    /// Finds the cube of each of the first `count` positions. Returns a bit for each cube that the input
+    /// Finds the cubes of the first `vectors` of positions. Returns a bit for each cube that the input
     /// lacks, which then has some other cells.
     #[inline(always)]
     pub fn locate<const N: usize>(
         &self,
         s: impl Simd<N>,
         positions: [&Column; 3],
-        count: usize,
+        vectors: usize,
         cubes: &mut Cubes,
     ) -> u64 {
-        let (region, mut offsets, mut outside) = (self.main.region(), [0.0; LANES], [0_u64; LANES]);
-        let (strides, mut next) = (self.main_part.strides, [0; 3]);
-        for axis in 0..3 {
-            let (last, stride) = (self.last_low[axis], strides[axis] as f64);
-            let least = f64::from(region.low[axis]);
-            let most = f64::from(region.high[axis] - 1) - f64::from(u8::from(self.has_next[axis]));
-            for lane in 0..LANES {
-                let position = positions[axis].float(lane);
-                let low = if position.floor() < last { position.floor() } else { last };
-                cubes.lows[axis].0[lane] = round_small(low) as u64;
-                cubes.fractions[axis].0[lane] = (position - low).to_bits();
-                offsets[lane] += (low - least) * stride;
-                outside[lane] |= u64::from(!((least <= low) & (low <= most)));
-            }
-            next[axis] = strides[axis] as u64 * u64::from(self.has_next[axis]);
-        }
         let start = self.main.bytes().as_ptr().expose_provenance() as u64;
-        let mut firsts = Column::ZEROS;
-        for (first, &offset) in firsts.0.iter_mut().zip(&offsets) {
-            *first = start.wrapping_add(round_small(offset) as u64);
-        }
-        for (n, cells) in (0..).zip(&mut cubes.cells) {
-            let offset = f64::from_bits(n / 4 * next[0] + n / 2 % 2 * next[1] + n % 2 * next[2]);
-            for index in 0..LANES / N {
-                cells.set(s, index, s.add_integers(firsts.get(s, index), s.splat(offset)));
+        let integer = |bits: u64| s.splat(f64::from_bits(bits));
+        let (start, mut left) = (integer(start.wrapping_sub(ROUNDER.to_bits())), 0);
+        for index in 0..vectors.min(LANES / N) {
+            let (mut offsets, mut outside) = (s.splat(ROUNDER), s.splat(0.0));
+            for (axis, &[least, most, last, stride]) in self.limits.iter().enumerate() {
+                let position = positions[axis].get(s, index);
+                let low = s.lesser(s.floor(position), s.splat(last));
+                cubes.lows[axis].set(s, index, low);
+                cubes.fractions[axis].set(s, index, s.subtract(position, low));
+                let within = s.subtract(low, s.splat(least));
+                offsets = s.add(offsets, s.multiply(within, s.splat(stride)));
+                outside = s.or(outside, s.or(within, s.subtract(s.splat(most), low)));
             }
+            cubes.cells[0].set(s, index, s.add_integers(offsets, start));
+            left |= s.signs(outside) << (index * N);
         }
         // Where observations are dense, later ones read the cells that follow these.
-        let farthest = firsts.0[..N].iter().fold(0, |most, &it| it.max(most));
-        let later = farthest.wrapping_add(next[0] + next[1] + LEAD_BYTES) as usize;
-        prefetch(std::ptr::without_provenance(later), LEAD_BYTES as usize / 2);
-        let mut left = (0..LANES).fold(0, |all, lane| all | outside[lane] << lane);
-        left &= u64::MAX >> (64 - count);
-        if left != 0 { self.locate_elsewhere(left, cubes) } else { 0 }
+        let later = (cubes.cells[0].0[0] as usize).wrapping_add(self.corners[7] + LEAD_BYTES);
+        prefetch(std::ptr::without_provenance(later), LEAD_BYTES / 2);
+        cubes.are_in_main = left == 0 && self.axes == ALL_AXES;
+        if cubes.are_in_main {
+            return 0;
+        }
+        let [firsts, others @ ..] = &mut cubes.cells;
+        for (cells, &corner) in others.iter_mut().zip(&self.corners[1..]) {
+            for index in 0..LANES / N {
+                cells.set(s, index, s.add_integers(firsts.get(s, index), integer(corner as u64)));
+            }
+        }
+        self.locate_elsewhere(left, cubes)
     }
 
     /// The same for the cubes of `lanes`, which are not wholly in the main part. Their cells are seldom
@@ -154,7 +170,7 @@ impl<'a> OldState<'a> {
             for (axis, indices) in indices.iter_mut().enumerate() {
                 // Only on a periodic axis can an index equal the length.
                 let wrap = |index| if index == self.shape[axis] { 0 } else { index };
-                let low = wrap(cubes.lows[axis].0[lane] as u32);
+                let low = wrap(round_small(cubes.lows[axis].float(lane)) as u32);
                 *indices = [low, wrap(low + u32::from(self.has_next[axis]))];
             }
             let cells = self.parts.cube(indices).unwrap_or_else(|| {
@@ -182,16 +198,37 @@ impl<'a> OldState<'a> {
         fields: &Layout,
         columns: &mut [Column],
     ) {
-        let vectors = 0..vectors.min(LANES / N);
-        for (offset, places) in &fields.quads {
+        // Each call has constants, so that the usual cases have no branches.
+        let cubes = (cubes, 0..vectors.min(LANES / N));
+        // SAFETY: the caller's guarantee.
+        unsafe {
+            match (cubes.0.are_in_main, self.axes) {
+                (true, ALL_AXES) => {
+                    Self::fill(s, cubes, (Some(self.corners), ALL_AXES), fields, columns)
+                }
+                (false, ALL_AXES) => Self::fill(s, cubes, (None, ALL_AXES), fields, columns),
+                (_, axes) => Self::fill(s, cubes, (None, axes), fields, columns),
+            }
+        }
+    }
+
+    #[inline(always)]
+    unsafe fn fill<const N: usize>(
+        s: impl Simd<N>,
+        (cubes, vectors): (&Cubes, Range<usize>),
+        form: Form,
+        fields: &Layout,
+        columns: &mut [Column],
+    ) {
+        for &(offset, ref places) in &fields.quads {
             let targets = addresses(columns, places);
             for index in vectors.clone() {
-                let results = self.between::<N, QUAD, _>(
+                let results = Self::between::<N, QUAD, _>(
                     s,
-                    (cubes, index),
+                    (cubes, index, form),
                     // SAFETY: the cubes were located, and each of their cells has these fields.
                     #[inline(always)]
-                    |cells| unsafe { s.load_quads(cells, *offset) },
+                    |cells, corner| unsafe { s.load_quads(cells, offset + corner) },
                 );
                 for (target, &values) in targets.iter().zip(&s.fields_apart(results)) {
                     // SAFETY: a column has this vector.
@@ -201,12 +238,13 @@ impl<'a> OldState<'a> {
         }
         for &(offset, dtype, column) in &fields.singles {
             for index in vectors.clone() {
-                let [result] = self.between::<N, 1, _>(
+                let [result] = Self::between::<N, 1, _>(
                     s,
-                    (cubes, index),
+                    (cubes, index, form),
                     // SAFETY: the cubes were located, and each of their cells has this field.
                     #[inline(always)]
-                    |cells| unsafe {
+                    |cells, corner| unsafe {
+                        let offset = offset + corner;
                         match dtype {
                             Dtype::F4 => gather(s, cells, offset, |it: f32| it.into()),
                             Dtype::F8 => gather(s, cells, offset, |it: f64| it),
@@ -221,50 +259,65 @@ impl<'a> OldState<'a> {
     }
 
     /// Computes `a + f * (b - a)` along x, then y, then z, for `F` fields of one vector of cubes. The
-    /// fields of a cube are in consecutive lanes. `read` fills a vector from the first of some cells.
+    /// fields of a cube are in consecutive lanes. `read` fills a vector from the cells that lie a number
+    /// of bytes after the first of some addresses.
     #[inline(always)]
     fn between<const N: usize, const F: usize, S: Simd<N>>(
-        &self,
         s: S,
-        (cubes, index): (&Cubes, usize),
-        read: impl Fn(&[u64]) -> S::Vector,
+        cubes: (&Cubes, usize, Form),
+        read: impl Fn(&[u64], usize) -> S::Vector,
     ) -> [S::Vector; F] {
-        let (mut rows, mut fractions) = ([[s.splat(0.0); F]; 4], [[s.splat(0.0); F]; 3]);
-        for part in 0..F {
-            let lanes = from_fn(|lane| ((part * N + lane) / F) as u64);
-            for (fractions, Column(all)) in fractions.iter_mut().zip(&cubes.fractions) {
-                // SAFETY: the chunk is a whole vector.
-                fractions[part] = unsafe { s.pick(all.as_chunks::<N>().0[index].as_ptr(), &lanes) };
+        let mut results = [Self::part::<N, F, S>(s, cubes, 0, &read); F];
+        // A loop would not be unrolled, and would pass its results through memory.
+        if let [_, second, third, fourth] = &mut results[..] {
+            *second = Self::part::<N, F, S>(s, cubes, 1, &read);
+            *third = Self::part::<N, F, S>(s, cubes, 2, &read);
+            *fourth = Self::part::<N, F, S>(s, cubes, 3, &read);
+        }
+        results
+    }
+
+    /// One of those vectors. `F` is 1 or 4.
+    #[inline(always)]
+    fn part<const N: usize, const F: usize, S: Simd<N>>(
+        s: S,
+        (cubes, index, (corners, axes)): (&Cubes, usize, Form),
+        part: usize,
+        read: &impl Fn(&[u64], usize) -> S::Vector,
+    ) -> S::Vector {
+        let (mut cells, first) = ([s.splat(0.0); 8], index * N + part * N / F);
+        for (n, cell) in cells.iter_mut().enumerate() {
+            *cell = match corners {
+                Some(corners) => read(&cubes.cells[0].0[first..], corners[n]),
+                None => read(&cubes.cells[n].0[first..], 0),
+            };
+        }
+        for (axis, pairs) in [(2, 4), (1, 2), (0, 1)] {
+            let fractions = cubes.fractions[axis].0.as_chunks::<N>().0[index].as_ptr();
+            // SAFETY: the chunk is a whole vector.
+            let fractions =
+                unsafe { s.pick(fractions, &(const { cubes_of_lanes::<N, F>() })[part]) };
+            for pair in 0..pairs {
+                let (a, b) = (cells[2 * pair], cells[2 * pair + 1]);
+                // An axis that the grid lacks is skipped, since `a + 0 * (a - a)` turns -0.0 into 0.0.
+                cells[pair] = match axis == 2 || axes[axis] {
+                    true => s.add(a, s.multiply(fractions, s.subtract(b, a))),
+                    false => a,
+                };
             }
         }
-        for (row, [Column(low), Column(high)]) in rows.iter_mut().zip(cubes.cells.as_chunks().0) {
-            let mut next = *row;
-            for part in 0..F {
-                let first = index * N + part * N / F;
-                (row[part], next[part]) = (read(&low[first..]), read(&high[first..]));
-            }
-            *row = mix(s, *row, next, fractions[2]);
-        }
-        // An axis that the grid lacks is skipped, since `a + 0 * (a - a)` turns -0.0 into 0.0.
-        let [mut lower, b, mut upper, d] = rows;
-        if self.axes[1] {
-            (lower, upper) = (mix(s, lower, b, fractions[1]), mix(s, upper, d, fractions[1]));
-        }
-        if self.axes[0] { mix(s, lower, upper, fractions[0]) } else { lower }
+        cells[0]
     }
 }
 
-#[inline(always)]
-fn mix<const N: usize, const F: usize, S: Simd<N>>(
-    s: S,
-    mut a: [S::Vector; F],
-    b: [S::Vector; F],
-    fractions: [S::Vector; F],
-) -> [S::Vector; F] {
-    for n in 0..F {
-        a[n] = s.add(a[n], s.multiply(fractions[n], s.subtract(b[n], a[n])));
+/// For each lane of `F` vectors, its cube, if a cube takes `F` lanes.
+const fn cubes_of_lanes<const N: usize, const F: usize>() -> [[u64; N]; F] {
+    let (mut cubes, mut lane) = ([[0; N]; F], 0);
+    while lane < N * F {
+        cubes[lane / N][lane % N] = (lane / F) as u64;
+        lane += 1;
     }
-    a
+    cubes
 }
 
 /// Reads the field at `offset` in the cells with the first `N` of these addresses.

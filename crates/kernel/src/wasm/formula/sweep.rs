@@ -12,7 +12,7 @@ use stratus_grid::Cells;
 
 use super::ahead::Ahead;
 use super::fold::{Folder, slide};
-use super::groups::{Group, Kind};
+use super::groups::Group;
 use super::plan::Plan;
 use super::ring::{MAX_TOTAL, Ring, Shape};
 use super::simd::Simd;
@@ -45,7 +45,8 @@ pub(super) struct Band<'a> {
     pub z: usize,
     pub ys: Range<usize>,
     pub ring: &'a mut Ring,
-    pub ahead: &'a mut Ahead,
+    /// Where the next band's fold starts to prefetch.
+    pub ahead: &'a mut Option<Ahead>,
     pub pacer: &'a mut Pacer,
     pub memory_bytes: usize,
 }
@@ -103,21 +104,19 @@ fn band_rows(plan: &Plan, input: &Input<'_>, groups: &[Group], zs: Range<i64>) -
         input.observations.iter().map(|set| set.rows_in_plane(z).len()).sum::<usize>()
     };
     let most = zs.map(bytes).max()? / plan.trigger.rows.stride * plan.trigger.spreads.len();
-    let lanes = |it: &Group| it.lanes * if it.kind == Kind::Exact { 2 } else { 1 };
+    let lanes = |it: &Group| it.lanes * it.segments();
     let row_bytes = 8 * nx * groups.iter().map(lanes).sum::<usize>().max(1);
     (most * SPARSE_CELLS <= ny * nx && most < Place::MAX_RECORDS)
         .then(|| (BAND_BYTES / row_bytes).max(1))
 }
 
 impl<'a> Sweep<'a> {
-    /// Starts a step that folds `groups`, which are the first of the plan's. The `upcoming` arrays are
-    /// [prefetched](Ahead).
+    /// Starts a step that folds `groups`, which are the first of the plan's.
     pub fn begin(
         Formulas { model, plan, safepoint, .. }: &'a Formulas,
         input: &'a Input<'a>,
         Memory { triggerer, ring, waiting, slides }: &'a mut Memory,
         groups: &'a [Group],
-        mut upcoming: Vec<*const u8>,
     ) -> Result<Sweep<'a>, Stop> {
         check_input(model, input).or(Err(Stop::UNUSUAL))?;
         let (region, widths @ [depth, height, _]) = (input.region, plan.widths);
@@ -131,16 +130,10 @@ impl<'a> Sweep<'a> {
         pacer.pause(shape.bytes() + other_bytes).map_err(Stop::Cancelled)?;
         ring.begin(shape);
 
-        let state = OldState::new(model, input);
-        // The old cells are first read by the trigger, this many planes ahead of the aggregate.
-        let (lead, planes, old) = (depth / 2 + 2, region.extent()[0] as usize, state.main.bytes());
-        if state.main.region() == region && input.row_count() > 0 && lead < planes {
-            upcoming.push(old[lead * (old.len() / planes)..].as_ptr());
-        }
         Ok(Sweep {
             plan,
             input,
-            state,
+            state: OldState::new(model, input),
             images,
             observed,
             band_rows,
@@ -148,7 +141,7 @@ impl<'a> Sweep<'a> {
             bounds: vec![0.0; depth],
             triggerer,
             waiting,
-            folder: Folder { groups, widths, ring, ahead: Ahead::new(upcoming), slides },
+            folder: Folder { groups, widths, ring, ahead: None, slides },
             pacer,
             other_bytes,
         })
@@ -233,6 +226,7 @@ impl<'a> Sweep<'a> {
             let (Folder { ring, ahead, .. }, pacer) = (&mut self.folder, &mut self.pacer);
             finish(&mut Band { z, ys, ring, ahead, pacer, memory_bytes })?;
         }
+        self.folder.ahead.take_if(|_| self.band_rows.is_none());
         Ok(())
     }
 }

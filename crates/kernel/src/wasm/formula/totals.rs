@@ -1,8 +1,6 @@
 //! Gives the aggregate its totals where they are: in the [ring](super::ring), or in the
 //! [cache](super::fixed). Its formula begins by converting them to floats.
 
-use std::ops::Range;
-
 use stratus_grid::Dtype;
 
 use super::fixed::{Fixed, Kept, Width};
@@ -11,7 +9,8 @@ use super::groups::{Group, Kind};
 use super::operation::Operation;
 use super::plan::Plan;
 use super::rows::Access;
-use super::stencil::{STRIP_CELLS, Supplier, TotalsFormat};
+use super::simd::Simd;
+use super::stencil::{Patch, STRIP_CELLS, Supplier, TotalsFormat};
 use super::sweep::Band;
 
 /// Each field has three rows. A group in the ring uses two of its first field's, for its segments. The
@@ -103,20 +102,19 @@ pub(super) struct Totals<'a> {
     /// The fixed fields, and a strip for the copies of each.
     fixed_fields: Vec<usize>,
     copies: Vec<[f64; STRIP_CELLS]>,
-    /// The cells that have been aggregated, and the size of each.
+    /// The cells that have been aggregated.
     done: usize,
-    cell_bytes: usize,
 }
 
 impl<'a> Totals<'a> {
-    pub fn new(plan: &'a Plan, fixed: Fixed, cell_bytes: usize) -> Totals<'a> {
+    pub fn new(plan: &'a Plan, fixed: Fixed) -> Totals<'a> {
         let (varying, others) = plan.groups.split_at(plan.varying);
         let fixed_fields = Vec::from_iter(others.iter().flat_map(|it| it.fields.iter().copied()));
         let (folded, copied) = match fixed {
             Fixed::Known(_) => (varying, 0),
             _ => (&plan.groups[..], fixed_fields.len()),
         };
-        Totals { folded, fixed, fixed_fields, copies: vec![[0.0; _]; copied], done: 0, cell_bytes }
+        Totals { folded, fixed, fixed_fields, copies: vec![[0.0; _]; copied], done: 0 }
     }
 
     /// What the [`Format`] must have.
@@ -128,35 +126,40 @@ impl<'a> Totals<'a> {
 // SAFETY: each row comes from a slice that has the cells.
 unsafe impl Supplier for (&mut Totals<'_>, &mut Band<'_>) {
     #[inline(always)]
-    fn supply(&mut self, y: usize, xs: Range<usize>, rows: &mut [*mut u8]) {
-        let (totals, band) = self;
+    fn supply(&mut self, patch: &mut Patch, rows: &mut [*mut u8], strides: &mut [usize]) {
+        let (totals, Band { z, ring, .. }) = self;
+        patch.ys.end = patch.ys.end.min(ring.next_wrap(patch.ys.start));
         for (number, group) in totals.folded.iter().enumerate() {
-            let segments = band.ring.complete((number, group), [band.z, y], xs.clone());
+            let segments = ring.complete((number, group), *z, [&patch.ys, &patch.xs]);
             rows[ROWS * group.fields[0]..][..2].copy_from_slice(&segments);
+            strides[ROWS * group.fields[0]..][..2].fill(ring.row_bytes());
         }
         for (number, field) in totals.fixed_fields.iter().enumerate() {
-            match &totals.fixed {
+            let (row, first, total_bytes) = match &totals.fixed {
                 Fixed::Known(kept) => {
-                    let bytes = kept.bytes_of(number, totals.done..totals.done + xs.len());
-                    rows[ROWS * field] = bytes.as_ptr().cast_mut();
+                    let (bytes, size) =
+                        kept.bytes_of(number, totals.done..totals.done + patch.cells());
+                    (ROWS * field, bytes.as_ptr().cast_mut(), size)
                 }
-                _ => rows[ROWS * field + 2] = totals.copies[number].as_mut_ptr().cast(),
-            }
+                _ => {
+                    (ROWS * field + 2, totals.copies[number].as_mut_ptr().cast(), size_of::<f64>())
+                }
+            };
+            (rows[row], strides[row]) = (first, patch.xs.len() * total_bytes);
         }
     }
 
     #[inline(always)]
-    fn release(&mut self, y: usize, xs: Range<usize>) {
-        let (totals, band) = self;
+    fn release<const N: usize>(&mut self, s: impl Simd<N>, patch: &Patch) {
+        let (totals, Band { z, ring, .. }) = self;
         for group in totals.folded.iter().enumerate() {
-            band.ring.clear(group, [band.z, y], xs.clone());
+            ring.clear(s, group, *z, [&patch.ys, &patch.xs]);
         }
         if let Fixed::Recorded(kept) = &mut totals.fixed {
             for (number, copies) in totals.copies.iter().enumerate() {
-                kept.extend(number, &copies[..xs.len()]);
+                kept.extend(number, &copies[..patch.cells()]);
             }
         }
-        totals.done += xs.len();
-        band.ahead.pass(totals.done * totals.cell_bytes);
+        totals.done += patch.cells();
     }
 }

@@ -116,7 +116,8 @@ pub(super) struct Folder<'a> {
     /// The cells within reach along each axis.
     pub widths: [usize; 3],
     pub ring: &'a mut Ring,
-    pub ahead: Ahead,
+    /// `None` in a dense region, whose cells are few.
+    pub ahead: Option<Ahead>,
     pub slides: &'a mut slide::Memory,
 }
 
@@ -161,18 +162,17 @@ impl Folder<'_> {
     ) {
         let [depth, height, width] = self.widths;
         for number in (0..self.groups.len()).filter(|&number| list.has_values[number]) {
-            let can_slide = depth.max(height) <= LINE_LANES;
-            let runs = list.places.chunk_by(|a, b| a.is_followed_by(*b, width));
+            let can_slide = S::IS_X86 && depth.max(height) <= LINE_LANES;
             let (mut added, mut seen) = (0, 0);
-            for run in runs.take_while(|_| can_slide) {
-                if S::IS_X86
-                    && run.len() >= run[0].cells_to(run[run.len() - 1]) + SPREADS_WORTH_A_SLIDE
-                {
+            while can_slide && seen < list.places.len() {
+                let count = vectorised!(s, list.part(seen..).first_run(width));
+                let cells = list.places[seen].cells_to(list.places[seen + count - 1]);
+                if count >= cells + SPREADS_WORTH_A_SLIDE {
                     self.add_singly(s, number, list.part(added..seen), planes.clone(), z);
-                    added = seen + run.len();
+                    added = seen + count;
                     self.slide(s, number, list.part(seen..added), planes.clone(), z);
                 }
-                seen += run.len();
+                seen += count;
             }
             self.add_singly(s, number, list.part(added..), planes.clone(), z);
         }

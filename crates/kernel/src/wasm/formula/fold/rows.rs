@@ -1,5 +1,6 @@
 //! Folds one spread at a time. A vector holds consecutive cells of a row, with all their lanes.
 
+use super::super::ahead::Ahead;
 use super::super::groups::Kind;
 use super::super::ring::Target;
 use super::super::simd::Simd;
@@ -12,7 +13,15 @@ pub(super) struct RowFactors<V, const W: usize> {
     along_x: [V; W],
     values: V,
     /// The first vector's lane within a segment.
-    first: usize,
+    pub first: usize,
+}
+
+impl<V: Copy, const W: usize> RowFactors<V, W> {
+    /// Vector `n` of the row whose `wz * wy` is `face`.
+    #[inline(always)]
+    pub fn transitions<const N: usize>(&self, s: impl Simd<N, Vector = V>, face: V, n: usize) -> V {
+        s.multiply(s.multiply(face, self.along_x[n]), self.values)
+    }
 }
 
 impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
@@ -26,32 +35,44 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
         layers: &mut [Layer<'_>],
         end_y: usize,
     ) {
-        let (group, [depth, height, _]) = (&folder.groups[number], folder.widths);
+        // With a constant number of rows, their loop is unrolled.
+        match folder.widths[1] {
+            height if height == W => Self::add_layers(s, folder, number, layers, [W, end_y]),
+            height => Self::add_layers(s, folder, number, layers, [height, end_y]),
+        }
+    }
+
+    #[inline(always)]
+    fn add_layers<const N: usize>(
+        s: impl Simd<N>,
+        folder: &mut Folder<'_>,
+        number: usize,
+        layers: &mut [Layer<'_>],
+        [height, end_y]: [usize; 2],
+    ) {
+        let (group, along_y) = (&folder.groups[number], ALONG_Z + folder.widths[0]);
         let (quantum, first_value) = (group.quantum(s), group.first_value);
-        let (mut target, rows) = folder.ring.target(number);
+        let ((mut target, rows), mut ahead) = (folder.ring.target(number), folder.ahead);
         for layer in layers.iter_mut().filter(|layer| layer.list.has_values[number]) {
-            folder.ahead.advance();
-            let (Layer { list, dz, plane, .. }, mut added) = (*layer, 0);
-            for &place in list.places.iter().take_while(|place| place.y() < end_y) {
-                added += 1;
+            let (Layer { list, dz, plane, .. }, mut left) = (*layer, layer.list.places);
+            while let [place, later @ ..] = left
+                && place.y() < end_y
+            {
+                left = later;
+                ahead.iter_mut().for_each(Ahead::advance);
                 // SAFETY: the record has these words, and the ring has room for a spread at any place.
                 unsafe {
-                    let (record, rows) = (list.record(place), &rows[place.y()..]);
+                    let (record, y) = (list.record(*place), place.y());
                     let factors = Self::factors(s, record, first_value, place.x());
                     let along_z = s.in_order(s.repeat::<1>(record.add(ALONG_Z + dz)));
-                    let (along_y, target) = (record.add(ALONG_Z + depth), &mut target);
-                    // The first call has a constant number of rows, so its loop is unrolled.
-                    let layer = (plane, along_z, along_y);
-                    match height == W {
-                        true => Self::add_layer(s, target, &rows[..W], layer, &factors, quantum),
-                        false => {
-                            Self::add_layer(s, target, &rows[..height], layer, &factors, quantum)
-                        }
-                    }
+                    let layer = (plane, along_z, record.add(along_y));
+                    let rows = rows.get_unchecked(y..y + height);
+                    Self::add_layer(s, &mut target, rows, layer, &factors, quantum);
                 }
             }
-            layer.added = added;
+            layer.added = list.places.len() - left.len();
         }
+        folder.ahead = ahead;
     }
 
     /// Adds one plane of a spread to these `rows` of the ring's `plane`.
@@ -139,14 +160,14 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
     ) {
         let (mut rests, mut any_rest) = ([s.splat(0.0); W], s.splat(0.0));
         let (first, vectors) = (row + factors.first, (W * F).div_ceil(N));
-        for (n, &along_x) in factors.along_x[..vectors].iter().enumerate() {
-            let values = s.multiply(s.multiply(face, along_x), factors.values);
+        for (n, rest) in rests[..vectors].iter_mut().enumerate() {
+            let values = factors.transitions(s, face, n);
             // SAFETY: the caller's guarantee.
             unsafe {
                 let lanes = target.lanes.add(first + n * N);
                 if Self::KIND == Kind::Exact {
-                    rests[n] = Self::add_exactly_at(s, target, first + n * N, values);
-                    any_rest = s.or(any_rest, rests[n]);
+                    *rest = Self::add_exactly_at(s, target, first + n * N, values);
+                    any_rest = s.or(any_rest, *rest);
                 } else {
                     let totals = Self::combine(s, Self::coded(s, s.load(lanes)), values, quantum);
                     s.store(lanes, Self::coded(s, totals));

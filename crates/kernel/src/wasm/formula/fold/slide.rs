@@ -30,8 +30,6 @@ pub(super) struct Face {
 /// The memory in which one thread slides.
 #[derive(Default)]
 pub(in super::super) struct Memory {
-    /// For each cell of a run, the words up to the end of its last record. It is zero if it has none.
-    ends: Vec<u32>,
     /// The totals that have left the registers, and then the `low` of each if they are exact sums.
     passed: Vec<Line>,
 }
@@ -61,16 +59,8 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
         run: List<'_>,
         face: &Face,
     ) {
-        let (Memory { ends, passed }, first) = (&mut *folder.slides, run.places[0]);
-        let cells = (first.cells_to(run.places[run.places.len() - 1]) + W).next_multiple_of(N / F);
-        ends.clear();
-        ends.resize(cells, 0);
-        let (ends, mut end) = (&mut ends[..], 0);
-        for &place in run.places {
-            end += run.record_words as u32;
-            ends[first.cells_to(place)] = end;
-        }
-        passed.resize(passed.len().max(2 * cells * F), Line::ZEROS);
+        let (passed, lines) = (&mut folder.slides.passed, 2 * Self::cells::<N>(run) * F);
+        passed.resize(passed.len().max(lines), Line::ZEROS);
         // Every odd square leaves one row, which is not worth a vector.
         let left = if face.count % N <= N / 4 { face.count % N } else { 0 };
         let (rows, left) = face.rows[..face.count].split_at(face.count - left);
@@ -78,7 +68,13 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
         left.iter().for_each(|&row| vectorised!(s, Self::add_to_row(s, folder, number, run, row)));
     }
 
-    /// The same for one row of the face, in memory.
+    /// The cells that a run reaches along x, up to the end of a vector.
+    #[inline(always)]
+    fn cells<const N: usize>(List { places, .. }: List<'_>) -> usize {
+        (places[0].cells_to(places[places.len() - 1]) + W).next_multiple_of(N / F)
+    }
+
+    /// Adds a run to one row of the face.
     #[inline(always)]
     fn add_to_row<const N: usize>(
         s: impl Simd<N>,
@@ -90,6 +86,9 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
         let (group, along_y) = (&folder.groups[number], ALONG_Z + folder.widths[0]);
         let (quantum, first_value) = (group.quantum(s), group.first_value);
         let mut target = folder.ring.target(number).0;
+        // The totals stay in registers for as long as the spreads reach the same ones.
+        let (mut open, mut totals) = (None::<*mut u64>, [s.splat(0.0); W]);
+        let totals = &mut totals[..(W * F).div_ceil(N)];
         for &place in run.places {
             let record = run.record(place);
             // SAFETY: the record has these words, and the ring has room for a spread at any place.
@@ -98,8 +97,37 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
                 let face =
                     s.multiply(along_z, s.repeat::<1>(record.add(along_y + usize::from(dy))));
                 let factors = &Self::factors(s, record, first_value, place.x());
-                Self::add_row(s, &mut target, lane as usize, factors, face, quantum);
+                if Self::KIND == Kind::Exact {
+                    Self::add_row(s, &mut target, lane as usize, factors, face, quantum);
+                    continue;
+                }
+                let first = target.lanes.add(lane as usize + factors.first);
+                if open != Some(first) {
+                    Self::close(s, open.replace(first), totals);
+                    for (n, total) in totals.iter_mut().enumerate() {
+                        *total = Self::coded(s, s.load(first.add(n * N)));
+                    }
+                }
+                for (n, total) in totals.iter_mut().enumerate() {
+                    *total = Self::combine(s, *total, factors.transitions(s, face, n), quantum);
+                }
             }
+        }
+        // SAFETY: the totals were read from there.
+        unsafe { Self::close(s, open, totals) };
+    }
+
+    /// Writes totals back to the lanes that are `open`.
+    #[inline(always)]
+    unsafe fn close<const N: usize, S: Simd<N>>(
+        s: S,
+        open: Option<*mut u64>,
+        totals: &[S::Vector],
+    ) {
+        let Some(first) = open else { return };
+        for (n, &total) in totals.iter().enumerate() {
+            // SAFETY: the caller guarantees that the memory is valid.
+            unsafe { s.store(first.add(n * N), Self::coded(s, total)) };
         }
     }
 
@@ -119,42 +147,44 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
             let row = rows[lane.min(rows.len() - 1)];
             (dzs[lane], dys[lane]) = (row.dz.into(), row.dy.into());
         }
-        let (ends, passed) =
-            (&folder.slides.ends[..], folder.slides.passed.as_mut_ptr().cast::<u64>());
-        let (first, to_low) = (run.record(run.places[0]), ends.len() * F * N);
-        let (mut target, first_lane) = (folder.ring.target(number).0, run.places[0].x() * F);
-        // An exact sum takes two registers, so fewer fields fit.
-        let fields = if Self::KIND == Kind::Exact { F.min(N / 4) } else { F };
+        let (cells, passed) =
+            (Self::cells::<N>(run), folder.slides.passed.as_mut_ptr().cast::<u64>());
+        let (first, to_low, own) = (run.places[0], cells * F * N, folder.ring.own_cells());
+        let mut target = folder.ring.target(number).0;
+        let fields = Self::fields_at_once::<N>();
         let empty = [[Self::coded(s, s.splat(0.0)); 2]; F];
         // SAFETY: the records and one more have these words, `passed` has two lines for each field of
         // each cell, and a row of the ring has room for those cells.
         unsafe {
             for skipped in (0..F / fields).map(|part| part * fields) {
-                let (mut record, mut totals) = (first, [empty; W]);
+                let (mut record, mut left) = (run.record(first), run.places);
                 let mut face = Self::face(s, record, along_y, [&dzs, &dys]);
-                for (cell, &end) in ends.iter().enumerate() {
-                    let lane = cell * F + skipped;
-                    while record < first.add(end as usize) {
-                        let (mut weights, next) = ([face; W], record.add(run.record_words));
-                        for (dx, weights) in weights.iter_mut().enumerate() {
-                            *weights = s.in_order(s.multiply(face, s.repeat::<1>(record.add(dx))));
-                        }
-                        // Everything else waits for the face, so it is computed one spread ahead.
-                        face = s.in_order(Self::face(s, next, along_y, [&dzs, &dys]));
-                        for field in 0..fields {
-                            let value = s.repeat::<1>(record.add(first_value + skipped + field));
-                            let rests =
-                                Self::add_field(s, &mut totals, field, (weights, value), quantum);
-                            if let Some(rests) = rests {
-                                Self::spill(&mut target, first_lane + lane + field, rows, &rests);
+                let mut totals = [empty; W];
+                for cell in 0..cells {
+                    let (x, end) = (first.x() + cell, first.end_of_cell(cell));
+                    let reached = own.start.saturating_sub(x)..own.end.saturating_sub(x).min(W);
+                    macro_rules! add_spreads {
+                        ($dxs:expr) => {
+                            while let [place, later @ ..] = left && *place < end {
+                                let (spread, now) = (record, face);
+                                (record, left) = (record.add(run.record_words), later);
+                                // Everything else waits for the face, so it is computed one spread ahead.
+                                face = s.in_order(Self::face(s, record, along_y, [&dzs, &dys]));
+                                let factors = (now, spread, spread.add(first_value + skipped));
+                                let spill = |lane, rests: &_| Self::spill(&mut target, x * F + skipped + lane, rows, rests);
+                                Self::add_spread(s, &mut totals, factors, $dxs, quantum, spill);
                             }
-                        }
-                        record = next;
+                        };
                     }
-                    for (field, &[high, low]) in totals[0][..fields].iter().enumerate() {
-                        s.store(passed.add((lane + field) * N), high);
+                    // Away from the region's edges, the loop has no tests.
+                    match reached == (0..W) {
+                        true => add_spreads!(&(0..W)),
+                        false => add_spreads!(&reached),
+                    }
+                    for (lane, &[high, low]) in (cell * F + skipped..).zip(&totals[0][..fields]) {
+                        s.store(passed.add(lane * N), high);
                         if Self::KIND == Kind::Exact {
-                            s.store(passed.add((lane + field) * N + to_low), low);
+                            s.store(passed.add(lane * N + to_low), low);
                         }
                     }
                     for dx in 0..W {
@@ -162,44 +192,74 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
                     }
                 }
             }
-            let lanes = first_lane..first_lane + ends.len() * F;
-            Self::merge(s, passed, &mut target, rows, lanes.clone());
+            let before = own.start.saturating_sub(first.x()) * F / N * N;
+            let lanes = first.x() * F + before..own.end.min(first.x() + cells) * F;
+            Self::merge(s, passed.add(before * N), &mut target, rows, lanes.clone());
             if Self::KIND == Kind::Exact {
-                Self::merge(s, passed.add(to_low), &mut target, rows, lanes);
+                Self::merge(s, passed.add(before * N + to_low), &mut target, rows, lanes);
             }
         }
     }
 
-    /// Adds one field of a spread to the totals within its reach. Returns what must be spilled, if any.
+    /// How many fields' totals fit the registers. An exact sum takes two, and AVX2 has half as many.
+    const fn fields_at_once<const N: usize>() -> usize {
+        let most = if matches!(Self::KIND, Kind::Exact) { N / 4 } else { N / 2 };
+        if F < most { F } else { most }
+    }
+
+    /// Adds a spread to the totals of the cells `dxs`, for the fields from `values` on. `spill` takes the
+    /// first lane of a cell, and what each of its fields must spill.
     #[inline(always)]
-    fn add_field<const N: usize, S: Simd<N>>(
+    unsafe fn add_spread<const N: usize, S: Simd<N>>(
         s: S,
         totals: &mut [[[S::Vector; 2]; F]; W],
-        field: usize,
-        (weights, value): ([S::Vector; W], S::Vector),
+        (face, along_x, values): (S::Vector, *const u64, *const u64),
+        dxs: &Range<usize>,
         quantum: [S::Vector; 2],
-    ) -> Option<[[u64; N]; W]> {
-        let (mut rests, mut any_rest) = (weights, s.splat(0.0));
-        for dx in 0..W {
-            let (values, total) = (s.multiply(weights[dx], value), &mut totals[dx][field]);
-            if Self::KIND == Kind::Exact {
-                rests[dx] = Self::add_exactly(s, total, values);
-                any_rest = s.or(any_rest, rests[dx]);
-            } else {
-                total[0] = s.in_order(Self::combine(s, total[0], values, quantum));
+        mut spill: impl FnMut(usize, &[[u64; N]]),
+    ) {
+        let (fields, mut factors, mut weights) =
+            (Self::fields_at_once::<N>(), [face; F], [face; W]);
+        // With enough registers, all the weights come first, so that nothing waits for them.
+        let early = if N == LINE_LANES { W } else { 0 };
+        // SAFETY: the caller guarantees that the memory is valid.
+        unsafe {
+            for (dx, weights) in weights[..early].iter_mut().enumerate() {
+                *weights = s.in_order(s.multiply(face, s.repeat::<1>(along_x.add(dx))));
+            }
+            for (field, factor) in factors[..fields].iter_mut().enumerate() {
+                *factor = s.repeat::<1>(values.add(field));
+            }
+            for dx in 0..W {
+                if !dxs.contains(&dx) {
+                    continue;
+                }
+                if dx >= early {
+                    weights[dx] = s.in_order(s.multiply(face, s.repeat::<1>(along_x.add(dx))));
+                }
+                let (mut rests, mut any_rest) = ([face; F], s.splat(0.0));
+                for field in 0..fields {
+                    let (values, total) =
+                        (s.multiply(weights[dx], factors[field]), &mut totals[dx][field]);
+                    if Self::KIND == Kind::Exact {
+                        rests[field] = Self::add_exactly(s, total, values);
+                        any_rest = s.or(any_rest, rests[field]);
+                    } else {
+                        total[0] = s.in_order(Self::combine(s, total[0], values, quantum));
+                    }
+                }
+                if Self::KIND == Kind::Exact && !s.is_zero(any_rest) {
+                    let mut lanes = [[0; N]; F];
+                    for field in 0..fields {
+                        lanes[field] = s.lanes(rests[field]);
+                    }
+                    spill(dx * F, &lanes[..fields]);
+                }
             }
         }
-        if Self::KIND != Kind::Exact || s.is_zero(any_rest) {
-            return None;
-        }
-        let mut lanes = [[0; N]; W];
-        for dx in 0..W {
-            lanes[dx] = s.lanes(rests[dx]);
-        }
-        Some(lanes)
     }
 
-    /// Spills one field of the cells from lane `first` on, in each of `rows`.
+    /// Spills the fields from lane `first` on, in each of `rows`.
     #[cold]
     #[inline(never)]
     fn spill<const N: usize>(
@@ -208,9 +268,9 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
         rows: &[Row],
         rests: &[[u64; N]],
     ) {
-        for (dx, rests) in rests.iter().enumerate() {
+        for (lane, rests) in (first..).zip(rests) {
             for (row, &rest) in rows.iter().zip(rests) {
-                target.spill(row.lane as usize + first + dx * F, rest);
+                target.spill(row.lane as usize + lane, rest);
             }
         }
     }
@@ -236,7 +296,7 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
         rows: &[Row],
         lanes: Range<usize>,
     ) {
-        for done in (0..lanes.len() / N).map(|vector| vector * N) {
+        for done in (0..lanes.len().div_ceil(N)).map(|vector| vector * N) {
             // SAFETY: the caller guarantees that the memory is valid.
             unsafe {
                 let mut vectors = [s.splat(0.0); N];

@@ -1,120 +1,9 @@
 //! Allocates registers, and encodes instructions for AVX2 or AVX-512.
 
 use super::super::program::Column;
-use super::super::rows::Access;
+use super::super::rows::{Access, lead_bytes};
+use super::instruction::{Home, Opcode, Step, Value, opcode};
 use crate::wasm::lane::LINE_LANES;
-
-/// The number of a value. Each is computed once.
-pub(super) type Value = usize;
-
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) struct Opcode {
-    /// 1 for 0F, 2 for 0F38, 3 for 0F3A.
-    map: u8,
-    byte: u8,
-    immediate: Option<u8>,
-    /// Whether its AVX-512 form writes a mask register.
-    compares: bool,
-}
-
-/// All but `WIDEN`, `ZERO_EXTEND` and the permutations work on float64 or int64 lanes.
-pub(super) mod opcode {
-    use super::Opcode;
-
-    const fn plain(map: u8, byte: u8) -> Opcode {
-        Opcode { map, byte, immediate: None, compares: false }
-    }
-
-    const fn round(mode: u8) -> Opcode {
-        Opcode { immediate: Some(8 | mode), ..plain(3, 0x09) }
-    }
-
-    const fn compare(predicate: u8) -> Opcode {
-        Opcode { immediate: Some(predicate), compares: true, ..plain(1, 0xc2) }
-    }
-
-    pub const LOAD: Opcode = plain(1, 0x10);
-    pub(super) const STORE: Opcode = plain(1, 0x11);
-    pub(super) const TEST: Opcode = plain(2, 0x17);
-    pub(super) const TEST_TO_MASK: Opcode = plain(2, 0x27);
-    pub(super) const MASK_TO_LANES: Opcode = plain(2, 0x38);
-    /// Takes the third operand's bits where the first's are set, and the second's elsewhere.
-    pub const BLEND: Opcode = Opcode { immediate: Some(0xac), ..plain(3, 0x25) };
-    /// The same for AVX2. The next byte names the mask's register.
-    pub(super) const BLEND_WORDS: Opcode = plain(3, 0x4a);
-    /// The 32-bit words of `b` whose numbers are in `a`.
-    pub const PERMUTE: Opcode = plain(2, 0x36);
-    /// For AVX-512, a blend whose mask has the numbers of words in `zeros` and then `ones`.
-    pub const PERMUTE_TWO: Opcode = plain(2, 0x76);
-    pub(super) const PERMUTE_TWO_IN_PLACE: Opcode = plain(2, 0x7e);
-    pub const ROOT: Opcode = plain(1, 0x51);
-    pub const AND: Opcode = plain(1, 0x54);
-    pub const OR: Opcode = plain(1, 0x56);
-    pub const XOR: Opcode = plain(1, 0x57);
-    pub const ADD: Opcode = plain(1, 0x58);
-    pub const MULTIPLY: Opcode = plain(1, 0x59);
-    pub const NARROW: Opcode = plain(1, 0x5a);
-    /// The same byte as `NARROW`, with other prefixes.
-    pub const WIDEN: Opcode = plain(0, 0x5a);
-    pub const ZERO_EXTEND: Opcode = plain(2, 0x35);
-    pub const SUBTRACT: Opcode = plain(1, 0x5c);
-    pub const DIVIDE: Opcode = plain(1, 0x5e);
-    pub const ADD_INTEGERS: Opcode = plain(1, 0xd4);
-    pub const SUBTRACT_INTEGERS: Opcode = plain(1, 0xfb);
-    pub const MULTIPLY_LOW_HALVES: Opcode = plain(1, 0xf4);
-    pub const SHIFT_LEFT: Opcode = plain(2, 0x47);
-    pub const SHIFT_RIGHT: Opcode = plain(2, 0x45);
-    pub const NEAREST: Opcode = round(0);
-    pub const FLOOR: Opcode = round(1);
-    pub const CEILING: Opcode = round(2);
-    pub const TRUNCATE: Opcode = round(3);
-    pub const EQUAL: Opcode = compare(0x00);
-    pub const LESS: Opcode = compare(0x11);
-    pub const AT_MOST: Opcode = compare(0x12);
-    pub const SAME_BITS: Opcode = Opcode { compares: true, ..plain(2, 0x29) };
-    pub const GREATER_SIGNED: Opcode = Opcode { compares: true, ..plain(2, 0x37) };
-}
-
-pub(super) enum Step {
-    /// An operation on one value has only `b`.
-    Compute { opcode: Opcode, result: Value, a: Option<Value>, b: Value },
-    /// Chooses between two values by a mask, whose words are all ones or all zeros.
-    Blend { opcode: Opcode, result: Value, mask: Value, ones: Value, zeros: Value },
-    /// Writes a value to memory.
-    Store(Value, Home),
-    /// Ends the function if two values have any bit in common.
-    StopIfAny(Value, Value),
-}
-
-impl Step {
-    fn result(&self) -> Option<Value> {
-        match *self {
-            Step::Compute { result, .. } | Step::Blend { result, .. } => Some(result),
-            Step::Store(..) | Step::StopIfAny(..) => None,
-        }
-    }
-
-    fn operands(&self) -> impl Iterator<Item = Value> {
-        let operands = match *self {
-            Step::Compute { a, b, .. } => [a, Some(b), None],
-            Step::Blend { mask, ones, zeros, .. } => [mask, ones, zeros].map(Some),
-            Step::Store(value, _) => [Some(value), None, None],
-            Step::StopIfAny(a, b) => [Some(a), Some(b), None],
-        };
-        operands.into_iter().flatten()
-    }
-}
-
-/// Where a vector is in memory.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) enum Home {
-    /// The current vector of a column.
-    Column(usize),
-    /// The same, for a column whose vectors are all equal.
-    Constant(usize),
-    /// From an offset in the current item of a row on. With a type of 32 bits, it is half a vector.
-    Row(Access),
-}
 
 #[derive(Clone, Copy)]
 enum Operand {
@@ -122,8 +11,7 @@ enum Operand {
     Memory(Home),
 }
 
-/// How far ahead a row is prefetched, and the most of it for one vector.
-const LEAD_ITEMS: usize = 192;
+/// The most of a row that is prefetched for one vector.
 const MAX_PREFETCHED_BYTES: usize = 1024;
 
 /// The last use of a value that keeps its register from one pass of the loop to the next.
@@ -132,9 +20,18 @@ const NEXT_PASS: usize = usize::MAX;
 /// The mask register that comparisons pass through.
 const MASK: usize = 1;
 
+/// Where the code returns false.
+const STOP: usize = 2;
+const RETURN_TRUE: [u8; 6] = [0xb8, 1, 0, 0, 0, 0xc3];
+/// The conditions of jumps.
+const BELOW: u8 = 0x82;
+const NOT_ZERO: u8 = 0x85;
+const NOT_ABOVE: u8 = 0x86;
+
+/// Appends the body of one loop.
 struct Assembler<'a> {
     is_wide: bool,
-    code: Vec<u8>,
+    code: &'a mut Vec<u8>,
     registers: Vec<Option<Value>>,
     homes: Vec<Option<Home>>,
     columns: &'a mut Vec<[u64; LINE_LANES]>,
@@ -149,57 +46,61 @@ struct Assembler<'a> {
 ///
 /// A program for rows has a list of those that are `prefetched`, each with the size of its items. In
 /// place of that number, its function takes a table of the rows' addresses, and a number of items. It
-/// uses only the first vector of each column, and may compute several `vectors` in each pass.
+/// uses only the first vector of each column. If it `is_paired`, it computes two vectors in each pass
+/// while two are left.
 pub(super) fn assemble(
-    (lanes, vectors): (usize, usize),
+    (lanes, is_paired): (usize, bool),
     steps: &[Step],
     homes: &[Option<Home>],
     columns: &mut Vec<[u64; LINE_LANES]>,
     prefetched: Option<&[(usize, usize)]>,
 ) -> Vec<u8> {
-    let (steps, homes) = side_by_side(steps, homes, lanes, vectors);
-    let (is_wide, registers, lanes) = (lanes == 8, vec![None; 4 * lanes], lanes * vectors);
-    let mut uses = vec![Vec::new(); homes.len()];
-    let (mut live, mut alive, mut most_alive) = (Vec::new(), 0, 0);
-    for (index, step) in steps.iter().enumerate().rev() {
-        if !matches!(*step, Step::Compute { result, .. } if uses[result].is_empty()) {
-            alive -= usize::from(step.result().is_some_and(|it| !uses[it].is_empty()));
-            for value in step.operands() {
-                alive += usize::from(uses[value].is_empty() && homes[value].is_none());
-                uses[value].push(index);
-            }
-            most_alive = alive.max(most_alive);
-            live.push(step);
+    // Appends a loop up to its last branch, and returns where each pass begins.
+    let mut add_loop = |code: &mut Vec<u8>, vectors: usize| {
+        let (steps, homes) = side_by_side(steps, homes, lanes, vectors);
+        let mut it = Assembler::new(code, lanes, homes, columns);
+        let again = it.add_all(&steps);
+        for &(row, item_bytes) in prefetched.unwrap_or_default() {
+            it.prefetch(row, item_bytes, lanes * vectors);
         }
+        again
+    };
+    let (one, two) = (lanes as u8, 2 * lanes as u8);
+    let mut code = vec![0xeb, 0x03, 0x31, 0xc0, 0xc3]; // jmp past these; STOP: xor eax, eax; ret
+    if prefetched.is_none() {
+        code.extend([0x89, 0xf1]); // mov ecx, esi
+        let again = add_loop(&mut code, 1);
+        code.extend([0x48, 0x83, 0xc7, 8 * one, 0xff, 0xc9]); // add rdi, bytes; dec ecx
+        jump(&mut code, NOT_ZERO, again);
+        return [&code[..], &RETURN_TRUE].concat();
     }
-    let addressed = [0, 1, 2, 3].map(|register| (None, register));
-    let mut it =
-        Assembler { is_wide, code: Vec::new(), registers, homes, columns, addressed, uses };
-    it.code.extend([0xeb, 0x03]); // jmp past the next line
-    let stop = it.code.len();
-    it.code.extend([0x31, 0xc0, 0xc3]); // xor eax, eax; ret
-    match prefetched {
-        None => it.code.extend([0x89, 0xf1]), // mov ecx, esi
-        // lea rcx, [rdx - lanes]; xor edx, edx
-        Some(_) => it.code.extend([0x48, 0x8d, 0x4a, (lanes as u8).wrapping_neg(), 0x31, 0xd2]),
+    code.extend([0x48, 0x89, 0xd1, 0x31, 0xd2]); // mov rcx, rdx; xor edx, edx
+    if is_paired {
+        code.extend([0x48, 0x83, 0xe9, two]); // sub rcx, two
+        jump(&mut code, BELOW, 0);
+        let start = code.len();
+        let again = add_loop(&mut code, 2);
+        code.extend([0x48, 0x83, 0xc2, two, 0x48, 0x39, 0xca]); // add rdx, two; cmp rdx, rcx
+        jump(&mut code, NOT_ABOVE, again);
+        let distance = (code.len() - start) as u32;
+        code[start - 4..start].copy_from_slice(&distance.to_le_bytes());
+        code.extend([0x48, 0x83, 0xc1, two, 0x48, 0x39, 0xca]); // add rcx, two; cmp rdx, rcx
+        code.extend([0x75, RETURN_TRUE.len() as u8].into_iter().chain(RETURN_TRUE)); // jne past it
     }
-    it.pin_constants(most_alive);
-    let again = it.code.len();
-    for step in live.into_iter().rev() {
-        it.add(step, stop);
-    }
-    if let Some(rows) = prefetched {
-        rows.iter().for_each(|&(row, item_bytes)| it.prefetch(row, item_bytes, lanes));
-        // A last, partial vector overlaps the one before it.
-        it.code.extend([0x48, 0x8d, 0x42, lanes as u8]); // lea rax, [rdx + lanes]
-        it.code.extend([0x48, 0x39, 0xc8, 0x48, 0x0f, 0x47, 0xc1]); // cmp rax, rcx; cmova rax, rcx
-        it.code.extend([0x48, 0x39, 0xca, 0x48, 0x89, 0xc2]); // cmp rdx, rcx; mov rdx, rax
-    } else {
-        it.code.extend([0x48, 0x83, 0xc7, 8 * lanes as u8, 0xff, 0xc9]); // add rdi, bytes; dec ecx
-    }
-    it.jump_unless_zero(again);
-    it.code.extend([0xb8, 1, 0, 0, 0, 0xc3]); // mov eax, 1; ret
-    it.code
+    // A last, partial vector overlaps the one before it.
+    code.extend([0x48, 0x83, 0xe9, one]); // sub rcx, one
+    code.extend([0x48, 0x39, 0xca, 0x48, 0x0f, 0x47, 0xd1]); // cmp rdx, rcx; cmova rdx, rcx
+    let again = add_loop(&mut code, 1);
+    code.extend([0x48, 0x8d, 0x42, one]); // lea rax, [rdx + one]
+    code.extend([0x48, 0x39, 0xc8, 0x48, 0x0f, 0x47, 0xc1]); // cmp rax, rcx; cmova rax, rcx
+    code.extend([0x48, 0x39, 0xca, 0x48, 0x89, 0xc2]); // cmp rdx, rcx; mov rdx, rax
+    jump(&mut code, NOT_ZERO, again);
+    [&code[..], &RETURN_TRUE].concat()
+}
+
+fn jump(code: &mut Vec<u8>, condition: u8, target: usize) {
+    let distance = target as i32 - (code.len() as i32 + 6);
+    code.extend([0x0f, condition].into_iter().chain(distance.to_le_bytes()));
 }
 
 /// Repeats each step for several vectors of the rows. The processor can hold only some dozens of waiting
@@ -238,7 +139,35 @@ fn side_by_side(
     (steps.collect(), (0..vectors).flat_map(copies).collect())
 }
 
-impl Assembler<'_> {
+impl<'a> Assembler<'a> {
+    fn new(
+        code: &'a mut Vec<u8>,
+        lanes: usize,
+        homes: Vec<Option<Home>>,
+        columns: &'a mut Vec<[u64; LINE_LANES]>,
+    ) -> Assembler<'a> {
+        let (registers, uses) = (vec![None; 4 * lanes], vec![Vec::new(); homes.len()]);
+        let addressed = [0, 1, 2, 3].map(|register| (None, register));
+        Assembler { is_wide: lanes == 8, code, registers, homes, columns, addressed, uses }
+    }
+
+    /// Returns where the steps begin, after the loads of constants. Every result must be used.
+    fn add_all(&mut self, steps: &[Step]) -> usize {
+        let (mut alive, mut most_alive) = (0, 0);
+        for (index, step) in steps.iter().enumerate().rev() {
+            alive -= usize::from(step.result().is_some());
+            for value in step.operands() {
+                alive += usize::from(self.uses[value].is_empty() && self.homes[value].is_none());
+                self.uses[value].push(index);
+            }
+            most_alive = alive.max(most_alive);
+        }
+        self.pin_constants(most_alive);
+        let start = self.code.len();
+        steps.iter().for_each(|step| self.add(step));
+        start
+    }
+
     /// Loads the most used constants into the registers that this many other values leave free.
     fn pin_constants(&mut self, others: usize) {
         const MAX_OPERANDS: usize = 3;
@@ -254,7 +183,7 @@ impl Assembler<'_> {
         }
     }
 
-    fn add(&mut self, step: &Step, stop: usize) {
+    fn add(&mut self, step: &Step) {
         match *step {
             Step::Compute { opcode, result, a, b } => {
                 let a = a.map_or(0, |a| self.in_register(a, step));
@@ -303,7 +232,7 @@ impl Assembler<'_> {
                 } else {
                     self.encode(opcode::TEST, a, 0, b);
                 }
-                self.jump_unless_zero(stop);
+                jump(self.code, NOT_ZERO, STOP);
             }
         }
         step.operands().for_each(|value| _ = self.uses[value].pop());
@@ -378,13 +307,8 @@ impl Assembler<'_> {
         for offset in (0..(lanes * item_bytes).min(MAX_PREFETCHED_BYTES)).step_by(64) {
             let item = self.address(row, item_bytes);
             self.code.extend([0x41, 0x0f, 0x18, 0x8c, item]); // prefetcht0 [item + offset]
-            self.code.extend(((LEAD_ITEMS * item_bytes.max(16) + offset) as u32).to_le_bytes());
+            self.code.extend(((lead_bytes(item_bytes) + offset) as u32).to_le_bytes());
         }
-    }
-
-    fn jump_unless_zero(&mut self, target: usize) {
-        let distance = target as i32 - (self.code.len() as i32 + 6);
-        self.code.extend([0x0f, 0x85].into_iter().chain(distance.to_le_bytes()));
     }
 
     /// Encodes with a VEX or an EVEX prefix. `second` is 0 for an instruction that has no such
@@ -404,7 +328,7 @@ impl Assembler<'_> {
         let is_short = is_half && opcode == opcode::STORE;
         let (map, wide_lanes, prefix) = match opcode {
             opcode::WIDEN => (1, 0, 0b00),
-            opcode::ZERO_EXTEND | opcode::PERMUTE => (2, 0, 0b01),
+            opcode::ZERO_EXTEND | opcode::PERMUTE | opcode::GREATER_WORDS => (2, 0, 0b01),
             opcode::PERMUTE_TWO | opcode::PERMUTE_TWO_IN_PLACE => (2, 0, 0b01),
             opcode::BLEND_WORDS => (3, 0, 0b01),
             opcode::MASK_TO_LANES => (2, 1, 0b10),

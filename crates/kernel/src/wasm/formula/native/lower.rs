@@ -6,7 +6,8 @@ use super::super::graph::Id;
 use super::super::operation::Operation;
 use super::super::rows::Access;
 use super::Code;
-use super::assemble::{Home, Opcode, Step, Value, assemble, opcode::*};
+use super::assemble::assemble;
+use super::instruction::{Home, Opcode, Step, Value, needed, opcode::*};
 use crate::wasm::lane::{LINE_LANES, ROUNDER};
 
 const SIGN: u64 = 1 << 63;
@@ -19,14 +20,15 @@ pub struct Lowering<'a> {
     /// What each line of each column holds at first. Constants and spilled values add columns.
     columns: &'a mut Vec<[u64; LINE_LANES]>,
     /// For each value, where it is from the start, if anywhere.
-    homes: Vec<Option<Home>>,
+    pub(super) homes: Vec<Option<Home>>,
     values: HashMap<Id, Value>,
     /// The inputs that are in rows. Each is read when it is first used.
     unread: HashMap<Id, Access>,
     constants: HashMap<[u64; LINE_LANES], Value>,
     /// The value at each home, and that of each instruction on given operands.
     housed: HashMap<Home, Value>,
-    computed: HashMap<(Opcode, [Option<Value>; 3]), Value>,
+    pub(super) computed: HashMap<(Opcode, [Option<Value>; 3]), Value>,
+    pub(super) read_from: HashMap<Value, Access>,
     /// For a float32 that has been read, the value that was widened.
     pub(super) unwidened: HashMap<Value, Value>,
     /// The vectors that [`find`](Self::find) has made, by row, count, first item and first word.
@@ -34,12 +36,14 @@ pub struct Lowering<'a> {
     /// For a condition, a value that is all ones or all zeros, and whether ones mean true.
     masks: HashMap<Value, (Value, bool)>,
     pub(super) steps: Vec<Step>,
+    /// A row, and other steps that would write it.
+    interleaved: Option<(usize, Vec<Step>)>,
 }
 
 impl<'a> Lowering<'a> {
     pub fn new(lanes: usize, columns: &'a mut Vec<[u64; LINE_LANES]>) -> Lowering<'a> {
-        let (homes, values, unread, constants, housed, computed, unwidened, found, masks, steps) =
-            Default::default();
+        let (homes, values, unread, constants, housed, computed) = Default::default();
+        let (read_from, unwidened, found, masks, steps, interleaved) = Default::default();
         Lowering {
             lanes,
             columns,
@@ -49,10 +53,12 @@ impl<'a> Lowering<'a> {
             constants,
             housed,
             computed,
+            read_from,
             unwidened,
             found,
             masks,
             steps,
+            interleaved,
         }
     }
 
@@ -81,9 +87,17 @@ impl<'a> Lowering<'a> {
             Operation::Divide => self.binary(DIVIDE, a, b),
             Operation::And => self.binary(AND, a, b),
             Operation::Or => self.binary(OR, a, b),
-            Operation::Xor => self.binary(XOR, a, b),
+            Operation::Xor => match self.steps.last() {
+                Some(&Step::Compute { opcode: AND, result, a: Some(first), b: second })
+                    if result == a && self.lanes == 8 =>
+                {
+                    self.blend(AND_XOR, first, b, second)
+                }
+                _ => self.binary(XOR, a, b),
+            },
             Operation::AddIntegers => self.binary(ADD_INTEGERS, a, b),
             Operation::SubtractIntegers => self.binary(SUBTRACT_INTEGERS, a, b),
+            Operation::GreaterHalves => self.binary(GREATER_WORDS, a, b),
             Operation::Root => self.unary(ROOT, a),
             Operation::Nearest => self.unary(NEAREST, a),
             Operation::Floor => self.unary(FLOOR, a),
@@ -179,25 +193,28 @@ impl<'a> Lowering<'a> {
     /// Writes the fields of one row.
     pub fn write(&mut self, fields: &[(Id, Access)]) {
         let fields = Vec::from_iter(fields.iter().map(|&(id, access)| (self.value(id), access)));
+        if self.interleaved.is_none() {
+            self.interleaved = self.interleaved_stores(&fields).map(|it| (fields[0].1.row, it));
+        }
         self.write_items(&fields);
     }
 
-    /// Returns code for one vector at a time, and for a small program for rows, code for two.
     /// The code stops if `fails` is nonzero in any lane. `prefetched` is as for [`assemble`].
     pub fn finish(
         mut self,
         fails: Option<Id>,
         prefetched: Option<&[(usize, usize)]>,
-    ) -> Option<Vec<Code>> {
+    ) -> Option<Code> {
         let fails = fails.map(|id| self.value(id));
         self.steps.extend(fails.map(|value| Step::StopIfAny(value, value)));
-        let is_small =
-            prefetched.is_some() && self.lanes == 8 && self.steps.len() <= MAX_PAIRED_STEPS;
-        let code = |vectors| {
-            let shape = (self.lanes, vectors);
-            Code::new(&assemble(shape, &self.steps, &self.homes, self.columns, prefetched))
-        };
-        (1..=1 + usize::from(is_small)).map(code).collect()
+        let interleaved = self.interleaved.map(|(row, stores)| {
+            let is_replaced =
+                |it: &Step| matches!(it, Step::Store(_, Home::Row(to)) if to.row == row);
+            self.steps.iter().copied().filter(|it| !is_replaced(it)).chain(stores).collect()
+        });
+        let steps = [self.steps].into_iter().chain(interleaved).map(needed).min_by_key(Vec::len)?;
+        let shape = (self.lanes, self.lanes == 8 && steps.len() <= MAX_PAIRED_STEPS);
+        Code::new(&assemble(shape, &steps, &self.homes, self.columns, prefetched))
     }
 
     /// Stops unless the bits of `value` are among the `2^bits` integers from `first` on.

@@ -6,6 +6,8 @@
 //! and the formula's constants are data in those columns, so a module cannot choose any code bytes.
 
 mod assemble;
+mod instruction;
+mod interleaved;
 mod lower;
 mod packed;
 

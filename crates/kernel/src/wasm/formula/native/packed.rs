@@ -8,7 +8,7 @@ use std::ops::Range;
 use stratus_grid::Dtype;
 
 use super::super::rows::Access;
-use super::assemble::{Home, Step, Value, opcode::*};
+use super::instruction::{Home, Step, Value, opcode::*};
 use super::lower::Lowering;
 
 /// A vector, and the number of one of its words.
@@ -27,13 +27,19 @@ impl Lowering<'_> {
             }
             self.gather(&words)
         };
-        match access.dtype {
-            Dtype::F4 => {
-                let wide = self.unary(WIDEN, packed);
-                // A field that is only copied need not be converted.
-                self.unwidened.extend((access.item_bytes > size).then_some((wide, packed)));
-                wide
-            }
+        let wide = self.widen(packed, access.dtype);
+        // A field that is only copied need not be converted.
+        if access.dtype == Dtype::F4 && access.item_bytes > size {
+            self.unwidened.insert(wide, packed);
+        }
+        self.read_from.insert(wide, access);
+        wide
+    }
+
+    /// Gives each packed value 64 bits.
+    pub(super) fn widen(&mut self, packed: Value, dtype: Dtype) -> Value {
+        match dtype {
+            Dtype::F4 => self.unary(WIDEN, packed),
             Dtype::I4 => self.unary(ZERO_EXTEND, packed),
             Dtype::F8 | Dtype::I8 => packed,
         }
@@ -104,7 +110,7 @@ impl Lowering<'_> {
     }
 
     /// A vector that begins with these words.
-    fn gather(&mut self, words: &[Word]) -> Value {
+    pub(super) fn gather(&mut self, words: &[Word]) -> Value {
         let mut sources = Vec::from_iter(words.iter().map(|&(value, _)| value));
         sources.sort_unstable();
         sources.dedup();

@@ -1,5 +1,6 @@
 //! Vectors of half a cache line.
 
+use std::arch::asm;
 use std::arch::x86_64::{_mm256_castpd_si256 as bits, _mm256_castsi256_pd as floats, *};
 use std::arch::x86_64::{
     _mm256_permute2f128_pd as halves, _mm256_unpackhi_pd as odds, _mm256_unpacklo_pd as evens,
@@ -31,15 +32,15 @@ impl Simd<4> for Avx2 {
         subtract(a, b) => _mm256_sub_pd(a, b);
         multiply(a, b) => _mm256_mul_pd(a, b);
         add(a, b) => _mm256_add_pd(a, b);
+        floor(a) => _mm256_floor_pd(a);
+        lesser(a, b) => _mm256_min_pd(a, b);
         add_integers(a, b) => floats(_mm256_add_epi64(bits(a), bits(b)));
         divide(a, b, inverse) => {
             let near = _mm256_mul_pd(a, inverse);
             _mm256_fmadd_pd(_mm256_fnmadd_pd(near, b, a), inverse, near)
         };
         or(a, b) => _mm256_or_pd(a, b);
-        and(a, b) => _mm256_and_pd(a, b);
         xor(a, b) => _mm256_xor_pd(a, b);
-        greater_halves(a, b) => floats(_mm256_max_epu32(bits(a), bits(b)));
         // Of two equal numbers this keeps the bits that both have, which prefers 0.0 to -0.0.
         greater(a, b) => _mm256_and_pd(
             _mm256_max_pd(b, a),
@@ -60,6 +61,21 @@ impl Simd<4> for Avx2 {
         }
         // SAFETY: `self` exists only if the processor has the features.
         unsafe { enter(work) }
+    }
+
+    #[inline(always)]
+    fn in_order(self, vector: __m256d) -> __m256d {
+        #[inline]
+        #[target_feature(enable = "avx")]
+        fn pass(mut vector: __m256d) -> __m256d {
+            // SAFETY: it has no instruction.
+            unsafe {
+                asm!("/* {} */", inout(ymm_reg) vector, options(nomem, nostack, preserves_flags))
+            };
+            vector
+        }
+        // SAFETY: `self` exists only if the processor has the features.
+        unsafe { pass(vector) }
     }
 
     #[inline(always)]
@@ -84,6 +100,12 @@ impl Simd<4> for Avx2 {
         let first = std::ptr::with_exposed_provenance(addresses[0] as usize + offset);
         // SAFETY: the processor has the instructions, and the caller guarantees the memory.
         unsafe { _mm256_cvtps_pd(_mm_loadu_ps(first)) }
+    }
+
+    #[inline(always)]
+    fn signs(self, vector: __m256d) -> u64 {
+        // SAFETY: `self` exists only if the processor has the instructions.
+        unsafe { _mm256_movemask_pd(vector) as u64 }
     }
 
     #[inline(always)]

@@ -41,15 +41,15 @@ impl Simd<8> for Avx512 {
         subtract(a, b) => _mm512_sub_pd(a, b);
         multiply(a, b) => _mm512_mul_pd(a, b);
         add(a, b) => _mm512_add_pd(a, b);
+        floor(a) => _mm512_roundscale_pd::<{ _MM_FROUND_TO_NEG_INF | _MM_FROUND_NO_EXC }>(a);
+        lesser(a, b) => _mm512_min_pd(a, b);
         add_integers(a, b) => floats(_mm512_add_epi64(bits(a), bits(b)));
         divide(a, b, inverse) => {
             let near = _mm512_mul_pd(a, inverse);
             _mm512_fmadd_pd(_mm512_fnmadd_pd(near, b, a), inverse, near)
         };
         or(a, b) => _mm512_or_pd(a, b);
-        and(a, b) => _mm512_and_pd(a, b);
         xor(a, b) => _mm512_xor_pd(a, b);
-        greater_halves(a, b) => floats(_mm512_max_epu32(bits(a), bits(b)));
         // The constant selects the maximum, with its own sign.
         greater(a, b) => _mm512_range_pd::<0b01_01>(a, b);
         accumulate(totals, values) => {
@@ -136,6 +136,12 @@ impl Simd<8> for Avx512 {
             unsafe { (_mm512_range_pd::<0b01_11>(a, b), _mm512_range_pd::<0b01_10>(a, b)) };
         let sum = self.add(a, b);
         [sum, self.subtract(smaller, self.subtract(sum, larger))]
+    }
+
+    #[inline(always)]
+    fn signs(self, vector: __m512d) -> u64 {
+        // SAFETY: `self` exists only if the processor has the instructions.
+        unsafe { _mm512_movepi64_mask(bits(vector)).into() }
     }
 
     #[inline(always)]

@@ -174,8 +174,10 @@ pub(super) trait Simd<const N: usize>: Copy {
     fn add(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
     fn subtract(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
     fn multiply(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
+    fn floor(self, a: Self::Vector) -> Self::Vector;
+    /// `a` if it is less than `b`, and otherwise `b`.
+    fn lesser(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
     fn add_integers(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
-    fn and(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
     fn or(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
     fn xor(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
 
@@ -192,14 +194,14 @@ pub(super) trait Simd<const N: usize>: Copy {
         [sum, self.add(self.subtract(a, self.subtract(sum, from_b)), self.subtract(b, from_b))]
     }
 
+    /// The sign bit of each lane, the first lane's lowest.
+    fn signs(self, vector: Self::Vector) -> u64;
+
     /// Whether every lane is 0.0 or -0.0.
     fn is_zero(self, vector: Self::Vector) -> bool;
 
     /// The greater of two numbers, where -0.0 is less than 0.0; or `a`, if `b` is a quiet NaN.
     fn greater(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
-
-    /// In each half of each lane, the greater of the two as unsigned integers.
-    fn greater_halves(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
 
     /// Rounds `values` to integers, and adds them to the low 51 bits of `totals`. The high bits of
     /// the result are arbitrary.

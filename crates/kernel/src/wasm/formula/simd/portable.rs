@@ -31,16 +31,6 @@ unsafe fn load_narrow(bytes: *const u8) -> Vector {
     [a.into(), b.into(), c.into(), d.into()]
 }
 
-#[inline(always)]
-fn half(lane: f64, number: usize) -> u32 {
-    (lane.to_bits() >> (32 * number)) as u32
-}
-
-#[inline(always)]
-fn joined([low, high]: [u32; 2]) -> f64 {
-    f64::from_bits(u64::from(low) | u64::from(high) << 32)
-}
-
 impl Simd<4> for Portable {
     type Vector = Vector;
 
@@ -50,12 +40,12 @@ impl Simd<4> for Portable {
         subtract(a, b) => a - b;
         multiply(a, b) => a * b;
         add(a, b) => a + b;
+        floor(a) => a.floor();
+        lesser(a, b) => if a < b { a } else { b };
         add_integers(a, b) => f64::from_bits(a.to_bits().wrapping_add(b.to_bits()));
         divide(a, b, _inverse) => a / b;
         or(a, b) => f64::from_bits(a.to_bits() | b.to_bits());
-        and(a, b) => f64::from_bits(a.to_bits() & b.to_bits());
         xor(a, b) => f64::from_bits(a.to_bits() ^ b.to_bits());
-        greater_halves(a, b) => joined(from_fn(|n| half(a, n).max(half(b, n))));
         greater(a, b) => if b >= a && b.total_cmp(&a).is_gt() { b } else { a };
         accumulate(a, b) => f64::from_bits(a.to_bits().wrapping_add((b + ROUNDER).to_bits()));
     }
@@ -75,6 +65,11 @@ impl Simd<4> for Portable {
     unsafe fn load_quads(self, addresses: &[u64], offset: usize) -> Vector {
         // SAFETY: the caller guarantees that the memory is valid.
         unsafe { load_narrow(std::ptr::with_exposed_provenance(addresses[0] as usize + offset)) }
+    }
+
+    #[inline(always)]
+    fn signs(self, vector: Vector) -> u64 {
+        (0..4).fold(0, |all, lane| all | vector[lane].to_bits() >> 63 << lane)
     }
 
     #[inline(always)]

@@ -1,13 +1,11 @@
 //! Totals that come from the sandbox's sweep, as floats. So any trigger will do for a stencil. A row
 //! that no observation can reach does not ask for them.
 
-use std::ops::Range;
-
 use stratus_grid::{Dtype, Region};
 
 use super::super::graph::{Graph, Id, Node, Source};
 use super::super::rows::Access;
-use super::{STRIP_CELLS, Supplier, TotalsFormat};
+use super::{Patch, STRIP_CELLS, Supplier, TotalsFormat};
 use crate::wasm::abi::Word;
 use crate::wasm::sandbox::MAX_PATCH_CELLS;
 use crate::{Fold, Model};
@@ -54,7 +52,9 @@ pub(super) struct Delivered<'a, 'b> {
 
 // SAFETY: each strip has the totals of `STRIP_CELLS` cells.
 unsafe impl Supplier for Delivered<'_, '_> {
-    fn supply(&mut self, row: usize, xs: Range<usize>, rows: &mut [*mut u8]) {
+    fn supply(&mut self, Patch { ys, xs }: &mut Patch, rows: &mut [*mut u8], _: &mut [usize]) {
+        let row = ys.start;
+        ys.end = row + 1;
         let ([z, y, x], strip) = (self.plane.low, &mut self.strips[usize::from(self.reached[row])]);
         let (y, fields) = (y + row as u32, strip.len() / STRIP_CELLS);
         for start in xs.clone().step_by(MAX_PATCH_CELLS).take_while(|_| self.reached[row]) {

@@ -42,6 +42,7 @@ pub(in super::super) trait TotalsFormat {
 
 pub(super) struct Formula {
     pub program: Program,
+    pub reads_x: bool,
     pub totals: Range<usize>,
     /// The words and the quantum of each statistic that has a row.
     pub statistics: Vec<(Range<usize>, f64)>,
@@ -77,8 +78,9 @@ impl Formula {
             Node::Input(source) if is_needed => source.field(),
             _ => None,
         });
-        let (reads, old) =
-            (Reads::new(&model.state, sources.collect())?, Vec::from_iter(cell(OLD)));
+        let sources = Vec::from_iter(sources);
+        let reads_state = !sources.is_empty();
+        let (reads, old) = (Reads::new(&model.state, sources)?, Vec::from_iter(cell(OLD)));
         let access = |source: Source| match (source, source.field()) {
             (Source::Total(input), _) => in_totals(format.access(input)),
             (_, Some((field, offset))) => {
@@ -93,10 +95,15 @@ impl Formula {
         let cold = (0..model.transition.len()).filter(|&field| format.is_cold(field));
         let cold =
             cold.map(|field| format.access(field)).map(|it| (TOTALS + it.row, it.item_bytes));
-        let state = [NEW, if reads.is_some() { UPCOMING } else { OLD }].map(|it| (it, item_bytes));
+        let state = match (&reads, reads_state) {
+            (Some(_), _) => &[NEW, UPCOMING][..],
+            (None, true) => &[NEW, OLD, UPCOMING],
+            (None, false) => &[NEW],
+        };
+        let state = state.iter().map(|&row| (row, item_bytes));
         let prefetched = Vec::from_iter(cold.chain(state));
         let program = Program::for_rows(&graph, access, &results, fails, &prefetched)?;
-        Ok(Formula { program, totals, statistics: counted, reads })
+        Ok(Formula { reads_x: program.reads_row(X), program, totals, statistics: counted, reads })
     }
 
     pub fn first_window_row(&self) -> usize {

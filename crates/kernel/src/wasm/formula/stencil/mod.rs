@@ -15,15 +15,17 @@ use std::sync::Arc;
 
 use stratus_grid::Cells;
 
+use super::ahead::Ahead;
 use super::parts::Part as Addresses;
 use super::program::Column;
+use super::rows::lead_bytes;
 use super::simd::{self, Instructions, Simd, vectorised, with_simd};
 use super::state::in_one_piece;
 use super::{Obstacle, Part, Stop, slot_value};
 use crate::wasm::Pool;
 use crate::wasm::abi::Word;
 use crate::wasm::finite::FiniteCheck;
-use crate::wasm::lane::add_rounded;
+use crate::wasm::lane::{LINE_LANES, add_rounded};
 use crate::wasm::span::check_input;
 use crate::wasm::watchdog::{Pacer, Safepoint};
 use crate::{Failure, Input, Model, exact};
@@ -35,17 +37,31 @@ use window::Window;
 /// The most cells that are computed at once. Their results stay in the first-level cache.
 pub(super) const STRIP_CELLS: usize = 512;
 
+/// Up to [`STRIP_CELLS`] cells of a plane: whole rows of the region, or a part of one.
+pub(super) struct Patch {
+    pub ys: Range<usize>,
+    pub xs: Range<usize>,
+}
+
+impl Patch {
+    #[inline(always)]
+    pub fn cells(&self) -> usize {
+        self.ys.len() * self.xs.len()
+    }
+}
+
 /// Gives a step the totals of its cells, in order.
 ///
 /// # Safety
 ///
 /// The rows must be valid for the [`TotalsFormat`] that the stencil was made with.
 pub(super) unsafe trait Supplier {
-    /// Points `rows` at the totals of up to [`STRIP_CELLS`] cells of the region's row `y`.
-    fn supply(&mut self, y: usize, xs: Range<usize>, rows: &mut [*mut u8]);
+    /// Points `rows` at the totals of a patch's first row, and sets the `strides` in bytes to those of
+    /// each further row. It may leave out any but the first row of the patch.
+    fn supply(&mut self, patch: &mut Patch, rows: &mut [*mut u8], strides: &mut [usize]);
 
     /// Is called when those have been used.
-    fn release(&mut self, _y: usize, _xs: Range<usize>) {}
+    fn release<const N: usize>(&mut self, _: impl Simd<N>, _: &Patch) {}
 }
 
 pub(in crate::wasm) struct Stencil {
@@ -75,7 +91,12 @@ pub(in crate::wasm) struct StencilStep<'a> {
     /// Encloses the region, unless the formula reads every field from the window.
     old: Option<Cells>,
     window: Option<Window<'a>>,
+    /// The old cells from the first plane on that the trigger has not read when the aggregate begins.
+    /// It is only for prefetching, and need not be valid.
+    upcoming: *const u8,
     rows: Vec<*mut u8>,
+    /// The bytes from each of the rows to the next in its patch. The window has none.
+    strides: Vec<usize>,
     pacer: Pacer,
     statistics: Vec<i128>,
 }
@@ -134,13 +155,24 @@ impl Stencil {
             workspace.window = vec![0; window_bytes];
         }
         formula.program.set_slots(&mut workspace.columns, slot_value(input));
+        let old = reads_old.then(|| in_one_piece(input.region, *cell_bytes, state));
+        let [z, y, x] = input.region.low;
+        let unread = |old| Addresses::of(old).address([z + model.reach.halo()[0] + 1, y, x]);
+        let mut strides = vec![0; formula.first_window_row().next_multiple_of(LINE_LANES)];
+        let width = input.region.extent()[2] as usize;
+        strides[formula::NEW] = width * cell_bytes;
+        strides[formula::UPCOMING] = width * cell_bytes;
+        strides[formula::OLD] = old.as_ref().map_or(0, |it| Addresses::of(it).strides[1]);
+        strides[formula.totals.end..formula.first_window_row()].fill(8 * width);
         Ok(StencilStep {
             stencil: self,
             input,
             workspace,
-            old: reads_old.then(|| in_one_piece(input.region, *cell_bytes, state)),
+            upcoming: std::ptr::without_provenance(old.as_ref().map_or(0, unread)),
+            old,
             window,
-            rows: vec![std::ptr::null_mut(); formula.row_count()],
+            rows: vec![std::ptr::null_mut(); formula.row_count().next_multiple_of(LINE_LANES)],
+            strides,
             pacer,
             statistics: vec![0; model.statistic_words()],
         })
@@ -179,56 +211,52 @@ impl StencilStep<'_> {
         let (Stencil { formula, finite, .. }, region) = (self.stencil, self.input.region);
         let (width, memory_bytes) = (region.extent()[2] as usize, other_bytes + self.bytes());
         let (old, mut checked) = (self.old.as_ref().map(Addresses::of), cells.len());
+        let height = (STRIP_CELLS / width).max(1);
         let mut check = |step: &mut Self, cells: &mut Vec<u8>| {
             let start = std::mem::replace(&mut checked, cells.len());
             finite.passes(&mut cells[start..]).then_some(()).ok_or(Stop::UNUSUAL)?;
             step.pacer.pause(memory_bytes).map_err(Stop::Cancelled)
         };
         vectorised!(s, {
-            let mut unchecked = 0;
+            let (mut unchecked, mut patch) = (0, Patch { ys: ys.start..ys.start, xs: 0..width });
             formula.program.set_index(&mut self.workspace.columns, 0, z);
-            for (row, y) in ys.map(|row| (row, region.low[1] + row as u32)) {
-                if let Some(window) = &mut self.window {
-                    window.advance(s, [z, y], &mut self.workspace.window);
+            while patch.xs.end < width || patch.ys.end < ys.end {
+                if patch.xs.end == width {
+                    patch = Patch { ys: patch.ys.end..ys.end.min(patch.ys.end + height), xs: 0..0 };
                 }
-                formula.program.set_index(&mut self.workspace.columns, 1, y);
-                let mut xs = 0..0;
-                while xs.end < width {
-                    if unchecked >= STRIP_CELLS {
-                        check(self, cells)?;
-                        unchecked = 0;
-                    }
-                    xs = xs.end..width.min(xs.end + STRIP_CELLS);
-                    let first =
-                        old.map_or(0, |it| it.address([z, y, region.low[2] + xs.start as u32]));
-                    self.rows[formula::OLD] = std::ptr::with_exposed_provenance_mut(first);
-                    totals.supply(row, xs.clone(), &mut self.rows[formula.totals.clone()]);
-                    self.compute(s, xs.clone(), cells).ok_or(Stop::UNUSUAL)?;
-                    totals.release(row, xs.clone());
-                    unchecked += xs.len();
+                patch.xs = patch.xs.end..width.min(patch.xs.end + STRIP_CELLS);
+                if unchecked >= STRIP_CELLS {
+                    check(self, cells)?;
+                    unchecked = 0;
                 }
+                let (y, x) = (patch.ys.start as u32, patch.xs.start as u32);
+                let first =
+                    old.map_or(0, |it| it.address([z, region.low[1] + y, region.low[2] + x]));
+                self.rows[formula::OLD] = std::ptr::with_exposed_provenance_mut(first);
+                let own = formula.totals.clone();
+                totals.supply(&mut patch, &mut self.rows[own.clone()], &mut self.strides[own]);
+                self.compute(s, z, &patch, cells).ok_or(Stop::UNUSUAL)?;
+                totals.release(s, &patch);
+                unchecked += patch.cells();
             }
             check(self, cells)
         })
     }
 
-    /// Computes some cells of the current row, and appends them to `cells`. Returns `None` if one fails.
+    /// Computes a patch of plane `z`, and appends it to `cells`. Returns `None` if a cell fails.
     #[inline(always)]
     fn compute<const N: usize>(
         &mut self,
         s: impl Simd<N>,
-        xs: Range<usize>,
+        z: u32,
+        patch @ Patch { ys, xs }: &Patch,
         cells: &mut Vec<u8>,
     ) -> Option<()> {
-        let (formula, bytes) = (&self.stencil.formula, xs.len() * self.stencil.cell_bytes);
+        let (formula, bytes) = (&self.stencil.formula, patch.cells() * self.stencil.cell_bytes);
         let (Workspace { columns, window: ring, strips, .. }, rows) =
             (&mut self.workspace, &mut self.rows[..]);
-        if let Some(window) = &self.window {
-            window.point(ring, xs.start, &mut rows[formula.first_window_row()..]);
-            rows[formula::UPCOMING] = window.upcoming(xs.start).cast_mut();
-        }
         let x = u64::from(self.input.region.low[2]) + xs.start as u64;
-        if strips[0][1] != x + 1 && formula.program.reads_row(formula::X) {
+        if formula.reads_x && strips[0][1] != x + 1 {
             strips[0].iter_mut().enumerate().for_each(|(number, lane)| *lane = x + number as u64);
         }
         rows[formula::X] = strips[0].as_mut_ptr().cast();
@@ -237,19 +265,38 @@ impl StencilStep<'_> {
         }
         cells.reserve(bytes);
         rows[formula::NEW] = cells.spare_capacity_mut().as_mut_ptr().cast();
-        // SAFETY: every row has these cells, the window's also have those around them, and the program
-        // writes every field of each new cell.
-        unsafe {
-            formula.program.run_rows(s, columns, rows, xs.len())?;
-            cells.set_len(cells.len() + bytes);
+        rows[formula::UPCOMING] = self.upcoming.wrapping_add(cells.len()).cast_mut();
+        for y in ys.clone().map(|row| self.input.region.low[1] + row as u32) {
+            if let Some(window) = &mut self.window {
+                window.advance(s, [z, y], ring);
+                window.point(ring, xs.start, &mut rows[formula.first_window_row()..]);
+                rows[formula::UPCOMING] = window.upcoming(xs.start).cast_mut();
+            }
+            formula.program.set_index(columns, 1, y);
+            // SAFETY: every row has these cells, and the window's also have those around them.
+            unsafe { formula.program.run_rows(s, columns, rows, xs.len())? };
+            for (rows, strides) in
+                rows.as_chunks_mut::<N>().0.iter_mut().zip(self.strides.as_chunks::<N>().0)
+            {
+                *rows = std::array::from_fn(|n| rows[n].wrapping_add(strides[n]));
+            }
         }
+        // SAFETY: the program has written every field of each new cell.
+        unsafe { cells.set_len(cells.len() + bytes) };
         for ((words, quantum), strip) in formula.statistics.iter().zip(&strips[1..]) {
             match &mut self.statistics[words.clone()] {
-                [quanta] => add_rounded(quanta, *quantum, &strip[..xs.len()])?,
-                words => exact::add_all(words, &strip[..xs.len()])?,
+                [quanta] => add_rounded(quanta, *quantum, &strip[..patch.cells()])?,
+                words => exact::add_all(words, &strip[..patch.cells()])?,
             }
         }
         Some(())
+    }
+
+    /// What the program will prefetch next, when it has appended `cells`.
+    pub(super) fn ahead(&self, cells: &[u8]) -> Ahead {
+        let next_byte = cells.len() + lead_bytes(self.stencil.cell_bytes);
+        let upcoming = if self.old.is_some() { self.upcoming } else { cells.as_ptr() };
+        Ahead([cells.as_ptr(), upcoming].map(|array| array.wrapping_add(next_byte)))
     }
 
     pub(super) fn bytes(&self) -> usize {
