@@ -151,8 +151,11 @@ fn make_room(bytes: usize) {
 /// - One arena, large buffers included, so that what any thread frees serves every other.
 /// - Freed pages are kept for half a minute: the next iteration finds them mapped. In a node, the
 ///   [`monitor`] decides instead.
+/// - A free range serves a buffer of any size. By default it serves none that is 64 times smaller,
+///   so once a cycle's states have merged into one range, the next cycle would take new pages.
 /// - Huge pages are asked for, and [`allow_huge_pages`] decides whether they are given.
-const OPTIONS: &CStr = c"narenas:1,oversize_threshold:0,dirty_decay_ms:30000,thp:always";
+const OPTIONS: &CStr =
+    c"narenas:1,oversize_threshold:0,dirty_decay_ms:30000,lg_extent_max_active_fit:63,thp:always";
 
 #[repr(transparent)]
 struct Options(*const c_char);
@@ -262,6 +265,9 @@ mod tests {
     use std::hint::black_box;
     use std::sync::{Barrier, Mutex};
 
+    /// Held by a test that frees large ranges and expects to get them again.
+    static FREE_RANGES: Mutex<()> = Mutex::new(());
+
     /// The page faults of this thread so far.
     fn faults() -> usize {
         let stat = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
@@ -270,6 +276,7 @@ mod tests {
 
     #[test]
     fn the_blocks_of_the_next_iteration_reuse_the_pages_of_freed_blocks() {
+        let _alone = FREE_RANGES.lock();
         super::keep_large_runs();
         let iterate = || {
             let before = faults();
@@ -280,6 +287,16 @@ mod tests {
         };
         let (first, second) = (iterate(), iterate());
         assert!(second < first / 4, "{first} faults, then {second}");
+    }
+
+    #[test]
+    fn small_buffers_reuse_the_pages_of_a_large_free_range() {
+        let _alone = FREE_RANGES.lock();
+        super::keep_large_runs();
+        let freed = black_box(vec![1u8; 64 << 20]).as_ptr_range();
+        let buffers = black_box([(); 512].map(|()| vec![1u8; 256 << 10]));
+        let reused = buffers.iter().filter(|it| freed.contains(&it.as_ptr())).count();
+        assert!(reused > 128, "{reused} buffers are in the freed range");
     }
 
     #[test]
