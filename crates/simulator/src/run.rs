@@ -160,7 +160,10 @@ impl World {
         self.miscompute_as_a_twin();
         self.await_repair();
         self.check_disk_accounts();
-        self.remove_destroyed_machines(5, operator);
+        // A lost machine also keeps the fourth vote if the racks that are left have no seat for it.
+        let ledger = self.ledger();
+        let has_seats = seats_in_racks(ledger, Member::is_staying) >= ledger.min_voters(|_| true);
+        self.remove_destroyed_machines(if has_seats { 5 } else { usize::MAX }, operator);
         self.until("lost voters are replaced", |world| world.has_all_its_voters());
         self.consensus.are_losses_declared = false;
         self.hear_from_every_node();

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use stratus_protocol::Request;
 use stratus_protocol::ledger::NodeHealth;
 use stratus_simulator::{HostId, Racks, Slowness, World};
 
@@ -38,6 +39,21 @@ fn work_without(scene: &mut Scene, lost: &[HostId]) {
     scene.world.run(scene.sim, until + 2).unwrap();
     scene.world.read(scene.sim, scene.simulation().oldest()).unwrap();
     scene.world.await_repair();
+}
+
+#[test]
+fn a_lost_rack_keeps_the_fourth_vote_until_it_is_removed_if_no_other_rack_may_take_it() {
+    each_seed(|seed| {
+        let mut scene = scene_on(seed, 6, Racks::of(&[4, 1, 1]));
+        scene.world.until("four vote", |it| it.has_all_its_voters());
+        let (large, lost) = (scene.world.in_rack(0), scene.world.in_rack(2));
+        let node = scene.member(lost[0]).id;
+        work_without(&mut scene, &lost);
+        scene.world.pass(60 * SECOND);
+        assert_eq!((scene.world.configured_voters(), votes_of(&scene.world, &large)), (4, 2));
+        scene.world.call(Request::Remove { node }).unwrap();
+        scene.world.until("all five vote", |it| it.ledger().voters.len() == 5);
+    });
 }
 
 #[test]

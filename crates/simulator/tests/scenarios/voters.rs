@@ -158,6 +158,23 @@ fn a_machine_gets_no_second_voter_when_its_other_node_takes_a_voters_address() {
 }
 
 #[test]
+fn a_lost_machine_keeps_one_seat_when_a_voter_takes_the_address_of_its_other_node() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 6, |_| {});
+        let (lost, mover) = (HostId(1), HostId(2));
+        let second = scene.world.add_host(lost.0);
+        scene.world.until("it has joined", |it| it.is_ready(second));
+        // The older node of the machine is then the one with no vote.
+        switch_off(&mut scene, lost);
+        scene.world.until("the second votes", |it| it.ledger().voters.contains(&second.address()));
+        scene.world.swap_addresses(lost, mover);
+        [lost, second].into_iter().for_each(|host| scene.world.destroy(host));
+        scene.world.start(mover);
+        scene.world.recover();
+    });
+}
+
+#[test]
 fn a_machine_gets_no_second_voter_when_its_other_node_replaces_the_leader() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, [2, 3, 5][seed as usize % 3], |_| {});
