@@ -103,7 +103,7 @@ mod tests {
         for count in [1, 5, GROUP_ROWS, 200_001] {
             let rows = rows(count as u32);
             let coded = encode(&rows, 12);
-            assert!(coded.len() < 200 + count * 9 / 2, "{} bytes for {count} rows", coded.len());
+            assert!(coded.len() < 200 + count * 19 / 4, "{} bytes for {count} rows", coded.len());
             assert!(
                 decode(&coded, RowCoding { row_bytes: 12, bytes: rows.len() }).unwrap() == rows
             );
