@@ -3,6 +3,7 @@
 mod any_problem;
 mod balance;
 mod figures;
+mod forecast_day;
 mod movement;
 mod racks;
 mod twins;

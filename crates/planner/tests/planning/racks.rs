@@ -6,7 +6,7 @@ use crate::figures::Figures;
 use crate::weather::{Shape, Weather, nodes};
 
 /// Nodes in equal racks, or with no labels if `racks` is 0.
-fn located(count: u32, racks: u32) -> Vec<Capacity> {
+pub fn located(count: u32, racks: u32) -> Vec<Capacity> {
     let locate = |it: Capacity| {
         let rack = (racks > 0).then_some(it.node.0 * racks / count);
         let place = it.node.0 * Location::RACK_WIDTH / (count / 3);

@@ -108,7 +108,7 @@ fn twins_stay_when_links_seem_five_times_as_cheap_beside_the_steps() {
 }
 
 /// The cells that nodes read from other nodes, as a share of the grid. Corners count more than once.
-fn halo_share(weather: &Weather, plan: &Plan) -> f64 {
+pub fn halo_share(weather: &Weather, plan: &Plan) -> f64 {
     let (grid, mut cells) = (&weather.grid, 0);
     let steppers = |at: usize| {
         let it = &plan.assignments[at];
@@ -138,7 +138,7 @@ fn twins_lie_together_as_a_storm_moves() {
 }
 
 #[test]
-fn after_a_loss_within_a_cycle_the_new_holders_become_twins_and_nothing_moves_again() {
+fn after_a_loss_within_a_cycle_the_new_holders_receive_records_and_nothing_moves_again() {
     let (weather, lost) = (storm(0), NodeId(5));
     let first = plan_for(&weather, &[250.0; 6], AMPLE_CELLS, None).unwrap();
     let mut taken_over = first.clone();
@@ -146,5 +146,7 @@ fn after_a_loss_within_a_cycle_the_new_holders_become_twins_and_nothing_moves_ag
     let plan = plan_to_gain(1.8, &weather, &[250.0; 5], AMPLE_CELLS, Some(&first)).unwrap();
     assert!(plan.nodes().all(|node| node != lost));
     assert_eq!(moved(&weather.grid, &taken_over, &plan), [0.0; 2]);
-    assert!(twinned(&weather, &plan, |_| true) > 0.9 && halo_share(&weather, &plan) < 0.08);
+    for (old, new) in first.assignments.iter().zip(&plan.assignments) {
+        assert_eq!(new.has_twin, old.has_twin && !old.nodes[..2].contains(&lost));
+    }
 }

@@ -1,13 +1,15 @@
 //! What the planner needs to choose twins: each node's link and memory, and what the run's steps and
 //! records have cost so far.
 
+use std::collections::BTreeSet;
+
 use stratus_codec::MAX_PAST;
 use stratus_planner::{Capacity, IterationCost, NodeResources, Resources};
 
 use super::receipts::Receipts;
 use super::settings::{
-    GUESSED_COMPRESSION_RATIO, MAX_PAYBACK_ITERATIONS, RECORD_SIZE_WEIGHT, TWIN_ROW_COPIES,
-    TWIN_SPARE_STATES,
+    GUESSED_COMPRESSION_RATIO, MAX_PAYBACK_ITERATIONS, MIN_NEWCOMER_SHARE, NEWCOMER_FETCH_TIME,
+    RECORD_SIZE_WEIGHT, TWIN_ROW_COPIES, TWIN_SPARE_STATES,
 };
 use super::view::RunView;
 use crate::Iteration;
@@ -73,6 +75,22 @@ pub(super) fn of_nodes(view: &RunView, nodes: &[Capacity], next: Iteration) -> V
         })
     };
     nodes.iter().filter_map(of).collect()
+}
+
+/// Lowers the share of each node that holds nothing of the run's last commit to what its link can
+/// soon fetch. The whole cluster would wait for the rest, which a later plan gives it.
+pub(super) fn limit_newcomers(view: &RunView, nodes: &mut [Capacity], links: &[NodeResources]) {
+    let Some(stored) = view.ledger.checkpoints.get(&view.sim().state(view.run.done)) else {
+        return;
+    };
+    let holders = BTreeSet::from_iter(stored.plan().nodes());
+    let share_bytes = 2.0 * view.sim().definition.state_bytes() as f64 / nodes.len() as f64;
+    for capacity in nodes.iter_mut().filter(|it| !holders.contains(&it.node)) {
+        if let Some(link) = links.iter().find(|it| it.node == capacity.node) {
+            let fetched = link.link_bytes_per_s * NEWCOMER_FETCH_TIME.as_secs_f64() / share_bytes;
+            capacity.speed = capacity.speed.min(fetched.max(MIN_NEWCOMER_SHARE));
+        }
+    }
 }
 
 /// The cores that a node's threads have had for its steps, if it has taken any.

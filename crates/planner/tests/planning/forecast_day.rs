@@ -1,0 +1,124 @@
+//! Days on unlabelled machines of eight cores, whose measured speeds drift. In each cycle one is
+//! destroyed, and it returns empty for the next.
+
+use std::collections::BTreeMap;
+
+use stratus_planner::{Capacity, NodeId, NodeResources, Plan, Problem, Resources, plan};
+
+use crate::figures::block_costs_s;
+use crate::racks::located;
+use crate::twins::halo_share;
+use crate::weather::{Random, Shape, Weather};
+
+/// A correction halfway through a cycle has to gain this much.
+const MID_CYCLE_GAIN: f64 = 1.8;
+
+fn next_plan(weather: &Weather, nodes: &[Capacity], previous: &Plan, min_gain: f64) -> Plan {
+    let of = |it: &Capacity| NodeResources {
+        node: it.node,
+        link_bytes_per_s: 300e6,
+        cores: 8.0,
+        max_cells: 1e9,
+    };
+    let resources = Resources {
+        nodes: &Vec::from_iter(nodes.iter().map(of)),
+        record_cell_bytes: 2.0,
+        halo_cell_bytes: 2.5,
+        row_bytes: 0.8,
+        last: None,
+    };
+    let problem =
+        Problem { resources, previous: Some(previous), min_gain, ..weather.problem(nodes) };
+    plan(&problem).unwrap_or_else(|| previous.clone())
+}
+
+fn most(loads: &BTreeMap<NodeId, f64>) -> f64 {
+    loads.values().copied().fold(0.0, f64::max)
+}
+
+/// The shares of state that each node sends and receives, when `new` replaces `old`.
+fn moves(weather: &Weather, old: &Plan, new: &Plan, count: u32) -> [BTreeMap<NodeId, f64>; 2] {
+    let (grid, [mut sent, mut received]) = (&weather.grid, [(); 2].map(|()| BTreeMap::new()));
+    for now in &new.assignments {
+        for (index, part) in grid.overlaps(&old.assignments, |a| a.block, &grid.region(now.block)) {
+            let before = &old.assignments[index].nodes[..2];
+            let share = f64::from(count) * part.volume() as f64 / grid.whole().volume() as f64;
+            for node in now.nodes[..2].iter().filter(|it| !before.contains(it)) {
+                let source = before.iter().find(|it| now.nodes.contains(it)).unwrap_or(&before[0]);
+                *sent.entry(*source).or_default() += share;
+                *received.entry(*node).or_default() += share;
+            }
+        }
+    }
+    [sent, received]
+}
+
+/// The time of the busiest node's steps, twins included, over that of an even division.
+fn imbalance(weather: &Weather, plan: &Plan, nodes: &[Capacity]) -> f64 {
+    let mut work = BTreeMap::<NodeId, f64>::new();
+    for (it, cost_s) in plan.assignments.iter().zip(block_costs_s(plan, weather)) {
+        for &node in &it.nodes[..=usize::from(it.has_twin)] {
+            *work.entry(node).or_default() += cost_s;
+        }
+    }
+    let even = work.values().sum::<f64>() / nodes.iter().map(|it| it.speed).sum::<f64>();
+    nodes.iter().map(|it| work[&it.node] / it.speed / even).fold(0.0, f64::max)
+}
+
+#[derive(Debug)]
+struct Cycle {
+    /// The shares that move before the cycle, and the most that go to one node that had any.
+    moved: f64,
+    most_received: f64,
+    halo: f64,
+    /// Before the loss and after it.
+    imbalance: [f64; 2],
+    /// The shares that move after the loss, and the most that one node sends and receives.
+    taken_over: [f64; 3],
+}
+
+fn day(count: u32, seed: u64) -> Vec<Cycle> {
+    let (mut nodes, mut random) = (located(count, 0), Random(seed));
+    let weather = |shape| Weather::real_load(8 * count as usize, shape, seed);
+    nodes.iter_mut().for_each(|it| it.threads = 8);
+    let mut last = plan(&weather(Shape::Nothing).problem(&nodes)).unwrap();
+    let speeds = Vec::from_iter(nodes.iter().map(|_| 0.85 + 0.3 * random.unit()));
+    let cycle = |number: u32| {
+        let weather = weather(Shape::Storm(number));
+        for (node, speed) in nodes.iter_mut().zip(&speeds) {
+            node.speed = speed * (0.9 + 0.2 * random.unit());
+        }
+        let mut sorted = nodes.clone();
+        sorted.sort_by_key(|it| it.node);
+        let first = next_plan(&weather, &sorted, &last, 1.0);
+        let [sent, mut received] = moves(&weather, &last, &first, count);
+        received.retain(|&node, _| last.nodes().any(|it| it == node));
+        let before = imbalance(&weather, &first, &sorted);
+
+        let lost = &mut nodes[(random.unit() * f64::from(count)) as usize];
+        sorted.retain(|it| it.node != lost.node);
+        lost.node = NodeId(count + number);
+        last = next_plan(&weather, &sorted, &first, MID_CYCLE_GAIN);
+        let [from, to] = moves(&weather, &first, &last, count);
+        Cycle {
+            moved: sent.values().sum(),
+            most_received: most(&received),
+            halo: halo_share(&weather, &first),
+            imbalance: [before, imbalance(&weather, &last, &sorted)],
+            taken_over: [from.values().sum(), most(&from), most(&to)],
+        }
+    };
+    (0..5).map(cycle).inspect(|it| println!("{count}: {it:.2?}")).collect()
+}
+
+#[test]
+fn a_day_moves_little_state_and_spreads_each_takeover() {
+    for (count, most_sent) in [(6, 1.0), (12, 0.7), (50, 0.42)] {
+        for Cycle { moved, most_received, halo, imbalance, taken_over } in day(count, 1) {
+            assert!(moved < 2.4 + 0.14 * f64::from(count) && most_received < 0.8 && halo < 0.12);
+            assert!(imbalance[0] < 1.06 && imbalance[1] < 1.12);
+            let [all, sent, received] = taken_over;
+            assert!(all < 2.4 && sent < most_sent && received < all / f64::from(count - 2) + 0.1);
+        }
+    }
+}
