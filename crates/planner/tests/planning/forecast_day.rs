@@ -81,7 +81,7 @@ fn day(count: u32, seed: u64) -> Vec<Cycle> {
     let (mut nodes, mut random) = (located(count, 0), Random(seed));
     let weather = |shape| Weather::real_load(8 * count as usize, shape, seed);
     nodes.iter_mut().for_each(|it| it.threads = 8);
-    let mut last = plan(&weather(Shape::Nothing).problem(&nodes)).unwrap();
+    let mut last = plan(&weather(Shape::Nothing).problem(&nodes)).expect("there is no plan yet");
     let speeds = Vec::from_iter(nodes.iter().map(|_| 0.85 + 0.3 * random.unit()));
     let cycle = |number: u32| {
         let weather = weather(Shape::Storm(number));
