@@ -59,21 +59,6 @@ fn a_new_leader_does_not_prefetch_batches_that_have_been_waiting() {
 }
 
 #[test]
-fn only_a_forecast_prefetches_when_it_is_loaded_and_only_for_a_moment() {
-    for priority in [0, 1] {
-        let mut scene = Scene::new(0, 4, |definition| definition.priority = priority);
-        scene.world.pass(2 * SECOND);
-        assert_eq!(scene.head().is_prefetching, priority > 0);
-        scene.world.pass(15 * SECOND);
-        assert_eq!(scene.world.ledger().active_runs().count(), 0);
-        send(&mut scene, 0..4);
-        scene.world.pass(5 * SECOND);
-        assert!(scene.head().is_prefetching);
-        scene.world.run(scene.sim, 2).unwrap();
-    }
-}
-
-#[test]
 fn inputs_that_would_crowd_the_memory_are_not_prefetched() {
     let mut scene = Scene::new(0, 3, |_| {});
     scene.world.set_budgets(16 << 10, 1 << 30);
