@@ -53,8 +53,10 @@ class Timer:
     def __init__(self, cluster: stratus.LocalCluster, state: State) -> None:
         self._nodes, self._state = [psutil.Process(node.pid) for node in cluster.nodes], state
 
-    def _nodes_s(self) -> float:
-        return sum(sum(node.cpu_times()[:2]) for node in self._nodes)
+    def _nodes_usage(self) -> np.ndarray:
+        """The nodes' processor seconds, and the bytes that they have written to disk."""
+        used = [(sum(it.cpu_times()[:2]), it.io_counters().write_bytes) for it in self._nodes]
+        return np.sum(used, axis=0)
 
     def time(self, what: str, clients: int, work: Callable[[Part], Any]) -> None:
         """`work` may return some rows of the state, as `(slice, Dataset)`, to be compared."""
@@ -80,16 +82,20 @@ class Timer:
         for process in processes:
             process.start()
         barrier.wait()
-        start, nodes_s = time.monotonic(), self._nodes_s()
+        start, before = time.monotonic(), self._nodes_usage()
         barrier.wait()
-        took_s, nodes_s = time.monotonic() - start, self._nodes_s() - nodes_s
+        took_s, (nodes_s, written) = time.monotonic() - start, self._nodes_usage() - before
         for process in processes:
             process.join()
             assert process.exitcode == 0, f"{what} failed"
         times, peaks = zip(*(results.get() for _ in processes), strict=True)
         gb = sum(values.nbytes for values in self._state.values()) / 1e9
         figures = {"s": took_s, "gb_per_s": gb / took_s, "clients_s": sum(times)}
-        figures |= {"nodes_s": nodes_s, "client_mb": max(peaks) / 1e6}
+        figures |= {
+            "nodes_s": nodes_s,
+            "nodes_disk_gb": written / 1e9,
+            "client_mb": max(peaks) / 1e6,
+        }
         print(json.dumps({"what": what} | {k: round(v, 2) for k, v in figures.items()}), flush=True)
 
 

@@ -40,6 +40,18 @@ def is_labelled(values: Any) -> bool:
     return any(isinstance(values, getattr(xr, name, ())) for name in ("DataArray", "Variable"))
 
 
+def empty_part(labelled: Any) -> Any:
+    """A slice with no values of the array behind the labels. It has its type."""
+    variable = getattr(labelled, "variable", labelled)
+    return variable[(slice(0, 0),) * variable.ndim].data if variable.ndim else variable.data
+
+
+def is_in_memory(labelled: Any) -> bool:
+    """Whether a labelled array's values are in NumPy's memory, so that all slices are its views."""
+    one, other = empty_part(labelled), empty_part(labelled)
+    return isinstance(one, np.ndarray) and one[...].base is other[...].base
+
+
 def coding_of(values: Any) -> dict[str, Any]:
     """Those of an array's attributes that say how it is still to be decoded."""
     attributes = getattr(values, "attrs", None)
@@ -87,7 +99,7 @@ def without_stale_range(name: str, values: Any, *, partly: bool = False) -> Any:
     plain = without_range(values)
     if plain is values or values.dtype.kind not in "iuf":
         return values
-    is_computed = getattr(values, "variable", values)._in_memory and "dtype" not in values.encoding
+    is_computed = "dtype" not in values.encoding and is_in_memory(values)
     if not (partly or is_computed):
         return values
     unranged = np.ma.masked_invalid(decoded(name, plain))

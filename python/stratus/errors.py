@@ -7,6 +7,9 @@ from typing import Any
 class Error(Exception):
     """The base of every error that Stratus raises."""
 
+    #: The cause that a node named, if any, such as "send_smaller".
+    code: str | None = None
+
 
 class ModelError(Error):
     """A model is declared wrongly, does not compile, or failed while it ran."""

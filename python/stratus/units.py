@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from stratus.decoding import decoded, is_labelled, without_stale_range
+from stratus.decoding import decoded, empty_part, is_labelled, without_stale_range
 from stratus.errors import InvalidError
 
 #: Spellings of radar files, pint and astropy, which UDUNITS does not know or takes for other units.
@@ -40,10 +40,8 @@ def split_units(values: Any) -> tuple[Any, str | None]:
             else None
         )
         return values, getattr(values, "units", stored) if hasattr(values, "dtype") else None
-    # Use `_data`, because `data` would load a lazy array.
-    inner = getattr(values, "variable", values)._data
-    if hasattr(inner, "magnitude"):
-        plain, units = split_units(inner)
+    if hasattr(empty_part(values), "magnitude"):
+        plain, units = split_units(values.data)
         return values.copy(data=plain), units
     return values, values.attrs.get("units")
 

@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
+from stratus.boxes import in_c_order
 from stratus.client.box_sums import BoxSums
-from stratus.client.initial import _slabs
 
 
 @pytest.mark.parametrize("shape", [(300_001,), (700, 333), (9, 200, 301), (5, 2, 4)])
@@ -12,7 +12,7 @@ from stratus.client.initial import _slabs
 @pytest.mark.parametrize("slab_cells", [250, 70_000])
 def test_a_block_matches_only_with_the_cells_that_were_added(shape, dtype, slab_cells):
     cells, sums = np.random.default_rng(0).random(shape).astype(dtype), BoxSums(shape)
-    for slab in _slabs(shape, slab_cells):
+    for slab in in_c_order(tuple(slice(0, length) for length in shape), slab_cells):
         sums.add(slab, cells[slab])
     block = tuple(slice(length // 2, length) for length in shape)
     right, nudged = cells[block].copy(), cells[block].copy()

@@ -6,8 +6,8 @@ import numpy as np
 import pyarrow as pa
 
 import stratus
+from stratus.bounded_map import bounded_map
 from stratus.client import batches
-from stratus.client.bounded_map import bounded_map
 
 
 def test_a_large_table_is_sent_from_its_own_memory():

@@ -34,9 +34,21 @@ pub(crate) enum Kind {
     NoRoom = 507,
 }
 
+/// A cause that a client can act on. One cause may come with several kinds.
+#[derive(Clone, Copy, Debug, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Code {
+    /// The same data may be accepted in smaller requests.
+    SendSmaller,
+    /// The node restarted as the only voter, and refuses everything until another node joins.
+    OnlyVoter,
+}
+
 #[derive(Debug, Serialize)]
 pub(crate) struct Error {
     pub kind: Kind,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    code: Option<Code>,
     /// What was wrong, and what to do.
     pub message: String,
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -50,7 +62,8 @@ pub(crate) type Result<T, E = Error> = std::result::Result<T, E>;
 
 impl Kind {
     pub fn with_message(self, message: impl Into<String>) -> Error {
-        Error { kind: self, message: message.into(), reasons: Vec::new(), index: None }
+        let code = (self == Kind::TooLarge).then_some(Code::SendSmaller);
+        Error { kind: self, code, message: message.into(), reasons: Vec::new(), index: None }
     }
 }
 
@@ -66,6 +79,12 @@ impl From<ProtocolError> for Error {
             ProtocolError::Busy(_) => Kind::Busy,
             ProtocolError::Unavailable(_) => Kind::Unavailable,
             ProtocolError::Revoked => Kind::Unauthenticated,
+            ProtocolError::BatchTooLarge(message) => {
+                return Kind::NoRoom.with_message(message).with_code(Code::SendSmaller);
+            }
+            ProtocolError::CrowdedOut => {
+                return Kind::Busy.with_message(error.to_string()).with_code(Code::SendSmaller);
+            }
             ProtocolError::StaleCall(index) => {
                 return Error {
                     index: Some(index),
@@ -83,9 +102,7 @@ impl From<Refusal> for Error {
         match refusal {
             Refusal::Malformed(_) => Kind::Invalid.with_message(message),
             Refusal::TooLarge(_) => Kind::TooLarge.with_message(message),
-            Refusal::BadRows(reasons) => {
-                Error { kind: Kind::Invalid, message, reasons, index: None }
-            }
+            Refusal::BadRows(reasons) => Error { reasons, ..Kind::Invalid.with_message(message) },
         }
     }
 }
@@ -106,6 +123,10 @@ impl IntoResponse for Error {
 }
 
 impl Error {
+    pub fn with_code(self, code: Code) -> Error {
+        Error { code: Some(code), ..self }
+    }
+
     /// Changes the error's kind to `to`, if it is `from`.
     pub fn recast(self, from: Kind, to: Kind) -> Error {
         Error { kind: if self.kind == from { to } else { self.kind }, ..self }

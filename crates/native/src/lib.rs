@@ -4,11 +4,17 @@
 //! `python/stratus/native.pyi` has the interface as Python sees it.
 
 mod buffers;
+mod cells;
+mod files;
 mod tls;
 mod trust;
 
 #[pyo3::pymodule]
 mod native {
+    #[pymodule_export]
+    use crate::cells::{pack, weighted_sums};
+    #[pymodule_export]
+    use crate::files::{read_runs, write_arrays};
     #[pymodule_export]
     use crate::tls::{Session, TlsSettings, UntrustedError};
 }

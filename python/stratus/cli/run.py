@@ -167,7 +167,7 @@ def _ingest(
     simulation: "Simulation", files: Sequence["InputFile"], invalid: Literal["raise", "drop"]
 ) -> tuple[list["Ack"], list[str]]:
     """Sends the files. Returns their acknowledgments, and the reason for each that is refused."""
-    from stratus.client.bounded_map import bounded_map
+    from stratus.bounded_map import bounded_map
 
     is_ordered = simulation.is_ordered
     # One bad file must not stop a forecast for good. Before the first run it can still be mended.

@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from stratus import errors
-from stratus.client.bounded_map import bounded_map
+from stratus.bounded_map import bounded_map
 from stratus.client.transport import Transport, segment
 from stratus.folder import StrPath
 

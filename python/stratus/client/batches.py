@@ -29,7 +29,7 @@ from stratus.client.columns import (
 )
 from stratus.client.table_files import InputFile, Rows, open_parquet, reading
 from stratus.decoding import coding_of
-from stratus.errors import InvalidError
+from stratus.errors import Error, InvalidError
 from stratus.grid import AXES, Grid
 from stratus.units import in_units, split_units
 
@@ -303,7 +303,7 @@ def rows_for_any_node(fields: Collection[str]) -> int:
 
 def is_too_large(refusal: Exception) -> bool:
     """Whether a batch was refused for its size, by the cluster or by the node that received it."""
-    return "smaller batches" in str(refusal) or "smaller request" in str(refusal)
+    return isinstance(refusal, Error) and refusal.code == "send_smaller"
 
 
 def explained(refusal: InvalidError, grid: Grid) -> InvalidError:

@@ -138,10 +138,10 @@ def _has_ended(idle: http.client.HTTPConnection) -> bool:
 
 def _read_cells(response: http.client.HTTPResponse, sock: socket.socket) -> Any:
     """A body, as a `memoryview`. `response.read` would take the GIL for each TLS record."""
-    import numpy as np
+    from stratus import buffers
 
     size = response.length or 0
-    body, first = np.empty(size, "u1").data, response.read1(size)
+    body, first = buffers.empty([size], "u1").data, response.read1(size)
     body[: (done := len(first))] = first
     while done < size:
         if not (count := sock.recv_into(body[done:], 0, socket.MSG_WAITALL)):

@@ -22,7 +22,7 @@ from zarr.core.buffer import default_buffer_prototype
 from zarr.core.sync import sync
 from zarr.storage import FsspecStore, LocalStore, WrapperStore
 
-from stratus.client.bounded_map import bounded_map
+from stratus.bounded_map import bounded_map
 from stratus.errors import InvalidError
 from stratus.folder import StrPath, local_path
 

@@ -9,8 +9,8 @@ from typing import TYPE_CHECKING, Any, Self
 
 import numpy as np
 
+from stratus.boxes import Box
 from stratus.client import members
-from stratus.client.spool import Box
 from stratus.decoding import FILLS, PACKING, coding_of, decoded, is_labelled, without_stale_range
 from stratus.errors import InvalidError
 from stratus.folder import StrPath, local_path

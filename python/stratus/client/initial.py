@@ -2,7 +2,6 @@
 
 import contextlib
 import hashlib
-import itertools
 import math
 import os
 import secrets
@@ -12,17 +11,20 @@ from typing import TYPE_CHECKING, Any, NamedTuple, Self
 
 import numpy as np
 
+from stratus import buffers, native
+from stratus.bounded_map import bounded_map, cores
+from stratus.boxes import Box, extent, hull, in_c_order, overlap, within
 from stratus.client import altitudes, coordinates, fields, grid_mappings, members
-from stratus.client.bounded_map import bounded_map, cores
 from stratus.client.box_sums import BoxSums
 from stratus.client.fields import Declaration
 from stratus.client.rechunk import unchunked
-from stratus.client.spool import Box, Spool, corner, spooled
-from stratus.decoding import is_labelled
+from stratus.client.spool import Spool, corner, spooled
+from stratus.decoding import is_in_memory, is_labelled
 from stratus.errors import ConflictError, InvalidError
 from stratus.folder import StrPath
 from stratus.grid import Grid
 from stratus.member_files import MemberFiles, as_member_files
+from stratus.member_files.spooled import SpooledField, spooled_digest
 from stratus.model import vectors
 from stratus.model.resolved import record_dtype
 
@@ -36,6 +38,9 @@ InitialLike = (
 #: A function may be slow. Once a larger state is loaded, only a sample of it is compared.
 MAX_HASHED_FUNCTION_BYTES = 64 << 20
 SLAB_BYTES = 16 << 20
+#: Arrays in memory are read in boxes that stay in the cache, but have at least the second size of
+#: each array, because reading one has a fixed cost.
+CACHED_BYTES, MIN_READ_BYTES = 2 << 20, 512 << 10
 SAMPLES, SAMPLE_SIDE = 32, 4
 MAX_THREADS = 16
 #: Sparse noise soon gives a slab's hashed cells again. A source that has changed never does.
@@ -127,9 +132,10 @@ class Initial:
         #: The size of one member, if the state is an ensemble. A client should hold about as much.
         sizes = (vectors.size_of(declared) or 1 for declared in self._model.state.values())
         self.member_bytes = self.size_bytes // max(sizes, default=1)
+        box_bytes = SLAB_BYTES if is_computed and not self._is_copied else self._read_bytes(given)
         #: How many threads read at once, and the most cells that each is asked for.
         self.threads = max(2, min(self.member_bytes // (2 * SLAB_BYTES), cores(), MAX_THREADS))
-        self.box_cells = SLAB_BYTES // self._dtype.itemsize
+        self.box_cells = box_bytes // self._dtype.itemsize
         self._check_shapes(given, self.shape)
         self._crs = grid_mappings.projection(opened, given.split)
         if grid is None and existing and tuple(existing["shape"]) == self.shape:
@@ -181,6 +187,8 @@ class Initial:
         """Hashes of the state, as "SAMPLE-ALL". A large function gives ALL only `in_full`."""
         if self._function and self.size_bytes > MAX_HASHED_FUNCTION_BYTES and not in_full:
             return self._sample()
+        if self._is_copied:
+            return f"files-{_combined(map(spooled_digest, self._given.whole.values()))}"
         slabs = self._slabs()
         digests = self._settled(slabs) if self._may_load_noise else self._hash(slabs)
         if digests is None:
@@ -195,7 +203,7 @@ class Initial:
         A box that gives other cells when it is read alone, as a function of its box or noise does,
         is cut from the slabs. It overlaps many, so all unread boxes are cut in one pass, onto disk.
         """
-        if not self._hashed or self._is_copied or (sums := self._sums) is None:
+        if not self._hashed or (sums := self._sums) is None:
             return self.cells
         unread, spools = {corner(box): box for box in boxes}, list[Spool | None]()
 
@@ -216,46 +224,59 @@ class Initial:
 
     def all_cells(self) -> np.ndarray:
         """The whole state. A function is asked for the same boxes as when a cluster is loaded."""
-        if self._function:
-            cells = np.empty(self.shape, self._dtype)
-            for slab in self._slabs():
-                cells[slab] = self.cells(slab)
-        else:
-            cells = self.cells(self.whole)
+        cells = np.empty(self.shape, self._dtype)
+        for slab in self._slabs():
+            _bytes(cells[slab])[:] = _bytes(self.cells(slab))
         return cells.view(record_dtype(self._model.state))
 
     def cells(self, box: Box) -> np.ndarray:
         """The packed cells of one box."""
-        extent = tuple(side.stop - side.start for side in box)
-        given, shape, window = self._given, self.shape, box
+        given, shape, window, sides = self._given, self.shape, box, extent(box)
         if self._function:
-            given = self._prepared(self._function(*box), extent, may_copy=False)
-            self._check_shapes(given, extent)
-            given, shape = self._fitted(given, box), extent
-            window = tuple(slice(0, length) for length in extent)
-        cells = np.empty(extent, record_dtype(self._model.state))
-        for name in self.names:
-            cells[name] = self._values(name, given, shape, window)
+            given = self._prepared(self._function(*box), sides, may_copy=False)
+            self._check_shapes(given, sides)
+            given, shape = self._fitted(given, box), sides
+            window = tuple(slice(0, length) for length in sides)
+        columns = [
+            np.asarray(values, vectors.item_of(declared))
+            for name, declared in self._model.state.items()
+            for values in self._values(name, given, shape, window)
+        ]
+        cells, axes = buffers.empty(sides, self._dtype), (1, 1, *sides)[-3:]
+        native.pack(_bytes(cells), [np.broadcast_to(it, (*axes, it.shape[-1])) for it in columns])
         if self._version and fields.version(self._source) != self._version:
             raise _replaced(self._source)
-        return cells.view(self._dtype)
+        return cells
 
-    def _values(self, name: str, given: _Given, shape: Sequence[int], box: Box) -> np.ndarray:
-        """A field's checked values, which broadcast to a box. Any members are the last axis."""
+    def _values(self, name: str, given: _Given, shape: Sequence[int], box: Box) -> list[np.ndarray]:
+        """A field's checked values, which broadcast to a box. Each has some members, last."""
 
         def read(key: str) -> np.ndarray:
-            return fields.read(key, given.split[key], shape, box, self._model, given.fills)
+            values = fields.read(key, given.split[key], shape, box, self._model, given.fills)
+            return values[..., None]
 
         if not (size := vectors.size_of(declared := self._model.state[name])):
-            return read(name)
-        whole = given.whole[name]
-        if (self._is_copied or type(whole) is np.ndarray) and whole.shape == (*shape, size):
-            # Its members lie side by side. They are read one by one only to name a bad one.
+            return [read(name)]
+        if self._is_read_whole(whole := given.whole[name], (*shape, size)):
+            # Its members are read one by one only to name a bad one.
             with contextlib.suppress(InvalidError):
-                return fields.read(
-                    name, whole, shape, (*box, slice(0, size)), self._model, given.fills
-                )
-        return np.moveaxis(np.stack(list(map(read, vectors.member_names(name, declared)))), 0, -1)
+                every = (*box, slice(0, size))
+                return [fields.read(name, whole, shape, every, self._model, given.fills)]
+        return list(map(read, vectors.member_names(name, declared)))
+
+    def _is_read_whole(self, vector: Any, shape: Sequence[int]) -> bool:
+        """Whether one read gives all the members of a vector."""
+        is_plain = isinstance(vector, SpooledField) or type(vector) is np.ndarray
+        return is_plain and vector.shape == tuple(shape)
+
+    def _read_bytes(self, given: _Given) -> int:
+        """The best size of a box of arrays that are in memory, or have been copied."""
+        sizes = {name: vectors.size_of(it) or 1 for name, it in self._model.state.items()}
+        reads = sum(
+            1 if self._is_read_whole(given.whole[name], (*self.shape, size)) else size
+            for name, size in sizes.items()
+        )
+        return min(max(reads * MIN_READ_BYTES, CACHED_BYTES), SLAB_BYTES)
 
     def _prepared(self, source: Any, shape: Sequence[int] | None, *, may_copy: bool) -> _Given:
         whole, split = fields.plain(source, self._model), dict[str, Any]()
@@ -290,8 +311,11 @@ class Initial:
         self._sums = sums = BoxSums(self.shape)
 
         def digest(slab: Box) -> bytes:
-            sums.add(slab, cells := self.cells(slab))
-            return _digest(cells)
+            found = hashlib.sha256()
+            for part in in_c_order(slab, self.box_cells):
+                sums.add(part, cells := self.cells(part))
+                found.update(_bytes(cells).data)
+            return found.digest()
 
         return list(bounded_map(digest, slabs, self.threads))
 
@@ -311,7 +335,7 @@ class Initial:
                 )
 
     def _slabs(self) -> list[Box]:
-        return list(_slabs(self.shape, self.box_cells))
+        return in_c_order(self.whole, SLAB_BYTES // self._dtype.itemsize)
 
     def _sample(self) -> str:
         return _combined(
@@ -329,7 +353,7 @@ class Initial:
         return digests
 
     def _slabs_of(self, box: Box) -> list[tuple[Box, bytes]]:
-        return [(slab, digest) for slab, digest in self._hashed if _overlap(slab, box)]
+        return [(slab, digest) for slab, digest in self._hashed if overlap(slab, box)]
 
     def _hashed_cells(self, hashed: tuple[Box, bytes]) -> np.ndarray:
         """The cells that a slab had when it was hashed. Raises if the source has changed."""
@@ -352,20 +376,16 @@ class Initial:
 def _is_computed(field: Any) -> bool:
     """Whether a field's values are made anew for each read."""
     if is_labelled(field):
-        return not field.variable._in_memory
+        return not is_in_memory(field)
     return hasattr(field, "shape") and not isinstance(field, np.ndarray | np.generic)
 
 
-def within(box: Box, outer: Box) -> Box:
-    """The part of a box that lies in `outer`, counted from the corner of `outer`."""
-    return tuple(
-        slice(max(a.start, b.start) - b.start, min(a.stop, b.stop) - b.start)
-        for a, b in zip(box, outer, strict=True)
-    )
+def _bytes(cells: np.ndarray) -> np.ndarray:
+    return cells.reshape(-1).view("u1")
 
 
 def _digest(cells: np.ndarray) -> bytes:
-    return hashlib.sha256(cells.reshape(-1).view("u1").data).digest()
+    return hashlib.sha256(_bytes(cells).data).digest()
 
 
 def _combined(digests: Iterable[bytes]) -> str:
@@ -379,17 +399,6 @@ def _replaced(what: object) -> ConflictError:
     )
 
 
-def hull(boxes: Sequence[Box]) -> Box:
-    return tuple(
-        slice(min(side.start for side in sides), max(side.stop for side in sides))
-        for sides in zip(*boxes, strict=True)
-    )
-
-
-def _overlap(one: Box, other: Box) -> bool:
-    return all(a.start < b.stop and b.start < a.stop for a, b in zip(one, other, strict=True))
-
-
 def _samples(shape: Sequence[int]) -> list[Box]:
     """Small boxes spread evenly over the grid, by a low-discrepancy sequence."""
     axes = list(zip(np.sqrt([2, 3, 5]), shape, strict=False))
@@ -398,12 +407,3 @@ def _samples(shape: Sequence[int]) -> list[Box]:
         tuple(slice(low, min(low + SAMPLE_SIDE, n)) for low, n in zip(lows, shape, strict=True))
         for lows in corners
     ]
-
-
-def _slabs(shape: Sequence[int], max_cells: int) -> Iterable[Box]:
-    """The whole grid in C order, as boxes of at most `max_cells`."""
-    sides = []
-    for axis, length in enumerate(shape):
-        step = max(max_cells // math.prod(shape[axis + 1 :]), 1)
-        sides.append([slice(low, min(low + step, length)) for low in range(0, length, step)])
-    return itertools.product(*sides)

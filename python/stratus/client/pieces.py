@@ -10,9 +10,10 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from stratus.client.bounded_map import bounded_map
-from stratus.client.initial import Initial, hull, within
-from stratus.client.spool import Box
+from stratus import buffers
+from stratus.bounded_map import bounded_map
+from stratus.boxes import Box, hull, volume, within
+from stratus.client.initial import Initial
 from stratus.client.transport import Request, Transport
 from stratus.client.trust import node_url
 from stratus.errors import InvalidError
@@ -60,10 +61,6 @@ def _box(piece: Piece) -> Box:
     return tuple(map(slice, piece["low"], piece["high"]))
 
 
-def _volume(box: Box) -> int:
-    return math.prod(side.stop - side.start for side in box)
-
-
 def prepared(source: Initial, pieces: Sequence[Piece]) -> Upload:
     """Prepares to send pieces. If `source` has been hashed, they will have the hashed cells."""
     groups: list[Group] = []
@@ -71,11 +68,7 @@ def prepared(source: Initial, pieces: Sequence[Piece]) -> Upload:
         group = Group(_box(piece), [piece])
         while groups:
             both = hull([groups[-1].box, group.box])
-            if (
-                not _volume(groups[-1].box) + _volume(group.box)
-                == _volume(both)
-                <= source.box_cells
-            ):
+            if not volume(groups[-1].box) + volume(group.box) == volume(both) <= source.box_cells:
                 break
             group = Group(both, groups.pop().pieces + group.pieces)
         groups.append(group)
@@ -92,7 +85,7 @@ def send_pieces(
     shown: Any,
 ) -> dict[int, bytes]:
     """Sends many pieces at once, each to a node that is to hold it. Returns answers by index."""
-    cells = max((_volume(_box(it)) for group in upload.groups for it in group.pieces), default=1)
+    cells = max((volume(_box(it)) for group in upload.groups for it in group.pieces), default=1)
     piece_bytes = cells * source.size_bytes // math.prod(source.shape)
     most_bytes = min(max(source.member_bytes, LOADING_BYTES[0]), LOADING_BYTES[1])
     least, most = (
@@ -103,7 +96,7 @@ def send_pieces(
 
     def cut(group: Group) -> list[tuple[Piece, np.ndarray]]:
         words = upload.read(group.box)[..., None].view("u4")
-        return [(it, words[within(_box(it), group.box)].ravel()) for it in group.pieces]
+        return [(it, buffers.flat(words[within(_box(it), group.box)])) for it in group.pieces]
 
     def send(job: tuple[Piece, np.ndarray]) -> tuple[int, bytes]:
         piece, words = job
@@ -117,7 +110,8 @@ def send_pieces(
         return piece["index"], answer
 
     answers = {}
-    jobs = itertools.chain.from_iterable(bounded_map(cut, upload.groups, -(-source.threads // 2)))
+    readers = max(source.threads // 2, 2)
+    jobs = itertools.chain.from_iterable(bounded_map(cut, upload.groups, readers, ahead=1))
     for index, answer in bounded_map(send, jobs, most):
         answers[index] = answer
         shown.update()

@@ -15,7 +15,7 @@ from typing import Any
 
 import numpy as np
 
-from stratus.decoding import coding_of, is_labelled
+from stratus.decoding import coding_of, is_in_memory, is_labelled
 
 #: The approximate number of cells in one piece of an initial state.
 PIECE_CELLS = 1 << 18
@@ -51,7 +51,7 @@ def unchunked(field: Any) -> Any:
 
 def _chunk_shape(field: Any) -> Sequence[int] | None:
     """The chunk shape of a lazy DataArray, or of a Zarr, HDF5 or Dask array."""
-    if is_labelled(field) and getattr(field, "variable", field)._in_memory:
+    if is_labelled(field) and is_in_memory(field):
         return None
     chunks = getattr(field, "chunks", None)
     if not chunks and (stored := getattr(field, "encoding", {}).get("preferred_chunks")):

@@ -11,9 +11,9 @@ from typing import Any, Self
 from urllib.parse import urlencode
 
 from stratus import binary, errors
+from stratus.bounded_map import bounded_map
 from stratus.client import batches, kinds
 from stratus.client.batch_ids import default_id
-from stratus.client.bounded_map import bounded_map
 from stratus.client.connections import body_bytes
 from stratus.client.division import Division, Known, Parts, Sizes, division
 from stratus.client.history import Ack
@@ -299,5 +299,5 @@ def _naming(id: str | None, work: Callable[[], Any]) -> Any:
         if id is None:
             raise
         named = errors.InvalidError(f"{id}: {refusal}")
-        named.reasons = refusal.reasons
+        named.reasons, named.code = refusal.reasons, refusal.code
         raise named from refusal.__cause__

@@ -17,7 +17,7 @@ from xarray.backends import BackendArray, BackendEntrypoint
 from xarray.core import indexing
 
 from stratus import errors
-from stratus.client.bounded_map import bounded_map
+from stratus.bounded_map import bounded_map
 from stratus.client.lease import Lease, box_query
 from stratus.client.state import THREADS, FieldArray, State, as_dataset
 from stratus.client.transport import Request, Transport

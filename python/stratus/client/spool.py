@@ -2,7 +2,6 @@
 
 import contextlib
 import itertools
-import math
 import os
 import shutil
 import tempfile
@@ -11,7 +10,7 @@ from collections.abc import Iterable, Sequence
 
 import numpy as np
 
-Box = tuple[slice, ...]
+from stratus.boxes import Box, extent, volume
 
 
 class Spool:
@@ -39,7 +38,7 @@ class Spool:
         """The cells of one of the boxes."""
         size_bytes, offset = _size_bytes(box, self._dtype), self._offsets[corner(box)]
         stored = os.pread(self._file.fileno(), size_bytes, offset)
-        return np.frombuffer(stored, self._dtype).reshape([side.stop - side.start for side in box])
+        return np.frombuffer(stored, self._dtype).reshape(extent(box))
 
 
 def spooled(
@@ -56,7 +55,7 @@ def spooled(
 
 
 def _size_bytes(box: Box, dtype: np.dtype) -> int:
-    return math.prod(side.stop - side.start for side in box) * dtype.itemsize
+    return volume(box) * dtype.itemsize
 
 
 def corner(box: Box) -> tuple[int, ...]:

@@ -1,27 +1,23 @@
 """An ensemble that has a file for each member, in WRF's layout."""
 
 import contextlib
-import hashlib
-import itertools
 import os
-import shutil
-import tempfile
-from collections.abc import Collection, Iterable, Mapping
+from collections import deque
+from collections.abc import Collection, Generator, Iterable, Mapping
 from functools import cached_property
 from typing import Any
 
 import numpy as np
 
+from stratus.bounded_map import bounded_map, cores
 from stratus.errors import InvalidError
 from stratus.folder import StrPath, local_path
 from stratus.grid import Grid
 from stratus.levels import at_columns, level_of
-from stratus.member_files import wrf
+from stratus.member_files import wrf, writing
+from stratus.member_files.spooled import SpooledField, Tiling
 from stratus.model import vectors
 from stratus.replacing import replacing
-
-#: The attribute of a staggered variable that shows which analysis it has had added.
-_APPLIED = "stratus_analysis"
 
 
 class MemberFiles:
@@ -66,7 +62,7 @@ class MemberFiles:
     def write(self, state: Any, to: Iterable[StrPath] | None = None) -> None:
         """Writes an analysis into the files that it began from, or into copies of them at `to`.
 
-        Every vector field of `state` is written, in parts of one member's size. A staggered
+        Every vector field of `state` is written, one member at a time. A staggered
         variable gets the change at the centres, so it is not smoothed. No file changes until all
         are ready, and repeating the call changes nothing more.
         """
@@ -82,19 +78,7 @@ class MemberFiles:
             )
         labels = [f"Member {number}, {target}" for number, target in enumerate(targets)]
         with replacing(targets) as drafts:
-            for source, draft, label in zip(self.paths, drafts, labels, strict=True):
-                try:
-                    shutil.copy(source, draft)
-                except OSError as error:
-                    raise InvalidError(f"{label}: {error}.") from error
-            # A cell's members are stored together, so several cost little more than one.
-            for name, first in itertools.product(names, range(0, len(drafts), len(names))):
-                part = state[name].isel(member=slice(first, first + len(names))).load()
-                for number, values in enumerate(
-                    part.transpose("member", ..., "y", "x").values, first
-                ):
-                    with wrf.opened(drafts[number], labels[number], "r+") as member:
-                        _write(member, name, values)
+            writing.write({it: state[it].variable for it in names}, self.paths, drafts, labels)
 
     def fields(self, state: Mapping[str, str], missing: Collection[str]) -> dict[str, Any]:
         """The fields of a model's `state` that the files have. Those in `missing` may have NaN.
@@ -104,24 +88,33 @@ class MemberFiles:
         with self._open(0) as first:
             identity, shape = first.identity(), tuple(first.sizes.values())
             names = [it for it in state if it in first.file.variables or vectors.size_of(state[it])]
-        fields: dict[str, Any] = {}
+        cell_bytes = sum(vectors.numpy_type(state[name]).itemsize for name in names)
+        fields, tiling = dict[str, Any](), Tiling(shape, cell_bytes)
         for name in (name for name in names if vectors.size_of(state[name])):
             if (size := vectors.size_of(state[name])) != len(self.paths):
                 raise InvalidError(
                     f"`{name}` has {size} members, but there are {len(self.paths)} files."
                 )
-            fields[name] = _Spooled(shape, len(self.paths), vectors.item_of(state[name]))
-        for number in range(len(self.paths)):
-            with self._open(number) as member:
-                for key, own in member.identity().items():
-                    if own != identity.get(key):
-                        raise ValueError(
-                            f"its {key} is {own}, but the first member's is {identity.get(key)}"
-                        )
-                for name in names:
-                    values = _checked(name, member.centred(name), name in missing)
-                    if isinstance(spooled := fields.setdefault(name, values), _Spooled):
-                        spooled.append(values)
+            fields[name] = SpooledField(tiling, len(self.paths), vectors.item_of(state[name]))
+
+        def read() -> Generator[tuple[int, str, np.ndarray, list[int]], None, None]:
+            for number in range(len(self.paths)):
+                with self._open(number) as member:
+                    _check_identity(member, identity)
+                    yield from ((number, name, *member.stored(name)) for name in names)
+
+        def keep(variable: tuple[int, str, np.ndarray, list[int]]) -> None:
+            number, name, stored, staggered = variable
+            with wrf.labelled(self._label(number)):
+                values = _checked(name, wrf.midpoints(stored, staggered), name in missing)
+                if vectors.size_of(state[name]):
+                    fields[name].write(number, values)
+                elif number == 0:
+                    fields[name] = values
+
+        # Only this thread uses NetCDF's library. Each other one holds two copies of a variable.
+        with contextlib.closing(read()) as variables:
+            deque(bounded_map(keep, variables, max(1, min(len(names) // 2, cores()))), 0)
         return fields
 
     def fields_of_member(
@@ -144,7 +137,10 @@ class MemberFiles:
         return f"<MemberFiles: {len(self.paths)}, from {self.paths[0]}>"
 
     def _open(self, number: int) -> contextlib.AbstractContextManager[wrf.Member]:
-        return wrf.opened(self.paths[number], f"Member {number}, {self.paths[number]}")
+        return wrf.opened(self.paths[number], self._label(number))
+
+    def _label(self, number: int) -> str:
+        return f"Member {number}, {self.paths[number]}"
 
 
 def as_member_files(source: Any) -> MemberFiles | None:
@@ -154,60 +150,15 @@ def as_member_files(source: Any) -> MemberFiles | None:
     return source if isinstance(source, MemberFiles) else None
 
 
+def _check_identity(member: wrf.Member, first: Mapping[str, Any]) -> None:
+    for key, own in member.identity().items():
+        if own != first.get(key):
+            raise ValueError(f"its {key} is {own}, but the first member's is {first.get(key)}")
+
+
 def _checked(name: str, values: np.ndarray, may_be_missing: bool) -> np.ndarray:
     if (is_bad := np.isinf(values) if may_be_missing else ~np.isfinite(values)).any():
         raise ValueError(
             f"{name} is missing or not finite at {tuple(np.argwhere(is_bad)[0].tolist())}"
         )
     return values
-
-
-def _write(member: wrf.Member, name: str, analysis: np.ndarray) -> None:
-    if analysis.shape != tuple(member.sizes.values()):
-        raise ValueError(f"its grid is {member.sizes}, but the state's is {analysis.shape}")
-    (stored, staggered), variable = member.stored(name), member.file[name]
-    # A field of the surface is analysed with the lowest level.
-    new = analysis = np.ascontiguousarray(analysis[0] if stored.ndim < analysis.ndim else analysis)
-
-    def mark(values: np.ndarray) -> str:
-        digest = hashlib.sha256(analysis.data)
-        digest.update(np.ascontiguousarray(values).data)
-        return digest.hexdigest()[:16]
-
-    if staggered:
-        change = np.nan_to_num(analysis - wrf.midpoints(stored, staggered).astype(analysis.dtype))
-        if not change.any() or getattr(variable, _APPLIED, None) == mark(stored):
-            return
-        edges = [(int(axis in staggered),) * 2 for axis in range(change.ndim)]
-        new = (stored + wrf.midpoints(np.pad(change, edges, "edge"), staggered)).astype(
-            stored.dtype
-        )
-        variable.setncattr(_APPLIED, mark(new))
-    is_changed = np.isfinite(new) & (new != stored.astype(new.dtype, copy=False))
-    if is_changed.any():
-        new = np.where(is_changed, new, stored).reshape(variable.shape)
-        variable[...] = (
-            np.ma.where(np.isnan(new), variable[...], new) if np.isnan(new).any() else new
-        )
-
-
-class _Spooled:
-    """One field of every member, in a temporary file. It is indexed with the member last."""
-
-    def __init__(self, shape: tuple[int, ...], members: int, dtype: str) -> None:
-        self.shape, self.ndim, self.dtype = (*shape, members), len(shape) + 1, np.dtype(dtype)
-        self._file = tempfile.TemporaryFile()  # noqa: SIM115
-
-    def __del__(self) -> None:
-        self._file.close()
-
-    def append(self, values: np.ndarray) -> None:
-        self._file.write(
-            np.ascontiguousarray(np.broadcast_to(values, self.shape[:-1]), self.dtype).data
-        )
-        self._file.flush()
-
-    def __getitem__(self, box: tuple[slice, ...]) -> np.ndarray:
-        # A mapping that stayed open would keep every page that was read in this process's memory.
-        stored = np.memmap(self._file, self.dtype, "r", shape=(self.shape[-1], *self.shape[:-1]))
-        return np.moveaxis(np.array(stored[box[-1], *box[:-1]]), 0, -1)

@@ -4,7 +4,7 @@ import contextlib
 import itertools
 from collections.abc import Collection, Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, Self
 
 import numpy as np
 
@@ -35,6 +35,19 @@ class Member:
         self.sizes = {
             name: len(file.dimensions[name]) for name in DIMENSIONS if name in file.dimensions
         }
+
+    @classmethod
+    def open(cls, path: Path, mode: str) -> Self:
+        """Opens and checks a file, which the caller closes."""
+        with contextlib.ExitStack() as on_error:
+            file = on_error.enter_context(open_netcdf(path, mode))
+            # The library would read zeros beyond the end of a classic file.
+            stored = (it.size * it.dtype.itemsize for it in file.variables.values())
+            if file.disk_format == "NETCDF3" and sum(stored) > path.stat().st_size:
+                raise ValueError("it is cut short")
+            member = cls(file)
+            on_error.pop_all()
+        return member
 
     def identity(self) -> dict[str, Any]:
         """What all the members of an ensemble must share."""
@@ -141,14 +154,16 @@ def unstaggered(dataset: Any, names: Collection[str]) -> Any:
 
 
 @contextlib.contextmanager
-def opened(path: Path, label: str, mode: str = "r") -> Iterator[Member]:
-    """Any error begins with `label`."""
+def labelled(label: str) -> Iterator[None]:
+    """Any error about a file begins with `label`."""
     try:
-        with open_netcdf(path, mode) as file:
-            # The library would read zeros beyond the end of a classic file.
-            stored = (it.size * it.dtype.itemsize for it in file.variables.values())
-            if file.disk_format == "NETCDF3" and sum(stored) > path.stat().st_size:
-                raise ValueError("it is cut short")
-            yield Member(file)
+        yield
     except (AttributeError, OSError, RuntimeError, ValueError) as error:
         raise InvalidError(f"{label}: {str(error).rstrip('.')}.") from error
+
+
+@contextlib.contextmanager
+def opened(path: Path, label: str) -> Iterator[Member]:
+    """A file for reading. Any error begins with `label`."""
+    with labelled(label), (member := Member.open(path, "r")).file:
+        yield member

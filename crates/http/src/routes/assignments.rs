@@ -25,6 +25,10 @@ use crate::path_simulation::{Owned, PathSimulation};
 const MAX_PIECES: usize = 2048;
 const MIN_PIECE_BYTES: usize = 1 << 20;
 const MAX_PIECE_BYTES: usize = 64 << 20;
+/// A piece costs an entry of the log and three flushes. So once there are enough pieces to keep all
+/// nodes busy, they grow to the size of a block.
+const ENOUGH_PIECES: usize = 32;
+const EFFICIENT_PIECE_BYTES: usize = 4 << 20;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -84,7 +88,8 @@ impl Layout {
         let assigned = state.offsets().filter(|(_, at)| spans.iter().any(|it| it.contains(at)));
         let schema = Schema(assigned.map(|(field, _)| field.clone()).collect());
         let bytes = grid.whole().volume() * schema.bytes();
-        let piece_bytes = (2 * bytes / MAX_PIECES).clamp(MIN_PIECE_BYTES, MAX_PIECE_BYTES);
+        let least_bytes = (bytes / ENOUGH_PIECES).clamp(MIN_PIECE_BYTES, EFFICIENT_PIECE_BYTES);
+        let piece_bytes = (2 * bytes / MAX_PIECES).clamp(least_bytes, MAX_PIECE_BYTES);
         let pieces = grid.tiles(piece_bytes / schema.bytes());
         let source = selection.source.as_deref().map_or(Ok(0), |it| u64::from_str_radix(it, 16));
         let source =

@@ -58,6 +58,15 @@ pub enum Error {
     /// The token that asked for this has been revoked since it was checked.
     #[error("the token is unknown or revoked; ask an administrator for a new one")]
     Revoked,
+    /// Some member has too little memory for this batch. Its rows may be sent as smaller batches.
+    #[error("{0}")]
+    BatchTooLarge(String),
+    /// As [`Error::Busy`], for a batch whose rows this node would take as smaller batches.
+    #[error(
+        "runs leave this node no memory for so large a batch; try again, or send it as smaller \
+         batches"
+    )]
+    CrowdedOut,
 }
 
 impl Error {
@@ -66,18 +75,28 @@ impl Error {
     pub fn shortened(mut self) -> Error {
         use Error::*;
         match &mut self {
-            Invalid(message) | NotFound(message) | Conflict(message) | Expired(message)
-            | Failed(message) | TooLarge(message) | Busy(message) | Unavailable(message) => {
+            Invalid(message)
+            | NotFound(message)
+            | Conflict(message)
+            | Expired(message)
+            | Failed(message)
+            | TooLarge(message)
+            | BatchTooLarge(message)
+            | Busy(message)
+            | Unavailable(message) => {
                 message.truncate(message.floor_char_boundary(MAX_MESSAGE_BYTES));
                 message.shrink_to_fit();
             }
-            StaleCall(_) | Revoked => {}
+            StaleCall(_) | Revoked | CrowdedOut => {}
         }
         self
     }
 
     /// Whether the client is to try again.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Error::Busy(_) | Error::Unavailable(_) | Error::StaleCall(_))
+        matches!(
+            self,
+            Error::Busy(_) | Error::CrowdedOut | Error::Unavailable(_) | Error::StaleCall(_)
+        )
     }
 }

@@ -166,7 +166,7 @@ fn a_batch_that_became_too_large_on_its_way_is_refused_as_its_retry_is() {
     forecast.cluster.command(Command::Join(small)).unwrap();
 
     let refusal = forecast.cluster.command(late).unwrap_err();
-    assert!(matches!(&refusal, Error::TooLarge(why) if why.contains("smaller batches")));
+    assert!(matches!(&refusal, Error::BatchTooLarge(why) if why.contains("smaller batches")));
     forecast.cluster.command(early).unwrap();
     assert_eq!(forecast.simulation().next_sequence, 1);
 }

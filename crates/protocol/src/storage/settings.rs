@@ -10,6 +10,9 @@ pub const IDLE_RUNNING: Duration = Duration::from_secs(2);
 /// How long a parcel stays cached after its last use. Every node requests it at the start of a
 /// cycle.
 pub const IDLE_PARCEL: Duration = Duration::from_secs(20);
+/// How long a decoded piece of an assignment stays cached. Decoding it again costs less than the new
+/// pages that keeping a whole state would take.
+pub const IDLE_PIECE: Duration = Duration::from_millis(200);
 /// Once every runner has a parcel's rows, the parcel gives way to all other values after this long.
 pub const IDLE_DISTRIBUTED: Duration = Duration::from_millis(500);
 /// A block's records are three times as large with two states to code against as with this many, and

@@ -21,6 +21,11 @@ use crate::{Ledger, MemoryUse, Name, ParcelId, Reservation};
 
 /// Steps share their copies if each reads more than this many times its own cells.
 const MIN_SHARED_HALO_RATIO: usize = 4;
+/// Only this many steps for each thread have their copies. Later steps then reuse that memory, which
+/// costs far less than new pages.
+const STEPS_PER_THREAD: u64 = 4;
+/// Smaller steps count as this size, so that many of them wait for their pieces at once.
+const MIN_STEP_BYTES: u64 = 8 << 20;
 
 /// Gives the steps of one iteration, cone or request their assigned values, as memory allows.
 #[derive(Default)]
@@ -78,7 +83,10 @@ impl Overlays {
         if let Some(shared) = shared.as_mut().filter(|_| kept_bytes > cx.pool.available_bytes()) {
             shared.clone_from(&copies);
         }
-        let turn = self.in_use.enter(bytes, most).await;
+        let step_bytes = (volume(&needed) * (cell_bytes + widest)) as u64;
+        let useful_bytes =
+            step_bytes.max(MIN_STEP_BYTES) * STEPS_PER_THREAD * cx.config.threads as u64;
+        let turn = self.in_use.enter(bytes, move || most().min(useful_bytes)).await;
         let mut memory = cx.pool.reservation(MemoryUse::Loads);
         memory.resize(bytes);
         cx.make_room();
@@ -108,6 +116,10 @@ fn replace(cells: Cells, fields: &Fields, parts: &[Cells]) -> Cells {
     let (region, cell_bytes) = (cells.region(), cells.cell_bytes());
     let mut bytes = Vec::from(Bytes::from(cells));
     for part in parts.iter().filter(|part| region.encloses(&part.region())) {
+        if fields.bytes() == cell_bytes {
+            part.copy_into(region, &mut bytes);
+            continue;
+        }
         for (first, run) in part.runs(part.region()) {
             let cells = &mut bytes[region.index_of(first) * cell_bytes..];
             scatter(run, fields, cells.chunks_exact_mut(cell_bytes));

@@ -287,6 +287,7 @@ impl World {
         };
         match error {
             Error::Busy(_) | Error::Unavailable(_) | Error::TooLarge(_) => true,
+            Error::CrowdedOut | Error::BatchTooLarge(_) => true,
             Error::Invalid(_) | Error::Conflict(_) | Error::StaleCall(_) => false,
             // The workload's requests name no token.
             Error::Revoked => false,

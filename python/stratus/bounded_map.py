@@ -19,7 +19,7 @@ def cores() -> int:
 
 
 def bounded_map(
-    work: Callable[[Item], Result], items: Iterable[Item], threads: int
+    work: Callable[[Item], Result], items: Iterable[Item], threads: int, ahead: int = MAX_AHEAD
 ) -> Iterator[Result]:
     """`map` on threads, holding only a few items at a time. Ctrl-C does not wait for them.
 
@@ -36,7 +36,7 @@ def bounded_map(
             unfinished = [future for future in pending if not future.done()]
             if len(unfinished) > threads:
                 wait(unfinished, return_when=FIRST_COMPLETED)
-            while pending and (pending[0].done() or len(pending) > MAX_AHEAD * threads):
+            while pending and (pending[0].done() or len(pending) > ahead * threads):
                 yield pending.popleft().result()
         while pending:
             yield pending.popleft().result()
