@@ -1,9 +1,10 @@
 """A parallel `map` with a bound on the number of items in memory."""
 
 import os
+import threading
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import TypeVar
 
 Item = TypeVar("Item")
@@ -28,14 +29,13 @@ def bounded_map(
     if threads == 1:
         yield from map(work, items)
         return
-    pool = ThreadPoolExecutor(threads)
+    pool, idle = ThreadPoolExecutor(threads), threading.Semaphore(threads)
     pending: deque[Future[Result]] = deque()
     try:
         for item in items:
             pending.append(pool.submit(work, item))
-            unfinished = [future for future in pending if not future.done()]
-            if len(unfinished) > threads:
-                wait(unfinished, return_when=FIRST_COMPLETED)
+            pending[-1].add_done_callback(lambda _: idle.release())
+            idle.acquire()
             while pending and (pending[0].done() or len(pending) > ahead * threads):
                 yield pending.popleft().result()
         while pending:

@@ -24,7 +24,7 @@ from stratus.errors import ConflictError, InvalidError
 from stratus.folder import StrPath
 from stratus.grid import Grid
 from stratus.member_files import MemberFiles, as_member_files
-from stratus.member_files.spooled import SpooledField, spooled_digest
+from stratus.member_files.spooled import TILE_BYTES, spooled_digest
 from stratus.model import vectors
 from stratus.model.resolved import record_dtype
 
@@ -38,9 +38,6 @@ InitialLike = (
 #: A function may be slow. Once a larger state is loaded, only a sample of it is compared.
 MAX_HASHED_FUNCTION_BYTES = 64 << 20
 SLAB_BYTES = 16 << 20
-#: Arrays in memory are read in boxes that stay in the cache, but have at least the second size of
-#: each array, because reading one has a fixed cost.
-CACHED_BYTES, MIN_READ_BYTES = 2 << 20, 512 << 10
 SAMPLES, SAMPLE_SIDE = 32, 4
 MAX_THREADS = 16
 #: Sparse noise soon gives a slab's hashed cells again. A source that has changed never does.
@@ -132,10 +129,9 @@ class Initial:
         #: The size of one member, if the state is an ensemble. A client should hold about as much.
         sizes = (vectors.size_of(declared) or 1 for declared in self._model.state.values())
         self.member_bytes = self.size_bytes // max(sizes, default=1)
-        box_bytes = SLAB_BYTES if is_computed and not self._is_copied else self._read_bytes(given)
         #: How many threads read at once, and the most cells that each is asked for.
         self.threads = max(2, min(self.member_bytes // (2 * SLAB_BYTES), cores(), MAX_THREADS))
-        self.box_cells = box_bytes // self._dtype.itemsize
+        self.box_cells = (TILE_BYTES if self._is_copied else SLAB_BYTES) // self._dtype.itemsize
         self._check_shapes(given, self.shape)
         self._crs = grid_mappings.projection(opened, given.split)
         if grid is None and existing and tuple(existing["shape"]) == self.shape:
@@ -257,26 +253,13 @@ class Initial:
 
         if not (size := vectors.size_of(declared := self._model.state[name])):
             return [read(name)]
-        if self._is_read_whole(whole := given.whole[name], (*shape, size)):
+        whole = given.whole[name]
+        if (self._is_copied or type(whole) is np.ndarray) and whole.shape == (*shape, size):
             # Its members are read one by one only to name a bad one.
             with contextlib.suppress(InvalidError):
                 every = (*box, slice(0, size))
                 return [fields.read(name, whole, shape, every, self._model, given.fills)]
         return list(map(read, vectors.member_names(name, declared)))
-
-    def _is_read_whole(self, vector: Any, shape: Sequence[int]) -> bool:
-        """Whether one read gives all the members of a vector."""
-        is_plain = isinstance(vector, SpooledField) or type(vector) is np.ndarray
-        return is_plain and vector.shape == tuple(shape)
-
-    def _read_bytes(self, given: _Given) -> int:
-        """The best size of a box of arrays that are in memory, or have been copied."""
-        sizes = {name: vectors.size_of(it) or 1 for name, it in self._model.state.items()}
-        reads = sum(
-            1 if self._is_read_whole(given.whole[name], (*self.shape, size)) else size
-            for name, size in sizes.items()
-        )
-        return min(max(reads * MIN_READ_BYTES, CACHED_BYTES), SLAB_BYTES)
 
     def _prepared(self, source: Any, shape: Sequence[int] | None, *, may_copy: bool) -> _Given:
         whole, split = fields.plain(source, self._model), dict[str, Any]()
@@ -311,11 +294,8 @@ class Initial:
         self._sums = sums = BoxSums(self.shape)
 
         def digest(slab: Box) -> bytes:
-            found = hashlib.sha256()
-            for part in in_c_order(slab, self.box_cells):
-                sums.add(part, cells := self.cells(part))
-                found.update(_bytes(cells).data)
-            return found.digest()
+            sums.add(slab, cells := self.cells(slab))
+            return _digest(cells)
 
         return list(bounded_map(digest, slabs, self.threads))
 

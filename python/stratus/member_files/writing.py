@@ -7,14 +7,14 @@ threads copy the files, fetch the analysis and compute the new values.
 import contextlib
 import hashlib
 import shutil
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
 
-from stratus.bounded_map import bounded_map, cores
+from stratus.bounded_map import bounded_map
 from stratus.decoding import is_in_memory
 from stratus.member_files import wrf
 
@@ -22,15 +22,18 @@ from stratus.member_files import wrf
 APPLIED = "stratus_analysis"
 #: A lazy field that has this in its encoding is fetched from a cluster, and not through NetCDF.
 FROM_CLUSTER = "stratus_fetched"
-MAX_THREADS = 6
-#: Threads may hold this much together, or one member if that is more.
+MAX_THREADS = 4
+#: The analysis that has been fetched may take this much memory, or one member's if that is more.
+#: So may the variables that are being updated.
 MIN_HELD_BYTES = 32 << 20
-#: How many arrays of a variable's size a thread holds, with those that wait for it.
-COPIES = 6
+#: How many fetches are held at once, and how many copies of its variable each update holds.
+FETCHES, COPIES = 4, 8
+#: A node stores a cell's members together, so it cuts this many for about the cost of one.
+MAX_FETCHED_MEMBERS = 16
 
 
 class _Variable(NamedTuple):
-    """A variable of an open file, as it was read."""
+    """A variable of an open file."""
 
     number: int
     name: str
@@ -43,31 +46,46 @@ def write(
     fields: Mapping[str, Any], sources: Sequence[Path], drafts: Sequence[Path], labels: list[str]
 ) -> None:
     """Copies each source to its draft, and writes that member of `fields`, which are Variables."""
+    sizes = [field.nbytes // len(drafts) for field in fields.values()]
+    held = max(sum(sizes), MIN_HELD_BYTES) // max(sizes)
+    step, numbers = min(max(held // FETCHES, 1), MAX_FETCHED_MEMBERS), range(len(drafts))
+    parts = [(numbers[first : first + step], name) for first in numbers[::step] for name in fields]
+    may_fetch_ahead = held >= FETCHES and all(map(_avoids_netcdf, fields.values()))
     members: dict[int, wrf.Member] = {}
 
     def copy(source: Path, draft: Path, label: str) -> None:
         with wrf.labelled(label):
             shutil.copy(source, draft)
 
-    def read(copies: Iterator[None]) -> Iterator[_Variable]:
-        for number, _ in enumerate(copies):
-            with wrf.labelled(labels[number]):
-                member = members[number] = wrf.Member.open(drafts[number], "r+")
-                for name in fields:
-                    applied = getattr(member.file.variables.get(name), APPLIED, None)
-                    yield _Variable(number, name, *member.stored(name), applied)
+    def fetch(part: tuple[range, str]) -> np.ndarray:
+        group, name = part
+        analyses = fields[name].isel(member=slice(group.start, group.stop)).compute()
+        return analyses.transpose("member", ..., "y", "x").values
 
-    def update(old: _Variable) -> tuple[int, str, _Variable | None]:
-        analysis = fields[old.name].isel(member=old.number).compute().transpose(..., "y", "x").data
-        with wrf.labelled(labels[old.number]):
-            if analysis.shape != tuple((sizes := members[old.number].sizes).values()):
-                raise ValueError(f"its grid is {sizes}, but the state's is {analysis.shape}")
-        return old.number, old.name, _updated(old, analysis)
+    def read(number: int, name: str, analysis: np.ndarray) -> tuple[_Variable, np.ndarray]:
+        copies[number].result()
+        with wrf.labelled(labels[number]):
+            if number not in members:
+                members[number] = wrf.Member.open(drafts[number], "r+")
+            if analysis.shape != tuple((member := members[number]).sizes.values()):
+                raise ValueError(f"its grid is {member.sizes}, but the state's is {analysis.shape}")
+            applied = getattr(member.file.variables.get(name), APPLIED, None)
+            return _Variable(number, name, *member.stored(name), applied), analysis
 
-    copier = ThreadPoolExecutor(min(cores(), MAX_THREADS))
+    def update(job: tuple[_Variable, np.ndarray]) -> tuple[int, str, _Variable | None]:
+        return job[0].number, job[0].name, _updated(*job)
+
+    fetched = bounded_map(fetch, parts, 2 if may_fetch_ahead else 1, ahead=1)
+    jobs = (
+        read(number, name, analysis)
+        for group, name in parts
+        for number, analysis in zip(group, next(fetched), strict=True)
+    )
+    copier = ThreadPoolExecutor(MAX_THREADS)
     try:
-        variables = read(copier.map(copy, sources, drafts, labels))
-        for number, name, new in bounded_map(update, variables, _threads(fields), ahead=1):
+        copies = [copier.submit(copy, *it) for it in zip(sources, drafts, labels, strict=True)]
+        threads = min(max(held // COPIES, 1), MAX_THREADS)
+        for number, name, new in bounded_map(update, jobs, threads, ahead=1):
             with wrf.labelled(labels[number]):
                 if new:
                     _store(members[number].file[name], new)
@@ -80,12 +98,8 @@ def write(
                 member.file.close()
 
 
-def _threads(fields: Mapping[str, Any]) -> int:
-    for field in fields.values():
-        if field.chunks or not (FROM_CLUSTER in field.encoding or is_in_memory(field)):
-            return 1
-    sizes = [field.nbytes // field.sizes["member"] for field in fields.values()]
-    return max(1, min(max(sum(sizes), MIN_HELD_BYTES) // (COPIES * max(sizes)), MAX_THREADS))
+def _avoids_netcdf(field: Any) -> bool:
+    return not field.chunks and (FROM_CLUSTER in field.encoding or is_in_memory(field))
 
 
 def _updated(old: _Variable, analysis: np.ndarray) -> _Variable | None:
