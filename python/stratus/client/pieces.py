@@ -87,7 +87,7 @@ def send_pieces(
     """Sends many pieces at once, each to a node that is to hold it. Returns answers by index."""
     cells = max((volume(_box(it)) for group in upload.groups for it in group.pieces), default=1)
     piece_bytes = cells * source.size_bytes // math.prod(source.shape)
-    most_bytes = min(max(source.member_bytes, LOADING_BYTES[0]), LOADING_BYTES[1])
+    most_bytes = min(max(source.member_bytes // 2, LOADING_BYTES[0]), LOADING_BYTES[1])
     least, most = (
         min(max(size_bytes // piece_bytes, LOADING_THREADS[0]), LOADING_THREADS[1])
         for size_bytes in (LOADING_BYTES[0], most_bytes)

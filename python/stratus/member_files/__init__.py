@@ -1,6 +1,7 @@
 """An ensemble that has a file for each member, in WRF's layout."""
 
 import contextlib
+import math
 import os
 from collections import deque
 from collections.abc import Collection, Generator, Iterable, Mapping
@@ -9,7 +10,7 @@ from typing import Any
 
 import numpy as np
 
-from stratus.bounded_map import bounded_map, cores
+from stratus.bounded_map import bounded_map
 from stratus.errors import InvalidError
 from stratus.folder import StrPath, local_path
 from stratus.grid import Grid
@@ -112,9 +113,11 @@ class MemberFiles:
                 elif number == 0:
                     fields[name] = values
 
-        # Only this thread uses NetCDF's library. Each other one holds two copies of a variable.
+        # Only this thread uses NetCDF's library. Each other one holds a few copies of a variable.
+        held = max(len(names), writing.MIN_HELD_BYTES // (4 * math.prod(shape)))
+        threads = min(max(held // 4, 1), writing.MAX_THREADS)
         with contextlib.closing(read()) as variables:
-            deque(bounded_map(keep, variables, max(1, min(len(names) // 2, cores()))), 0)
+            deque(bounded_map(keep, variables, threads), 0)
         return fields
 
     def fields_of_member(

@@ -48,7 +48,8 @@ def write(
     """Copies each source to its draft, and writes that member of `fields`, which are Variables."""
     sizes = [field.nbytes // len(drafts) for field in fields.values()]
     held = max(sum(sizes), MIN_HELD_BYTES) // max(sizes)
-    step, numbers = min(max(held // FETCHES, 1), MAX_FETCHED_MEMBERS), range(len(drafts))
+    step = min(max((held - COPIES) // FETCHES, 1), MAX_FETCHED_MEMBERS)
+    numbers = range(len(drafts))
     parts = [(numbers[first : first + step], name) for first in numbers[::step] for name in fields]
     may_fetch_ahead = held >= FETCHES and all(map(_avoids_netcdf, fields.values()))
     members: dict[int, wrf.Member] = {}
@@ -126,7 +127,8 @@ def _updated(old: _Variable, analysis: np.ndarray) -> _Variable | None:
     is_changed = np.isfinite(new) & (new != stored.astype(new.dtype, copy=False))
     if not is_changed.any():
         return None
-    return old._replace(stored=np.where(is_changed, new, stored), applied=applied)
+    kept = new if is_changed.all() else np.where(is_changed, new, stored)
+    return old._replace(stored=kept, applied=applied)
 
 
 def _store(variable: Any, new: _Variable) -> None:
