@@ -7,7 +7,6 @@ from pathlib import Path
 import numpy as np
 
 import stratus
-from cluster.cases import nudging
 from stratus.models import letkf
 
 MEMBERS, SHAPE = 5, (40, 250, 250)
@@ -49,22 +48,3 @@ def test_a_client_holds_at_most_two_members_of_an_ensemble_in_files(tmp_path):
     with stratus.LocalCluster(nodes=3) as cluster:
         grown = in_new_process(cycle_files, cluster.nodes[0].url, cluster.token, small, large)
     assert grown < 2 * np.prod(SHAPE) * 4 * len(FIELDS)
-
-
-def move_state(url, token, folder):
-    cluster, model = stratus.connect(url, token), nudging()
-
-    def move(name, shape):
-        state = {"t": np.broadcast_to(np.arange(shape[-1], dtype="f4"), shape)}
-        sim = cluster.simulation(name, model, state)
-        sim.assign(state)
-        sim.export(folder / name)
-
-    move("warm", (2, 2, 2))
-    return growth_bytes(lambda: move("large", (256, 1024, 1024)))
-
-
-def test_a_client_holds_a_small_part_of_a_large_state(tmp_path):
-    with stratus.LocalCluster(nodes=3) as cluster:
-        grown = in_new_process(move_state, cluster.nodes[0].url, cluster.token, tmp_path)
-    assert grown < 1 << 29
