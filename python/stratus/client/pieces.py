@@ -21,10 +21,10 @@ from stratus.progress import bar
 
 #: Sending a piece waits for the log, and a large cluster has thousands of small pieces. So the
 #: client sends as many at once as fit in `LOADING_BYTES`, within these bounds.
-LOADING_THREADS = (8, 128)
+LOADING_THREADS = (3, 128)
 #: It begins with the first size, and adds a piece for each that is stored within `PROMPT_S`, up to
 #: the second. On a slow link, more pieces would only time out.
-LOADING_BYTES = (32 << 20, 128 << 20)
+LOADING_BYTES = (32 << 20, 256 << 20)
 PROMPT_S = 0.5
 
 #: A piece as a node lists it.
@@ -110,7 +110,8 @@ def send_pieces(
         return piece["index"], answer
 
     answers = {}
-    readers = max(source.threads // 2, 2)
+    group_bytes = max(source.box_cells, cells) * piece_bytes // cells
+    readers = min(max(most_bytes // (2 * group_bytes), 1), source.threads)
     jobs = itertools.chain.from_iterable(bounded_map(cut, upload.groups, readers, ahead=1))
     for index, answer in bounded_map(send, jobs, most):
         answers[index] = answer
