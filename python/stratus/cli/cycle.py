@@ -31,7 +31,14 @@ _folder = click.Path(exists=True, file_okay=False, writable=True, path_type=Path
 @click.option("--name", help="The simulation to create or resume.  [default: the file's name]")
 @click.option("--initial", metavar="PATH", help="For the first start.  [default: the file's]")
 @click.option("--priority", type=int, help="Higher goes first.")
-@click.option("--reader", "readers", multiple=True, help="A reader of a new simulation, or '*'.")
+@click.option(
+    "--reader",
+    "readers",
+    multiple=True,
+    default=["*:metrics"],
+    show_default=True,
+    help="A reader of a new simulation, or '*'. The default shows every token its metrics alone.",
+)
 @click.option("--cut-off", type=Duration(), help="Wait this long after a cycle's date for files.")
 @click.option("--deadline", type=Duration(), help="From cut-off to commit.  [default: the period]")
 @click.option(
