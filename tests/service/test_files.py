@@ -121,6 +121,30 @@ def test_a_file_that_ingest_has_divided_counts_once(cluster, name, tmp_path):
     assert (service.names("taken"), len(acks), len([*sim.batches()])) == ({"long.parquet"}, 3, 3)
 
 
+def test_a_file_that_is_too_large_for_a_node_counts_whole_in_one_cycle_or_not_at_all(tmp_path):
+    rows = 2_000_000
+    sound = CASE.batch(0, rows)
+    spoiled = sound | {"t": np.append(sound["t"][1:], np.nan)}
+    with stratus.LocalCluster(2, threads=1) as cluster:
+        cluster.add_node(arguments=["--memory", "128MiB"])
+        sim = cluster.simulation("forecast", nudging(), CASE.initial)
+        service = Service(cluster, tmp_path, "forecast", "--every", "3650d")
+        with service:
+            service.deliver("spoiled.parquet", spoiled)
+            service.await_file("spoiled.parquet")
+            assert (service.names("rejected"), [*sim.batches()]) == ({"spoiled.parquet"}, [])
+            service.deliver("large.parquet", sound)
+            eventually(lambda: sim.batch("large.parquet"))
+        # No new file is valid now, so only the journal can have the rest sent.
+        service.command += ["--name-time", "%Y"]
+        with service:
+            eventually(lambda: sum(ack.rows for ack in sim.batches()) == rows)
+        acks = [*sim.batches()]
+        assert (len(acks) > 2, {ack.first_iteration for ack in acks}) == (True, {1})
+        pq.write_table(pa.table(sound), tmp_path / "large.parquet")
+        assert sim.ingest(tmp_path / "large.parquet") == acks
+
+
 def test_the_folders_of_taken_and_rejected_files_may_be_removed(cluster, name, tmp_path):
     with Service(cluster, tmp_path, name, "--every", "3650d") as service:
         for number in range(2):

@@ -1,4 +1,4 @@
-"""Sends one file as one batch, so that it counts once, and whole or not at all."""
+"""Takes one file, so that it counts once, and whole or not at all."""
 
 import logging
 import sqlite3
@@ -13,6 +13,7 @@ from stratus.client.batches import is_too_large
 from stratus.client.history import Ack
 from stratus.client.simulation import Simulation
 from stratus.service import metrics, reading
+from stratus.service.dividing import FileSender
 from stratus.service.inbox import Arrival, Inbox
 from stratus.service.journal import Cycle, Journal
 from stratus.service.settings import Settings
@@ -38,6 +39,7 @@ class Files:
     ) -> None:
         self._simulation, self._settings = simulation, settings
         self._journal, self._inbox = journal, inbox
+        self._sender = FileSender(simulation, journal, settings.invalid)
         schema = simulation._description["model"]["observation"]
         self._fields = {field["name"]: field["dtype"] for field in schema}
 
@@ -64,28 +66,34 @@ class Files:
                 if cycle is None or file.has_changed():
                     return
                 ack = self._send(file.path.name, table, date_s, cycle)
-                self._journal.add_batches([ack])
                 if not file.has_changed():
                     self._inbox.mark_taken(file.path)
         except Exception as error:
             return self._refuse(file, error)
         metrics.taken_files.inc()
-        log.info("%s: %d rows from iteration %d", ack.id, ack.rows, ack.first_iteration)
+        log.info("%s: %d rows from iteration %d", ack.id, len(table), ack.first_iteration)
 
-    def send_again(self, name: str, first: int) -> None:
-        """Gives a simulation that has gone back a file that it had from iteration `first` on."""
+    def send_again(self, id: str, first: int) -> None:
+        """Gives a simulation a batch that the journal has from iteration `first` on."""
+        name, starts = self._journal.file_of(id)
+        if id not in starts:
+            return None
         if not (path := self._inbox.find(name)):
             self._inbox.explain(name, "The cluster has lost this batch, and taken/ lacks its file.")
             metrics.rejected_files.inc()
-            return self._journal.forget_batch(name)
+            return self._journal.forget_batch(id)
         try:
-            return self._journal.add_batches([self._observe(self._read(path), name, first)])
+            table, start = self._read(path), starts[id]
+            end = min((it for it in starts.values() if it > start), default=len(table))
+            self._sender.send_batch(id, table.slice(start, end - start), first)
+            return None
         except errors.ConflictError:
             log.warning("%s is late, since someone else has run iteration %d", name, first)
             self._inbox.put_back(path)
         except errors.InvalidError as refusal:
             self._inbox.reject(path, refusal)
-        self._journal.forget_batch(name)
+        for part in starts:
+            self._journal.forget_batch(part)
 
     def _date(self, file: Arrival) -> float:
         if self._settings.name_time:
@@ -95,30 +103,17 @@ class Files:
     def _read(self, path: Path) -> Any:
         return reading.read(path, self._fields, self._simulation.grid, self._settings)
 
-    def _observe(self, table: Any, id: str, at: int | None) -> Ack:
-        return self._simulation.observe(table, id, at=at, invalid=self._settings.invalid)
-
     def _send(self, name: str, table: Any, date_s: float, cycle: Cycle) -> Ack:
         if known := self._simulation.batch(name):
-            return self._compare(known, table)
+            return self._sender.send_known(known, table, cycle.first)
         if (age_s := cycle.date_s - date_s) > self._settings.max_age_s:
             raise errors.InvalidError(
                 f"It is {age_s:.0f} s older than the analysis of {cycle.date()}, and --max-age "
                 f"allows {self._settings.max_age_s:g} s."
             )
-        ack = self._observe(table, name, cycle.first)
+        ack = self._sender.send_new(name, table, cycle.first)
         metrics.late_files.inc(age_s >= self._settings.period_s)
         return ack
-
-    def _compare(self, first: Ack, table: Any) -> Ack:
-        """Raises unless the simulation has all these rows. `ingest` may have divided them."""
-        size = first.sent_rows
-        later = {start: f"{first.id}#{start}" for start in range(size, len(table), size or 1)}
-        if not later or not all(map(self._simulation.batch, later.values())):
-            return self._observe(table, first.id, None)
-        for start, id in {0: first.id, **later}.items():
-            self._observe(table.slice(start, size), id, None)
-        return first
 
     def _refuse(self, file: Arrival, error: Exception) -> None:
         """Rejects a file, or has it wait. An error that is not about the file is raised again."""

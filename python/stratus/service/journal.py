@@ -1,5 +1,6 @@
 """The service's durable record of its cycles and their batches, in SQLite."""
 
+import re
 import sqlite3
 import threading
 import time
@@ -27,6 +28,8 @@ create table if not exists batches (id text primary key, first integer, sequence
 create index if not exists batches_by_first on batches (first);
 create index if not exists batches_by_sequence on batches (sequence);
 """
+#: Above every sequence of a batch.
+_UNSENT = 1 << 62
 
 
 @dataclass(frozen=True)
@@ -97,7 +100,22 @@ class Journal:
         self._run(change, digest, inputs, cycle.until)
 
     def add_batches(self, acks: list[Ack]) -> None:
-        rows = [(ack.id, ack.first_iteration, ack.sequence) for ack in acks]
+        self._put_batches([(ack.id, ack.first_iteration, ack.sequence) for ack in acks])
+
+    def expect_batches(self, ids: list[str], first: int) -> None:
+        """Lists batches that are about to be sent, after all that have been."""
+        self._put_batches([(id, first, place) for place, id in enumerate(ids, _UNSENT)])
+
+    def file_of(self, id: str) -> tuple[str, dict[str, int]]:
+        """The name of a batch's file, and the first row of each listed batch of that file."""
+        name = re.sub(r"#\d+$", "", id)
+        listed = self._run("select id from batches where id between ? and ?", name, f"{name}$")
+        matches = (re.fullmatch(re.escape(name) + r"(?:#(\d+))?", it) for (it,) in listed)
+        starts = {match[0]: int(match[1] or 0) for match in matches if match}
+        # A file's own name may end in such a number.
+        return (name, starts) if name in starts or id not in starts else (id, {id: 0})
+
+    def _put_batches(self, rows: list[tuple[str, int, int]]) -> None:
         with self._lock, self._database:
             self._database.executemany("replace into batches values (?, ?, ?)", rows)
 

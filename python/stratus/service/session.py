@@ -58,7 +58,10 @@ class Session:
         self._inbox.explain(
             id, f"It made iteration {failure['iteration']} fail: {failure['message']}"
         )
-        self._simulation.set_aside(id)
+        # A divided file goes as a whole.
+        parts = {it: self._simulation.batch(it) for it in {id, *self._journal.file_of(id)[1]}}
+        firsts = {it: ack.first_iteration for it, ack in parts.items() if ack}
+        self._simulation.set_aside([it for it in firsts if firsts[it] == firsts[id]])
         return False
 
     def _catch_up(self) -> Cycle | None:
@@ -88,7 +91,7 @@ class Session:
         due = [it for it in self._unchecked if it[1] <= until]
         self._unchecked = [it for it in self._unchecked if it[1] > until]
         for id, first in (it for it in due if not self._simulation.batch(it[0])):
-            log.warning("the simulation has gone back, so %s is sent again", id)
+            log.warning("the simulation lacks %s, so it is sent again", id)
             if id.startswith(forecast.ID_PREFIX):
                 self._forecasts.assign(first)
             else:
