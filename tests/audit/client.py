@@ -108,6 +108,7 @@ class Client:
             "up": [n["url"] for n in status["nodes"] if n["status"] == "up"],
             "unsettled": [n["url"] for n in status["nodes"] if n["status"] in ("late", "draining")],
             "voting": status["voting"],
+            "overruled": status["declared_faulty"],
             "lacking_copies": status["lacking_copies"],
             "committed": ours[0]["committed"] if ours else None,
             "waiting_for": ours[0]["waiting_for"] if ours else None,
@@ -132,6 +133,12 @@ class Client:
 
     def describe(self, node: str) -> Event:
         return self.call("describe", node, "GET $", decode=progress)
+
+    def archived(self, node: str) -> Event:
+        def decode(answer: bytes) -> dict[str, Any]:
+            return {"archived": json.loads(answer)["archived"]}
+
+        return self.call("archived", node, "GET $", decode=decode)
 
     def run(self, node: str, until: int) -> Event:
         return self.call("run", node, "POST $/run", {"until": until}, progress, until=until)
@@ -183,7 +190,8 @@ class Client:
     def blocks(self, node: str) -> Event:
         def decode(answer: bytes) -> dict[str, Any]:
             blocks = json.loads(answer)["blocks"]
-            return {"blocks": [[block["low"], block["high"], block["node"]] for block in blocks]}
+            boxes = [[block["low"], block["high"], block["node"]] for block in blocks]
+            return {"blocks": boxes, "twins": sum(block["twin"] for block in blocks)}
 
         return self.call("blocks", node, "GET $/blocks", decode=decode)
 

@@ -109,7 +109,10 @@ class Repetition:
         return self._forks
 
     def _require(self, holds: object, event: Event, otherwise: str) -> None:
-        self._judge.require(Promise.REPEATABLE, holds, event, otherwise)
+        is_assigned = any(ack.is_assignment for ack, _ in self._lineage.inputs)
+        is_restored = any(each.sent["what"] == "undelete" for each in self._events)
+        rows = "P80 " * is_assigned + "P81" + " P82" * is_restored
+        self._judge.require(Promise.REPEATABLE, holds, event, otherwise, rows)
 
     def _run(self, event: Event, call: dict[str, Any]) -> None:
         is_waiting, newest = self._before[id(event)]
@@ -127,6 +130,9 @@ class Repetition:
         ids = [ack.id for ack, _ in self._lineage.inputs if not ack.is_assignment]
         tables = dict(zip(ids, self._results[call["iteration"]].attrs["diagnostics"], strict=True))
         self._require(table_bits(tables[call["id"]]) == call["bits"], event, "other diagnostics")
+
+    def _undelete(self, event: Event, call: dict[str, Any]) -> None:
+        self._require(call["restored"] == call["newest"], event, "an archived commit is lost")
 
     def _fork(self, event: Event, call: dict[str, Any]) -> None:
         parent, base = self._lineage, call["iteration"]

@@ -8,6 +8,7 @@ import dataclasses
 import math
 import random
 import threading
+import time
 from functools import cache
 from typing import Any
 
@@ -123,12 +124,15 @@ class Experiment:
         self._grid = stratus.Grid(shape, periodic=periodic)
         self._made = {"shape": shape, "periodic": periodic, "substeps": rng.choice([1, 1, 3])}
         self._base = self._newest = 0
+        # A restored simulation's earlier commits are only in the archive.
+        self._restored_at = 0
 
-    def live(self, calls: int = CALLS) -> None:
+    def live(self, calls: int = CALLS, archived: bool = False) -> None:
         """Makes random calls, continues in forks, and deletes each simulation when it leaves it."""
         name, content, seed = self._name("experiment"), self._content(), self._content()
         turns = [self._observe, self._run, self._read, self._diagnose] * 3
         turns += [self._assign, self._run_with_stop] * 2 + [self._probe, self._fork]
+        turns += [self._undelete] * archived
         try:
             self._sim = self._cluster.simulation(
                 name,
@@ -188,7 +192,7 @@ class Experiment:
 
     def _retained(self) -> int:
         back = self._rng.choice([0, 1, self._rng.randrange(RETENTION)])
-        return max(self._base, self._newest - back)
+        return max(self._base, self._restored_at, self._newest - back)
 
     def _kept(self) -> int:
         """A commit that only `keep_every` may be keeping, or else a retained one."""
@@ -211,7 +215,7 @@ class Experiment:
 
     def _diagnose(self) -> None:
         iteration = self._retained()
-        if iteration > self._base:
+        if iteration > max(self._base, self._restored_at):
             (commit,) = self._sim.history(iteration, iteration + 1).commits
             if batches := [id for id in commit.inputs if id.startswith("b")]:
                 id = self._rng.choice(batches)
@@ -231,7 +235,22 @@ class Experiment:
         fork = self._sim.fork(self._name("experiment"), base, model=other, **options)
         self._note("fork", child=fork.name, iteration=base, substeps=substeps, **options)
         self._leave()
-        self._sim, self._base, self._newest = fork, base, base
+        self._sim, self._base, self._newest, self._restored_at = fork, base, base, 0
+
+    def _undelete(self) -> None:
+        """Deletes the simulation once all of it is archived, and goes on with its restored self."""
+        archive, name = self._cluster.archive, self._sim.name
+        while not any(
+            it["is_current"] for it in archive.status()["simulations"] if it["name"] == name
+        ):
+            if self._stop.wait(0.3):
+                return
+        self._sim.delete()
+        deadline_s = time.monotonic() + 3 * PROGRESS_TIMEOUT_S
+        while all(it["name"] != name for it in archive.deleted()) and time.monotonic() < deadline_s:
+            time.sleep(0.3)
+        self._note("undelete", restored=archive.undelete(name), newest=self._newest)
+        self._restored_at = self._newest
 
     def _leave(self) -> None:
         history = self._sim.history()

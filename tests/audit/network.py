@@ -1,6 +1,7 @@
 """A forwarding proxy in front of each node, which can cut either direction of any link."""
 
 import asyncio
+import math
 import threading
 from collections.abc import Coroutine, Iterable
 from contextlib import suppress
@@ -8,6 +9,7 @@ from functools import partial
 from typing import Any
 
 Direction = tuple[str, str]
+SHORTEST_SLEEP_S = 0.002
 
 
 class Network:
@@ -16,7 +18,9 @@ class Network:
     A cut link buffers bytes, as TCP does while packets are being lost.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, link_bytes_per_s: float = math.inf) -> None:
+        self._link_bytes_per_s = link_bytes_per_s
+        self._busy_until_s: dict[str, float] = {}
         self._loop = asyncio.new_event_loop()
         self._cuts: frozenset[Direction] = frozenset()
         self._servers: list[asyncio.Server] = []
@@ -65,6 +69,14 @@ class Network:
         while direction in self._cuts:
             await asyncio.sleep(0.05)
 
+    async def _carry(self, size: int, to: str) -> None:
+        """Waits until the receiver's link has carried this many more bytes."""
+        now_s = self._loop.time()
+        end_s = max(now_s, self._busy_until_s.get(to, 0)) + size / self._link_bytes_per_s
+        self._busy_until_s[to] = end_s
+        if end_s - now_s > SHORTEST_SLEEP_S:
+            await asyncio.sleep(end_s - now_s)
+
     async def _link(
         self, ip: str, port: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
@@ -88,6 +100,7 @@ class Network:
         self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, direction: Direction
     ) -> None:
         while data := await reader.read(1 << 20):
+            await self._carry(len(data), direction[1])
             await self._open(direction)
             writer.write(data)
             await writer.drain()

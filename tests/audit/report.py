@@ -56,8 +56,10 @@ def plans(events: list[Event]) -> str:
     reshaped = sum(len(new.keys() - old.keys()) for old, new in pairwise(samples))
     moved = sum(new[box] != old[box] for old, new in pairwise(samples) for box in new.keys() & old)
     sizes = [len(sample) for sample in samples] or [0]
+    twinned = sum(bool(event.got.get("twins")) for event in events if event.kind == "blocks")
     return (
-        f"{min(sizes)} to {max(sizes)} blocks; {reshaped} made by a split or a merge, {moved} moved"
+        f"{min(sizes)} to {max(sizes)} blocks; {reshaped} made by a split or a merge, "
+        f"{moved} moved; twins in {twinned} of {len(samples)} plans"
     )
 
 

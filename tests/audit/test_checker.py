@@ -11,7 +11,7 @@ from pathlib import Path
 import numpy as np
 import pyarrow.parquet
 
-from . import arithmetic, record, runs
+from . import answers, arithmetic, outcome_mutations, record, runs
 from .client import Client
 from .experiments import Experiment
 from .families import Family
@@ -22,7 +22,7 @@ from .owners import Owner
 from .promises import check
 from .record import Event
 from .scenarios import SCENARIOS
-from .verdict import Promise
+from .verdict import Judge, Promise
 from .workflows import Workflows
 from .workload import LEASED_SHAPE
 
@@ -41,6 +41,14 @@ def test_the_auditors_arithmetic_gives_the_published_digests() -> None:
     for iteration, state in enumerate(states):
         for field, digest in expected["sha256"].get(str(iteration), {}).items():
             assert hashlib.sha256(state[field].tobytes()).hexdigest() == digest
+
+
+def test_a_node_that_has_returned_may_be_said_to_respond() -> None:
+    silence = Event("silenced", 0, 0, {"node": "back", "id": 9})
+    start = Event("start", 20, 20, {"node": "back", "disk": "own"})
+    judge = Judge([silence, start, Event("remove", 140, 141, {"id": 9}, "a node", 409)])
+    answers.nodes_leave_as_documented(judge)
+    assert (judge.verdict.checked[Promise.REMOVED], judge.verdict.violations) == (1, {})
 
 
 def sound_record(folder: Path) -> list[Event]:
@@ -70,6 +78,7 @@ def sound_record(folder: Path) -> list[Event]:
 
 def test_a_mutated_record_fails(tmp_path: Path) -> None:
     events = sound_record(tmp_path)
+    outcome_mutations.publish(events, {"a": 7}, {"a": 1})
     assert check(events).violations == {}
     for mutation, (promise, complaint) in MUTATIONS.items():
         # Repeating an experiment takes a second, so only its own mutations do.

@@ -76,6 +76,20 @@ def test_the_promises_hold_for_experiments(tmp_path: Path) -> None:
             nemesis.settle()
 
 
+@pytest.mark.parametrize(
+    ("scenario", "faults"),
+    [
+        ("racks", "rack_loses_power rack_is_destroyed"),
+        ("archive", "lasting_archive_outage restore_elsewhere"),
+    ],
+)
+def test_the_promises_hold_in(scenario: str, faults: str, tmp_path: Path) -> None:
+    with audited(tmp_path, 5, SCENARIOS[scenario]) as nemesis:
+        for name in faults.split():
+            nemesis.inject(name)
+            nemesis.settle()
+
+
 def test_full_disks_refuse_batches_and_keep_commits_readable(tmp_path: Path) -> None:
     shape, rows = (4, 16, 16), 50_000
     with audited(tmp_path, 1, replace(SMALL, nodes=4, room="48MiB")) as nemesis:

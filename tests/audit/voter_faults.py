@@ -117,7 +117,7 @@ class VoterFaults(MembershipFaults):
         (node,) = self._victims(1)
         id = self._id(node)
         node.kill()
-        self._remove(id)
+        self._remove(node, id)
         self._linger(0, 3)
         node.start()
 

@@ -1,0 +1,85 @@
+"""Staged sequences that a cluster under the usual load cannot be given."""
+
+import itertools
+import json
+import os
+import random
+import subprocess
+import time
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import xarray as xr
+
+import stratus
+
+from . import outcomes, workload
+from .nodes import cluster
+from .record import Recorder
+from .scenarios import SCENARIOS
+from .workflows import PROGRESS_TIMEOUT_S
+
+UPGRADED_SHAPE = (6, 192, 256)
+
+
+def twins_disagree(folder: Path, seed: int, program: Path, recorder: Recorder) -> None:
+    """One node begins to round wrongly, and must be named before it changes a commit.
+
+    Only blocks with twins are protected, so the cluster has no other simulation.
+    """
+    rng, scenario = random.Random(seed), SCENARIOS["twins"]
+    shape, content = scenario.link_test_shape, 1 << workload.DICE_BITS | rng.getrandbits(40)
+    with cluster(program, folder, scenario, recorder) as (nodes, _):
+        token = (folder / "cluster" / "token").read_text().strip()
+        client = stratus.connect([node.url for node in nodes], token, timeout_s=PROGRESS_TIMEOUT_S)
+        while sum(node["status"] == "up" for node in client.status()["nodes"]) < len(nodes):
+            time.sleep(0.1)
+        sim = client.simulation("twins", stratus.models.storm, workload.initial(shape, seed))
+        ack = sim.observe(workload.observations(shape, content), id=str(content))
+        sim.run(skewed_at := rng.randint(5, 30))
+        plain = {block["node"] for block in sim.blocks() if not block["twin"]}
+        runners = {block["node"] for block in sim.blocks() if block["twin"]}
+        listed = [it for it in client.status()["nodes"] if it["id"] in (runners - plain or runners)]
+        if not listed:
+            recorder.note("drill", promise="OVERRULED", problems=["no block has a twin"])
+            return
+        wrong = next(node for node in nodes if node.url == listed[seed % len(listed)]["url"])
+        wrong.round_upwards()
+        recorder.note("fault", name="round_upwards")
+        sim.run(skewed_at + 10)
+        named = [it["url"] for it in client.status()["nodes"] if it["times_overruled"]]
+        wrong.kill()
+        wrong.start()
+        sim.run(until := skewed_at + 30)
+        facts: dict[str, Any] = {"shape": shape, "seed": seed, "until": until, **outcomes.seen(sim)}
+        facts["problems"] = [] if named == [wrong.url] else [f"{named} were overruled"]
+        facts["acknowledged"] = {ack.id: ack.first_iteration}
+        recorder.note("drill", promise="OVERRULED", **facts)
+
+
+def upgrade(folder: Path, seed: int, python: Path, recorder: Recorder) -> None:
+    """Opens the folders and an export that the release of another `python` has left."""
+    rng, shape = random.Random(seed), UPGRADED_SHAPE
+    ends = list(itertools.accumulate(rng.randint(1, 12) for _ in range(rng.randint(2, 50))))
+    cycles = [(str(rng.getrandbits(40)), end) for end in ends]
+    nodes, until = rng.randint(2, 7), ends[-1] + 80
+    (folder / "order.json").write_text(
+        json.dumps({"nodes": nodes, "cycles": cycles, "until": until})
+    )
+    arrays: dict[str, Any] = {id: workload.observations(shape, int(id)) for id, _ in cycles}
+    for name, columns in (arrays | {"initial": workload.initial(shape, seed)}).items():
+        np.savez(folder / name, **columns)
+    variables = {name: value for name, value in os.environ.items() if name != "STRATUS_NODE"}
+    script = Path(__file__).with_name("released.py")
+    subprocess.run([python, "-IB", script, folder], check=True, env=variables)
+    recorder.note("fault", name="upgrade")
+    with stratus.LocalCluster(nodes, folder / "cluster", threads=1) as upgraded:
+        (sim := upgraded.open("old")).wait(until)
+        facts: dict[str, Any] = {"shape": shape, "seed": seed, "until": until, **outcomes.seen(sim)}
+        export = xr.open_zarr(folder / "export.zarr")
+        begun = upgraded.simulation("new", stratus.models.storm, export)
+        copies = {outcomes.cells(it) for it in (export, begun.read(0), sim.read("exported"))}
+    facts["problems"] = [] if len(copies) == 1 else ["the export is not the tagged commit"]
+    facts["acknowledged"] = json.loads((folder / "acknowledged.json").read_text())
+    recorder.note("drill", promise="UPGRADED", **facts)

@@ -1,0 +1,59 @@
+"""Faults of a whole rack, and of more nodes than a rack explains."""
+
+import signal
+from functools import partial
+
+from .fault_injector import FaultInjector
+from .nodes import Node
+
+
+class RackFaults(FaultInjector):
+    def rack_loses_power(self) -> None:
+        """No connection is closed, so the other nodes hear only silence."""
+        self.network.cut(self._around(rack := self._rack()))
+        self._kill(rack)
+        self._go_on_without()
+        self._heal()
+        self._start(rack)
+
+    def rack_is_cut_off(self) -> None:
+        self.network.cut(self._around(rack := self._rack()))
+        self.question(rack, 1, 2)
+        self._go_on_without()
+        self._ambush(rack)
+        self._heal()
+
+    def rack_is_destroyed(self) -> None:
+        self._destroy(rack := self._rack())
+        self.load.insist(partial(self.client.read, iteration=self.load.newest), done=(410,))
+        self._go_on_without()
+        self._start(rack, rack, "empty")
+
+    def rack_is_paused(self) -> None:
+        for node in (rack := self._rack()):
+            node.send(signal.SIGSTOP)
+        self._go_on_without()
+        self._ambush(rack)
+        for node in rack:
+            node.send(signal.SIGCONT)
+
+    def silence_many(self) -> None:
+        """Pauses up to all nodes but one, for less or more than makes them count as down."""
+        silent = self._victims(self.rng.randint(len(self.nodes) // 2, len(self.nodes) - 1))
+        for node in silent:
+            node.send(signal.SIGSTOP)
+        self._linger(1, 16)
+        for node in silent:
+            node.send(signal.SIGCONT)
+            self._linger(0, 4 / len(silent))
+        self.load.await_progress()
+
+    def _rack(self) -> list[Node]:
+        self.settle()
+        (chosen,) = self._victims(1)
+        return [node for node in self.nodes if node.rack == chosen.rack]
+
+    def _go_on_without(self) -> None:
+        """The rack returns before, during or after the repair, which starts at 10 s."""
+        self.load.await_progress()
+        self._linger(0, 12)
