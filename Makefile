@@ -66,8 +66,8 @@ demo: setup
 bench: setup
 	$(BIN)/python -m bench $(ARGS)
 
-## The fault tests that run for minutes, and 2,000 random models.
-soak: random-models
+## The fault tests that run for minutes, and 2,000 random models. It needs minio or micromamba.
+soak: random-models .venv/bin/minio
 	cargo run --locked --profile soak -p stratus-simulator -- --seeds 10000
 	STRATUS_SEEDS=10000 STRATUS_FIRST_SEED=$$(date +%s) cargo simulate-consensus random_faults
 	STRATUS_SEEDS=2000 STRATUS_FIRST_SEED=$$(date +%s) cargo simulate-consensus churn
@@ -75,6 +75,11 @@ soak: random-models
 	cargo test --locked -p stratus-consensus --lib larger_models -- --ignored --nocapture
 	cargo test --locked --profile soak -p stratus-ledger -- --ignored --nocapture
 	$(BIN)/pytest -m soak $(ARGS)
+
+# The S3 server of the archive's tests. Debian has none, so it comes from conda-forge.
+.venv/bin/minio: | $(BIN)/uv
+	command -v minio || { micromamba create -y -p $(CURDIR)/.venv/minio --override-channels -c conda-forge \
+		minio-server && ln -s ../minio/bin/minio $@; }
 
 ## Compare random models in Python, in the reference and on a cluster, under each installed Python.
 MODELS ?= --models 2000 --every-python

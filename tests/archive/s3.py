@@ -25,10 +25,22 @@ def new_bucket(endpoint, monkeypatch, **options):
     variables |= {"CONFIG_FILE": os.devnull, "SHARED_CREDENTIALS_FILE": os.devnull}
     for key, value in (variables | {"EC2_METADATA_DISABLED": "true"}).items():
         monkeypatch.setenv(f"AWS_{key}", value)
-    keys = {"aws_access_key_id": KEY_ID, "aws_secret_access_key": SECRET}
-    client, name = boto3.client("s3", "us-east-1", endpoint_url=endpoint, **keys), uuid.uuid4().hex
-    client.create_bucket(Bucket=name, **options)
+    client(endpoint).create_bucket(Bucket=(name := uuid.uuid4().hex), **options)
     return f"s3://{name}/lab/archive"
+
+
+def client(endpoint):
+    keys = {"aws_access_key_id": KEY_ID, "aws_secret_access_key": SECRET}
+    return boto3.client("s3", "us-east-1", endpoint_url=endpoint, **keys)
+
+
+def upload(folder, url):
+    """Copies a folder to the URL that `new_bucket` has last given."""
+    s3, (name, prefix) = client(os.environ["AWS_ENDPOINT"]), url[len("s3://") :].split("/", 1)
+    for path in (it for it in folder.rglob("*") if it.is_file()):
+        s3.put_object(
+            Bucket=name, Key=f"{prefix}/{path.relative_to(folder)}", Body=path.read_bytes()
+        )
 
 
 @pytest.fixture

@@ -6,7 +6,7 @@ use stratus_protocol::ledger::{Author, Cut, Definition, Lineage};
 
 use crate::Result;
 use crate::format::{DEFINITION_FILE, Listing, Manifest};
-use crate::store::Store;
+use crate::store::{SIMULATIONS, Store};
 
 #[derive(Clone)]
 pub(crate) struct Folder {
@@ -46,18 +46,28 @@ impl Folder {
 
     /// The path within the archive of a file of this folder.
     pub fn path(&self, file: &str) -> String {
-        format!("simulations/{}/{file}", self.lineage.folder)
+        format!("{SIMULATIONS}/{}/{file}", self.lineage.folder)
     }
 
     pub async fn definition(&self) -> Result<Definition> {
         self.store.get_json(&self.path(DEFINITION_FILE)).await
     }
 
-    /// The folder with the manifest that has this number.
-    fn history(&self, number: u64) -> String {
+    /// The name of the author of the stretch that has this number.
+    fn author(&self, number: u64) -> String {
         let author = self.lineage.authors.range(..=number).next_back();
         let Author { epoch, sim } = author.map(|it| *it.1).unwrap_or_default();
-        self.path(&format!("history/{:016x}-{sim}", epoch.0))
+        format!("{:016x}-{sim}", epoch.0)
+    }
+
+    /// The folder with the manifest that has this number.
+    fn history(&self, number: u64) -> String {
+        self.path(&format!("history/{}", self.author(number)))
+    }
+
+    /// The path of the index that ends with the stretch that has this number.
+    pub fn index_path(&self, number: u64) -> String {
+        self.path(&format!("indexes/{}-{number:010}.json", self.author(number)))
     }
 
     pub fn manifest_path(&self, number: u64) -> String {

@@ -15,6 +15,8 @@
 //!     batches/SEQUENCE-FINGERPRINT.parquet   positions are in cells, and a dropped row is null
 //!     assignments/SEQUENCE-FINGERPRINT.zarr/
 //!     probes/HASH.json
+//!     indexes/EPOCH-ID-NUMBER.json           the segments that have the history up to that manifest
+//!     segments/EPOCH-FILE/PAGE               sorted batch ids, commit records or readings
 //! ```
 //!
 //! A manifest is written after the files that it names, and a file counts only from then on.
@@ -34,11 +36,10 @@ use stratus_protocol::{Error, Iteration, SimId};
 use twox_hash::XxHash3_64;
 
 use crate::Result;
-use crate::store::{Store, encode_json};
+use crate::store::{MARKER_FILE, Store, encode_json};
 
 /// Raise this with any change to these documents, or to the layout of chunks or tables.
 const FORMAT: u32 = 3;
-pub(crate) const MARKER_FILE: &str = "stratus-archive.json";
 
 /// Marks a location as an archive.
 #[derive(Serialize, Deserialize)]
@@ -198,9 +199,7 @@ impl Store {
             Some(Marker { format, .. }) => Err(Error::Invalid(format!(
                 "{location}/{MARKER_FILE} has format {format}, and this version reads {FORMAT}"
             ))),
-            None => Err(Error::Unavailable(format!(
-                "{location}/{MARKER_FILE} is missing; is this an archive, and can every node see it?"
-            ))),
+            None => Err(self.unmarked()),
         }
     }
 }

@@ -10,6 +10,7 @@ mod catalog;
 mod cells;
 mod folder;
 mod format;
+mod index;
 mod load;
 mod node;
 mod owner;

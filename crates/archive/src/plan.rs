@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 
 use stratus_protocol::ledger::{
-    CommitRecord, Cut, Definition, Probe, Restore, Restored, Watermark,
+    CommitRecord, Cut, Definition, HistoryIndex, Probe, Restore, Restored, Watermark,
 };
 use stratus_protocol::{Error, Iteration};
 
 use crate::Result;
 use crate::folder::Folder;
 use crate::format::{Manifest, ProbeFile, State};
+use crate::index::indexable;
 
 /// The commits that pruning spares.
 pub(crate) struct Pins {
@@ -87,6 +88,7 @@ impl Folder {
             statistics: state.statistic_bits.iter().copied().map(f64::from_bits).collect(),
             first_commit: state.iteration,
             last,
+            index: None,
             stretches: 0..0,
             sequences_end,
             probes: Vec::new(),
@@ -110,6 +112,7 @@ impl Folder {
         };
         let Manifest { retention, readers, mut tags, .. } = newest;
         let definition = Definition { retention, readers, ..self.definition().await? };
+        let index = self.newest_index().await?.map(|(_, index)| index);
         if let Some(at) = at {
             self.check_kept(at, &Pins { tags: tags.clone(), keep_every: definition.keep_every })?;
             self.cut_after(at).await?;
@@ -127,6 +130,7 @@ impl Folder {
         let watermark = Watermark {
             sequences_end: head.sequences.end,
             probes: unchanged_probes,
+            indexed: if index.is_some() { indexable(self.lineage.stretches) } else { 0 },
             // The manifests that are left may have older tags and readers.
             has_changed: at.is_some(),
             ..Watermark::new(self.lineage.clone(), head.iterations.end)
@@ -137,7 +141,7 @@ impl Folder {
         restore.set_aside = head.set_aside;
         // Later stretches may have batches for the commits that follow.
         restore.lineage.stretches = self.lineage.stretches;
-        self.add_history(&mut restore).await?;
+        self.add_history(&mut restore, index).await?;
         Ok(Some((definition, restore)))
     }
 
@@ -150,10 +154,22 @@ impl Folder {
         Ok(())
     }
 
-    /// Extends `restore` to all earlier commits and batch ids.
-    pub async fn add_history(&self, restore: &mut Restore) -> Result<()> {
+    /// Extends `restore` to all earlier commits and batch ids. Manifests give what `index` lacks.
+    pub async fn add_history(
+        &self,
+        restore: &mut Restore,
+        index: Option<HistoryIndex>,
+    ) -> Result<()> {
         restore.first_commit = self.manifest(0).await?.iterations.start;
         restore.stretches = 0..restore.lineage.stretches;
+        if let Some(mut index) = index {
+            index.truncate(restore.anchor.0, restore.sequences_end);
+            let has_more = |it: &Manifest| {
+                index.commits_end < it.iterations.end || index.sequences_end < it.sequences.end
+            };
+            restore.stretches.start = self.first_manifest(has_more).await?;
+            restore.index = Some(index);
+        }
         Ok(())
     }
 

@@ -69,6 +69,7 @@ impl Archiver {
         if !self.node.look(|ledger| Ok(ledger.archive.writable().is_some())).await? {
             return Err(Error::Conflict("the cluster does not write to an archive".into()));
         }
+        self.node.look(|ledger| ledger.check_segments_fetched()).await?;
         let (store, end) = (self.store().await?, Instant::now() + STEP_TIME);
         self.check_owner(&store).await?;
         while Instant::now() < end {
@@ -169,6 +170,9 @@ impl Pruner {
                 next = Some(number + 1);
                 break;
             }
+        }
+        if next.is_none() {
+            self.folder.prune_indexes(before_s).await?;
         }
         if pruned != old {
             archiver.node.log(ArchiveStep::Prune(Some((sim, pruned)))).await?;

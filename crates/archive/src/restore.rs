@@ -178,7 +178,8 @@ impl Archiver {
         folder.check_kept(iteration, &pins)?;
         let mut restore = folder.plan(iteration, damaged.flatten(), Restored::CopyOf(sim)).await?;
         if purpose == Purpose::Fork {
-            folder.add_history(&mut restore).await?;
+            let index = folder.newest_index().await?.map(|(_, index)| index);
+            folder.add_history(&mut restore, index).await?;
         }
         let definition = Definition {
             retention: 0,

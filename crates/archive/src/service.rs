@@ -15,7 +15,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
 use crate::load::Loader;
-use crate::tasks::{Job, Task, jobs};
+use crate::tasks::{Job, JobKey, Task, jobs};
 use crate::write::Writer;
 use crate::{Archiver, Result};
 
@@ -24,7 +24,7 @@ const POLL_PERIOD: Duration = Duration::from_millis(200);
 const IDLE_POLL_PERIOD: Duration = Duration::from_secs(1);
 /// Further takeovers wait longer, since the nodes may share one slow link.
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(20);
-const RETRY_PAUSE: Duration = Duration::from_secs(2);
+pub(crate) const RETRY_PAUSE: Duration = Duration::from_secs(2);
 /// A restore ends with its next error once it has made no progress for this long.
 const RESTORE_TIMEOUT: Duration = Duration::from_secs(300);
 /// The most parts that run at once, for the forecast and again for ordinary simulations.
@@ -55,10 +55,12 @@ struct Survey {
 
 #[derive(Default)]
 struct Service {
-    seen: BTreeMap<Option<SimId>, Seen>,
+    seen: BTreeMap<JobKey, Seen>,
     running: BTreeMap<Task, (Class, AbortHandle)>,
     failed_at: BTreeMap<Task, Instant>,
     outcomes: JoinSet<(Task, Result<()>)>,
+    /// The task that reads pages for this node's lookups. It ends when this is dropped.
+    supplier: JoinSet<()>,
 }
 
 impl Survey {
@@ -82,6 +84,9 @@ impl Archiver {
                 sleep(IDLE_POLL_PERIOD).await;
                 continue;
             };
+            if service.supplier.is_empty() {
+                service.supplier.spawn(self.clone().supply_pages());
+            }
             service.update(&self, &survey);
             service.start_tasks(&self, &survey);
             tokio::select! {
@@ -123,6 +128,7 @@ impl Archiver {
                     outcome => outcome,
                 }
             }
+            Task::WriteIndex(sim, _) => self.write_index(sim).await,
             Task::DeleteCopy(sim) => self.node.ask(Request::Delete { sim }).await.map(drop),
         }
     }
@@ -148,14 +154,14 @@ impl Service {
     /// Notes which jobs have made progress, and stops the tasks that another node has finished.
     fn update(&mut self, archiver: &Archiver, survey: &Survey) {
         let (now, mut before) = (Instant::now(), std::mem::take(&mut self.seen));
-        for Job { sim, tasks, lagging_at, .. } in &survey.jobs {
-            let old = before.remove(sim);
+        for job @ Job { tasks, lagging_at, .. } in &survey.jobs {
+            let old = before.remove(&job.key());
             let tasks_since =
                 old.as_ref().filter(|it| it.tasks == *tasks).map_or(now, |it| it.tasks_since);
             let lagging_since =
                 old.filter(|it| it.lagging_at == *lagging_at).map_or(now, |it| it.lagging_since);
             let (tasks, lagging_at) = (tasks.clone(), *lagging_at);
-            self.seen.insert(*sim, Seen { tasks, tasks_since, lagging_at, lagging_since });
+            self.seen.insert(job.key(), Seen { tasks, tasks_since, lagging_at, lagging_since });
         }
         let is_wanted = |task: &Task| survey.jobs.iter().any(|job| job.tasks.contains(task));
         self.running.extract_if(.., |task, _| !is_wanted(task)).for_each(|(_, it)| it.1.abort());
@@ -168,7 +174,7 @@ impl Service {
 
     fn start_tasks(&mut self, archiver: &Arc<Archiver>, survey: &Survey) {
         for job in &survey.jobs {
-            let Some(waited) = self.seen[&job.sim].tasks_since.elapsed().checked_sub(job.delay)
+            let Some(waited) = self.seen[&job.key()].tasks_since.elapsed().checked_sub(job.delay)
             else {
                 continue;
             };

@@ -22,6 +22,10 @@ use twox_hash::XxHash3_64;
 
 use crate::{Result, bucket};
 
+/// The file that marks a location as an archive.
+pub(crate) const MARKER_FILE: &str = "stratus-archive.json";
+/// The folder that has a folder for each simulation.
+pub(crate) const SIMULATIONS: &str = "simulations";
 /// What a writer puts near the end of a file, for [`seal`] to complete.
 pub(crate) const EMPTY_CHECKSUM: &str = "stratus-xxh3:0000000000000000";
 const CHECKSUM_DIGITS: usize = 16;
@@ -86,7 +90,30 @@ impl Store {
         outcome.map(drop).map_err(|error| self.failure(error))
     }
 
+    /// `None` if the file is missing. A simulation's file does not count as missing while the whole
+    /// archive is, as under an empty mount point, or a restore would pass over sound files.
     async fn find(&self, file: &str) -> Result<Option<Bytes>> {
+        let found = self.fetch(file).await?;
+        if found.is_some() || !file.starts_with(SIMULATIONS) {
+            return Ok(found);
+        }
+        for marker in copies(MARKER_FILE) {
+            if self.fetch(&marker).await?.is_some() {
+                return Ok(None);
+            }
+        }
+        Err(self.unmarked())
+    }
+
+    /// The error for a location that has no [`MARKER_FILE`].
+    pub fn unmarked(&self) -> Error {
+        let location = self.location();
+        Error::Unavailable(format!(
+            "{location}/{MARKER_FILE} is missing; is this an archive, and can every node see it?"
+        ))
+    }
+
+    async fn fetch(&self, file: &str) -> Result<Option<Bytes>> {
         let found = match self.within(0, self.objects.get(&path(file))).await? {
             Err(object_store::Error::NotFound { .. }) => return Ok(None),
             found => found.map_err(|error| self.failure(error))?,
@@ -159,10 +186,31 @@ impl Store {
 
     /// A sound copy of a document, or `None` if it has no copy at all.
     pub async fn find_json<T: DeserializeOwned>(&self, file: &str) -> Result<Option<T>> {
+        self.find_copy(file, |copy, contents| self.decode_json(copy, &contents)).await
+    }
+
+    /// Writes both copies of a page of a segment, each with a checksum at its end.
+    pub async fn put_page(&self, file: &str, page: &[u8]) -> Result<()> {
+        self.put_twice(file, seal([page, EMPTY_CHECKSUM.as_bytes()].concat()).into()).await
+    }
+
+    pub async fn get_page(&self, file: &str) -> Result<Bytes> {
+        let decode = |copy: &str, contents: Bytes| {
+            self.check(copy, &contents)?;
+            Ok(contents.slice(..contents.len() - EMPTY_CHECKSUM.len()))
+        };
+        self.find_copy(file, decode).await?.ok_or_else(|| self.damaged(file, "is missing"))
+    }
+
+    async fn find_copy<T>(
+        &self,
+        file: &str,
+        decode: impl Fn(&str, Bytes) -> Result<T>,
+    ) -> Result<Option<T>> {
         let mut damage = None;
         for copy in copies(file) {
             let Some(contents) = self.find(&copy).await? else { continue };
-            match self.decode_json(&copy, &contents) {
+            match decode(&copy, contents) {
                 Ok(document) => return Ok(Some(document)),
                 Err(error) => damage = damage.or(Some(error)),
             }

@@ -5,6 +5,8 @@ use std::time::Duration;
 use stratus_protocol::ledger::{Restoring, Simulation, Watermark};
 use stratus_protocol::{Index, Ledger, SimId};
 
+use crate::index::INDEX_STRETCHES;
+
 /// A stretch begins this long after a simulation has become idle. A burst of changes shares one.
 const IDLE_DELAY: Duration = Duration::from_secs(1);
 /// A stretch begins this long after a change while batches are arriving or a run is under way.
@@ -21,6 +23,8 @@ pub(crate) enum Task {
     /// Writes a part of the stretch that began at this entry.
     WritePart(SimId, Index, u32),
     WriteManifest(SimId, Index),
+    /// Writes an index of more than this many stretches.
+    WriteIndex(SimId, u64),
     LoadPart(SimId, u32),
     LogHistory(SimId),
     Run(SimId),
@@ -40,6 +44,15 @@ pub(crate) struct Job {
     pub lagging_at: Option<u64>,
 }
 
+/// Identifies a job over time. A simulation's index is a job of its own, so no stretch waits for it.
+pub(crate) type JobKey = (Option<SimId>, bool);
+
+impl Job {
+    pub fn key(&self) -> JobKey {
+        (self.sim, matches!(self.tasks[..], [Task::WriteIndex(..)]))
+    }
+}
+
 impl Task {
     /// The task's number, if it is one of the parts that move a job's data.
     pub fn part(self) -> Option<u32> {
@@ -55,6 +68,9 @@ pub(crate) fn jobs(ledger: &Ledger) -> Option<Vec<Job>> {
     let archive = &ledger.archive;
     (archive.changed_at > Index::default()).then_some(())?;
     let mut jobs = Vec::from_iter(ledger.simulations.values().filter_map(|sim| job(ledger, sim)));
+    if archive.writable().is_some() {
+        jobs.extend(ledger.simulations.values().filter_map(index_job));
+    }
     if archive.writable().is_some() && archive.written_at < archive.changed_at {
         let (tasks, lagging_at) = (vec![Task::WriteCatalog], Some(archive.written_at.0));
         jobs.push(Job { sim: None, priority: i32::MAX, tasks, delay: Duration::ZERO, lagging_at });
@@ -82,6 +98,21 @@ fn job(ledger: &Ledger, sim: &Simulation) -> Option<Job> {
         _ => return None,
     };
     Some(Job { sim: Some(sim.id), priority: sim.definition.priority, tasks, delay, lagging_at })
+}
+
+fn index_job(sim: &Simulation) -> Option<Job> {
+    let Watermark { lineage, indexed, awaits_predecessor, .. } = sim.watermark.as_ref()?;
+    let is_due = lineage.stretches >= indexed + INDEX_STRETCHES
+        && !awaits_predecessor
+        && sim.restoring.is_none()
+        && !sim.has_archived_segments();
+    is_due.then(|| Job {
+        sim: Some(sim.id),
+        priority: 0,
+        tasks: vec![Task::WriteIndex(sim.id, *indexed)],
+        delay: Duration::ZERO,
+        lagging_at: None,
+    })
 }
 
 fn begin_delay(sim: &Simulation, watermark: &Watermark, state_every: u64) -> Duration {

@@ -13,12 +13,12 @@ use stratus_protocol::{Error, Iteration};
 use crate::catalog::catalog_file;
 use crate::cells::Zarr;
 use crate::folder::Folder;
-use crate::format::{DEFINITION_FILE, MARKER_FILE, Manifest};
+use crate::format::{DEFINITION_FILE, Manifest};
 use crate::node::offload;
 use crate::owner::owner_file;
 use crate::prune::{Pruner, Subject};
-use crate::store::{Store, copies};
-use crate::{Archiver, Result, STEP_TIME, table};
+use crate::store::{MARKER_FILE, Store, copies};
+use crate::{Archiver, Result, STEP_TIME, index, table};
 
 /// How far the verification of a simulation has got.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -108,9 +108,13 @@ impl Archiver {
             if let Some(mut manifest) = verified.note(folder.manifest(at.stretch).await)? {
                 pruner.take_unneeded(&mut manifest, folder.lineage.pruned.before).await?;
                 items.extend(items_of(&folder, &definition, &manifest));
-                // The newest manifest names all the probes.
+                // The newest manifest names all the probes, and only the newest index is needed.
                 if at.stretch + 1 == folder.lineage.stretches {
                     items.extend(manifest.probes.iter().map(|it| Item::Document(folder.path(it))));
+                    if let Some((file, index)) = folder.newest_index().await? {
+                        let pages = index.tables.segments().flat_map(index::pages);
+                        items.extend(pages.chain([file]).map(Item::Document));
+                    }
                 }
             }
             for item in items.into_iter().skip(at.item) {

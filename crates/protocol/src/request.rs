@@ -169,6 +169,12 @@ pub enum ArchiveRequest {
     ReadAssignment { sim: SimId, key: (Iteration, u64), region: Region },
     /// Store an input of a simulation that is being restored, packed as a client would send it.
     StoreParcel(SimId, Contents, Bytes),
+    /// Read a page of a file: [`Response::Cells`].
+    ReadPage(crate::FileId, u32),
+    /// Wait until this node needs a page that only the archive has. [`Response::Cells`] has its path.
+    AwaitWantedPage,
+    /// Hand over the page with this path, or nothing if it cannot be read.
+    SupplyPage(String, Option<Bytes>),
 }
 
 impl Request {

@@ -5,6 +5,7 @@
 //! node writes its manifest, and then the simulation's *watermark* advances. Nothing beyond the
 //! watermark expires.
 
+pub mod history_index;
 pub mod lineage;
 pub mod recovery;
 pub mod restore;
@@ -86,6 +87,8 @@ pub struct Watermark {
     pub sequences_end: u64,
     /// The number of probes that are archived.
     pub probes: usize,
+    /// The number of stretches that the newest index covers, if this simulation has written one.
+    pub indexed: u64,
     /// Whether the tags, probes or definition have changed since the last stretch began.
     pub has_changed: bool,
     /// Whether the watermark holds back expiry. In a read-only archive it does not.
@@ -135,6 +138,8 @@ pub enum ArchiveStep {
     PartWritten { sim: SimId, begun_at: Index, part: u32 },
     /// The stretch's manifest has been written.
     Finish { sim: SimId, begun_at: Index },
+    /// The index of this many stretches has been written.
+    Indexed { sim: SimId, stretches: u64 },
     /// Progress of a simulation that is being restored.
     Restore(SimId, Box<RestoreStep>),
     /// The archive at `location` has this owner, whom the reporting node did not know.
@@ -264,9 +269,12 @@ impl Ledger {
         }
     }
 
-    /// An error if a simulation would lose a tag or its restore without the archive.
+    /// An error if a simulation would lose a tag, its history or its restore without the archive.
     fn check_archive_unused(&self) -> Result<(), Error> {
-        for sim in self.simulations.values().filter(|_| self.archive.mode_after_restore.is_none()) {
+        if self.archive.mode_after_restore.is_some() {
+            return Ok(());
+        }
+        for sim in self.simulations.values() {
             let name = &sim.name;
             if sim.restoring.is_some() {
                 let message = format!("{name:?} is being restored; wait for it, or delete it");
@@ -280,7 +288,7 @@ impl Ledger {
                 )));
             }
         }
-        Ok(())
+        self.check_segments_fetched()
     }
 
     /// An error unless the cluster can be given this configuration.
@@ -365,6 +373,11 @@ impl Ledger {
                     self.hand_over_archive(self.with_public_id(watermark.lineage.id)?.id);
                 }
             }
+            ArchiveStep::Indexed { sim, stretches } => {
+                if let Some(watermark) = &mut self.simulation_mut(sim)?.watermark {
+                    watermark.indexed = stretches.min(watermark.lineage.stretches);
+                }
+            }
             ArchiveStep::Restore(sim, step) => self.apply_restore_step(sim, *step)?,
             ArchiveStep::OwnedBy { location, owner } => {
                 let lost = self.archive.writable().filter(|it| it.location == location).cloned();
@@ -440,6 +453,7 @@ impl Watermark {
             commits_end,
             sequences_end: 0,
             probes: 0,
+            indexed: 0,
             has_changed: false,
             is_active: false,
             listed_at: Index::default(),

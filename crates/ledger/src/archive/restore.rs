@@ -12,6 +12,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratus_grid::Block;
 
+use super::history_index::HistoryIndex;
 use super::{Lineage, Parts, Watermark};
 use crate::data::settings::MAX_RECENT_BATCHES;
 use crate::{
@@ -35,6 +36,8 @@ pub struct Restore {
     pub first_commit: Iteration,
     /// The commit to run to.
     pub last: Iteration,
+    /// The part of the history that need not be logged.
+    pub index: Option<HistoryIndex>,
     /// The stretches whose records have yet to be logged. They are empty if a commit is only to be
     /// read.
     pub stretches: Range<u64>,
@@ -147,10 +150,13 @@ impl Simulation {
             }
             Restored::CopyOf(original) => self.copy_of = Some(*original),
         }
+        if let Some(index) = restore.index.take() {
+            self.adopt_index(index, restore.last);
+        }
         (self.has_bookings, self.succession.set_aside) = (true, restore.set_aside.clone());
         // The size of the inputs is not known yet, so a state stands for them.
         let parts = Parts::for_bytes(2 * self.definition.state_bytes());
-        let commits_end = restore.first_commit;
+        let commits_end = self.lsm.commits_end;
         let (is_loaded, is_verified, is_state_damaged) = Default::default();
         let restoring =
             Restoring { restore, parts, commits_end, is_loaded, is_verified, is_state_damaged };
@@ -182,13 +188,16 @@ impl Simulation {
             return Err(Error::Busy("earlier records have yet to be sealed; try again".into()));
         }
         restoring.restore.stretches.start = numbers.end;
-        let anchor = self.base.iteration;
+        let (anchor, readings_end) = (self.base.iteration, self.lsm.readings_end());
+        let unsealed = self.lsm.commits_end..anchor;
         for (k, record, readings) in records.commits.into_iter().filter(|it| it.0 <= anchor) {
-            self.history.extend((k < anchor).then_some((k, record)));
-            self.readings.extend((!readings.is_empty()).then_some((k, readings)));
-            restoring.commits_end = k + 1;
+            self.history.extend(unsealed.contains(&k).then_some((k, record)));
+            let is_new = k >= readings_end && !readings.is_empty();
+            self.readings.extend(is_new.then_some((k, readings)));
+            restoring.commits_end = restoring.commits_end.max(k + 1);
         }
-        for (id, ack) in records.batches {
+        let first = self.next_sequence;
+        for (id, ack) in records.batches.into_iter().filter(|it| it.1.sequence >= first) {
             self.next_sequence = ack.sequence + 1;
             self.recent_batches.insert(id, ack);
         }

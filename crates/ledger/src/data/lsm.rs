@@ -68,8 +68,12 @@ pub struct Segment {
     /// The total size of the records.
     pub bytes: u64,
     /// Records with higher keys are hidden: an ancestor added them after this simulation was
-    /// forked.
+    /// forked, or a restore has given them up.
     pub last_visible_key: u64,
+    /// The folder of the pages within the archive, if only the archive has them. The segment then
+    /// has no files, and `file` only identifies it.
+    #[serde(with = "crate::since_format_9")]
+    pub archived_at: Option<String>,
 }
 
 /// A change to the LSM tables. Its files have already been stored.
@@ -84,6 +88,8 @@ pub enum LsmChange {
     Merge { table: Table, inputs: [FileId; 2], output: NewSegment },
     /// Takes the readings of these commits out of the ledger.
     SealReadings { iterations: Range<Iteration>, readings: NewSegment },
+    /// Replaces a segment that only the archive had.
+    Fetch { table: Table, input: FileId, output: NewSegment },
 }
 
 /// A segment that has been stored, and is to be recorded in the ledger.
@@ -133,6 +139,40 @@ impl LsmTables {
         Table::ALL.into_iter().map(|table| &self[table])
     }
 
+    /// The segments of all tables.
+    pub fn segments(&self) -> impl Iterator<Item = &Segment> {
+        self.tables().flat_map(|table| &table.all)
+    }
+
+    /// The same, to be changed.
+    pub fn segments_mut(&mut self) -> impl Iterator<Item = &mut Segment> {
+        let tables = [&mut self.ids, &mut self.batches, &mut self.commits, &mut self.readings];
+        tables.into_iter().flat_map(|table| &mut table.all)
+    }
+
+    /// The readings of earlier commits are sealed.
+    pub(crate) fn readings_end(&self) -> Iteration {
+        self.readings.all.last().map_or(0, |it| it.last_visible_key + 1)
+    }
+
+    /// Hides the commits and the batches from these on, and makes all segments the tables' own.
+    pub(crate) fn truncate(&mut self, commits_end: Iteration, batches_end: u64) {
+        self.commits_end = self.commits_end.min(commits_end);
+        (self.batches_end, self.adopted_bytes) = (self.batches_end.min(batches_end), 0);
+        Table::ALL.into_iter().for_each(|table| self[table].inherited = 0);
+        for (table, end) in [
+            (&mut self.batches, batches_end),
+            (&mut self.commits, commits_end),
+            (&mut self.readings, commits_end),
+        ] {
+            table.all.retain(|it| *it.keys.start() < end);
+            table
+                .all
+                .iter_mut()
+                .for_each(|it| it.last_visible_key = it.last_visible_key.min(end - 1));
+        }
+    }
+
     fn own(&self) -> impl Iterator<Item = &Segment> {
         self.tables().flat_map(|table| &table.all[table.inherited..])
     }
@@ -170,7 +210,13 @@ impl Segment {
         keys: RangeInclusive<u64>,
         bytes: u64,
     ) -> Segment {
-        Segment { file, pages, pages_per_file, last_visible_key: *keys.end(), keys, bytes }
+        let last_visible_key = *keys.end();
+        Segment { file, pages, pages_per_file, last_visible_key, keys, bytes, archived_at: None }
+    }
+
+    /// The path of a page within the archive, if the segment is there.
+    pub fn archived_page(&self, page: u32) -> Option<String> {
+        self.archived_at.as_ref().map(|folder| format!("{folder}/{page:010}"))
     }
 
     /// The file that contains `page`, and the page's number within that file.
@@ -181,7 +227,8 @@ impl Segment {
 
     /// The segment's files, in order.
     pub fn files(&self) -> impl Iterator<Item = FileId> {
-        (0..self.pages).step_by(self.pages_per_file as usize).map(|page| self.locate(page).0)
+        let pages = if self.archived_at.is_some() { 0 } else { self.pages };
+        (0..pages).step_by(self.pages_per_file as usize).map(|page| self.locate(page).0)
     }
 
     /// The keys of the records that belong to the simulation.
@@ -252,7 +299,7 @@ impl Simulation {
 
     /// The segments of all the simulation's tables.
     pub fn segments(&self) -> impl Iterator<Item = &Segment> {
-        self.lsm.tables().flat_map(|table| &table.all)
+        self.lsm.segments()
     }
 
     /// Drops the records of sealed commits, except those that can still be read.
@@ -321,6 +368,12 @@ impl Ledger {
                     sim.lsm[Table::Readings].all.push(readings.0);
                     sim.readings = sim.readings.split_off(&iterations.end);
                     sim.recount();
+                }
+            }
+            LsmChange::Fetch { table, input, output } => {
+                if let Some(place) = lsm[table].all.iter().position(|it| it.file == input) {
+                    self.add_files(&Vec::from_iter(&output.1))?;
+                    self.replace_segments(id, table, place, [input; 2], &output.0);
                 }
             }
             LsmChange::Merge { table, inputs, output } => {

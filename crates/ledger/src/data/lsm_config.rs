@@ -64,9 +64,20 @@ impl LsmConfig {
         Some(start..start + alike.count() as u64)
     }
 
+    /// A segment to fetch from the archive. Ids come first, since every new batch is looked up. A
+    /// temporary copy is only forked, and its fork fetches what it needs.
+    pub fn due_fetch(&self, sim: &Simulation) -> Option<(Table, Segment)> {
+        let of = |table| {
+            Some((table, sim.lsm[table].all.iter().find(|it| it.archived_at.is_some())?.clone()))
+        };
+        let is_due = sim.restoring.is_none() && sim.copy_of.is_none();
+        Table::ALL.into_iter().filter(|_| is_due).find_map(of)
+    }
+
     /// The segments to merge.
     pub fn due_merge(&self, sim: &Simulation) -> Option<(Table, [Segment; 2])> {
         let of = |table| Some((table, sim.lsm[table].next_merge(table, self.max_segments)?));
-        Table::ALL.into_iter().find_map(of).map(|(table, inputs)| (table, inputs.map(Clone::clone)))
+        let due = Table::ALL.into_iter().find_map(of).filter(|_| !sim.has_archived_segments());
+        due.map(|(table, inputs)| (table, inputs.map(Clone::clone)))
     }
 }

@@ -13,7 +13,7 @@ use crate::message::{DataRequest, PeerResponse, RecordMeta};
 use crate::peers::fetch_one;
 use crate::request::{ArchiveRequest, ClientResult};
 use crate::storage::{SLICE_BYTES, SortedRows, slice_at};
-use crate::transfer::{UploadId, fetch_assigned, fetch_slice, read_file, upload};
+use crate::transfer::{UploadId, fetch_assigned, fetch_slice, read_file, read_page, upload};
 use crate::{Error, Iteration, Ledger, Name, ParcelId, Requester, Response, SimId};
 
 pub(super) async fn respond(
@@ -29,6 +29,12 @@ pub(super) async fn respond(
         ArchiveRequest::ReadModule(sim) => {
             let file = lookup_or_sync(cx, |it| Ok(it.simulation(sim)?.module_file)).await?;
             read_file(&cx.transfer, file).await.map(Bytes::from)
+        }
+        ArchiveRequest::ReadPage(file, page) => read_page(&cx.transfer, file, page).await,
+        ArchiveRequest::AwaitWantedPage => Some(cx.transfer.archived.next_wanted().await.into()),
+        ArchiveRequest::SupplyPage(path, page) => {
+            cx.transfer.archived.supply(&path, page);
+            return Ok(Response::Done);
         }
         ArchiveRequest::ReadParcel(parcel) => {
             check_memory_for(cx, Name::Parcel(parcel))?;
