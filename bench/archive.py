@@ -1,15 +1,17 @@
 """What archiving every cycle costs the main job.
 
     python -m bench.archive --nodes 16 --cycles 6 [--archive FOLDER_OR_S3_URL]
+    python -m bench.archive --nodes 4 --pairs 3
 
 The cycles follow each other with no pause, so each one runs while the last is being archived.
-Compare `cycle_s` with and without `--archive`.
+Compare `cycle_s` with and without `--archive`. `--pairs` runs both in turn, into a new folder.
 """
 
 import argparse
 import json
 import tempfile
 import time
+from statistics import median
 
 import pyarrow as pa
 
@@ -55,8 +57,17 @@ def main() -> None:
     parser.add_argument("--cycles", type=int, default=6)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--archive", help="an empty folder, or s3://BUCKET/PREFIX")
-    with tempfile.TemporaryDirectory(prefix="stratus-bench-") as folder:
-        print(json.dumps(run(parser.parse_args(), folder)))
+    parser.add_argument("--pairs", type=int, default=0)
+    args, times = parser.parse_args(), []
+    for number in range(2 * args.pairs or 1):
+        with tempfile.TemporaryDirectory(prefix="stratus-bench-") as folder:
+            if args.pairs:
+                args.archive = tempfile.mkdtemp(dir=folder) if number % 2 else None
+            result = run(args, f"{folder}/cluster")
+        print(json.dumps({"is_archived": bool(args.archive), **result}), flush=True)
+        times.append(result["cycle_s"])
+    if args.pairs:
+        print(json.dumps({"ratio": round(median(times[1::2]) / median(times[::2]), 3)}))
 
 
 if __name__ == "__main__":

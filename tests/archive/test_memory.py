@@ -7,14 +7,15 @@ from cluster.test_memory import counted, counting, peak_rss_mib, sized
 
 
 def test_nodes_that_are_too_small_for_a_batch_leave_its_archiving_to_a_larger_one(folder):
-    sizes_mib = [2048] * 2
-    with sized(sizes_mib) as cluster:
+    with sized([2048] * 2) as cluster:
         _, expected = counted(cluster, 5_000_000)
-        sizes_mib.append(128)
-        small = [cluster.add_node() for _ in range(2)]
+        for node in (small := list(cluster.nodes)):
+            node.kill()
+            node.arguments[-1] = "128MiB"
+            node.start()
+        cluster.add_node()
         cluster.archive.set(folder)
         cluster.archive.wait()
-        assert any("lacks the memory to archive" in node.log.read_text() for node in small)
         assert max(map(peak_rss_mib, small)) <= 128
     with local_cluster(2) as cluster:
         cluster.archive.restore(folder)

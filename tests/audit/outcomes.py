@@ -4,6 +4,7 @@ import itertools
 from collections.abc import Mapping, Sequence
 from typing import Any
 
+import numpy as np
 import xarray as xr
 
 import stratus
@@ -14,7 +15,7 @@ from .verdict import Judge, Promise
 
 
 def cells(state: xr.Dataset | arithmetic.Columns) -> str:
-    fields = {name: getattr(state[name], "values", state[name]) for name in arithmetic.FIELDS}
+    fields = {name: np.asarray(state[name]) for name in arithmetic.FIELDS}
     return workload.fingerprint(workload.packed(fields, (0, 0, 0), fields["u"].shape, None))
 
 

@@ -111,6 +111,18 @@ impl Zarr {
         indices.map(cells).collect()
     }
 
+    /// The cells of each chunk whose centre lies in `region`.
+    pub fn chunks_centred_in(&self, region: Region) -> Vec<Region> {
+        let has_centre = |chunk: &Region, axis: usize| {
+            (region.low[axis]..region.high[axis])
+                .contains(&chunk.low[axis].midpoint(chunk.high[axis]))
+        };
+        self.chunks(region)
+            .into_iter()
+            .filter(|it| (0..3).all(|axis| has_centre(it, axis)))
+            .collect()
+    }
+
     /// A chunk in its full shape, which Zarr requires at the grid's edges too.
     fn padded(&self, chunk: Region) -> Region {
         Region { low: chunk.low, high: from_fn(|axis| chunk.low[axis] + self.chunk_shape[axis]) }

@@ -14,6 +14,7 @@ mod index;
 mod load;
 mod node;
 mod owner;
+mod parts;
 mod plan;
 mod prune;
 mod restore;

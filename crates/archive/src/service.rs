@@ -1,7 +1,8 @@
 //! Chooses this node's tasks, and runs them.
 //!
-//! Tasks are dealt to the working nodes in turn. While a job makes no progress, its tasks pass to
-//! the next nodes, so a node that cannot reach the archive only causes a delay.
+//! A part goes to a node that holds its data, and other tasks are dealt to the working nodes in
+//! turn. While a job makes no progress, its tasks pass to the next nodes, so a node that cannot
+//! reach the archive only causes a delay.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -10,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use stratus_node::View;
 use stratus_protocol::ledger::{ArchiveStep, RestoreStep};
-use stratus_protocol::{Request, SimId};
+use stratus_protocol::{NodeId, Request, SimId};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
@@ -50,7 +51,7 @@ struct Seen {
 struct Survey {
     jobs: Vec<Job>,
     position: Option<usize>,
-    nodes: usize,
+    positions: BTreeMap<NodeId, usize>,
 }
 
 #[derive(Default)]
@@ -66,9 +67,10 @@ struct Service {
 impl Survey {
     fn of(view: &View<'_>) -> Option<Survey> {
         let jobs = jobs(view.ledger)?;
-        let working = || view.ledger.members.iter().filter(|member| member.is_schedulable());
-        let position = working().position(|member| Some(member.id) == view.id);
-        Some(Survey { jobs, position, nodes: working().count() })
+        let working = view.ledger.members.iter().filter(|member| member.is_schedulable());
+        let positions = BTreeMap::from_iter(working.map(|member| member.id).zip(0..));
+        let position = view.id.and_then(|id| positions.get(&id).copied());
+        Some(Survey { jobs, position, positions })
     }
 }
 
@@ -179,12 +181,14 @@ impl Service {
                 continue;
             };
             let takeovers = takeovers(waited);
-            let first = job.sim.map_or(0, |sim| sim.0) + job.lagging_at.unwrap_or(0) + takeovers;
+            let first = job.sim.map_or(0, |sim| sim.0) + job.lagging_at.unwrap_or(0);
             for &task in &job.tasks {
-                let turn = first as usize + task.part().map_or(0, |part| part as usize + 1);
+                let dealt = first as usize + task.part().map_or(0, |part| part as usize + 1);
+                let home = task.part().and_then(|it| survey.positions.get(job.homes.get(&it)?));
+                let turn = home.unwrap_or(&dealt) + takeovers as usize;
                 let class = Class { is_part: task.part().is_some(), is_forecast: job.priority > 0 };
                 let slots = if class.is_part { MAX_RUNNING_PARTS } else { MAX_RUNNING_OTHERS };
-                if survey.position.is_some_and(|position| turn % survey.nodes == position)
+                if survey.position.is_some_and(|position| turn % survey.positions.len() == position)
                     && !self.running.contains_key(&task)
                     && !self.failed_at.contains_key(&task)
                     && self.running.values().filter(|it| it.0 == class).count() < slots

@@ -1,11 +1,13 @@
 //! Derives the cluster's archiving tasks from the ledger.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use stratus_protocol::ledger::{Restoring, Simulation, Watermark};
-use stratus_protocol::{Index, Ledger, SimId};
+use stratus_protocol::{Index, Ledger, NodeId, SimId};
 
 use crate::index::INDEX_STRETCHES;
+use crate::parts::homes;
 
 /// A stretch begins this long after a simulation has become idle. A burst of changes shares one.
 const IDLE_DELAY: Duration = Duration::from_secs(1);
@@ -38,6 +40,8 @@ pub(crate) struct Job {
     pub sim: Option<SimId>,
     pub priority: i32,
     pub tasks: Vec<Task>,
+    /// The node that is first to try each of these parts.
+    pub homes: BTreeMap<u32, NodeId>,
     /// How long the tasks wait before they are done.
     pub delay: Duration,
     /// While the archive lacks something: a number that changes whenever the archive gains on it.
@@ -73,7 +77,14 @@ pub(crate) fn jobs(ledger: &Ledger) -> Option<Vec<Job>> {
     }
     if archive.writable().is_some() && archive.written_at < archive.changed_at {
         let (tasks, lagging_at) = (vec![Task::WriteCatalog], Some(archive.written_at.0));
-        jobs.push(Job { sim: None, priority: i32::MAX, tasks, delay: Duration::ZERO, lagging_at });
+        jobs.push(Job {
+            sim: None,
+            priority: i32::MAX,
+            tasks,
+            homes: BTreeMap::new(),
+            delay: Duration::ZERO,
+            lagging_at,
+        });
     }
     jobs.sort_by_key(|job| std::cmp::Reverse(job.priority));
     Some(jobs)
@@ -97,7 +108,16 @@ fn job(ledger: &Ledger, sim: &Simulation) -> Option<Job> {
         }
         _ => return None,
     };
-    Some(Job { sim: Some(sim.id), priority: sim.definition.priority, tasks, delay, lagging_at })
+    let pending = sim.watermark.as_ref().and_then(|it| it.pending.as_ref());
+    let homes = pending.into_iter().flat_map(|it| homes(ledger, sim, it)).collect();
+    Some(Job {
+        sim: Some(sim.id),
+        priority: sim.definition.priority,
+        tasks,
+        homes,
+        delay,
+        lagging_at,
+    })
 }
 
 fn index_job(sim: &Simulation) -> Option<Job> {
@@ -110,6 +130,7 @@ fn index_job(sim: &Simulation) -> Option<Job> {
         sim: Some(sim.id),
         priority: 0,
         tasks: vec![Task::WriteIndex(sim.id, *indexed)],
+        homes: BTreeMap::new(),
         delay: Duration::ZERO,
         lagging_at: None,
     })

@@ -1,6 +1,7 @@
 //! Writes the parts of a stretch, and then its manifest.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -18,6 +19,7 @@ use crate::format::{
     Batch, Commit, DEFINITION_FILE, Manifest, ProbeFile, State, batch_file, now_s, state_file,
 };
 use crate::node::offload;
+use crate::parts::Layout;
 use crate::{Archiver, Result, table};
 
 /// How many of the small batches of one parcel are written at once.
@@ -31,7 +33,7 @@ struct Snapshot {
     stretch: Stretch,
     /// Each commit whose cells are to be written, with its digest and statistics.
     states: Vec<(Iteration, Digest, Vec<f64>)>,
-    parcels: Vec<ParcelRef>,
+    layout: Layout,
     /// The assigned fields, by sequence.
     assignments: BTreeMap<u64, Fields>,
     tags: BTreeMap<String, Iteration>,
@@ -68,7 +70,7 @@ impl Snapshot {
             name: sim.name.clone(),
             definition: sim.definition.clone(),
             states: sim.states_of(&stretch).map(state).collect(),
-            parcels: sim.parcels_with(&stretch.sequences).cloned().collect(),
+            layout: Layout::of(sim, &stretch),
             assignments: assignments.map(|(key, it)| (key.1, it.fields.clone())).collect(),
             tags: sim.all_tags(),
             set_aside: sim.succession.set_aside.through(stretch.commits.end),
@@ -122,20 +124,16 @@ impl<'a> Writer<'a> {
     }
 
     pub async fn write_part(&self, part: u32) -> Result<()> {
-        let (Snapshot { sim, definition, stretch, parcels, .. }, part_count) =
-            (&self.of, self.of.stretch.parts.count as usize);
+        let Snapshot { sim, definition, stretch, layout, .. } = &self.of;
         for (source, zarr, _) in self.stores() {
-            // A state can leave the stretch, so a chunk's part does not depend on the other stores.
-            let (Source::State(offset) | Source::Assignment(Ack { sequence: offset, .. })) = source;
-            let (chunks, offset) = (zarr.chunks(definition.grid.whole()), offset as usize);
-            for (number, chunk) in chunks.into_iter().enumerate() {
-                if (offset + number) % part_count == part as usize {
+            for &tile in layout.tiles(part) {
+                for chunk in zarr.chunks_centred_in(definition.grid.region(tile)) {
                     self.write_chunk(source, &zarr, chunk).await?;
                 }
             }
         }
-        for parcel in parcels.iter().skip(part as usize).step_by(part_count) {
-            self.write_batches(parcel).await?;
+        for parcel in layout.parcels(part) {
+            self.write_batches(parcel, layout.sequences(part)).await?;
         }
         self.report(ArchiveStep::PartWritten { sim: *sim, begun_at: stretch.begun_at, part }).await
     }
@@ -163,11 +161,14 @@ impl<'a> Writer<'a> {
         zarr.write_chunk(region, records).await
     }
 
-    /// Writes those batches of a parcel that are in the stretch.
-    async fn write_batches(&self, parcel: &ParcelRef) -> Result<()> {
+    /// Writes those batches of a parcel that have these sequences.
+    async fn write_batches(&self, parcel: &ParcelRef, sequences: Range<u64>) -> Result<()> {
         let (node, definition) = (&self.archiver.node, self.of.definition.clone());
         let batch = |(position, sequence): (u64, &Option<u64>)| {
-            Some((position, self.batches.get(sequence.as_ref()?)?.clone()))
+            Some((
+                position,
+                self.batches.get(&sequence.filter(|it| sequences.contains(it))?)?.clone(),
+            ))
         };
         let batches = BTreeMap::from_iter((0..).zip(&parcel.sequences).filter_map(batch));
         let bytes = parcel.rows as usize * definition.row_format().row_bytes();
@@ -281,7 +282,8 @@ impl<'a> Writer<'a> {
     }
 
     fn listed_batches(&self) -> Vec<Batch> {
-        let observed = self.of.parcels.iter().flat_map(|parcel| parcel.sequences.iter().flatten());
+        let observed =
+            self.of.layout.parcels.iter().flat_map(|parcel| parcel.sequences.iter().flatten());
         let kept = BTreeSet::from_iter(observed.chain(self.of.assignments.keys()));
         let batch = |(sequence, (id, ack)): (&u64, &(String, Ack))| Batch {
             id: id.clone(),

@@ -115,6 +115,8 @@ pub struct Stretch {
     states: BTreeSet<Iteration>,
     /// Its states and batches, divided among the nodes.
     pub parts: Parts,
+    /// How many of the first parts have states and assignments. The others have batches.
+    pub cell_parts: u32,
 }
 
 /// Work that is divided into numbered parts.
@@ -152,15 +154,27 @@ pub enum ArchiveStep {
 
 impl Parts {
     fn for_bytes(bytes: u64) -> Parts {
-        let count = bytes.div_ceil(PART_BYTES).min(MAX_PARTS) as u32;
+        Parts::new(part_count(bytes))
+    }
+
+    fn new(count: u32) -> Parts {
         Parts { count, remaining: (0..count).collect() }
     }
 
     /// Which of `items` items belong to `part`. They are consecutive, so they share chunks.
-    pub fn share(&self, part: u32, items: usize) -> std::ops::Range<usize> {
-        let boundary = |part: u32| part as usize * items / self.count as usize;
-        boundary(part)..boundary(part + 1)
+    pub fn share(&self, part: u32, items: usize) -> Range<usize> {
+        share(part, self.count, items)
     }
+}
+
+fn part_count(bytes: u64) -> u32 {
+    bytes.div_ceil(PART_BYTES).min(MAX_PARTS) as u32
+}
+
+/// Which of `items` consecutive items belong to `part`, of so many `parts`.
+pub fn share(part: u32, parts: u32, items: usize) -> Range<usize> {
+    let boundary = |part: u32| part as usize * items / parts as usize;
+    boundary(part)..boundary(part + 1)
 }
 
 impl Archive {
@@ -238,9 +252,13 @@ impl Simulation {
         let batch_bytes: u64 = parcels.map(|it| self.definition.parcel_bytes(it.rows)).sum();
         let assignments = self.assignments.keys().filter(|(_, it)| sequences.contains(it)).count();
         let state_bytes = (states.len() + assignments) as u64 * self.definition.state_bytes();
-        let (probes, parts) =
-            (watermark.probes..self.recorders.len(), Parts::for_bytes(batch_bytes + state_bytes));
-        Stretch { begun_at, commits, sequences, probes, states, parts }
+        // A large parcel gets a part of its own, so that one of its holders can write it.
+        let parcel_parts =
+            part_count(4 * batch_bytes).min(self.parcels_with(&sequences).count() as u32);
+        let (probes, cell_parts) =
+            (watermark.probes..self.recorders.len(), part_count(state_bytes));
+        let parts = Parts::new(cell_parts + parcel_parts);
+        Stretch { begun_at, commits, sequences, probes, states, parts, cell_parts }
     }
 }
 
