@@ -1,6 +1,6 @@
 # 1693. The audit took a node that had returned for a silent one
 
-Status: open, in the checker
+Status: fixed
 
 Three audits of 01d9ffc6 ran for 150 s each. None had twins or racks.
 
@@ -12,4 +12,7 @@ Three audits of 01d9ffc6 ran for 150 s each. None had twins or racks.
 
 At 16 s, `remove_then_return` killed node 1, removed it and started it again. It joined, as P53 promises, and kept its id.
 At 143 s, `remove_the_living` chose the same node, and was rightly refused.
-`nodes_leave_as_documented` never ends a node's silence, so it reported a node that was silent for 127 s and said to respond. The silence should end when the node starts.
+`nodes_leave_as_documented` never ends a node's silence, so it reported a node that was silent for 127 s and said to respond. 
+
+**Fix.** A silence now ends when its own node is started. The old check also kept only each id's last silence, and so missed refusals during an earlier one.
+The mutation `never_miss_a_dead_node` has that case, and a start of another node.

@@ -15,6 +15,7 @@ use stratus_protocol::{NodeId, Request, SimId};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
+use crate::background::BACKGROUND;
 use crate::load::Loader;
 use crate::tasks::{Job, JobKey, Task, jobs};
 use crate::write::Writer;
@@ -195,7 +196,13 @@ impl Service {
                 {
                     let archiver = archiver.clone();
                     let work = async move { (task, archiver.attempt(task, waited).await) };
-                    self.running.insert(task, (class, self.outcomes.spawn(work)));
+                    let running = match task {
+                        Task::WritePart(..) | Task::WriteIndex(..) => {
+                            self.outcomes.spawn_on(work, BACKGROUND.handle())
+                        }
+                        _ => self.outcomes.spawn(work),
+                    };
+                    self.running.insert(task, (class, running));
                 }
             }
         }
