@@ -1,6 +1,6 @@
 # 1642. The cycling service replays its journal
 
-Status: current
+Status: current, but 1841 divides large files
 
 **Problem.** [The first service](326-the-cycling-service.md) kept only its newest cycle, and trusted the cluster for the rest. After a restore it repeated lost cycles without their files, took a commit
 in mid-cycle for a cycle's end, and could not replace the exports of the lost history.

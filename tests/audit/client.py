@@ -40,6 +40,8 @@ class Client:
     call_id: str | None = None
     """The value of the header `Stratus-Call`."""
     priority: int = 0
+    source_ip: str | None = None
+    """A node treats a client with its own address as one on its own machine."""
 
     def call(
         self,
@@ -79,7 +81,10 @@ class Client:
         self, node: str, method: str, path: str, body: bytes | None, call_id: str | None
     ) -> tuple[int, bytes]:
         connection = http.client.HTTPSConnection(
-            urlsplit(node).netloc, timeout=self.timeout_s, context=trusting(self.ca, node)
+            urlsplit(node).netloc,
+            timeout=self.timeout_s,
+            context=trusting(self.ca, node),
+            source_address=(self.source_ip, 0) if self.source_ip else None,
         )
         headers = {"Authorization": f"Bearer {self.token}"}
         headers |= {"Stratus-Call": call_id} if call_id else {}

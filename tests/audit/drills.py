@@ -4,8 +4,11 @@ import itertools
 import json
 import os
 import random
+import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -15,12 +18,70 @@ import xarray as xr
 import stratus
 
 from . import outcomes, workload
-from .nodes import cluster
+from .client import Client
+from .fault_injector import FaultInjector
+from .load import Load
+from .nodes import Node, cluster
 from .record import Recorder
-from .scenarios import SCENARIOS
+from .scenarios import SCENARIOS, Scenario
 from .workflows import PROGRESS_TIMEOUT_S
 
 UPGRADED_SHAPE = (6, 192, 256)
+LARGE = Scenario((20, 300, 301), threads=3, room="2GB")
+LARGE_CYCLES, LARGE_BATCHES, LARGE_ITERATIONS = 3, 4, 8
+
+
+class LargeCycles(FaultInjector):
+    def ingest(self, cycle: int) -> dict[str, int]:
+        """Sends batches from one node's machine while another fails, then destroys two disks."""
+        self.settle()
+        receiver, hop, holder = self.rng.sample(self.nodes, 3)
+        place = (workload.LARGE + cycle) << workload.DICE_BITS
+        contents = [place | self.rng.getrandbits(40) for _ in range(LARGE_BATCHES)]
+        with ThreadPoolExecutor() as pool:
+            firsts = pool.map(self._send, [receiver] * len(contents), contents)
+            self._linger(0, 0.4)
+            hop.send(signal.SIGSTOP)
+            self._linger(0, 2)
+            hop.kill()
+            hop.start()
+            acknowledged = dict(zip(map(str, contents), firsts, strict=True))
+        self._destroy(lost := [receiver, holder])
+        self._start(lost, lost, "empty")
+        self.recorder.note("fault", name="wipe_two")
+        return acknowledged
+
+    def _send(self, node: Node, content: int) -> int:
+        client = replace(self.client, source_ip=node.ip, timeout_s=30)
+        ack = self.load.insist(lambda _: client.observe(node.url, str(content), content))
+        return ack.got["first_iteration"]
+
+    def compute(self, sim: stratus.Simulation, until: int) -> None:
+        """Loses one more disk in the middle of the iterations."""
+        self.settle()
+        sim.run(until, wait=False)
+        sim.wait(until - LARGE_ITERATIONS + 2)
+        self._destroy(lost := self._victims(1))
+        sim.wait(until)
+        self._start(lost, lost, "empty")
+        self.recorder.note("fault", name="lasting_wipe")
+
+
+def large_batches(folder: Path, seed: int, program: Path, recorder: Recorder) -> None:
+    """A forecast whose batches and blocks are large enough to take the main job's paths."""
+    with cluster(program, folder, LARGE, recorder) as (nodes, network):
+        token, urls = (folder / "cluster" / "token").read_text().strip(), [it.url for it in nodes]
+        load = Load(Client(recorder, urls, token, "large", LARGE.shape), LARGE, seed)
+        (cycles := LargeCycles(nodes, network, load, seed)).settle()
+        sim = stratus.connect(urls, token, timeout_s=PROGRESS_TIMEOUT_S).simulation(
+            "large", stratus.models.storm, workload.initial(LARGE.shape, seed), priority=1
+        )
+        facts: dict[str, Any] = {"shape": LARGE.shape, "seed": seed, "acknowledged": {}}
+        for cycle in range(1, LARGE_CYCLES + 1):
+            facts["acknowledged"] |= cycles.ingest(cycle)
+            cycles.compute(sim, until := cycle * LARGE_ITERATIONS)
+        facts |= outcomes.seen(sim)
+        recorder.note("drill", promise="DURABLE", problems=[], until=until, **facts)
 
 
 def twins_disagree(folder: Path, seed: int, program: Path, recorder: Recorder) -> None:
