@@ -124,7 +124,7 @@ impl Graph {
     pub fn apply(&mut self, operation: Operation, operands: [Id; 3]) -> Id {
         match operands.map(|id| self.node(id)) {
             [Node::Constant(a), Node::Constant(b), Node::Constant(c)] => {
-                self.constant(operation.apply([&[a], &[b], &[c]], &self.tables)[0])
+                self.constant(operation.apply_once([a, b, c], &self.tables))
             }
             nodes if nodes.iter().any(|it| matches!(it, Node::Unknown | Node::Place(_))) => UNKNOWN,
             _ => self.add(Node::Apply(operation, operands)),

@@ -32,8 +32,7 @@ macro_rules! operations {
             /// Applies the operation to each lane. Unused operands are not read.
             #[inline(always)]
             #[allow(unused_variables)]
-            pub fn apply<const N: usize>(self, [a, b, c]: [&[u64; N]; 3], $tables: &[u8]) -> [u64; N] {
-                let mut out = [0; N];
+            pub fn apply<const N: usize>(self, [a, b, c]: [&[u64; N]; 3], $tables: &[u8], out: &mut [u64; N]) {
                 match self {
                     $(Operation::$name => for lane in 0..N {
                         let ($a, $b, $c) = (a[lane], b[lane], c[lane]);
@@ -43,7 +42,13 @@ macro_rules! operations {
                         out[lane] = ON_DOUBLES[index](float(a[lane]), float(b[lane])).to_bits();
                     },
                 }
-                out
+            }
+
+            #[inline(always)]
+            pub fn apply_once(self, [a, b, c]: [u64; 3], tables: &[u8]) -> u64 {
+                let mut out = [0];
+                self.apply([&[a], &[b], &[c]], tables, &mut out);
+                out[0]
             }
         }
     };

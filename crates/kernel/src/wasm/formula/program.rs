@@ -275,9 +275,7 @@ impl Program {
     #[inline(always)]
     fn compute_once(&self, list: &[(Operation, usize, [usize; 3])], columns: &mut [Column]) {
         for &(operation, result, operands) in list {
-            let [a, b, c] = operands;
-            let operands = [&[columns[a].0[0]], &[columns[b].0[0]], &[columns[c].0[0]]];
-            let [value] = operation.apply(operands, &self.tables);
+            let value = operation.apply_once(operands.map(|it| columns[it].0[0]), &self.tables);
             if columns[result].0[0] != value {
                 columns[result].0.fill(value);
             }
@@ -372,9 +370,17 @@ impl Program {
     #[inline(always)]
     fn interpret<'a, const COUNT: usize>(&self, columns: &'a mut [Column]) -> Option<&'a Column> {
         for &(operation, result, [a, b, c]) in &self.instructions {
-            let lanes = |column: usize| &columns[column].0.as_chunks::<COUNT>().0[0];
-            let values = operation.apply([lanes(a), lanes(b), lanes(c)], &self.tables);
-            columns[result].0[..COUNT].copy_from_slice(&values);
+            let (before, [out, after @ ..]) = columns.split_at_mut(result) else { unreachable!() };
+            // No result has the column of one of its operands.
+            let lanes = |it: usize| {
+                let column = before.get(it).unwrap_or_else(|| &after[it - result - 1]);
+                &column.0.as_chunks::<COUNT>().0[0]
+            };
+            operation.apply(
+                [lanes(a), lanes(b), lanes(c)],
+                &self.tables,
+                &mut out.0.as_chunks_mut().0[0],
+            );
         }
         let fails = &columns[self.fails?];
         (fails.0.iter().fold(0, |a, b| a | b) != 0).then_some(fails)

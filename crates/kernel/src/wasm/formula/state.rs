@@ -49,6 +49,8 @@ pub(super) struct Cubes {
     cells: [Column; 8],
     /// Whether all have three axes and lie in the main part. Only their first cells are then filled in.
     are_in_main: bool,
+    /// A bit for each cube that the input lacks, which then has some other cells.
+    pub lacking: u64,
     /// How far the observation lies from the first cell, along each axis.
     fractions: [Column; 3],
 }
@@ -56,7 +58,13 @@ pub(super) struct Cubes {
 impl Cubes {
     pub fn new() -> Cubes {
         let zeros = Column::ZEROS;
-        Cubes { lows: [zeros; 3], cells: [zeros; 8], are_in_main: false, fractions: [zeros; 3] }
+        Cubes {
+            lows: [zeros; 3],
+            cells: [zeros; 8],
+            are_in_main: false,
+            lacking: 0,
+            fractions: [zeros; 3],
+        }
     }
 }
 
@@ -116,8 +124,8 @@ impl<'a> OldState<'a> {
         }
     }
 
-    /// Finds the cubes of the first `vectors` of positions. Returns a bit for each cube that the input
-    /// lacks, which then has some other cells.
+    /// Finds the cubes of the first `vectors` of positions. Lists the cells of those that are not in
+    /// the main part, which are seldom in the cache.
     #[inline(always)]
     pub fn locate<const N: usize>(
         &self,
@@ -125,7 +133,8 @@ impl<'a> OldState<'a> {
         positions: [&Column; 3],
         vectors: usize,
         cubes: &mut Cubes,
-    ) -> u64 {
+        cold_cells: &mut Vec<usize>,
+    ) {
         let start = self.main.bytes().as_ptr().expose_provenance() as u64;
         let integer = |bits: u64| s.splat(f64::from_bits(bits));
         let (start, mut left) = (integer(start.wrapping_sub(ROUNDER.to_bits())), 0);
@@ -147,8 +156,9 @@ impl<'a> OldState<'a> {
         let later = (cubes.cells[0].0[0] as usize).wrapping_add(self.corners[7] + LEAD_BYTES);
         prefetch(std::ptr::without_provenance(later), LEAD_BYTES / 2);
         cubes.are_in_main = left == 0 && self.axes == ALL_AXES;
+        cubes.lacking = 0;
         if cubes.are_in_main {
-            return 0;
+            return;
         }
         let [firsts, others @ ..] = &mut cubes.cells;
         for (cells, &corner) in others.iter_mut().zip(&self.corners[1..]) {
@@ -156,14 +166,12 @@ impl<'a> OldState<'a> {
                 cells.set(s, index, s.add_integers(firsts.get(s, index), integer(corner as u64)));
             }
         }
-        self.locate_elsewhere(left, cubes)
+        self.locate_elsewhere(left, cubes, cold_cells);
     }
 
-    /// The same for the cubes of `lanes`, which are not wholly in the main part. Their cells are seldom
-    /// in the cache, so all are prefetched before any is read.
+    /// The same for the cubes of `lanes`, which are not wholly in the main part.
     #[inline(never)]
-    fn locate_elsewhere(&self, mut lanes: u64, cubes: &mut Cubes) -> u64 {
-        let mut lacking = 0;
+    fn locate_elsewhere(&self, mut lanes: u64, cubes: &mut Cubes, cold_cells: &mut Vec<usize>) {
         while lanes != 0 {
             let (lane, mut indices) = (lanes.trailing_zeros() as usize % LANES, [[0; 2]; 3]);
             lanes &= lanes - 1;
@@ -174,15 +182,14 @@ impl<'a> OldState<'a> {
                 *indices = [low, wrap(low + u32::from(self.has_next[axis]))];
             }
             let cells = self.parts.cube(indices).unwrap_or_else(|| {
-                lacking |= 1 << lane;
+                cubes.lacking |= 1 << lane;
                 [self.main.bytes().as_ptr().expose_provenance(); 8]
             });
             for (column, &cell) in cubes.cells.iter_mut().zip(&cells) {
-                prefetch(std::ptr::without_provenance(cell), 1);
                 column.0[lane] = cell as u64;
             }
+            cold_cells.extend_from_slice(&cells);
         }
-        lacking
     }
 
     /// Fills the first `vectors` of each field's column.

@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use stratus_grid::Cells;
 
-use super::ahead::Ahead;
+use super::ahead::{Ahead, prefetch_all};
 use super::fold::{Folder, slide};
 use super::groups::Group;
 use super::plan::Plan;
@@ -46,7 +46,7 @@ pub(super) struct Band<'a> {
     pub ys: Range<usize>,
     pub ring: &'a mut Ring,
     /// Where the next band's fold starts to prefetch.
-    pub ahead: &'a mut Option<Ahead>,
+    pub ahead: &'a mut [*const u8; 2],
     pub pacer: &'a mut Pacer,
     pub memory_bytes: usize,
 }
@@ -71,6 +71,8 @@ pub(super) struct Sweep<'a> {
     triggerer: &'a mut Triggerer,
     waiting: &'a mut [Vec<Spreads>],
     folder: Folder<'a>,
+    /// See [`Ahead`].
+    lines: [*const u8; 2],
     pacer: Pacer,
     /// The step's memory, apart from the ring and the spreads.
     pub other_bytes: usize,
@@ -141,7 +143,8 @@ impl<'a> Sweep<'a> {
             bounds: vec![0.0; depth],
             triggerer,
             waiting,
-            folder: Folder { groups, widths, ring, ahead: None, slides },
+            folder: Folder { groups, widths, ring, slides },
+            lines: [std::ptr::null(); 2],
             pacer,
             other_bytes,
         })
@@ -198,6 +201,9 @@ impl<'a> Sweep<'a> {
                 pacer.pause(other_bytes + spread_bytes(waiting)).map_err(Stop::Cancelled)
             })?;
         fold(waiting, 1);
+        if !is_dense && self.observed.contains(&(z + 1)) {
+            self.triggerer.look_ahead(s, self.input, &Plane { z: z + 1, ..plane });
+        }
         // Each set of observations, and each image, has given places in order.
         waiting.iter_mut().for_each(|spreads| spreads.places.sort());
         (self.bounds.iter().sum::<f64>() < MAX_TOTAL).then_some(()).ok_or(Stop::UNUSUAL)
@@ -221,12 +227,15 @@ impl<'a> Sweep<'a> {
             self.band_rows.unwrap_or(ny),
             self.other_bytes + bytes(self.folder.ring, self.waiting),
         );
+        let ahead = &mut Ahead { lines: self.lines, cells: &self.triggerer.cold_cells };
         for ys in (0..ny).step_by(rows).map(|y| y..ny.min(y + rows)) {
-            self.folder.add_layers(s, &mut layers, ys.end + height - 1);
-            let (Folder { ring, ahead, .. }, pacer) = (&mut self.folder, &mut self.pacer);
-            finish(&mut Band { z, ys, ring, ahead, pacer, memory_bytes })?;
+            self.folder.add_layers(s, &mut layers, ys.end + height - 1, ahead);
+            let (ring, pacer) = (&mut *self.folder.ring, &mut self.pacer);
+            finish(&mut Band { z, ys, ring, ahead: &mut ahead.lines, pacer, memory_bytes })?;
         }
-        self.folder.ahead.take_if(|_| self.band_rows.is_none());
+        self.lines = ahead.lines;
+        prefetch_all(ahead.cells);
+        self.triggerer.cold_cells.clear();
         Ok(())
     }
 }

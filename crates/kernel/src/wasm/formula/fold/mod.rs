@@ -116,8 +116,6 @@ pub(super) struct Folder<'a> {
     /// The cells within reach along each axis.
     pub widths: [usize; 3],
     pub ring: &'a mut Ring,
-    /// `None` in a dense region, whose cells are few.
-    pub ahead: Option<Ahead>,
     pub slides: &'a mut slide::Memory,
 }
 
@@ -145,8 +143,11 @@ impl Folder<'_> {
         s: impl Simd<N>,
         layers: &mut [Layer<'_>],
         end_y: usize,
+        ahead: &mut Ahead<'_>,
     ) {
-        (0..self.groups.len()).for_each(|number| self.add_rows(s, number, layers, end_y));
+        for number in 0..self.groups.len() {
+            self.add_rows(s, number, (layers, end_y), Some(&mut *ahead).filter(|_| number == 0));
+        }
         for layer in layers {
             layer.list = layer.list.part(std::mem::take(&mut layer.added)..);
         }
@@ -188,7 +189,7 @@ impl Folder<'_> {
         z: usize,
     ) {
         for (dz, z) in planes.zip(z..).take_while(|_| !list.places.is_empty()) {
-            self.add_rows(s, number, &mut [self.layer(list, dz, z)], usize::MAX);
+            self.add_rows(s, number, (&mut [self.layer(list, dz, z)], usize::MAX), None);
         }
     }
 
@@ -197,11 +198,11 @@ impl Folder<'_> {
         &mut self,
         s: impl Simd<N>,
         number: usize,
-        layers: &mut [Layer<'_>],
-        end_y: usize,
+        layers: (&mut [Layer<'_>], usize),
+        ahead: Option<&mut Ahead<'_>>,
     ) {
         with_form!(self.groups[number], self.widths[2], |it| {
-            vectorised!(s, it.add_rows(s, self, number, layers, end_y))
+            vectorised!(s, it.add_rows(s, self, number, layers, ahead))
         });
     }
 

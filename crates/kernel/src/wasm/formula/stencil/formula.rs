@@ -42,6 +42,8 @@ pub(in super::super) trait TotalsFormat {
 
 pub(super) struct Formula {
     pub program: Program,
+    /// The rows in use that differ between the rows of a patch, apart from those of the window.
+    pub moving: Vec<usize>,
     pub reads_x: bool,
     pub totals: Range<usize>,
     /// The words and the quantum of each statistic that has a row.
@@ -103,7 +105,17 @@ impl Formula {
         let state = state.iter().map(|&row| (row, item_bytes));
         let prefetched = Vec::from_iter(cold.chain(state));
         let program = Program::for_rows(&graph, access, &results, fails, &prefetched)?;
-        Ok(Formula { reads_x: program.reads_row(X), program, totals, statistics: counted, reads })
+        let used = (TOTALS..totals.end + counted.len())
+            .filter(|&row| program.reads_row(row) || results.iter().any(|it| it.1.row == row));
+        let moving = [NEW, OLD, UPCOMING].into_iter().chain(used).collect();
+        Ok(Formula {
+            moving,
+            reads_x: program.reads_row(X),
+            program,
+            totals,
+            statistics: counted,
+            reads,
+        })
     }
 
     pub fn first_window_row(&self) -> usize {

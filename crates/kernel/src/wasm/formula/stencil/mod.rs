@@ -15,7 +15,6 @@ use std::sync::Arc;
 
 use stratus_grid::Cells;
 
-use super::ahead::Ahead;
 use super::parts::Part as Addresses;
 use super::program::Column;
 use super::rows::lead_bytes;
@@ -25,7 +24,7 @@ use super::{Obstacle, Part, Stop, slot_value};
 use crate::wasm::Pool;
 use crate::wasm::abi::Word;
 use crate::wasm::finite::FiniteCheck;
-use crate::wasm::lane::{LINE_LANES, add_rounded};
+use crate::wasm::lane::add_rounded;
 use crate::wasm::span::check_input;
 use crate::wasm::watchdog::{Pacer, Safepoint};
 use crate::{Failure, Input, Model, exact};
@@ -89,7 +88,7 @@ pub(in crate::wasm) struct StencilStep<'a> {
     input: &'a Input<'a>,
     workspace: Workspace,
     /// Encloses the region, unless the formula reads every field from the window.
-    old: Option<Cells>,
+    old: Option<(Addresses, Cells)>,
     window: Option<Window<'a>>,
     /// The old cells from the first plane on that the trigger has not read when the aggregate begins.
     /// It is only for prefetching, and need not be valid.
@@ -158,7 +157,7 @@ impl Stencil {
         let old = reads_old.then(|| in_one_piece(input.region, *cell_bytes, state));
         let [z, y, x] = input.region.low;
         let unread = |old| Addresses::of(old).address([z + model.reach.halo()[0] + 1, y, x]);
-        let mut strides = vec![0; formula.first_window_row().next_multiple_of(LINE_LANES)];
+        let mut strides = vec![0; formula.first_window_row()];
         let width = input.region.extent()[2] as usize;
         strides[formula::NEW] = width * cell_bytes;
         strides[formula::UPCOMING] = width * cell_bytes;
@@ -169,9 +168,9 @@ impl Stencil {
             input,
             workspace,
             upcoming: std::ptr::without_provenance(old.as_ref().map_or(0, unread)),
-            old,
+            old: old.map(|it| (Addresses::of(&it), it)),
             window,
-            rows: vec![std::ptr::null_mut(); formula.row_count().next_multiple_of(LINE_LANES)],
+            rows: vec![std::ptr::null_mut(); formula.row_count()],
             strides,
             pacer,
             statistics: vec![0; model.statistic_words()],
@@ -209,8 +208,9 @@ impl StencilStep<'_> {
         other_bytes: usize,
     ) -> Result<(), Stop> {
         let (Stencil { formula, finite, .. }, region) = (self.stencil, self.input.region);
-        let (width, memory_bytes) = (region.extent()[2] as usize, other_bytes + self.bytes());
-        let (old, mut checked) = (self.old.as_ref().map(Addresses::of), cells.len());
+        let (width, memory_bytes) =
+            ((region.high[2] - region.low[2]) as usize, other_bytes + self.bytes());
+        let (old, mut checked) = (self.old.as_ref().map(|it| it.0), cells.len());
         let height = (STRIP_CELLS / width).max(1);
         let mut check = |step: &mut Self, cells: &mut Vec<u8>| {
             let start = std::mem::replace(&mut checked, cells.len());
@@ -275,10 +275,8 @@ impl StencilStep<'_> {
             formula.program.set_index(columns, 1, y);
             // SAFETY: every row has these cells, and the window's also have those around them.
             unsafe { formula.program.run_rows(s, columns, rows, xs.len())? };
-            for (rows, strides) in
-                rows.as_chunks_mut::<N>().0.iter_mut().zip(self.strides.as_chunks::<N>().0)
-            {
-                *rows = std::array::from_fn(|n| rows[n].wrapping_add(strides[n]));
+            for &row in &formula.moving {
+                rows[row] = rows[row].wrapping_add(self.strides[row]);
             }
         }
         // SAFETY: the program has written every field of each new cell.
@@ -293,12 +291,14 @@ impl StencilStep<'_> {
     }
 
     /// What the program will prefetch next, when it has appended `cells`.
-    pub(super) fn ahead(&self, cells: &[u8]) -> Ahead {
+    #[inline]
+    pub(super) fn ahead(&self, cells: &[u8]) -> [*const u8; 2] {
         let next_byte = cells.len() + lead_bytes(self.stencil.cell_bytes);
         let upcoming = if self.old.is_some() { self.upcoming } else { cells.as_ptr() };
-        Ahead([cells.as_ptr(), upcoming].map(|array| array.wrapping_add(next_byte)))
+        [cells.as_ptr().wrapping_add(next_byte), upcoming.wrapping_add(next_byte)]
     }
 
+    #[inline]
     pub(super) fn bytes(&self) -> usize {
         let Workspace { window, strips, delivered, .. } = &self.workspace;
         let totals: usize = delivered.iter().flatten().map(Vec::len).sum();
