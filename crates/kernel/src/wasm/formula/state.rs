@@ -49,8 +49,6 @@ pub(super) struct Cubes {
     cells: [Column; 8],
     /// Whether all have three axes and lie in the main part. Only their first cells are then filled in.
     are_in_main: bool,
-    /// A bit for each cube that the input lacks, which then has some other cells.
-    pub lacking: u64,
     /// How far the observation lies from the first cell, along each axis.
     fractions: [Column; 3],
 }
@@ -58,13 +56,7 @@ pub(super) struct Cubes {
 impl Cubes {
     pub fn new() -> Cubes {
         let zeros = Column::ZEROS;
-        Cubes {
-            lows: [zeros; 3],
-            cells: [zeros; 8],
-            are_in_main: false,
-            lacking: 0,
-            fractions: [zeros; 3],
-        }
+        Cubes { lows: [zeros; 3], cells: [zeros; 8], are_in_main: false, fractions: [zeros; 3] }
     }
 }
 
@@ -124,8 +116,8 @@ impl<'a> OldState<'a> {
         }
     }
 
-    /// Finds the cubes of the first `vectors` of positions. Lists the cells of those that are not in
-    /// the main part, which are seldom in the cache.
+    /// Finds the cubes of the first `vectors` of positions. Returns a bit for each cube that the input
+    /// lacks, which then has some other cells.
     #[inline(always)]
     pub fn locate<const N: usize>(
         &self,
@@ -133,8 +125,7 @@ impl<'a> OldState<'a> {
         positions: [&Column; 3],
         vectors: usize,
         cubes: &mut Cubes,
-        cold_cells: &mut Vec<usize>,
-    ) {
+    ) -> u64 {
         let start = self.main.bytes().as_ptr().expose_provenance() as u64;
         let integer = |bits: u64| s.splat(f64::from_bits(bits));
         let (start, mut left) = (integer(start.wrapping_sub(ROUNDER.to_bits())), 0);
@@ -156,9 +147,8 @@ impl<'a> OldState<'a> {
         let later = (cubes.cells[0].0[0] as usize).wrapping_add(self.corners[7] + LEAD_BYTES);
         prefetch(std::ptr::without_provenance(later), LEAD_BYTES / 2);
         cubes.are_in_main = left == 0 && self.axes == ALL_AXES;
-        cubes.lacking = 0;
         if cubes.are_in_main {
-            return;
+            return 0;
         }
         let [firsts, others @ ..] = &mut cubes.cells;
         for (cells, &corner) in others.iter_mut().zip(&self.corners[1..]) {
@@ -166,12 +156,14 @@ impl<'a> OldState<'a> {
                 cells.set(s, index, s.add_integers(firsts.get(s, index), integer(corner as u64)));
             }
         }
-        self.locate_elsewhere(left, cubes, cold_cells);
+        self.locate_elsewhere(left, cubes)
     }
 
-    /// The same for the cubes of `lanes`, which are not wholly in the main part.
+    /// The same for the cubes of `lanes`, which are not wholly in the main part. Their cells are seldom
+    /// in the cache, so all are prefetched before any is read.
     #[inline(never)]
-    fn locate_elsewhere(&self, mut lanes: u64, cubes: &mut Cubes, cold_cells: &mut Vec<usize>) {
+    fn locate_elsewhere(&self, mut lanes: u64, cubes: &mut Cubes) -> u64 {
+        let mut lacking = 0;
         while lanes != 0 {
             let (lane, mut indices) = (lanes.trailing_zeros() as usize % LANES, [[0; 2]; 3]);
             lanes &= lanes - 1;
@@ -182,14 +174,15 @@ impl<'a> OldState<'a> {
                 *indices = [low, wrap(low + u32::from(self.has_next[axis]))];
             }
             let cells = self.parts.cube(indices).unwrap_or_else(|| {
-                cubes.lacking |= 1 << lane;
+                lacking |= 1 << lane;
                 [self.main.bytes().as_ptr().expose_provenance(); 8]
             });
             for (column, &cell) in cubes.cells.iter_mut().zip(&cells) {
+                prefetch(std::ptr::without_provenance(cell), 1);
                 column.0[lane] = cell as u64;
             }
-            cold_cells.extend_from_slice(&cells);
         }
+        lacking
     }
 
     /// Fills the first `vectors` of each field's column.

@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use stratus_grid::Cells;
 
-use super::ahead::{Ahead, prefetch_all};
+use super::ahead::Ahead;
 use super::fold::{Folder, slide};
 use super::groups::Group;
 use super::plan::Plan;
@@ -27,9 +27,9 @@ use crate::{Input, PhaseTimes};
 /// A region is sparse if none of its planes has more than one spread in this many cells.
 const SPARSE_CELLS: usize = 6;
 /// The size of a band's totals.
-const BAND_BYTES: usize = 16 << 10;
+const BAND_BYTES: usize = 24 << 10;
 /// In a dense region, spreads are folded once this many wait.
-const DENSE_SPREADS: usize = 256;
+const DENSE_SPREADS: usize = 512;
 
 /// The memory in which one thread triggers and folds.
 pub(super) struct Memory {
@@ -46,7 +46,7 @@ pub(super) struct Band<'a> {
     pub ys: Range<usize>,
     pub ring: &'a mut Ring,
     /// Where the next band's fold starts to prefetch.
-    pub ahead: &'a mut [*const u8; 2],
+    pub ahead: &'a mut Option<Ahead>,
     pub pacer: &'a mut Pacer,
     pub memory_bytes: usize,
 }
@@ -71,8 +71,6 @@ pub(super) struct Sweep<'a> {
     triggerer: &'a mut Triggerer,
     waiting: &'a mut [Vec<Spreads>],
     folder: Folder<'a>,
-    /// See [`Ahead`].
-    lines: [*const u8; 2],
     pacer: Pacer,
     /// The step's memory, apart from the ring and the spreads.
     pub other_bytes: usize,
@@ -143,8 +141,7 @@ impl<'a> Sweep<'a> {
             bounds: vec![0.0; depth],
             triggerer,
             waiting,
-            folder: Folder { groups, widths, ring, slides },
-            lines: [std::ptr::null(); 2],
+            folder: Folder { groups, widths, ring, ahead: None, slides },
             pacer,
             other_bytes,
         })
@@ -201,9 +198,6 @@ impl<'a> Sweep<'a> {
                 pacer.pause(other_bytes + spread_bytes(waiting)).map_err(Stop::Cancelled)
             })?;
         fold(waiting, 1);
-        if !is_dense && self.observed.contains(&(z + 1)) {
-            self.triggerer.look_ahead(s, self.input, &Plane { z: z + 1, ..plane });
-        }
         // Each set of observations, and each image, has given places in order.
         waiting.iter_mut().for_each(|spreads| spreads.places.sort());
         (self.bounds.iter().sum::<f64>() < MAX_TOTAL).then_some(()).ok_or(Stop::UNUSUAL)
@@ -227,15 +221,12 @@ impl<'a> Sweep<'a> {
             self.band_rows.unwrap_or(ny),
             self.other_bytes + bytes(self.folder.ring, self.waiting),
         );
-        let ahead = &mut Ahead { lines: self.lines, cells: &self.triggerer.cold_cells };
         for ys in (0..ny).step_by(rows).map(|y| y..ny.min(y + rows)) {
-            self.folder.add_layers(s, &mut layers, ys.end + height - 1, ahead);
-            let (ring, pacer) = (&mut *self.folder.ring, &mut self.pacer);
-            finish(&mut Band { z, ys, ring, ahead: &mut ahead.lines, pacer, memory_bytes })?;
+            self.folder.add_layers(s, &mut layers, ys.end + height - 1);
+            let (Folder { ring, ahead, .. }, pacer) = (&mut self.folder, &mut self.pacer);
+            finish(&mut Band { z, ys, ring, ahead, pacer, memory_bytes })?;
         }
-        self.lines = ahead.lines;
-        prefetch_all(ahead.cells);
-        self.triggerer.cold_cells.clear();
+        self.folder.ahead.take_if(|_| self.band_rows.is_none());
         Ok(())
     }
 }

@@ -116,6 +116,8 @@ pub(super) struct Folder<'a> {
     /// The cells within reach along each axis.
     pub widths: [usize; 3],
     pub ring: &'a mut Ring,
+    /// `None` in a dense region, whose cells are few.
+    pub ahead: Option<Ahead>,
     pub slides: &'a mut slide::Memory,
 }
 
@@ -143,11 +145,8 @@ impl Folder<'_> {
         s: impl Simd<N>,
         layers: &mut [Layer<'_>],
         end_y: usize,
-        ahead: &mut Ahead<'_>,
     ) {
-        for number in 0..self.groups.len() {
-            self.add_rows(s, number, (layers, end_y), Some(&mut *ahead).filter(|_| number == 0));
-        }
+        (0..self.groups.len()).for_each(|number| self.add_rows(s, number, layers, end_y));
         for layer in layers {
             layer.list = layer.list.part(std::mem::take(&mut layer.added)..);
         }
@@ -189,7 +188,7 @@ impl Folder<'_> {
         z: usize,
     ) {
         for (dz, z) in planes.zip(z..).take_while(|_| !list.places.is_empty()) {
-            self.add_rows(s, number, (&mut [self.layer(list, dz, z)], usize::MAX), None);
+            self.add_rows(s, number, &mut [self.layer(list, dz, z)], usize::MAX);
         }
     }
 
@@ -198,11 +197,11 @@ impl Folder<'_> {
         &mut self,
         s: impl Simd<N>,
         number: usize,
-        layers: (&mut [Layer<'_>], usize),
-        ahead: Option<&mut Ahead<'_>>,
+        layers: &mut [Layer<'_>],
+        end_y: usize,
     ) {
         with_form!(self.groups[number], self.widths[2], |it| {
-            vectorised!(s, it.add_rows(s, self, number, layers, ahead))
+            vectorised!(s, it.add_rows(s, self, number, layers, end_y))
         });
     }
 
@@ -216,7 +215,7 @@ impl Folder<'_> {
         planes: Range<usize>,
         z: usize,
     ) {
-        let face = slide::Face::new(self.ring, run.places[0].y(), self.widths[1], planes, z);
+        let face = slide::Face::new::<N>(self.ring, run.places[0].y(), self.widths[1], planes, z);
         with_form!(self.groups[number], self.widths[2], |it| {
             it.add_run(s, self, number, run, &face)
         });

@@ -4,7 +4,7 @@ use super::super::ahead::Ahead;
 use super::super::groups::Kind;
 use super::super::ring::Target;
 use super::super::simd::Simd;
-use super::super::spreads::{ALONG_Z, List, Place};
+use super::super::spreads::ALONG_Z;
 use super::{Folder, Form, Layer};
 use crate::wasm::lane::LINE_LANES;
 
@@ -14,15 +14,6 @@ pub(super) struct RowFactors<V, const W: usize> {
     values: V,
     /// The first vector's lane within a segment.
     pub first: usize,
-}
-
-/// What the rows of one plane of a spread need.
-struct LayerFactors<V, const W: usize> {
-    row: RowFactors<V, W>,
-    along_z: V,
-    along_y: *const u64,
-    /// The first row's `wz * wy`.
-    face: V,
 }
 
 impl<V: Copy, const W: usize> RowFactors<V, W> {
@@ -41,13 +32,13 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
         s: impl Simd<N>,
         folder: &mut Folder<'_>,
         number: usize,
-        (layers, end_y): (&mut [Layer<'_>], usize),
-        ahead: Option<&mut Ahead<'_>>,
+        layers: &mut [Layer<'_>],
+        end_y: usize,
     ) {
         // With a constant number of rows, their loop is unrolled.
         match folder.widths[1] {
-            height if height == W => Self::add_layers(s, folder, number, layers, [W, end_y], ahead),
-            height => Self::add_layers(s, folder, number, layers, [height, end_y], ahead),
+            height if height == W => Self::add_layers(s, folder, number, layers, [W, end_y]),
+            height => Self::add_layers(s, folder, number, layers, [height, end_y]),
         }
     }
 
@@ -58,58 +49,30 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
         number: usize,
         layers: &mut [Layer<'_>],
         [height, end_y]: [usize; 2],
-        shared: Option<&mut Ahead<'_>>,
     ) {
         let (group, along_y) = (&folder.groups[number], ALONG_Z + folder.widths[0]);
         let (quantum, first_value) = (group.quantum(s), group.first_value);
-        let ((mut target, rows), mut ahead) =
-            (folder.ring.target(number), shared.as_deref().copied());
+        let ((mut target, rows), mut ahead) = (folder.ring.target(number), folder.ahead);
         for layer in layers.iter_mut().filter(|layer| layer.list.has_values[number]) {
             let (Layer { list, dz, plane, .. }, mut left) = (*layer, layer.list.places);
-            let Some(&first) = left.first() else { continue };
-            // SAFETY: the records have these words, and the ring has room for a spread at any place.
-            unsafe {
-                let words = [first_value, ALONG_Z + dz, along_y];
-                let mut next = Self::begin(s, &list, first, words);
-                while let [place, later @ ..] = left
-                    && place.y() < end_y
-                {
-                    left = later;
-                    ahead.iter_mut().for_each(Ahead::advance);
-                    // Everything else waits for the factors, so they are found one spread ahead.
-                    let following = Self::begin(s, &list, *later.first().unwrap_or(place), words);
-                    let spread = std::mem::replace(&mut next, following);
-                    let rows = rows.get_unchecked(place.y()..place.y() + height);
-                    Self::add_layer(s, &mut target, (plane, rows), spread, quantum);
+            while let [place, later @ ..] = left
+                && place.y() < end_y
+            {
+                left = later;
+                ahead.iter_mut().for_each(Ahead::advance);
+                // SAFETY: the record has these words, and the ring has room for a spread at any place.
+                unsafe {
+                    let (record, y) = (list.record(*place), place.y());
+                    let factors = Self::factors(s, record, first_value, place.x());
+                    let along_z = s.in_order(s.repeat::<1>(record.add(ALONG_Z + dz)));
+                    let layer = (plane, along_z, record.add(along_y));
+                    let rows = rows.get_unchecked(y..y + height);
+                    Self::add_layer(s, &mut target, rows, layer, &factors, quantum);
                 }
             }
             layer.added = list.places.len() - left.len();
         }
-        if let Some((shared, ahead)) = shared.zip(ahead) {
-            *shared = ahead;
-        }
-    }
-
-    /// Reads a spread's factors, given the words of its first value, its `wz` and its first `wy`.
-    #[inline(always)]
-    unsafe fn begin<const N: usize, S: Simd<N>>(
-        s: S,
-        list: &List<'_>,
-        place: Place,
-        [first_value, along_z, along_y]: [usize; 3],
-    ) -> LayerFactors<S::Vector, W> {
-        let record = list.record(place);
-        // SAFETY: the caller guarantees that the memory is valid.
-        unsafe {
-            let (along_z, along_y) = (s.repeat::<1>(record.add(along_z)), record.add(along_y));
-            let face = s.in_order(s.multiply(along_z, s.repeat::<1>(along_y)));
-            LayerFactors {
-                row: Self::factors(s, record, first_value, place.x()),
-                along_z,
-                along_y,
-                face,
-            }
-        }
+        folder.ahead = ahead;
     }
 
     /// Adds one plane of a spread to these `rows` of the ring's `plane`.
@@ -117,17 +80,19 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
     unsafe fn add_layer<const N: usize, S: Simd<N>>(
         s: S,
         target: &mut Target<'_>,
-        (plane, rows): (usize, &[usize]),
-        LayerFactors { row: factors, along_z, along_y, face: mut next }: LayerFactors<S::Vector, W>,
+        rows: &[usize],
+        (plane, along_z, along_y): (usize, S::Vector, *const u64),
+        factors: &RowFactors<S::Vector, W>,
         quantum: [S::Vector; 2],
     ) {
         // SAFETY: the caller guarantees that the memory is valid.
         unsafe {
+            let mut next = s.multiply(along_z, s.repeat::<1>(along_y));
             for (dy, &row) in rows.iter().enumerate() {
                 let ahead = s.in_order(s.multiply(along_z, s.repeat::<1>(along_y.add(dy + 1))));
                 let face = std::mem::replace(&mut next, ahead);
                 if Self::KIND != Kind::Exact || row != Target::OUTSIDE {
-                    Self::add_row(s, target, plane + row, &factors, face, quantum);
+                    Self::add_row(s, target, plane + row, factors, face, quantum);
                 }
             }
         }
@@ -157,7 +122,6 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
                     *weights = s.xor(*weights, s.load(padding.as_ptr()));
                 }
             }
-            *weights = s.in_order(*weights);
         }
         // SAFETY: the caller's guarantee.
         let values = unsafe { s.repeat::<F>(record.add(first_value)) };

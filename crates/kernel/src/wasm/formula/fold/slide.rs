@@ -37,16 +37,50 @@ pub(in super::super) struct Memory {
 impl Face {
     /// The face of spreads at `y`, whose `planes` go to the region's planes from `z` on.
     #[inline(always)]
-    pub fn new(ring: &Ring, y: usize, height: usize, planes: Range<usize>, z: usize) -> Face {
-        let mut face = Face { rows: [Row::default(); _], count: 0 };
-        for (dz, plane) in planes.zip(z..).map(|(dz, z)| (dz as u16, ring.plane(z))) {
-            for (dy, &row) in (0..).zip(&ring.rows()[y..][..height]) {
-                face.rows[face.count] = Row { dz, dy, lane: (plane + row) as u32 };
-                face.count += usize::from(row != Target::OUTSIDE);
-            }
-        }
+    pub fn new<const N: usize>(
+        ring: &Ring,
+        y: usize,
+        height: usize,
+        planes: Range<usize>,
+        z: usize,
+    ) -> Face {
+        let (mut face, rows) =
+            (Face { rows: [Row::default(); _], count: 0 }, &ring.rows()[y..][..height]);
+        let first = rows.iter().take_while(|&&row| row == Target::OUTSIDE).count();
+        let end = first + rows.iter().filter(|&&row| row != Target::OUTSIDE).count();
+        let mut push = |dz: usize, dy: usize| {
+            let lane = (ring.plane(z + dz - planes.start) + rows[dy]) as u32;
+            face.rows[face.count] = Row { dz: dz as u16, dy: dy as u16, lane };
+            face.count += 1;
+        };
+        // The rows that would not fill a vector along y come last, along z.
+        let middle = if can_pick::<N>() { end } else { end - (end - first) % N };
+        planes.clone().for_each(|dz| (first..middle).for_each(|dy| push(dz, dy)));
+        (middle..end).for_each(|dy| planes.clone().for_each(|dz| push(dz, dy)));
         face
     }
+
+    /// Divides the rows into those that share a vector.
+    fn vectors<const N: usize>(&self) -> impl Iterator<Item = &[Row]> {
+        let mut rows = &self.rows[..self.count];
+        std::iter::from_fn(move || {
+            let (first, most) = (*rows.first()?, &rows[..rows.len().min(N)]);
+            let in_line = |[z, y]: [u16; 2]| {
+                let steps = (0..).zip(most);
+                steps
+                    .take_while(|(n, it)| [it.dz, it.dy] == [first.dz + n * z, first.dy + n * y])
+                    .count()
+            };
+            let count =
+                if can_pick::<N>() { most.len() } else { in_line([0, 1]).max(in_line([1, 0])) };
+            rows.split_off(..count)
+        })
+    }
+}
+
+/// Whether one instruction picks any weights of an axis. If not, a vector's rows lie in a line.
+const fn can_pick<const N: usize>() -> bool {
+    N == LINE_LANES
 }
 
 impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
@@ -61,11 +95,15 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
     ) {
         let (passed, lines) = (&mut folder.slides.passed, 2 * Self::cells::<N>(run) * F);
         passed.resize(passed.len().max(lines), Line::ZEROS);
-        // Every odd square leaves one row, which is not worth a vector.
-        let left = if face.count % N <= N / 4 { face.count % N } else { 0 };
-        let (rows, left) = face.rows[..face.count].split_at(face.count - left);
-        rows.chunks(N).for_each(|rows| vectorised!(s, Self::slide(s, folder, number, run, rows)));
-        left.iter().for_each(|&row| vectorised!(s, Self::add_to_row(s, folder, number, run, row)));
+        for rows in face.vectors::<N>() {
+            // Every odd square leaves one row, which is not worth a vector.
+            if rows.len() > N / 4 {
+                vectorised!(s, Self::slide(s, folder, number, run, rows));
+                continue;
+            }
+            rows.iter()
+                .for_each(|&row| vectorised!(s, Self::add_to_row(s, folder, number, run, row)));
+        }
     }
 
     /// The cells that a run reaches along x, up to the end of a vector.
@@ -147,6 +185,12 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
             let row = rows[lane.min(rows.len() - 1)];
             (dzs[lane], dys[lane]) = (row.dz.into(), row.dy.into());
         }
+        let [z, y] = [ALONG_Z + dzs[0] as usize, along_y + dys[0] as usize];
+        let words = match can_pick::<N>() {
+            true => [ALONG_Z, along_y],
+            false if dzs[0] == dzs[1] => [z, y],
+            false => [y, z],
+        };
         let (cells, passed) =
             (Self::cells::<N>(run), folder.slides.passed.as_mut_ptr().cast::<u64>());
         let (first, to_low, own) = (run.places[0], cells * F * N, folder.ring.own_cells());
@@ -158,7 +202,7 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
         unsafe {
             for skipped in (0..F / fields).map(|part| part * fields) {
                 let (mut record, mut left) = (run.record(first), run.places);
-                let mut face = Self::face(s, record, along_y, [&dzs, &dys]);
+                let mut face = Self::face(s, record, words, [&dzs, &dys]);
                 let mut totals = [empty; W];
                 for cell in 0..cells {
                     let (x, end) = (first.x() + cell, first.end_of_cell(cell));
@@ -169,7 +213,7 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
                                 let (spread, now) = (record, face);
                                 (record, left) = (record.add(run.record_words), later);
                                 // Everything else waits for the face, so it is computed one spread ahead.
-                                face = s.in_order(Self::face(s, record, along_y, [&dzs, &dys]));
+                                face = s.in_order(Self::face(s, record, words, [&dzs, &dys]));
                                 let factors = (now, spread, spread.add(first_value + skipped));
                                 let spill = |lane, rests: &_| Self::spill(&mut target, x * F + skipped + lane, rows, rests);
                                 Self::add_spread(s, &mut totals, factors, $dxs, quantum, spill);
@@ -275,16 +319,22 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
         }
     }
 
-    /// `wz * wy` for the rows with these numbers of weights.
+    /// `wz * wy` for the rows with these numbers of weights, which count from two words of the record.
+    /// For rows in a line, those words have the weight that they share, and the first of the others.
     #[inline(always)]
     unsafe fn face<const N: usize, S: Simd<N>>(
         s: S,
         record: *const u64,
-        along_y: usize,
+        [first, second]: [usize; 2],
         [dzs, dys]: [&[u64; N]; 2],
     ) -> S::Vector {
         // SAFETY: the caller guarantees that the memory is valid.
-        unsafe { s.multiply(s.pick(record.add(ALONG_Z), dzs), s.pick(record.add(along_y), dys)) }
+        unsafe {
+            match can_pick::<N>() {
+                true => s.multiply(s.pick(record.add(first), dzs), s.pick(record.add(second), dys)),
+                false => s.multiply(s.repeat::<1>(record.add(first)), s.load(record.add(second))),
+            }
+        }
     }
 
     /// Transposes the `passed` totals, and merges them into these `lanes` of `rows`.

@@ -15,6 +15,7 @@ use std::sync::Arc;
 
 use stratus_grid::Cells;
 
+use super::ahead::Ahead;
 use super::parts::Part as Addresses;
 use super::program::Column;
 use super::rows::lead_bytes;
@@ -292,10 +293,10 @@ impl StencilStep<'_> {
 
     /// What the program will prefetch next, when it has appended `cells`.
     #[inline]
-    pub(super) fn ahead(&self, cells: &[u8]) -> [*const u8; 2] {
+    pub(super) fn ahead(&self, cells: &[u8]) -> Ahead {
         let next_byte = cells.len() + lead_bytes(self.stencil.cell_bytes);
         let upcoming = if self.old.is_some() { self.upcoming } else { cells.as_ptr() };
-        [cells.as_ptr().wrapping_add(next_byte), upcoming.wrapping_add(next_byte)]
+        Ahead([cells.as_ptr().wrapping_add(next_byte), upcoming.wrapping_add(next_byte)])
     }
 
     #[inline]
