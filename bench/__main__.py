@@ -35,7 +35,11 @@ def run(args: Namespace, ranks: Ranks) -> dict | None:
     storm = job.workload(args.shares, args.seed, even=args.even)
     job.say(f"seed {args.seed}: {storm.observations:,} observations a cycle on {storm.shape}")
     result = {name: getattr(args, name) for name in ("size", "shares", "scenario", "nodes", "seed")}
-    result |= {"machines": ranks.size, "load_average_before": os.getloadavg()[0]}
+    result |= {
+        "model": args.model,
+        "machines": ranks.size,
+        "load_average_before": os.getloadavg()[0],
+    }
     cores = sum(ranks.gather(job.cores() * (ranks.rank < args.nodes)))
     compared = baselines.measure(args, storm, cores) if ranks.leads else Baselines()
 
@@ -64,10 +68,10 @@ def _verdict(args: Namespace, storm: SyntheticStorm, record: Record, compared: B
         ours = record.digests[0] if record.digests else record.first_cycle_window["digest"]
         checks["baselines"] = set(compared.digests) == {ours}
     if args.check == "whole":
-        right = list(check.whole_digests(storm, len(record.cycles)))
+        right = list(check.whole_digests(storm, len(record.cycles), args.model))
         checks["whole_state"] = record.digests == right
         return {"checks": checks, "correct": all(checks.values())}
-    checks["single_iterations"] = all(step.is_right(storm) for step in record.steps)
+    checks["single_iterations"] = all(step.is_right(storm, args.model) for step in record.steps)
     later = record.first_cycle_window
     return {"checks": checks, "correct": all(checks.values()), "unchecked": later}
 

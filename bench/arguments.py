@@ -8,6 +8,7 @@ from pathlib import Path
 
 from bench import job
 from bench.scenarios import SCENARIOS
+from bench.variants import MODELS
 
 _DESCRIPTION = """Times storm cycles on a real cluster, checks the answer, and prints a JSON line.
 
@@ -69,6 +70,7 @@ def _describe_job(add) -> None:
     add("--size", choices=job.sizes(1), default="stand-in")
     add("--shares", type=int, help="any size, in four-hundredths of the full job; replaces --size")
     add("--scenario", choices=SCENARIOS, default="calm")
+    add("--model", choices=MODELS, default="storm", help="a variant has no limit and no rival")
     add("--cycles", type=int, help="default: the scenario's own")
     add("--seed", type=int, default=secrets.randbelow(10**9), help="default: a new one")
     # The client takes `...` as the default retention, and `None` as for ever.

@@ -39,11 +39,13 @@ class Step:
     before: Mapping[str, np.ndarray]
     digest: str
 
-    def is_right(self, storm: SyntheticStorm) -> bool:
+    def is_right(self, storm: SyntheticStorm, model: str = "storm") -> bool:
         from bench import cone
 
         cycle = (self.iteration - 1) // job.ITERATIONS
-        return job.digest(cone.advance(storm, cycle, self.before, self.box, 1)) == self.digest
+        return (
+            job.digest(cone.advance(storm, cycle, self.before, self.box, 1, model)) == self.digest
+        )
 
 
 def windows(storm: SyntheticStorm, cycle: int) -> dict[str, Box]:
@@ -98,28 +100,29 @@ def steps(
     ]
 
 
-def whole_digests(storm: SyntheticStorm, cycles: int) -> Iterator[str]:
+def whole_digests(storm: SyntheticStorm, cycles: int, model: str = "storm") -> Iterator[str]:
     """The digest of the correct state after each cycle."""
     from bench import cone
 
     state = storm.initial(_ALL, _ALL, _ALL)
     for cycle in range(cycles):
-        state = cone.advance(storm, cycle, state, Box.whole(storm.shape), job.ITERATIONS)
+        state = cone.advance(storm, cycle, state, Box.whole(storm.shape), job.ITERATIONS, model)
         yield job.digest(state)
 
 
-def first_cycle_digest(storm: SyntheticStorm, box: Box) -> str:
+def first_cycle_digest(storm: SyntheticStorm, box: Box, model: str) -> str:
     from bench import cone
 
     initial = storm.initial(_ALL, *box.cone(job.ITERATIONS, storm.shape).slices)
-    return job.digest(cone.advance(storm, 0, initial, box, job.ITERATIONS))
+    return job.digest(cone.advance(storm, 0, initial, box, job.ITERATIONS, model))
 
 
 def settle(result: dict) -> None:
     """Checks the window that the run recorded as `unchecked`, and updates `result`."""
     if claim := result.pop("unchecked", None):
         storm = job.workload(result["shares"], result["seed"], even=claim["even"])
-        right = first_cycle_digest(storm, Box(*claim["box"])) == claim["digest"]
+        box, model = Box(*claim["box"]), result.get("model", "storm")
+        right = first_cycle_digest(storm, box, model) == claim["digest"]
         result["checks"]["first_cycle_window"] = right
         result["correct"] = result["correct"] and right
 

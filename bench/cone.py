@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
-from bench import job, kernel
+from bench import job, kernel, variant_kernel
 from bench.job import Box
 from bench.layout import to_columns, to_fields, to_rows
 from stratus.synthetic import SyntheticStorm
@@ -18,13 +18,19 @@ _TILE = 2 * job.EMIT_REACH
 
 
 def advance(
-    storm: SyntheticStorm, cycle: int, state: Mapping[str, np.ndarray], box: Box, iterations: int
+    storm: SyntheticStorm,
+    cycle: int,
+    state: Mapping[str, np.ndarray],
+    box: Box,
+    iterations: int,
+    model: str = "storm",
 ) -> dict[str, np.ndarray]:
     """The state in `box` after `iterations`. The initial `state` must cover the box's `cone`."""
     window = box.cone(iterations, storm.shape)
     columns = to_columns(state)
     flat = columns.reshape(-1, storm.shape[0], 4)
-    totals = np.zeros((*flat.shape[:2], 5), np.int64)
+    judge = kernel if model == "storm" else variant_kernel.Kernel(model)
+    totals = judge.new_totals(flat)
     heard = [
         box.grown(job.WIDENING * left + job.EMIT_REACH, storm.shape) for left in range(iterations)
     ]
@@ -33,13 +39,13 @@ def advance(
     stripes = np.array_split(np.arange(len(flat)), threads)
 
     def trigger(tiles):
-        _trigger_tiles(rows, starts, tiles, flat, totals, storm.shape, tuple(window))
+        judge.trigger_tiles(rows, starts, tiles, flat, totals, storm.shape, tuple(window))
 
     with ThreadPoolExecutor(threads) as pool:
         for near in reversed(heard):
             for tiles in _apart(near, storm.shape):
                 list(pool.map(trigger, (tiles[n::threads].copy() for n in range(threads))))
-            list(pool.map(lambda stripe: kernel.aggregate(flat, stripe, totals, stripe), stripes))
+            list(pool.map(lambda stripe: judge.aggregate(flat, stripe, totals, stripe), stripes))
     return to_fields(columns[box.within(window)])
 
 
@@ -62,9 +68,3 @@ def _apart(box: Box, shape: tuple[int, int, int]) -> Iterator[np.ndarray]:
     xs = np.arange(box.x0 // _TILE, _tiles_along(box.x1))
     for dy, dx in np.ndindex(2, 2):
         yield (ys[dy::2, None] * _tiles_along(shape[2]) + xs[dx::2]).ravel()
-
-
-@kernel.jit
-def _trigger_tiles(rows, starts, tiles, state, totals, grid, window):
-    for tile in tiles:
-        kernel.trigger(rows[starts[tile] : starts[tile + 1]], state, totals, grid, window)

@@ -22,6 +22,7 @@ from bench.scenarios import SCENARIOS, Scenario
 from bench.senders import Senders
 from bench.site import Site
 from bench.users import Experiment, Users
+from bench.variants import MODELS
 from stratus.synthetic import SyntheticStorm
 
 _NAME = "storm"
@@ -91,7 +92,7 @@ class Day:
         for part in self._ranks.share(loaders):
             self._site.cluster.simulation(
                 _NAME,
-                stratus.models.storm,
+                MODELS[self._args.model],
                 initial=self._storm.initial,
                 shape=self._storm.shape,
                 retention=self._args.retention,

@@ -94,3 +94,13 @@ def aggregate(state, columns, totals, rows):
                     np.float64(cells[k, field]) + (sums[k, field] / SCALE) / weight
                 )
         sums.fill(0)
+
+
+def new_totals(state: np.ndarray) -> np.ndarray:
+    return np.zeros((*state.shape[:2], 5), np.int64)
+
+
+@jit
+def trigger_tiles(rows, starts, tiles, state, totals, grid, window):
+    for tile in tiles:
+        trigger(rows[starts[tile] : starts[tile + 1]], state, totals, grid, window)

@@ -23,6 +23,8 @@ _MPI = Path(sys.executable).parent
 _FLAGS = ("-O2", "-ffp-contract=off", "-pthread")
 #: Compiler flags by the CPU's flag in /proc/cpuinfo. As in the node, the widest is preferred.
 INSTRUCTION_SETS = {"avx512dq": "-march=skylake-avx512", "avx2": "-march=haswell"}
+# The program that has the fastest known step for each.
+_FASTEST_STEPS = {"avx512dq": "sliding", "avx2": "arithmetic"}
 # With narrower strips, a rank would mostly exchange halos.
 _MIN_COLUMNS_PER_RANK = 16
 # The first run pays for memory that the machine has never used.
@@ -60,7 +62,7 @@ def measure(args: Namespace, storm: SyntheticStorm, cores: int) -> Baselines:
     The larger sizes do not fit on one machine. For those, one machine's share of the arithmetic is
     timed, and the time is scaled up.
     """
-    if args.limit == "skip" or not supported():
+    if args.limit == "skip" or args.model != "storm" or not supported():
         return Baselines()
     instructions, fits = supported()[0], args.shares <= job.STAND_IN
     sample = storm if fits else job.workload(1, args.seed, even=args.even)
@@ -86,11 +88,12 @@ class Programs:
     def __init__(self, initial: np.ndarray, rows: np.ndarray, instructions: str, folder: Path):
         self._initial, self._target, self._folder = initial, INSTRUCTION_SETS[instructions], folder
         self._state, self._rows = folder / "state", folder / "rows"
+        self._fastest = _FASTEST_STEPS[instructions]
         _write(rows, self._rows)
 
     def limit(self) -> float:
         """Runs the arithmetic alone, and returns its CPU seconds."""
-        return self._run([self._build("cc", "arithmetic")])
+        return self._run([self._build("cc", self._fastest)])
 
     def rival(self, ranks: int) -> float:
         """Runs the MPI program, and returns the wall-clock seconds of its fastest run."""

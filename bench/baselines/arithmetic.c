@@ -1,4 +1,4 @@
-/* The limit: one cycle's arithmetic on one core, with no disk and no network.
+/* One cycle's arithmetic on one core, with no disk and no network, by the column step.
  *
  *     arithmetic NZ NY NX STATE ROWS
  *

@@ -1,4 +1,4 @@
-/* One iteration of the storm, bit for bit, as fast as we know how. It needs -ffp-contract=off.
+/* The column step: one iteration of the storm, bit for bit. It needs -ffp-contract=off.
  *
  * It sweeps strips of x, one row of y at a time. The totals are in a ring of five rows, and a
  * column is aggregated as soon as no more observations can reach it. Totals must stay under 2^26,

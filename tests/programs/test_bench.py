@@ -15,6 +15,7 @@ import stratus
 from bench import arguments, baselines, check, cone, job, users
 from bench.job import Box
 from bench.ranks import Ranks
+from bench.variants import MODELS
 from stratus.folder import ClusterFolder
 from stratus.local import ports
 from stratus.synthetic import SyntheticStorm
@@ -130,15 +131,28 @@ def test_ranks_run_together_and_leave_a_window_to_check_later(tmp_path):
     assert not result["correct"]
 
 
+@pytest.mark.parametrize("model", MODELS)
 @pytest.mark.parametrize("iterations", [1, 4])
-def test_a_cone_gives_the_bits_of_the_whole_reference(iterations):
+def test_a_cone_gives_the_bits_of_the_whole_reference(iterations, model):
     storm = SyntheticStorm((7, 61, 83), 8_000, seed=5)
     batch, initial = storm.batch(0, 0), storm.initial(ALL, ALL, ALL)
-    whole = stratus.reference(stratus.models.storm, initial, [(1, batch)], until=iterations)
+    whole = stratus.reference(MODELS[model], initial, [(1, batch)], until=iterations)
     for box in [*check.windows(storm, 0).values(), Box(0, 1, 0, 1), Box(29, 30, 41, 44)]:
         before = storm.initial(ALL, *box.cone(iterations, storm.shape).slices)
-        for name, field in cone.advance(storm, 0, before, box, iterations).items():
+        for name, field in cone.advance(storm, 0, before, box, iterations, model).items():
             assert field.tobytes() == np.asarray(whole[name])[(ALL, *box.slices)].tobytes()
+
+
+def test_each_variant_has_an_answer_of_its_own():
+    storm = job.workload(job.TINY, seed=5)
+    assert len({next(check.whole_digests(storm, 1, model)) for model in MODELS}) == len(MODELS)
+
+
+def test_a_run_of_a_variant_is_checked_against_that_variant(tmp_path):
+    options = ("--model", "max", "--check", "windows", "--dir", tmp_path)
+    result = result_of(start("bench", "--size", "tiny", "--nodes", 2, *options))
+    assert result["checks"]["first_cycle_window"]
+    assert (result["correct"], result["model"], result["limit_s"]) == (True, "max", None)
 
 
 def test_the_check_notices_one_wrong_bit():

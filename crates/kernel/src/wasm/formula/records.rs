@@ -2,7 +2,7 @@
 
 use stratus_grid::{Dtype, Schema};
 
-use super::program::{Column, LANES, addresses};
+use super::column::{Column, LANES, addresses};
 use super::simd::{QUAD, Simd};
 
 /// Which column each field of a record goes to.

@@ -15,6 +15,7 @@ use std::ops::Range;
 
 use stratus_grid::Region;
 
+use super::column::Line;
 use super::groups::{Group, Kind};
 use super::simd::Simd;
 use super::spills::Spills;
@@ -29,15 +30,6 @@ const MAX_RING_BYTES: usize = 128 << 20;
 
 /// The spare cells before a segment's own. Twice as many follow them.
 pub(super) const SPARE_CELLS: usize = LINE_LANES;
-
-/// One cache line.
-#[derive(Clone, Copy)]
-#[repr(C, align(64))]
-pub(super) struct Line([u64; LINE_LANES]);
-
-impl Line {
-    pub const ZEROS: Line = Line([0; _]);
-}
 
 #[inline(always)]
 fn lanes(lines: &mut [Line]) -> &mut [u64] {

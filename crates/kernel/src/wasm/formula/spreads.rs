@@ -6,8 +6,7 @@
 
 use std::slice::SliceIndex;
 
-use super::program::{Column, LANES};
-use super::ring::Line;
+use super::column::{Column, LANES, Line};
 use super::simd::Simd;
 use crate::wasm::lane::LINE_LANES;
 

@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use stratus_grid::{Cells, Dtype, Region};
 
+use super::column::{Column, LANES, addresses};
 use super::parts::{Part, Parts};
-use super::program::{Column, LANES, addresses};
 use super::records::Layout;
 use super::simd::{QUAD, Simd};
 use crate::wasm::lane::{ROUNDER, round_small};

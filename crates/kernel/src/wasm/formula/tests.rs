@@ -6,9 +6,10 @@ use std::cell::Cell;
 use proptest::prelude::*;
 use stratus_grid::{Dtype, Grid, Origin, Region, RowFormat, Schema};
 
+use super::column::LANES;
 use super::graph::{Graph, Id, Node, Source};
 use super::operation::Operation;
-use super::program::{LANES, Program};
+use super::program::Program;
 use super::*;
 use crate::wasm::compiled::compile_here;
 use crate::{Observations, load, load_formulas, load_sandbox};

@@ -3,6 +3,7 @@
 //! A transition is `((wz * wy) * wx) * value`. A lone spread is added by [`rows`]. Where a row of
 //! cells has more spreads than cells, totals stay in registers that [`slide`] along it.
 
+mod face;
 mod rows;
 pub(super) mod slide;
 
@@ -215,7 +216,7 @@ impl Folder<'_> {
         planes: Range<usize>,
         z: usize,
     ) {
-        let face = slide::Face::new::<N>(self.ring, run.places[0].y(), self.widths[1], planes, z);
+        let face = face::Face::new::<N>(self.ring, run.places[0].y(), self.widths[1], planes, z);
         with_form!(self.groups[number], self.widths[2], |it| {
             it.add_run(s, self, number, run, &face)
         });

@@ -1,6 +1,6 @@
 //! Allocates registers, and encodes instructions for AVX2 or AVX-512.
 
-use super::super::program::Column;
+use super::super::column::Column;
 use super::super::rows::{Access, lead_bytes};
 use super::instruction::{Home, Opcode, Step, Value, opcode};
 use crate::wasm::lane::LINE_LANES;

@@ -15,7 +15,7 @@ use std::ffi::c_void;
 
 use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect, munmap};
 
-use super::program::Column;
+use super::column::Column;
 pub(super) use lower::Lowering;
 
 /// Executable memory: its address and its length.

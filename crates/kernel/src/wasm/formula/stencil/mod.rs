@@ -16,8 +16,8 @@ use std::sync::Arc;
 use stratus_grid::Cells;
 
 use super::ahead::Ahead;
+use super::column::Column;
 use super::parts::Part as Addresses;
-use super::program::Column;
 use super::rows::lead_bytes;
 use super::simd::{self, Instructions, Simd, vectorised, with_simd};
 use super::state::in_one_piece;
