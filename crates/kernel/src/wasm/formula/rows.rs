@@ -106,6 +106,51 @@ mod tests {
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(2000))]
 
+        /// Unless one field is `odd`, the code computes the fields side by side.
+        #[test]
+        fn fields_with_one_formula_have_the_bits_of_the_interpreter(
+            (fields, odd) in (prop::sample::select(&[2, 3, 4, 8_usize]), 0..24_usize),
+            dtypes in prop::array::uniform2(prop::sample::select(&[Dtype::F4, Dtype::F8])),
+            steps in prop::collection::vec((0..6_usize, any::<[prop::sample::Index; 2]>()), 1..6),
+            count in 1..50_usize,
+        ) {
+            use super::super::operation::Operation::*;
+            let at = |row, field: usize, dtype: Dtype| {
+                Access { row, item_bytes: fields * dtype.bytes(), offset: field * dtype.bytes(), dtype }
+            };
+            let mut graph = Graph::new([].into());
+            let results = Vec::from_iter((0..fields).map(|field| {
+                let sources = [Source::Total(0), Source::Cell((field + usize::from(field == odd)) % fields)];
+                let mut ids = vec![graph.float(0.3)];
+                ids.extend(sources.map(|it| graph.add(Node::Input(it))));
+                for (choice, [b, c]) in &steps {
+                    let [a, b, c] = [ids[ids.len() - 1], *b.get(&ids), *c.get(&ids)];
+                    let is_less = graph.binary(Less, b, c);
+                    ids.push(match choice {
+                        0..3 => graph.binary([Add, Subtract, Multiply][*choice], a, b),
+                        3 => graph.binary(Divide, a, ids[1]),
+                        4 => graph.unary(Narrow, a),
+                        _ => graph.select(is_less, a, c),
+                    });
+                }
+                (ids[ids.len() - 1], at(2, field, dtypes[1]))
+            }));
+            let input = |it: Source| it.field().map_or(Access::whole(1, dtypes[0]), |it| at(0, it.0, dtypes[0]));
+            let program = Program::for_rows(&graph, input, &results, None, &[]).unwrap();
+            let mut old = Vec::from_iter((1..=fields * count).flat_map(|n| match (n as f64).sin() {
+                value if dtypes[0] == Dtype::F4 => (value as f32).to_le_bytes().to_vec(),
+                value => value.to_le_bytes().to_vec(),
+            }));
+            let answers = Vec::from_iter(Instructions::supported().into_iter().map(|(_, instructions)| {
+                let (mut new, old) = (vec![7_u8; 8 * fields * count + 64], old.as_mut_ptr());
+                let (rows, columns) = ([old, old, new.as_mut_ptr()], &mut program.new_columns());
+                // SAFETY: each row has these items.
+                unsafe { with_simd!(instructions, |s| program.run_rows(s, columns, &rows, count)) }.unwrap();
+                new
+            }));
+            prop_assert!(answers.iter().all(|it| *it == answers[0]));
+        }
+
         #[test]
         fn cells_of_any_fields_are_packed_checked_and_unpacked(
             schema in schema(),

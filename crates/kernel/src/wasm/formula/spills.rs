@@ -8,6 +8,9 @@ use std::ops::Range;
 
 use crate::exact::{SparseSum, two_sum};
 
+/// Few lanes have a third float, so this many are tested together.
+const SCANNED_LANES: usize = 32;
+
 /// Indexed by the lane of a sum's `high` in the [ring](super::ring).
 #[derive(Default)]
 pub(super) struct Spills {
@@ -82,14 +85,16 @@ impl Spills {
             }
             (*high, *low) = (sum.round().to_bits(), 0);
         }
-        for (lane, (high, low)) in lanes.zip(highs.iter_mut().zip(lows)) {
-            if self.thirds.get(lane).is_some_and(|&third| third != 0.0) {
-                let sum = sum_of_three(
-                    f64::from_bits(*high),
-                    f64::from_bits(*low),
-                    self.take_third(lane),
-                );
-                (*high, *low) = (sum.to_bits(), 0);
+        let known = lanes.start.min(self.thirds.len())..lanes.end.min(self.thirds.len());
+        for (number, thirds) in self.thirds[known].chunks_mut(SCANNED_LANES).enumerate() {
+            if thirds.iter().fold(0, |any, third| any | third.to_bits()) == 0 {
+                continue;
+            }
+            for (lane, third) in (number * SCANNED_LANES..).zip(thirds).filter(|it| *it.1 != 0.0) {
+                let [high, low] = [highs[lane], lows[lane]].map(f64::from_bits);
+                (highs[lane], lows[lane]) =
+                    (sum_of_three(high, low, std::mem::take(third)).to_bits(), 0);
+                self.count -= 1;
             }
         }
     }

@@ -69,27 +69,31 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
         }
     }
 
-    /// Adds values to the `high` and `low` of exact sums, and returns what must be spilled.
+    /// Adds values to the `high` and `low` of exact sums, and returns what must be spilled, if any.
     #[inline(always)]
     fn add_exactly<const N: usize, S: Simd<N>>(
         s: S,
         [high, low]: &mut [S::Vector; 2],
         values: S::Vector,
-    ) -> S::Vector {
+    ) -> Option<[u64; N]> {
         let (error, rest);
         [*high, error] = s.two_sum(*high, values);
+        if let Some(sum) = s.exact_sum(*low, error) {
+            *low = sum;
+            return None;
+        }
         [*low, rest] = s.two_sum(*low, error);
-        rest
+        Some(s.lanes(rest))
     }
 
-    /// The same for a vector of the target's lanes, which must exist.
+    /// Adds them to a vector of the target's lanes, which must exist.
     #[inline(always)]
     unsafe fn add_exactly_at<const N: usize, S: Simd<N>>(
         s: S,
-        target: &Target<'_>,
+        target: &mut Target<'_>,
         lane: usize,
         values: S::Vector,
-    ) -> S::Vector {
+    ) {
         // SAFETY: the caller's guarantee.
         unsafe {
             let (high, low) = (target.lanes.add(lane), target.lanes.add(lane + target.to_low));
@@ -97,7 +101,9 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
             let rest = Self::add_exactly(s, &mut sums, values);
             s.store(high, sums[0]);
             s.store(low, sums[1]);
-            rest
+            if let Some(rest) = rest {
+                target.spill_all(lane, &rest);
+            }
         }
     }
 

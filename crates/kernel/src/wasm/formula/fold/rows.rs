@@ -158,25 +158,18 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
         face: S::Vector,
         quantum: [S::Vector; 2],
     ) {
-        let (mut rests, mut any_rest) = ([s.splat(0.0); W], s.splat(0.0));
         let (first, vectors) = (row + factors.first, (W * F).div_ceil(N));
-        for (n, rest) in rests[..vectors].iter_mut().enumerate() {
+        for n in 0..vectors {
             let values = factors.transitions(s, face, n);
             // SAFETY: the caller's guarantee.
             unsafe {
                 let lanes = target.lanes.add(first + n * N);
                 if Self::KIND == Kind::Exact {
-                    *rest = Self::add_exactly_at(s, target, first + n * N, values);
-                    any_rest = s.or(any_rest, *rest);
+                    Self::add_exactly_at(s, target, first + n * N, values);
                 } else {
                     let totals = Self::combine(s, Self::coded(s, s.load(lanes)), values, quantum);
                     s.store(lanes, Self::coded(s, totals));
                 }
-            }
-        }
-        if Self::KIND == Kind::Exact && !s.is_zero(any_rest) {
-            for (n, &rest) in rests[..vectors].iter().enumerate() {
-                target.spill_all(first + n * N, &s.lanes(rest));
             }
         }
     }

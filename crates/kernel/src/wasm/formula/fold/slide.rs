@@ -190,8 +190,8 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
         if F < most { F } else { most }
     }
 
-    /// Adds a spread to the totals of the cells `dxs`, for the fields from `values` on. `spill` takes the
-    /// first lane of a cell, and what each of its fields must spill.
+    /// Adds a spread to the totals of the cells `dxs`, for the fields from `values` on. `spill` takes a
+    /// lane, and what each row must spill there.
     #[inline(always)]
     unsafe fn add_spread<const N: usize, S: Simd<N>>(
         s: S,
@@ -199,7 +199,7 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
         (face, along_x, values): (S::Vector, *const u64, *const u64),
         dxs: &Range<usize>,
         quantum: [S::Vector; 2],
-        mut spill: impl FnMut(usize, &[[u64; N]]),
+        mut spill: impl FnMut(usize, &[u64]),
     ) {
         let (fields, mut factors, mut weights) =
             (Self::fields_at_once::<N>(), [face; F], [face; W]);
@@ -220,41 +220,27 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
                 if dx >= early {
                     weights[dx] = s.in_order(s.multiply(face, s.repeat::<1>(along_x.add(dx))));
                 }
-                let (mut rests, mut any_rest) = ([face; F], s.splat(0.0));
                 for field in 0..fields {
                     let (values, total) =
                         (s.multiply(weights[dx], factors[field]), &mut totals[dx][field]);
                     if Self::KIND == Kind::Exact {
-                        rests[field] = Self::add_exactly(s, total, values);
-                        any_rest = s.or(any_rest, rests[field]);
+                        if let Some(rest) = Self::add_exactly(s, total, values) {
+                            spill(dx * F + field, &rest);
+                        }
                     } else {
                         total[0] = s.in_order(Self::combine(s, total[0], values, quantum));
                     }
-                }
-                if Self::KIND == Kind::Exact && !s.is_zero(any_rest) {
-                    let mut lanes = [[0; N]; F];
-                    for field in 0..fields {
-                        lanes[field] = s.lanes(rests[field]);
-                    }
-                    spill(dx * F, &lanes[..fields]);
                 }
             }
         }
     }
 
-    /// Spills the fields from lane `first` on, in each of `rows`.
+    /// Spills one lane of each of `rows`.
     #[cold]
     #[inline(never)]
-    fn spill<const N: usize>(
-        target: &mut Target<'_>,
-        first: usize,
-        rows: &[Row],
-        rests: &[[u64; N]],
-    ) {
-        for (lane, rests) in (first..).zip(rests) {
-            for (row, &rest) in rows.iter().zip(rests) {
-                target.spill(row.lane as usize + lane, rest);
-            }
+    fn spill(target: &mut Target<'_>, lane: usize, rows: &[Row], rests: &[u64]) {
+        for (row, &rest) in rows.iter().zip(rests) {
+            target.spill(row.lane as usize + lane, rest);
         }
     }
 
@@ -297,12 +283,7 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
                     let lane = row.lane as usize + lanes.start + done;
                     let (place, stored) = (target.lanes.add(lane), s.load(target.lanes.add(lane)));
                     match Self::KIND {
-                        Kind::Exact => {
-                            let rest = Self::add_exactly_at(s, target, lane, more);
-                            if !s.is_zero(rest) {
-                                target.spill_all(lane, &s.lanes(rest));
-                            }
-                        }
+                        Kind::Exact => Self::add_exactly_at(s, target, lane, more),
                         Kind::Extreme => {
                             s.store(place, Self::coded(s, s.greater(Self::coded(s, stored), more)))
                         }

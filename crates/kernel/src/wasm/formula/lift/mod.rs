@@ -8,6 +8,7 @@
 //! items or read addresses from its frame, and then its formula differs from its result in the
 //! sandbox. Such a module has no defined result in the sandbox either, and harms only itself.
 
+mod access;
 mod arithmetic;
 mod bytes;
 mod machine;

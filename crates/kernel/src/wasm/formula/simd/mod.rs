@@ -194,6 +194,13 @@ pub(super) trait Simd<const N: usize>: Copy {
         [sum, self.add(self.subtract(a, self.subtract(sum, from_b)), self.subtract(b, from_b))]
     }
 
+    /// The sum, if it is exact in every lane.
+    #[inline(always)]
+    fn exact_sum(self, a: Self::Vector, b: Self::Vector) -> Option<Self::Vector> {
+        let [sum, error] = self.two_sum(a, b);
+        self.is_zero(error).then_some(sum)
+    }
+
     /// The sign bit of each lane, the first lane's lowest.
     fn signs(self, vector: Self::Vector) -> u64;
 

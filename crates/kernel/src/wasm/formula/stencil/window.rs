@@ -8,8 +8,9 @@ use std::ops::Range;
 
 use stratus_grid::{Dtype, Schema};
 
-use super::super::column::{Column, Program};
+use super::super::column::Column;
 use super::super::graph::{Graph, Node, Source};
+use super::super::program::Program;
 use super::super::rows::Access;
 use super::super::simd::Simd;
 use crate::Input;
