@@ -119,3 +119,28 @@ impl fmt::Debug for Digest {
         fmt::Display::fmt(self, f)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rows_of_every_length_have_the_digest_of_the_definition() {
+        let splitmix64 = |z: u64| {
+            let z = (z ^ z >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+            let z = (z ^ z >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+            Digest(z ^ z >> 31)
+        };
+        for (cell_bytes, word_bytes) in [(4, 4), (8, 8), (12, 4), (16, 8)] {
+            for grid in (1..35).map(|width| Grid::new([2, 3, width], [false; 3]).unwrap()) {
+                let count = grid.whole().volume() as u64 * cell_bytes;
+                let bytes = Vec::from_iter((0..count).map(|n| splitmix64(n).0 as u8));
+                let hashes = bytes.chunks(word_bytes).zip(1..).map(|(bytes, number)| {
+                    let word = bytes.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte));
+                    splitmix64(STEP.wrapping_mul(number).wrapping_add(word))
+                });
+                assert_eq!(Digest::of_part(&grid, &grid.whole(), &bytes), hashes.sum());
+            }
+        }
+    }
+}

@@ -5,7 +5,6 @@ use std::arch::x86_64::{_mm512_castpd_si512 as bits, _mm512_castsi512_pd as floa
 
 use super::{Avx2, QUAD, Simd};
 
-const NEAREST: i32 = _MM_FROUND_TO_NEAREST_INT | _MM_FROUND_NO_EXC;
 const DOWN: i32 = _MM_FROUND_TO_NEG_INF | _MM_FROUND_NO_EXC;
 const UP: i32 = _MM_FROUND_TO_POS_INF | _MM_FROUND_NO_EXC;
 
@@ -135,22 +134,19 @@ impl Simd<8> for Avx512 {
     #[inline(always)]
     fn two_sum(self, a: __m512d, b: __m512d) -> [__m512d; 2] {
         // Sorting the two by magnitude allows Dekker's FastTwoSum, which has half the additions.
-        // Here and in `exact_sum`, a factor of 1 moves an addition to the multipliers, which are idle.
         // SAFETY: `self` exists only if the processor has the instructions.
         let (larger, smaller) =
             unsafe { (_mm512_range_pd::<0b01_11>(a, b), _mm512_range_pd::<0b01_10>(a, b)) };
         let sum = self.add(a, b);
-        // SAFETY: likewise.
-        let added = unsafe { _mm512_fmsub_round_pd::<NEAREST>(sum, self.splat(1.0), larger) };
-        [sum, self.subtract(smaller, added)]
+        [sum, self.subtract(smaller, self.subtract(sum, larger))]
     }
 
     #[inline(always)]
     fn exact_sum(self, a: __m512d, b: __m512d) -> Option<__m512d> {
         // SAFETY: `self` exists only if the processor has the instructions.
         unsafe {
-            let up = _mm512_fmadd_round_pd::<UP>(a, self.splat(1.0), b);
-            let down = _mm512_fmadd_round_pd::<DOWN>(a, self.splat(1.0), b);
+            let up = _mm512_add_round_pd::<UP>(a, b);
+            let down = _mm512_add_round_pd::<DOWN>(a, b);
             (_mm512_cmpneq_pd_mask(up, down) == 0).then_some(up)
         }
     }
