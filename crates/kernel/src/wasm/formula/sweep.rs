@@ -27,9 +27,9 @@ use crate::{Input, PhaseTimes};
 /// A region is sparse if none of its planes has more than one spread in this many cells.
 const SPARSE_CELLS: usize = 6;
 /// The size of a band's totals.
-const BAND_BYTES: usize = 16 << 10;
+const BAND_BYTES: usize = 24 << 10;
 /// In a dense region, spreads are folded once this many wait.
-const DENSE_SPREADS: usize = 256;
+const DENSE_SPREADS: usize = 512;
 
 /// The memory in which one thread triggers and folds.
 pub(super) struct Memory {

@@ -3,6 +3,7 @@
 //! A transition is `((wz * wy) * wx) * value`. A lone spread is added by [`rows`]. Where a row of
 //! cells has more spreads than cells, totals stay in registers that [`slide`] along it.
 
+mod face;
 mod rows;
 pub(super) mod slide;
 
@@ -68,27 +69,31 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
         }
     }
 
-    /// Adds values to the `high` and `low` of exact sums, and returns what must be spilled.
+    /// Adds values to the `high` and `low` of exact sums, and returns what must be spilled, if any.
     #[inline(always)]
     fn add_exactly<const N: usize, S: Simd<N>>(
         s: S,
         [high, low]: &mut [S::Vector; 2],
         values: S::Vector,
-    ) -> S::Vector {
+    ) -> Option<[u64; N]> {
         let (error, rest);
         [*high, error] = s.two_sum(*high, values);
+        if let Some(sum) = s.exact_sum(*low, error) {
+            *low = sum;
+            return None;
+        }
         [*low, rest] = s.two_sum(*low, error);
-        rest
+        Some(s.lanes(rest))
     }
 
-    /// The same for a vector of the target's lanes, which must exist.
+    /// Adds them to a vector of the target's lanes, which must exist.
     #[inline(always)]
     unsafe fn add_exactly_at<const N: usize, S: Simd<N>>(
         s: S,
-        target: &Target<'_>,
+        target: &mut Target<'_>,
         lane: usize,
         values: S::Vector,
-    ) -> S::Vector {
+    ) {
         // SAFETY: the caller's guarantee.
         unsafe {
             let (high, low) = (target.lanes.add(lane), target.lanes.add(lane + target.to_low));
@@ -96,7 +101,9 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
             let rest = Self::add_exactly(s, &mut sums, values);
             s.store(high, sums[0]);
             s.store(low, sums[1]);
-            rest
+            if let Some(rest) = rest {
+                target.spill_all(lane, &rest);
+            }
         }
     }
 
@@ -215,7 +222,7 @@ impl Folder<'_> {
         planes: Range<usize>,
         z: usize,
     ) {
-        let face = slide::Face::new(self.ring, run.places[0].y(), self.widths[1], planes, z);
+        let face = face::Face::new::<N>(self.ring, run.places[0].y(), self.widths[1], planes, z);
         with_form!(self.groups[number], self.widths[2], |it| {
             it.add_run(s, self, number, run, &face)
         });
