@@ -40,8 +40,6 @@ pub(crate) enum Kind {
 pub(crate) enum Code {
     /// The same data may be accepted in smaller requests.
     SendSmaller,
-    /// The node restarted as the only voter, and refuses everything until another node joins.
-    OnlyVoter,
 }
 
 #[derive(Debug, Serialize)]
