@@ -1,0 +1,33 @@
+"""Turns a node's refusal into an exception."""
+
+from stratus import errors
+from stratus.client.connections import Answer
+
+_ERRORS: dict[int, type[errors.Error]] = {
+    400: errors.InvalidError,
+    401: errors.AccessError,
+    403: errors.AccessError,
+    404: errors.NotFoundError,
+    409: errors.ConflictError,
+    410: errors.ExpiredError,
+    413: errors.InvalidError,
+    422: errors.ModelError,
+    507: errors.CapacityError,
+}
+
+
+def error_of(answer: Answer) -> errors.Error:
+    """The exception for an answer that is no success."""
+    complaint = answer.complaint
+    error = _ERRORS.get(answer.status, errors.Error)(complaint["message"])
+    error.code = complaint.get("code")
+    if isinstance(error, errors.InvalidError):
+        error.reasons = complaint.get("reasons", ())
+    return error
+
+
+def unavailable(code: str | None, message: str) -> errors.Error:
+    """The exception for a call whose outcome is unknown, with the code of its last refusal."""
+    error = errors.UnavailableError(message)
+    error.code = code
+    return error
