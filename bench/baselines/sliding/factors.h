@@ -66,8 +66,11 @@ INLINE void find_factors(const Layout *l, const Cell *old, const Pack *pack, Fac
     }
     UNROLLED (int axis = 0; axis < 3; axis++)
         UNROLLED (int m = 0; m < 5; m++) {
-            vec index = V(floor)(obs[axis] + 0.5) - (double)(REACH - m);
-            vec t = V(abs)(index - obs[axis]) * 0.4, s = 1 - t;
+            vec offset = obs[axis] - V(floor)(obs[axis] + 0.5); /* exact */
+            vec distance = V(abs)(offset);
+            if (m < REACH) distance = (double)(REACH - m) + offset;
+            if (m > REACH) distance = (double)(m - REACH) - offset;
+            vec t = distance * 0.4, s = 1 - t;
             g[axis][m] = ((s * s) * s) * (1 + 3 * t);
         }
     UNROLLED (int n = 0; n < 25; n++) out->face[n] = g[0][n % 5] * g[1][n / 5];

@@ -21,10 +21,15 @@ typedef struct {
     long x, pitch;
 } Ahead;
 
-INLINE void prefetch_two_lines(Ahead *a) {
-    UNROLLED (int n = 0; n < 2; n++) __builtin_prefetch(a->row + a->x + 4 * n - MARGIN, 0, 2);
-    a->row += a->x < STRIP ? 0 : a->pitch;
-    a->x = a->x < STRIP ? a->x + 8 : 0;
+enum { AHEAD_CELLS = 40 };
+
+/* The next AHEAD_CELLS, which one observation prefetches. */
+INLINE const Cell *advance(Ahead *a) {
+    const Cell *cells = a->row + a->x - MARGIN;
+    int is_last = a->x + AHEAD_CELLS >= STRIP + 2 * MARGIN;
+    a->row += is_last * a->pitch;
+    a->x = !is_last * (a->x + AHEAD_CELLS);
+    return cells;
 }
 
 /* Adds a pack to the narrow totals. A row takes one vector for four cells, and a fifth cell. */
@@ -40,10 +45,11 @@ INLINE void fold_sparse(const Factors *f, const Pack *pack, int count, Totals *c
         vec along = gx[i], uv = _mm512_broadcast_f64x2(_mm_load_pd(v)),
             wz = _mm512_broadcast_f64x2(_mm_load_pd(v + 2));
         __m256d all = _mm256_load_pd(v);
+        const Cell *soon = advance(ahead);
         long first = pack->z[i] * ROW_CELLS + pack->x[i];
         UNROLLED (int dy = 0; dy < 5; dy++) {
             __m128i *row = slab[dy]->narrow + first;
-            prefetch_two_lines(ahead);
+            UNROLLED (int n = 0; n < 2; n++) __builtin_prefetch(soon + 8 * dy + 4 * n, 0, 2);
             UNROLLED (int dz = 0; dz < 5; dz++, row += ROW_CELLS) {
                 vec w = f->face[5 * dy + dz][i] * along;
                 __m512i four = (__m512i)_mm512_shuffle_ps(rounded(w, uv), rounded(w, wz), 0x88);
@@ -83,14 +89,17 @@ typedef struct {
 } Line;
 
 /* Adds eight of a run's 25 rows to the wide totals. A lane is a row, and the totals of the five
- * cells within reach stay in registers. */
-static __attribute__((noinline)) void slide(const Line *line, int pass, Totals *const slab[5]) {
+ * cells within reach stay in registers. The third pass also adds the 25th row, where a lane is
+ * a cell. */
+INLINE void slide(const Line *line, int pass, Totals *const slab[5]) {
     __m256i *row[LANES];
     UNROLLED (int i = 0; i < LANES; i++) {
         int n = LANES * pass + i;
         row[i] = slab[n / 5]->wide + (line->z + n % 5) * ROW_CELLS;
     }
     bits sum[5][4] = {0};
+    __m512i last[4] = {0};
+    __m256i *last_row = slab[4]->wide + (line->z + 4) * ROW_CELLS;
     const Spread *s = line->spreads;
     for (long x = line->first; x < line->end; x++) {
         for (const Spread *end = line->spreads + line->ends[x]; s < end; s++) {
@@ -99,10 +108,15 @@ static __attribute__((noinline)) void slide(const Line *line, int pass, Totals *
                 w[dx] = s->face[pass] * (dx < 4 ? s->gx[dx % 4] : s->last[5]);
                 asm volatile("" : "+v"(w[dx])); /* all the weights come first */
             }
-            UNROLLED (int f = 0; f < 4; f++)
+            UNROLLED (int f = 0; f < 4; f++) {
                 UNROLLED (int dx = 0; dx < 5; dx++)
                     sum[dx][f] += (bits)_mm512_cvtpd_epi64(w[dx] * s->value[f]);
+                if (pass == 2)
+                    last[f] += _mm512_maskz_cvtpd_epi64(0x1f, V(load)(s->last) * s->value[f]);
+            }
         }
+        if (pass == 2) last_row[x] += (__m256i){last[0][0], last[1][0], last[2][0], last[3][0]};
+        UNROLLED (int f = 0; f < 4; f++) last[f] = _mm512_alignr_epi64((__m512i){0}, last[f], 1);
         bits uv[2], wz[2], pairs = {0, 8, 1, 9, 2, 10, 3, 11}, quads = {0, 1, 8, 9, 2, 3, 10, 11};
         UNROLLED (int n = 0; n < 2; n++) {
             uv[n] = __builtin_shuffle(sum[0][0], sum[0][1], pairs + 4 * n);
@@ -118,23 +132,8 @@ static __attribute__((noinline)) void slide(const Line *line, int pass, Totals *
     }
 }
 
-/* The same for the 25th row, where a lane is a cell. */
-INLINE void slide_last(const Line *line, const Totals *slab) {
-    __m256i *row = slab->wide + (line->z + 4) * ROW_CELLS;
-    __m512i sum[4] = {0};
-    const Spread *s = line->spreads;
-    for (long x = line->first; x < line->end; x++) {
-        for (const Spread *end = line->spreads + line->ends[x]; s < end; s++)
-            UNROLLED (int f = 0; f < 4; f++)
-                sum[f] += _mm512_maskz_cvtpd_epi64(0x1f, V(load)(s->last) * s->value[f]);
-        row[x] += (__m256i){sum[0][0], sum[1][0], sum[2][0], sum[3][0]};
-        UNROLLED (int f = 0; f < 4; f++) sum[f] = _mm512_alignr_epi64((__m512i){0}, sum[f], 1);
-    }
-}
-
-INLINE void fold_dense(const Line *line, Totals *const slab[5]) {
-    for (int pass = 0; pass < 3; pass++) slide(line, pass, slab);
-    slide_last(line, slab[4]);
+static __attribute__((noinline)) void fold_dense(const Line *line, Totals *const slab[5]) {
+    UNROLLED (int pass = 0; pass < 3; pass++) slide(line, pass, slab);
     UNROLLED (int dy = 0; dy < 5; dy++) {
         slab[dy]->first = MIN(slab[dy]->first, line->first);
         slab[dy]->end = MAX(slab[dy]->end, line->end);

@@ -1,11 +1,11 @@
 /* The observations, in the order in which the sliding step takes them.
  *
  * The grid is cut into strips of x. A slab is one y of a strip. A slab's first run has its sparse
- * observations, and each further run has the dense observations at one height, in the order of x. */
+ * observations, and each further run has the dense ones at one height, in the order of x. */
 #pragma once
 #include "../job.h"
 
-enum { LANES = 8, STRIP = 80 };
+enum { LANES = 8, STRIP = 112 };
 
 /* Eight observations: each field of a Row, the first cell to interpolate from, and the first
  * height and x of the totals that they reach. */

@@ -63,8 +63,8 @@ INLINE void take_totals(Totals t, long x, vec out[4]) {
     }
 }
 
-/* One division a cell serves four fields. The divisor has at most 32 bits, so a quotient is far from
- * a tie, and one correction with the exact remainder rounds it correctly. */
+/* One division a cell serves four fields. The divisor has at most 32 bits, so a quotient is far
+ * from a tie, and one correction with the exact remainder rounds it correctly. */
 INLINE void aggregate(Totals t, long width, const uint32_t *divisors, Cell *row, long ahead) {
     for (long x = 0; x < width; x += LANES) {
         vec total[4], by = _mm512_cvtepu32_pd(*(__m256i *)(divisors + x)), inverse = 1 / by;
