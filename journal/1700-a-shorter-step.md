@@ -3,7 +3,7 @@
 Status: current. It continues [1520](1520-the-order-of-a-step.md) and [1521](1521-the-assembled-aggregate.md).
 
 **Problem.** At full size a node spent 100 processor seconds of each cycle in steps ([1692](1692-fifty-machines-of-eight-cores.md)), and the aim was 50.
-The kernel's share of that fell by about a fifth. The aim was missed, and so was the prototype's time.
+The kernel's share of that fell by 17 to 21% in the calm and 11% in the storm. The aim was missed, and so was the prototype's time.
 
 ## Where a node's step time goes
 
@@ -34,7 +34,7 @@ instructions, scalar ones included. A stall costs little, since the sibling uses
 
 The sliding step in C ([1701](1701-the-limit-and-the-variants.md)) has no block borders, digests, statistics or safepoints. It still takes about
 three quarters of our time. **A much shorter cycle must come from fewer triggers and fewer twins, not from this code.** On the three
-machines, 43% of the triggers and 97% of the cells were repeats.
+machines, repeats added 43% to the triggers and 97% to the cells.
 
 ## What each change gained
 
@@ -42,7 +42,11 @@ The method is that of 1520: builds of `--example cycle` run at the same time on 
 
 | all changes | calm | storm |
 |---|---|---|
-@ALL@
+| AVX-512 | 5.8 to 4.8 | 7.4 to 6.6 |
+| AVX2 | 7.5 to 5.6 | 13.2 to 11.1 |
+| portable | 34 to 27 | 47 to 45 |
+
+With a busy sibling, the calm went from 8.4 to 6.6. The losses that 1520 left, 8% with AVX2 and 30% in the portable calm, are made good.
 
 The parts below come from separate profiles at like loads, so they are good to about a fifth.
 
@@ -60,7 +64,7 @@ The parts below come from separate profiles at like loads, so they are good to a
 |---|---|
 | The fold prefetches one line with each spread, in place of bursts (with the single last vector) | calm 6% |
 | 512 dense spreads at a time, in place of 256 | storm 3% |
-| With AVX2, two fields at a time, and rows that lie in a line so that one load has their weights | storm 9% |
+| With AVX2, rows that lie in a line, so that one load has their weights | storm 7% |
 | The interpreter writes its result in place | portable: calm 14%, storm 9% |
 | An exact sum tests its low part by rounding up and down, and scans for spills in vectors | bare sums: 4 to 7% |
 
