@@ -4,15 +4,18 @@
 //! `service` does this node's share of that with ordinary requests. A node keeps no state of its
 //! own, so any node can take over from another, and two nodes may do the same task.
 
+mod background;
 mod blosc;
 mod bucket;
 mod catalog;
 mod cells;
 mod folder;
 mod format;
+mod index;
 mod load;
 mod node;
 mod owner;
+mod parts;
 mod plan;
 mod prune;
 mod restore;

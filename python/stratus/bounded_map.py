@@ -1,9 +1,10 @@
 """A parallel `map` with a bound on the number of items in memory."""
 
 import os
+import threading
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import TypeVar
 
 Item = TypeVar("Item")
@@ -19,7 +20,7 @@ def cores() -> int:
 
 
 def bounded_map(
-    work: Callable[[Item], Result], items: Iterable[Item], threads: int
+    work: Callable[[Item], Result], items: Iterable[Item], threads: int, ahead: int = MAX_AHEAD
 ) -> Iterator[Result]:
     """`map` on threads, holding only a few items at a time. Ctrl-C does not wait for them.
 
@@ -28,15 +29,14 @@ def bounded_map(
     if threads == 1:
         yield from map(work, items)
         return
-    pool = ThreadPoolExecutor(threads)
+    pool, idle = ThreadPoolExecutor(threads), threading.Semaphore(threads)
     pending: deque[Future[Result]] = deque()
     try:
         for item in items:
             pending.append(pool.submit(work, item))
-            unfinished = [future for future in pending if not future.done()]
-            if len(unfinished) > threads:
-                wait(unfinished, return_when=FIRST_COMPLETED)
-            while pending and (pending[0].done() or len(pending) > MAX_AHEAD * threads):
+            pending[-1].add_done_callback(lambda _: idle.release())
+            idle.acquire()
+            while pending and (pending[0].done() or len(pending) > ahead * threads):
                 yield pending.popleft().result()
         while pending:
             yield pending.popleft().result()
