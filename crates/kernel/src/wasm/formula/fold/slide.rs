@@ -6,47 +6,20 @@
 
 use std::ops::Range;
 
+use super::super::column::Line;
 use super::super::groups::Kind;
-use super::super::ring::{Line, Ring, Target};
+use super::super::ring::Target;
 use super::super::simd::{Simd, vectorised};
 use super::super::spreads::{ALONG_Z, List};
+use super::face::{Face, Row, can_pick};
 use super::{Folder, Form};
 use crate::wasm::lane::LINE_LANES;
-
-/// A row that spreads reach: the numbers of its weights, and its first lane in the ring.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Row {
-    dz: u16,
-    dy: u16,
-    lane: u32,
-}
-
-/// The rows of a face that lie in the region.
-pub(super) struct Face {
-    rows: [Row; LINE_LANES * LINE_LANES],
-    count: usize,
-}
 
 /// The memory in which one thread slides.
 #[derive(Default)]
 pub(in super::super) struct Memory {
     /// The totals that have left the registers, and then the `low` of each if they are exact sums.
     passed: Vec<Line>,
-}
-
-impl Face {
-    /// The face of spreads at `y`, whose `planes` go to the region's planes from `z` on.
-    #[inline(always)]
-    pub fn new(ring: &Ring, y: usize, height: usize, planes: Range<usize>, z: usize) -> Face {
-        let mut face = Face { rows: [Row::default(); _], count: 0 };
-        for (dz, plane) in planes.zip(z..).map(|(dz, z)| (dz as u16, ring.plane(z))) {
-            for (dy, &row) in (0..).zip(&ring.rows()[y..][..height]) {
-                face.rows[face.count] = Row { dz, dy, lane: (plane + row) as u32 };
-                face.count += usize::from(row != Target::OUTSIDE);
-            }
-        }
-        face
-    }
 }
 
 impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
@@ -61,11 +34,15 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
     ) {
         let (passed, lines) = (&mut folder.slides.passed, 2 * Self::cells::<N>(run) * F);
         passed.resize(passed.len().max(lines), Line::ZEROS);
-        // Every odd square leaves one row, which is not worth a vector.
-        let left = if face.count % N <= N / 4 { face.count % N } else { 0 };
-        let (rows, left) = face.rows[..face.count].split_at(face.count - left);
-        rows.chunks(N).for_each(|rows| vectorised!(s, Self::slide(s, folder, number, run, rows)));
-        left.iter().for_each(|&row| vectorised!(s, Self::add_to_row(s, folder, number, run, row)));
+        for rows in face.vectors::<N>() {
+            // Every odd square leaves one row, which is not worth a vector.
+            if rows.len() > N / 4 {
+                vectorised!(s, Self::slide(s, folder, number, run, rows));
+                continue;
+            }
+            rows.iter()
+                .for_each(|&row| vectorised!(s, Self::add_to_row(s, folder, number, run, row)));
+        }
     }
 
     /// The cells that a run reaches along x, up to the end of a vector.
@@ -147,6 +124,12 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
             let row = rows[lane.min(rows.len() - 1)];
             (dzs[lane], dys[lane]) = (row.dz.into(), row.dy.into());
         }
+        let [z, y] = [ALONG_Z + dzs[0] as usize, along_y + dys[0] as usize];
+        let words = match can_pick::<N>() {
+            true => [ALONG_Z, along_y],
+            false if dzs[0] == dzs[1] => [z, y],
+            false => [y, z],
+        };
         let (cells, passed) =
             (Self::cells::<N>(run), folder.slides.passed.as_mut_ptr().cast::<u64>());
         let (first, to_low, own) = (run.places[0], cells * F * N, folder.ring.own_cells());
@@ -158,7 +141,7 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
         unsafe {
             for skipped in (0..F / fields).map(|part| part * fields) {
                 let (mut record, mut left) = (run.record(first), run.places);
-                let mut face = Self::face(s, record, along_y, [&dzs, &dys]);
+                let mut face = Self::face(s, record, words, [&dzs, &dys]);
                 let mut totals = [empty; W];
                 for cell in 0..cells {
                     let (x, end) = (first.x() + cell, first.end_of_cell(cell));
@@ -169,7 +152,7 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
                                 let (spread, now) = (record, face);
                                 (record, left) = (record.add(run.record_words), later);
                                 // Everything else waits for the face, so it is computed one spread ahead.
-                                face = s.in_order(Self::face(s, record, along_y, [&dzs, &dys]));
+                                face = s.in_order(Self::face(s, record, words, [&dzs, &dys]));
                                 let factors = (now, spread, spread.add(first_value + skipped));
                                 let spill = |lane, rests: &_| Self::spill(&mut target, x * F + skipped + lane, rows, rests);
                                 Self::add_spread(s, &mut totals, factors, $dxs, quantum, spill);
@@ -207,8 +190,8 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
         if F < most { F } else { most }
     }
 
-    /// Adds a spread to the totals of the cells `dxs`, for the fields from `values` on. `spill` takes the
-    /// first lane of a cell, and what each of its fields must spill.
+    /// Adds a spread to the totals of the cells `dxs`, for the fields from `values` on. `spill` takes a
+    /// lane, and what each row must spill there.
     #[inline(always)]
     unsafe fn add_spread<const N: usize, S: Simd<N>>(
         s: S,
@@ -216,7 +199,7 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
         (face, along_x, values): (S::Vector, *const u64, *const u64),
         dxs: &Range<usize>,
         quantum: [S::Vector; 2],
-        mut spill: impl FnMut(usize, &[[u64; N]]),
+        mut spill: impl FnMut(usize, &[u64]),
     ) {
         let (fields, mut factors, mut weights) =
             (Self::fields_at_once::<N>(), [face; F], [face; W]);
@@ -237,54 +220,46 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
                 if dx >= early {
                     weights[dx] = s.in_order(s.multiply(face, s.repeat::<1>(along_x.add(dx))));
                 }
-                let (mut rests, mut any_rest) = ([face; F], s.splat(0.0));
                 for field in 0..fields {
                     let (values, total) =
                         (s.multiply(weights[dx], factors[field]), &mut totals[dx][field]);
                     if Self::KIND == Kind::Exact {
-                        rests[field] = Self::add_exactly(s, total, values);
-                        any_rest = s.or(any_rest, rests[field]);
+                        if let Some(rest) = Self::add_exactly(s, total, values) {
+                            spill(dx * F + field, &rest);
+                        }
                     } else {
                         total[0] = s.in_order(Self::combine(s, total[0], values, quantum));
                     }
                 }
-                if Self::KIND == Kind::Exact && !s.is_zero(any_rest) {
-                    let mut lanes = [[0; N]; F];
-                    for field in 0..fields {
-                        lanes[field] = s.lanes(rests[field]);
-                    }
-                    spill(dx * F, &lanes[..fields]);
-                }
             }
         }
     }
 
-    /// Spills the fields from lane `first` on, in each of `rows`.
+    /// Spills one lane of each of `rows`.
     #[cold]
     #[inline(never)]
-    fn spill<const N: usize>(
-        target: &mut Target<'_>,
-        first: usize,
-        rows: &[Row],
-        rests: &[[u64; N]],
-    ) {
-        for (lane, rests) in (first..).zip(rests) {
-            for (row, &rest) in rows.iter().zip(rests) {
-                target.spill(row.lane as usize + lane, rest);
-            }
+    fn spill(target: &mut Target<'_>, lane: usize, rows: &[Row], rests: &[u64]) {
+        for (row, &rest) in rows.iter().zip(rests) {
+            target.spill(row.lane as usize + lane, rest);
         }
     }
 
-    /// `wz * wy` for the rows with these numbers of weights.
+    /// `wz * wy` for the rows with these numbers of weights, which count from two words of the record.
+    /// For rows in a line, those words have the weight that they share, and the first of the others.
     #[inline(always)]
     unsafe fn face<const N: usize, S: Simd<N>>(
         s: S,
         record: *const u64,
-        along_y: usize,
+        [first, second]: [usize; 2],
         [dzs, dys]: [&[u64; N]; 2],
     ) -> S::Vector {
         // SAFETY: the caller guarantees that the memory is valid.
-        unsafe { s.multiply(s.pick(record.add(ALONG_Z), dzs), s.pick(record.add(along_y), dys)) }
+        unsafe {
+            match can_pick::<N>() {
+                true => s.multiply(s.pick(record.add(first), dzs), s.pick(record.add(second), dys)),
+                false => s.multiply(s.repeat::<1>(record.add(first)), s.load(record.add(second))),
+            }
+        }
     }
 
     /// Transposes the `passed` totals, and merges them into these `lanes` of `rows`.
@@ -308,12 +283,7 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
                     let lane = row.lane as usize + lanes.start + done;
                     let (place, stored) = (target.lanes.add(lane), s.load(target.lanes.add(lane)));
                     match Self::KIND {
-                        Kind::Exact => {
-                            let rest = Self::add_exactly_at(s, target, lane, more);
-                            if !s.is_zero(rest) {
-                                target.spill_all(lane, &s.lanes(rest));
-                            }
-                        }
+                        Kind::Exact => Self::add_exactly_at(s, target, lane, more),
                         Kind::Extreme => {
                             s.store(place, Self::coded(s, s.greater(Self::coded(s, stored), more)))
                         }
