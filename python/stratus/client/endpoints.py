@@ -13,6 +13,9 @@ AVOID_S = 20.0
 MIN_HEDGE_S = 0.2
 FIRST_HEDGE_S = 1.0
 MIN_BYTES_PER_S = 10e6
+#: A node on the client's machine takes all its batches, so the first test of it comes this much
+#: sooner.
+NEARBY_HASTE = 3
 
 # Scripts often seed the global generator, which would send every client to the same node.
 _random = random.SystemRandom()
@@ -110,8 +113,8 @@ class LatencyTracker:
         """Records the latency of a successful request."""
         self._recent_s[kind, size_bytes.bit_length()].append(took_s)
 
-    def hedge_after_s(self, kind: str, size_bytes: int) -> float:
+    def hedge_after_s(self, kind: str, size_bytes: int, *, is_nearby: bool = False) -> float:
         """When to hedge. It follows the median latency, so a busy cluster gets no extra load."""
         if recent_s := self._recent_s[kind, size_bytes.bit_length()].copy():
             return max(MIN_HEDGE_S, 3 * statistics.median(recent_s))
-        return FIRST_HEDGE_S + size_bytes / MIN_BYTES_PER_S
+        return (FIRST_HEDGE_S + size_bytes / MIN_BYTES_PER_S) / (NEARBY_HASTE if is_nearby else 1)
