@@ -81,6 +81,13 @@ def test_bulk_requests_leave_a_preferred_node_only_if_it_is_paused(stack):
     assert {url for url, _ in answers} == {far}
 
 
+def test_a_paused_nearby_node_is_left_before_the_usual_first_hedge(stack, monkeypatch):
+    monkeypatch.setattr("stratus.client.endpoints.FIRST_HEDGE_S", 1000)
+    monkeypatch.setattr("stratus.client.endpoints.NEARBY_HASTE", 2000)
+    paused, (far, _) = silent(stack, listening=True), answering(stack, 200)
+    assert post([paused, far], timeout_s=60, kind="batch", preferred=(paused,)) == {far}
+
+
 def test_of_many_late_bulk_requests_only_one_is_hedged(stack, monkeypatch):
     urls, sent, send = [silent(stack, listening=True) for _ in range(2)], [], Attempt.send
     transport = Transport(urls, Credential.of("token"), timeout_s=6, discover=False)
