@@ -2,6 +2,8 @@
 
 Status: current
 
+[1740](1740-one-batch-stage-by-stage.md) replaces the coding, and has holders pass parcels on sooner.
+
 **Problem.** On six machines of eight cores, 36 million rows from four clients took 6 s to ingest, while the cores idled.
 A client sent 32 bytes a row to a gateway elsewhere, the gateway sent 40 to each of two holders, and a runner fetched 40 more
 for each block that the row reaches, even if it held the parcel. A client's machine did all of this.
