@@ -275,14 +275,18 @@ fn a_rebuild_goes_to_the_nodes_that_inherit_least() {
             blocks.map(|it| grid.region(it.block).volume()).sum()
         };
         let working = || ledger.members.iter().filter(|it| it.is_schedulable());
-        let inherited_by = |request| {
-            let urls = receivers(&trace, request);
+        let inherited_by = |urls: Vec<&str>| {
             working().filter(|it| urls.contains(&&*it.url)).map(inherited_cells).min().unwrap()
         };
         assert!(working().map(inherited_cells).min() < working().map(inherited_cells).max());
         let followers = working().filter(|it| Some(HostId::of(it)) != scene.world.leader());
-        assert_eq!(Some(inherited_by("Rebuild(")), followers.map(inherited_cells).min());
-        assert_eq!(Some(inherited_by("Recompute(")), working().map(inherited_cells).min());
+        assert_eq!(
+            Some(inherited_by(receivers(&trace, "Rebuild("))),
+            followers.map(inherited_cells).min()
+        );
+        // The rebuilding node's request to itself is not in the trace, but its requests for rows are.
+        let computing = Vec::from_iter(row_requests(&trace).into_iter().map(|[sender, _]| sender));
+        assert_eq!(Some(inherited_by(computing)), working().map(inherited_cells).min());
     });
 }
 
