@@ -15,7 +15,10 @@ use futures_util::stream::FuturesOrdered;
 use futures_util::{FutureExt, StreamExt};
 
 use super::row_coding::{decode_rows, is_over_link};
-use super::settings::{FIRST_HOP_BYTES, HOP_CHOICES, HOP_MEMORY, HOP_PATIENCE};
+use super::settings::{
+    AVERAGED_HOPS, FIRST_HOP_BYTES, HEDGE_DELAY, HOP_CHOICES, HOP_MEMORY, MAX_HOP_DELAYS,
+    SLOW_HOP_RATIO,
+};
 use super::upload::{Upload, UploadResult, candidates, complete, next_to_ask, store_coded_on};
 use super::{Transfer, serve};
 use crate::in_flight::InFlight;
@@ -31,36 +34,55 @@ pub(super) struct Chains {
     first_hops: InFlight,
     /// The parcels that this node passes on.
     passes: InFlight,
+    /// Of the hops over this node's link, and of the later ones.
+    paces: [Pace; 2],
     peers: RefCell<BTreeMap<NodeId, Hops>>,
     /// The parcels that this node is decoding or flushing, as they crossed the link.
     bodies: RefCell<BTreeMap<ParcelId, (RowCoding, Bytes)>>,
     body_arrived: Signal,
 }
 
-/// This node's hops from or to one peer.
+/// This node's chains through one peer.
 #[derive(Clone, Copy, Default)]
 struct Hops {
     open: u32,
-    /// A moving average.
-    took: Duration,
-    ended_at: Time,
+    /// After a slow hop, other peers are preferred until then.
+    avoided_until: Time,
+}
+
+/// The usual time of a kind of hop. It is a moving average, and relative to each parcel's hedge delay,
+/// which allows for the parcel's size.
+#[derive(Default)]
+struct Pace(Cell<Option<f64>>);
+
+impl Pace {
+    /// The time allowed for a hop. It grows if all hops are slow, since more copies then only harm.
+    fn patience(&self, hedge_delay: Duration) -> Duration {
+        self.slow_after(hedge_delay).map_or(hedge_delay, |slow| HEDGE_DELAY + slow)
+    }
+
+    fn slow_after(&self, hedge_delay: Duration) -> Option<Duration> {
+        Some(hedge_delay.mul_f64((self.0.get()? * SLOW_HOP_RATIO).min(MAX_HOP_DELAYS)))
+    }
+
+    /// Records a hop, and returns whether it was slow.
+    fn learn(&self, took: Duration, hedge_delay: Duration) -> bool {
+        let is_slow = took >= self.slow_after(hedge_delay).unwrap_or(hedge_delay);
+        let new = took.div_duration_f64(hedge_delay);
+        self.0.update(|old| Some(old.map_or(new, |old| old + (new - old) / AVERAGED_HOPS)));
+        is_slow
+    }
 }
 
 impl Chains {
-    /// How long one more hop would take at `node`. An unknown node is tried first.
-    fn cost(&self, node: NodeId) -> (Duration, u32) {
+    /// Whether `node` has been slow, and how busy it is.
+    fn cost(&self, node: NodeId) -> (Time, u32) {
         let hops = self.peers.borrow().get(&node).copied().unwrap_or_default();
-        (hops.took * (hops.open + 1), hops.open)
+        (hops.avoided_until, hops.open)
     }
 
-    /// The time allowed for a hop. It grows if all hops are slow, since more copies then only harm.
-    fn patience(&self, least: Duration, now: Time) -> Duration {
-        let mut peers = self.peers.borrow_mut();
-        peers.retain(|_, it| it.open > 0 || now < it.ended_at + HOP_MEMORY);
-        let mut times = Vec::from_iter(peers.values().map(|it| it.took));
-        times.sort_unstable();
-        let median = times.get(times.len() / 2).copied().unwrap_or_default();
-        least + median.min(least) * HOP_PATIENCE
+    fn forget_old_hops(&self, now: Time) {
+        self.peers.borrow_mut().retain(|_, it| it.open > 0 || now < it.avoided_until);
     }
 
     /// Counts a chain through `node`, until the guard is dropped.
@@ -69,16 +91,8 @@ impl Chains {
         OnDrop(move || self.peers.borrow_mut().entry(node).or_default().open -= 1)
     }
 
-    /// Times the wait for `node`'s copy, until the guard is dropped.
-    fn time<'a>(&'a self, cx: &'a Transfer, node: NodeId) -> impl Drop + 'a {
-        let began = cx.rt.now();
-        OnDrop(move || {
-            let (mut peers, now) = (self.peers.borrow_mut(), cx.rt.now());
-            let hops = peers.entry(node).or_default();
-            tracing::debug!(target: "ingest", to = node.0, ms = (now - began).as_millis(), "hop");
-            let before = if hops.took.is_zero() { now - began } else { hops.took };
-            (hops.took, hops.ended_at) = ((before + now - began) / 2, now);
-        })
+    fn avoid(&self, node: NodeId, now: Time) {
+        self.peers.borrow_mut().entry(node).or_default().avoided_until = now + HOP_MEMORY;
     }
 }
 
@@ -109,6 +123,7 @@ pub(crate) async fn upload_rows(
         let chain = async {
             let bytes = upload.payload.len() as u64;
             let mut turn = Some(cx.chains.first_hops.enter(bytes, || FIRST_HOP_BYTES).await);
+            cx.chains.forget_old_hops(cx.rt.now());
             let mut holders = Vec::from_iter(own);
             let route = Vec::from_iter(from_fn(|| next_holder(cx, &mut holders, &mut others)));
             let _open = Vec::from_iter(route.iter().map(|&node| cx.chains.open(node)));
@@ -116,9 +131,14 @@ pub(crate) async fn upload_rows(
             let hops = sources.zip(&route).map(|(from, &to)| hop(cx, &upload, from, to));
             let mut hops = FuturesOrdered::from_iter(hops);
             for &to in &route {
-                let patience = cx.chains.patience(upload.hedge_delay(), cx.rt.now());
-                let _timed = cx.chains.time(cx, to);
+                let (pace, began) = (&cx.chains.paces[stored.len().min(1)], cx.rt.now());
+                let patience = pace.patience(upload.hedge_delay());
                 let outcome = cx.rt.timeout(patience, hops.next()).await.flatten();
+                let took = cx.rt.now() - began;
+                tracing::debug!(target: "ingest", to = to.0, ms = took.as_millis(), "hop");
+                if pace.learn(took, upload.hedge_delay()) {
+                    cx.chains.avoid(to, cx.rt.now());
+                }
                 let Some(UploadResult::Stored(holder)) = outcome else {
                     return nodes.sort_by_key(|&node| node == to);
                 };
@@ -217,5 +237,23 @@ pub(crate) async fn serve_pass(
     match outcome {
         UploadResult::Stored(holder) => Some((PeerResponse::Stored(holder), Bytes::new())),
         UploadResult::Unwritten | UploadResult::Unanswered => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn patience_follows_the_usual_hop_and_the_size_of_the_parcel() {
+        let (pace, delay) = (Pace::default(), Duration::from_secs(2));
+        assert_eq!(pace.patience(delay), delay);
+        assert!((0..50).all(|_| !pace.learn(delay / 16, delay)));
+        assert_eq!(pace.patience(delay), HEDGE_DELAY + delay / 8);
+        assert_eq!(pace.patience(8 * delay), HEDGE_DELAY + delay);
+        assert!(pace.learn(delay / 4, delay));
+        // Hops that are all given up raise it to its limit.
+        (0..50).for_each(|_| _ = pace.learn(pace.patience(delay), delay));
+        assert_eq!(pace.patience(delay), HEDGE_DELAY + delay.mul_f64(MAX_HOP_DELAYS));
     }
 }
