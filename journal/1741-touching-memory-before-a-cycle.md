@@ -20,3 +20,7 @@ or move blocks, as the second would have.
 
 **This moves work out of the benchmark's clock, and removes none.** It helps only if a cycle begins before the idle node gives its pages
 back, which takes 30 to 60 s. A node that turns out not to be a twin has touched twice what it needs.
+
+## The question for separate machines
+
+Only fresh VMs have such costly pages. On twelve of them, does this shorten a forecast day's first cycle, and those after a restart?

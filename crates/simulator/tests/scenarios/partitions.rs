@@ -396,6 +396,12 @@ fn cut_off_a_leased_block(scene: &mut Scene) -> HostId {
     scene.world.run(sim, 6).unwrap();
     // With a third copy of its commit, the head need not go back and compute 4 on its way.
     scene.world.call(Request::Tag { sim, tag: "head".into(), iteration: 6 }).unwrap();
+    holders_and_reader(scene)
+}
+
+/// The holders of a block of commit 4, and another node. None of the three leads just now.
+fn holders_and_reader(scene: &Scene) -> ([HostId; 2], HostId) {
+    let leader = scene.world.leader().unwrap();
     let commit = &scene.world.ledger().checkpoints[&scene.simulation().state(4)];
     let spares_leader = |it: &Holders| it.iter().all(|&node| scene.host_of(node) != leader);
     let pair = commit.all_holders().find(|it| it.len() == 2 && spares_leader(it)).unwrap();
@@ -440,7 +446,7 @@ fn a_read_that_starts_no_replay_is_told_that_cut_off_holders_make_one_necessary(
 /// In an idle cluster, only a lease keeps commit 4. Returns the holders of one of its blocks, and a
 /// node that is none of them. The leader is not among the three.
 fn lease_an_old_commit(scene: &mut Scene) -> ([HostId; 2], HostId) {
-    let (sim, leader) = (scene.sim, scene.world.leader().unwrap());
+    let sim = scene.sim;
     scene.world.call(Request::SetRetention { sim, retention: 100 }).unwrap();
     scene.world.run(sim, 4).unwrap();
     let lease = Request::TakeLease { sim, iteration: Some(4), reader: None, user: None };
@@ -566,13 +572,15 @@ fn a_commit_that_cannot_be_computed_again_is_kept_while_its_failing_holders_are_
 fn a_failed_link_to_the_last_holder_ends_no_lease_on_full_disks() {
     each_seed(|seed| {
         let mut scene = scene(seed, 8, 1);
-        let (sim, ([lost, last], cut_off)) = (scene.sim, lease_an_old_commit(&mut scene));
-        let other = scene.world.create(scene.world.definition(sim));
+        lease_an_old_commit(&mut scene);
+        let other = scene.world.create(scene.world.definition(scene.sim));
         for host in scene.world.hosts() {
             scene.world.fail_disk(host, Some(stratus_store::Failure::Writes));
         }
         scene.world.call(Request::Run { sim: other, until: 1 }).unwrap();
         scene.world.until("all but one are full", |it| it.ledger().full_disks() >= 7);
+        // The leadership may have passed on since the disks failed.
+        let ([lost, last], cut_off) = holders_and_reader(&scene);
         scene.world.kill(lost);
         separate(&mut scene, &[cut_off], &[last]);
         let leader = scene.world.leader().unwrap();
