@@ -58,3 +58,16 @@ congestion control nor striping helps, so neither was built.
 
 In a forecast day whose slow node shared its machine with a client, ingest took 6.5 s and then 4.1 s. The other clients took 4.5 and 3.4 s.
 The leader knew of the node after 1.1 s, but its client first hedged after 1.8 s, and left it after 2.9 s. That first hedge now comes after 0.6 s.
+On other machines that client then took 4.7 and 3.6 s. That run's first ingest still took 7.7 s, because another client's VM lost half of its
+cores to its host.
+
+## Fifty machines
+
+With the third column's code, a forecast day's ingests took 6.4, 4.3, 4.6, 4.8 and 3.9 s, against 10.8 to 15.6 s. First iterations took 1.0 to 1.4 s.
+
+- **A few slow hops set the end.** The median client took about 3.5 s. Hops to the worst nodes averaged 0.5 to 0.8 s, and those nodes got a full
+  share, because a gateway forgot them after 3 s and waited 1.6 s for each hop. Now a hop is given up after twice the usual time and 0.25 s,
+  and its node is avoided for 10 s. That was not timed on separate machines.
+- **Moves halve the rate for half a second.** Three quarters of the assignments changed in each cycle. The first cycle adopted three plans.
+- **The machines without clients are near their limit,** with about 280 MB/s each way. So sparing the clients may no longer pay.
+- The log takes 40 ms of a batch's 350, with one entry in flight.

@@ -24,3 +24,12 @@ back, which takes 30 to 60 s. A node that turns out not to be a twin has touched
 ## The question for separate machines
 
 Only fresh VMs have such costly pages. On twelve of them, does this shorten a forecast day's first cycle, and those after a restart?
+
+The touching took 4 to 5 s after loading. These are single runs on different machines, and the second also has longer windows and no backup steps.
+
+| ms for iterations 2 to 5 | touching during ingest alone | chosen |
+|---|---|---|
+| the first cycle | 709, 756, 904, 526 | 407, 383, 366, 689 |
+| a cycle after a restart | 390, 527, 759, 869 | 205, 275, 263, 248 |
+
+Nodes still touched pages for up to 2 s of the first ingest, so the estimate of a share is a little low.
