@@ -113,7 +113,7 @@ class LatencyTracker:
         """Records the latency of a successful request."""
         self._recent_s[kind, size_bytes.bit_length()].append(took_s)
 
-    def hedge_after_s(self, kind: str, size_bytes: int, *, is_nearby: bool = False) -> float:
+    def hedge_after_s(self, kind: str, size_bytes: int, is_nearby: bool = False) -> float:
         """When to hedge. It follows the median latency, so a busy cluster gets no extra load."""
         if recent_s := self._recent_s[kind, size_bytes.bit_length()].copy():
             return max(MIN_HEDGE_S, 3 * statistics.median(recent_s))

@@ -396,12 +396,6 @@ fn cut_off_a_leased_block(scene: &mut Scene) -> HostId {
     scene.world.run(sim, 6).unwrap();
     // With a third copy of its commit, the head need not go back and compute 4 on its way.
     scene.world.call(Request::Tag { sim, tag: "head".into(), iteration: 6 }).unwrap();
-    holders_and_reader(scene)
-}
-
-/// The holders of a block of commit 4, and another node. None of the three leads just now.
-fn holders_and_reader(scene: &Scene) -> ([HostId; 2], HostId) {
-    let leader = scene.world.leader().unwrap();
     let commit = &scene.world.ledger().checkpoints[&scene.simulation().state(4)];
     let spares_leader = |it: &Holders| it.iter().all(|&node| scene.host_of(node) != leader);
     let pair = commit.all_holders().find(|it| it.len() == 2 && spares_leader(it)).unwrap();
@@ -453,6 +447,12 @@ fn lease_an_old_commit(scene: &mut Scene) -> ([HostId; 2], HostId) {
     scene.world.call(lease).unwrap();
     scene.world.run(sim, 6).unwrap();
     scene.world.call(Request::Tag { sim, tag: "head".into(), iteration: 6 }).unwrap();
+    holders_and_reader(scene)
+}
+
+/// The holders of a block of commit 4, and another node. None of the three leads just now.
+fn holders_and_reader(scene: &Scene) -> ([HostId; 2], HostId) {
+    let leader = scene.world.leader().unwrap();
     let commit = &scene.world.ledger().checkpoints[&scene.simulation().state(4)];
     let spares_leader = |it: &Holders| it.iter().all(|&node| scene.host_of(node) != leader);
     let pair = commit.all_holders().find(|it| it.len() == 2 && spares_leader(it)).unwrap();
