@@ -162,3 +162,41 @@ def test_compiling_parses_no_type_because_python_3_11_cannot_parse_in_two_thread
     with monkeypatch.context() as patch:
         patch.delattr(ast, "literal_eval")
         ensemble(11).compile(2)
+
+
+@pytest.mark.parametrize("periodic", [False, True])
+def test_a_vector_that_many_cells_share_reaches_each_in_order(periodic):
+    model = Model(
+        state={"v": ("f8", 3)},
+        observation={"seen": ("f8", 3)},
+        transition={"near": Ordered(), "pull": Ordered(size=3), "one": Ordered(size=1)},
+        reach=2,
+    )
+
+    @model.trigger
+    def trigger(obs, state, emit):
+        for scale in (1.0, -0.5):
+            pull = scale * obs.seen
+            for k, j, i in nearby(obs):
+                if (k + j + i) % 3:
+                    emit(k, j, i, near=i - obs.x, pull=pull, one=j + scale)
+            emit(round(obs.z), round(obs.y), round(obs.x), pull=pull + 1)
+        for k, j, i in nearby(obs):
+            if i % 2:
+                emit(k, j, i, pull=obs.seen if j % 2 else pull)
+
+    @model.aggregate
+    def aggregate(cell, total):
+        for each in total:
+            cell.v = 0.75 * cell.v + each.pull * (1 + each.near) + each.one
+
+    random, shape = np.random.default_rng(0), (4, 4, 9)
+    rows = {axis: random.uniform(0, n - 1, 80) for axis, n in zip("zyx", shape, strict=True)}
+    batches = [(1, rows | {"seen": random.normal(size=(80, 3))})]
+    initial, grid = {"v": np.zeros((*shape, 3))}, stratus.Grid(shape, periodic=[periodic] * 3)
+    compiled, plain = (
+        stratus.reference(model, initial, batches, 1, grid=grid, compiled=it).v.values
+        for it in (True, False)
+    )
+    assert plain.all()
+    np.testing.assert_array_equal(compiled, plain)

@@ -86,7 +86,13 @@ def coarse(x):
 TAIL = '''
 shape, periodic, until, seed, stop = {shape}, {periodic}, 3, {seed}, {stop}
 levels = {levels}
-grid = stratus.Grid(shape, periodic=periodic, levels=levels)
+heights = levels
+if levels and levels[1:] and seed % 2:
+    # Each column has its own heights, and spans all the levels.
+    heights = np.random.default_rng(seed).uniform(0, 20, shape)
+    heights[0] *= -1
+    heights += np.reshape(levels, (-1, 1, 1))
+grid = stratus.Grid(shape, periodic=periodic, levels=heights)
 random = np.random.default_rng(seed)
 
 

@@ -188,7 +188,7 @@ def _trigger(
         if qc != ASSIMILATED:
             return
         emit.statistics(count=1, miss=miss, miss_squared=miss * miss)
-        about = (float(kind), height if by_column else 0.0, 1 / obs.variance, miss)
+        about = np.array([float(kind), height if by_column else 0.0, 1 / obs.variance, miss])
         (dz, dy, dx), per_height = steps[kind], 1 / radii[kind, 0]
         for cell in nearby(obs):
             k, j, i = (0, 0, cell) if len(state.shape) == 1 else (0, *cell)[-3:]
@@ -232,26 +232,22 @@ def _aggregate(
         groups.append((np.array(uses, float), updated, floors))
 
     def analyse(cell, total, state):
-        numbers, precisions, misses = (
-            total.about[:, 0].astype(int),
-            total.about[:, 2],
-            total.about[:, 3],
-        )
-        tapers = np.zeros(len(total))
+        tapers, precisions, misses = np.zeros(len(total)), total.about[:, 2], total.about[:, 3]
         for n, seen in enumerate(total):
-            up = (seen.about[1] - cell.height) * per_height[numbers[n]] if by_column else 0.0
+            kind, height = int(seen.about[0]), seen.about[1]
+            up = (height - cell.height) * per_height[kind] if by_column else 0.0
             taper = gaspari_cohn(2 * math.sqrt(seen.squared + up**2))
             tapers[n] = taper if taper > min_taper else 0.0
         widening = cell.inflation if deviation else 1.0
         for uses, updated, floors in groups:
-            weights = tapers * precisions * uses[numbers]
+            weights = np.zeros(len(total))
+            for n, seen in enumerate(total):
+                weights[n] = tapers[n] * seen.about[2] * uses[int(seen.about[0])]
             if weights.any():
-                values = np.stack([getattr(cell, name) for name in updated])
+                values = [getattr(cell, name) for name in updated]
                 _update(
                     values, floors, (total.anomaly, misses, weights), widening, state.parameters
                 )
-                for row, name in enumerate(updated):
-                    getattr(cell, name)[:] = values[row]
         if deviation:
             cell.inflation = _estimate(
                 cell.inflation, deviation, total.anomaly, misses, tapers, precisions
@@ -261,14 +257,14 @@ def _aggregate(
 
 
 def _update(values, floors, seen, widening, parameters):
-    """Replaces each field's members, a row of `values`, by their analysis."""
-    members, count = values.shape[1], 0
+    """Replaces each field's members, an array in `values`, by their analysis."""
+    members, count = seen[0].shape[1], 0
     rows, means, spreads = np.zeros(len(values), int), np.zeros(len(values)), np.zeros(len(values))
     sides = np.zeros((len(values) + 1, members))
     for row, old in enumerate(values):
         # A field that is missing here, or on which the members agree, keeps its bits.
-        mean, spread = _moments(old)
-        if spread > 0 and _varies(old):
+        mean, spread = _moments(old) if _varies(old) else (0.0, 0.0)
+        if spread > 0:
             rows[count], means[count], spreads[count] = row, mean, spread
             count += 1
             for member in range(members):
@@ -288,11 +284,17 @@ def _update(values, floors, seen, widening, parameters):
 
 def _information(anomalies, misses, weights):
     """What the observations add to the precision of the members' weights, and to their pull."""
-    scaled, roots = np.zeros(anomalies.shape), np.sqrt(weights)
-    for n, root in enumerate(roots):
-        for member in range(anomalies.shape[1]):
-            scaled[n, member] = anomalies[n, member] * root
-    return scaled.T @ scaled, (roots * misses) @ scaled
+    scaled, pulls, count = np.zeros(anomalies.shape), np.zeros(len(weights)), 0
+    for n, weight in enumerate(weights):
+        root, row, anomaly = np.sqrt(weight), scaled[count], anomalies[n]
+        # Two members that are read before either is written share an instruction.
+        for m in range(0, len(row) - 1, 2):
+            row[m], row[m + 1] = anomaly[m] * root, anomaly[m + 1] * root
+        row[-1] = anomaly[-1] * root
+        pulls[count] = root * misses[n]
+        count += int(weight > 0)
+    scaled = scaled[:count]
+    return scaled.T @ scaled, pulls[:count] @ scaled
 
 
 def _moments(values):

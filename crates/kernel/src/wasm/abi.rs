@@ -41,6 +41,8 @@ pub(super) const ABSOLUTE_VERSION: u32 = 2;
 
 /// The most items in one call of `trigger`.
 pub(super) const MAX_ITEMS: usize = 64;
+/// The most cells in one call of `aggregate`.
+pub(super) const MAX_PATCH_CELLS: usize = 256;
 
 /// The frame is an array of i64. A slot that names a cell is the first of three.
 pub(super) mod slot {
@@ -89,6 +91,12 @@ pub(super) mod record {
     /// Then, between two paddings, a value for each field of every cell within reach, in C order.
     /// Only the cells in the region need be written.
     pub const BOX: u8 = 3;
+    /// Then a value for each field of an ordered model. It is no transition, but gives the vectors
+    /// of its item's later `SCALARS`.
+    pub const VECTORS: u8 = 4;
+    /// The same as `POINT`, with only the fields that are not members of a longer vector.
+    pub const SCALARS: u8 = 5;
+    pub const KINDS: usize = 6;
     pub const BOX_PADDING_WORDS: usize = 7;
     /// A loop may fill several boxes at once, so the log must have this much room past its limit.
     pub const MAX_BOXES_BYTES: usize = 1 << 20;

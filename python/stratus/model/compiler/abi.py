@@ -44,6 +44,8 @@ class Record(IntEnum):
     SPREAD = 1
     STATISTICS = 2
     BOX = 3
+    VECTORS = 4
+    SCALARS = 5
 
 
 class Fault(IntEnum):

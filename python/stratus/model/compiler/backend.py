@@ -11,7 +11,7 @@ from pathlib import Path
 
 from llvmlite import binding as llvm
 
-from stratus.model.compiler.abi import MAX_MODULE_BYTES, VERSION_SECTION
+from stratus.model.compiler.abi import ABSOLUTE_VERSION, MAX_MODULE_BYTES, VERSION_SECTION
 from stratus.model.compiler.errors import TOO_LARGE, UserCodeError
 
 HERE = Path(__file__).parent
@@ -26,7 +26,9 @@ def to_webassembly(text: str, interface: int) -> bytes:
     with _LOCK:
         machine, context = _target_machine(), llvm.create_context()
         module = _parse((HERE / "runtime.ll").read_text() + text, machine, context)
-        code = _emit(_optimise(module, machine, context), machine, context)
+        # Only loops over the arena's arrays gain from vectors. An old interface keeps its code.
+        has_arrays = "@allocate(" in text and interface != ABSOLUTE_VERSION
+        code = _emit(_optimise(module, machine, context, has_arrays), machine, context)
     code = _without_custom_sections(code) + _version_section(interface)
     if len(code) > MAX_MODULE_BYTES:
         raise UserCodeError(TOO_LARGE)
@@ -47,12 +49,12 @@ def _parse(text: str, machine: llvm.TargetMachine, context: llvm.ContextRef) -> 
 
 
 def _optimise(
-    module: llvm.ModuleRef, machine: llvm.TargetMachine, context: llvm.ContextRef
+    module: llvm.ModuleRef, machine: llvm.TargetMachine, context: llvm.ContextRef, vectorises: bool
 ) -> llvm.ModuleRef:
     """Runs LLVM's optimiser. With no fast-math flags, it never reorders or fuses arithmetic."""
     module.verify()
     tuning = llvm.create_pipeline_tuning_options(speed_level=3)
-    tuning.slp_vectorization, tuning.loop_vectorization = True, False
+    tuning.slp_vectorization, tuning.loop_vectorization = True, vectorises
     passes = llvm.create_pass_builder(machine, tuning)
     passes.getModulePassManager().run(module, passes)
     text = re.sub(r"(call .*)@llvm\.exp\.f64", r"\1@inline_exp", str(module))

@@ -130,6 +130,14 @@ class LoopAnalysis:
                 return False
         return True
 
+    def emits_the_same(self, names: Sequence[str]) -> bool:
+        """Whether the only effect is one emit, which gives every cell the same values of these."""
+        if len(self.effects) != 1:
+            return False
+        (emit,) = self.emits
+        self.trace(emit.block)
+        return not any(self.axes(emit.values.get(name)) for name in names)
+
     def factorise(self, values: dict[str, Value]) -> Factors | None:
         """Splits every field into the same weights and a value, if that is possible."""
         options: dict[str, dict[frozenset[tuple[int, int]], tuple[dict[int, Value], Value | None]]]

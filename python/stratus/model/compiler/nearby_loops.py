@@ -4,6 +4,7 @@ The loop is first compiled plainly, and analysed. It may then be rolled back and
 
 - as a spread, if it is separable;
 - with its emits logged as boxes;
+- with an ordered transition's vectors logged once, if every cell gets the same;
 - *clipped*, so that a block skips the cells that belong to other blocks. An observation outside a
   block reaches only a few of the block's cells, so this saves most of its iterations;
 - with no iterations, in the copy of the trigger that gives only diagnostics.
@@ -21,6 +22,7 @@ from stratus.model.compiler.flow import Loop
 from stratus.model.compiler.ir import Block, Value
 from stratus.model.compiler.loop_analysis import LoopAnalysis
 from stratus.model.compiler.values import Symbolic
+from stratus.model.vectors import member_names
 
 if TYPE_CHECKING:
     from stratus.model.compiler.translate import ModelFlow
@@ -75,10 +77,32 @@ def loop_over_nearby(flow: "ModelFlow", place: int, body: Callable[[Any], None])
         boxes = plan_boxes(flow.model, analysis.emits, always_run) if once else []
         if not boxes and not may_skip:
             return
+        shares = may_skip and once and not boxes and _has_shared_vectors(flow, analysis)
         flow.roll_back(point)
-        loops = _Nest(flow, place, since, body, boxes, clipped=may_skip).generate()
+        with flow.emitting_by(_sharing_emit(flow, place, since) if shares else None):
+            loops = _Nest(flow, place, since, body, boxes, clipped=may_skip).generate()
     for loop in loops if may_skip else ():
         flow.forget(loop, place, since)
+
+
+def _has_shared_vectors(flow: "ModelFlow", analysis: LoopAnalysis) -> bool:
+    vectors = [it for it in flow.model.transition.items() if (it[1].size or 1) > 1]
+    members = [member for it in vectors for member in member_names(*it)]
+    return flow.model.ordered and bool(members) and analysis.emits_the_same(members)
+
+
+def _sharing_emit(flow: "ModelFlow", place: int, since: int) -> Callable[..., None]:
+    """Begins a loop that logs its vectors once, and gives what generates its one emit."""
+    flow.scope["shared"] = flow.scope.word(0)
+    emits: list[Block] = []
+
+    def emit(index: list[Value], values: dict[str, Value]) -> None:
+        if not all(it.discarded for it in emits):
+            flow.emit_singly(place, since)
+        flow.scope.emit_scalars(index, values, flow.site())
+        emits.append(flow.block)
+
+    return emit
 
 
 def cell_from(index: list[Value]) -> Any:

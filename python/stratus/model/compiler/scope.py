@@ -33,7 +33,9 @@ class Scope:
         self.log_start = Slot.OUTPUT
         #: Whether the window repeats the grid's edges. `local` is then `centre + shift`.
         self.is_padded = False
-        types: dict[str, str] = dict.fromkeys(["frame", "item", "log", "draws", "obs"], I64)
+        types: dict[str, str] = dict.fromkeys(
+            ["frame", "item", "log", "draws", "obs", "shared"], I64
+        )
         types |= {
             f"{name}.{axis}": I64 for name in ("centre", "shift", "local") for axis in range(3)
         }
@@ -217,13 +219,25 @@ class Scope:
         types = [POINTER, I32, *[I64] * (ndim + fields)]
         with self.builder.define("emit", types, VOID, "alwaysinline") as function:
             pointer, site, *words = function.parameters
-            scope, packed = self.at(pointer), self.word(0)
-            for axis, it in zip(
-                self.model.axes, scope.emit_offsets(words[:ndim], site), strict=True
-            ):
-                packed |= (it & 0xFFFF) << (16 * axis)
-            scope.append(Record.POINT, site, [packed, *words[ndim:]])
+            scope = self.at(pointer)
+            scope.append(Record.POINT, site, [scope._packed(words[:ndim], site), *words[ndim:]])
             self.builder.end("ret void")
+
+    def _packed(self, index: list[Value], site: Value) -> Value:
+        packed = self.word(0)
+        for axis, it in zip(self.model.axes, self.emit_offsets(index, site), strict=True):
+            packed |= (it & 0xFFFF) << (16 * axis)
+        return packed
+
+    def emit_scalars(self, index: list[Value], values: dict[str, Value], site: Value) -> None:
+        """Logs a transition. Its vectors are logged only if `shared` has been set to zero."""
+        packed, lanes = self._packed(index, site), self.transition(values)
+        with self.builder.if_then(self["shared"].equals(0), "unlikely"):
+            self.append(Record.VECTORS, site, lanes)
+            self["shared"] = self.word(1)
+        sizes = [fold.size or 1 for fold in self.model.transition.values()]
+        scalars = [lanes[sum(sizes[:number])] for number, size in enumerate(sizes) if size == 1]
+        self.append(Record.SCALARS, site, [packed, *scalars])
 
     def emit(self, index: list[Value], values: dict[str, Value], site: Value) -> Value:
         words = [it.cast("bitcast", I64) for it in self.transition(values)]

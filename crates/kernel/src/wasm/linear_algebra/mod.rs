@@ -125,21 +125,32 @@ impl Matrix {
     #[inline(always)]
     fn load(&mut self, memory: &[u8], address: usize, [rows, columns]: [usize; 2]) -> Option<()> {
         let words = memory.get(address..)?.as_chunks().0.get(..rows * columns)?;
-        self.reset(rows, columns);
-        for (row, words) in self.values.chunks_mut(self.stride).zip(words.chunks(columns.max(1))) {
-            row.iter_mut().zip(words).for_each(|(it, &word)| *it = f64::from_le_bytes(word));
+        self.reset(0, columns);
+        self.values.reserve_exact(rows * self.stride);
+        for (number, run) in words.chunks(self.run(rows, columns)).enumerate() {
+            self.values.resize(number * self.stride, 0.0);
+            self.values.extend(run.iter().map(|&word| f64::from_le_bytes(word)));
         }
+        self.values.resize(rows * self.stride, 0.0);
         Some(())
     }
 
     #[inline(always)]
     fn store(&self, memory: &mut [u8], address: usize, columns: usize) -> Option<()> {
-        let count = self.values.len() / self.stride * columns;
-        let words = memory.get_mut(address..)?.as_chunks_mut().0.get_mut(..count)?;
-        for (row, words) in self.values.chunks(self.stride).zip(words.chunks_mut(columns.max(1))) {
-            words.iter_mut().zip(row).for_each(|(word, it)| *word = it.to_le_bytes());
+        let rows = self.values.len() / self.stride;
+        let words = memory.get_mut(address..)?.as_chunks_mut().0.get_mut(..rows * columns)?;
+        for (number, run) in words.chunks_mut(self.run(rows, columns)).enumerate() {
+            for (word, value) in run.iter_mut().zip(&self.values[number * self.stride..]) {
+                *word = value.to_le_bytes();
+            }
         }
         Some(())
+    }
+
+    /// How many values lie between one padding and the next.
+    #[inline(always)]
+    fn run(&self, rows: usize, columns: usize) -> usize {
+        (if columns == self.stride { rows * columns } else { columns }).max(1)
     }
 
     #[inline(always)]
@@ -241,8 +252,9 @@ fn multiply(a: Strided<'_>, b: &Matrix, out: &mut Matrix, [m, n]: [usize; 2], is
         in_parts!(start / WIDTH..n.div_ceil(WIDTH), multiply_part(a, b, out, rows));
     }
     for row in (0..m).filter(|_| is_symmetric) {
-        for column in 0..row / WIDTH * WIDTH {
-            out.values[row * out.stride + column] = out.values[column * out.stride + row];
+        let (above, own) = out.values.split_at_mut(row * out.stride);
+        for (source, value) in above.chunks_exact(out.stride).zip(&mut own[..row / WIDTH * WIDTH]) {
+            *value = source[row];
         }
     }
 }
@@ -302,8 +314,9 @@ fn solve(a: &mut Matrix, x: &mut Matrix, m: usize) -> Option<()> {
 #[inline(always)]
 fn copy_lower_triangle_to_upper(a: &mut Matrix, m: usize) {
     for row in 0..m {
-        for column in 0..row {
-            a.row_mut(column)[row] = a.row(row)[column];
+        let (above, own) = a.values.split_at_mut(row * a.stride);
+        for (target, &value) in above.chunks_exact_mut(a.stride).zip(&own[..row]) {
+            target[row] = value;
         }
     }
 }
@@ -345,7 +358,7 @@ fn eigh(a: &mut Matrix, basis: &mut Matrix, out: &mut Matrix, m: usize) -> Optio
     let scale = normalise(a, m)?;
     basis.reset(m, m);
     (0..m).for_each(|row| basis.row_mut(row)[row] = 1.0);
-    let (mut values, mut couplings, _) = tridiagonalise(a, basis, m);
+    let (mut values, mut couplings, _) = tridiagonalise(a, basis, m, NEGLIGIBLE);
     for first in 0..m {
         converge(&mut values[first..], &mut couplings[first..], basis, first)?;
     }
@@ -366,17 +379,22 @@ fn eigh(a: &mut Matrix, basis: &mut Matrix, out: &mut Matrix, m: usize) -> Optio
 /// Reflects `a` until it is tridiagonal, and reflects `rows` alike. Returns the diagonal, the couplings
 /// beside it, and the factor of each reflection, whose vector is left above the diagonal of `a`.
 #[inline(always)]
-fn tridiagonalise(a: &mut Matrix, rows: &mut Matrix, m: usize) -> (Vec<f64>, Vec<f64>, Vec<f64>) {
+fn tridiagonalise(
+    a: &mut Matrix,
+    rows: &mut Matrix,
+    m: usize,
+    negligible: f64,
+) -> (Vec<f64>, Vec<f64>, Vec<f64>) {
     let (mut inverses, mut sums) = (vec![0.0; m], vec![0.0; rows.stride]);
     let (mut u, mut p, mut couplings) = (vec![0.0; a.stride], vec![0.0; a.stride], vec![0.0; m]);
     for k in 0..m.saturating_sub(1) {
-        u.copy_from_slice(a.row(k));
-        u[..=k].fill(0.0);
-        let rest: f64 = u[k + 2..].iter().map(|value| value * value).sum();
-        couplings[k] = u[k + 1];
-        if rest < NEGLIGIBLE * NEGLIGIBLE {
+        let rest: f64 = a.row(k)[k + 2..].iter().map(|value| value * value).sum();
+        couplings[k] = a.row(k)[k + 1];
+        if rest < negligible * negligible {
             continue;
         }
+        u.copy_from_slice(a.row(k));
+        zero_through(&mut u, k);
         // The reflection is I - u u' / half.
         let squares = u[k + 1] * u[k + 1] + rest;
         couplings[k] = -squares.sqrt().copysign(u[k + 1]);
@@ -387,15 +405,24 @@ fn tridiagonalise(a: &mut Matrix, rows: &mut Matrix, m: usize) -> (Vec<f64>, Vec
         let (rest, columns) =
             (&mut a.values.as_chunks_mut().0[(k + 1) * stride..], start / WIDTH..stride);
         in_parts!(columns.clone(), combine((rest, stride), (&u[k + 1..], inverse), &mut p));
-        p[..=k].fill(0.0);
+        zero_through(&mut p, k);
         let along: f64 = (k + 1..m).map(|r| u[r] * p[r]).sum();
         add_multiple(&mut p, -0.5 * along * inverse, &u);
         in_parts!(columns, subtract_both((rest, stride), [&u, &p], k + 1));
         reflect(rows, (&u, inverse), k + 1, &mut sums);
-        a.row_mut(k)[k + 1..].copy_from_slice(&u[k + 1..]);
+        a.row_mut(k)[k + 1] = u[k + 1];
         inverses[k] = inverse;
     }
     ((0..m).map(|k| a.row(k)[k]).collect(), couplings, inverses)
+}
+
+/// `row[..=last].fill(0.0)`. It stores whole vectors, so the loads that follow need not wait.
+#[inline(always)]
+fn zero_through(row: &mut [f64], last: usize) {
+    for (number, vector) in row.as_chunks_mut::<WIDTH>().0.iter_mut().enumerate() {
+        let old = *vector;
+        *vector = lanes!(|n| if number * WIDTH + n > last { old[n] } else { 0.0 });
+    }
 }
 
 /// Multiplies `matrix` by `I - inverse u u'`, where `u` counts as zero before `first`.

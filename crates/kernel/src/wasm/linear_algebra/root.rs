@@ -12,6 +12,9 @@ use super::{Matrix, WIDTH, normalise, reflect, tridiagonalise};
 
 type Lanes = [f64; WIDTH];
 
+/// Couplings below this are errors of earlier reflections. So a multiple of the identity plus a
+/// matrix of low rank takes only about as many reflections as that rank.
+const ROUNDING: f64 = 8.0 * f64::EPSILON;
 /// The greatest condition number is 4 to this power.
 const MAX_POWER: usize = 3 * WIDTH;
 
@@ -54,7 +57,7 @@ pub(super) fn solve_root(
     [m, n]: [usize; 2],
 ) -> Option<()> {
     let scale = normalise(a, m)?;
-    let (mut diagonal, mut couplings, inverses) = tridiagonalise(a, x, m);
+    let (mut diagonal, mut couplings, inverses) = tridiagonalise(a, x, m, ROUNDING);
     let before = |row: usize| row.checked_sub(1).map_or(0.0, |row| couplings[row].abs());
     let bounds = (0..m).map(|row| diagonal[row] + couplings[row].abs() + before(row));
     let greatest = bounds.fold(f64::MIN_POSITIVE, f64::max);
@@ -94,8 +97,9 @@ pub(super) fn solve_root(
     }
     let factor = (scale.sqrt() * greatest.sqrt()).recip();
     for row in 0..m {
-        for (value, lanes) in x.row_mut(row).iter_mut().zip(&sums[row * n..][..n]) {
-            *value = factor * lanes.iter().sum::<f64>();
+        for (value, it) in x.row_mut(row).iter_mut().zip(&sums[row * n..][..n]) {
+            *value = factor
+                * (((it[0] + it[4]) + (it[2] + it[6])) + ((it[1] + it[5]) + (it[3] + it[7])));
         }
     }
     let mut along = vec![0.0; x.stride];

@@ -30,7 +30,6 @@ use super::span::check_input_within;
 use super::watchdog::{Safepoint, watch};
 use crate::{Failure, Input, Model, Outcome, PartSink, PhaseTimes, Totals};
 use arena::ArenaSize;
-pub(super) use fold::MAX_PATCH_CELLS;
 use groups::Group;
 use instance::Instance;
 use sweep::{Purpose, Sweep};

@@ -5,12 +5,11 @@ use std::array::from_fn;
 
 use stratus_grid::{Cell, Margin, Origin, Region};
 
-use super::fold::{MAX_PATCH_CELLS, name_aggregate, name_observation};
+use super::fold::{MAX_LIST_BYTES, name_aggregate, name_observation};
 use super::groups::{Group, have_fewer_cells};
 use super::instance::{Instance, Stop};
 use super::plane_ring::PlaneRing;
-use super::tiles::MAX_LIST_BYTES;
-use crate::wasm::abi::{ABSOLUTE_VERSION, MAX_ITEMS, slot};
+use crate::wasm::abi::{ABSOLUTE_VERSION, MAX_ITEMS, MAX_PATCH_CELLS, slot};
 use crate::wasm::finite::FiniteCheck;
 use crate::wasm::formula::{self, StencilStep};
 use crate::wasm::span::around;

@@ -7,12 +7,10 @@
 
 use stratus_grid::{Cells, Region};
 
+use super::fold::MAX_LIST_BYTES;
 use super::sweep::Purpose;
 use super::{Sandbox, add_words};
 use crate::{Failure, Input, Outcome, PhaseTimes};
-
-/// Smaller tiles would trigger each observation more often.
-pub(super) const MAX_LIST_BYTES: usize = 32 << 20;
 
 impl Sandbox {
     pub(super) fn step_in_tiles(&self, input: &Input<'_>) -> Result<Outcome, Failure> {

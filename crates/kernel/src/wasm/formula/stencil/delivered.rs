@@ -6,8 +6,8 @@ use stratus_grid::{Dtype, Region};
 use super::super::graph::{Graph, Id, Node, Source};
 use super::super::rows::Access;
 use super::{Patch, STRIP_CELLS, Supplier, TotalsFormat};
+use crate::wasm::abi::MAX_PATCH_CELLS;
 use crate::wasm::abi::Word;
-use crate::wasm::sandbox::MAX_PATCH_CELLS;
 use crate::{Fold, Model};
 
 /// Writes a patch's totals, cell by cell, and clears them.

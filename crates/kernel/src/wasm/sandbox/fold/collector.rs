@@ -55,7 +55,9 @@ pub(in crate::wasm) struct Collector {
     /// In quanta, over the region's cells and the observations that are nearest to them.
     statistics: Vec<i128>,
     /// The words of each kind of record.
-    sizes: [usize; 4],
+    sizes: [usize; record::KINDS],
+    /// The item of this call's last `VECTORS`.
+    sharer: Option<usize>,
     /// For each lane in a row of a spread: its weight along x, and its value.
     row: [Vec<Word>; 2],
 }
@@ -78,6 +80,7 @@ impl Collector {
             },
             statistics: vec![0; model.statistic_words()],
             sizes: record_words(model),
+            sharer: None,
             row: from_fn(|_| vec![[0; 8]; widths[2] * model.transition.len() + LINE_LANES]),
         }
     }
@@ -146,6 +149,7 @@ impl Collector {
 
     /// Ends a call.
     pub fn clear_items(&mut self) {
+        self.sharer = None;
         self.items.clear();
         self.footprints.clear();
     }
@@ -175,6 +179,8 @@ impl Collector {
                 record::POINT => self.add_point::<PLAIN>(item, words[0], &log[2..]),
                 record::SPREAD => self.add_spread::<PLAIN>(item, words),
                 record::BOX => self.add_box::<PLAIN>(item, &words[record::BOX_PADDING_WORDS..]),
+                record::VECTORS => self.share(item, words),
+                record::SCALARS => self.add_scalars(item, words[0], &words[1..]),
                 _ if self.inside(item, [0; 3]).is_none() => Ok(()),
                 _ => self.add_statistics(words),
             };
@@ -211,11 +217,8 @@ impl Collector {
         offset: Word,
         values: &[Word],
     ) -> Result<(), FoldError> {
-        let (offset, fields) = (unpack_offset(offset), self.model.transition.len());
-        if (0..3).any(|axis| offset[axis].abs() > self.reach[axis].into()) {
-            return Err(FoldError::Malformed);
-        }
-        match (self.inside(item, offset), &mut self.store) {
+        let (target, fields) = (self.target(item, offset)?, self.model.transition.len());
+        match (target, &mut self.store) {
             (None, Store::Combined(_)) => Ok(()),
             (Some(cell), Store::Combined(lanes)) if values.len() >= fields + LINE_LANES => {
                 lanes.add_box::<PLAIN>(cell, [1, 1, fields], None, |_, _, lane| {
@@ -230,6 +233,40 @@ impl Collector {
                 lists.add(cell, (*origin, *emitted), &values[..fields])
             }
         }
+    }
+
+    fn share(&mut self, item: usize, values: &[Word]) -> Result<(), FoldError> {
+        let Store::Ordered(lists) = &mut self.store else { return Err(FoldError::Malformed) };
+        lists.share(values);
+        self.sharer = Some(item);
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn add_scalars(
+        &mut self,
+        item: usize,
+        offset: Word,
+        scalars: &[Word],
+    ) -> Result<(), FoldError> {
+        let (target, is_sharer) = (self.target(item, offset)?, self.sharer == Some(item));
+        let (Store::Ordered(lists), true) = (&mut self.store, is_sharer) else {
+            return Err(FoldError::Malformed);
+        };
+        let Item { origin, emitted, .. } = &mut self.items[item];
+        *emitted += 1;
+        let Some(cell) = target else { return Ok(()) };
+        lists.add_scalars(cell, (*origin, *emitted), scalars)
+    }
+
+    /// The cell of a single transition, if it is in the region.
+    #[inline(always)]
+    fn target(&self, item: usize, offset: Word) -> Result<Option<[usize; 3]>, FoldError> {
+        let offset = unpack_offset(offset);
+        if (0..3).any(|axis| offset[axis].abs() > self.reach[axis].into()) {
+            return Err(FoldError::Malformed);
+        }
+        Ok(self.inside(item, offset))
     }
 
     #[inline(always)]

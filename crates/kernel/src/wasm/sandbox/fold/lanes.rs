@@ -15,13 +15,10 @@ use stratus_grid::{Cell, Region};
 use super::error::{FoldError, MAX_TOTALS_BYTES, too_many_totals};
 use super::exact_lanes::{ExactLanes, MAX_PAIRED};
 use super::vector::{Vector, VectorFolds, is_large, reaches};
-use crate::wasm::abi::{Word, record::ABSENT};
+use crate::wasm::abi::{MAX_PATCH_CELLS, Word, record::ABSENT};
 use crate::wasm::lane::{LINE_LANES, is_power_of_two, rank, round, unrank};
 use crate::wasm::shard::{Shard, ShardWriter};
 use crate::{Failure, Fold, Model};
-
-/// Cells are aggregated in patches whose totals fit the first-level cache.
-pub(in crate::wasm) const MAX_PATCH_CELLS: usize = 256;
 
 pub(super) struct Lanes {
     folds: Vec<Fold>,

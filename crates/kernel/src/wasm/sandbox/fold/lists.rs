@@ -17,10 +17,11 @@ use super::error::{FoldError, MAX_TOTALS_BYTES};
 use super::footprint::Footprint;
 use crate::wasm::abi::Word;
 use crate::wasm::prefetch::prefetch;
-use crate::wasm::sandbox::tiles::MAX_LIST_BYTES;
 use crate::wasm::watchdog::Safepoint;
 use crate::{Failure, Model};
 
+/// The most that a tile's open lists hold. Smaller tiles would trigger each observation more often.
+pub(in crate::wasm) const MAX_LIST_BYTES: usize = 32 << 20;
 /// The most that a chunk takes, unless one box needs more. A transition has at least 12 bytes, so
 /// the number of a chunk and a position within it each fit 16 bits.
 const CHUNK_BYTES: usize = 512 << 10;
@@ -53,6 +54,8 @@ struct Plane {
     /// The chunk that is being filled. The later ones are empty.
     current: usize,
     vectors: Vec<Word>,
+    /// The words of the last transition whose vectors were read.
+    last: Vec<Word>,
 }
 
 /// Room for a fixed number of transitions. A segment lies within one chunk.
@@ -83,6 +86,10 @@ pub(super) struct Lists {
     sorted: Vec<Word>,
     ends: Vec<u32>,
     vectors: Vec<Word>,
+    /// The transition whose vectors the next ones share.
+    shared: Vec<Word>,
+    /// The plane whose last transition has those vectors, and its place in the ring.
+    sharing: Option<(usize, usize)>,
 }
 
 impl Lists {
@@ -103,6 +110,8 @@ impl Lists {
             sorted: Vec::new(),
             ends: Vec::new(),
             vectors: Vec::new(),
+            shared: vec![[0; 8]; model.transition.len()],
+            sharing: None,
         }
     }
 
@@ -190,6 +199,7 @@ impl Lists {
         length: usize,
         may_join: bool,
     ) -> Result<&mut Chunk, FoldError> {
+        self.sharing = None;
         let slot = z as usize % self.ring.len();
         let Plane { segments, chunks, current, .. } = &self.ring[slot];
         let has_room = chunks.get(*current).is_some_and(|it| it.has_room(length));
@@ -236,6 +246,44 @@ impl Lists {
         self.append(z, values)
     }
 
+    /// Gives the vectors of the transitions that `add_scalars` adds.
+    pub fn share(&mut self, values: &[Word]) {
+        self.shared.copy_from_slice(values);
+        self.sharing = None;
+    }
+
+    /// Adds a transition that has the shared vectors. They are read only once for each plane.
+    #[inline(always)]
+    pub fn add_scalars(
+        &mut self,
+        cell @ [z, y, x]: [usize; 3],
+        order: (Origin, u64),
+        scalars: &[Word],
+    ) -> Result<(), FoldError> {
+        let places = self.variables.iter().filter(|it| it.len() == 1);
+        for (lanes, &scalar) in places.zip(scalars) {
+            check_finite(&[scalar], lanes.start, self.lanes)?;
+            self.shared[lanes.start] = scalar;
+        }
+        let plane = self.region.low[0] + z as u32;
+        let Some((_, slot)) = self.sharing.filter(|it| it.0 == z) else {
+            let shared = std::mem::take(&mut self.shared);
+            let added = self.add(cell, order, &shared);
+            self.shared = shared;
+            return added.map(|()| self.sharing = Some((z, plane as usize % self.ring.len())));
+        };
+        let index = (y * self.region.extent()[2] as usize + x) as u32;
+        self.extend(plane, order, 1, true)?.cells.push(index);
+        self.sharing = Some((z, slot));
+        let Plane { chunks, current, last, .. } = &mut self.ring[slot];
+        let word = |(lanes, &place): (&Range<usize>, _)| match lanes.len() {
+            1 => self.shared[lanes.start],
+            _ => place,
+        };
+        chunks[*current].values.extend(self.variables.iter().zip(&*last).map(word));
+        Ok(())
+    }
+
     /// Appends the values of some transitions to the current chunk of plane `z`.
     #[inline(always)]
     fn append(&mut self, z: u32, values: &[Word]) -> Result<(), FoldError> {
@@ -250,11 +298,11 @@ impl Lists {
             if self.ring[slot].vectors.spare_capacity_mut().len() < self.lanes {
                 self.grow_vectors(slot, self.lanes).map_err(|it| FoldError::Refused(it.into()))?;
             }
-            let Plane { chunks, current, vectors, .. } = &mut self.ring[slot];
+            let Plane { chunks, current, vectors, last, .. } = &mut self.ring[slot];
             let kept = &mut chunks[*current].values;
-            for lanes in &self.variables {
+            for (number, lanes) in self.variables.iter().enumerate() {
                 let members = &transition[lanes.clone()];
-                let before = kept.len().checked_sub(count).map(|index| kept[index]);
+                let before = last.get(number).copied();
                 let repeats = |&it: &Word| {
                     members.len() > 1 && vector_at(vectors, it, members.len()) == members
                 };
@@ -271,6 +319,7 @@ impl Lists {
                     self.open_bytes += 8 * members.len();
                 }
             }
+            kept[kept.len() - count..].clone_into(last);
         }
         Ok(())
     }
@@ -402,6 +451,7 @@ impl Plane {
     fn clear(&mut self) {
         self.segments.clear();
         self.vectors.clear();
+        self.last.clear();
         self.current = 0;
         for chunk in &mut self.chunks {
             chunk.cells.clear();

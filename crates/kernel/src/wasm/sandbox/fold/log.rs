@@ -1,7 +1,8 @@
 //! The records of a trigger's log, as [`record`](crate::wasm::abi::record) lays them out.
 
 use crate::Model;
-use crate::wasm::abi::{Word, record::BOX_PADDING_WORDS};
+use crate::wasm::abi::Word;
+use crate::wasm::abi::record::{BOX_PADDING_WORDS, KINDS};
 
 pub(super) struct Record<'a> {
     pub kind: u8,
@@ -16,7 +17,7 @@ pub(super) struct Record<'a> {
 impl<'a> Record<'a> {
     /// `None` unless the log starts with a whole record of a known kind.
     #[inline(always)]
-    pub fn first(log: &'a [Word], sizes: &[usize; 4]) -> Option<Record<'a>> {
+    pub fn first(log: &'a [Word], sizes: &[usize; KINDS]) -> Option<Record<'a>> {
         let (&header, body) = log.split_first()?;
         let header = u64::from_le_bytes(header);
         let (kind, site, item) = (header as u8, header as u32 >> 8, (header >> 32) as usize);
@@ -26,11 +27,14 @@ impl<'a> Record<'a> {
 }
 
 /// How many words follow the header, for each kind of record.
-pub(super) fn record_words(model: &Model) -> [usize; 4] {
+pub(super) fn record_words(model: &Model) -> [usize; KINDS] {
     let widths = model.reach.emit.map(|reach| 2 * reach as usize + 1);
     let (weights, cells): (usize, usize) = (widths.iter().sum(), widths.iter().product());
     let fields = model.transition.len();
-    [1 + fields, fields + weights, model.statistics.len(), 2 * BOX_PADDING_WORDS + cells * fields]
+    let scalars =
+        model.transition_schema().variables().iter().filter(|it| it.bytes.len() == 8).count();
+    let padded_box = 2 * BOX_PADDING_WORDS + cells * fields;
+    [1 + fields, fields + weights, model.statistics.len(), padded_box, fields, 1 + scalars]
 }
 
 /// Where a single transition goes, from its observation's nearest cell.

@@ -14,4 +14,4 @@ mod vector;
 
 pub(super) use collector::Collector;
 pub(super) use error::{name_aggregate, name_observation};
-pub(in crate::wasm) use lanes::MAX_PATCH_CELLS;
+pub(super) use lists::MAX_LIST_BYTES;
