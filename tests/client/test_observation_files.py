@@ -113,6 +113,13 @@ def test_a_table_is_read_as_it_was_written(table, tmp_path, name):
     assert read(tmp_path / name).empty
 
 
+def test_ioda_keeps_each_members_departures(table, tmp_path):
+    sides = {"background": [[1, 2]] * 2, "analysis": [[3, 4]] * 2}
+    write(table.assign(omb=0.5, oma=0.25, **sides), tmp_path / "final.nc")
+    for name, values in sides.items():
+        np.testing.assert_array_equal(read(tmp_path / "final.nc")[name].tolist(), values)
+
+
 def test_darts_diagnostics_read_a_final_sequence(table, tmp_path):
     sides = {
         "background": [[1, 2]] * 2,

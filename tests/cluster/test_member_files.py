@@ -78,6 +78,19 @@ def test_a_cycle_with_no_observations_changes_no_value(cluster, name, experiment
     np.testing.assert_array_equal(sim.run(2).U, sim.read(1).U[..., [0, 1, 2, 0, 4]])
 
 
+@pytest.mark.parametrize(("attribute", "value"), [("DX", 1000.0), ("CEN_LAT", 35.4)])
+def test_files_of_another_domain_are_not_assigned(cluster, name, experiment, attribute, value):
+    sim = cluster.simulation(name, letkf(5, 1, ["T"]), experiment.paths)
+    with pytest.raises(stratus.InvalidError, match="is listed twice"):
+        sim.assign(experiment.paths[:4] + experiment.paths[:1])
+    for path in experiment.paths:
+        with netCDF4.Dataset(path, "r+") as file:
+            file.setncattr(attribute, value)
+    with pytest.raises(stratus.InvalidError, match=f"Member 0.*its {attribute}"):
+        sim.assign(experiment.paths)
+    assert not list(sim.batches())
+
+
 def test_a_staggered_wind_gets_the_change_once_however_often_it_is_written(experiment):
     files, before = MemberFiles(experiment.paths), contents(experiment.paths)
     state = stratus.reference(letkf(5, 1, ["U", "T"], dtype="f4"), files, until=0)

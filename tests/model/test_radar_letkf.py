@@ -102,9 +102,26 @@ def test_winds_are_turned_to_the_grid_and_a_station_below_it_counts():
     assert (initial["V"] != state.V).any(["y", "x", "member"]).values.tolist() == [True, False]
 
 
+GRID = stratus.Grid((4, 4), spacing=2e3, projection="+proj=stere +lat_0=90")
+
+
+def _on(grid, radius=1e4):
+    return letkf(4, kinds={"u": Kind("u", radius)}, grid=grid)
+
+
+def _analysed(model, **columns):
+    row = {"y": [1], "x": [1], "value": [1]} | columns
+    return stratus.reference(model, {"u": np.zeros((4, 4, 4))}, [(1, row)], grid=GRID)
+
+
 @pytest.mark.parametrize(
     ("make", "message"),
     [
+        (lambda: letkf(4, 3, rtps=90), "a share such as 0.9"),
+        (lambda: letkf(4, kinds={"u": ("u", 3)}), "needs a Kind for each name"),
+        (lambda: _on(GRID, radius=10), "radius of 10 m, which is under half a cell"),
+        (lambda: _on("wrfinput"), "must be a Grid"),
+        (lambda: _analysed(_on(GRID.replace(spacing=1e3)), variance=[1]), "differs in its spacing"),
         (lambda: letkf(4), "either `half_width` or `kinds`"),
         (lambda: letkf(4, kinds={"dbz": Kind(reflectivity(), 3)}), "'dbz' needs the field 'QRAIN'"),
         (lambda: letkf(4, kinds={"a": Kind("u", 3, updates=["v"])}), "'a' needs the field 'v'"),
@@ -116,3 +133,8 @@ def test_winds_are_turned_to_the_grid_and_a_station_below_it_counts():
 def test_mistakes_are_named(make, message):
     with pytest.raises(stratus.ModelError, match=message):
         make()
+
+
+def test_a_table_without_variances_is_refused():
+    with pytest.raises(stratus.InvalidError, match="no column `variance`"):
+        _analysed(_on(GRID), error=[1])

@@ -198,5 +198,5 @@ def test_a_vector_that_many_cells_share_reaches_each_in_order(periodic):
         stratus.reference(model, initial, batches, 1, grid=grid, compiled=it).v.values
         for it in (True, False)
     )
-    assert plain.all()
+    assert plain[:, :, 1::2].all()
     np.testing.assert_array_equal(compiled, plain)

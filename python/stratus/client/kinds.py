@@ -14,6 +14,8 @@ from stratus.grid import Grid
 
 #: The metadata of an Arrow column whose nulls mark rows of another kind, and not mistakes.
 SPARSE = {b"stratus_nulls": b"other rows"}
+#: The columns that every kind uses. A table without them would change nothing, and say nothing.
+_COMMON_COLUMNS = ("value", "variance")
 
 
 def adapted(
@@ -21,7 +23,7 @@ def adapted(
 ) -> Any:
     """The table with a number for each name in `kind`. `fields` describes an observation.
 
-    Kinds use different columns, so a table may leave out any column that may be missing. Rows
+    Kinds use different columns, so a table may leave out most columns that may be missing. Rows
     that lack a `SPARSE` column are left out unless that is such a column.
     """
     if isinstance(table, pa.Table | pa.RecordBatch):
@@ -48,6 +50,8 @@ def adapted(
         columns |= _along_axes(columns, grid)
     for name in (field["name"] for field in fields if field["may_be_missing"]):
         if name not in columns and name.partition("[")[0] not in columns:
+            if name in _COMMON_COLUMNS:
+                raise InvalidError(f"The batch has no column `{name}`.")
             columns[name] = np.full(count, np.nan, "f4")
     for name, size in vector_sizes(types).items():
         # Where pandas joins tables, a vector that one of them lacks becomes a single NaN.

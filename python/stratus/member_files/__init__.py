@@ -37,6 +37,8 @@ class MemberFiles:
         )
         if not self.paths:
             raise InvalidError("Give a list of paths, with a file for each member.")
+        if repeated := [it for n, it in enumerate(self.paths) if it in self.paths[:n]]:
+            raise InvalidError(f"{repeated[0]} is listed twice. Members need different paths.")
 
     @cached_property
     def grid(self) -> Grid | None:
@@ -135,10 +137,17 @@ class MemberFiles:
             return {name: _checked(name, member.centred(name), name in missing) for name in names}
 
     def check_place(self, grid: Grid) -> None:
-        """Raises unless the files' latitudes and longitudes, if they have any, are the grid's."""
+        """Raises unless the files' place and spacing, if they have any, are the grid's."""
         with self._open(0) as member:
-            if "XLAT" in member.file.variables and not abs(member.shifts(grid)).max() < 0.5:
-                raise ValueError("its XLAT and XLONG lie elsewhere than the simulation's grid")
+            for name, wanted in zip(("DY", "DX"), grid.mean_spacing[-2:], strict=True):
+                own = getattr(member.file, name, wanted)
+                if grid.units["x"] == "m" and not np.isclose(own, wanted, rtol=1e-3):
+                    raise ValueError(f"its {name} is {own:g}, but the simulation's is {wanted:g}")
+            has_places = "XLAT" in member.file.variables
+            is_placed = has_places or getattr(member.file, "MAP_PROJ", 0)
+            if is_placed and not abs(member.shifts(grid)).max() < 0.5:
+                names = "XLAT and XLONG" if has_places else "CEN_LAT and CEN_LON"
+                raise ValueError(f"its {names} lie elsewhere than the simulation's grid")
 
     def __repr__(self) -> str:
         return f"<MemberFiles: {len(self.paths)}, from {self.paths[0]}>"

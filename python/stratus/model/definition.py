@@ -108,6 +108,8 @@ class Model:
         self.parameters = SimpleNamespace(**dict(parameters or {}))
         self.attributes = _attributes(attributes or {}, self.state)
         self.cross_check = cross_check
+        #: The grid whose distances the functions have built in, if any. `on` refuses any other.
+        self.made_for: Grid | None = None
         self.defaults = dict(defaults or {})
         for name in self.defaults.keys() - self.state.keys():
             raise ModelError(f"{name!r} has a default, but is not a field of the state.")
@@ -173,6 +175,13 @@ class Model:
 
     def on(self, grid: Grid | None) -> "Model":
         """The model as it runs on a grid. Heights that vary by column become the field `height`."""
+        if grid is not None and self.made_for is not None:
+            for name in "shape", "mean_spacing", "levels", "heights":
+                if not np.array_equal(getattr(grid, name), getattr(self.made_for, name)):
+                    raise ModelError(
+                        f"The model was made for {self.made_for}, which differs in its "
+                        f"{name.removeprefix('mean_')} from {grid}. Make it again with that grid."
+                    )
         return self if grid is None or grid.heights is None else self.with_heights(grid.heights)
 
     def with_heights(self, heights: np.ndarray | None) -> "Model":

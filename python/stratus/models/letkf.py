@@ -22,6 +22,8 @@ GROSS_OUTLIER = 10.0
 ASSIMILATED, EVALUATED, OPERATOR_FAILED, BAD_INPUT, OUTLIER = 0, 1, 4, 6, 7
 #: A row's variance must be at least this share of the ensemble's, or rounding would swamp the rest.
 MIN_VARIANCE_RATIO = 1e-10
+#: Shares a little above 1 are in use. Much more is a percentage.
+MAX_RTPS = 2
 #: Adaptive inflation: the default standard deviation of its estimate, and its greatest value.
 INFLATION_DEVIATION, MAX_INFLATION = 0.04, 2.0
 
@@ -65,6 +67,14 @@ def letkf(
         raise ModelError(
             "Give at least 2 members, a positive inflation, and no negative `rtps` or `adaptive`."
         )
+    if rtps > MAX_RTPS:
+        raise ModelError(f"`rtps` is a share such as 0.9, up to {MAX_RTPS}. It cannot be {rtps}.")
+    if not isinstance(grid, Grid | None):
+        raise ModelError(f"`grid` must be a Grid, such as `files.grid`, and not {grid!r}.")
+    if kinds and not (
+        isinstance(kinds, Mapping) and all(isinstance(it, Kind) for it in kinds.values())
+    ):
+        raise ModelError("`kinds` needs a Kind for each name, as in {'T': Kind('T', radius=3)}.")
     if half_width is not None and grid is not None:
         raise ModelError("`half_width` is in cells. For radii in a grid's units, give `kinds`.")
     used = dict(kinds or {"any": _any_field(names, half_width)})

@@ -30,7 +30,8 @@ _COLUMNS |= {"datetime": "time", "air_pressure": "pressure", "altitude": "height
 _GROUPS = {"value": "ObsValue", "qc": "PreQC", "omb": "ombg", "oma": "oman"}
 #: JEDI's code for each of DART's.
 _EFFECTIVE_QC = {0: 0, 1: 1, 2: 0, 3: 1, 4: 15, 5: 14, 6: 11, 7: 19, 8: 15}
-_MEMBER = re.compile(r"hofx0?_(\d+)")
+#: The groups that have one member's values, for each column of vectors.
+_MEMBERS = {"hx": re.compile(r"hofx0?_(\d+)"), "analysis": re.compile(r"hofx1_(\d+)")}
 _FILLS = {"f4": np.float32(-3.3687953e38), "i4": -2147483643, "i8": -9223372036854775801}
 
 
@@ -52,9 +53,12 @@ def read(path: Path) -> pd.DataFrame:
         parts = [_rows(name, groups, file, along) for name in groups["ObsValue"]]
     empty = pd.DataFrame({"kind": pd.array([], "str"), "value": [], "variance": []})
     rows = pd.concat([it for it in parts if len(it)] or [empty]).sort_index(kind="stable")
-    numbered = {int(it[1]): name for name in rows if (it := _MEMBER.fullmatch(str(name)))}
-    if names := [numbered[number] for number in sorted(numbered)]:
-        rows = rows.drop(columns=names).assign(hx=list(rows[names].to_numpy("f8")))
+    for column, pattern in _MEMBERS.items():
+        numbered = {int(it[1]): name for name in rows if (it := pattern.fullmatch(str(name)))}
+        if names := [numbered[number] for number in sorted(numbered)]:
+            rows = rows.drop(columns=names).assign(**{column: list(rows[names].to_numpy("f8"))})
+    if "hx" in rows and "omb" in rows:
+        rows["background"] = rows["hx"]
     places = places.drop(columns=list(rows), errors="ignore").iloc[rows.index]
     return pd.concat([it.reset_index(drop=True) for it in (rows, places)], axis=1)
 
