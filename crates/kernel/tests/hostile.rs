@@ -4,7 +4,7 @@
 use proptest::prelude::*;
 use stratus_grid::{Cells, Dtype, Field, Grid, Origin, RowFormat};
 use stratus_kernel::{
-    Compiled, Failure, Input, Kernel, Model, Observations, Outcome, Reach, Safepoint, Stage,
+    Compiled, Failure, Fold, Input, Kernel, Model, Observations, Outcome, Reach, Safepoint, Stage,
     Stages, check, compile, load,
 };
 
@@ -63,6 +63,18 @@ fn assert_fails(model: &Model, certain: bool, saying: &str) {
 fn an_endless_loop_is_stopped_but_not_for_certain() {
     let model = module("", "(loop (br 0))", "");
     assert_fails(&model, false, "row 9 of batch 4 did not return");
+}
+
+#[test]
+fn vectors_cannot_be_shared_unless_they_were_given() {
+    for (kind, words) in [(4, 6), (5, 7)] {
+        let end = format!("(return (i32.add {OUTPUT} (i32.const {})))", 8 * words);
+        let model = module("", &format!("(i64.store {OUTPUT} (i64.const {kind})) {end}"), "");
+        assert_fails(&model, true, "malformed");
+        let mut model = Model { ordered: true, ..model };
+        model.transition.iter_mut().for_each(|it| it.fold = Fold::Ordered);
+        assert_fails(&model, true, "malformed");
+    }
 }
 
 #[test]
@@ -351,7 +363,7 @@ proptest! {
     #[test]
     fn no_log_can_crash_the_host(
         words in prop::collection::vec(
-            prop_oneof![0..4_i64, any::<i64>(), any::<f64>().prop_map(|x| x.to_bits() as i64)],
+            prop_oneof![0..7_i64, any::<i64>(), any::<f64>().prop_map(|x| x.to_bits() as i64)],
             0..64,
         ),
         zeros in prop_oneof![Just(0), 600..700_usize],

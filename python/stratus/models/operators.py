@@ -43,7 +43,9 @@ def reflectivity(
     def predict(obs, at, height):
         total = 0.0 * getattr(at, factors[0][0])
         for name, factor in factors:
-            total += factor * _content(getattr(at, name), height) ** 1.75
+            # The power 1.75, without a call for each member.
+            content = _content(getattr(at, name), height)
+            total += factor * content * np.sqrt(content * np.sqrt(content))
         return 10 * np.log10(np.maximum(total, least))
 
     return Operator(predict, tuple(name for name, _ in factors))

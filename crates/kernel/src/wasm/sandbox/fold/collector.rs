@@ -237,7 +237,7 @@ impl Collector {
 
     fn share(&mut self, item: usize, values: &[Word]) -> Result<(), FoldError> {
         let Store::Ordered(lists) = &mut self.store else { return Err(FoldError::Malformed) };
-        lists.share(values);
+        lists.share(values)?;
         self.sharer = Some(item);
         Ok(())
     }

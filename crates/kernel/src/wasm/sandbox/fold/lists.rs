@@ -247,9 +247,11 @@ impl Lists {
     }
 
     /// Gives the vectors of the transitions that `add_scalars` adds.
-    pub fn share(&mut self, values: &[Word]) {
+    pub fn share(&mut self, values: &[Word]) -> Result<(), FoldError> {
         self.shared.copy_from_slice(values);
         self.sharing = None;
+        let has_vectors = self.variables.len() < self.lanes;
+        if has_vectors { Ok(()) } else { Err(FoldError::Malformed) }
     }
 
     /// Adds a transition that has the shared vectors. They are read only once for each plane.
