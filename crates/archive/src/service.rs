@@ -1,7 +1,8 @@
 //! Chooses this node's tasks, and runs them.
 //!
-//! Tasks are dealt to the working nodes in turn. While a job makes no progress, its tasks pass to
-//! the next nodes, so a node that cannot reach the archive only causes a delay.
+//! A part goes to a node that holds its data, and other tasks are dealt to the working nodes in
+//! turn. While a job makes no progress, its tasks pass to the next nodes, so a node that cannot
+//! reach the archive only causes a delay.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -10,12 +11,13 @@ use std::time::{Duration, Instant};
 
 use stratus_node::View;
 use stratus_protocol::ledger::{ArchiveStep, RestoreStep};
-use stratus_protocol::{Request, SimId};
+use stratus_protocol::{NodeId, Request, SimId};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
+use crate::background::BACKGROUND;
 use crate::load::Loader;
-use crate::tasks::{Job, Task, jobs};
+use crate::tasks::{Job, JobKey, Task, jobs};
 use crate::write::Writer;
 use crate::{Archiver, Result};
 
@@ -24,7 +26,7 @@ const POLL_PERIOD: Duration = Duration::from_millis(200);
 const IDLE_POLL_PERIOD: Duration = Duration::from_secs(1);
 /// Further takeovers wait longer, since the nodes may share one slow link.
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(20);
-const RETRY_PAUSE: Duration = Duration::from_secs(2);
+pub(crate) const RETRY_PAUSE: Duration = Duration::from_secs(2);
 /// A restore ends with its next error once it has made no progress for this long.
 const RESTORE_TIMEOUT: Duration = Duration::from_secs(300);
 /// The most parts that run at once, for the forecast and again for ordinary simulations.
@@ -50,23 +52,26 @@ struct Seen {
 struct Survey {
     jobs: Vec<Job>,
     position: Option<usize>,
-    nodes: usize,
+    positions: BTreeMap<NodeId, usize>,
 }
 
 #[derive(Default)]
 struct Service {
-    seen: BTreeMap<Option<SimId>, Seen>,
+    seen: BTreeMap<JobKey, Seen>,
     running: BTreeMap<Task, (Class, AbortHandle)>,
     failed_at: BTreeMap<Task, Instant>,
     outcomes: JoinSet<(Task, Result<()>)>,
+    /// The task that reads pages for this node's lookups. It ends when this is dropped.
+    supplier: JoinSet<()>,
 }
 
 impl Survey {
     fn of(view: &View<'_>) -> Option<Survey> {
         let jobs = jobs(view.ledger)?;
-        let working = || view.ledger.members.iter().filter(|member| member.is_schedulable());
-        let position = working().position(|member| Some(member.id) == view.id);
-        Some(Survey { jobs, position, nodes: working().count() })
+        let working = view.ledger.members.iter().filter(|member| member.is_schedulable());
+        let positions = BTreeMap::from_iter(working.map(|member| member.id).zip(0..));
+        let position = view.id.and_then(|id| positions.get(&id).copied());
+        Some(Survey { jobs, position, positions })
     }
 }
 
@@ -82,6 +87,9 @@ impl Archiver {
                 sleep(IDLE_POLL_PERIOD).await;
                 continue;
             };
+            if service.supplier.is_empty() {
+                service.supplier.spawn(self.clone().supply_pages());
+            }
             service.update(&self, &survey);
             service.start_tasks(&self, &survey);
             tokio::select! {
@@ -123,6 +131,7 @@ impl Archiver {
                     outcome => outcome,
                 }
             }
+            Task::WriteIndex(sim, _) => self.write_index(sim).await,
             Task::DeleteCopy(sim) => self.node.ask(Request::Delete { sim }).await.map(drop),
         }
     }
@@ -148,14 +157,14 @@ impl Service {
     /// Notes which jobs have made progress, and stops the tasks that another node has finished.
     fn update(&mut self, archiver: &Archiver, survey: &Survey) {
         let (now, mut before) = (Instant::now(), std::mem::take(&mut self.seen));
-        for Job { sim, tasks, lagging_at, .. } in &survey.jobs {
-            let old = before.remove(sim);
+        for job @ Job { tasks, lagging_at, .. } in &survey.jobs {
+            let old = before.remove(&job.key());
             let tasks_since =
                 old.as_ref().filter(|it| it.tasks == *tasks).map_or(now, |it| it.tasks_since);
             let lagging_since =
                 old.filter(|it| it.lagging_at == *lagging_at).map_or(now, |it| it.lagging_since);
             let (tasks, lagging_at) = (tasks.clone(), *lagging_at);
-            self.seen.insert(*sim, Seen { tasks, tasks_since, lagging_at, lagging_since });
+            self.seen.insert(job.key(), Seen { tasks, tasks_since, lagging_at, lagging_since });
         }
         let is_wanted = |task: &Task| survey.jobs.iter().any(|job| job.tasks.contains(task));
         self.running.extract_if(.., |task, _| !is_wanted(task)).for_each(|(_, it)| it.1.abort());
@@ -168,24 +177,32 @@ impl Service {
 
     fn start_tasks(&mut self, archiver: &Arc<Archiver>, survey: &Survey) {
         for job in &survey.jobs {
-            let Some(waited) = self.seen[&job.sim].tasks_since.elapsed().checked_sub(job.delay)
+            let Some(waited) = self.seen[&job.key()].tasks_since.elapsed().checked_sub(job.delay)
             else {
                 continue;
             };
             let takeovers = takeovers(waited);
-            let first = job.sim.map_or(0, |sim| sim.0) + job.lagging_at.unwrap_or(0) + takeovers;
+            let first = job.sim.map_or(0, |sim| sim.0) + job.lagging_at.unwrap_or(0);
             for &task in &job.tasks {
-                let turn = first as usize + task.part().map_or(0, |part| part as usize + 1);
+                let dealt = first as usize + task.part().map_or(0, |part| part as usize + 1);
+                let home = task.part().and_then(|it| survey.positions.get(job.homes.get(&it)?));
+                let turn = home.unwrap_or(&dealt) + takeovers as usize;
                 let class = Class { is_part: task.part().is_some(), is_forecast: job.priority > 0 };
                 let slots = if class.is_part { MAX_RUNNING_PARTS } else { MAX_RUNNING_OTHERS };
-                if survey.position.is_some_and(|position| turn % survey.nodes == position)
+                if survey.position.is_some_and(|position| turn % survey.positions.len() == position)
                     && !self.running.contains_key(&task)
                     && !self.failed_at.contains_key(&task)
                     && self.running.values().filter(|it| it.0 == class).count() < slots
                 {
                     let archiver = archiver.clone();
                     let work = async move { (task, archiver.attempt(task, waited).await) };
-                    self.running.insert(task, (class, self.outcomes.spawn(work)));
+                    let running = match task {
+                        Task::WritePart(..) | Task::WriteIndex(..) => {
+                            self.outcomes.spawn_on(work, BACKGROUND.handle())
+                        }
+                        _ => self.outcomes.spawn(work),
+                    };
+                    self.running.insert(task, (class, running));
                 }
             }
         }

@@ -5,6 +5,9 @@ use std::arch::x86_64::{_mm512_castpd_si512 as bits, _mm512_castsi512_pd as floa
 
 use super::{Avx2, QUAD, Simd};
 
+const DOWN: i32 = _MM_FROUND_TO_NEG_INF | _MM_FROUND_NO_EXC;
+const UP: i32 = _MM_FROUND_TO_POS_INF | _MM_FROUND_NO_EXC;
+
 #[derive(Clone, Copy)]
 pub struct Avx512(());
 
@@ -41,7 +44,7 @@ impl Simd<8> for Avx512 {
         subtract(a, b) => _mm512_sub_pd(a, b);
         multiply(a, b) => _mm512_mul_pd(a, b);
         add(a, b) => _mm512_add_pd(a, b);
-        floor(a) => _mm512_roundscale_pd::<{ _MM_FROUND_TO_NEG_INF | _MM_FROUND_NO_EXC }>(a);
+        floor(a) => _mm512_roundscale_pd::<DOWN>(a);
         lesser(a, b) => _mm512_min_pd(a, b);
         add_integers(a, b) => floats(_mm512_add_epi64(bits(a), bits(b)));
         divide(a, b, inverse) => {
@@ -136,6 +139,16 @@ impl Simd<8> for Avx512 {
             unsafe { (_mm512_range_pd::<0b01_11>(a, b), _mm512_range_pd::<0b01_10>(a, b)) };
         let sum = self.add(a, b);
         [sum, self.subtract(smaller, self.subtract(sum, larger))]
+    }
+
+    #[inline(always)]
+    fn exact_sum(self, a: __m512d, b: __m512d) -> Option<__m512d> {
+        // SAFETY: `self` exists only if the processor has the instructions.
+        unsafe {
+            let up = _mm512_add_round_pd::<UP>(a, b);
+            let down = _mm512_add_round_pd::<DOWN>(a, b);
+            (_mm512_cmpneq_pd_mask(up, down) == 0).then_some(up)
+        }
     }
 
     #[inline(always)]
