@@ -140,7 +140,7 @@ class MemberFiles:
                 if grid.units["x"] == "m" and not np.isclose(own, wanted, rtol=1e-3):
                     raise ValueError(f"its {name} is {own:g}, but the simulation's is {wanted:g}")
             has_places = "XLAT" in member.file.variables
-            is_placed = has_places or getattr(member.file, "MAP_PROJ", 0)
+            is_placed = has_places or int(getattr(member.file, "MAP_PROJ", 0)) != 0
             if is_placed and not abs(member.shifts(grid)).max() < 0.5:
                 names = "XLAT and XLONG" if has_places else "CEN_LAT and CEN_LON"
                 raise ValueError(f"its {names} lie elsewhere than the simulation's grid")

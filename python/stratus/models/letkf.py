@@ -103,6 +103,7 @@ def letkf(
         parameters={"inflation": float(inflation), "rtps": float(rtps), "max_qc": float(max_qc)},
         defaults={"inflation": 1.0} if adaptive else None,
     ).on(grid)
+    model.made_for = grid
     deviation = INFLATION_DEVIATION if adaptive is True else float(adaptive)
     model.trigger(_trigger(members, names, list(used.values()), grid, has_kinds=bool(kinds)))
     least = 0.0 if kinds else MIN_TAPER

@@ -76,8 +76,8 @@ def reach(name: str, radii: tuple[float, ...], grid: Grid | None) -> tuple[int, 
     if grid is not None:
         if grid.crs is not None and not any(cells[1:]):
             raise ModelError(
-                f"Kind {name!r} has a radius of {radii[2]:g} {grid.units['x']}, which is under half "
-                "a cell, so most of its rows would reach no cell."
+                f"Kind {name!r} has a radius of {radii[2]:g} {grid.units['x']}, which is under "
+                "half a cell, so most of its rows would reach no cell."
             )
         if (levels := Levels.of(grid)) and not grid.periodic[0]:
             cells[0] = levels.reach(radii[0])
