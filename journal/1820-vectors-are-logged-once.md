@@ -8,7 +8,8 @@ The radar filter took 0.52 to 0.68 of PDAF's processor time, and the aim was hal
 half of the cells have under 45 rows. Of 19.6 s in a profile, linear algebra took 7.0, the module 4.4, page faults 1.5, and reading the log 1.4.
 
 The yardstick is `PDAF_letkf_ana_T` of PDAF's 28ea0a3e, with OpenBLAS and `gfortran -O3 -march=native`. A driver of 50 lines calls it for each
-cell, with the operators and outliers of `bench.radar_letkf.Independent`, and finds the rows once for each column. It took 30 to 36 s.
+cell, with the operators and outliers of `bench.radar_letkf.Independent`, and finds the rows once for each column. It took 30 to 52 s, as the machine was busy.
+In turn with it, the nodes took 14.9 of 36.0, 15.5 of 29.6, 23.0 of 42.9 and 22.9 of 51.9 s, so the aim is met only in half of the runs.
 
 ## What was done
 
