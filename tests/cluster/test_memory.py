@@ -104,11 +104,13 @@ def user(cluster, name):
     return stratus.connect(urls, cluster.create_token(name, "write"))
 
 
-def send(cluster, method, path, body=None, node=0):
+def send(cluster, method, path, body=None, node=0, token=None):
     """The status and the body of the answer to one request."""
     connection = Client(cluster.nodes[node].url, None).connect(None)
     with contextlib.closing(connection):
-        connection.request(method, path, body, {"Authorization": f"Bearer {cluster.token}"})
+        connection.request(
+            method, path, body, {"Authorization": f"Bearer {token or cluster.token}"}
+        )
         response = connection.getresponse()
         return response.status, response.read()
 

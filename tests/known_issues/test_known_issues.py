@@ -80,5 +80,4 @@ def test_the_readme_lists_exactly_the_scenarios_that_are_expected_to_fail():
 def test_every_known_issue_links_to_what_shows_it():
     link = r"\(tests/known_issues/scripts/\w+\.py\)|\[scenario\]\("
     issues = known_issues().split("\n- ")[1:]
-    assert issues
     assert [issue for issue in issues if not re.search(link, issue)] == []

@@ -14,7 +14,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -102,8 +102,10 @@ pub struct MemoryPool {
     evicted_to_bytes: AtomicU64,
     /// Whether a step that would be crowded out waits for an eviction.
     is_eviction_due: AtomicBool,
-    /// Whether a batch has been refused for what the runs hold, since the last review of that.
+    /// Whether a request has lacked room beside the runs, since the last review of that.
     has_refused_batch: AtomicBool,
+    /// The highest priority of such a request since the last report.
+    room_wanted: Mutex<Option<i32>>,
     wake_node: OnceLock<Callback<()>>,
     unfinished_gauge: OnceLock<Callback<u64>>,
 }
@@ -146,6 +148,7 @@ impl MemoryPool {
             evicted_to_bytes,
             is_eviction_due,
             has_refused_batch: AtomicBool::new(false),
+            room_wanted: Mutex::new(None),
             wake_node,
             unfinished_gauge: OnceLock::new(),
         })
@@ -240,9 +243,17 @@ impl MemoryPool {
         self.is_eviction_due.store(true, Relaxed);
     }
 
-    /// Records that runs have left no room for a batch. Idle simulations then give up their rows.
-    pub fn note_refused_batch(&self) {
+    /// Records that runs have left no room for a request. Idle simulations then give up their rows,
+    /// and the leader has the runs of up to this `priority` yield (`coordinator/request_turns.rs`).
+    pub fn ask_for_room(&self, priority: Option<i32>) {
         self.has_refused_batch.store(true, Relaxed);
+        let mut wanted = self.room_wanted.lock().expect("a panic stops the node");
+        *wanted = priority.max(*wanted);
+    }
+
+    /// The highest priority that has asked for room since this was last called.
+    pub(crate) fn take_room_wanted(&self) -> Option<i32> {
+        self.room_wanted.lock().expect("a panic stops the node").take()
     }
 
     /// Whether a batch has been refused since this was last called.

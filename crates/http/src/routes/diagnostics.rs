@@ -56,7 +56,7 @@ pub(super) async fn of_table(
     Query(selection): Query<Selection>,
     body: Body,
 ) -> HttpResult {
-    let mut upload = inputs::receive_batch(&server, &caller, body).await?;
+    let mut upload = inputs::receive_batch(&server, &caller, &found, body).await?;
     inputs::await_turn(&server, &caller, &found, &upload.parts).await?;
     let (rows, _) =
         inputs::decode(&server, &caller, &found, InvalidRows::Drop, &mut upload).await?;

@@ -4,7 +4,8 @@
 //! turn goes to the back of the queue. A run that loses its place opens nothing more, and its
 //! memory is free once its open iterations have committed. A run of higher priority does not wait
 //! for that: the other run is restarted from its last commit. So is a run whose iterations take too
-//! long to commit (`overstays.rs`).
+//! long to commit (`overstays.rs`). Large requests take turns too (`request_turns.rs`). Very small
+//! runs wait for no turn, because the nodes' headroom covers one iteration of each.
 //!
 //! A run is measured on its busiest node (`footprint.rs`). One that does not fit there even alone is
 //! paused, and holds nothing, until its plan or the nodes change. The first of the others is always
@@ -26,8 +27,11 @@ use super::crowding::Crowding;
 use super::footprint::{Excess, Footprint, Inputs, Need, RowShares, inputs, shared_bytes};
 use super::overstays::Overstays;
 use super::priority::PriorityThrottle;
+use super::request_turns::RequestTurns;
 use super::run_limits::RunLimits;
-use super::settings::{MAX_WINDOW, MEMORY_TURN, OVERRUN_DIVISOR, SMALL_LEDGER_BYTES};
+use super::settings::{
+    MAX_WINDOW, MEMORY_TURN, OVERRUN_DIVISOR, SMALL_LEDGER_BYTES, SMALL_RUNS_DIVISOR,
+};
 use crate::ledger::{Decision, Run};
 use crate::{Index, Iteration, Ledger, Name, RunId, SimId, Time};
 
@@ -48,6 +52,7 @@ pub(super) struct Admission {
     footprints: BTreeMap<RunId, Footprint>,
     overstays: Overstays,
     crowding: Crowding,
+    pub requests: RequestTurns,
     preempted: Vec<RunId>,
 }
 
@@ -76,7 +81,11 @@ struct Claim<'a> {
     priority: i32,
     /// Whether the run waits for data whose holders are all down.
     is_blocked: bool,
+    /// Whether the run must leave its memory to requests.
+    is_displaced: bool,
     need: Need,
+    /// The part of the need that the headroom covers.
+    covered_bytes: u64,
     /// By how much the run's workspace exceeds those of the runs that were admitted before it.
     workspace_bytes: u64,
     /// The window that the run gets once the others have made room.
@@ -196,17 +205,19 @@ impl Admission {
         let workspace = claims.iter().map(|claim| claim.need.workspace_bytes).max().unwrap_or(0);
         let widest =
             claims.iter().map(|it| it.bytes(MAX_WINDOW)).fold(workspace, u64::saturating_add);
-        let each_fits = claims.iter().all(|it| it.need.excess.is_none());
+        let each_fits = claims.iter().all(|it| it.need.excess.is_none() && !it.is_displaced);
         self.spare_bytes = self.capacity_bytes.checked_sub(widest).filter(|_| each_fits);
         if self.spare_bytes.is_some() {
             claims.iter_mut().for_each(|claim| claim.target = MAX_WINDOW);
         } else {
             self.sort(ledger, &mut claims, now);
+            self.cover_small_runs(ledger, &mut claims);
             self.set_targets(ledger, throttle, &mut claims);
         }
         if std::mem::take(&mut self.is_disturbed) {
             self.shed(ledger, &mut claims);
         }
+        self.yield_to_requests(ledger, &mut claims, now);
         self.grant(ledger, &mut claims);
         self.end_overstays(ledger, &claims, now);
         self.end_turns(&claims, now);
@@ -221,15 +232,13 @@ impl Admission {
         now: Time,
     ) -> Vec<Claim<'a>> {
         let (mut previous, mut claims) = (std::mem::take(&mut self.places), Vec::new());
-        let ledger_bytes = ledger.memory_bytes().saturating_sub(SMALL_LEDGER_BYTES);
         for (id, run) in ledger.active_runs() {
             let held = (run.open.len() as u64).max(run.is_prefetching.into());
             if held == 0 && !ledger.can_advance(run) {
                 continue;
             }
             let mut need = self.need(ledger, id, row_shares(id));
-            // Each pool also holds a replica of the ledger, once for all runs.
-            need.workspace_bytes += self.nodes.len() as u64 * ledger_bytes;
+            need.workspace_bytes += self.ledger_bytes(ledger);
             self.crowding.correct(run, &mut need, self.capacity_bytes);
             let (old, inputs) = (previous.remove(&id), inputs(ledger, run));
             self.is_disturbed |= old.as_ref().is_some_and(|it| it.inputs != inputs);
@@ -238,11 +247,17 @@ impl Admission {
                 if place.progress.0 == run.done { place.progress } else { (run.done, now) };
             self.places.insert(id, Place { window: 0, need, inputs, progress, ..place });
             if held > 0 || need.excess.is_none() {
-                claims.push(Claim::new(ledger, id, run, need, held));
+                let is_displaced = self.requests.displace(ledger.priority_of(run), now);
+                claims.push(Claim { is_displaced, ..Claim::new(ledger, id, run, need, held) });
             }
         }
         self.footprints.retain(|id, _| self.places.contains_key(id));
         claims
+    }
+
+    /// Each pool also holds a replica of the ledger, once for all runs.
+    fn ledger_bytes(&self, ledger: &Ledger) -> u64 {
+        self.nodes.len() as u64 * ledger.memory_bytes().saturating_sub(SMALL_LEDGER_BYTES)
     }
 
     fn need(&mut self, ledger: &Ledger, id: RunId, row_shares: Option<&RowShares>) -> Need {
@@ -276,6 +291,18 @@ impl Admission {
             .sort_by_key(|claim| (claim.rank(), !ledger.can_advance(claim.run), rounds[&claim.id]));
     }
 
+    /// Charges the first iteration of very small runs to the headroom, in the order of the queue.
+    fn cover_small_runs(&self, ledger: &Ledger, claims: &mut [Claim]) {
+        let mut left = self.capacity_bytes / SMALL_RUNS_DIVISOR;
+        for claim in claims {
+            let has_small_steps = claim.need.workspace_bytes <= self.ledger_bytes(ledger);
+            if has_small_steps && claim.need.bytes(1) <= left {
+                (claim.covered_bytes, claim.need.workspace_bytes) = (claim.need.bytes(1), 0);
+                left -= claim.covered_bytes;
+            }
+        }
+    }
+
     /// Divides the memory. Within one rank, every run that fits gets one iteration before any run
     /// gets a second.
     fn set_targets(&self, ledger: &Ledger, throttle: &PriorityThrottle, claims: &mut [Claim]) {
@@ -284,7 +311,8 @@ impl Admission {
             for claim in &mut *rank {
                 let is_first = left == self.capacity_bytes && ledger.can_advance(claim.run);
                 let more = claim.need.workspace_bytes.saturating_sub(workspace);
-                if claim.need.excess.is_none() && (is_first || claim.bytes(1) + more <= left) {
+                let may_go = claim.need.excess.is_none() && claim.may_hold(1);
+                if may_go && (is_first || claim.bytes(1) + more <= left) {
                     (claim.workspace_bytes, workspace) = (more, workspace + more);
                     (claim.target, left) = (1, left.saturating_sub(claim.bytes(1)));
                 }
@@ -293,7 +321,8 @@ impl Admission {
                 let useful = RunLimits::of(ledger, &ledger.simulations[&claim.run.sim]).window;
                 let useful = useful.min(throttle.allowance(ledger, claim.run).window);
                 let more = |window| claim.bytes(window) - claim.bytes(1);
-                let target = (2..=useful).rfind(|&window| more(window) <= left).unwrap_or(1);
+                let fits = |&window: &u64| more(window) <= left && claim.may_hold(window);
+                let target = (2..=useful).rfind(fits).unwrap_or(1);
                 (left, claim.target) = (left - more(target), target);
             }
         }
@@ -313,6 +342,18 @@ impl Admission {
                 tracing::info!(sim, "restarting a run whose iterations no longer fit in memory");
                 taken -= claim.bytes(claim.held);
                 (claim.held, claim.target) = (0, 0);
+                self.preempted.push(claim.id);
+            }
+        }
+    }
+
+    /// Restarts the runs whose memory a request of a higher priority needs.
+    fn yield_to_requests(&mut self, ledger: &Ledger, claims: &mut [Claim], now: Time) {
+        for claim in claims.iter_mut().filter(|it| it.target == 0 && it.held > 0) {
+            if self.requests.outrank(claim.priority, now) {
+                let sim = &ledger.simulations[&claim.run.sim].name;
+                tracing::info!(sim, "restarting a run to free its memory for a request");
+                claim.held = 0;
                 self.preempted.push(claim.id);
             }
         }
@@ -342,7 +383,7 @@ impl Admission {
                 }
             }
             let fits = |&window: &u64| taken + claim.bytes(window) <= self.capacity_bytes;
-            let least = claim.target.min(u64::from(taken == 0));
+            let least = claim.target.min(u64::from(taken == 0 || claim.bytes(1) == 0));
             let window = (1..=claim.target).rfind(fits).unwrap_or(least);
             taken += claim.bytes(window.max(claim.held));
             *self.promised.entry(claim.priority).or_default() += claim.bytes(claim.target.min(1));
@@ -357,8 +398,8 @@ impl Admission {
         let is_starved = |it: &&Claim| it.target > 0 && it.held == 0 && self.is_waiting(it.id);
         let starved = claims.iter().filter(is_starved).map(Claim::rank).min();
         for claim in claims {
-            let is_in_the_way =
-                claim.held > claim.target && starved.is_some_and(|rank| rank <= claim.rank());
+            let is_awaited = claim.is_displaced || starved.is_some_and(|rank| rank <= claim.rank());
+            let is_in_the_way = claim.held > claim.target && is_awaited;
             if self.overstays.must_restart(claim.run, is_in_the_way, now) {
                 let sim = &ledger.simulations[&claim.run.sim].name;
                 tracing::info!(sim, "restarting a run that has overstayed its turn");
@@ -406,7 +447,23 @@ impl Place {
 impl<'a> Claim<'a> {
     fn new(ledger: &Ledger, id: RunId, run: &'a Run, need: Need, held: u64) -> Claim<'a> {
         let priority = ledger.priority_of(run);
-        Claim { id, run, priority, is_blocked: false, need, workspace_bytes: 0, target: 0, held }
+        let (is_blocked, is_displaced, covered_bytes, workspace_bytes, target) = Default::default();
+        Claim {
+            id,
+            run,
+            priority,
+            is_blocked,
+            is_displaced,
+            need,
+            covered_bytes,
+            workspace_bytes,
+            target,
+            held,
+        }
+    }
+
+    fn may_hold(&self, window: u64) -> bool {
+        !self.is_displaced || self.bytes(window) == 0
     }
 
     /// Lower ranks are admitted first.
@@ -415,7 +472,10 @@ impl<'a> Claim<'a> {
     }
 
     fn bytes(&self, window: u64) -> u64 {
-        self.need.bytes(window) + if window > 0 { self.workspace_bytes } else { 0 }
+        match window {
+            0 => 0,
+            _ => self.need.bytes(window).saturating_sub(self.covered_bytes) + self.workspace_bytes,
+        }
     }
 }
 
