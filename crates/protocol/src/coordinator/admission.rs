@@ -211,7 +211,7 @@ impl Admission {
             claims.iter_mut().for_each(|claim| claim.target = MAX_WINDOW);
         } else {
             self.sort(ledger, &mut claims, now);
-            self.cover_small_runs(ledger, &mut claims);
+            self.cover_small_runs(&mut claims);
             self.set_targets(ledger, throttle, &mut claims);
         }
         if std::mem::take(&mut self.is_disturbed) {
@@ -232,13 +232,15 @@ impl Admission {
         now: Time,
     ) -> Vec<Claim<'a>> {
         let (mut previous, mut claims) = (std::mem::take(&mut self.places), Vec::new());
+        let ledger_bytes = ledger.memory_bytes().saturating_sub(SMALL_LEDGER_BYTES);
         for (id, run) in ledger.active_runs() {
             let held = (run.open.len() as u64).max(run.is_prefetching.into());
             if held == 0 && !ledger.can_advance(run) {
                 continue;
             }
             let mut need = self.need(ledger, id, row_shares(id));
-            need.workspace_bytes += self.ledger_bytes(ledger);
+            // Each pool also holds a replica of the ledger, once for all runs.
+            need.workspace_bytes += self.nodes.len() as u64 * ledger_bytes;
             self.crowding.correct(run, &mut need, self.capacity_bytes);
             let (old, inputs) = (previous.remove(&id), inputs(ledger, run));
             self.is_disturbed |= old.as_ref().is_some_and(|it| it.inputs != inputs);
@@ -253,11 +255,6 @@ impl Admission {
         }
         self.footprints.retain(|id, _| self.places.contains_key(id));
         claims
-    }
-
-    /// Each pool also holds a replica of the ledger, once for all runs.
-    fn ledger_bytes(&self, ledger: &Ledger) -> u64 {
-        self.nodes.len() as u64 * ledger.memory_bytes().saturating_sub(SMALL_LEDGER_BYTES)
     }
 
     fn need(&mut self, ledger: &Ledger, id: RunId, row_shares: Option<&RowShares>) -> Need {
@@ -292,11 +289,10 @@ impl Admission {
     }
 
     /// Charges the first iteration of very small runs to the headroom, in the order of the queue.
-    fn cover_small_runs(&self, ledger: &Ledger, claims: &mut [Claim]) {
+    fn cover_small_runs(&self, claims: &mut [Claim]) {
         let mut left = self.capacity_bytes / SMALL_RUNS_DIVISOR;
         for claim in claims {
-            let has_small_steps = claim.need.workspace_bytes <= self.ledger_bytes(ledger);
-            if has_small_steps && claim.need.bytes(1) <= left {
+            if claim.need.bytes(1) + claim.need.workspace_bytes <= left {
                 (claim.covered_bytes, claim.need.workspace_bytes) = (claim.need.bytes(1), 0);
                 left -= claim.covered_bytes;
             }
