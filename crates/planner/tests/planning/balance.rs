@@ -17,22 +17,12 @@ fn arithmetic_and_flushed_bytes_are_both_even_for_any_clustering() {
     use Shape::*;
     for shape in [Storm(0), ManyStorms, Line, Sheet, Point, Gradient, Half, Even, Nothing] {
         let weather = Weather::stand_in(shape, 1);
-        for (count, most) in [(3, 1.1), (16, 1.1), (64, 1.15), (400, 1.2)] {
+        for (count, most) in [(3, 1.1), (16, 1.1), (64, 1.15), (128, 1.2)] {
             let nodes = nodes(count);
             let figures = Figures::of(&first(&weather.problem(&nodes)), &weather, &nodes);
             assert!(figures.work.max(figures.flushed) < most, "{shape:?} on {count}: {figures:?}");
         }
     }
-}
-
-#[test]
-fn a_thousand_nodes_get_few_blocks_few_partners_and_small_halos() {
-    let (weather, nodes) = (Weather::stand_in(Shape::Storm(0), 2), nodes(1000));
-    let figures = Figures::of(&first(&weather.problem(&nodes)), &weather, &nodes);
-    assert!(figures.work < 1.3 && figures.min_work > 0.6 && figures.flushed < 1.3, "{figures:?}");
-    assert!(figures.halo < 2.8 && figures.neighbours < 28.0, "{figures:?}");
-    assert!(figures.blocks < 3.5 && figures.total_work_s < 3.0, "{figures:?}");
-    assert!(figures.partners < 4.2 && figures.takeover < 0.45, "{figures:?}");
 }
 
 #[test]

@@ -5,5 +5,6 @@ mod balance;
 mod figures;
 mod movement;
 mod racks;
+mod thin;
 mod twins;
 mod weather;

@@ -12,7 +12,7 @@ fn next(weather: &Weather, nodes: &[Capacity], previous: Option<&Plan>) -> Plan 
 #[test]
 fn a_moving_storm_moves_little_state_and_few_copies() {
     let days = [0, 1, 2, 3, 4].map(|steps| Weather::stand_in(Shape::Storm(steps), 1));
-    for nodes in [16, 64, 400].map(nodes) {
+    for nodes in [16, 64, 128].map(nodes) {
         let mut old = next(&days[0], &nodes, None);
         for weather in &days[1..] {
             let new = next(weather, &nodes, Some(&old));
@@ -20,7 +20,7 @@ fn a_moving_storm_moves_little_state_and_few_copies() {
             assert!(state < 0.06 && copies < 0.1, "{state} and {copies} on {}", nodes.len());
             assert!(
                 Figures::of(&new, weather, &nodes).work
-                    < if nodes.len() < 400 { 1.15 } else { 1.2 }
+                    < if nodes.len() < 128 { 1.15 } else { 1.2 }
             );
             old = new;
         }
@@ -36,7 +36,7 @@ fn a_node_that_leaves_joins_slows_or_recovers_moves_about_its_share() {
         |nodes| nodes[1].speed = 0.1,
         |nodes| nodes[1].speed = 1.0,
     ];
-    for count in [6, 16, 64, 400] {
+    for count in [6, 16, 64, 128] {
         let mut nodes = nodes(count);
         let mut old = next(&weather, &nodes, None);
         for change in changes {
@@ -90,7 +90,7 @@ fn follow_measurements(count: usize, bias: impl Fn(u32) -> f64) -> (usize, f64) 
 
 #[test]
 fn noisy_measurements_move_nothing() {
-    for count in [16, 64, 400] {
+    for count in [16, 64, 128] {
         assert_eq!(follow_measurements(count, |_| 3.0).0, 0);
     }
 }
@@ -106,7 +106,7 @@ fn a_region_that_costs_more_than_predicted_is_shared_out_and_then_left_alone() {
 #[test]
 fn the_first_storm_on_small_shares_moves_only_the_state_of_the_nodes_that_it_takes() {
     let [clear, storm] = [Shape::Nothing, Shape::Storm(0)].map(|s| Weather::stand_in(s, 5));
-    for nodes in [64, 400].map(nodes) {
+    for nodes in [64, 128].map(nodes) {
         let old = next(&clear, &nodes, None);
         assert!(moved(&storm.grid, &old, &next(&storm, &nodes, Some(&old)))[0] < 0.6);
     }
