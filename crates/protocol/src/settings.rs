@@ -2,6 +2,11 @@
 
 use std::time::Duration;
 
+// Used by `attention.rs`.
+
+/// A node follows the log closely for this long after a request that may have waited for an entry.
+pub const ATTENTION_TIMEOUT: Duration = Duration::from_secs(1);
+
 // Used by `context.rs`.
 
 /// The least memory that a request is charged, which covers its task and buffers.

@@ -90,7 +90,7 @@ pub(super) fn allow(cx: &Membership) -> impl Drop {
 ///
 /// A node that cannot reach the leader uses none. It cannot propose, so it must be seen to be
 /// silent. A node that is degraded uses none, because only a direct report shows that its process
-/// is running again.
+/// is running again. Nor do the few nodes of a small run, whose iterations are short.
 fn choose(cx: &Membership) -> Option<NodeId> {
     let (client, ledger) = (&cx.relay_client, cx.ledger());
     let is_up = |&me: &NodeIncarnation| {
@@ -100,6 +100,7 @@ fn choose(cx: &Membership) -> Option<NodeId> {
         client.failure.get().is_some_and(|it| it.relay == relay && cx.rt.now() < it.at + it.backoff)
     };
     let me = cx.me.get().filter(is_up).filter(|_| cx.peers.leader_tracker.hint().is_some());
+    let me = me.filter(|me| !(ledger.has_only_small_runs() && ledger.is_engaged(me.node)));
     let relay = me.and_then(|me| ledger.relay_of(me.node, cx.config.relays));
     let relay = relay.filter(|&relay| client.is_reporting.get() && !is_avoided(relay));
     if client.chosen.replace(relay) != relay {
@@ -134,6 +135,8 @@ async fn call(
 pub(super) async fn request_entries(cx: &Rc<Membership>) -> Option<(PeerResponse, Bytes)> {
     let client = &cx.relay_client;
     loop {
+        // Few nodes then need each entry, and the leader knows which entries the others need.
+        (!cx.ledger().has_only_small_runs()).then_some(())?;
         let relay = choose(cx).filter(|&relay| cx.id() != Some(relay))?;
         let is_replaced = || (client.chosen.get() != Some(relay)).then_some(());
         let request = RelayRequest::Follow(cx.ledger().index);

@@ -60,3 +60,16 @@ fn a_leader_that_is_one_of_only_two_machines_keeps_its_blocks() {
     let sim = world.create(model::random_definition(&mut Rng::with_seed(0)));
     world.run(sim, 3).unwrap();
 }
+
+#[test]
+fn a_small_run_takes_about_as_long_among_many_nodes_as_among_eight() {
+    let [few, many] = [8, 120].map(|count| {
+        let mut scene = Scene::new(0, count, |_| {});
+        scene.world.set_times(SECOND / 10_000, SECOND / 100_000);
+        scene.world.run(scene.sim, 5).unwrap();
+        let began = scene.world.now();
+        scene.world.run(scene.sim, 105).unwrap();
+        scene.world.now() - began
+    });
+    assert!(many < 2 * few, "{many:?} against {few:?}");
+}
