@@ -66,10 +66,10 @@ fn a_small_run_takes_about_as_long_among_many_nodes_as_among_eight() {
     let [few, many] = [8, 120].map(|count| {
         let mut scene = Scene::new(0, count, |_| {});
         scene.world.set_times(SECOND / 10_000, SECOND / 100_000);
-        scene.world.run(scene.sim, 5).unwrap();
-        let began = scene.world.now();
-        scene.world.run(scene.sim, 105).unwrap();
-        scene.world.now() - began
+        scene.start_running(1_000_000);
+        let before = scene.world.ledger().commits;
+        scene.world.pass(SECOND / 2);
+        scene.world.ledger().commits - before
     });
-    assert!(many < 2 * few, "{many:?} against {few:?}");
+    assert!(few > 10 && 2 * many > few, "{many} commits against {few}");
 }
