@@ -91,17 +91,6 @@ def test_several_users_read_large_windows_beside_a_large_run_within_the_memory()
         assert max(map(peak_rss_mib, cluster.nodes)) < 128
 
 
-def test_an_endless_run_yields_to_a_window_that_is_larger_than_the_headroom():
-    values, path = noise(1880, 4400), "/v1/simulations/idle/iterations/0/cells"
-    with sized([128] * 2) as cluster:
-        cluster.simulation("idle", turbulent, values)
-        large = start_endless_run(cluster, 3200)
-        for node in range(2):
-            assert send(cluster, "GET", path, node=node) == (200, values["t"].tobytes())
-        large.wait(large.committed + 3)
-        assert max(map(peak_rss_mib, cluster.nodes)) <= 128
-
-
 def test_a_small_run_does_not_wait_for_a_slow_one_that_fills_the_memory():
     slow = stratus.Model({"t": "f4"}, cross_check=False)
 

@@ -1,8 +1,7 @@
 //! Reserves the memory of a window beside the runs.
 //!
 //! While runs fill the pool, windows share a part of the headroom in the order of their arrival. A
-//! window that waits for long, or is too large for the headroom, has the leader make ordinary runs
-//! yield. No reader takes memory from a forecast.
+//! window that is too large for the headroom waits until it fits. No reader takes memory from a run.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,8 +21,6 @@ use crate::routes::{MAX_WINDOW_BYTES, READERS_TIMEOUT};
 const MIN_COVERED_BYTES: u64 = 16 << 20;
 /// A window of this size is no larger than the buffers of its connection, and waits for no other.
 const SMALL_WINDOW_BYTES: usize = 64 << 10;
-/// How long a window waits before runs must yield.
-const PATIENCE: Duration = Duration::from_secs(5);
 const POLL_PERIOD: Duration = Duration::from_millis(20);
 
 /// The bytes that windows may hold together beside runs that fill the pool. A larger one goes alone.
@@ -75,7 +72,7 @@ async fn await_room(pool: &MemoryPool, bytes: usize) -> Result<()> {
                  smaller windows",
             ));
         }
-        pool.ask_for_room((started.elapsed() > PATIENCE).then_some(0));
+        pool.ask_for_room(None);
         sleep(POLL_PERIOD).await;
     }
     Ok(())

@@ -367,6 +367,12 @@ impl Drop for Reservation {
 }
 
 impl MemoryUsage {
+    /// What clients' requests and their bodies have reserved.
+    pub(crate) fn request_bytes(&self) -> u64 {
+        use MemoryUse::{Http, PriorityInput, Requests};
+        [Http, PriorityInput, Requests].map(|it| self.used[it as usize]).iter().sum()
+    }
+
     /// The name of each use, and the bytes that it has reserved.
     pub fn by_use(&self) -> impl Iterator<Item = (&'static str, u64)> {
         MemoryUse::NAMES.iter().map(|&(memory_use, name)| (name, self.used[memory_use as usize]))

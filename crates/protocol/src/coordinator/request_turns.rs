@@ -1,13 +1,13 @@
-//! Gives turns to the large batches and windows that do not fit beside the runs.
+//! Gives turns to the large batches that do not fit beside the runs.
 //!
-//! A node reports the priority of such a request for as long as it waits or is sent again. Runs of
+//! A node reports the priority of such a request each time that it refuses one. Runs of
 //! a lower priority yield their memory until no more are reported. Runs of the same priority
 //! alternate with the requests, and get as much time as those had.
 
 use std::collections::BTreeMap;
 
-use super::settings::{MEMORY_TURN, REQUEST_PATIENCE};
-use crate::Time;
+use super::settings::{LARGE_REQUEST_BYTES, MEMORY_TURN, REQUEST_PATIENCE};
+use crate::{MemoryUsage, Time};
 
 /// The requests' latest turn at each priority.
 #[derive(Default)]
@@ -18,20 +18,25 @@ struct Turn {
     ends: Time,
     /// Until when some request is taken to be waiting.
     wanted_until: Time,
+    asked_at: Time,
 }
 
 impl RequestTurns {
     /// Records a node's report that a request of this priority lacks memory.
     pub fn ask(&mut self, priority: i32, now: Time) {
-        let wanted_until = now + REQUEST_PATIENCE;
-        let turn = self.0.entry(priority).or_insert(Turn { began: now, ends: now, wanted_until });
-        turn.wanted_until = wanted_until;
-        if now >= turn.next() {
-            (turn.began, turn.ends) = (now, wanted_until);
-        } else if now < turn.ends.min(turn.began + MEMORY_TURN) {
-            turn.ends = wanted_until;
-        }
+        let new = Turn { began: now, ends: now, wanted_until: now, asked_at: now };
+        let turn = self.0.entry(priority).or_insert(new);
+        turn.asked_at = now;
+        turn.renew(now);
         self.0.retain(|_, turn| now < turn.next().max(turn.wanted_until));
+    }
+
+    /// Prolongs the turns while a node is working on large requests, which may be those that asked.
+    pub fn follow(&mut self, usage: &MemoryUsage, now: Time) {
+        if usage.request_bytes() >= LARGE_REQUEST_BYTES {
+            let is_open = |it: &&mut Turn| now < it.wanted_until.min(it.asked_at + MEMORY_TURN);
+            self.0.values_mut().filter(is_open).for_each(|turn| turn.renew(now));
+        }
     }
 
     /// Whether a request of a higher priority than this waits.
@@ -46,6 +51,15 @@ impl RequestTurns {
 }
 
 impl Turn {
+    fn renew(&mut self, now: Time) {
+        self.wanted_until = now + REQUEST_PATIENCE;
+        if now >= self.next() {
+            (self.began, self.ends) = (now, self.wanted_until);
+        } else if now < self.ends.min(self.began + MEMORY_TURN) {
+            self.ends = self.wanted_until;
+        }
+    }
+
     /// When the runs have had as long as the requests.
     fn next(&self) -> Time {
         self.ends + (self.ends - self.began)
