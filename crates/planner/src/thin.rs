@@ -1,4 +1,4 @@
-//! One block for each node, where many nodes have shares that take only milliseconds.
+//! One block for each node, where shares take only milliseconds.
 //!
 //! An iteration's cost is then mostly that of its messages and records, whatever their size. One
 //! block has the fewest of both: at most 26 neighbours of its size, one record and one copy. Shares
@@ -14,10 +14,12 @@ use crate::tiling::{Tiler, WorkUnit};
 use crate::workers::{Workers, scatter};
 use crate::{Assignment, Plan, Problem};
 
-/// With fewer nodes, each is a neighbour of most others under any plan.
-const MIN_NODES: usize = 64;
-/// A share is thin up to this weight.
+/// A share is thin up to this weight, if there are this many nodes.
 const MAX_SHARE_NS: f64 = 16e6;
+const MANY_NODES: usize = 64;
+/// Fewer nodes are each other's neighbours under any plan. They save only records, so the weight is
+/// less in proportion. Below this number, too few would share the work of one that is lost.
+const MIN_NODES: usize = 8;
 /// What a cell costs outside its step, as a part of halos and of two flushed records.
 const CELL_TRAFFIC_NS: f64 = 100.0;
 /// A node below this speed gets no block, since it cannot get a smaller one.
@@ -29,7 +31,8 @@ const RANKS: usize = 4;
 /// A block for each worker, in key order. `None` unless the shares are thin.
 pub fn divide(problem: &Problem<'_>, tiler: &Tiler<'_>) -> Option<Vec<WorkUnit>> {
     let (count, root) = (runners(tiler).count(), tiler.unit(Block::ROOT, None));
-    let is_thin = count >= MIN_NODES && weight(&root) <= MAX_SHARE_NS * count as f64;
+    let max_share_ns = MAX_SHARE_NS * count.min(MANY_NODES) as f64 / MANY_NODES as f64;
+    let is_thin = count >= MIN_NODES && weight(&root) <= max_share_ns * count as f64;
     (is_thin && !problem.memory.is_short).then_some(())?;
     let entry = |unit: &WorkUnit| {
         let before = tiler.previous(unit.block).map(|it| problem.grid.region(it.block));
@@ -46,7 +49,7 @@ pub fn divide(problem: &Problem<'_>, tiler: &Tiler<'_>) -> Option<Vec<WorkUnit>>
     }
     units.sort_by_key(WorkUnit::place);
     // A crowded block that cannot be cut needs shards.
-    (max_weight(&units) <= 2.0 * MAX_SHARE_NS).then_some(units)
+    (max_weight(&units) <= 2.0 * max_share_ns).then_some(units)
 }
 
 /// The holders of `units`, or `None` if the previous plan is about as good.

@@ -38,6 +38,16 @@ impl Proposals {
         Some(outcome)
     }
 
+    /// Whether ordinary work has waited long enough for an entry to share.
+    fn is_overdue(&self, now: Time) -> bool {
+        now >= self.last_entry_at + MAX_BACKGROUND_DELAY
+    }
+
+    /// Whether the next entry is due, whatever the forecast decides.
+    pub fn is_entry_due(&self, now: Time) -> bool {
+        !self.foreground.is_empty() || self.is_overdue(now)
+    }
+
     /// Takes the proposals for the next entry, which may have decisions already.
     pub fn take(
         &mut self,
@@ -55,8 +65,7 @@ impl Proposals {
             return Default::default();
         }
         let mut taken = take_half_an_entry(&mut self.foreground);
-        let is_background_due =
-            || now >= self.last_entry_at + MAX_BACKGROUND_DELAY || !ledger.is_forecast_running();
+        let is_background_due = || self.is_overdue(now) || !ledger.is_forecast_running();
         if has_decisions || !taken.is_empty() || !self.background.is_empty() && is_background_due()
         {
             self.last_entry_at = now;
