@@ -3,7 +3,7 @@
 //! While runs fill the pool, windows share a part of the headroom in the order of their arrival. A
 //! window that is too large for the headroom waits until it fits. No reader takes memory from a run.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use stratus_protocol::ledger::large_step_room_bytes;
@@ -21,18 +21,25 @@ use crate::routes::{MAX_WINDOW_BYTES, READERS_TIMEOUT};
 const MIN_COVERED_BYTES: u64 = 16 << 20;
 /// A window of this size is no larger than the buffers of its connection, and waits for no other.
 const SMALL_WINDOW_BYTES: usize = 64 << 10;
+/// A run holds little between two iterations, so a node counts as crowded for this much longer.
+const CROWDING_MEMORY: Duration = Duration::from_secs(5);
 const POLL_PERIOD: Duration = Duration::from_millis(20);
 
 /// The bytes that windows may hold together beside runs that fill the pool. A larger one goes alone.
 pub(crate) struct Headroom {
     free: Arc<Semaphore>,
     bytes: usize,
+    crowded_until: Mutex<Instant>,
 }
 
 impl Headroom {
     pub fn of(pool: &MemoryPool) -> Headroom {
         let bytes = (pool.max_bytes(MemoryUse::Requests) as usize / 2).min(2 * MAX_WINDOW_BYTES);
-        Headroom { free: Arc::new(Semaphore::new(bytes)), bytes }
+        Headroom {
+            free: Arc::new(Semaphore::new(bytes)),
+            bytes,
+            crowded_until: Instant::now().into(),
+        }
     }
 }
 
@@ -42,9 +49,10 @@ pub(crate) async fn reserve_window(
     caller: &Caller,
     bytes: usize,
 ) -> Result<Permit> {
-    let (pool, Headroom { free, bytes: most }) = (server.cluster.node.memory(), &server.headroom);
+    let (pool, Headroom { free, bytes: most, .. }) =
+        (server.cluster.node.memory(), &server.headroom);
     if bytes as u64 > pool.max_bytes(MemoryUse::Requests).max(MIN_COVERED_BYTES) {
-        await_room(pool, bytes).await?;
+        await_room(pool, || fits_beside_runs(pool, bytes)).await?;
     }
     let permit = server.answers.reserve(caller, bytes).await?;
     if bytes <= SMALL_WINDOW_BYTES {
@@ -54,18 +62,22 @@ pub(crate) async fn reserve_window(
     tokio::select! {
         biased;
         Ok(turn) = turn => Ok(permit.with(turn)),
-        room = await_room(pool, server.answers.total()) => room.map(|()| permit),
+        room = await_room(pool, || !is_crowded(server)) => room.map(|()| permit),
     }
 }
 
-/// Whether the runs leave no room for all that answers may hold.
+/// Whether the runs have recently left no room for all that answers may hold.
 pub(crate) fn is_crowded(server: &Shared) -> bool {
-    !fits_beside_runs(server.cluster.node.memory(), server.answers.total())
+    let mut until = server.headroom.crowded_until.lock().expect("a panic stops the node");
+    if !fits_beside_runs(server.cluster.node.memory(), server.answers.total()) {
+        *until = Instant::now() + CROWDING_MEMORY;
+    }
+    Instant::now() < *until
 }
 
-async fn await_room(pool: &MemoryPool, bytes: usize) -> Result<()> {
+async fn await_room(pool: &MemoryPool, has_room: impl Fn() -> bool) -> Result<()> {
     let started = Instant::now();
-    while !fits_beside_runs(pool, bytes) {
+    while !has_room() {
         if started.elapsed() > READERS_TIMEOUT {
             return Err(Kind::Busy.with_message(
                 "runs leave this node no memory for so large a window; try again, or ask for \

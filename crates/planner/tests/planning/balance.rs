@@ -209,3 +209,15 @@ fn a_block_with_most_of_the_work_is_split_even_if_fine_cuts_would_gain_nothing()
         assert!(is_split, "{slow} slow nodes, and {weight} observations in a cell");
     }
 }
+
+#[test]
+#[ignore = "prints the figures of journal 1783"]
+fn the_size_and_time_of_a_plan_for_thousands_of_machines() {
+    for count in [400, 1000, 4000] {
+        let (weather, nodes) = (Weather::real_load(count, Shape::Storm(0), 3), nodes(count));
+        let began = std::time::Instant::now();
+        let blocks = first(&weather.problem(&nodes)).assignments.len();
+        println!("{count} nodes: {blocks} blocks in {:?}", began.elapsed());
+        assert!(blocks < 64 * count);
+    }
+}

@@ -21,6 +21,7 @@ fn each_of_a_thousand_nodes_runs_one_short_block_and_has_few_neighbours() {
         assert_eq!([first.assignments.len(), runners.len()], [1000; 2]);
         let figures = Figures::of(&first, &weather, &nodes);
         assert!(figures.neighbours < 23.0 && figures.flushed < 2.5, "{shape:?}: {figures:?}");
+        assert!(figures.blocks == 1.0 && figures.total_work_s < 1.0, "{shape:?}: {figures:?}");
         assert!(block_costs_s(&first, &weather).iter().all(|&cost_s| cost_s < 0.012));
         assert_eq!(plan(&Problem { previous: Some(&first), ..weather.problem(&nodes) }), None);
     }

@@ -21,3 +21,5 @@ pub const RECOMPUTATION_TIMEOUT: Duration = Duration::from_secs(600);
 pub const BACKLOG_DIVISOR: u32 = 4;
 /// The longest such wait. Each hop of a read or of a commit may be this much later.
 pub const MAX_BUSY_DELAY: Duration = Duration::from_millis(5);
+/// The same where shares are thin. A read that must first connect waits for about six such delays.
+pub const MAX_BATCH_DELAY: Duration = Duration::from_millis(25);

@@ -73,3 +73,26 @@ fn a_small_run_takes_about_as_long_among_many_nodes_as_among_eight() {
     });
     assert!(few > 10 && 2 * many > few, "{many} commits against {few}");
 }
+
+#[test]
+#[ignore = "prints the figures of journal 1783"]
+fn the_leaders_requests_in_each_second_grow_more_slowly_than_the_cluster() {
+    let rates = [100, 200, 400].map(|count| {
+        let mut scene = Scene::new(0, count, |_| {});
+        let leader = scene.world.leader().unwrap();
+        let requests_per_s = |world: &mut World| {
+            world.pass(2 * SECOND);
+            let before = (world.counters(leader).peer_requests, world.ledger().commits);
+            world.pass(2 * SECOND);
+            [world.counters(leader).peer_requests - before.0, world.ledger().commits - before.1]
+                .map(|it| it / 2)
+        };
+        scene.world.set_times(SECOND / 1000, SECOND / 10_000);
+        let [idle, _] = requests_per_s(&mut scene.world);
+        scene.start_running(1_000_000);
+        let [busy, commits] = requests_per_s(&mut scene.world);
+        println!("{count} nodes: {idle} when idle, and {busy} beside {commits} commits");
+        busy
+    });
+    assert!(rates[2] < 4 * rates[0]);
+}
