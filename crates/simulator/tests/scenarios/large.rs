@@ -1,7 +1,7 @@
 //! Work that the leader of a large cluster does not have to do.
 
 use fastrand::Rng;
-use stratus_protocol::Request;
+use stratus_protocol::{Request, SimId};
 use stratus_simulator::{HostId, World, model};
 
 use crate::scene::{SECOND, Scene};
@@ -63,7 +63,7 @@ fn a_leader_that_is_one_of_only_two_machines_keeps_its_blocks() {
 
 #[test]
 fn a_small_run_takes_about_as_long_among_many_nodes_as_among_eight() {
-    let [few, many] = [8, 120].map(|count| {
+    let [few, many] = [8, 64].map(|count| {
         let mut scene = Scene::new(0, count, |_| {});
         scene.world.set_times(SECOND / 10_000, SECOND / 100_000);
         scene.start_running(1_000_000);
@@ -75,24 +75,53 @@ fn a_small_run_takes_about_as_long_among_many_nodes_as_among_eight() {
 }
 
 #[test]
+fn bystanders_take_over_a_small_run_whose_runners_are_destroyed_one_by_one() {
+    let (mut world, sim) = crowd(70);
+    for round in 1..=3 {
+        world.call(Request::Run { sim, until: 20 * round }).unwrap();
+        world.until("an iteration is open", |it| it.ledger().is_under_way());
+        let (ledger, hosts) = (world.ledger(), world.hosts());
+        assert!(ledger.has_only_small_runs());
+        let plan = ledger.plan_of(ledger.head(sim).unwrap().1).unwrap();
+        let runner = plan.assignments[0].nodes[0];
+        let host = hosts.into_iter().find(|&it| world.member(it).is_some_and(|it| it.id == runner));
+        world.destroy(host.unwrap());
+        world.run(sim, 20 * round).unwrap();
+        world.pass(15 * SECOND);
+    }
+}
+
+#[test]
 #[ignore = "prints the figures of journal 1783"]
 fn the_leaders_requests_in_each_second_grow_more_slowly_than_the_cluster() {
     let rates = [100, 200, 400].map(|count| {
-        let mut scene = Scene::new(0, count, |_| {});
-        let leader = scene.world.leader().unwrap();
-        let requests_per_s = |world: &mut World| {
+        let (mut world, sim) = crowd(count);
+        let leader = world.leader().unwrap();
+        let totals = |it: &World| [it.counters(leader).peer_requests, it.ledger().commits];
+        let each_second = |world: &mut World| {
+            world.pass(SECOND);
+            let before = totals(world);
             world.pass(2 * SECOND);
-            let before = (world.counters(leader).peer_requests, world.ledger().commits);
-            world.pass(2 * SECOND);
-            [world.counters(leader).peer_requests - before.0, world.ledger().commits - before.1]
-                .map(|it| it / 2)
+            [0, 1].map(|at| (totals(world)[at] - before[at]) / 2)
         };
-        scene.world.set_times(SECOND / 1000, SECOND / 10_000);
-        let [idle, _] = requests_per_s(&mut scene.world);
-        scene.start_running(1_000_000);
-        let [busy, commits] = requests_per_s(&mut scene.world);
+        let [idle, _] = each_second(&mut world);
+        world.call(Request::Run { sim, until: 1_000_000 }).unwrap();
+        let [busy, commits] = each_second(&mut world);
         println!("{count} nodes: {idle} when idle, and {busy} beside {commits} commits");
         busy
     });
     assert!(rates[2] < 4 * rates[0]);
+}
+
+/// Many nodes, on as many machines as the checker can tell apart, and a small simulation.
+fn crowd(nodes: usize) -> (World, SimId) {
+    let mut world = World::new(0);
+    world.set_budgets(1 << 30, 1 << 30);
+    world.set_times(SECOND / 1000, SECOND / 10_000);
+    world.found((0..nodes).map(|host| host % 64));
+    world.until("the cluster has formed", |world| {
+        world.ledger().voters.len() >= 6 && world.hosts().iter().all(|&it| world.is_ready(it))
+    });
+    let sim = world.create(model::random_definition(&mut Rng::with_seed(0)));
+    (world, sim)
 }
