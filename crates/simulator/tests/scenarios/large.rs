@@ -80,12 +80,11 @@ fn bystanders_take_over_a_small_run_whose_runners_are_destroyed_one_by_one() {
     for round in 1..=3 {
         world.call(Request::Run { sim, until: 20 * round }).unwrap();
         world.until("an iteration is open", |it| it.ledger().is_under_way());
-        let (ledger, hosts) = (world.ledger(), world.hosts());
+        let ledger = world.ledger();
         assert!(ledger.has_only_small_runs());
         let plan = ledger.plan_of(ledger.head(sim).unwrap().1).unwrap();
         let runner = plan.assignments[0].nodes[0];
-        let host = hosts.into_iter().find(|&it| world.member(it).is_some_and(|it| it.id == runner));
-        world.destroy(host.unwrap());
+        world.destroy(HostId::at(ledger.member(runner).address));
         world.run(sim, 20 * round).unwrap();
         world.pass(15 * SECOND);
     }
