@@ -58,7 +58,7 @@ pub fn assign(
     tiler: &Tiler<'_>,
     mut units: Vec<WorkUnit>,
 ) -> Option<Vec<Assignment>> {
-    if problem.previous.is_some_and(|plan| may_keep(plan, tiler, &units, problem.min_gain)) {
+    if problem.previous.is_some_and(|plan| may_keep(problem, plan, tiler, &units)) {
         return None;
     }
     let mut is_free = vec![false; tiler.workers.len()];
@@ -130,17 +130,18 @@ fn add_rank(workers: &Workers, ranked: &mut [Vec<usize>], before: &[Vec<usize>])
     }
 }
 
-fn may_keep(plan: &Plan, tiler: &Tiler<'_>, new: &[WorkUnit], min_gain: f64) -> bool {
+fn may_keep(problem: &Problem<'_>, plan: &Plan, tiler: &Tiler<'_>, new: &[WorkUnit]) -> bool {
+    let gain = INERTIA.max(problem.min_gain);
     let old = Vec::from_iter(plan.blocks().map(|block| tiler.unit(block, None)));
     let is_quick = |it: &Assignment| {
         let runner = tiler.workers.worker_index(it.nodes[0]);
         runner.is_some_and(|runner| tiler.workers.speed(runner) >= MIN_SPEED)
     };
     let counts = [old.len().min(new.len()), old.len().max(new.len())].map(|it| it as f64);
-    is_sound(plan, tiler.workers)
+    is_sound(problem, plan, tiler.workers)
         && plan.assignments.iter().all(is_quick)
-        && counts[1] <= counts[0] * INERTIA.max(min_gain)
-        && max_weight(&old) <= max_weight(new) * INERTIA.max(min_gain)
+        && counts[1] <= counts[0] * gain
+        && max_weight(&old) <= max_weight(new) * gain
 }
 
 fn runners(tiler: &Tiler<'_>) -> impl Iterator<Item = usize> {
