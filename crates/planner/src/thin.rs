@@ -14,12 +14,10 @@ use crate::tiling::{Tiler, WorkUnit};
 use crate::workers::{Workers, scatter};
 use crate::{Assignment, Plan, Problem};
 
-/// A share is thin up to this weight, if there are this many nodes.
+/// A share is thin up to this weight, if there are this many nodes. Fewer are each other's neighbours
+/// under any plan, and save only records, so their weight is less in proportion.
 const MAX_SHARE_NS: f64 = 16e6;
 const MANY_NODES: usize = 64;
-/// Fewer nodes are each other's neighbours under any plan. They save only records, so the weight is
-/// less in proportion. Below this number, too few would share the work of one that is lost.
-const MIN_NODES: usize = 8;
 /// What a cell costs outside its step, as a part of halos and of two flushed records.
 const CELL_TRAFFIC_NS: f64 = 100.0;
 /// A node below this speed gets no block, since it cannot get a smaller one.
@@ -32,7 +30,9 @@ const RANKS: usize = 4;
 pub fn divide(problem: &Problem<'_>, tiler: &Tiler<'_>) -> Option<Vec<WorkUnit>> {
     let (count, root) = (runners(tiler).count(), tiler.unit(Block::ROOT, None));
     let max_share_ns = MAX_SHARE_NS * count.min(MANY_NODES) as f64 / MANY_NODES as f64;
-    let is_thin = count >= MIN_NODES && weight(&root) <= max_share_ns * count as f64;
+    // Among few nodes, a lost one would double another's share, unless idle ones can replace it.
+    let can_lose_one = count >= MANY_NODES || problem.nodes.len() >= 2 * tiler.workers.len();
+    let is_thin = can_lose_one && weight(&root) <= max_share_ns * count as f64;
     (is_thin && !problem.memory.is_short).then_some(())?;
     let entry = |unit: &WorkUnit| {
         let before = tiler.previous(unit.block).map(|it| problem.grid.region(it.block));
@@ -137,10 +137,9 @@ fn may_keep(problem: &Problem<'_>, plan: &Plan, tiler: &Tiler<'_>, new: &[WorkUn
         let runner = tiler.workers.worker_index(it.nodes[0]);
         runner.is_some_and(|runner| tiler.workers.speed(runner) >= MIN_SPEED)
     };
-    let counts = [old.len().min(new.len()), old.len().max(new.len())].map(|it| it as f64);
     is_sound(problem, plan, tiler.workers)
         && plan.assignments.iter().all(is_quick)
-        && counts[1] <= counts[0] * gain
+        && (old.len() == new.len() || problem.min_gain > 1.0)
         && max_weight(&old) <= max_weight(new) * gain
 }
 
