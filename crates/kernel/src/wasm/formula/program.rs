@@ -10,6 +10,7 @@
 
 use std::sync::Arc;
 
+use super::column::{Column, LANES};
 use super::graph::{Graph, Id, Node, Source};
 #[cfg(target_arch = "x86_64")]
 use super::native::{Code, Lowering};
@@ -18,42 +19,11 @@ use super::rows::Access;
 use super::simd::{Simd, vectorised};
 use crate::wasm::lane::LINE_LANES;
 
-/// The items that are computed together. With 64, a trigger's columns and the totals that it adds
-/// to would not fit the first-level cache.
-pub(super) const LANES: usize = 32;
-
 /// The most operations in a formula. With more, the columns would not fit the cache, and computing
 /// both sides of every branch would cost more than the sandbox.
 const MAX_NODES: usize = 4096;
 
 pub(super) const NO_FORMULA: &str = "reads the state at an index that has no formula";
-
-/// One value of each item.
-#[derive(Clone, Copy)]
-#[repr(C, align(64))]
-pub(super) struct Column(pub [u64; LANES]);
-
-impl Column {
-    pub const ZEROS: Column = Column([0; LANES]);
-
-    #[inline(always)]
-    pub fn float(&self, lane: usize) -> f64 {
-        f64::from_bits(self.0[lane])
-    }
-
-    /// The `index`th vector.
-    #[inline(always)]
-    pub fn get<const N: usize, S: Simd<N>>(&self, s: S, index: usize) -> S::Vector {
-        // SAFETY: the chunk is a whole vector.
-        unsafe { s.load(self.0.as_chunks::<N>().0[index].as_ptr()) }
-    }
-
-    #[inline(always)]
-    pub fn set<const N: usize, S: Simd<N>>(&mut self, s: S, index: usize, vector: S::Vector) {
-        // SAFETY: the chunk is a whole vector.
-        unsafe { s.store(self.0.as_chunks_mut::<N>().0[index].as_mut_ptr(), vector) }
-    }
-}
 
 #[derive(Default)]
 pub(super) struct Program {
@@ -275,9 +245,7 @@ impl Program {
     #[inline(always)]
     fn compute_once(&self, list: &[(Operation, usize, [usize; 3])], columns: &mut [Column]) {
         for &(operation, result, operands) in list {
-            let [a, b, c] = operands;
-            let operands = [&[columns[a].0[0]], &[columns[b].0[0]], &[columns[c].0[0]]];
-            let [value] = operation.apply(operands, &self.tables);
+            let value = operation.apply_once(operands.map(|it| columns[it].0[0]), &self.tables);
             if columns[result].0[0] != value {
                 columns[result].0.fill(value);
             }
@@ -372,25 +340,19 @@ impl Program {
     #[inline(always)]
     fn interpret<'a, const COUNT: usize>(&self, columns: &'a mut [Column]) -> Option<&'a Column> {
         for &(operation, result, [a, b, c]) in &self.instructions {
-            let lanes = |column: usize| &columns[column].0.as_chunks::<COUNT>().0[0];
-            let values = operation.apply([lanes(a), lanes(b), lanes(c)], &self.tables);
-            columns[result].0[..COUNT].copy_from_slice(&values);
+            let (before, [out, after @ ..]) = columns.split_at_mut(result) else { unreachable!() };
+            // No result has the column of one of its operands.
+            let lanes = |it: usize| {
+                let column = before.get(it).unwrap_or_else(|| &after[it - result - 1]);
+                &column.0.as_chunks::<COUNT>().0[0]
+            };
+            operation.apply(
+                [lanes(a), lanes(b), lanes(c)],
+                &self.tables,
+                &mut out.0.as_chunks_mut().0[0],
+            );
         }
         let fails = &columns[self.fails?];
         (fails.0.iter().fold(0, |a, b| a | b) != 0).then_some(fails)
     }
-}
-
-/// The addresses of some columns, which may repeat.
-#[inline(always)]
-pub(super) fn addresses<const COUNT: usize>(
-    columns: &mut [Column],
-    numbers: &[usize; COUNT],
-) -> [*mut u64; COUNT] {
-    let mut found = [columns.as_mut_ptr().cast::<u64>(); COUNT];
-    for n in 0..COUNT {
-        assert!(numbers[n] < columns.len());
-        found[n] = found[n].wrapping_add(numbers[n] * LANES);
-    }
-    found
 }
