@@ -46,7 +46,9 @@ impl Ledger {
         let (members, mut nodes) = (self.members.alive(), BTreeSet::new());
         (members >= MIN_MEMBERS).then_some(())?;
         for (_, run) in self.active_runs() {
-            let next = self.plan_of(run).filter(|_| run.is_prefetching || self.can_advance(run));
+            let next = self
+                .plan_of(run)
+                .filter(|_| !run.open.is_empty() || run.is_prefetching || self.can_advance(run));
             let mut plans: Vec<&Arc<Plan>> =
                 run.open.iter().map(|it| &it.plan).chain(next).collect();
             plans.dedup_by(|one, other| Arc::ptr_eq(one, other));
