@@ -25,3 +25,5 @@ they would hide new batches, so they are truncated too.
 needs the archive. A page that has lost both copies is found only after the restore, unless it is its segment's last. Probes that change often leave many segments, as they do in the ledger.
 
 **A wrong guess.** A restored simulation first wrote an index at once. It had the old one's name, and left that one's segments with no index to prune them by.
+
+**Result.** `python -m bench.service restore --cycles 1280` took 1.28, 1.08 and 1.10 s after 80, 320 and 1,280 cycles.

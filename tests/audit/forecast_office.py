@@ -43,7 +43,7 @@ class ForecastOffice:
         variables = {"STRATUS_CLUSTER": ",".join(self._client.urls)}
         variables |= {
             "STRATUS_TOKEN": self._client.token,
-            "PYTHONPATH": str(Path(__file__).parents[1]),
+            "PYTHONPATH": os.pathsep.join(sys.path),
         }
         with (self._folder / "log").open("a") as log:
             self._process = subprocess.Popen(

@@ -12,9 +12,8 @@ use stratus_protocol::{ArchiveRequest, Error, Request, SimId};
 use tokio::time::sleep;
 
 use crate::folder::Folder;
-use crate::service::RETRY_PAUSE;
 use crate::store::{Store, copies};
-use crate::{Archiver, Result};
+use crate::{Archiver, RETRY_PAUSE, Result};
 
 /// An index is written after this many stretches.
 pub(crate) const INDEX_STRETCHES: u64 = 32;

@@ -45,6 +45,8 @@ type Result<T> = std::result::Result<T, Error>;
 
 /// How long one request of a pruning or a verification works before it responds.
 const STEP_TIME: Duration = Duration::from_secs(2);
+/// How long a task waits after it has failed.
+const RETRY_PAUSE: Duration = Duration::from_secs(2);
 
 /// A node's access to the cluster's archive.
 pub struct Archiver {

@@ -19,14 +19,13 @@ use crate::background::BACKGROUND;
 use crate::load::Loader;
 use crate::tasks::{Job, JobKey, Task, jobs};
 use crate::write::Writer;
-use crate::{Archiver, Result};
+use crate::{Archiver, RETRY_PAUSE, Result};
 
 const POLL_PERIOD: Duration = Duration::from_millis(200);
 /// How often a cluster with no archive checks whether it has been given one.
 const IDLE_POLL_PERIOD: Duration = Duration::from_secs(1);
 /// Further takeovers wait longer, since the nodes may share one slow link.
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(20);
-pub(crate) const RETRY_PAUSE: Duration = Duration::from_secs(2);
 /// A restore ends with its next error once it has made no progress for this long.
 const RESTORE_TIMEOUT: Duration = Duration::from_secs(300);
 /// The most parts that run at once, for the forecast and again for ordinary simulations.
