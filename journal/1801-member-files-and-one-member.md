@@ -35,6 +35,8 @@ code and flush three copies, in 3 to 5 processor seconds.
 
 **Memory.** With members of 80 MB, the client first grew by 181 MB. Fewer threads and fetches brought that under two members
 (`tests/cluster/test_client_memory.py`). With members of 9 MB it grows by 50 to 85 MB, because two such members are only six pieces in flight.
+With larger blocks and a nearly full disk, that test once showed 271 MB. Each failed or abandoned attempt kept its body until a garbage collection, through
+its exception's traceback.
 
 ## One member
 

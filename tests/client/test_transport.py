@@ -1,8 +1,10 @@
 """Failing over and hedging, against servers that misbehave in one chosen way."""
 
+import gc
 import json
 import socket
 import threading
+import weakref
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -170,3 +172,13 @@ def test_a_batch_is_refused_for_room_only_if_no_earlier_attempt_can_take_effect(
     url, _ = answering(stack, earlier, 507)
     with pytest.raises(error, match="because of 507"):
         post([url, silent(stack, listening=False)], kind="batch")
+
+
+def test_a_failed_attempt_does_not_keep_its_body_until_a_garbage_collection(stack):
+    (good, _), dead = answering(stack, 200), silent(stack, listening=False)
+    gc.disable()
+    stack.callback(gc.enable)
+    kept = weakref.ref(body := memoryview(b"{}"))
+    post([good, dead], body=body, preferred=(dead,))
+    del body
+    eventually(lambda: kept() is None)
