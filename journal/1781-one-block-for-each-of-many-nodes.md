@@ -34,7 +34,17 @@ A cell weighs 100 ns more than its step, for its bytes. The busiest node then ha
 | with its own placement of copies, at a load average of 150 | 15.1, 14.4, 15.3 | 105, 103, 107 | 1.07 |
 | the same, at 200 | 10.6, 28.4 | 63, 151 | 3.1 |
 
-Only the first two rows can be compared. A node now takes 5 to 7 ms. Nothing here was run with 1,000 nodes.
+Only the first two rows can be compared. A node now takes 5 to 7 ms.
+
+With 1,000 nodes and 40 readers on a quiet machine of 32 cores, one run of each:
+
+| | cycles, s | processor seconds | the slowest 1% of reads, s |
+|---|---|---|---|
+| bce1a305 | 40.7, 30.3, 31.8 | 870 to 1,130 | 6.4 |
+| 1347e022 | 16.5, 17.5, 17.6 | 500 | 2.2 |
+
+**Both targets are missed:** the slowest cycles' ratio is 0.43 against 0.4, and the later cycles' is 0.56. Reads should take under 1 s.
+A node takes 10 ms there, so something still grows with the cluster. That commit lacks the quicker search described next.
 
 **The 28.4 s are only partly explained.** Every kind of thread took about twice as long for the same plan, which points to the machine. But 8% of the protocol's time
 had gone to finding members by id, which became a binary search once the first had departed. It now searches as many places as members have departed. That gain was not timed.
@@ -42,7 +52,7 @@ had gone to finding members by id, which became a binary search once the first h
 **The general placement of copies did not suit.** Losing one node of 400 moved 31 shares of copies, because every copy is too large for any gap.
 Thin plans keep each block's ranks and fill the gaps, which moves fewer than 8.
 
-**Not timed:** a node now rests for at most 25 ms between batches of events, where 1,000 nodes rested for 80 ms. The runs above rest for 20 ms.
+**Not timed alone:** a node now rests for at most 25 ms between batches of events, where 1,000 nodes rested for 80 ms. The runs above rest for 20 ms.
 
 ## What is left
 

@@ -19,6 +19,7 @@ whose ledger is ahead (`attention.rs`). The few nodes of a small run also pass b
 | after | 0.53, 0.48, 0.54 | 1.37, 0.89, 0.85 |
 
 The first cycle still misses a factor of two. In the second row the 8 nodes had one block each, which they no longer do.
+On a quiet machine of 32 cores, one run of 1347e022 took 0.47 s on 1,000 nodes and 0.45 s on 8.
 
 ## Beside a forecast
 
