@@ -44,7 +44,7 @@ With 1,000 nodes and 40 readers on a quiet machine of 32 cores, one run of each:
 | 1347e022 | 16.5, 17.5, 17.6 | 500 | 2.2 |
 
 **Both targets are missed:** the slowest cycles' ratio is 0.43 against 0.4, and the later cycles' is 0.56. Reads should take under 1 s.
-A node takes 10 ms there, so something still grows with the cluster. That commit lacks the quicker search described next.
+A node takes 10 ms there, so something still grows with the cluster. That commit has the quicker search described next.
 
 **The 28.4 s are only partly explained.** Every kind of thread took about twice as long for the same plan, which points to the machine. But 8% of the protocol's time
 had gone to finding members by id, which became a binary search once the first had departed. It now searches as many places as members have departed. That gain was not timed.
