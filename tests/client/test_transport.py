@@ -1,8 +1,10 @@
 """Failing over and hedging, against servers that misbehave in one chosen way."""
 
+import gc
 import json
 import socket
 import threading
+import weakref
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -79,6 +81,13 @@ def test_bulk_requests_leave_a_preferred_node_only_if_it_is_paused(stack):
     with ThreadPoolExecutor(6) as pool:
         answers = pool.map(transport.send, [Request("POST", "/", body, preferred=(paused,))] * 6)
     assert {url for url, _ in answers} == {far}
+
+
+def test_a_paused_nearby_node_is_left_before_the_usual_first_hedge(stack, monkeypatch):
+    monkeypatch.setattr("stratus.client.endpoints.FIRST_HEDGE_S", 1000)
+    monkeypatch.setattr("stratus.client.endpoints.NEARBY_HASTE", 2000)
+    paused, (far, _) = silent(stack, listening=True), answering(stack, 200)
+    assert post([paused, far], timeout_s=60, kind="batch", preferred=(paused,)) == {far}
 
 
 def test_of_many_late_bulk_requests_only_one_is_hedged(stack, monkeypatch):
@@ -170,3 +179,13 @@ def test_a_batch_is_refused_for_room_only_if_no_earlier_attempt_can_take_effect(
     url, _ = answering(stack, earlier, 507)
     with pytest.raises(error, match="because of 507"):
         post([url, silent(stack, listening=False)], kind="batch")
+
+
+def test_a_failed_attempt_does_not_keep_its_body_until_a_garbage_collection(stack):
+    (good, _), dead = answering(stack, 200), silent(stack, listening=False)
+    gc.disable()
+    stack.callback(gc.enable)
+    kept = weakref.ref(body := memoryview(b"{}"))
+    post([good, dead], body=body, preferred=(dead,))
+    del body
+    eventually(lambda: kept() is None)
