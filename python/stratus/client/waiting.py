@@ -15,6 +15,8 @@ from stratus.stop import Below
 
 #: Each long poll lasts this long, which limits the delay if its node is paused.
 POLL_S = 1
+#: The first poll is shorter, since a progress bar appears only after it.
+FIRST_POLL_S = 0.25
 STALLED_S = 3.0
 #: The least time that a request is given, however little is left of a caller's limit.
 MIN_REQUEST_S = 1.0
@@ -154,6 +156,14 @@ class Wait:
                 if simulation["id"] == self._id and simulation["waiting_for"]:
                     return f", waiting for {describe_wait(simulation, status['nodes'])}"
         return ""
+
+
+def first_status(transport: Transport, path: str, until: int, limit: Limit) -> Any:
+    """A simulation's status after a brief wait for `until`, with which it shares a log entry."""
+    timeout_s = limit.cut(transport.timeout_s)
+    held_s = round(max(min(FIRST_POLL_S, limit.left_s, timeout_s / 2), 0), 3)
+    path = f"{path}/wait?until={max(until, 0)}&timeout_s={held_s}"
+    return transport.json("GET", path, timeout_s=timeout_s, held_s=held_s)
 
 
 def committed(status: dict[str, Any]) -> int:
