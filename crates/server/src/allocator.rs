@@ -20,10 +20,10 @@ use tikv_jemallocator::Jemalloc;
 #[global_allocator]
 static ALLOCATOR: Allocator = Allocator;
 
-/// The largest buffer that is zeroed by writing: twice a block's size. jemalloc zeroes a reused
+/// The largest buffer that is zeroed by writing: the largest block. jemalloc zeroes a reused
 /// buffer of 16 KiB or more by releasing its pages, and the page faults cost much more than
 /// writing. A larger buffer may never be touched in full.
-const MAX_WRITTEN_ZEROS: usize = 8 << 20;
+const MAX_WRITTEN_ZEROS: usize = 16 << 20;
 
 /// Free pages are released when the resident memory is within the limit divided by this, or on a
 /// small node within `MIN_RELEASE_MARGIN_BYTES`, which it can allocate between two measurements.
