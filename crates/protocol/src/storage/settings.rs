@@ -40,6 +40,10 @@ pub const CHAIN_REVIEW_PERIOD: Duration = Duration::from_secs(1);
 
 /// The longest that a write waits to share a flush, so that the disk works while the steps do.
 pub const MAX_LINGER: Duration = Duration::from_millis(150);
+/// Waiting writes begin once they have this many bytes, beside which a flush's fixed cost is small.
+pub const FULL_FLUSH_BYTES: u64 = 16 << 20;
+/// They also begin once they have the memory for writes divided by this.
+pub const LINGERING_DIVISOR: u64 = 4;
 
 // Used by `mod.rs`.
 

@@ -1,21 +1,26 @@
 //! Counts this node's queued steps, so that less urgent work can wait for them.
 //!
 //! Other nodes wait for a step's halo, but only the commit waits for a write or a copy, and the
-//! commit needs the iteration's other steps too. Writes that wait for those steps share a flush. The
-//! wait is here and not in the disk writer, so that it does not count as a busy disk.
+//! commit needs the iteration's other steps and copies too. Writes that wait for those share a flush.
+//! The wait is here and not in the disk writer, so that it does not count as a busy disk.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::settings::MAX_LINGER;
-use crate::runtime::{OnDrop, Runtime, Signal};
-use crate::{Iteration, Name, SimId, StateId};
+use super::settings::{FULL_FLUSH_BYTES, LINGERING_DIVISOR, MAX_LINGER};
+use crate::context::Context;
+use crate::runtime::{OnDrop, Signal};
+use crate::{Iteration, MemoryUse, Name, SimId, StateId};
 
 #[derive(Default)]
 pub(crate) struct StepQueue {
     /// The steps that are running or queued, by the state that they compute.
     steps: RefCell<BTreeMap<StateId, Steps>>,
+    /// The state of each fetch of copies that is under way.
+    copying: RefCell<Vec<StateId>>,
+    /// The size of the writes that have begun to wait since the last flush.
+    lingering_bytes: Cell<u64>,
     /// Notified when a write begins, so that the waiting writes share its flush.
     flushing: Signal,
     /// Notified when the last step of an iteration has ended.
@@ -63,11 +68,37 @@ impl StepQueue {
         spent / ended.max(1) * count.saturating_sub(threads) / threads
     }
 
-    /// Waits until the write of `name` should begin.
-    pub(super) async fn before_write(&self, rt: &Runtime, name: Name) {
-        if matches!(name, Name::Block(id) if self.has_step_for(id.state())) {
-            rt.timeout(MAX_LINGER, self.flushing.next()).await;
+    /// Notes that copies of some blocks of `state` are still to come, until the guard is dropped.
+    pub fn expect_copies(&self, state: StateId) -> impl Drop {
+        self.copying.borrow_mut().push(state);
+        OnDrop(move || {
+            self.copying.borrow_mut().extract_if(.., |it| *it == state).next();
+            if !self.expects_records(state) {
+                self.flush();
+            }
+        })
+    }
+
+    fn expects_records(&self, state: StateId) -> bool {
+        self.has_step_for(state) || self.copying.borrow().contains(&state)
+    }
+
+    /// Waits until the write of `name`, which has `bytes`, should begin.
+    pub(super) async fn before_write(&self, cx: &Context, name: Name, bytes: u64) {
+        self.lingering_bytes.update(|sum| sum + bytes);
+        let most = (cx.pool.max_bytes(MemoryUse::Writes) / LINGERING_DIVISOR).min(FULL_FLUSH_BYTES);
+        if self.lingering_bytes.get() < most
+            && matches!(name, Name::Block(id) if self.expects_records(id.state()))
+            && cx.rt.timeout(MAX_LINGER, self.flushing.next()).await.is_some()
+        {
+            return;
         }
+        self.flush();
+    }
+
+    /// Lets all waiting writes begin.
+    fn flush(&self) {
+        self.lingering_bytes.set(0);
         self.flushing.notify();
     }
 

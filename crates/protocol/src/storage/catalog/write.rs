@@ -32,7 +32,7 @@ pub(crate) fn store(cx: &Rc<LocalStore>, name: Name, label: RecordMeta, payload:
     let (serial, task_cx) = (catalog.last_serial, cx.clone());
     cx.rt.detach(async move {
         let cx = &task_cx;
-        cx.step_queue.before_write(&cx.rt, name).await;
+        cx.step_queue.before_write(cx, name, bytes as u64).await;
         if cx.catalog.borrow().entry(name).is_none_or(|entry| entry.serial != serial) {
             return;
         }
