@@ -23,7 +23,7 @@ use crate::ledger::{WRITE_MEMORY_DIVISOR, large_step_room_bytes, pool_bytes, sma
 use crate::settings::{
     EVICTION_STEP_DIVISOR, HALO_MEMORY_DIVISOR, HTTP_MEMORY_DIVISOR, LOAD_MEMORY_DIVISOR,
     MIN_EVICTION_STEP_BYTES, MIN_LOAD_BYTES, REQUEST_MEMORY_DIVISOR, RESPONSE_MEMORY_DIVISOR,
-    SMALL_NODE_BYTES, UNCHARGED_DIVISOR,
+    SMALL_NODE_BYTES, UNCHARGED_DIVISOR, UNCHARGED_HEADROOM_DIVISOR,
 };
 
 /// What memory is used for.
@@ -100,6 +100,8 @@ pub struct MemoryPool {
     resident_bytes: AtomicU64,
     /// What all uses had reserved after the last eviction.
     evicted_to_bytes: AtomicU64,
+    /// The part of the cache that the next records are coded against.
+    history_bytes: AtomicU64,
     /// Whether a step that would be crowded out waits for an eviction.
     is_eviction_due: AtomicBool,
     /// Whether a batch has been refused for what the runs hold, since the last review of that.
@@ -144,6 +146,7 @@ impl MemoryPool {
             used,
             resident_bytes,
             evicted_to_bytes,
+            history_bytes: AtomicU64::new(0),
             is_eviction_due,
             has_refused_batch: AtomicBool::new(false),
             wake_node,
@@ -170,9 +173,11 @@ impl MemoryPool {
             MemoryUse::Responses => self.limit_bytes / RESPONSE_MEMORY_DIVISOR,
             MemoryUse::Http => self.limit_bytes / HTTP_MEMORY_DIVISOR,
             MemoryUse::Halos => self.limit_bytes / HALO_MEMORY_DIVISOR,
-            // The rest of what is free is for the new states, which cannot wait.
+            // The rest of what is free is for the new states, which cannot wait. Records that took
+            // the place of the history would make the next records larger still.
             MemoryUse::Writes => {
-                (self.available_bytes() / 2).max(self.limit_bytes / WRITE_MEMORY_DIVISOR)
+                let free = self.available_bytes().saturating_sub(self.history_bytes.load(Relaxed));
+                (free / 2).max(self.limit_bytes / WRITE_MEMORY_DIVISOR)
             }
             MemoryUse::Loads | MemoryUse::Forwarded => {
                 (self.limit_bytes / LOAD_MEMORY_DIVISOR).max(MIN_LOAD_BYTES)
@@ -256,6 +261,11 @@ impl MemoryPool {
         self.is_eviction_due.store(false, Relaxed);
     }
 
+    /// Records how much of the cache holds earlier states for the codec.
+    pub fn set_history(&self, bytes: u64) {
+        self.history_bytes.store(bytes, Relaxed);
+    }
+
     /// Sets how other threads give the node an [`Event::MemoryShort`](crate::Event::MemoryShort).
     pub fn set_waker(&self, wake: impl Fn() + Send + Sync + 'static) {
         self.wake_node.get_or_init(|| Callback(Box::new(wake)));
@@ -296,7 +306,8 @@ impl MemoryPool {
         let before = self.used_bytes(MemoryUse::Other);
         let unreserved = bytes.saturating_sub(self.total_bytes().saturating_sub(before));
         let covered = self.limit_bytes.saturating_sub(SMALL_NODE_BYTES) / UNCHARGED_DIVISOR;
-        let unreserved = unreserved.saturating_sub(covered);
+        let most_covered = (self.limit_bytes - self.capacity_bytes()) / UNCHARGED_HEADROOM_DIVISOR;
+        let unreserved = unreserved.saturating_sub(covered.min(most_covered));
         let other = if includes_free_pages { unreserved.min(before) } else { unreserved };
         self.used[MemoryUse::Other as usize].store(other, Relaxed);
     }

@@ -35,7 +35,9 @@ pub const MIN_LOAD_BYTES: u64 = 8 << 20;
 /// Resident memory without a reservation is charged to the pool only beyond the node's memory, less
 /// the first figure, divided by the second. A large node's headroom covers that much.
 pub const SMALL_NODE_BYTES: u64 = 1 << 30;
-pub const UNCHARGED_DIVISOR: u64 = 24;
+pub const UNCHARGED_DIVISOR: u64 = 8;
+/// It covers at most itself divided by this.
+pub const UNCHARGED_HEADROOM_DIVISOR: u64 = 3;
 /// A full pool may grow by its capacity divided by this before its caches shrink again. A pass over
 /// the cache for each block would cost too much.
 pub const EVICTION_STEP_DIVISOR: u64 = 32;

@@ -55,7 +55,6 @@ impl Evictor {
         }
         if is_urgent || cx.pool.needs_eviction() {
             cx.store.shrink_cache();
-            cx.cache_shrunk.notify();
         }
     }
 
