@@ -138,12 +138,17 @@ def _resources(before: list[dict], after: list[dict], leader: int, cycle_s: floa
         # A node that started during the cycle counts from zero.
         return {it["node"]: it[name] - started.get(it["node"], {}).get(name, 0) for it in after}
 
+    def busiest_thread_s(node: dict) -> float:
+        earlier = started.get(node["node"], {}).get("threads_s", {})
+        return max((s - earlier.get(id_, 0) for id_, s in node["threads_s"].items()), default=0)
+
     cores = {node: cpu_s / cycle_s for node, cpu_s in growth("cpu_s").items()}
     return {
         "wire_bytes": sum(growth("wire_bytes").values()),
         "core_s": sum(growth("cpu_s").values()),
         "leader_cores": cores.get(leader),
         "mean_node_cores": float(np.mean(list(cores.values()))),
+        "busiest_thread_cores": max(map(busiest_thread_s, after)) / cycle_s,
         "peak_memory_bytes": max(node["peak_memory_bytes"] for node in after),
         "cluster_memory_bytes": sum(node["memory_bytes"] for node in after),
         "cluster_disk_bytes": sum(node["disk_bytes"] for node in after),

@@ -181,10 +181,21 @@ def _usage(pid: int, folder: Path) -> dict:
     status = Path(f"/proc/{pid}/status").read_text().split()
     return {
         "cpu_s": times.user + times.system,
+        "threads_s": _thread_times(process),
         "memory_bytes": process.memory_info().rss,
         "peak_memory_bytes": 1024 * int(status[status.index("VmHWM:") + 1]),
         "disk_bytes": sum(_allocated_bytes(file) for file in folder.rglob("*")),
     }
+
+
+def _thread_times(process: psutil.Process) -> dict[str, float]:
+    """The processor time of each thread that takes no steps, by its id."""
+    times = {}
+    for thread in process.threads():
+        with contextlib.suppress(OSError):
+            if Path(f"/proc/{process.pid}/task/{thread.id}/comm").read_text() != "step\n":
+                times[str(thread.id)] = thread.user_time + thread.system_time
+    return times
 
 
 def _allocated_bytes(file: Path) -> int:
