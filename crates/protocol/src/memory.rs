@@ -300,15 +300,16 @@ impl MemoryPool {
 
     /// Records the node's resident memory. Whatever has no reservation is charged to
     /// [`MemoryUse::Other`], so that the caches make room for it. Unless the allocator has just
-    /// released its free pages, the figure is only an upper bound for that charge.
-    pub fn set_resident(&self, bytes: u64, includes_free_pages: bool) {
+    /// released its free pages, `free_bytes` estimates them, and the charge can only fall.
+    pub fn set_resident(&self, bytes: u64, free_bytes: Option<u64>) {
         self.resident_bytes.store(bytes, Relaxed);
         let before = self.used_bytes(MemoryUse::Other);
-        let unreserved = bytes.saturating_sub(self.total_bytes().saturating_sub(before));
+        let known = self.total_bytes().saturating_sub(before) + free_bytes.unwrap_or(0);
+        let unreserved = bytes.saturating_sub(known);
         let covered = self.limit_bytes.saturating_sub(SMALL_NODE_BYTES) / UNCHARGED_DIVISOR;
         let most_covered = (self.limit_bytes - self.capacity_bytes()) / UNCHARGED_HEADROOM_DIVISOR;
         let unreserved = unreserved.saturating_sub(covered.min(most_covered));
-        let other = if includes_free_pages { unreserved.min(before) } else { unreserved };
+        let other = if free_bytes.is_some() { unreserved.min(before) } else { unreserved };
         self.used[MemoryUse::Other as usize].store(other, Relaxed);
     }
 
@@ -398,9 +399,27 @@ mod tests {
         let _states = pool.try_reserve(States, 100);
         let measurements = [(700, true), (400, false), (700, true), (150, true)];
         let available = measurements.map(|(bytes, includes_free_pages)| {
-            pool.set_resident(bytes, includes_free_pages);
+            pool.set_resident(bytes, bool::then_some(includes_free_pages, 0));
             pool.available_bytes()
         });
         assert_eq!(available, [500, 200, 200, 450]);
+    }
+
+    #[test]
+    fn a_charge_ends_when_its_memory_is_freed_although_the_pages_stay_resident() {
+        let pool = MemoryPool::new(1000);
+        pool.set_resident(600, None);
+        pool.set_resident(600, Some(400));
+        assert_eq!(pool.used_bytes(MemoryUse::Other), 200);
+    }
+
+    #[test]
+    fn records_may_not_take_the_place_of_the_history() {
+        let pool = MemoryPool::new(3200);
+        let mut cache = pool.reservation(MemoryUse::Cache);
+        cache.resize(pool.capacity_bytes());
+        assert_eq!(pool.max_bytes(MemoryUse::Writes), cache.bytes() / 2);
+        pool.set_history(cache.bytes());
+        assert_eq!(pool.max_bytes(MemoryUse::Writes), 3200 / WRITE_MEMORY_DIVISOR);
     }
 }

@@ -219,7 +219,9 @@ pub fn monitor(pool: Arc<MemoryPool>) -> io::Result<()> {
                 resident = with_children().unwrap_or(resident);
             }
             allow_huge_pages(resident + HUGE_PAGE_MARGIN_BYTES < threshold);
-            pool.set_resident(resident, !is_close);
+            let is_charged = pool.used_bytes(MemoryUse::Other) > 0;
+            let free = || if is_charged { free_bytes() } else { 0 };
+            pool.set_resident(resident, (!is_close).then(free));
             pool.request_eviction();
             if before_release > peak {
                 peak = before_release;
@@ -249,6 +251,21 @@ fn resident_bytes() -> Option<u64> {
     file.take(MIN_COUNTED_BYTES as u64 / 4).read_to_string(&mut status).ok()?;
     let field = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?;
     Some(field.split_whitespace().next()?.parse::<u64>().ok()? << 10)
+}
+
+/// The size of the free pages that have not been released. Some may never have been touched.
+fn free_bytes() -> u64 {
+    let (mut epoch, mut pages, mut size) = (0u64, 0usize, size_of::<usize>());
+    let name = c"stats.arenas.0.pdirty";
+    // SAFETY: jemalloc checks the size of each value. Writing the epoch updates its statistics.
+    let errors = unsafe {
+        [
+            mallctl(c"epoch".as_ptr(), null_mut(), null_mut(), (&raw mut epoch).cast(), 8),
+            mallctl(name.as_ptr(), (&raw mut pages).cast(), &raw mut size, null_mut(), 0),
+        ]
+    };
+    debug_assert_eq!(errors, [0; 2]);
+    (pages * rustix::param::page_size()) as u64
 }
 
 fn release_free_pages() {
@@ -294,6 +311,7 @@ mod tests {
         let _alone = FREE_RANGES.lock();
         super::keep_large_runs();
         let freed = black_box(vec![1u8; 64 << 20]).as_ptr_range();
+        assert!(super::free_bytes() >= 32 << 20);
         let buffers = black_box([(); 512].map(|()| vec![1u8; 256 << 10]));
         let reused = buffers.iter().filter(|it| freed.contains(&it.as_ptr())).count();
         assert!(reused > 128, "{reused} buffers are in the freed range");
