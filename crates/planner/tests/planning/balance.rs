@@ -46,6 +46,19 @@ fn at_real_load_halos_are_under_half_the_input_and_blocks_under_4_mib() {
 }
 
 #[test]
+fn only_nodes_with_much_memory_get_larger_blocks() {
+    let (weather, nodes) = (Weather::real_load(64, Shape::Storm(0), 3), nodes(8));
+    let most_mebibytes = |min_node_bytes| {
+        let mut problem = weather.problem(&nodes);
+        problem.memory.min_node_bytes = min_node_bytes;
+        let blocks = first(&problem).assignments.into_iter().map(|it| it.block);
+        let cells = blocks.map(|block| weather.grid.region(block).volume()).max().unwrap();
+        (cells * problem.cell_bytes).next_power_of_two() >> 20
+    };
+    assert_eq!([512 << 20, 1 << 30, 32 << 30].map(most_mebibytes), [4, 8, 16]);
+}
+
+#[test]
 fn at_real_load_the_busiest_partner_inherits_about_a_quarter_of_a_failed_node() {
     for count in [40, 400] {
         let (weather, nodes) = (Weather::real_load(count, Shape::Storm(0), 3), nodes(count));
