@@ -567,6 +567,8 @@ fn a_failed_link_to_the_last_holder_ends_no_lease_on_full_disks() {
     each_seed(|seed| {
         let mut scene = scene(seed, 8, 1);
         let (sim, ([lost, last], cut_off)) = (scene.sim, lease_an_old_commit(&mut scene));
+        // It is none of those three. Once disks fail, the leadership can pass to any of them.
+        let reader = scene.world.leader().unwrap();
         let other = scene.world.create(scene.world.definition(sim));
         for host in scene.world.hosts() {
             scene.world.fail_disk(host, Some(stratus_store::Failure::Writes));
@@ -575,11 +577,10 @@ fn a_failed_link_to_the_last_holder_ends_no_lease_on_full_disks() {
         scene.world.until("all but one are full", |it| it.ledger().full_disks() >= 7);
         scene.world.kill(lost);
         separate(&mut scene, &[cut_off], &[last]);
-        let leader = scene.world.leader().unwrap();
         for _ in 0..10 {
             scene.world.call_and_forget(cut_off, read_of_4(&scene, false), 30 * SECOND);
             scene.world.pass(4 * SECOND);
-            scene.world.call_once(leader, read_of_4(&scene, true), 60 * SECOND).unwrap().unwrap();
+            scene.world.call_once(reader, read_of_4(&scene, true), 60 * SECOND).unwrap().unwrap();
         }
     });
 }
