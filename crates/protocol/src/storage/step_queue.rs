@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use super::settings::{FULL_FLUSH_BYTES, LINGERING_DIVISOR, MAX_LINGER};
 use crate::context::Context;
+use crate::meter::Gauge;
 use crate::runtime::{OnDrop, Signal};
 use crate::{Iteration, MemoryUse, Name, SimId, StateId};
 
@@ -19,6 +20,8 @@ pub(crate) struct StepQueue {
     steps: RefCell<BTreeMap<StateId, Steps>>,
     /// The state of each fetch of copies that is under way.
     copying: RefCell<Vec<StateId>>,
+    /// The steps and copies that wait for the memory of earlier writes.
+    blocked: Gauge,
     /// The size of the writes that have begun to wait since the last flush.
     lingering_bytes: Cell<u64>,
     /// Notified when a write begins, so that the waiting writes share its flush.
@@ -79,8 +82,21 @@ impl StepQueue {
         })
     }
 
+    /// Awaits `room`, which earlier writes must free. Until then no write waits for copies, since
+    /// those may in turn wait for the caller.
+    pub fn await_writes<T>(&self, room: impl Future<Output = T>) -> impl Future<Output = T> {
+        futures_lite::future::or(room, async {
+            if !self.blocked.is_busy() {
+                self.flush();
+            }
+            let _blocked = self.blocked.enter();
+            std::future::pending().await
+        })
+    }
+
     fn expects_records(&self, state: StateId) -> bool {
-        self.has_step_for(state) || self.copying.borrow().contains(&state)
+        self.has_step_for(state)
+            || !self.blocked.is_busy() && self.copying.borrow().contains(&state)
     }
 
     /// Waits until the write of `name`, which has `bytes`, should begin.
