@@ -5,6 +5,7 @@
 //! node writes its manifest, and then the simulation's *watermark* advances. Nothing beyond the
 //! watermark expires.
 
+pub mod history_index;
 pub mod lineage;
 pub mod recovery;
 pub mod restore;
@@ -86,6 +87,8 @@ pub struct Watermark {
     pub sequences_end: u64,
     /// The number of probes that are archived.
     pub probes: usize,
+    /// The number of stretches that the newest index covers, if this simulation has written one.
+    pub indexed: u64,
     /// Whether the tags, probes or definition have changed since the last stretch began.
     pub has_changed: bool,
     /// Whether the watermark holds back expiry. In a read-only archive it does not.
@@ -112,6 +115,8 @@ pub struct Stretch {
     states: BTreeSet<Iteration>,
     /// Its states and batches, divided among the nodes.
     pub parts: Parts,
+    /// How many of the first parts have states and assignments. The others have batches.
+    pub cell_parts: u32,
 }
 
 /// Work that is divided into numbered parts.
@@ -135,6 +140,8 @@ pub enum ArchiveStep {
     PartWritten { sim: SimId, begun_at: Index, part: u32 },
     /// The stretch's manifest has been written.
     Finish { sim: SimId, begun_at: Index },
+    /// The index of this many stretches has been written.
+    Indexed { sim: SimId, stretches: u64 },
     /// Progress of a simulation that is being restored.
     Restore(SimId, Box<RestoreStep>),
     /// The archive at `location` has this owner, whom the reporting node did not know.
@@ -147,15 +154,27 @@ pub enum ArchiveStep {
 
 impl Parts {
     fn for_bytes(bytes: u64) -> Parts {
-        let count = bytes.div_ceil(PART_BYTES).min(MAX_PARTS) as u32;
+        Parts::new(part_count(bytes))
+    }
+
+    fn new(count: u32) -> Parts {
         Parts { count, remaining: (0..count).collect() }
     }
 
     /// Which of `items` items belong to `part`. They are consecutive, so they share chunks.
-    pub fn share(&self, part: u32, items: usize) -> std::ops::Range<usize> {
-        let boundary = |part: u32| part as usize * items / self.count as usize;
-        boundary(part)..boundary(part + 1)
+    pub fn share(&self, part: u32, items: usize) -> Range<usize> {
+        share(part, self.count, items)
     }
+}
+
+fn part_count(bytes: u64) -> u32 {
+    bytes.div_ceil(PART_BYTES).min(MAX_PARTS) as u32
+}
+
+/// Which of `items` consecutive items belong to `part`, of so many `parts`.
+pub fn share(part: u32, parts: u32, items: usize) -> Range<usize> {
+    let boundary = |part: u32| part as usize * items / parts as usize;
+    boundary(part)..boundary(part + 1)
 }
 
 impl Archive {
@@ -233,9 +252,13 @@ impl Simulation {
         let batch_bytes: u64 = parcels.map(|it| self.definition.parcel_bytes(it.rows)).sum();
         let assignments = self.assignments.keys().filter(|(_, it)| sequences.contains(it)).count();
         let state_bytes = (states.len() + assignments) as u64 * self.definition.state_bytes();
-        let (probes, parts) =
-            (watermark.probes..self.recorders.len(), Parts::for_bytes(batch_bytes + state_bytes));
-        Stretch { begun_at, commits, sequences, probes, states, parts }
+        // A large parcel gets a part of its own, so that one of its holders can write it.
+        let parcel_parts =
+            part_count(4 * batch_bytes).min(self.parcels_with(&sequences).count() as u32);
+        let (probes, cell_parts) =
+            (watermark.probes..self.recorders.len(), part_count(state_bytes));
+        let parts = Parts::new(cell_parts + parcel_parts);
+        Stretch { begun_at, commits, sequences, probes, states, parts, cell_parts }
     }
 }
 
@@ -264,9 +287,12 @@ impl Ledger {
         }
     }
 
-    /// An error if a simulation would lose a tag or its restore without the archive.
+    /// An error if a simulation would lose a tag, its history or its restore without the archive.
     fn check_archive_unused(&self) -> Result<(), Error> {
-        for sim in self.simulations.values().filter(|_| self.archive.mode_after_restore.is_none()) {
+        if self.archive.mode_after_restore.is_some() {
+            return Ok(());
+        }
+        for sim in self.simulations.values() {
             let name = &sim.name;
             if sim.restoring.is_some() {
                 let message = format!("{name:?} is being restored; wait for it, or delete it");
@@ -280,7 +306,7 @@ impl Ledger {
                 )));
             }
         }
-        Ok(())
+        self.check_segments_fetched()
     }
 
     /// An error unless the cluster can be given this configuration.
@@ -365,6 +391,11 @@ impl Ledger {
                     self.hand_over_archive(self.with_public_id(watermark.lineage.id)?.id);
                 }
             }
+            ArchiveStep::Indexed { sim, stretches } => {
+                if let Some(watermark) = &mut self.simulation_mut(sim)?.watermark {
+                    watermark.indexed = stretches.min(watermark.lineage.stretches);
+                }
+            }
             ArchiveStep::Restore(sim, step) => self.apply_restore_step(sim, *step)?,
             ArchiveStep::OwnedBy { location, owner } => {
                 let lost = self.archive.writable().filter(|it| it.location == location).cloned();
@@ -440,6 +471,7 @@ impl Watermark {
             commits_end,
             sequences_end: 0,
             probes: 0,
+            indexed: 0,
             has_changed: false,
             is_active: false,
             listed_at: Index::default(),
