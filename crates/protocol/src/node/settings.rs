@@ -13,6 +13,9 @@ pub const LONG_POLL_TIMEOUT: Duration = Duration::from_secs(30);
 /// Replaces `LONG_POLL_TIMEOUT` for a recomputation, or a scan of a parcel. It is longer, because a
 /// retry restarts the work.
 pub const RECOMPUTATION_TIMEOUT: Duration = Duration::from_secs(600);
+/// For how long a rebuild's request waits for this node's ledger. A node that is cut off from the
+/// leader may have the only copy.
+pub const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(250);
 
 // Used by `mod.rs`.
 
