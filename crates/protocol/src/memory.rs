@@ -14,7 +14,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -104,8 +104,10 @@ pub struct MemoryPool {
     history_bytes: AtomicU64,
     /// Whether a step that would be crowded out waits for an eviction.
     is_eviction_due: AtomicBool,
-    /// Whether a batch has been refused for what the runs hold, since the last review of that.
+    /// Whether a request has lacked room beside the runs, since the last review of that.
     has_refused_batch: AtomicBool,
+    /// The highest priority of such a request since the last report.
+    room_wanted: Mutex<Option<i32>>,
     wake_node: OnceLock<Callback<()>>,
     unfinished_gauge: OnceLock<Callback<u64>>,
 }
@@ -149,6 +151,7 @@ impl MemoryPool {
             history_bytes: AtomicU64::new(0),
             is_eviction_due,
             has_refused_batch: AtomicBool::new(false),
+            room_wanted: Mutex::new(None),
             wake_node,
             unfinished_gauge: OnceLock::new(),
         })
@@ -245,9 +248,17 @@ impl MemoryPool {
         self.is_eviction_due.store(true, Relaxed);
     }
 
-    /// Records that runs have left no room for a batch. Idle simulations then give up their rows.
-    pub fn note_refused_batch(&self) {
+    /// Records that runs have left no room for a request. Idle simulations then give up their rows,
+    /// and the leader has the runs of up to this `priority` yield (`coordinator/request_turns.rs`).
+    pub fn ask_for_room(&self, priority: Option<i32>) {
         self.has_refused_batch.store(true, Relaxed);
+        let mut wanted = self.room_wanted.lock().expect("a panic stops the node");
+        *wanted = priority.max(*wanted);
+    }
+
+    /// The highest priority that has asked for room since this was last called.
+    pub(crate) fn take_room_wanted(&self) -> Option<i32> {
+        self.room_wanted.lock().expect("a panic stops the node").take()
     }
 
     /// Whether a batch has been refused since this was last called.
@@ -368,6 +379,12 @@ impl Drop for Reservation {
 }
 
 impl MemoryUsage {
+    /// What clients' requests and their bodies have reserved.
+    pub(crate) fn request_bytes(&self) -> u64 {
+        use MemoryUse::{Http, PriorityInput, Requests};
+        [Http, PriorityInput, Requests].map(|it| self.used[it as usize]).iter().sum()
+    }
+
     /// The name of each use, and the bytes that it has reserved.
     pub fn by_use(&self) -> impl Iterator<Item = (&'static str, u64)> {
         MemoryUse::NAMES.iter().map(|&(memory_use, name)| (name, self.used[memory_use as usize]))
