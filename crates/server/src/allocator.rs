@@ -295,6 +295,7 @@ mod tests {
     fn the_blocks_of_the_next_iteration_reuse_the_pages_of_freed_blocks() {
         let _alone = FREE_RANGES.lock();
         super::keep_large_runs();
+        super::release_free_pages();
         let iterate = || {
             let before = faults();
             let mut blocks = black_box([(); 16].map(|()| vec![0u8; 4 << 20]));
@@ -310,6 +311,7 @@ mod tests {
     fn small_buffers_reuse_the_pages_of_a_large_free_range() {
         let _alone = FREE_RANGES.lock();
         super::keep_large_runs();
+        super::release_free_pages();
         let freed = black_box(vec![1u8; 64 << 20]).as_ptr_range();
         assert!(super::free_bytes() >= 32 << 20);
         let buffers = black_box([(); 512].map(|()| vec![1u8; 256 << 10]));
