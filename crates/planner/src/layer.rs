@@ -32,13 +32,15 @@ pub struct Layer<'a, W> {
     even: f64,
     /// Each worker's work in the other layer, if only some of the workers take part in this layer.
     elsewhere: Option<Vec<f64>>,
+    /// By how much more than the tolerance a node may stay above its level.
+    leeway: f64,
 }
 
 impl<'a, W: Fn(&WorkUnit) -> f64> Layer<'a, W> {
     /// A layer that brings every node to the same level.
     pub fn new(tiler: &'a Tiler<'a>, weight: W, units: &[WorkUnit], base: &'a [f64]) -> Self {
         let total = base.iter().copied().chain(units.iter().map(&weight)).sum::<f64>();
-        Layer { tiler, weight, base, even: total / base.len() as f64, elsewhere: None }
+        Layer { tiler, weight, base, even: total / base.len() as f64, elsewhere: None, leeway: 0.0 }
     }
 
     /// Where shares are small, gives whole shares to some nodes and nothing to the others.
@@ -48,11 +50,17 @@ impl<'a, W: Fn(&WorkUnit) -> f64> Layer<'a, W> {
         Layer { even: self.even + rise, elsewhere, ..self }
     }
 
+    /// Lets nodes keep up to `leeway` more than their shares.
+    pub fn with_leeway(self, leeway: f64) -> Self {
+        Layer { leeway, ..self }
+    }
+
     /// Assigns a worker to each of `units`, and keeps them in key order.
     pub fn share(&self, units: Vec<WorkUnit>) -> Vec<WorkUnit> {
         let (even, tolerance, homes) = (self.even, self.tiler.tolerance(), self.homes(&units));
         // Hysteresis: a node sheds at a higher level than it is filled to, so plans stay stable.
-        let mut units = self.shed(units, even + 1.5 * tolerance, even + tolerance / 2.0);
+        let limit = even + self.leeway + 1.5 * tolerance;
+        let mut units = self.shed(units, limit, even + tolerance / 2.0);
         let is_afresh = self.needs_full_repartition(&units);
         if is_afresh {
             units.iter_mut().for_each(|unit| unit.worker_index = None);

@@ -9,6 +9,9 @@ use crate::balance::balance_greedily;
 use crate::layer::{Layer, loads};
 use crate::tiling::{Cuts, Tiler, WorkUnit};
 
+/// The part of its hot work that a node may give up in order to keep its cold blocks.
+const HOT_LEEWAY: f64 = 0.25;
+
 /// Assigns a worker to every unit, starting from the previous plan. The result is in key order.
 /// Each worker has its `twin_work` to do as well.
 pub fn assign_runners(
@@ -27,7 +30,10 @@ pub fn assign_runners(
     let (work, bulk) = (|unit: &WorkUnit| tiler.work(unit), |unit: &WorkUnit| tiler.bulk(unit));
     let nothing = vec![0.0; tiler.workers.len()];
     let calm_layer = Layer::new(tiler, bulk, &cold, &nothing).on_few(&loads(&hot, work, &nothing));
-    let mut units = tiler.merge(calm_layer.share(cold));
+    // With twins a cold block is costly to move, so the hot ones make up for small differences.
+    let mean_hot = hot.iter().map(work).sum::<f64>() / tiler.workers.len() as f64;
+    let leeway = if twin_work == nothing { 0.0 } else { HOT_LEEWAY * mean_hot };
+    let mut units = tiler.merge(calm_layer.with_leeway(leeway).share(cold));
     let base = loads(&units, work, twin_work);
     units.extend(Layer::new(tiler, work, &hot, &base).share(hot));
     units.sort_by_key(WorkUnit::place);

@@ -115,7 +115,7 @@ fn day(count: u32, seed: u64) -> Vec<Cycle> {
 fn a_day_moves_little_state_and_spreads_each_takeover() {
     for (count, most_sent) in [(6, 1.0), (12, 0.7), (50, 0.42)] {
         for Cycle { moved, most_received, halo, imbalance, taken_over } in day(count, 1) {
-            assert!(moved < 2.4 + 0.14 * f64::from(count) && most_received < 0.8 && halo < 0.12);
+            assert!(moved < 2.2 + 0.08 * f64::from(count) && most_received < 0.7 && halo < 0.12);
             assert!(imbalance[0] < 1.06 && imbalance[1] < 1.12);
             let [all, sent, received] = taken_over;
             assert!(all < 2.4 && sent < most_sent && received < all / f64::from(count - 2) + 0.1);
