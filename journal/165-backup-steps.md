@@ -1,6 +1,6 @@
 # 165. Let either holder run a block
 
-Status: current
+Status: superseded by [1760](1760-where-a-forecast-day-waits.md)
 
 **Problem.** Every node keeps the pace of the slowest. On 357 machines the mean node waited for over half
 of a cycle, and on 16 a different node paused in every iteration cost 91%. A takeover by the leader

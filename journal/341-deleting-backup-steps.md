@@ -1,6 +1,6 @@
 # 341. Backup steps are deleted
 
-Status: not built. Commit c66de0be has the deletion. It was measured only on machines of one core, so backup steps stay
+Status: current. They stayed until [1760](1760-where-a-forecast-day-waits.md) had measured them on machines of eight cores
 
 All runs: 18 one-core AMD EPYC VMs, `python -m bench --hosts ... --size real-load`, single iterations checked.
 
