@@ -64,8 +64,6 @@ pub(super) fn of_nodes(view: &RunView, nodes: &[Capacity], next: Iteration) -> V
         let report = health.last_report(node).map(|(report, _)| report);
         let tested = report.and_then(|it| it.usage.link_bytes_per_s);
         let link_bytes_per_s = tested.or(view.cx.meter.link.bytes_per_s())?;
-        let link_bytes_per_s =
-            std::env::var("TW").ok().and_then(|it| it.parse().ok()).unwrap_or(link_bytes_per_s);
         let cores = report.and_then(cores).unwrap_or(threads.into());
         let pool_bytes = pool_bytes(view.ledger.member(node).memory_bytes);
         let spare_bytes = pool_bytes.saturating_sub(row_bytes / nodes.len() as u64);
