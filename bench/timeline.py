@@ -45,7 +45,8 @@ class Timeline:
         if event is None and " timeline: " not in line:
             return
         at = datetime.fromisoformat(line.split()[0]).timestamp()
-        figures = {name: float(value) for name, value in _FIGURE.findall(line)} | {"at": at}
+        counters = line.partition(" memory=")[0]
+        figures = {name: float(value) for name, value in _FIGURE.findall(counters)} | {"at": at}
         if event is not None:
             self.events.append((at, line[line.index(event) :]))
         elif "iteration" in figures:
