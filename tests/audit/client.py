@@ -40,6 +40,8 @@ class Client:
     call_id: str | None = None
     """The value of the header `Stratus-Call`."""
     priority: int = 0
+    source_ip: str | None = None
+    """A node treats a client with its own address as one on its own machine."""
 
     def call(
         self,
@@ -79,7 +81,10 @@ class Client:
         self, node: str, method: str, path: str, body: bytes | None, call_id: str | None
     ) -> tuple[int, bytes]:
         connection = http.client.HTTPSConnection(
-            urlsplit(node).netloc, timeout=self.timeout_s, context=trusting(self.ca, node)
+            urlsplit(node).netloc,
+            timeout=self.timeout_s,
+            context=trusting(self.ca, node),
+            source_address=(self.source_ip, 0) if self.source_ip else None,
         )
         headers = {"Authorization": f"Bearer {self.token}"}
         headers |= {"Stratus-Call": call_id} if call_id else {}
@@ -108,6 +113,7 @@ class Client:
             "up": [n["url"] for n in status["nodes"] if n["status"] == "up"],
             "unsettled": [n["url"] for n in status["nodes"] if n["status"] in ("late", "draining")],
             "voting": status["voting"],
+            "overruled": status["declared_faulty"],
             "lacking_copies": status["lacking_copies"],
             "committed": ours[0]["committed"] if ours else None,
             "waiting_for": ours[0]["waiting_for"] if ours else None,
@@ -132,6 +138,12 @@ class Client:
 
     def describe(self, node: str) -> Event:
         return self.call("describe", node, "GET $", decode=progress)
+
+    def archived(self, node: str) -> Event:
+        def decode(answer: bytes) -> dict[str, Any]:
+            return {"archived": json.loads(answer)["archived"]}
+
+        return self.call("archived", node, "GET $", decode=decode)
 
     def run(self, node: str, until: int) -> Event:
         return self.call("run", node, "POST $/run", {"until": until}, progress, until=until)
@@ -183,7 +195,8 @@ class Client:
     def blocks(self, node: str) -> Event:
         def decode(answer: bytes) -> dict[str, Any]:
             blocks = json.loads(answer)["blocks"]
-            return {"blocks": [[block["low"], block["high"], block["node"]] for block in blocks]}
+            boxes = [[block["low"], block["high"], block["node"]] for block in blocks]
+            return {"blocks": boxes, "twins": sum(block["twin"] for block in blocks)}
 
         return self.call("blocks", node, "GET $/blocks", decode=decode)
 
