@@ -27,5 +27,5 @@ Status: current
 
 The last row first made twelve machines up to 8% uneven, because runners were balanced around twins that then went elsewhere. A third pass brought that to 2%.
 
-**What is left.** On twelve machines the loss costs 1 to 2.7 s. Names allow a node few partners there, so one sends up to 0.7 of a share, at 24 bytes a cell.
+**What is left.** On fifty machines no commit after a loss took over 1.1 s, in five cycles. On twelve the loss costs 1 to 2.7 s. Names allow a node few partners there, so one sends up to 0.7 of a share, at 24 bytes a cell.
 A new holder that computed the block from its first record would need 10, and rows. More partners would divide it further, at the price of more halo.

@@ -122,3 +122,16 @@ fn a_day_moves_little_state_and_spreads_each_takeover() {
         }
     }
 }
+
+#[test]
+fn a_machine_that_falls_to_half_its_speed_within_a_cycle_is_relieved_by_many() {
+    let (weather, mut nodes) = (Weather::real_load(400, Shape::Storm(0), 1), located(50, 0));
+    nodes.iter_mut().for_each(|it| it.threads = 8);
+    let first = next_plan(&weather, &nodes, &plan(&weather.problem(&nodes)).unwrap(), 1.0);
+    nodes[20].speed = 0.55;
+    let corrected = next_plan(&weather, &nodes, &first, 1.4);
+    let [sent, received] = moves(&weather, &first, &corrected, 50);
+    let figures = [imbalance(&weather, &corrected, &nodes), sent.values().sum(), most(&received)];
+    println!("{figures:.2?}");
+    assert!(figures[0] < 1.1 && figures[1] < 1.5 && figures[2] < 0.25);
+}

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use stratus_codec::MAX_PAST;
-use stratus_planner::{Capacity, IterationCost, NodeResources, Resources};
+use stratus_planner::{Capacity, IterationCost, NodeResources, Plan, Resources};
 
 use super::receipts::Receipts;
 use super::settings::{
@@ -89,6 +89,17 @@ pub(super) fn limit_newcomers(view: &RunView, nodes: &mut [Capacity], links: &[N
         if let Some(link) = links.iter().find(|it| it.node == capacity.node) {
             let fetched = link.link_bytes_per_s * NEWCOMER_FETCH_TIME.as_secs_f64() / share_bytes;
             capacity.speed = capacity.speed.min(fetched.max(MIN_NEWCOMER_SHARE));
+        }
+    }
+}
+
+/// Where blocks have twins, lets a correction raise no speed above the one `in_force`. A slow node's
+/// blocks then go to many nodes, and not through the one link of a node that has room.
+pub(super) fn limit_correction(nodes: &mut [Capacity], plan: Option<&Plan>, in_force: &[Capacity]) {
+    let has_twins = plan.is_some_and(|plan| plan.assignments.iter().any(|it| it.has_twin));
+    for capacity in nodes.iter_mut().filter(|_| has_twins) {
+        if let Ok(place) = in_force.binary_search_by_key(&capacity.node, |it| it.node) {
+            capacity.speed = capacity.speed.min(in_force[place].speed);
         }
     }
 }
