@@ -6,5 +6,6 @@ mod figures;
 mod forecast_day;
 mod movement;
 mod racks;
+mod thin;
 mod twins;
 mod weather;
