@@ -49,6 +49,18 @@ C also had an allocator that reuses its pages, which mostly shortens iterations 
 
 The leader was also spared at 50 working nodes and not at 49, so at full size the slow node made it fetch two shares. The threshold now grows with its threads.
 
+## Copies or twins
+
+`python -m bench --nodes 4 --shares 2 --cycles 2 --seed 5`, on eight cores of a machine whose other cores were overloaded. These are second cycles, in seconds, and every answer was right.
+Commit 46eaa4a4 has the switch that forces either.
+
+| links | the planner | it chose | copies | twins |
+|---|---|---|---|---|
+| free | 2.5, 3.8 | no twins | 5.5, 3.6 | 6.5, 8.5 |
+| `--link-mb-s 40` | 7.4, 6.7 | 64 twins, where forcing gives 65 | 11.9 | |
+
+The planner takes the better side. But one choice varies by a factor of two here, so this does not show 5%.
+
 ## Not built
 
 - **Writing the anchor as a difference, and whole afterwards.** It would save 0.8 to 1.6 s here, mostly because the lost node's blocks cross links whole. But it only moves
