@@ -115,10 +115,23 @@ fn day(count: u32, seed: u64) -> Vec<Cycle> {
 fn a_day_moves_little_state_and_spreads_each_takeover() {
     for (count, most_sent) in [(6, 1.0), (12, 0.7), (50, 0.42)] {
         for Cycle { moved, most_received, halo, imbalance, taken_over } in day(count, 1) {
-            assert!(moved < 2.4 + 0.14 * f64::from(count) && most_received < 0.8 && halo < 0.12);
+            assert!(moved < 2.2 + 0.08 * f64::from(count) && most_received < 0.7 && halo < 0.12);
             assert!(imbalance[0] < 1.06 && imbalance[1] < 1.12);
             let [all, sent, received] = taken_over;
             assert!(all < 2.4 && sent < most_sent && received < all / f64::from(count - 2) + 0.1);
         }
     }
+}
+
+#[test]
+fn a_machine_that_falls_to_half_its_speed_within_a_cycle_is_relieved_by_many() {
+    let (weather, mut nodes) = (Weather::real_load(400, Shape::Storm(0), 1), located(50, 0));
+    nodes.iter_mut().for_each(|it| it.threads = 8);
+    let first = next_plan(&weather, &nodes, &plan(&weather.problem(&nodes)).unwrap(), 1.0);
+    nodes[20].speed = 0.55;
+    let corrected = next_plan(&weather, &nodes, &first, 1.4);
+    let [sent, received] = moves(&weather, &first, &corrected, 50);
+    let figures = [imbalance(&weather, &corrected, &nodes), sent.values().sum(), most(&received)];
+    println!("{figures:.2?}");
+    assert!(figures[0] < 1.1 && figures[1] < 1.5 && figures[2] < 0.25);
 }
