@@ -23,7 +23,7 @@ use crate::ledger::{WRITE_MEMORY_DIVISOR, large_step_room_bytes, pool_bytes, sma
 use crate::settings::{
     EVICTION_STEP_DIVISOR, HALO_MEMORY_DIVISOR, HTTP_MEMORY_DIVISOR, LOAD_MEMORY_DIVISOR,
     MIN_EVICTION_STEP_BYTES, MIN_LOAD_BYTES, REQUEST_MEMORY_DIVISOR, RESPONSE_MEMORY_DIVISOR,
-    SMALL_NODE_BYTES, UNCHARGED_DIVISOR,
+    SMALL_NODE_BYTES, UNCHARGED_DIVISOR, UNCHARGED_HEADROOM_DIVISOR,
 };
 
 /// What memory is used for.
@@ -100,6 +100,8 @@ pub struct MemoryPool {
     resident_bytes: AtomicU64,
     /// What all uses had reserved after the last eviction.
     evicted_to_bytes: AtomicU64,
+    /// The part of the cache that the next records are coded against.
+    history_bytes: AtomicU64,
     /// Whether a step that would be crowded out waits for an eviction.
     is_eviction_due: AtomicBool,
     /// Whether a request has lacked room beside the runs, since the last review of that.
@@ -146,6 +148,7 @@ impl MemoryPool {
             used,
             resident_bytes,
             evicted_to_bytes,
+            history_bytes: AtomicU64::new(0),
             is_eviction_due,
             has_refused_batch: AtomicBool::new(false),
             room_wanted: Mutex::new(None),
@@ -173,9 +176,11 @@ impl MemoryPool {
             MemoryUse::Responses => self.limit_bytes / RESPONSE_MEMORY_DIVISOR,
             MemoryUse::Http => self.limit_bytes / HTTP_MEMORY_DIVISOR,
             MemoryUse::Halos => self.limit_bytes / HALO_MEMORY_DIVISOR,
-            // The rest of what is free is for the new states, which cannot wait.
+            // The rest of what is free is for the new states, which cannot wait. Records that took
+            // the place of the history would make the next records larger still.
             MemoryUse::Writes => {
-                (self.available_bytes() / 2).max(self.limit_bytes / WRITE_MEMORY_DIVISOR)
+                let free = self.available_bytes().saturating_sub(self.history_bytes.load(Relaxed));
+                (free / 2).max(self.limit_bytes / WRITE_MEMORY_DIVISOR)
             }
             MemoryUse::Loads | MemoryUse::Forwarded => {
                 (self.limit_bytes / LOAD_MEMORY_DIVISOR).max(MIN_LOAD_BYTES)
@@ -267,6 +272,11 @@ impl MemoryPool {
         self.is_eviction_due.store(false, Relaxed);
     }
 
+    /// Records how much of the cache holds earlier states for the codec.
+    pub fn set_history(&self, bytes: u64) {
+        self.history_bytes.store(bytes, Relaxed);
+    }
+
     /// Sets how other threads give the node an [`Event::MemoryShort`](crate::Event::MemoryShort).
     pub fn set_waker(&self, wake: impl Fn() + Send + Sync + 'static) {
         self.wake_node.get_or_init(|| Callback(Box::new(wake)));
@@ -301,14 +311,16 @@ impl MemoryPool {
 
     /// Records the node's resident memory. Whatever has no reservation is charged to
     /// [`MemoryUse::Other`], so that the caches make room for it. Unless the allocator has just
-    /// released its free pages, the figure is only an upper bound for that charge.
-    pub fn set_resident(&self, bytes: u64, includes_free_pages: bool) {
+    /// released its free pages, `free_bytes` estimates them, and the charge can only fall.
+    pub fn set_resident(&self, bytes: u64, free_bytes: Option<u64>) {
         self.resident_bytes.store(bytes, Relaxed);
         let before = self.used_bytes(MemoryUse::Other);
-        let unreserved = bytes.saturating_sub(self.total_bytes().saturating_sub(before));
+        let known = self.total_bytes().saturating_sub(before) + free_bytes.unwrap_or(0);
+        let unreserved = bytes.saturating_sub(known);
         let covered = self.limit_bytes.saturating_sub(SMALL_NODE_BYTES) / UNCHARGED_DIVISOR;
-        let unreserved = unreserved.saturating_sub(covered);
-        let other = if includes_free_pages { unreserved.min(before) } else { unreserved };
+        let most_covered = (self.limit_bytes - self.capacity_bytes()) / UNCHARGED_HEADROOM_DIVISOR;
+        let unreserved = unreserved.saturating_sub(covered.min(most_covered));
+        let other = if free_bytes.is_some() { unreserved.min(before) } else { unreserved };
         self.used[MemoryUse::Other as usize].store(other, Relaxed);
     }
 
@@ -404,9 +416,27 @@ mod tests {
         let _states = pool.try_reserve(States, 100);
         let measurements = [(700, true), (400, false), (700, true), (150, true)];
         let available = measurements.map(|(bytes, includes_free_pages)| {
-            pool.set_resident(bytes, includes_free_pages);
+            pool.set_resident(bytes, bool::then_some(includes_free_pages, 0));
             pool.available_bytes()
         });
         assert_eq!(available, [500, 200, 200, 450]);
+    }
+
+    #[test]
+    fn a_charge_ends_when_its_memory_is_freed_although_the_pages_stay_resident() {
+        let pool = MemoryPool::new(1000);
+        pool.set_resident(600, None);
+        pool.set_resident(600, Some(400));
+        assert_eq!(pool.used_bytes(MemoryUse::Other), 200);
+    }
+
+    #[test]
+    fn records_may_not_take_the_place_of_the_history() {
+        let pool = MemoryPool::new(3200);
+        let mut cache = pool.reservation(MemoryUse::Cache);
+        cache.resize(pool.capacity_bytes());
+        assert_eq!(pool.max_bytes(MemoryUse::Writes), cache.bytes() / 2);
+        pool.set_history(cache.bytes());
+        assert_eq!(pool.max_bytes(MemoryUse::Writes), 3200 / WRITE_MEMORY_DIVISOR);
     }
 }
