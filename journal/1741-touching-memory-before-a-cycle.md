@@ -12,7 +12,7 @@ One thread already touched memory during ingest. It never finished, and it held 
 | option | result |
 |---|---|
 | Allocate all buffers, then touch and free each, on half of the threads | I/O threads took 0.3 cores, against 0.7. But 4.7 s were too few for all pages |
-| The leader has a forecast prefetch for 10 s once it is loaded (f73b3840) | Not timed. Prefetching claims memory and throttles ordinary users, and three simulator scenarios failed |
+| The leader has a forecast prefetch for 10 s once it is loaded (f73b3840) | Not timed. Prefetching claims memory and throttles ordinary users, and two simulator scenarios failed |
 | Each node touches its likely share by itself, when it joins and when a forecast is loaded | chosen, with the first on every thread |
 
 The chosen way claims nothing, runs below ordinary steps, and takes at most half of the unused memory. It does not decode the state

@@ -349,4 +349,27 @@ These decisions explain today's design.
 - [1690](1690-six-machines-of-eight-cores.md) Six machines of eight cores
 - [1691](1691-replays-take-turns-in-rounds.md) Replays take turns in rounds
 - [1692](1692-fifty-machines-of-eight-cores.md) The full forecast on fifty machines of eight cores
+- [1700](1700-a-shorter-step.md) A shorter step, and why it cannot be halved
+- [1701](1701-the-limit-and-the-variants.md) A limit that is a floor again, and a judge for the storm's variants
+- [1720](1720-why-cheaper-parts-gained-nothing.md) Why cheaper parts gained nothing in a whole cycle
+- [1721](1721-records-must-not-evict-the-history.md) Records must not evict the history
+- [1722](1722-large-blocks-in-a-forecast-day.md) Large blocks in a forecast day
+- [1740](1740-one-batch-stage-by-stage.md) One batch, stage by stage
+- [1741](1741-touching-memory-before-a-cycle.md) Touching memory before a cycle
+- [1760](1760-where-a-forecast-day-waits.md) Where a forecast day's cores wait
+- [1761](1761-a-takeover-uses-every-link.md) A takeover uses every link, and stays until the cycle ends
+- [1762](1762-a-machine-that-loses-its-cores.md) A machine that loses its cores to its host
+- [1780](1780-turns-for-work-that-does-not-fit.md) The last six known issues: turns, one queue, and two limits
+- [1781](1781-one-block-for-each-of-many-nodes.md) Where shares are thin, each node runs one block
+- [1782](1782-small-runs-in-a-large-cluster.md) A small run is paced by the nodes that it uses
+- [1783](1783-what-stops-4000-machines.md) What stops 4,000 machines
+- [1800](1800-tls-and-packing-without-the-gil.md) The client encrypts and packs in an extension
+- [1801](1801-member-files-and-one-member.md) Member files in a pipeline, and what one member costs
+- [1820](1820-vectors-are-logged-once.md) An observation's vectors are logged once
+- [1821](1821-larger-blocks-for-substeps.md) A cut is costly from 4% of overlap
+- [1840](1840-a-restore-reads-an-index.md) A restore lists the archived tables, and fetches them afterwards
+- [1841](1841-the-service-shows-its-progress-and-divides-files.md) The service shows its progress to monitoring, and divides large files
+- [1842](1842-archiving-yields-to-steps.md) Archiving yields to steps, and is done where the data is
+- [1843](1843-auditing-racks-twins-and-restores.md) Auditing racks, twins, restores, the service and upgrades
 - [1860](1860-the-long-changelog.md) The long changelog of the first releases
+- [1861](1861-fifty-machines-again.md) Fifty machines again
