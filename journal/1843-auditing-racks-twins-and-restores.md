@@ -19,7 +19,7 @@ brought back too little. A simulation's file now counts as missing only while th
 
 ## Runs
 
-Each had three shared cores, on a machine with a load of 60 to 200, which is why there are so few faults. Every promise held, but for the run above, which is marked.
+Each had two or three shared cores, on a machine with a load of 60 to 200, which is why there are so few faults. Every promise held, but in the two runs that are marked.
 
 | engine | options | seed | requests | faults |
 |---|---|---|---|---|
@@ -38,3 +38,26 @@ Each had three shared cores, on a machine with a load of 60 to 200, which is why
 | 95e7c5ff | `--scenario tight` | 846676 | 10,122 | 9 |
 | 0f8e2609 | `--scenario racks` | 162421 | 8,877 | 4 |
 | 0f8e2609 | `--scenario archive` | 242937 | 12,228 | 5 |
+| c0273dcd | `--scenario memory` (failed) | 924720 | 15,394 | 4 |
+| before journal 1700 | `--scenario memory` | 924720 | 17,073 | 4 |
+| near 2e15a96f | `--scenario small --nodes 34` | 78862 | 9,748 | 6 |
+| 0956b062 | `--forecast` | 16258 | 11,107 | 2 |
+| 0956b062 | `--scenario archive` | 761884 | 9,742 | 4 |
+| 0956b062 | `--scenario archive --faults restore_elsewhere kill` | 259437 | 4,969 | 6 |
+| 0956b062 | `--scenario racks` | 110127 | 5,098 | 4 |
+| 0956b062 | `--scenario twins` | 170919 | 5,966 | 4 |
+| 0956b062 | `--scenario memory` | 301234 | 10,094 | 6 |
+| 0956b062 | `--scenario memory` | 924720 | 12,835 | 4 |
+| 0956b062 | `--scenario pair` | 634678 | 4,922 | 9 |
+| 0956b062 | `--large-batches` | 332273 | 263 | 6 |
+| 0956b062 | `--wrong-twin` | 302060 | not counted | 1 |
+| 0956b062 | `--upgrade-from` bce1a305 | 597594 | not counted | 1 |
+| 84e78614 | `--scenario storm --nodes 5` | 455604 | 4,614 | 4 |
+| 84e78614 | `--large-batches` | 550066 | 276 | 6 |
+
+## Open
+
+**P60 was broken once, and the cause is not known.** With `--scenario memory --seed 924720 --duration-s 80`, a node of c0273dcd peaked at 130.7 of its 128 MiB. The next highest peak was 113.
+The same seed then passed on the engines before and after it. A seed does not repeat the timing, and nothing was changed to fix it, so those runs do not close this.
+
+Not audited: more than 34 nodes, the scenarios `disk` and `shared`, and an upgrade from 0.2.0.
