@@ -73,6 +73,14 @@ impl Consensus {
         Some(voter.me.log.commands())
     }
 
+    /// The voters that this voter's log names, whether or not they respond.
+    pub fn voters(&self) -> Option<Vec<SocketAddr>> {
+        let Role::Voting(voter) = self.0.role() else { return None };
+        let membership = voter.me.log.membership();
+        let voters = membership.voter_ids().filter_map(|id| membership.membership().get_node(&id));
+        Some(voters.map(|it| it.address).collect())
+    }
+
     /// Responds to another node's [`Transport::call`]. Calls must be handled concurrently.
     pub async fn handle(&self, request: Bytes) -> Bytes {
         let reply = match postcard::from_bytes(&request) {

@@ -104,7 +104,8 @@ impl Handle {
             is_refusing: matches!(self.voting(), Status::Refusing(_)),
             rank: salvage.rank(),
             epochs: ledger.epochs.iter().collect(),
-            voters: ledger.voters.clone(),
+            // The ledger lists only the voters that were ready, which may be under half of them.
+            voters: rescuer.consensus.voters().unwrap_or_else(|| ledger.voters.clone()),
             members: members.collect(),
         })
     }
