@@ -49,6 +49,6 @@ still hashes all of it, at 1.8 s a gigabyte, so only the sending adds up.
 **What failed.** Reading arrays in boxes of 2 MiB, which stay in the cache, took hashing from 1.8 to 2.4 processor seconds, and from 0.6 to 1.1 s.
 Python's own work for each box outweighs the misses. It is in the commit "client: pack cells natively, reuse buffers, and pipeline member files".
 
-**The stall of [1601](1601-moving-a-state.md).** Twelve assignments by two clients did not show it. One test that moved 1 GB on a nearly full disk did stall, for
+**The stall of [1601](1601-moving-a-state-by-blocks.md).** Twelve assignments by two clients did not show it. One test that moved 1 GB on a nearly full disk did stall, for
 a minute. The nodes answered 503 because the disks were full, the client retried in silence, and only its timeout gave the reason. That is the
 likely cause, but the first run's disk was not recorded.

@@ -63,7 +63,7 @@ These decisions explain today's design.
 - [332](332-a-block-counts-only-if-it-was-compared.md) A computed block counts only if it was compared *(replaced by 661)*
 - [461](461-a-block-of-an-existing-checkpoint-is-stored-whole.md) A block of an existing checkpoint is stored whole *(replaced by 971)*
 - [492](492-a-block-on-a-doubtful-base-is-rewritten.md) A block on a doubtful base is rewritten before it is claimed *(replaced by 976)*
-- [341](341-deleting-backup-steps.md) Backup steps are deleted *(not built)*
+- [341](341-deleting-backup-steps.md) Backup steps are deleted
 - [420](420-rescue.md) A rescue founds a new cluster from the newest surviving ledger
 - [490](490-a-rescue-can-be-interrupted.md) A rescue can be interrupted at any step
 
@@ -93,7 +93,7 @@ These decisions explain today's design.
 - [31](031-noisy-measurements.md) Believe a measurement only where noise cannot explain it
 - [4](004-when-to-take-over.md) When to take over, and when to wait *(replaced by 152)*
 - [76](076-what-to-believe.md) Most of what the leader saw on shared machines was noise *(replaced by 152 and 153)*
-- [165](165-backup-steps.md) Let either holder run a block
+- [165](165-backup-steps.md) Let either holder run a block *(replaced by 1760)*
 - [152](152-one-measure-of-slowness.md) One measure of slowness, in place of eight detectors
 - [153](153-learning-speeds.md) Learn each machine's speed in small steps, and keep it in the ledger
 - [462](462-a-forecasts-speeds-survive-a-change-of-leader.md) A forecast's speeds survive a change of leader
@@ -373,3 +373,5 @@ These decisions explain today's design.
 - [1843](1843-auditing-racks-twins-and-restores.md) Auditing racks, twins, restores, the service and upgrades
 - [1860](1860-the-long-changelog.md) The long changelog of the first releases
 - [1861](1861-fifty-machines-again.md) Fifty machines again
+- [1862](1862-racks-at-48-nodes-and-fresh-seeds.md) Racks at 48 nodes, and what fresh seeds found
+- [1863](1863-the-figures-of-0-2-0.md) The figures of 0.2.0

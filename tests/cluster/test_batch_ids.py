@@ -565,7 +565,9 @@ def small_node(monkeypatch):
 
     def limited(self, batch):
         if batches.first_rows(batch.body, 151).num_rows > 150 and not self.find(batch.id):
-            raise stratus.CapacityError("send it as smaller batches")
+            refusal = stratus.CapacityError("the batch is too large")
+            refusal.code = "send_smaller"
+            raise refusal
         return upload(self, batch)
 
     monkeypatch.setattr(batches, "rows_for_any_node", lambda _: 150)

@@ -15,8 +15,10 @@ use crate::Shared;
 use crate::caller::Caller;
 use crate::error::{Kind, Result};
 use crate::limiter::Permit;
-use crate::routes::{MAX_WINDOW_BYTES, READERS_TIMEOUT};
 
+pub(crate) const MAX_WINDOW_BYTES: usize = 256 << 20;
+/// How long a read may wait for a permit. It is long because Zarr readers do not retry.
+pub(crate) const READERS_TIMEOUT: Duration = Duration::from_secs(120);
 /// The headroom covers one window of this size, however small the node is.
 const MIN_COVERED_BYTES: u64 = 16 << 20;
 /// A window of this size is no larger than the buffers of its connection, and waits for no other.
