@@ -31,6 +31,7 @@ The second run touches memory before the clock starts, counts such lost time in 
 
 A cycle takes 4,400 processor seconds, which is 11 s of 400 cores. A cycle that meets no disturbance takes 21 to 24 s. So the rest is the tail:
 
-1. **Ingest sometimes takes twice as long.** Each hop now has a short timeout, which the first run lacked. Whether that helps or harms has not been tested.
+1. **Ingest waits for its slowest client.** In cycle 4, thirteen of the 16 were done in 5 s. The last took 11 s, on a VM that had lost half its cores to its host,
+   and went on sending to its own node. A client could give part of its batches to other nodes when they answer sooner.
 2. **The lost node costs about 1 s more than in the first run.** Larger blocks are the suspect, since they did the same on six machines. Try 8 MiB.
 3. **A node that is slow for under 5 s is waited for.** That cost 3 s at the end of cycle 2.
