@@ -1,6 +1,6 @@
 # 324. The last sweep, and the defects that are still open
 
-Status: true of 0.2.0. The [index](README.md#bugs-of-020) lists the fixes, and the README the [known issues](../README.md#known-issues)
+Status: true of 0.2.0. The [index](bugs/README.md) lists the fixes, and the README the [known issues](../README.md#known-issues)
 
 `stratus-simulator` ran 20,020 fresh seeds on the code of c7d26b1, in eleven ranges of 1,820 from 910340000, 910350000 and so on.
 No seed gave a wrong answer. **Three stalled**, and none is diagnosed. Each replays with `--trace SEED` at that commit.
