@@ -57,7 +57,8 @@ Each had two or three shared cores, on a machine with a load of 60 to 200, which
 
 ## Open
 
-**P60 was broken once, and the cause is not known.** With `--scenario memory --seed 924720 --duration-s 80`, a node of c0273dcd peaked at 130.7 of its 128 MiB. The next highest peak was 113.
+**P60 was broken, and the cause is not known.** With `--scenario memory --seed 924720 --duration-s 80`, a node of c0273dcd peaked at 130.7 of its 128 MiB. The next highest peak was 113.
 The same seed then passed on the engines before and after it. A seed does not repeat the timing, and nothing was changed to fix it, so those runs do not close this.
+It broke again on 049bf3bd, with a peak of 138 MiB, and every other promise that was checked held.
 
 Not audited: more than 34 nodes, the scenarios `disk` and `shared`, and an upgrade from 0.2.0.
