@@ -59,6 +59,7 @@ Each had two or three shared cores, on a machine with a load of 60 to 200, which
 
 **P60 was broken, and the cause is not known.** With `--scenario memory --seed 924720 --duration-s 80`, a node of c0273dcd peaked at 130.7 of its 128 MiB. The next highest peak was 113.
 The same seed then passed on the engines before and after it. A seed does not repeat the timing, and nothing was changed to fix it, so those runs do not close this.
-It broke again on 049bf3bd, with a peak of 138 MiB, and every other promise that was checked held.
+On 049bf3bd it broke in three runs of four, with peaks of 135, 138 and 151 MiB. Every other promise that was checked held.
+So it is probably a regression since eb704a4e, which was tried only once. The allocator's settings and the shared flushes changed meanwhile.
 
 Not audited: more than 34 nodes, the scenarios `disk` and `shared`, and an upgrade from 0.2.0.

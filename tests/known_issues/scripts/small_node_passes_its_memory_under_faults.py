@@ -1,6 +1,6 @@
 """A node of 128 MiB can pass its `--memory` under load and faults. See journal 1843.
 
-The cause is unknown, and the seed does not repeat the timing, so most runs do not show it.
+The cause is unknown, and the seed does not repeat the timing, so some runs do not show it.
 """
 
 import subprocess
