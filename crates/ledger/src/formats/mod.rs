@@ -33,8 +33,10 @@ pub enum Format {
     V6,
     /// What folders of storage format 8 have.
     V7,
-    /// What this release writes.
+    /// What folders of storage format 9 have.
     V9,
+    /// What this release writes.
+    V10,
 }
 
 thread_local! {
@@ -44,7 +46,7 @@ thread_local! {
 
 impl Format {
     /// The format of new entries.
-    pub const CURRENT: Format = Format::V9;
+    pub const CURRENT: Format = Format::V10;
 
     /// The format that is being encoded or decoded.
     #[inline]
@@ -121,6 +123,10 @@ field_in_formats! {
     /// Marks a field that format 9 added.
     since_format_9, Format::V9..
 }
+field_in_formats! {
+    /// Marks a field that format 10 added.
+    since_format_10, Format::V10..
+}
 
 impl Ledger {
     /// The format of the entry that is being applied, or else of the last one. A change to what an
@@ -158,7 +164,8 @@ impl Ledger {
                     }
                     Format::V9
                 }
-                Format::V9 => unreachable!("no format is later"),
+                Format::V9 => Format::V10,
+                Format::V10 => unreachable!("no format is later"),
             };
             self.locate_members();
             self.recount_in_full();
@@ -202,7 +209,8 @@ mod tests {
     #[test]
     fn replays_from_snapshots_of_any_age_and_format_agree() {
         let (mut log, mut entries, mut snapshots) = (Log::default(), Vec::new(), Vec::new());
-        for format in [Format::V6, Format::V6, Format::V7, Format::V7, Format::V9, Format::V9] {
+        let formats = [Format::V6, Format::V7, Format::V9, Format::V10];
+        for format in formats.into_iter().flat_map(|format| [format; 2]) {
             snapshots.push(log.snapshot());
             if log.ledger().format() == Format::V6 {
                 snapshots.push(in_format_6(&log));
