@@ -27,6 +27,7 @@ nav:
       - The cycling service: docs/cycling-service.md
       - The archive: docs/archive.md
       - Guarantees: docs/guarantees.md
+      - Known issues: docs/known-issues.md
       - Upgrades: docs/upgrades.md
       - Security: SECURITY.md
       - Performance: docs/performance.md
