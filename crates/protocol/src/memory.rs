@@ -100,6 +100,8 @@ pub struct MemoryPool {
     resident_bytes: AtomicU64,
     /// What all uses had reserved after the last eviction.
     evicted_to_bytes: AtomicU64,
+    /// How many evictions have ended.
+    evictions: AtomicU64,
     /// The part of the cache that the next records are coded against.
     history_bytes: AtomicU64,
     /// Whether a step that would be crowded out waits for an eviction.
@@ -110,6 +112,7 @@ pub struct MemoryPool {
     room_wanted: Mutex<Option<i32>>,
     wake_node: OnceLock<Callback<()>>,
     unfinished_gauge: OnceLock<Callback<u64>>,
+    page_releaser: OnceLock<Callback<()>>,
 }
 
 /// A function of the driver.
@@ -148,12 +151,14 @@ impl MemoryPool {
             used,
             resident_bytes,
             evicted_to_bytes,
+            evictions: AtomicU64::new(0),
             history_bytes: AtomicU64::new(0),
             is_eviction_due,
             has_refused_batch: AtomicBool::new(false),
             room_wanted: Mutex::new(None),
             wake_node,
             unfinished_gauge: OnceLock::new(),
+            page_releaser: OnceLock::new(),
         })
     }
 
@@ -237,10 +242,19 @@ impl MemoryPool {
 
     /// Whether the pool has grown past its capacity by enough that the caches must shrink now.
     pub fn needs_eviction(&self) -> bool {
-        let capacity = self.capacity_bytes();
-        let step = (capacity / EVICTION_STEP_DIVISOR).max(MIN_EVICTION_STEP_BYTES);
+        let floor = self.capacity_bytes().max(self.evicted_to_bytes.load(Relaxed));
         self.is_eviction_due.load(Relaxed)
-            || self.total_bytes() > capacity.max(self.evicted_to_bytes.load(Relaxed)) + step
+            || self.total_bytes() > floor + self.eviction_step_bytes()
+    }
+
+    /// Whether the cache is what keeps the pool well above its capacity.
+    pub fn is_overfilled_by_cache(&self) -> bool {
+        let floor = self.capacity_bytes().max(self.needed_bytes());
+        self.total_bytes() > floor + self.eviction_step_bytes()
+    }
+
+    fn eviction_step_bytes(&self) -> u64 {
+        (self.capacity_bytes() / EVICTION_STEP_DIVISOR).max(MIN_EVICTION_STEP_BYTES)
     }
 
     /// Makes an eviction needed, however little the pool has grown.
@@ -270,6 +284,12 @@ impl MemoryPool {
     pub fn note_eviction(&self) {
         self.evicted_to_bytes.store(self.total_bytes(), Relaxed);
         self.is_eviction_due.store(false, Relaxed);
+        self.evictions.fetch_add(1, Relaxed);
+    }
+
+    /// How many evictions have ended.
+    pub fn evictions(&self) -> u64 {
+        self.evictions.load(Relaxed)
     }
 
     /// Records how much of the cache holds earlier states for the codec.
@@ -280,6 +300,17 @@ impl MemoryPool {
     /// Sets how other threads give the node an [`Event::MemoryShort`](crate::Event::MemoryShort).
     pub fn set_waker(&self, wake: impl Fn() + Send + Sync + 'static) {
         self.wake_node.get_or_init(|| Callback(Box::new(wake)));
+    }
+
+    /// Sets what [`Self::release_pages_for_helpers`] calls.
+    pub fn set_page_releaser(&self, release: impl Fn() + Send + Sync + 'static) {
+        self.page_releaser.get_or_init(|| Callback(Box::new(release)));
+    }
+
+    /// Has the allocator release its free pages, if the helpers' reservations do not fit beside
+    /// them. Another process cannot reuse those pages.
+    pub fn release_pages_for_helpers(&self) {
+        self.page_releaser.get().into_iter().for_each(|release| release.0());
     }
 
     /// Sets how to measure [`Self::unfinished_bytes`].

@@ -51,6 +51,7 @@ const MIN_CACHING_LIMIT_BYTES: u64 = 1 << 30;
 const MAX_CACHED_BYTES: usize = 128;
 
 static MONITOR: OnceLock<Thread> = OnceLock::new();
+static POOL: OnceLock<Arc<MemoryPool>> = OnceLock::new();
 static IS_SMALL_NODE: AtomicBool = AtomicBool::new(false);
 /// What has been allocated in the present `IDLE_PERIOD`.
 static ALLOCATED_BYTES: AtomicU64 = AtomicU64::new(0);
@@ -139,13 +140,18 @@ fn make_room(bytes: usize) {
     }
     ALLOCATED_BYTES.fetch_add(bytes as u64, Relaxed);
     if ALLOWANCE_BYTES.fetch_sub(wanted, Relaxed) < wanted {
-        let room = THRESHOLD_BYTES.load(Relaxed) - resident_bytes().unwrap_or(0) as i64;
-        if room < wanted {
-            release_free_pages();
-            MONITOR.get().into_iter().for_each(Thread::unpark);
-        }
-        ALLOWANCE_BYTES.store(room.saturating_sub(wanted).max(MIN_ALLOWANCE_BYTES), Relaxed);
+        renew_allowance(wanted);
     }
+}
+
+/// Measures the room, and releases free pages unless `wanted` bytes fit in it.
+fn renew_allowance(wanted: i64) {
+    let room = THRESHOLD_BYTES.load(Relaxed) - with_children().unwrap_or(0) as i64;
+    if room < wanted {
+        release_free_pages();
+        MONITOR.get().into_iter().for_each(Thread::unpark);
+    }
+    ALLOWANCE_BYTES.store(room.saturating_sub(wanted).max(MIN_ALLOWANCE_BYTES), Relaxed);
 }
 
 /// - One arena, large buffers included, so that what any thread frees serves every other.
@@ -197,10 +203,10 @@ pub fn monitor(pool: Arc<MemoryPool>) -> io::Result<()> {
     let threshold = pool.limit_bytes().saturating_sub(margin).max(pool.capacity_bytes());
     THRESHOLD_BYTES.store(i64::try_from(threshold).unwrap_or(i64::MAX), Relaxed);
     ALLOWANCE_BYTES.store(0, Relaxed);
+    POOL.get_or_init(|| pool.clone()).set_page_releaser(|| renew_allowance(0));
     let watch = move || {
         MONITOR.get_or_init(std::thread::current);
         let mut peak = pool.limit_bytes();
-        let with_children = || Some(resident_bytes()? + pool.used_bytes(MemoryUse::Helpers));
         if resident_bytes().is_some() {
             // jemalloc's decay releases whole ranges, so it would take gigabytes between two cycles.
             set_to_never(c"arena.0.dirty_decay_ms");
@@ -242,6 +248,11 @@ pub fn monitor(pool: Arc<MemoryPool>) -> io::Result<()> {
 
 fn fit_thread_caches(limit_bytes: u64) {
     IS_SMALL_NODE.store(limit_bytes < MIN_CACHING_LIMIT_BYTES, Relaxed);
+}
+
+/// The resident memory, with what the child processes have or are about to take.
+fn with_children() -> Option<u64> {
+    Some(resident_bytes()? + POOL.get().map_or(0, |pool| pool.used_bytes(MemoryUse::Helpers)))
 }
 
 /// The resident memory, with the program's own code. It allocates too little to be counted.
