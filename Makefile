@@ -86,6 +86,7 @@ MODELS ?= --models 2000 --every-python
 random-models: setup
 	PYTHONPATH=tests $(BIN)/python -m random_models $(MODELS)
 	PYTHONPATH=tests $(BIN)/python -m random_models --fast $(MODELS)
+	PYTHONPATH=tests $(BIN)/python -m random_models.bare
 
 ## Check each promise from outside, under load and faults: make audit ARGS="--seed 1 --duration-s 300"
 audit: setup

@@ -57,6 +57,8 @@ class CompiledModel:
     interface: int
     #: How nodes divide an iteration, if it has several sweeps.
     stages: dict[str, Any] | None = None
+    #: The files of all the Python that was compiled.
+    files: frozenset[str] = field(default=frozenset(), repr=False, compare=False)
 
     @property
     def read(self) -> Margin:
@@ -130,6 +132,7 @@ def compile_model(
         translation.reads_statistics,
         translation.uses_eigh,
         interface,
+        files=translation.files,
     )
 
 

@@ -3,7 +3,6 @@
 import copy
 import dataclasses
 import functools
-import inspect
 import keyword
 from collections.abc import Callable, Mapping, Sequence
 from numbers import Integral
@@ -14,7 +13,7 @@ import numpy as np
 
 from stratus.errors import ModelError
 from stratus.grid import AXES, Grid
-from stratus.model import stages, vectors
+from stratus.model import signatures, stages, vectors
 from stratus.model.compiled import CompiledModel, cache_key, compile_model
 from stratus.model.compiler.abi import ABSOLUTE_VERSION, VERSION
 from stratus.model.fast_path import FastPath, examine
@@ -126,12 +125,12 @@ class Model:
 
     def trigger(self, function: Function) -> Function:
         """Decorates `trigger(obs, state, emit)`."""
-        self.trigger_function = _function(function, "trigger(obs, state, emit)", counts=(3,))
+        self.trigger_function = signatures.TRIGGER.checked(function)
         return function
 
     def aggregate(self, function: Function) -> Function:
         """Decorates `aggregate(cell, total, state, emit)`. The last two are optional."""
-        self.aggregate_function = _function(function, "aggregate(cell, total)", counts=(2, 3, 4))
+        self.aggregate_function = signatures.AGGREGATE.checked(function)
         return function
 
     def stage(self, function: Any = None, *, neighbours: Reach | None = None) -> Any:
@@ -147,7 +146,7 @@ class Model:
         if len(self.stages) == stages.MAX_STAGES:
             raise ModelError(f"A model may have {stages.MAX_STAGES} stages. Use `substeps`.")
         reach = None if neighbours is None else _reach("neighbours", neighbours)
-        stage = stages.Stage(_function(function, "stage(cell, state)", (1, 2)), reach)
+        stage = stages.Stage(signatures.STAGE.checked(function), reach)
         stages.warn_if_redefined(stage, self.stages)
         self.stages += (stage,)
         return function
@@ -381,11 +380,3 @@ def _margin(what: str, reach: Reach, ndim: int) -> Margin:
     if len(cells) != ndim:
         raise ModelError(f"{what} is {reach}, but the grid has {ndim} dimensions.")
     return (0,) * (3 - ndim) + cells
-
-
-def _function(function: Any, form: str, counts: tuple[int, ...]) -> Callable[..., Any]:
-    # Numba keeps the plain function in `py_func`.
-    function = getattr(function, "py_func", function)
-    if not inspect.isfunction(function) or function.__code__.co_argcount not in counts:
-        raise ModelError(f"{function!r} must be a function of the form {form}.")
-    return function

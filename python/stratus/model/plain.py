@@ -17,7 +17,7 @@ import numpy as np
 
 from stratus.errors import ModelError
 from stratus.grid import AXES, Grid
-from stratus.model import vectors
+from stratus.model import signatures, vectors
 from stratus.model.definition import Model
 from stratus.model.folds import Max, Min, Sum
 from stratus.model.random_numbers import Stream
@@ -75,9 +75,10 @@ class _Surroundings:
 
 class _Cell(SimpleNamespace):
     def __setattr__(self, name: str, value: Any) -> None:
-        """A field keeps its type, whatever it is given. A vector gets a copy."""
+        """A field keeps its type, whatever it is given. A vector gets a copy of any other array,
+        and the compiler refuses a model in which that could show."""
         old = getattr(self, name)
-        if isinstance(old, np.ndarray):
+        if isinstance(old, np.ndarray) and value is not old:
             value = np.broadcast_to(value, old.shape).astype(old.dtype, casting="same_kind")
         super().__setattr__(name, value if isinstance(old, np.ndarray) else type(old)(value))
 
@@ -129,12 +130,12 @@ class _Emit:
     def __init__(self, step: "Step", near: _Surroundings, origin: int) -> None:
         self._step, self._near, self._origin = step, near, origin
 
-    def __call__(self, *index: Any, **values: float) -> None:
+    def __call__(self, /, *index: Any, **values: float) -> None:
         cell = self._near.require(index, "emitted to")
         if self._near.clamp(cell) == cell:
             self._step.receive(self._near.wrap(cell), _members(values, self._step.model.transition))
 
-    def spread(self, obs: Any, *windows: Callable[[float], float], **values: float) -> None:
+    def spread(self, obs: Any, /, *windows: Callable[[float], float], **values: float) -> None:
         if self._step.resolved.ordered:
             # The zero of a field that is left out is weighted too, so it may be -0.0.
             values = dict.fromkeys(self._step.model.transition, 0.0) | values
@@ -146,10 +147,10 @@ class _Emit:
                 **{name: np.multiply(weight, value, dtype=float) for name, value in values.items()},
             )
 
-    def statistics(self, **values: float) -> None:
+    def statistics(self, /, **values: float) -> None:
         self._step.count(**values)
 
-    def diagnostics(self, **values: Any) -> None:
+    def diagnostics(self, /, **values: Any) -> None:
         declared = self._step.model.diagnostics
         fields, given = vectors.flattened(declared), self._step.diagnostics[self._origin]
         for name, value in _members(values, declared).items():
@@ -210,7 +211,7 @@ class Step:
         with self._blaming(f"{f'stage {stage}' if stage else 'the aggregate'} of cell ({where})"):
             emit = SimpleNamespace(statistics=self.count)
             arguments = [cell, state] if stage else [cell, self.total(index), state, emit]
-            function(*arguments[: function.__code__.co_argcount])
+            function(*arguments[: signatures.taken_by_sweep(function, bool(stage))])
             with np.errstate(over="ignore"):
                 new[index] = tuple(getattr(cell, name) for name in self.model.state)
             stored = _members(_as_python(new[index]), self.model.state)

@@ -207,8 +207,12 @@ class Aliases:
             for view, viewed in later
             if viewed is write.allocation or not (is_new and viewed in self._earlier_views)
         }
-        kept = [it.value for it in self._kept if not it.at.block.discarded]
-        return any(not stale.isdisjoint(self._origins(it, None)) for it in write.names + kept)
+        names = write.names + self.kept()
+        return any(not stale.isdisjoint(self._origins(it, None)) for it in names)
+
+    def kept(self) -> list[Any]:
+        """All that any keeper was given."""
+        return [it.value for it in self._kept if not it.at.block.discarded]
 
     def is_view(self, number: Scalar) -> bool:
         return number in self._views

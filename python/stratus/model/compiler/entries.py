@@ -4,6 +4,7 @@ import contextlib
 from collections.abc import Callable, Iterator
 from typing import TYPE_CHECKING, Any
 
+from stratus.model import signatures
 from stratus.model.compiler import arrays, views
 from stratus.model.compiler.abi import ITEM_HEADER_BYTES, Fault, Slot
 from stratus.model.compiler.errors import Unreachable, UserCodeError
@@ -63,7 +64,7 @@ def add_trigger(flow: "ModelFlow", trigger: Any, diagnoses: bool = False) -> Mar
 def add_aggregate(flow: "ModelFlow", aggregate: Any) -> Margin:
     """Returns how far the aggregate, or the stage that takes its place, can read."""
     model, state = flow.model, views.State(flow.model.neighbours)
-    cell_bytes = record_dtype(model.state).itemsize
+    cell_bytes, is_stage = record_dtype(model.state).itemsize, bool(model.stage)
     with _export(flow, "aggregate", VOID) as scope:
         each_cell = _each_absolute_cell if flow.is_absolute else _each_cell
         with each_cell(scope) as (items, output, row, x, number):
@@ -71,11 +72,11 @@ def add_aggregate(flow: "ModelFlow", aggregate: Any) -> Margin:
             for name, value in scope.load_record(row + x * cell_bytes, model.state).items():
                 scope[f"cell.{name}"] = _held(widened_copy(flow, value))
             total = (_transitions if model.ordered else _total)(scope, items, number)
-            rest = [state] if model.stage else [total, state, views.CellEmitter()]
-            arguments = [views.Cell(model), *rest]
-            _call(flow, aggregate, *arguments[: aggregate.__code__.co_argcount])
+            rest = [state] if is_stage else [total, state, views.CellEmitter()]
+            arguments = [views.Cell(flow), *rest]
+            _call(flow, aggregate, *arguments[: signatures.taken_by_sweep(aggregate, is_stage)])
             _store_cell(flow, output + number * cell_bytes)
-        if aggregate.__code__.co_argcount == 4:
+        if signatures.takes_emit(aggregate, is_stage):
             flow.call("flush", scope["log"].to(I32), op="flush")
         flow.end("ret void")
     return state.read

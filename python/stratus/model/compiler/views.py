@@ -17,6 +17,7 @@ from stratus.model.compiler.objects import StateCell, View, widened_copy
 from stratus.model.compiler.records import STORED, vector_at, widened
 from stratus.model.compiler.registry import Intrinsic, intrinsic
 from stratus.model.compiler.spreads import MAX_UNROLLED_WEIGHTS, count_weights
+from stratus.model.compiler.stored_vectors import Owned
 from stratus.model.compiler.values import (
     Array,
     Choice,
@@ -51,7 +52,12 @@ class Fields(View):
             return held
         if _is_observation(self):
             return widened_copy(flow, vector_at(held, dtype))
-        return vector_at(held, widened(dtype), writable=True)
+        vector = vector_at(held, widened(dtype), writable=True)
+        self._note_vector(flow, name, vector)
+        return vector
+
+    def _note_vector(self, flow: "ModelFlow", name: str, vector: Array) -> None:
+        flow.stored_vectors.note_total(name, vector, flow.moment())
 
 
 class Drawer(Fields):
@@ -80,9 +86,29 @@ def _is_observation(value: Any) -> bool:
 
 
 class Cell(Drawer):
-    def __init__(self, model: ResolvedModel) -> None:
-        types = model.state | dict.fromkeys([*AXES, "iteration"], "i8")
+    def __init__(self, flow: "ModelFlow") -> None:
+        types = flow.model.state | dict.fromkeys([*AXES, "iteration"], "i8")
         super().__init__("cell", types, random_numbers.of_cell)
+        #: The variable that says which memory each vector has.
+        self._memory = {
+            name: flow.declare(f"cell.{name}", Owned()) for name in types if size_of(types[name])
+        }
+
+    def _note_vector(self, flow: "ModelFlow", name: str, vector: Array) -> None:
+        flow.stored_vectors.note_field(name, vector, flow.variables.get(self._memory[name]))
+
+    def _store_vector(self, flow: "ModelFlow", name: str, value: Any) -> Value:
+        """Returns the address of the vector's new members."""
+        variable, dtype = self._memory[name], widened(self._types[name])
+        if memory := flow.stored_vectors.own_memory(name, value, dtype.shape[0]):
+            stored = value
+        else:
+            stored, memory = _as_vector(flow, name, value, dtype), Owned()
+            others = flow.named_values(without=[variable])
+            flow.stored_vectors.note_made(memory, flow.loop_headers())
+            flow.stored_vectors.note_copy(name, memory, value, others, flow.moment())
+        flow.variables[variable] = memory
+        return stored.pointer
 
     def get(self, flow: "ModelFlow", name: str) -> Any:
         if name == "iteration":
@@ -101,7 +127,7 @@ class Cell(Drawer):
             super().set(flow, name, value)
         dtype = flow.model.state[name]
         if size_of(dtype):
-            stored = _as_vector(flow, name, value, widened(dtype)).pointer
+            stored = self._store_vector(flow, name, value)
         elif dtype.startswith("f"):
             stored = as_float(flow, value)
         else:
