@@ -11,7 +11,7 @@ import pyarrow as pa
 import pytest
 
 import stratus
-from stratus import Sum, nearby
+from stratus import Sum, crosscheck, nearby
 from stratus.crosscheck import CrossCheck
 from stratus.crosscheck.deadline import OutOfTime, time_limit
 from stratus.crosscheck.snapshot import snapshot
@@ -216,7 +216,8 @@ def test_a_model_is_compared_with_the_constants_that_it_was_compiled_with(
 ):
     monkeypatch.setitem(globals(), "TABLE", np.ones(2))
     model = mean(wraps=wraps)
-    check, key = CrossCheck(model, stratus.Grid((40,))), model.cache_key(1)
+    check = CrossCheck(model, stratus.Grid((40,)))
+    key = crosscheck._key([(model, model.compile(1))])
     check.keep_table(0, 1, pa.table(DENSE))
     monkeypatch.setitem(globals(), "GAIN", 0.5)
     monkeypatch.setitem(SETTINGS.gains, "t", [0.25])
@@ -318,7 +319,7 @@ def test_the_time_limit_is_not_lost_in_a_generator_that_is_being_closed(offset):
             any(it for it in (1, 2))
 
     with pytest.raises(OutOfTime):
-        time_limit(stratus.Model(state={"t": "f4"}), -1)(work)
+        time_limit((), -1)(work)
 
 
 def test_a_stage_is_checked_with_the_constants_that_it_was_compiled_with(recwarn):

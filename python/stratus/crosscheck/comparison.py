@@ -14,17 +14,14 @@ import numpy as np
 from stratus import binary
 from stratus.client.diagnostics import diagnosis_dtype
 from stratus.crosscheck.sample import Sample, describe
+from stratus.crosscheck.tolerance import TOLERANCE, Tolerance
 from stratus.crosscheck.trial import Box, Trial, made_up_statistics, within
 from stratus.errors import Error, ModelError
 from stratus.grid import for_kernel
-from stratus.model import plain, vectors
+from stratus.model import plain
 from stratus.model.resolved import ROW_BITS, record_dtype
 from stratus.model.site import Site
 
-#: The last bit of a `math` function may differ, and later arithmetic can magnify that. So two
-#: values agree within this share of their size, or within `NOISE` of the cell's largest float.
-TOLERANCE = {"f4": 1e-6, "f8": 1e-9}
-NOISE = 1e-12
 #: How much each term of an exact statistic may differ.
 EXACT_SLACK = 2**-24
 
@@ -77,27 +74,11 @@ def _compare(sample: Sample, trials: list[Trial]) -> tuple[list[Trial], list[Tri
 def _disagreements(
     sample: Sample, trial: Trial, cells: np.ndarray, statistics: list[float], diagnoses: bytes
 ) -> Iterator[str]:
-    model = sample.model
-    types = vectors.flattened(model.state)
-    flat, floats = (
-        record_dtype(types),
-        [n for n, it in enumerate(types.values()) if it in TOLERANCE],
-    )
+    model, tolerance = sample.model, Tolerance(sample, trial)
     for index, new in trial.new.items():
-        records = cells[within(trial.region, index)], trial.cells[index], new
-        got, old, wanted = (np.frombuffer(it.tobytes(), flat)[0].item() for it in records)
-        noise = NOISE * max(
-            (abs(c[n]) for c in (old, wanted) for n in floats if not math.isnan(c[n])), default=0
-        )
-        for (name, dtype), a, b in zip(types.items(), got, wanted, strict=True):
-            if (
-                a != b
-                and not (math.isnan(a) and math.isnan(b))
-                and not (
-                    dtype in TOLERANCE
-                    and math.isclose(a, b, rel_tol=TOLERANCE[dtype], abs_tol=noise)
-                )
-            ):
+        wanted = tolerance.values(new)
+        for name, a in tolerance.values(cells[within(trial.region, index)]).items():
+            if not tolerance.allows(index, name, a, b := wanted[name]):
                 number = list(model.state).index(name.partition("[")[0])
                 lines = sample.compiled.source["assignments"][number]
                 yield (
@@ -166,6 +147,7 @@ def _run_compiled(
                 "region": _region(trial.region),
                 "state": [_region(box) for box, _ in trial.cells.parts],
                 "rows": len(trial.rows),
+                "reach": trial.batch_reach,
             }
             for trial in trials
         ],

@@ -3,12 +3,10 @@
 import sys
 import sysconfig
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from pathlib import Path
 from types import FrameType
 from typing import Any
-
-from stratus.model import Model
 
 LIBRARIES = (
     "<frozen",
@@ -22,15 +20,14 @@ class OutOfTime(BaseException):
     """Not a subclass of `Exception`, so that it is not taken for a failure of the model."""
 
 
-def time_limit(model: Model, limit_s: float) -> Callable[..., Any]:
+def time_limit(own: Collection[str], limit_s: float) -> Callable[..., Any]:
     """Returns `limited(work, *arguments)`, which raises `OutOfTime` once the time is up.
 
     The time is this thread's processor time, so a busy machine checks as much as an idle one.
-    A library's code is never interrupted, since it may hold a lock or be half imported.
+    A library's code may hold a lock or be half imported, so it is interrupted only in the files
+    that are the model's `own`: those that were compiled with it.
     """
     end = time.thread_time() + limit_s
-    functions = filter(None, [model.trigger_function, model.aggregate_function])
-    own = {function.__code__.co_filename for function in functions}
     events = 0
 
     def tick() -> None:

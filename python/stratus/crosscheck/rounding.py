@@ -52,7 +52,7 @@ def find_loss(sample: Sample, trials: list[Trial], limit_s: float) -> str | None
     trials = [trial for trial in trials if trial.new]
     first = [trial for trial in trials if trial.iteration == sample.iteration]
     alone = [trial for trial in first if len(trial.rows) == 1 and not trial.moved]
-    warning, remote, limited = None, False, time_limit(sample.model, limit_s)
+    warning, remote, limited = None, False, time_limit(sample.compiled.files, limit_s)
     with contextlib.suppress(OutOfTime):
         losses = [(t, loss) for t in alone for loss in limited(list, _losses(sample, t))]
         least = _least_difference(sample, trials, [loss for _, loss in losses])

@@ -11,6 +11,7 @@ from stratus.grid import Grid
 from stratus.model import CompiledModel, Model
 from stratus.model.plain import Batches, Index
 from stratus.model.resolved import record_dtype
+from stratus.model.signatures import takes_emit
 
 #: Gives the packed cells of a box.
 Reader = Callable[[Box], np.ndarray]
@@ -38,18 +39,22 @@ class Sample:
         committed: int,
         read: Reader,
         batches: Batches,
+        batch_reach: tuple[int, ...] | None,
     ) -> None:
         self.model, self.grid, self.compiled, self._read = model, grid, compiled, read
+        #: The batches' own reach along z, y and x, if they have one.
+        self.batch_reach = batch_reach
         #: The real grid's cell at which this one begins, if it is cropped.
         self.corner: Index | None = None
         #: Whether the aggregate adds to the statistics, which then need every cell of a region.
-        self.counts_cells = model.aggregate_function.__code__.co_argcount == 4  # type: ignore[union-attr]
+        self.counts_cells = takes_emit(model.aggregate_function, bool(compiled.resolved.stage))
         cell_bytes = record_dtype(model.state).itemsize
         self.max_window_cells = min(MAX_WINDOW_CELLS, MAX_WINDOW_BYTES // cell_bytes)
         self.random = np.random.default_rng(0)
         resolved, ndim, lifetime = compiled.resolved, len(grid.shape), model.lifetime or math.inf
         self.reach = np.array(resolved.emit[-ndim:])
-        self._halo = np.maximum(np.add(resolved.emit, resolved.read), resolved.neighbours)[-ndim:]
+        seen = np.maximum(resolved.read, compiled.reach["read"])
+        self._halo = np.maximum(np.add(resolved.emit, seen), resolved.neighbours)[-ndim:]
 
         batches = [(first, rows) for first, rows in batches if committed + 1 - first < lifetime]
         #: The next iteration that has observations, if any has.
@@ -86,7 +91,9 @@ class Sample:
 
         grid = Grid(shape.tolist(), periodic=((shape == whole) & self.grid.periodic).tolist())
         batches = [(self.iteration, rows)] if len(rows) else []
-        part = Sample(self.model, grid, self.compiled, self.iteration - 1, read, batches)
+        part = Sample(
+            self.model, grid, self.compiled, self.iteration - 1, read, batches, self.batch_reach
+        )
         part.corner = tuple(corner)
         return part
 
@@ -162,6 +169,7 @@ class Sample:
             region=region,
             rows=self.rows[np.array(rows, np.int64)],
             chosen=chosen,
+            batch_reach=self.batch_reach,
         )
 
     def window(self, region: Box) -> Window:

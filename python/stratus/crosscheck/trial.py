@@ -47,6 +47,15 @@ class Window:
                 cells[inside] = cell
         return Window(self.shape, parts)
 
+    def nudged(self, random: np.random.Generator) -> "Window":
+        """A copy in which each float has moved by a few of its last bits."""
+        parts = [(box, cells.copy()) for box, cells in self.parts]
+        for _, cells in parts:
+            for values in (cells[name] for name in cells.dtype.names or ()):
+                if values.dtype.kind == "f":
+                    values *= 1 + random.integers(-4, 5, values.shape) * np.finfo(values.dtype).eps
+        return Window(self.shape, parts)
+
 
 def within(box: Box, index: Index) -> Index | None:
     """A cell's index from the corner of a box, if it is in that box."""
@@ -82,9 +91,11 @@ class Trial(plain.Step):
         region: Box,
         rows: np.ndarray,
         chosen: list[Index],
+        batch_reach: tuple[int, ...] | None,
     ) -> None:
         super().__init__(model, grid, window, plain.Moment(iteration, made_up_statistics(model)))
         self.region, self.rows, self.chosen = region, rows, chosen
+        self.batch_reach = batch_reach
         #: Whether the observation was moved from its real position to a corner of the grid.
         self.moved = False
         self._ranges = [range(side.start, side.stop) for side in region]
@@ -108,7 +119,7 @@ class Trial(plain.Step):
         try:
             with np.errstate(all="ignore"):
                 for row in self.rows:
-                    self.trigger(row)
+                    self.trigger(row, self.batch_reach)
                 for index in self.chosen:
                     self._try(index)
         except ModelError as failure:
@@ -120,6 +131,19 @@ class Trial(plain.Step):
         except ModelError as failure:
             self.failed_cells[index] = failure
             self.failure = self.failure or failure
+
+    def nudged(self, random: np.random.Generator) -> "Trial":
+        """A new trial like this one, on a state with other last bits."""
+        return Trial(
+            self.model,
+            self.grid,
+            self.cells.nudged(random),
+            self.iteration,
+            region=self.region,
+            rows=self.rows,
+            chosen=list(self.new),
+            batch_reach=self.batch_reach,
+        )
 
     def by_cell(self, counts_cells: bool) -> Iterator["Trial"]:
         """The same results as trials of one cell each, those that Python computed first."""
