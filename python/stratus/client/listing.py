@@ -39,7 +39,8 @@ class Listing:
         first: dict[Path, InputFile] = {}
         found = [first.setdefault(absolute(file.path), file) for file in found]
         names = {file.name for file in found}
-        self.files = [file if file.aliases else _with_aliases(file, names) for file in found]
+        claims: dict[str, Path] = {}
+        self.files = [it if it.aliases else _with_aliases(it, names, claims) for it in found]
 
     def _files(self, source: str | os.PathLike[str]) -> list[InputFile]:
         if not _is_folder(folder := Path(source)):
@@ -100,7 +101,9 @@ def _is_folder(path: Path) -> bool:
     return path.is_dir() and path.suffix != ".zarr"
 
 
-def _with_aliases(file: InputFile, taken: set[str]) -> InputFile:
+def _with_aliases(file: InputFile, taken: set[str], claims: dict[str, Path]) -> InputFile:
     parts = absolute(file.path).parts
     endings = ("/".join(parts[start:]) for start in range(1, len(parts)))
-    return replace(file, aliases=tuple(name for name in endings if name not in taken))
+    return replace(
+        file, aliases=tuple(name for name in endings if name not in taken), claims=claims
+    )

@@ -2,11 +2,12 @@
 
 import contextlib
 import json
+import os
 import subprocess
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
 from dataclasses import dataclass, replace
-from functools import partial
+from functools import cache, partial
 from typing import Any, Self
 from urllib.parse import urlencode
 
@@ -64,15 +65,21 @@ class Booking:
 
 
 @dataclass(frozen=True)
+class FormerId:
+    """The default id that an earlier release gave a table, under which it may be stored."""
+
+    id: str
+    #: Whether another table could have had that id, which did not cover all of this one.
+    is_ambiguous: bool
+
+
+@dataclass(frozen=True)
 class Batch:
     """A batch that is ready to be sent."""
 
     id: str
     body: batches.Pieces
-    #: If the id is the default, the one that 0.2.0 gave the same table.
-    old_id: str | None = None
-    #: Whether another table could have had that id: it covered only what 0.2.0 sent.
-    is_ambiguous: bool = False
+    former_ids: tuple[FormerId, ...] = ()
 
     def copied(self) -> "Batch":
         """The same batch, in memory that its caller cannot change."""
@@ -102,25 +109,40 @@ class Sender:
         #: The most rows in a batch that any node takes.
         self.small_rows = batches.rows_for_any_node(self._fields)
 
-    def _adapted(self, observations: Any) -> Any:
-        observations = self._labels.aligned_table(observations, self._fields)
-        return kinds.adapted(observations, self._kinds, self._schema, self._grid)
-
     def prepare(self, observations: Any, id: str | None) -> Batch:
         """Encodes a table. The body may refer to the table's memory."""
-        observations = self._adapted(observations)
-        if id is not None:
-            return Batch(id, batches.encode(observations, self._fields, self._grid))
-        observations = batches.rereadable(observations, self._fields, self._grid)
-        body = batches.encode(observations, self._fields, self._grid)
-        columns = batches.all_columns(observations, body, self._fields, self._grid)
-        if suffix := self._booking.id_suffix():
-            return Batch(default_id(columns) + suffix, body)
-        own_id = batches.content_id(body)
-        old_body = batches.undecoded(observations, self._fields, self._grid)
-        old_id = batches.content_id(old_body) if old_body else own_id
-        is_covered = old_id == own_id and batches.covered(body, columns, self._fields, self._grid)
-        return Batch(default_id(columns), body, old_id, is_ambiguous=not is_covered)
+        observations = self._labels.aligned_table(observations, self._fields)
+        if id is None:
+            return self._with_default_id(observations)
+        return Batch(id, batches.encode(self._adapted(observations), self._fields, self._grid))
+
+    def _adapted(self, table: Any) -> Any:
+        return kinds.adapted(table, self._kinds, self._schema, self._grid)
+
+    def _with_default_id(self, given: Any) -> Batch:
+        """The id covers the whole table as it was given, and not only what the model takes."""
+        model, suffix = (self._fields, self._grid), self._booking.id_suffix()
+        file = InputFile.of(given) if isinstance(given, str | os.PathLike) else None
+        whole = self._rows(file).table() if file and self._kinds else given
+        whole = batches.rereadable(whole, *model)
+        adapted = self._adapted(whole)
+        body = batches.encode(adapted, *model)
+        kept = batches.all_columns(adapted, body, *model)
+        columns = kept if adapted is whole else batches.all_columns(whole, body, *model) | kept
+        if file:
+            columns = file.partition_columns(max(map(len, columns.values()))) | columns
+        former = []
+        if columns.keys() != kept.keys():
+            former.append(FormerId(default_id(kept) + suffix, is_ambiguous=True))
+        if not suffix:
+            own_id, old_body = batches.content_id(body), batches.undecoded(adapted, *model)
+            old_id = batches.content_id(old_body) if old_body else own_id
+            is_covered = old_id == own_id and batches.covered(body, kept, *model)
+            former.append(FormerId(old_id, is_ambiguous=not is_covered))
+        return Batch(default_id(columns) + suffix, body, tuple(former))
+
+    def _rows(self, file: InputFile) -> Rows:
+        return Rows(file, kinds.file_types(self._fields, self._kinds, self._grid))
 
     def send(self, batch: Batch, known: Known | None = None) -> Ack:
         """Uploads a batch, unless it has the values of the one that is `known` under its id."""
@@ -137,8 +159,9 @@ class Sender:
 
     def send_file(self, file: InputFile, table: Any) -> Ack:
         """Sends the table of a file, which may have been sent through another folder."""
-        sent = (name for name in file.aliases if self._has_rows(self.find(name), table))
-        return self.send_again(next(sent, file.name), table)
+        stored = self._stored_names(file, file.aliases)
+        sent = (name for name in stored if self._has_rows(self.find(name), table))
+        return self.send_again(next(filter(file.claim, sent), file.name), table)
 
     def find(self, id: str) -> Known | None:
         """The batch with this id, if the simulation has it."""
@@ -178,22 +201,35 @@ class Sender:
         is one that any node takes.
         """
         sizes = Sizes(batch_rows, self.small_rows, small)
-        divide = partial(self._divide, sizes=sizes, parts=parts)
-        for file in bounded_map(divide, files, threads):
+        divide = partial(self._divisions, sizes=sizes, parts=parts)
+        for own, sent in bounded_map(divide, files, threads):
+            # Files claim in the order of their listing, so that all clients agree.
+            file = next((it for it in sent if it.rows.file.claim(it.name)), None) or own()
             if file.is_half_sent:
                 self._compare_stored(file)
             yield from self._jobs_of_file(file)
 
-    def _divide(self, file: InputFile, sizes: Sizes, parts: Parts) -> Division:
-        rows = Rows(file, kinds.file_types(self._fields, self._kinds, self._grid))
+    def _divisions(
+        self, file: InputFile, sizes: Sizes, parts: Parts
+    ) -> tuple[Callable[[], Division], list[Division]]:
+        """The file's division under its own name, and those in which it may have been sent."""
+        rows, sent = self._rows(file), []
         parts.update(self._batches_from)
-        for alias in filter(self.find, parts.possible_aliases(file)):
+        for name in self._stored_names(file, parts.possible_aliases(file)):
             # Another file may have that name.
             with contextlib.suppress(errors.ConflictError):
-                sent = division(rows, alias, sizes, self.find, parts)
-                if self._has_rows(sent.known, next(sent.batches())[1]):
-                    return sent
-        return division(rows, file.name, sizes, self.find, parts)
+                found = division(rows, name, sizes, self.find, parts)
+                if self._has_rows(found.known, next(found.batches())[1]):
+                    sent.append(found)
+        own = cache(partial(division, rows, file.name, sizes, self.find, parts))
+        if not sent:
+            own()
+        return own, sent
+
+    def _stored_names(self, file: InputFile, aliases: Iterable[str]) -> list[str]:
+        """The names to compare a file with, the longest first, if a batch has one of `aliases`."""
+        stored = list(filter(self.find, aliases))
+        return sorted([*stored, file.name], key=len, reverse=True) if stored else []
 
     def _has_rows(self, known: Known | None, table: Any) -> bool:
         return known is not None and known.fingerprint == self._fingerprint(
@@ -251,14 +287,16 @@ class Sender:
         return Ack.from_json(json.loads(answer))
 
     def _sent_by_old_release(self, batch: Batch) -> Ack | None:
-        """The acknowledgment that 0.2.0 got for this table, if it sent it with the default id."""
-        if batch.old_id is None or not (old := self.find(batch.old_id)) or self.find(batch.id):
+        """The acknowledgment that an earlier release got for this table, under its default id."""
+        stored = ((it, known) for it in batch.former_ids if (known := self.find(it.id)))
+        former, old = next(stored, (None, None))
+        if not former or not old or self.find(batch.id):
             return None
-        if batch.is_ambiguous:
+        if former.is_ambiguous:
             raise errors.ConflictError(
-                "Stratus 0.2.0 sent a table with the same values in the model's columns, and kept "
-                f"nothing else of it. If this is that table, give id={batch.old_id!r}, or leave "
-                f"out its other columns and index. If it is a new one, give id={batch.id!r}."
+                "A stored batch has this table's values, but its id does not cover all of the "
+                "table's columns, partitions and index, as with ids of earlier releases. If this "
+                f"is that table, give id={former.id!r}. If it is a new one, give id={batch.id!r}."
             )
         return old.ack
 

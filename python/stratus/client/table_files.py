@@ -5,7 +5,7 @@ import itertools
 import os
 import re
 from collections.abc import Iterator, Mapping
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any, NamedTuple, Self
 from urllib.parse import unquote
@@ -31,6 +31,8 @@ class InputFile:
     csv: Csv | None = None
     #: The names that it has if it is found through other folders.
     aliases: tuple[str, ...] = ()
+    #: Which file has taken each stored batch for its own. The files of one listing share it.
+    claims: dict[str, Path] = field(default_factory=dict, compare=False, repr=False)
 
     @classmethod
     def of(cls, given: str | os.PathLike[str], inside: Path | None = None) -> Self:
@@ -57,10 +59,27 @@ class InputFile:
         """Whether it is known to be a CSV or Parquet file."""
         return bool(self.csv or PARQUET_ENDING.search(self.name))
 
+    def claim(self, name: str) -> bool:
+        """Takes the stored batch `name` for this file's, unless another file has taken it."""
+        return self.claims.setdefault(name, self.path) == self.path
+
     def partitions(self) -> dict[str, str]:
         """The values that its folders, such as `day=3`, give to all its rows."""
         pairs = (folder.split("=", 1) for folder in self.name.split("/")[:-1] if "=" in folder)
         return {unquote(key): unquote(value) for key, value in pairs}
+
+    def partition_columns(self, rows: int) -> dict[str, pa.Array]:
+        """Its partitions as the columns that they were made of: numbers, or else text."""
+        return {name: pa.repeat(_unwritten(it), rows) for name, it in self.partitions().items()}
+
+
+def _unwritten(text: str) -> pa.Scalar:
+    """The value that a writer of partitions spells like this."""
+    for number in int, float:
+        with contextlib.suppress(ValueError, OverflowError):
+            if str(number(text)) == text:
+                return pa.scalar(number(text))
+    return pa.scalar(None if text == _NULL_PARTITION else text, pa.string())
 
 
 class _Version(NamedTuple):

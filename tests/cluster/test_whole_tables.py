@@ -1,0 +1,141 @@
+"""Tables that differ in anything are different batches, and a stored batch stands for one file."""
+
+import re
+import threading
+import warnings
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pytest
+
+import stratus
+from cluster.cases import counting, eventually
+from stratus.client.connections import Attempt
+
+GAUGES = pd.DataFrame({"x": [1.0, 5.0], "v": [0.25, 0.5]})
+
+
+def summing(cluster, name, **options):
+    model = stratus.Model({"θ": "f8"}, {"v": "f8"}, {"v": stratus.Sum()}, **options)
+
+    @model.trigger
+    def trigger(obs, state, emit):
+        emit(int(obs.x), v=obs.v)
+
+    @model.aggregate
+    def aggregate(cell, total):
+        cell.θ += total.v
+
+    return cluster.simulation(name, model, {"θ": np.zeros(8)})
+
+
+def written(path, table=GAUGES):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    table.to_csv(path, index=False) if path.suffix == ".csv" else table.to_parquet(path)
+    return path
+
+
+def hourly(first):
+    return GAUGES.set_index(pd.RangeIndex(first, first + 2, name="hour"))
+
+
+@pytest.mark.parametrize("kinds", [None, {"gauge": 0}])
+@pytest.mark.parametrize("file", ["a.parquet", "a.csv"])
+def test_a_partition_is_a_part_of_the_default_id(cluster, name, tmp_path, kinds, file):
+    sim = summing(cluster, name, kinds=kinds)
+    days = [1, 2, "01", "monday"]
+    acks = [sim.observe(written(tmp_path / f"day={day}" / file)) for day in days]
+    assert [ack.sequence for ack in acks] == [0, 1, 2, 3]
+    assert [sim.observe(GAUGES.assign(day=day)) for day in days] == acks
+
+
+def test_an_index_is_a_part_of_the_default_id_with_kinds_too(cluster, name, tmp_path):
+    sim = summing(cluster, name, kinds={"gauge": 0})
+    for sequence, table in enumerate([hourly(0), hourly(2)]):
+        forms = written(tmp_path / "a.parquet", table), pa.Table.from_pandas(table), table
+        assert {sim.observe(form).sequence for form in forms} == {sequence}
+
+
+@pytest.mark.parametrize(
+    ("kinds", "former_id"),
+    [
+        (None, "rows-50e8a2db1dea468f2e3d9719cfd16a39"),
+        ({"gauge": 0}, "rows-d1f373610e39138b78583d78332b4b83"),
+    ],
+)
+def test_a_table_that_has_a_shorter_id_from_an_earlier_release_does_not_count_again(
+    cluster, name, tmp_path, kinds, former_id
+):
+    sim = summing(cluster, name, kinds=kinds)
+    path = written(tmp_path / "day=1/a.parquet")
+    ack = sim.observe(path, id=former_id)
+    with pytest.raises(stratus.ConflictError, match=f"that table, give id='{former_id}'") as error:
+        sim.observe(path)
+    assert sim.observe(GAUGES) == ack
+    new_id = re.findall(r"id='(.*?)'", str(error.value))[1]
+    assert sim.observe(path, id=new_id) == sim.observe(path) != ack
+
+
+def test_files_with_one_name_and_equal_rows_each_count_once(cluster, name, tmp_path):
+    sim = summing(cluster, name)
+    sim.ingest(written(tmp_path / "monday/a.parquet").parent)
+    for count, day in enumerate(["tuesday", "friday"], 2):
+        written(tmp_path / day / "a.parquet")
+        for _ in range(2):
+            assert sorted(ack.sequence for ack in sim.ingest(tmp_path)) == list(range(count))
+    assert [ack.id for ack in sim.ingest(tmp_path / "tuesday")] == ["tuesday/a.parquet"]
+    assert sim.run(1)["θ"][1] == 0.75
+
+
+def test_a_field_with_a_greek_name_is_read(cluster, name):
+    assert summing(cluster, name).read()["θ"].values.tolist() == [0] * 8
+
+
+@pytest.mark.parametrize("option", [{"batch_rows": 0}, {"batch_rows": 2.0}, {"threads": 0}])
+def test_ingest_names_a_bad_option(cluster, name, tmp_path, option):
+    with pytest.raises(stratus.InvalidError, match=next(iter(option))):
+        summing(cluster, name).ingest(written(tmp_path / "a.parquet"), **option)
+
+
+def test_an_interrupted_ingest_sends_nothing_once_it_has_raised(cluster, name, monkeypatch):
+    sim, send = summing(cluster, name), Attempt.send
+    is_sending, has_raised, ended = threading.Event(), threading.Event(), []
+
+    def held_back(attempt, method, *arguments, **options):
+        if method != "POST":
+            return send(attempt, method, *arguments, **options)
+        ended.append(done := threading.Event())
+        is_sending.set()
+        has_raised.wait()
+        try:
+            return send(attempt, method, *arguments, **options)
+        finally:
+            done.set()
+
+    class Interrupted(list):
+        def __iter__(self):
+            yield "noon", GAUGES
+            is_sending.wait()
+            raise KeyboardInterrupt
+
+    monkeypatch.setattr(Attempt, "send", held_back)
+    with pytest.raises(KeyboardInterrupt):
+        sim.ingest(Interrupted([None]))
+    has_raised.set()
+    eventually(lambda: all(done.is_set() for done in ended))
+    assert sim.batch("noon") is None
+
+
+def test_a_trigger_that_meets_only_inherited_batches_warns_once(
+    cluster, name, tmp_path, monkeypatch
+):
+    monkeypatch.setenv("STRATUS_CACHE", str(tmp_path))
+    sim = cluster.simulation(name, counting(), {"count": 0}, shape=(2, 4, 4))
+    sim.observe(dict.fromkeys("zyxt", np.ones(1)))
+    fork = sim.fork(f"{name}-fork", model=counting(reach=0), later_batches=True)
+    with pytest.warns(stratus.CrossCheckWarning, match="trigger was not checked"):
+        fork.run(1)
+    with warnings.catch_warnings(action="error", category=stratus.CrossCheckWarning):
+        fork.run(2)
+        sim.run(1)
