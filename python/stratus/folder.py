@@ -5,14 +5,13 @@ import errno
 import fcntl
 import json
 import os
-import secrets
 import stat
 import subprocess
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
-from stratus import binary
+from stratus import binary, durable
 from stratus.errors import InvalidError, LaunchError
 
 StrPath = str | os.PathLike[str]
@@ -35,7 +34,7 @@ class ClusterFolder:
         A new certificate vouches for IP addresses, and for host names only in `domains`.
         """
         try:
-            self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+            durable.make_folder(self.path, 0o700)
         except OSError as error:
             raise LaunchError(f"Cannot make the folder {self.path}: {error.strerror}.") from error
         with self.locked():
@@ -98,6 +97,7 @@ def state_folder() -> Path:
 def permit_founding(node_dir: Path) -> None:
     """Does what `stratus-node found` does. A folder that has a cluster founds no other."""
     (node_dir / "may-found").touch(0o600)
+    durable.flush(node_dir)
 
 
 def permit_leading_alone(node_dir: Path) -> None:
@@ -116,13 +116,7 @@ def local_path(where: StrPath) -> Path:
 
 def write_json(path: Path, record: dict[str, Any]) -> None:
     """Replaces a file atomically and durably."""
-    draft = path.with_suffix(f".{secrets.token_hex(4)}.new")
-    with open(draft, "w", opener=open_private) as file:
-        json.dump(record, file, indent=1)
-        file.flush()
-        os.fsync(file.fileno())
-    draft.replace(path)
-    flush(path.parent)
+    durable.write(path, json.dumps(record, indent=1).encode(), 0o600)
 
 
 def read_token(path: Path) -> str:
@@ -131,15 +125,6 @@ def read_token(path: Path) -> str:
         return path.read_text().strip()
     except OSError as error:
         raise InvalidError(f"Cannot read a token from {path}: {error.strerror}.") from error
-
-
-def flush(path: StrPath) -> None:
-    """Makes a file's contents, or a folder's list of names, durable."""
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 def open_private(path: str, flags: int) -> int:
@@ -153,7 +138,7 @@ def open_private(path: str, flags: int) -> int:
 
 def make_private(folder: Path) -> None:
     """Makes a folder that only this account may enter, or makes an existing one so."""
-    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    durable.make_folder(folder, 0o700)
     if os.geteuid() not in (0, (found := folder.stat()).st_uid):
         raise LaunchError(f"{folder} belongs to another account. Choose another place.")
     if found.st_mode & 0o077:

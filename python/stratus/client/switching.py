@@ -20,8 +20,8 @@ import tempfile
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
+from stratus.durable import flush
 from stratus.errors import ConflictError
-from stratus.folder import flush
 
 _STAGE = ".stratus-stage-"
 _UNSUPPORTED = (errno.EPERM, errno.EOPNOTSUPP, errno.ENOSYS)

@@ -11,6 +11,7 @@ from typing import Any
 import numpy as np
 
 from stratus.bounded_map import bounded_map
+from stratus.durable import replacing
 from stratus.errors import InvalidError
 from stratus.folder import StrPath, local_path
 from stratus.grid import Grid
@@ -18,7 +19,6 @@ from stratus.levels import at_columns, level_of
 from stratus.member_files import wrf, writing
 from stratus.member_files.spooled import SpooledField, Tiling
 from stratus.model import vectors
-from stratus.replacing import replacing
 
 
 class MemberFiles:

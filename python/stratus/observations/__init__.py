@@ -13,12 +13,12 @@ from typing import Any, Literal
 
 import pandas as pd
 
+from stratus.durable import replacing
 from stratus.errors import InvalidError
 from stratus.folder import StrPath, local_path
 from stratus.observations import ioda, obs_seq
 from stratus.observations.departures import departures
 from stratus.observations.tables import as_frame, with_wind_directions
-from stratus.replacing import replacing
 
 __all__ = ["departures", "read", "write"]
 

@@ -8,7 +8,7 @@ from typing import Any
 
 from stratus import errors
 from stratus.client.simulation import Simulation
-from stratus.folder import flush
+from stratus.durable import flush
 from stratus.member_files import MemberFiles
 from stratus.service import commands, metrics
 from stratus.service.journal import Cycle, Journal

@@ -12,7 +12,7 @@ from typing import Self
 
 from stratus import errors
 from stratus.client.simulation import Simulation
-from stratus.folder import flush
+from stratus.durable import flush
 from stratus.service import commands, metrics
 from stratus.service.journal import Cycle, Journal
 from stratus.service.settings import Settings
