@@ -1,0 +1,10 @@
+# 3715. `fork(name)` returns a fork that was made with another `iteration`
+
+Status: open
+
+- **Who found it:** An outside test of the core.
+- **Class:** wrong answer (plain use)
+- **Promise:** P97, P40
+- **What a user sees:** `sim.fork('f', 2)` and then `sim.fork('f')`, with commit 10 the newest at both calls. The second returns the fork of commit 2, with no conflict.
+- **Cause** (1fa55793): `crates/http/src/routes/definitions.rs:118` and `choose_commit` (`crates/ledger/src/simulations/pending_forks.rs`) take the existing fork's base for 'the newest'. `Origin` does not record whether the commit was named.
+- **Showed:** 3 of 3; the control passes
