@@ -109,3 +109,36 @@ def test_mistakes_are_named(cluster, name):
     wrong.trigger(lambda obs, state, emit: emit.diagnostics(flag=obs.t))
     with pytest.raises(stratus.ModelError, match="needs an integer here"):
         wrong.compile(2)
+
+
+@pytest.mark.parametrize("has_scratch", [False, True])
+def test_on_the_analysis_the_trigger_sees_the_commit_and_its_number(cluster, name, has_scratch):
+    model = stratus.Model(
+        {"t": "f8"},
+        {},
+        {"pull": stratus.Sum()},
+        neighbours=1,
+        scratch={"twice": "f8"} if has_scratch else {},
+        diagnostics={"t": "f8", "twice": "f8", "iteration": "i8"},
+    )
+
+    @model.stage
+    def advect(cell, state):
+        cell.t = state[cell.x - 1].t
+
+    @model.stage
+    def double(cell):
+        if has_scratch:
+            cell.twice = 2 * cell.t
+
+    @model.trigger
+    def trigger(obs, state, emit):
+        here = state.interpolate(obs)
+        twice = here.twice if has_scratch else 2 * here.t
+        emit.diagnostics(t=here.t + 0 * obs.random(), twice=twice, iteration=state.iteration)
+
+    sim = cluster.simulation(name, model, {"t": np.arange(8.0)}, periodic=True)
+    sim.run(2)
+    for iteration, t in enumerate([5, 4, 3]):
+        seen = sim.diagnostics({"x": [5]}, iteration, on="analysis").to_pylist()
+        assert seen == [{"t": t, "twice": 2 * t, "iteration": iteration}]

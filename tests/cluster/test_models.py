@@ -186,3 +186,21 @@ def test_forks_that_share_compiled_code_keep_their_own_parameters(cluster, name,
     forks = [parent.fork(f"{name}-{r}", model=model.with_parameters(rate=r)) for r in rates]
     for fork, rate in zip([*forks, parent], [*rates, 1.0], strict=True):
         assert (fork.run(2).t == 2 * rate).all()
+
+
+def test_a_statistic_that_overflows_fails_its_iteration_everywhere(cluster, name):
+    model = stratus.Model({"t": "f8"}, statistics={"total": stratus.Sum()})
+
+    @model.aggregate
+    def aggregate(cell, total, state, emit):
+        cell.t *= 10
+        emit.statistics(total=cell.t)
+
+    initial, failure = {"t": np.full(100, -1e304)}, r"iteration 3.*the statistic `total`"
+    for compiled in True, False:
+        with pytest.raises(stratus.ModelError, match=failure):
+            stratus.reference(model, initial, until=4, compiled=compiled)
+    sim = cluster.simulation(name, model, initial)
+    with pytest.raises(stratus.ModelError, match=failure):
+        sim.run(4)
+    assert sim.read().iteration == 2

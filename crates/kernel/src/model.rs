@@ -221,8 +221,17 @@ impl Model {
         self.statistic_places().last().map_or(0, |(_, place)| place.end)
     }
 
-    /// The value of each statistic, given what a commit records. An exact one that is too large for
-    /// a float becomes the largest float.
+    /// The message of the iteration's failure, if an exact statistic is too large for a float.
+    pub fn statistic_overflow(&self, words: &[i128]) -> Option<String> {
+        let overflows =
+            |place| words.get(place).is_some_and(|it| exact::round(0, it).is_infinite());
+        let mut exact = self.statistic_places().filter(|(it, _)| it.is_exact());
+        let (statistic, _) = exact.find(|(_, place)| overflows(place.clone()))?;
+        Some(format!("the statistic `{}` overflowed", statistic.name))
+    }
+
+    /// The value of each statistic, given what a commit records. A commit of storage format 9 may
+    /// have one that overflowed, which is the largest float.
     pub fn statistic_values(&self, words: &[i128]) -> Vec<f64> {
         let value = |(statistic, place): (&Statistic, Range<usize>)| {
             words.get(place).map(|words| match statistic.is_exact() {

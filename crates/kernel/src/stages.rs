@@ -122,13 +122,20 @@ struct Staged {
     safepoint: Safepoint,
 }
 
+#[derive(Clone, Copy)]
+enum Written {
+    All,
+    Scratch,
+}
+
 impl Staged {
     /// Runs `substeps` substeps, but gives the last sweep and its input to `finish`. `margin` is how
-    /// far they read in all.
+    /// far they read in all. `written` says what the sweeps before the last may change.
     fn run<T>(
         &self,
         input: &Input<'_>,
         (substeps, mut margin): (u32, Margin),
+        written: Written,
         finish: impl FnOnce(&Input<'_>) -> Result<T, Failure>,
     ) -> Result<T, Failure> {
         let around = |margin| input.grid.surroundings(&input.region, margin);
@@ -146,8 +153,11 @@ impl Staged {
             let mut sweep = |kernel: &dyn Kernel, reach: Margin, observations| {
                 margin = from_fn(|axis| margin[axis] - reach[axis]);
                 let step = |region| {
-                    let input = Input { region, substep, state: &state, observations, ..*input };
-                    kernel.step(&input, &[]).map(|outcome| outcome.cells)
+                    let sweep = Input { region, substep, state: &state, observations, ..*input };
+                    kernel.step(&sweep, &[]).map(|Outcome { cells, .. }| match written {
+                        Written::All => cells,
+                        Written::Scratch => overlaid(&cells, input.state, self.state_bytes),
+                    })
                 };
                 state = around(margin).into_iter().map(step).collect::<Result<_, _>>()?;
                 Ok(())
@@ -162,6 +172,15 @@ impl Staged {
         finish(&Input { substep: substeps - 1, state: &state, ..*input })
     }
 
+    fn diagnose_after_stages(
+        &self,
+        input: &Input<'_>,
+        written: Written,
+    ) -> Result<Vec<u8>, Failure> {
+        let margin = self.plan.before(self.plan.reach.read);
+        self.run(input, (1, margin), written, |last| self.last.diagnose(last))
+    }
+
     fn kernels(&self) -> impl Iterator<Item = &Arc<dyn Kernel>> {
         self.stages.iter().chain([&self.last])
     }
@@ -174,26 +193,36 @@ impl Kernel for Staged {
         shards: &[Totals],
         sink: PartSink<'_>,
     ) -> Result<Outcome, Failure> {
-        self.run(input, (self.plan.substeps, self.plan.whole_reach().neighbours), |last| {
-            if self.plan.scratch.0.is_empty() {
-                return self.last.step_in_parts(last, shards, sink);
-            }
-            let Outcome { cells, statistics } = self.last.step(last, shards)?;
-            let cells = resized(input.region, &[cells], self.state_bytes, self.state_bytes);
-            sink(input.region, cells.bytes());
-            Ok(Outcome { cells, statistics })
-        })
+        self.run(
+            input,
+            (self.plan.substeps, self.plan.whole_reach().neighbours),
+            Written::All,
+            |last| {
+                if self.plan.scratch.0.is_empty() {
+                    return self.last.step_in_parts(last, shards, sink);
+                }
+                let Outcome { cells, statistics } = self.last.step(last, shards)?;
+                let cells = resized(input.region, &[cells], self.state_bytes, self.state_bytes);
+                sink(input.region, cells.bytes());
+                Ok(Outcome { cells, statistics })
+            },
+        )
     }
 
     fn totals(&self, input: &Input<'_>) -> Result<Totals, Failure> {
         assert_eq!(self.plan.substeps, 1, "the observations of several substeps were divided");
-        self.run(input, (1, self.plan.substep_halo()), |last| self.last.totals(last))
+        self.run(input, (1, self.plan.substep_halo()), Written::All, |last| self.last.totals(last))
     }
 
     fn diagnose(&self, input: &Input<'_>) -> Result<Vec<u8>, Failure> {
-        self.run(input, (1, self.plan.before(self.plan.reach.read)), |last| {
-            self.last.diagnose(last)
-        })
+        self.diagnose_after_stages(input, Written::All)
+    }
+
+    fn diagnose_analysis(&self, input: &Input<'_>) -> Result<Vec<u8>, Failure> {
+        match self.plan.scratch.0.is_empty() {
+            true => self.last.diagnose(input),
+            false => self.diagnose_after_stages(input, Written::Scratch),
+        }
     }
 
     fn memory_bytes(&self) -> usize {
@@ -207,8 +236,17 @@ impl Kernel for Staged {
 
 /// The cells of `region`, each with its first `kept_bytes` from `parts` and then zeros.
 fn resized(region: Region, parts: &[Cells], kept_bytes: usize, cell_bytes: usize) -> Cells {
+    filled(region, vec![0; region.volume() * cell_bytes], parts, kept_bytes)
+}
+
+/// The same cells, each with its first `kept_bytes` from `parts`.
+fn overlaid(cells: &Cells, parts: &[Cells], kept_bytes: usize) -> Cells {
+    filled(cells.region(), cells.bytes().to_vec(), parts, kept_bytes)
+}
+
+fn filled(region: Region, mut bytes: Vec<u8>, parts: &[Cells], kept_bytes: usize) -> Cells {
     assert!(region.is_covered_by(parts.iter().map(Cells::region)), "the state lacks {region}");
-    let mut bytes = vec![0; region.volume() * cell_bytes];
+    let cell_bytes = bytes.len() / region.volume();
     for part in parts {
         let Some(shared) = part.region().intersect(&region) else { continue };
         for (first, run) in part.runs(shared) {

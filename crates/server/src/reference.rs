@@ -130,6 +130,10 @@ pub fn run() -> anyhow::Result<()> {
             Ok(outcome) => outcome,
             Err(failure) => return report(&mut output, &Report::Failure(failure.message)),
         };
+        if let Some(message) = model.statistic_overflow(&outcome.statistics) {
+            let message = format!("in iteration {iteration}, {message}");
+            return report(&mut output, &Report::Failure(message));
+        }
         let digest = Digest::of(&grid, &outcome.cells).to_string();
         let values = model.statistic_values(&outcome.statistics);
         let is_last = iteration == until || stop.is_some_and(|(at, below)| values[at] < below);

@@ -231,6 +231,13 @@ class Step:
             for quanta, fold in sums
         ]
 
+    def check_statistics(self) -> None:
+        """Raises if the whole sum of an exact statistic is too large for a float."""
+        for name, fold in self.model.statistics.items():
+            if fold.quantum is None:
+                with self._blaming(f"the statistic `{name}`"):
+                    _fold(name, fold, [self.statistics[name]])
+
     def total(self, index: Index) -> Any:
         received, lanes = self.received[index], self.resolved.lanes
         if self.resolved.ordered:
@@ -342,6 +349,7 @@ def iterate(
                 step.aggregate(index, cells)
         cells = with_fields(cells, model.state)
         substeps.append(step.diagnostics)
+    step.check_statistics()
     return Result(cells, step.statistic_values(), substeps[0])
 
 

@@ -30,8 +30,8 @@ use crate::{
 struct Work {
     requester: Requester,
     sim: SimId,
-    /// The iteration that the trigger sees, which follows the commit that it reads.
     iteration: Iteration,
+    on: Side,
     /// A batch's parcel, and the rows in it.
     parcel: Option<(ParcelId, usize)>,
     definition: Arc<Definition>,
@@ -59,7 +59,8 @@ pub(super) async fn diagnose(
         Ok(Work {
             requester: requester.clone(),
             sim,
-            iteration: commit + 1,
+            iteration,
+            on,
             parcel: parcel.map(|id| (id, ledger.parcels[&id].rows as usize)),
             definition: definition.clone(),
             priority: recompute::priority(ledger, definition, (sim, commit), Some(rank)),
@@ -144,12 +145,18 @@ impl Work {
     }
 
     async fn diagnose(&self, cx: &Rc<Gateway>, (region, rows): Tile) -> Result<Vec<u8>, Error> {
-        let Work { sim, iteration, ref definition, .. } = *self;
+        let Work { sim, iteration, on, ref definition, .. } = *self;
         let kernel = cx.recomputer.kernels.get(sim, definition).await.map_err(failed)?;
         let (grid, statistics) = (definition.grid, self.statistics.clone());
         let read = async |part| {
-            let reading =
-                read::read(cx, &self.requester, (sim, iteration - 1), part, None, Effort::Replay);
+            let reading = read::read(
+                cx,
+                &self.requester,
+                (sim, on.commit(iteration)),
+                part,
+                None,
+                Effort::Replay,
+            );
             let Response::Cells(bytes) = reading.await? else {
                 unreachable!("a replay gives cells")
             };
@@ -171,8 +178,12 @@ impl Work {
             let (grid, observations, statistics) = (&grid, &[rows], &statistics);
             let input =
                 Input { grid, region, iteration, substep: 0, state, observations, statistics };
+            let diagnoses = match on {
+                Side::Background => kernel.diagnose(&input),
+                Side::Analysis => kernel.diagnose_analysis(&input),
+            };
             // The kernel's clock is reset, or the next step on this thread would be charged.
-            (kernel.diagnose(&input), PhaseTimes::take()).0
+            (diagnoses, PhaseTimes::take()).0
         };
         cx.compute(self.priority, job).await.map_err(failed)
     }
