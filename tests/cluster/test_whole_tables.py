@@ -1,5 +1,7 @@
 """Tables that differ in anything are different batches, and a stored batch stands for one file."""
 
+import io
+import json
 import re
 import threading
 import warnings
@@ -7,11 +9,13 @@ import warnings
 import numpy as np
 import pandas as pd
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 import stratus
 from cluster.cases import counting, eventually
 from stratus.client.connections import Attempt
+from stratus.client.transport import Request
 
 GAUGES = pd.DataFrame({"x": [1.0, 5.0], "v": [0.25, 0.5]})
 
@@ -139,3 +143,23 @@ def test_a_trigger_that_meets_only_inherited_batches_warns_once(
     with warnings.catch_warnings(action="error", category=stratus.CrossCheckWarning):
         fork.run(2)
         sim.run(1)
+
+
+def posted(cluster, sim, values, query=""):
+    """Posts a Parquet file as it is, with these values of `v`."""
+    table = pa.table({"x": np.arange(float(len(values))), "v": values, "site": [7] * len(values)})
+    pq.write_table(table, file := io.BytesIO())
+    path = f"/v1/simulations/{sim.name}/batches/a{query}"
+    return json.loads(cluster._transport.send(Request("POST", path, file.getvalue()))[1])
+
+
+@pytest.mark.parametrize("is_categorical", [False, True])
+def test_a_node_takes_the_durations_of_a_parquet_file_as_seconds(cluster, name, is_categorical):
+    sim, values = summing(cluster, name), pa.array([90_000], pa.duration("ms"))
+    posted(cluster, sim, values.dictionary_encode() if is_categorical else values)
+    assert cluster.open(name).run(1)["θ"][0] == 90
+
+
+def test_a_column_of_only_nulls_is_one_of_missing_numbers(cluster, name):
+    answer = posted(cluster, summing(cluster, name), pa.nulls(3), "?invalid=drop")
+    assert [(it["reason"], it["rows"]) for it in answer["reasons"]] == [("null", 3)]

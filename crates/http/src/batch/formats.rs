@@ -7,10 +7,12 @@ use std::iter::from_fn;
 use arrow_array::{RecordBatch, RecordBatchReader};
 use arrow_ipc::reader::{FileReader, StreamDecoder, StreamReader};
 use arrow_ipc::root_as_message;
-use arrow_schema::{Schema, SchemaRef};
+use arrow_schema::{DataType, Field, Schema, SchemaRef};
 use bytes::Bytes;
 use parquet::arrow::ProjectionMask;
-use parquet::arrow::arrow_reader::{ArrowReaderOptions, ParquetRecordBatchReaderBuilder};
+use parquet::arrow::arrow_reader::{
+    ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
+};
 
 use super::{Refusal, Target};
 
@@ -33,15 +35,41 @@ pub(super) fn open(target: &Target, body: Bytes) -> Result<Table, Refusal> {
 }
 
 fn parquet(target: &Target, body: Bytes) -> Result<Table, Refusal> {
-    // Without the writer's Arrow schema, a categorical column arrives as its plain values.
-    let options = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
-    let file =
-        ParquetRecordBatchReaderBuilder::try_new_with_options(body, options).map_err(damaged)?;
+    let metadata = parquet_metadata(&body).map_err(damaged)?;
+    let file = ParquetRecordBatchReaderBuilder::new_with_metadata(body, metadata);
     target.check_rows(file.metadata().file_metadata().num_rows() as usize)?;
     let schema = file.schema().clone();
     let columns = ProjectionMask::roots(file.parquet_schema(), wanted(target, &schema));
     let reader = file.with_projection(columns).with_batch_size(8192).build().map_err(damaged)?;
     Ok(Table::new(schema, reader))
+}
+
+/// Without the writer's Arrow schema, a categorical column arrives as its plain values. But only
+/// that schema tells durations from integers.
+fn parquet_metadata(body: &Bytes) -> parquet::errors::Result<ArrowReaderMetadata> {
+    let options = ArrowReaderOptions::new();
+    let plain = ArrowReaderMetadata::load(body, options.clone().with_skip_arrow_metadata(true))?;
+    if !plain.schema().fields().iter().any(|it| *it.data_type() == DataType::Int64) {
+        return Ok(plain);
+    }
+    let written = ArrowReaderMetadata::try_new(plain.metadata().clone(), options.clone())?;
+    let pairs = plain.schema().fields().iter().zip(written.schema().fields());
+    let fields = pairs.map(|(plain, written)| match value_type(written.data_type()) {
+        duration @ DataType::Duration(_) => Field::clone(plain).with_data_type(duration.clone()),
+        _ => Field::clone(plain),
+    });
+    let schema = Schema::new(Vec::from_iter(fields));
+    if schema.fields() == plain.schema().fields() {
+        return Ok(plain);
+    }
+    ArrowReaderMetadata::try_new(plain.metadata().clone(), options.with_schema(schema.into()))
+}
+
+fn value_type(column: &DataType) -> &DataType {
+    match column {
+        DataType::Dictionary(_, values) => values,
+        plain => plain,
+    }
 }
 
 fn arrow_file(target: &Target, body: Bytes) -> Result<Table, Refusal> {

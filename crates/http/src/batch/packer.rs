@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use arrow_array::cast::AsArray;
 use arrow_array::types::*;
-use arrow_array::{Array, RecordBatch};
+use arrow_array::{Array, Int8Array, RecordBatch};
 use arrow_schema::{DataType, Schema};
 use num_traits::AsPrimitive;
 use stratus_grid::{Dtype, Field, RowFormat};
@@ -121,7 +121,7 @@ fn check_column(field: &Field, implied: bool, columns: &Schema) -> Result<(), Re
         (_, Some(_)) => format!("the table has two columns named '{name}'"),
         (Some(found), _) if found.is_integer() || found.is_floating() && floating => return Ok(()),
         (Some(DataType::Decimal128(_, scale)), _) if floating || *scale == 0 => return Ok(()),
-        (Some(DataType::Duration(_)), _) => return Ok(()),
+        (Some(DataType::Duration(_) | DataType::Null), _) => return Ok(()),
         (Some(found), _) if is_date(found) && dtype.bytes() == 8 => return Ok(()),
         (Some(found), _) if is_date(found) => format!(
             "the column '{name}' has dates, which become seconds since 1970; declare it f8 or i8"
@@ -137,6 +137,7 @@ fn check_column(field: &Field, implied: bool, columns: &Schema) -> Result<(), Re
 impl Slots<'_> {
     fn fill(self, column: &dyn Array, note: &mut dyn FnMut(usize, Defect)) {
         match column.data_type() {
+            DataType::Null => self.cast::<Int8Type>(&Int8Array::new_null(column.len()), note),
             DataType::Float16 => self.cast::<Float16Type>(column, note),
             DataType::Float32 => self.cast::<Float32Type>(column, note),
             DataType::Float64 => self.cast::<Float64Type>(column, note),
