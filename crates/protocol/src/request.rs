@@ -66,7 +66,7 @@ pub enum Request {
     /// Confirm the pieces that were sent: [`Response::Ack`] once the assignment is complete.
     ConfirmPieces { of: DraftId, sent: Confirmation },
     /// Drop the pieces of an assignment that is not complete.
-    DiscardDraft { sim: SimId, id: String },
+    DiscardDraft { sim: SimId, id: String, if_unconfirmed: bool },
     /// Start to run up to this iteration.
     Run { sim: SimId, until: Iteration },
     /// As `Run`, but stop at the first commit that meets the rule.

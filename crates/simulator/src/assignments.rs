@@ -46,7 +46,7 @@ impl Assigned {
 
     /// The request that drops the pieces.
     pub fn discard(&self, sim: SimId) -> Request {
-        Request::DiscardDraft { sim, id: self.id.clone() }
+        Request::DiscardDraft { sim, id: self.id.clone(), if_unconfirmed: false }
     }
 
     /// The request that confirms consecutive pieces.

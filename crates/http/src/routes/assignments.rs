@@ -173,12 +173,20 @@ pub(super) async fn confirm(
     }
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Discarding {
+    #[serde(default)]
+    if_unconfirmed: bool,
+}
+
 pub(super) async fn discard(
     State(server): State<Shared>,
     Extension(caller): Extension<Caller>,
     Owned(sim): Owned,
     Path((_, id)): Path<(String, String)>,
+    Query(Discarding { if_unconfirmed }): Query<Discarding>,
 ) -> HttpResult {
     check_batch_id(&id)?;
-    changed(&server, &caller, Request::DiscardDraft { sim: sim.id, id }).await
+    changed(&server, &caller, Request::DiscardDraft { sim: sim.id, id, if_unconfirmed }).await
 }

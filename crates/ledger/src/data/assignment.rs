@@ -20,8 +20,8 @@ use twox_hash::XxHash3_64;
 use super::disk_space::PAGE_BYTES;
 use super::settings::MAX_DRAFTS;
 use crate::{
-    Ack, Booking, Definition, Error, Index, Iteration, Ledger, NodeId, NodeIncarnation, Parcel,
-    ParcelId, SimId, Simulation,
+    Ack, Booking, Definition, Error, Format, Index, Iteration, Ledger, NodeId, NodeIncarnation,
+    Parcel, ParcelId, SimId, Simulation,
 };
 
 /// Some fields of the state, as ascending ranges of a cell's bytes. A piece of an assignment has
@@ -125,7 +125,24 @@ impl Fields {
     }
 }
 
+impl DraftId {
+    /// What an acknowledgment keeps, so that a share can be compared with the whole.
+    fn source_with_fields(&self) -> u64 {
+        self.fields.fingerprint(Digest(self.source))
+    }
+
+    /// Whether these are the source and the fields of an assignment that is complete. One of
+    /// storage format 9 has kept only its source.
+    pub fn is_source_of(&self, ack: &Ack) -> bool {
+        [self.source_with_fields(), self.source].contains(&ack.source)
+    }
+}
+
 impl Draft {
+    fn has_confirmed_piece(&self) -> bool {
+        self.pieces.values().any(|it| it.is_confirmed)
+    }
+
     fn is_of(&self, id: &DraftId) -> bool {
         self.fields == id.fields && self.source == id.source
     }
@@ -174,7 +191,7 @@ impl Ledger {
             true => {
                 draft.pieces.get(&block).is_some_and(|it| it.is_confirmed && it.digest != digest)
             }
-            false => draft.pieces.values().any(|it| it.is_confirmed),
+            false => draft.has_confirmed_piece(),
         };
         if sim.drafts.get(&to.id).is_some_and(differs) {
             return Err(Error::Conflict(format!(
@@ -206,10 +223,12 @@ impl Ledger {
         self.check_piece(&to, block, digest)?;
         let holders = self.upload_holders(parcel, &acked_by)?;
         let bytes = to.fields.piece_bytes(&sim.definition, block);
+        let keeps_shares = self.format() >= Format::V10;
+        let idle = sim.drafts.iter().filter(|(_, it)| !(keeps_shares && it.has_confirmed_piece()));
         let displaced = match sim.drafts.get(&to.id) {
             Some(draft) => (!draft.is_of(&to)).then_some(&to.id),
-            None if sim.drafts.len() < MAX_DRAFTS => None,
-            None => sim.drafts.iter().min_by_key(|(_, draft)| draft.changed_at).map(|(id, _)| id),
+            None if idle.clone().count() < MAX_DRAFTS => None,
+            None => idle.min_by_key(|(_, draft)| draft.changed_at).map(|(id, _)| id),
         };
         if let Some(id) = displaced.cloned() {
             self.discard_draft(to.sim, &id)?;
@@ -245,6 +264,7 @@ impl Ledger {
         sim.check_new_id(checked_below)?;
         let cohort = sim.cohort_for(confirmation.booking())?;
         self.check_draft(sim, &of, confirmation)?;
+        let source = if self.format() >= Format::V10 { of.source_with_fields() } else { of.source };
         let sim = self.simulation_mut(of.sim)?;
         let pieces = &mut sim.drafts.get_mut(&of.id).expect("the draft was checked").pieces;
         pieces.range_mut(confirmation.blocks.clone()).for_each(|(_, it)| it.is_confirmed = true);
@@ -260,7 +280,7 @@ impl Ledger {
             lifetime: cohort.lifetime,
             reach: None,
             is_assignment: true,
-            source: of.source,
+            source,
             rows: 0,
             dropped: 0,
             fingerprint: fields.fingerprint(pieces.values().map(|it| it.digest).sum()),
@@ -292,6 +312,14 @@ impl Ledger {
         draft.pieces.values().try_for_each(|it| {
             self.check_copies(&self.non_draining(&self.parcels[&it.parcel].holders))
         })
+    }
+
+    /// Drops a draft, unless some client has had a share of it confirmed.
+    pub(crate) fn abandon_draft(&mut self, sim: SimId, id: &str) -> Result<(), Error> {
+        match self.simulation(sim)?.drafts.get(id).is_some_and(Draft::has_confirmed_piece) {
+            true => Ok(()),
+            false => self.discard_draft(sim, id),
+        }
     }
 
     /// Drops a draft, if it exists.

@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Iteration, Ledger, SimId, Simulation, Summary};
+use crate::{Error, Format, Iteration, Ledger, SimId, Simulation, Summary};
 
 /// Stops a run at the first commit in which a statistic is below a threshold.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -67,7 +67,8 @@ impl Simulation {
 
     /// Ends the run at the newest commit if that commit meets the stop rule.
     pub(crate) fn apply_stop_rule(&mut self, newest: Iteration) {
-        self.met_rule = self.met_rule.filter(|_| !self.has_input(newest));
+        self.met_rule =
+            self.met_rule.filter(|_| self.has_only_rules_input() || !self.has_input(newest));
         if self.stops_at(&self.history[&newest].summary) {
             (self.until, self.stopped_at, self.met_rule) = (newest, Some(newest), self.stop_rule);
             self.release_unwanted_records();
@@ -80,6 +81,11 @@ impl Simulation {
         self.beginning(iteration).next().is_some() || !self.assigned(iteration).is_empty()
     }
 
+    /// Whether nothing has been sent since the most recent rule. A booking from before is not new.
+    fn has_only_rules_input(&self) -> bool {
+        self.batches_before_rule == Some(self.next_sequence)
+    }
+
     /// Whether any input enters in the iterations that follow `commit` directly.
     fn has_new_input(&self, commit: Iteration) -> bool {
         (commit + 1..=self.started + 1).any(|iteration| self.has_input(iteration))
@@ -87,6 +93,21 @@ impl Simulation {
 }
 
 impl Ledger {
+    /// Runs up to `until`, unless another caller's rule could end the run before that.
+    pub(crate) fn run_without_stop(&mut self, id: SimId, until: Iteration) -> Result<(), Error> {
+        let sim = self.simulation(id)?;
+        let is_within_run = sim.committed < Some(until) && until < sim.until;
+        let may_be_stopped = is_within_run && sim.stop_rule.is_some() && sim.failure.is_none();
+        if may_be_stopped && self.format() >= Format::V10 {
+            return Err(Error::Conflict(format!(
+                "{:?} is running with a stop rule, which may end it before iteration {until}; wait \
+                 for that run, cancel it, or run to {} or further",
+                sim.name, sim.until
+            )));
+        }
+        self.run_until(id, until)
+    }
+
     /// Runs up to `until`, or to the first commit that meets `rule`. The newest commit counts too
     /// unless new input follows it. A rule that has been met is not run again without new input.
     ///
@@ -106,7 +127,8 @@ impl Ledger {
         // The first commit has statistics only if it was restored.
         let record = sim.history.get(&newest).filter(|it| !it.summary.statistics.is_empty());
         let newest_counts = record.is_some() && !sim.has_new_input(newest);
-        let is_repeated = newest_counts && sim.met_rule == Some(rule);
+        let is_repeated =
+            (newest_counts || sim.has_only_rules_input()) && sim.met_rule == Some(rule);
         if let Some(stop) = sim.stopped_at.filter(|&stop| is_repeated && stop <= until) {
             return Ok(stop);
         }
@@ -126,7 +148,9 @@ impl Ledger {
             )));
         }
         self.run_until(id, until)?;
+        let counts_batches = self.format() >= Format::V10;
         let sim = self.simulation_mut(id)?;
+        sim.batches_before_rule = counts_batches.then_some(sim.next_sequence);
         (sim.stopped_at, sim.met_rule) = (None, None);
         if newest == until {
             return Ok(until);

@@ -70,7 +70,7 @@ pub(super) async fn confirm(
     let (first, last) = (grid.region(*sent.blocks.start()), grid.region(*sent.blocks.end()));
     // The fingerprint is of all the pieces, so a client that has sent only a part compares sources.
     let is_part = ack.is_assignment && (first.low, last.high) != ([0; 3], grid.shape());
-    let is_same = is_part && ack.source == of.source;
+    let is_same = is_part && of.is_source_of(&ack);
     let fingerprint = if is_same { ack.fingerprint } else { of.fields.fingerprint(sent.digest) };
     acknowledge(&of.id, ack, sent.booking(), fingerprint)
 }

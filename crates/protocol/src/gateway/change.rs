@@ -93,7 +93,8 @@ async fn attempt(cx: &Rc<Gateway>, call: &Requester, request: Request) -> Client
             check_name("probe's name", &probe.name)?;
             Command::AddProbe(sim, Box::new(probe))
         }
-        Request::DiscardDraft { sim, id } => Command::DiscardDraft(sim, id),
+        Request::DiscardDraft { sim, id, if_unconfirmed: true } => Command::AbandonDraft(sim, id),
+        Request::DiscardDraft { sim, id, .. } => Command::DiscardDraft(sim, id),
         Request::Untag { sim, tag } => Command::Untag { sim, tag },
         Request::Delete { sim } => Command::Delete(sim),
         Request::ClearFailure { sim } => Command::ClearFailure(sim),
