@@ -1,7 +1,7 @@
 """The rule that ends a run before its last iteration."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from numbers import Real
 from typing import Any
@@ -28,6 +28,10 @@ class Below:
                 "`Below` takes a statistic's name and a finite number, as in "
                 f"Below('residual', 1e-8), not {self.statistic!r} and {self.threshold!r}."
             )
+
+    def is_met(self, statistics: Mapping[str, float]) -> bool:
+        """Whether a commit with these statistics meets the rule."""
+        return statistics[self.statistic] < float(self.threshold)
 
 
 def position(stop: Any, statistics: Iterable[str]) -> int:

@@ -16,6 +16,8 @@ if TYPE_CHECKING:
     import xarray as xr
 
 _MAX_NS = 2**63 - 1
+#: Rounding never explains more than a step divided by this.
+_SLACK_DIVISOR = 1000
 #: pandas guesses at other text. It takes "1.2.2026" for January, "12:00" for today, "1,5h" for 15
 #: hours and "PT0.5H" for 5 hours, and gives "UTC+2" the opposite sign.
 _DATE = re.compile(r"\d{4}-?\d\d-?\d\d([T ]\d\d(:?\d\d(:?\d\d(\.\d+)?)?)? ?(Z|UTC|[+-][\d:]+)?)?")
@@ -61,6 +63,11 @@ class TimeAxis:
             elapsed_ns = _duration_ns("time", time)
         else:
             elapsed_ns = _date_ns("time", time) - self.start_ns
+        # A step such as 10/3 s was rounded, by up to half a nanosecond for each iteration.
+        nearest = round(Fraction(elapsed_ns, self.step_ns))
+        slack_ns = min(nearest / 2, self.step_ns // _SLACK_DIVISOR) if self.step_ns % 1000 else 0
+        if abs(elapsed_ns - nearest * self.step_ns) <= slack_ns:
+            return nearest, True
         return -(-elapsed_ns // self.step_ns), elapsed_ns % self.step_ns == 0
 
 

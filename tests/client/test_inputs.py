@@ -124,8 +124,7 @@ def test_an_integer_just_beyond_its_type_is_refused():
         read({"n": [2.0**63]}, stratus.Model({"n": "i8"}))
 
 
-def test_a_fingerprint_covers_every_cell_of_an_array_and_samples_a_large_function(monkeypatch):
-    monkeypatch.setattr(initial_module, "MAX_HASHED_FUNCTION_BYTES", 0)
+def test_a_fingerprint_covers_every_cell_of_an_array_and_of_a_function(monkeypatch):
     monkeypatch.setattr(initial_module, "SLAB_BYTES", 12)
 
     def fingerprint(source):
@@ -133,8 +132,8 @@ def test_a_fingerprint_covers_every_cell_of_an_array_and_samples_a_large_functio
 
     changed = [CELLS + (cell == CELLS) for cell in range(-1, CELLS.size)]
     assert len({fingerprint({"t": cells})[1] for cells in changed}) == len(changed)
-    assert fingerprint(lambda *box: {"t": CELLS[box]}) == fingerprint({"t": CELLS})[:1]
-    assert fingerprint(lambda *box: {"t": CELLS[box] + 1}) != fingerprint({"t": CELLS})[:1]
+    assert fingerprint(lambda *box: {"t": CELLS[box]}) == fingerprint({"t": CELLS})
+    assert fingerprint(lambda *box: {"t": CELLS[box] + 1}) != fingerprint({"t": CELLS})
 
 
 STATIONS = xr.Dataset({name: ("station", values) for name, values in PLACE.items()})

@@ -170,10 +170,9 @@ def load_function(cluster, name, cells, part=None):
 @pytest.mark.parametrize("hash_of_0_2_0", [None, "sample"])
 @pytest.mark.filterwarnings("ignore:.*not compared")
 def test_a_load_that_0_2_0_began_never_mixes_two_states(cluster, name, monkeypatch, hash_of_0_2_0):
-    cells, fingerprint = CASE.initial["t"], Initial.fingerprint
-    monkeypatch.setattr("stratus.client.initial.MAX_HASHED_FUNCTION_BYTES", 0)
+    cells = CASE.initial["t"]
     with monkeypatch.context() as old:
-        old.setattr(Initial, "fingerprint", lambda self, **_: hash_of_0_2_0 and fingerprint(self))
+        old.setattr(Initial, "fingerprint", lambda self: hash_of_0_2_0 and self._sample())
         load_function(cluster, name, cells, (0, 2))
     with pytest.raises(stratus.ConflictError, match="without `part`"):
         load_function(cluster, name, cells, (1, 2))
@@ -184,8 +183,7 @@ def test_a_load_that_0_2_0_began_never_mixes_two_states(cluster, name, monkeypat
 
 
 @pytest.mark.parametrize("part", [None, (0, 2), (1, 2)])
-def test_a_resumed_load_never_mixes_two_states(cluster, name, monkeypatch, part):
-    monkeypatch.setattr("stratus.client.initial.MAX_HASHED_FUNCTION_BYTES", 0)
+def test_a_resumed_load_never_mixes_two_states(cluster, name, part):
     load_function(cluster, name, CASE.initial["t"], (0, 2))
     with pytest.raises(stratus.ConflictError, match="another initial state"):
         load_function(cluster, name, moved_by_one_cell(), part)
@@ -194,7 +192,6 @@ def test_a_resumed_load_never_mixes_two_states(cluster, name, monkeypatch, part)
 
 
 def test_a_load_that_an_error_cut_short_never_mixes_two_states(cluster, name, monkeypatch):
-    monkeypatch.setattr("stratus.client.initial.MAX_HASHED_FUNCTION_BYTES", 0)
     path, send = f"/v1/simulations/{name}/pieces", cluster._transport.send
 
     def first_piece_only(request, *arguments, **options):
@@ -255,10 +252,7 @@ def test_a_script_can_run_again_with_its_attributes_retention_and_tags(cluster, 
         script().tag("spun-up")
 
 
-def test_a_part_that_comes_after_the_others_have_finished_a_load_is_compared(
-    cluster, name, monkeypatch
-):
-    monkeypatch.setattr("stratus.client.initial.MAX_HASHED_FUNCTION_BYTES", 0)
+def test_a_part_that_comes_after_the_others_have_finished_a_load_is_compared(cluster, name):
     load_function(cluster, name, CASE.initial["t"]).run(1)
     for index in range(2):
         with pytest.raises(stratus.ConflictError, match="another initial state"):

@@ -3,6 +3,8 @@
 import contextlib
 import hashlib
 import json
+import threading
+from collections.abc import Callable, Iterator
 from typing import Any
 from urllib.parse import urlencode
 
@@ -17,21 +19,66 @@ from stratus.progress import bar
 MAX_ATTEMPTS = 3
 DISCARD_TIMEOUT_S = 2.0
 
+_NAMING = threading.Lock()
+
+
+def source_of(cells: Initial, at: int | None) -> str:
+    """A hash of all the cells and of `at`."""
+    return hashlib.sha256(f"{cells.fingerprint()} {at}".encode()).hexdigest()[:16]
+
+
+class DefaultIds:
+    """Names the assignments that one handle makes without an id. Each call is a new assignment.
+
+    A script that runs again makes the same names, so it is noticed. It looks like another program
+    that means to assign the same values again, so only the caller can say which it is.
+    """
+
+    def __init__(self) -> None:
+        self._counts: dict[str, int] = {}
+        #: For each name, the ids of calls that raised. They may have taken effect.
+        self._unsettled: dict[str, list[str]] = {}
+
+    @contextlib.contextmanager
+    def next(self, cells: Initial, source: str, exists: Callable[[str], Any]) -> Iterator[str]:
+        """The id for one call."""
+        key = repr([cells.names, cells.member and int(cells.member), source])
+        name = f"fields-{hashlib.sha256(key.encode()).hexdigest()[:24]}"
+        with _NAMING:
+            id = unsettled.pop() if (unsettled := self._unsettled.get(name)) else None
+            count = self._counts[name] = self._counts.get(name, 0) + (id is None)
+        try:
+            if id is None and exists(new := f"{name}-{count}"):
+                raise errors.ConflictError(
+                    "The simulation has an assignment of these values from another handle. If this "
+                    f"repeats it, as in a script that runs again, give id={new!r}. If it is a new "
+                    "one, give it an id of its own."
+                )
+        except BaseException:
+            with _NAMING:
+                self._counts[name] -= self._counts[name] == count
+            raise
+        try:
+            yield (id := id or new)
+        except BaseException:
+            self._unsettled.setdefault(name, []).append(id or new)
+            raise
+
 
 def send(
     transport: Transport,
     path: str,
     cells: Initial,
+    source: str,
     at: int | None,
     part: tuple[int, int] | None,
     progress: bool | None,
 ) -> Ack | None:
     """Sends and confirms the pieces of the assignment at `path`, or one share of them.
 
-    Every request has a hash of all the cells and of `at`. The cluster joins only pieces that have
-    the same hash, so clients that disagree cannot commit a mixture.
+    The cluster joins only pieces that have the same `source`, so
+    clients that disagree cannot commit a mixture.
     """
-    source = hashlib.sha256(f"{cells.fingerprint(in_full=True)} {at}".encode()).hexdigest()[:16]
     query = "?" + urlencode({"fields": ",".join(cells.names), "source": source})
     query += "" if cells.member is None else f"&member={cells.member}"
     listed = transport.json("GET", f"{path}/pieces{query}", kind="pieces")["pieces"]
@@ -59,7 +106,8 @@ def send(
     except BaseException:
         # The pieces of other clients may be confirmed already, and must stay.
         if part is None:
+            discard = Request("DELETE", f"{path}?if_unconfirmed=true", is_change=True)
             with contextlib.suppress(errors.Error):
-                transport.send(Request("DELETE", path, is_change=True), DISCARD_TIMEOUT_S)
+                transport.send(discard, DISCARD_TIMEOUT_S)
         raise
     return Ack.from_json(answer) if answer else None

@@ -23,6 +23,7 @@ from zarr.core.sync import sync
 from zarr.storage import FsspecStore, LocalStore, WrapperStore
 
 from stratus.bounded_map import bounded_map
+from stratus.decoding import is_in_memory
 from stratus.errors import InvalidError
 from stratus.folder import StrPath, local_path
 
@@ -93,6 +94,18 @@ def open_export(store: Store, fields: Sequence[str]) -> ExportStore | None:
         raise checked.damaged(f"it cannot be read ({error})") from error
     doubt = "" if can_try_all else ", unless it is of a model with other fields or another order"
     raise checked.damaged(f"its cells do not match its digest{doubt}")
+
+
+def check_source_of(dataset: Any) -> None:
+    """Checks all of the export that xarray says a Dataset is from, if that is in a folder."""
+    if not (path := Path(dataset.encoding["source"])).is_dir():
+        return
+    if listed := manifest(store := zarr_store(path)):
+        export = ExportStore(store, listed["files"])
+        if listed["commit"].get("digest") == dataset.attrs["stratus_digest"]:
+            export.check_all()
+        elif not all(map(is_in_memory, dataset.values())):
+            raise export.damaged("its manifest is of another commit than the Dataset")
 
 
 def manifest(store: Store) -> dict[str, Any] | None:

@@ -35,8 +35,6 @@ if TYPE_CHECKING:
 InitialLike = (
     Mapping[Any, Any] | Callable[..., Mapping[str, Any]] | StrPath | Sequence[StrPath] | MemberFiles
 )
-#: A function may be slow. Once a larger state is loaded, only a sample of it is compared.
-MAX_HASHED_FUNCTION_BYTES = 64 << 20
 SLAB_BYTES = 16 << 20
 SAMPLES, SAMPLE_SIDE = 32, 4
 MAX_THREADS = 16
@@ -88,6 +86,7 @@ class Initial:
         #: Whether a box was found to have other cells alone than in the slabs.
         self.has_cut_boxes = False
         opened = fields.opened(source, self._model)
+        _check_opened(source)
         #: Member files have been copied, so they cannot change, and are read as whole vectors.
         self._is_copied = as_member_files(source) is not None
         if not isinstance(opened, Mapping) and not callable(opened):
@@ -179,10 +178,8 @@ class Initial:
         if self._function:
             self.cells(tuple(slice(0, 1) for _ in self.shape))
 
-    def fingerprint(self, *, in_full: bool = False) -> str:
-        """Hashes of the state, as "SAMPLE-ALL". A large function gives ALL only `in_full`."""
-        if self._function and self.size_bytes > MAX_HASHED_FUNCTION_BYTES and not in_full:
-            return self._sample()
+    def fingerprint(self) -> str:
+        """Hashes of the state, as "SAMPLE-ALL". 0.2.0 kept only SAMPLE of a large function."""
         if self._is_copied:
             return f"files-{_combined(map(spooled_digest, self._given.whole.values()))}"
         slabs = self._slabs()
@@ -264,6 +261,7 @@ class Initial:
     def _prepared(self, source: Any, shape: Sequence[int] | None, *, may_copy: bool) -> _Given:
         whole, split = fields.plain(source, self._model), dict[str, Any]()
         fills = {name: fields.zarr_fill(field) for name, field in whole.items()}
+        self.labels.learn(whole, self._model.state)
         for name, declared in self._model.state.items():
             field = unchunked(whole[name]) if may_copy else whole[name]
             if size := vectors.size_of(declared):
@@ -351,6 +349,16 @@ class Initial:
             for slab, digest in self._slabs_of(box):
                 cells[within(slab, box)] = self._hashed_cells((slab, digest))[within(box, slab)]
         return cells
+
+
+def _check_opened(source: Any) -> None:
+    """Raises if the user has opened a Dataset from an export that is damaged."""
+    if "stratus_digest" in getattr(source, "attrs", ()) and "source" in getattr(
+        source, "encoding", ()
+    ):
+        from stratus.client import export_store
+
+        export_store.check_source_of(source)
 
 
 def _is_computed(field: Any) -> bool:

@@ -46,6 +46,12 @@ class Labels:
             if (labels := self._by_size.get(vectors.size_of(declared) or 0))
         }
 
+    def learn(self, fields: Mapping[str, Any], types: Mapping[str, str]) -> None:
+        """Takes a new simulation's labels from its fields, before any is put in their order."""
+        for name, declared in types.items():
+            if size := vectors.size_of(declared):
+                self._order(name, fields[name], size)
+
     def aligned(self, name: str, field: Any, size: int) -> Any:
         """A vector field, with its members in the simulation's order if they have labels."""
         if hasattr(field, "iloc"):

@@ -89,7 +89,7 @@ class Wait:
 
         newest = committed(self.status)
         for commit in listed(page, "commits", self._unchecked, min(newest + 1, self.goal)):
-            if self._stop and commit["statistics"][self._stop.statistic] < self._stop.threshold:
+            if self._stop and self._stop.is_met(commit["statistics"]):
                 self.goal = commit["iteration"]
                 break
             self._unchecked = commit["iteration"] + 1

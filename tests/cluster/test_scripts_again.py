@@ -1,0 +1,167 @@
+"""A script that runs again gets what its first run got, and one client's call spoils no other's."""
+
+import shutil
+
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+
+import stratus
+from cluster.cases import eventually
+
+SETTLED = stratus.Below("miss", 0.01)
+
+
+def halving(cluster, name, lifetime=8, **options):
+    """Each observation's miss halves in each iteration, and so meets `SETTLED` in its eighth."""
+    sums = {"miss": stratus.Sum()}
+    model = stratus.Model({"t": "f8"}, {}, sums, lifetime=lifetime, statistics=sums)
+
+    @model.trigger
+    def trigger(obs, state, emit):
+        miss = 1 - state.interpolate(obs).t
+        emit.statistics(miss=miss)
+        emit(int(obs.x), miss=miss)
+
+    @model.aggregate
+    def aggregate(cell, total):
+        cell.t += total.miss / 2
+
+    return cluster.simulation(name, model, {"t": np.zeros(4)}, **options)
+
+
+@pytest.mark.parametrize("spin_up", [0, 2])
+def test_each_cycle_with_a_stop_rule_gives_its_own_commit_again(cluster, name, spin_up):
+    def script(cycles):
+        sim = halving(cluster, name)
+        for cycle in range(cycles):
+            ack = sim.observe({"x": [cycle]})
+            if spin_up:
+                sim.run(ack.first_iteration + spin_up)
+            yield int(sim.run(1000, stop=SETTLED).iteration)
+
+    assert list(script(3)) == [8, 16, 24]
+    assert list(script(4)) == [8, 16, 24, 32]
+
+
+def test_old_batches_that_are_sent_with_a_new_one_do_not_hide_it_from_a_rule(cluster, name):
+    for count in 1, 2:
+        sim = halving(cluster, name)
+        sim.ingest([(f"scan-{x}", {"x": [x]}) for x in reversed(range(count))], threads=1)
+        assert sim.run(1000, stop=SETTLED).iteration == 8 * count
+
+
+def test_a_booking_from_before_a_rule_is_no_new_input(cluster, name):
+    sim = halving(cluster, name, lifetime=1)
+    for iteration in range(1, 12):
+        sim.observe({"x": [1]}, at=iteration)
+    for handle in sim, sim, cluster.open(name):
+        assert handle.run(30, stop=SETTLED).iteration == 8
+    sim.observe({"x": [2]})
+    assert sim.run(30, stop=SETTLED).iteration == 10
+
+
+def test_a_run_that_anothers_rule_could_end_is_refused(cluster, name):
+    sim = halving(cluster, name)
+    sim.run(10**7, stop=stratus.Below("miss", -1), wait=False)
+    try:
+        with pytest.raises(stratus.ConflictError, match="may end it before iteration 1000000;"):
+            cluster.open(name).run(10**6, wait=False)
+    finally:
+        sim.cancel()
+
+
+def test_a_threshold_of_32_bits_means_the_same_to_the_client_and_the_node():
+    assert stratus.Below("miss", np.float32(0.1)).is_met({"miss": 0.1})
+
+
+def test_an_export_that_was_made_is_left_alone_after_its_commit_has_expired(
+    cluster, name, tmp_path
+):
+    def has_expired():
+        try:
+            sim.read(1)
+        except stratus.ExpiredError:
+            return True
+
+    sim = halving(cluster, name, retention=0)
+    sim.run(1)
+    first = sim.export(tmp_path / "first", 1)
+    sim.run(60)
+    last = sim.export(tmp_path / "last")
+    eventually(has_expired)
+    assert sim.export(first, 1) == first
+    for path in tmp_path / "new", last:
+        with pytest.raises(stratus.ExpiredError):
+            sim.export(path, 1, overwrite=True)
+    assert xr.open_zarr(last).iteration == 60
+
+
+def test_an_assignment_with_no_id_does_not_count_again_in_a_second_run(cluster, name):
+    sim = halving(cluster, name)
+    acks = [sim.assign({"t": 1}), sim.assign({"t": 1})]
+    assert [ack.sequence for ack in acks] == [0, 1]
+    again = halving(cluster, name)
+    for _ in range(3):
+        with pytest.raises(stratus.ConflictError, match=f"give id='{acks[0].id}'"):
+            again.assign({"t": 1})
+    assert again.assign({"t": 1}, id=acks[0].id) == acks[0]
+    assert again.assign({"t": 2}).sequence == 2
+
+
+def still(state):
+    model = stratus.Model(state)
+    model.aggregate(lambda cell, total: None)
+    return model
+
+
+def test_every_cell_of_a_large_initial_function_is_compared(cluster, name):
+    def initial(bubble):
+        def cells(rows, columns):
+            y, x = np.ogrid[rows, columns]
+            return {"t": bubble * ((y == 530) & (x == 530))}
+
+        return cells
+
+    sim = cluster.simulation(name, still({"t": "f8"}), initial(0), shape=(3000, 3000))
+    with pytest.raises(stratus.ConflictError, match="another initial state"):
+        cluster.simulation(name, still({"t": "f8"}), initial(5), shape=(3000, 3000))
+    sim.delete()
+
+
+def mixed_export(cluster, name, folder):
+    """An export in which one field is of a later commit, and its model."""
+    model = still({"u": "f4", "v": "f4"})
+    sim = cluster.simulation(name, model, {"u": np.zeros(8), "v": 0})
+    sim.assign({"u": 1, "v": 1})
+    sim.run(1)
+    early, late = (sim.export(folder / str(number), number) for number in (0, 1))
+    shutil.copytree(late / "u", early / "u", dirs_exist_ok=True)
+    return early, model
+
+
+def test_an_export_of_two_commits_is_refused_though_xarray_opened_it(cluster, name, tmp_path):
+    path, model = mixed_export(cluster, name, tmp_path)
+    for opened in xr.open_zarr(path), xr.load_dataset(path, engine="zarr"):
+        with pytest.raises(stratus.InvalidError, match="u/c/0 has changed"):
+            stratus.reference(model, opened)
+    assert stratus.reference(model, xr.open_zarr(path).drop_encoding()).u.all()
+
+
+def test_a_series_of_members_goes_by_the_labels_of_a_later_field(cluster, name):
+    initial = {
+        "a": pd.Series({"p2": 2.0, "ctl": 0.0, "p1": 1.0}),
+        "b": xr.DataArray(np.zeros((4, 3)), {"member": ["ctl", "p1", "p2"]}, ("x", "member")),
+    }
+    for _ in range(2):
+        sim = cluster.simulation(name, still(dict.fromkeys("ab", ("f8", 3))), initial)
+        assert sim.read().a[0].values.tolist() == [0, 1, 2]
+
+
+@pytest.mark.parametrize(("step", "iteration"), [(10 / 3, 18), (20 / 3, 9)])
+def test_a_step_that_is_no_whole_number_of_nanoseconds_keeps_its_times(step, iteration):
+    axis = stratus.TimeAxis.of("2026-05-01", step)
+    assert axis.locate("2026-05-01T00:01") == (iteration, True)
+    assert axis.locate(axis.times(iteration)) == (iteration, True)
+    assert axis.locate("2026-05-01T00:01:00.000001") == (iteration + 1, False)
