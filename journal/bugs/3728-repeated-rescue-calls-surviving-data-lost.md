@@ -1,0 +1,10 @@
+# 3728. A rescue that is begun again marks as LOST what the survivors hold
+
+Status: open
+
+- **Who found it:** An outside test of the core.
+- **Class:** wrong answer (an interrupted rescue)
+- **Promise:** P117, P118
+- **What a user sees:** The command is interrupted, the founder leads alone for over 10 s and restarts. The new report says 'no commit is whole, so it is LOST' and names five lost batches. Everything is there, and runs with the right bits after `--confirm`. On that word the guide sends the operator to the archive, or to start afresh.
+- **Cause** (1fa55793): While `awaits_survivors`, the founder marks the other survivors down, which voids their holdings (`crates/ledger/src/members/member.rs`, `set_health`); `crates/ledger/src/log/rescue.rs:159` trusts the ledger's holders. The other side of core-rescue-report-trusts-an-old-ledger.
+- **Showed:** once in a record, and 2 of 2 by the script; the control passes
