@@ -17,8 +17,10 @@ from stratus.folder import StrPath, local_path
 from stratus.grid import Grid
 from stratus.levels import at_columns, level_of
 from stratus.member_files import wrf, writing
+from stratus.member_files.places import Domain
 from stratus.member_files.spooled import SpooledField, Tiling
 from stratus.model import vectors
+from stratus.units import in_units
 
 
 class MemberFiles:
@@ -48,18 +50,22 @@ class MemberFiles:
         grid = self.grid
         if grid is None or grid.heights is None:
             raise InvalidError(f"{self.paths[0]} has no PH and PHB, so its heights are not known.")
+        columns = getattr(table, "column_names", table)
+        if "height" in columns and "pressure" not in columns:
+            return in_units("height", table["height"], "m")
+        if lacking := [it for it in ("latitude", "longitude", "pressure") if it not in columns]:
+            raise InvalidError(f"To find its heights, the table needs the columns {lacking}.")
         with self._open(0) as member:
             logarithms = np.log(member.centred("P") + member.centred("PB"), dtype="f8")
         y, x = grid.horizontal_cells(table["latitude"], table["longitude"]).values()
         with np.errstate(invalid="ignore", divide="ignore"):
             z = level_of(
-                logarithms, np.log(np.asarray(table["pressure"], "f8")), y, x, grid.periodic
+                logarithms, np.log(in_units("pressure", table["pressure"], "Pa")), y, x, grid.periodic
             )
         below = np.nan_to_num(z).clip(0, len(logarithms) - 2).astype(int)
         column = at_columns(grid.heights, y, x, grid.periodic)
         found = column(below) + (z - below) * (column(below + 1) - column(below))
-        has_heights = "height" in getattr(table, "column_names", table)
-        given = np.asarray(table["height"], "f8") if has_heights else found
+        given = in_units("height", table["height"], "m") if "height" in columns else found
         return np.where(np.isnan(given), found, given)
 
     def write(self, state: Any, to: Iterable[StrPath] | None = None) -> None:
@@ -67,7 +73,7 @@ class MemberFiles:
 
         Every vector field of `state` is written, one member at a time. A staggered
         variable gets the change at the centres, so it is not smoothed. No file changes until all
-        are ready, and repeating the call changes nothing more.
+        are ready and have been read back, and repeating the call changes nothing more.
         """
         targets = self.paths if to is None else MemberFiles(to).paths
         if not len(targets) == len({it.resolve() for it in targets}) == len(self.paths):
@@ -79,6 +85,7 @@ class MemberFiles:
             raise InvalidError(
                 f"There are {len(targets)} files, but the state has {dict(state.sizes)}."
             )
+        self.check(_horizontal_grid(state))
         labels = [f"Member {number}, {target}" for number, target in enumerate(targets)]
         with replacing(targets) as drafts:
             writing.write({it: state[it].variable for it in names}, self.paths, drafts, labels)
@@ -88,8 +95,9 @@ class MemberFiles:
 
         Each file is read once and checked, and its values wait in a temporary file.
         """
+        self.check(None)
         with self._open(0) as first:
-            identity, shape = first.identity(), tuple(first.sizes.values())
+            shape = tuple(first.sizes.values())
             names = [it for it in state if it in first.file.variables or vectors.size_of(state[it])]
         cell_bytes = sum(vectors.numpy_type(state[name]).itemsize for name in names)
         fields, tiling = dict[str, Any](), Tiling(shape, cell_bytes)
@@ -100,16 +108,15 @@ class MemberFiles:
                 )
             fields[name] = SpooledField(tiling, len(self.paths), vectors.item_of(state[name]))
 
-        def read() -> Generator[tuple[int, str, np.ndarray, list[int]], None, None]:
+        def read() -> Generator[tuple[int, wrf.Variable], None, None]:
             for number in range(len(self.paths)):
                 with self._open(number) as member:
-                    _check_identity(member, identity)
-                    yield from ((number, name, *member.stored(name)) for name in names)
+                    yield from ((number, member.variable(name)) for name in names)
 
-        def keep(variable: tuple[int, str, np.ndarray, list[int]]) -> None:
-            number, name, stored, staggered = variable
+        def keep(job: tuple[int, wrf.Variable]) -> None:
+            number, name = job[0], job[1].name
             with wrf.labelled(self._label(number)):
-                values = _checked(name, wrf.midpoints(stored, staggered), name in missing)
+                values = _checked(name, job[1].centred(), name in missing)
                 if vectors.size_of(state[name]):
                     fields[name].write(number, values)
                 elif number == 0:
@@ -132,18 +139,13 @@ class MemberFiles:
             names = [name for name in state if vectors.size_of(state[name])]
             return {name: _checked(name, member.centred(name), name in missing) for name in names}
 
-    def check_place(self, grid: Grid) -> None:
-        """Raises unless the files' place and spacing, if they have any, are the grid's."""
-        with self._open(0) as member:
-            for name, wanted in zip(("DY", "DX"), grid.mean_spacing[-2:], strict=True):
-                own = getattr(member.file, name, wanted)
-                if grid.units["x"] == "m" and not np.isclose(own, wanted, rtol=1e-3):
-                    raise ValueError(f"its {name} is {own:g}, but the simulation's is {wanted:g}")
-            has_places = "XLAT" in member.file.variables
-            is_placed = has_places or int(getattr(member.file, "MAP_PROJ", 0)) != 0
-            if is_placed and not abs(member.shifts(grid)).max() < 0.5:
-                names = "XLAT and XLONG" if has_places else "CEN_LAT and CEN_LON"
-                raise ValueError(f"its {names} lie elsewhere than the simulation's grid")
+    def check(self, grid: Grid | None) -> None:
+        """Raises unless all the files have one time, spacing and place, which is that of `grid`."""
+        domain = None
+        for number in range(len(self.paths)):
+            with self._open(number) as member:
+                domain = domain or Domain(member, grid)
+                domain.check(member)
 
     def __repr__(self) -> str:
         return f"<MemberFiles: {len(self.paths)}, from {self.paths[0]}>"
@@ -162,10 +164,16 @@ def as_member_files(source: Any) -> MemberFiles | None:
     return source if isinstance(source, MemberFiles) else None
 
 
-def _check_identity(member: wrf.Member, first: Mapping[str, Any]) -> None:
-    for key, own in member.identity().items():
-        if own != first.get(key):
-            raise ValueError(f"its {key} is {own}, but the first member's is {first.get(key)}")
+def _horizontal_grid(state: Any) -> Grid:
+    """Where a state's columns are, by the coordinates that its simulation gave it."""
+    if not {"y", "x"} <= state.sizes.keys():
+        raise InvalidError(f"The state needs the dimensions y and x, but has {dict(state.sizes)}.")
+    coordinates = {
+        name: {"values": state[name].values, "attributes": state[name].attrs}
+        for name in ("y", "x", "crs")
+        if name in state.variables
+    }
+    return Grid.from_metadata([state.sizes[it] for it in "yx"], [False, False], coordinates)
 
 
 def _checked(name: str, values: np.ndarray, may_be_missing: bool) -> np.ndarray:

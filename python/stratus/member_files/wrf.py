@@ -1,16 +1,18 @@
 """One file in WRF's layout: its fields at the cells' centres, and its grid."""
 
 import contextlib
+import hashlib
 import itertools
 from collections.abc import Collection, Iterator
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, NamedTuple, Self
 
 import numpy as np
 
 from stratus.errors import InvalidError
 from stratus.grid import Grid
-from stratus.netcdf import open_netcdf
+from stratus.member_files import storing
+from stratus.netcdf import LOCK, open_under_lock
 
 DIMENSIONS = ("bottom_top", "south_north", "west_east")
 #: The global attributes that place a grid.
@@ -18,10 +20,48 @@ PLACEMENT = ("MAP_PROJ", "TRUELAT1", "TRUELAT2", "STAND_LON", "CEN_LAT", "CEN_LO
 GRAVITY, EARTH_RADIUS_M = 9.81, 6_370_000
 #: How far the file's own latitudes and longitudes may be from its projection's, in cells.
 MAX_MISPLACEMENT = 0.1
+#: WRF computes them in 32 bits, so they may be this far off however small the cells are.
+_ROUNDING_M = 20
+#: Beside a staggered variable, the variable with this ending has the analysis that it was given.
+ANALYSIS = "_ANALYSIS"
+#: The attribute of that record with a hash of the faces. Once they change, it no longer holds.
+_FACES = "stratus_faces"
+
+
+class Variable(NamedTuple):
+    """A variable of one member, with NaN where it is missing."""
+
+    name: str
+    values: np.ndarray
+    staggered: list[int]
+    #: The step between the values that it can hold, if they are stored as integers.
+    quantum: float
+    #: The analysis that its faces stand for, if they have not changed since it was written.
+    analysis: np.ndarray | None = None
+
+    def centred(self) -> np.ndarray:
+        """The values at the cells' centres."""
+        return midpoints(self.values, self.staggered) if self.analysis is None else self.analysis
+
+
+class Places(NamedTuple):
+    """The latitudes and longitudes of a few cells, and what the file calls them."""
+
+    names: str
+    degrees: np.ndarray
+    cells: np.ndarray
+
+    def shifts(self, grid: Grid) -> np.ndarray:
+        """How far along y and x they lie from the grid's own, in cells."""
+        shifts = np.array([*grid.horizontal_cells(*self.degrees).values()]) - self.cells
+        if grid.crs and grid.crs.is_geographic:
+            period = 360 / abs(grid.mean_spacing[-1])
+            shifts[1] = (shifts[1] + period / 2) % period - period / 2
+        return shifts
 
 
 class Member:
-    """An open file."""
+    """An open file. Whoever uses it holds `netcdf.LOCK`."""
 
     def __init__(self, file: Any) -> None:
         self.file = file
@@ -30,7 +70,8 @@ class Member:
             raise ValueError(
                 f"it lacks WRF's dimensions {DIMENSIONS[1:]}. Join other files with `xarray.concat`"
             )
-        if (times := len(file.dimensions.get("Time", [0]))) != 1:
+        has_time = any("Time" in it.dimensions for it in file.variables.values())
+        if has_time and (times := len(file.dimensions["Time"])) != 1:
             raise ValueError(f"it has {times} times, and must have one")
         self.sizes = {
             name: len(file.dimensions[name]) for name in DIMENSIONS if name in file.dimensions
@@ -40,12 +81,7 @@ class Member:
     def open(cls, path: Path, mode: str) -> Self:
         """Opens and checks a file, which the caller closes."""
         with contextlib.ExitStack() as on_error:
-            file = on_error.enter_context(open_netcdf(path, mode))
-            # The library would read zeros beyond the end of a classic file.
-            stored = (it.size * it.dtype.itemsize for it in file.variables.values())
-            if file.disk_format == "NETCDF3" and sum(stored) > path.stat().st_size:
-                raise ValueError("it is cut short")
-            member = cls(file)
+            member = cls(on_error.enter_context(open_under_lock(path, mode)))
             on_error.pop_all()
         return member
 
@@ -55,10 +91,36 @@ class Member:
             name: np.asarray(getattr(self.file, name, None)).tolist() for name in PLACEMENT
         }
         times = self.file.variables.get("Times")
-        return shared | {"Times": times and np.asarray(times[0]).astype("S").tobytes().decode()}
+        text = times and b"".join(np.asarray(times[...]).astype("S").flat).decode()
+        return shared | {"Times": text}
 
-    def stored(self, name: str) -> tuple[np.ndarray, list[int]]:
-        """A variable's values with NaN where they are missing, and its staggered axes."""
+    def staggered(self, name: str) -> list[int]:
+        """The axes along which a variable lies on the cells' faces."""
+        return [axis for axis, it in enumerate(self._dimensions(name)) if it.endswith("_stag")]
+
+    def variable(self, name: str) -> Variable:
+        """Reads a variable."""
+        values, staggered = self._values(name), self.staggered(name)
+        found = Variable(name, values, staggered, storing.quantum(self.file[name]))
+        record = self.file.variables.get(name + ANALYSIS)
+        if hasattr(record, _FACES) and getattr(record, _FACES) == _digest(values):
+            return found._replace(analysis=self._values(name + ANALYSIS))
+        return found
+
+    def store(self, new: Variable, is_changed: np.ndarray) -> None:
+        """Writes some values of a variable, and the analysis that they stand for."""
+        variable = self.file[new.name]
+        held = storing.store(variable, new.values, is_changed)
+        if new.analysis is None:
+            return
+        if (name := new.name + ANALYSIS) not in self.file.variables:
+            dimensions = [it.removesuffix("_stag") for it in variable.dimensions]
+            self.file.createVariable(name, np.result_type(variable.dtype, "f4"), dimensions)
+        about = f"The last analysis of {new.name}, at the centres"
+        self.file[name].setncatts({"description": about, _FACES: _digest(held)})
+        self.file[name][...] = new.analysis.reshape(self.file[name].shape)
+
+    def _dimensions(self, name: str) -> list[str]:
         if name not in self.file.variables:
             raise ValueError(f"it has no variable {name}")
         variable = self.file[name]
@@ -67,16 +129,18 @@ class Member:
             raise ValueError(
                 f"{name} has the dimensions {variable.dimensions}, which are not the grid's"
             )
-        values = variable[...]
-        values = values.astype("f8").filled(np.nan) if np.ma.is_masked(values) else values
+        return own
+
+    def _values(self, name: str) -> np.ndarray:
+        own, values = self._dimensions(name), storing.read(self.file[name])
         shape = [self.sizes[it.removesuffix("_stag")] + it.endswith("_stag") for it in own]
         if list(values.shape[-len(own) :]) != shape:
             raise ValueError(f"{name} has the shape {values.shape}, and not {tuple(shape)}")
-        return values.reshape(shape), [axis for axis, it in enumerate(own) if it.endswith("_stag")]
+        return values.reshape(shape)
 
     def centred(self, name: str) -> np.ndarray:
         """A variable at the cells' centres."""
-        return midpoints(*self.stored(name))
+        return self.variable(name).centred()
 
     def grid(self) -> Grid | None:
         """Where the cells are, if the file says."""
@@ -90,7 +154,7 @@ class Member:
         grid = Grid(
             shape, spacing=spacing, projection=self._projection(), levels=heights, vertical=vertical
         )
-        return grid if grid.crs is None else self._placed(grid)
+        return self._placed(grid)
 
     def _projection(self) -> str | None:
         if not (number := int(getattr(self.file, "MAP_PROJ", 0))):
@@ -106,28 +170,36 @@ class Member:
         meridian = float(self.file.CEN_LON) if number == 3 else meridian
         return f"+proj={projections[number]} +lon_0={meridian} +R={EARTH_RADIUS_M}"
 
-    def shifts(self, grid: Grid) -> np.ndarray:
-        """How far along y and x some of the file's cells lie from the grid's own, in cells."""
+    def places(self) -> Places | None:
+        """Where the file lies on the Earth, unless it is of an idealised run or does not say."""
         shape = [self.sizes[name] for name in DIMENSIONS[1:]]
         suffix = next((it for it in ("", "_M") if f"XLAT{it}" in self.file.variables), None)
+        if not int(getattr(self.file, "MAP_PROJ", suffix is not None)):
+            return None
         if suffix is None:
-            places, cells = (self.file.CEN_LAT, self.file.CEN_LON), np.subtract(shape, 1) / 2
-        else:
-            # A moving nest leaves its attributes behind.
-            cells = np.array(np.meshgrid(*([0, n // 2, n - 1] for n in shape)))
-            places = tuple(self.centred(it + suffix)[tuple(cells)] for it in ("XLAT", "XLONG"))
-        found = grid.horizontal_cells(*places)
-        return (np.array([found["y"], found["x"]]) - cells).reshape(2, -1)
+            centre = np.array([[self.file.CEN_LAT], [self.file.CEN_LON]])
+            return Places("CEN_LAT and CEN_LON", centre, np.subtract(shape, 1)[:, None] / 2)
+        # A moving nest leaves its attributes behind.
+        cells = np.reshape(np.meshgrid(*([0, n // 2, n - 1] for n in shape)), (2, -1))
+        degrees = [self.centred(it + suffix)[tuple(cells)] for it in ("XLAT", "XLONG")]
+        return Places("XLAT and XLONG", np.array(degrees), cells)
 
     def _placed(self, grid: Grid) -> Grid:
         """Moves a grid from its projection's origin to the file's cells."""
-        shifts = self.shifts(grid)
-        if not np.ptp(shifts, axis=1).max() < MAX_MISPLACEMENT:
+        if grid.crs is None or (places := self.places()) is None:
+            return grid
+        shifts = places.shifts(grid)
+        limit = max(MAX_MISPLACEMENT, min(_ROUNDING_M / grid.mean_spacing[-1], 0.5))
+        if not np.ptp(shifts, axis=1).max() < limit:
             raise ValueError(
                 "its XLAT and XLONG do not follow from its projection and DX. Give `grid=`"
             )
         origin = (0, *shifts.mean(axis=1) * grid.mean_spacing[-2:])
         return grid.replace(origin=origin[-len(grid.shape) :])
+
+
+def _digest(values: np.ndarray) -> str:
+    return hashlib.sha256(np.ascontiguousarray(values).data).hexdigest()[:16]
 
 
 def midpoints(values: np.ndarray, axes: list[int]) -> np.ndarray:
@@ -165,5 +237,5 @@ def labelled(label: str) -> Iterator[None]:
 @contextlib.contextmanager
 def opened(path: Path, label: str) -> Iterator[Member]:
     """A file for reading. Any error begins with `label`."""
-    with labelled(label), (member := Member.open(path, "r")).file:
+    with labelled(label), LOCK, (member := Member.open(path, "r")).file:
         yield member

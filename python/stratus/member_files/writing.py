@@ -5,21 +5,20 @@ threads copy the files, fetch the analysis and compute the new values.
 """
 
 import contextlib
-import hashlib
 import shutil
 from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 
 from stratus.bounded_map import bounded_map
 from stratus.decoding import is_in_memory
-from stratus.member_files import wrf
+from stratus.member_files import updates, wrf
+from stratus.netcdf import LOCK
 
-#: The attribute of a staggered variable that shows which analysis it has had added.
-APPLIED = "stratus_analysis"
 #: A lazy field that has this in its encoding is fetched from a cluster, and not through NetCDF.
 FROM_CLUSTER = "stratus_fetched"
 MAX_THREADS = 4
@@ -32,16 +31,6 @@ FETCHES, COPIES = 4, 8
 MAX_FETCHED_MEMBERS = 16
 
 
-class _Variable(NamedTuple):
-    """A variable of an open file."""
-
-    number: int
-    name: str
-    stored: np.ndarray
-    staggered: list[int]
-    applied: str | None
-
-
 def write(
     fields: Mapping[str, Any], sources: Sequence[Path], drafts: Sequence[Path], labels: list[str]
 ) -> None:
@@ -51,8 +40,9 @@ def write(
     step = min(max((held - COPIES) // FETCHES, 1), MAX_FETCHED_MEMBERS)
     numbers = range(len(drafts))
     parts = [(numbers[first : first + step], name) for first in numbers[::step] for name in fields]
-    may_fetch_ahead = held >= FETCHES and all(map(_avoids_netcdf, fields.values()))
+    may_fetch_ahead = held >= FETCHES + COPIES and all(map(_avoids_netcdf, fields.values()))
     members: dict[int, wrf.Member] = {}
+    fixed = _fixed_faces(list(fields), sources, labels)
 
     def copy(source: Path, draft: Path, label: str) -> None:
         with wrf.labelled(label):
@@ -63,18 +53,18 @@ def write(
         analyses = fields[name].isel(member=slice(group.start, group.stop)).compute()
         return analyses.transpose("member", ..., "y", "x").values
 
-    def read(number: int, name: str, analysis: np.ndarray) -> tuple[_Variable, np.ndarray]:
+    def read(number: int, name: str, analysis: np.ndarray) -> tuple[int, wrf.Variable, np.ndarray]:
         copies[number].result()
-        with wrf.labelled(labels[number]):
+        with wrf.labelled(labels[number]), LOCK:
             if number not in members:
                 members[number] = wrf.Member.open(drafts[number], "r+")
             if analysis.shape != tuple((member := members[number]).sizes.values()):
                 raise ValueError(f"its grid is {member.sizes}, but the state's is {analysis.shape}")
-            applied = getattr(member.file.variables.get(name), APPLIED, None)
-            return _Variable(number, name, *member.stored(name), applied), analysis
+            return number, member.variable(name), analysis
 
-    def update(job: tuple[_Variable, np.ndarray]) -> tuple[int, str, _Variable | None]:
-        return job[0].number, job[0].name, _updated(*job)
+    def update(job: tuple[int, wrf.Variable, np.ndarray]) -> tuple[int, str, Any]:
+        number, old, analysis = job
+        return number, old.name, updates.updated(old, analysis, fixed.get(old.name))
 
     fetched = bounded_map(fetch, parts, 2 if may_fetch_ahead else 1, ahead=1)
     jobs = (
@@ -87,15 +77,17 @@ def write(
         copies = [copier.submit(copy, *it) for it in zip(sources, drafts, labels, strict=True)]
         threads = min(max(held // COPIES, 1), MAX_THREADS)
         for number, name, new in bounded_map(update, jobs, threads, ahead=1):
-            with wrf.labelled(labels[number]):
+            with wrf.labelled(labels[number]), LOCK:
                 if new:
-                    _store(members[number].file[name], new)
+                    members[number].store(*new)
                 if name == list(fields)[-1]:
+                    with (old := wrf.Member.open(sources[number], "r")).file:
+                        updates.match_temperatures(old, members[number], fields)
                     members.pop(number).file.close()
     finally:
         copier.shutdown(cancel_futures=True)
         for member in members.values():
-            with contextlib.suppress(OSError, RuntimeError):
+            with contextlib.suppress(OSError, RuntimeError), LOCK:
                 member.file.close()
 
 
@@ -103,37 +95,13 @@ def _avoids_netcdf(field: Any) -> bool:
     return not field.chunks and (FROM_CLUSTER in field.encoding or is_in_memory(field))
 
 
-def _updated(old: _Variable, analysis: np.ndarray) -> _Variable | None:
-    """The variable with the analysis, or `None` if that changes no value."""
-    stored, applied = old.stored, None
-    # A field of the surface is analysed with the lowest level.
-    new = np.ascontiguousarray(analysis[0] if stored.ndim < analysis.ndim else analysis)
-    if old.staggered:
-        of_analysis = hashlib.sha256(new.data)
+def _fixed_faces(
+    names: list[str], sources: Sequence[Path], labels: list[str]
+) -> dict[str, np.ndarray]:
+    def read(name: str, source: Path, label: str) -> wrf.Variable:
+        with wrf.opened(source, label) as member:
+            return member.variable(name)
 
-        def mark(values: np.ndarray) -> str:
-            (digest := of_analysis.copy()).update(np.ascontiguousarray(values).data)
-            return digest.hexdigest()[:16]
-
-        new = new - wrf.midpoints(stored, old.staggered).astype(new.dtype, copy=False)
-        if not np.isfinite(new).all():
-            np.nan_to_num(new, copy=False)
-        if not new.any() or (old.applied and old.applied == mark(stored)):
-            return None
-        new = np.pad(new, [(int(axis in old.staggered),) * 2 for axis in range(new.ndim)], "edge")
-        new = wrf.midpoints(new, old.staggered)
-        new = (stored + new).astype(stored.dtype, copy=False)
-        applied = mark(new)
-    is_changed = np.isfinite(new) & (new != stored.astype(new.dtype, copy=False))
-    if not is_changed.any():
-        return None
-    kept = new if is_changed.all() else np.where(is_changed, new, stored)
-    return old._replace(stored=kept, applied=applied)
-
-
-def _store(variable: Any, new: _Variable) -> None:
-    if new.applied:
-        variable.setncattr(APPLIED, new.applied)
-    values = new.stored.reshape(variable.shape)
-    is_missing = np.isnan(values)
-    variable[...] = np.ma.where(is_missing, variable[...], values) if is_missing.any() else values
+    with wrf.opened(sources[0], labels[0]) as first:
+        names = list(filter(first.staggered, names))
+    return {it: updates.fixed_faces(map(partial(read, it), sources, labels)) for it in names}
