@@ -338,6 +338,12 @@ class Grid:
             levels=coordinates["z"]["values"] if has_levels else None,
         )
 
+    @classmethod
+    def of_simulation(cls, description: Mapping[str, Any]) -> Self:
+        """The grid in a simulation's description, which lacks any heights by column."""
+        coordinates = description["metadata"].get("coordinates", {})
+        return cls.from_metadata(description["shape"], description["periodic"], coordinates)
+
     def __eq__(self, other: object) -> bool:
         return isinstance(other, Grid) and self._identity() == other._identity()
 

@@ -22,15 +22,17 @@ class _LibraryLock:
     """
 
     def __init__(self) -> None:
-        self._own, self._depth = threading.RLock(), 0
+        #: Held alone, it keeps out the rest of this package, and lets xarray lock its own reads.
+        self.own = threading.RLock()
+        self._depth = 0
 
     def acquire(self, blocking: bool = True) -> bool:
         from xarray.backends.netCDF4_ import NETCDF4_PYTHON_LOCK
 
-        if not self._own.acquire(blocking):
+        if not self.own.acquire(blocking):
             return False
         with contextlib.ExitStack() as on_failure:
-            on_failure.callback(self._own.release)
+            on_failure.callback(self.own.release)
             if not (self._depth or NETCDF4_PYTHON_LOCK.acquire(blocking)):
                 return False
             on_failure.pop_all()
@@ -43,7 +45,7 @@ class _LibraryLock:
         self._depth -= 1
         if not self._depth:
             NETCDF4_PYTHON_LOCK.release()
-        self._own.release()
+        self.own.release()
 
     def __enter__(self) -> None:
         self.acquire()
@@ -88,6 +90,16 @@ def require_whole(path: Path) -> None:
             raise ValueError("its header is damaged") from error
         if (size := file.seek(0, os.SEEK_END)) < end:
             raise ValueError(f"it is cut short, at {size:,} of its {end:,} bytes")
+
+
+def require_whole_source(dataset: Any) -> None:
+    """Raises if xarray opened this from a classic file that is cut short."""
+    source = dataset.encoding.get("source") if hasattr(dataset, "data_vars") else None
+    try:
+        if isinstance(source, str) and os.access(source, os.R_OK) and Path(source).is_file():
+            require_whole(Path(source))
+    except ValueError as error:
+        raise InvalidError(f"Cannot read {source}: {error}.") from error
 
 
 class _Header:

@@ -26,6 +26,7 @@ def volume(dbz, vr):
     sweep = xr.Dataset(
         moments | {name: ("azimuth", np.full(360, it)) for name, it in rays.items()}, coordinates
     )
+    sweep.coords["no_echo"] = sweep.DBZH.isnull()
     return xr.DataTree.from_dict({"sweep_0": sweep})
 
 

@@ -91,6 +91,38 @@ def test_files_of_another_domain_are_not_assigned(cluster, name, experiment, att
     assert not list(sim.batches())
 
 
+def test_an_idealised_run_takes_no_files_of_another_spacing(cluster, name, experiment):
+    def restate(**attributes):
+        for path in experiment.paths:
+            with netCDF4.Dataset(path, "r+") as file:
+                file.setncatts(attributes)
+
+    restate(MAP_PROJ=0)
+    sim = cluster.simulation(name, letkf(5, 1, ["T"]), experiment.paths)
+    restate(DX=500.0)
+    for paths, member in (experiment.paths, None), (experiment.paths[:1], 2):
+        with pytest.raises(stratus.InvalidError, match="DX is 500, but the simulation's is 2000"):
+            sim.assign(paths, member=member)
+
+
+def test_a_commit_brings_its_heights_and_a_model_must_be_for_its_grid(cluster, name, tmp_path):
+    heights = np.array([0, 100, 300.0])[:, None, None] + np.arange(20).reshape(4, 5)
+    grid = stratus.Grid.around(35, -97, shape=heights.shape, spacing=3000, levels=heights)
+    model = stratus.Model({"t": "f8"})
+    model.aggregate(lambda cell, total: None)
+    sim = cluster.simulation(name, model, {"t": 1.0}, grid=grid)
+    starts = sim.export(tmp_path / "commit.zarr"), sim.read(0)
+    for n, start in enumerate(starts * 2):
+        again = cluster.simulation(f"{name}-{n % 2}", model, start)
+        assert again.grid == grid
+        assert again.read(0).stratus_digest == sim.read(0).stratus_digest
+    for model.made_for in grid.replace(spacing=1000), grid.replace(levels=heights + 50):
+        with pytest.raises(stratus.ModelError, match="was made for"):
+            sim.fork(f"{name}-other", model=model)
+        with pytest.raises(stratus.ModelError, match="was made for"):
+            cluster.simulation(f"{name}-other", model, starts[1][["t"]])
+
+
 def test_a_staggered_wind_gets_the_change_once_however_often_it_is_written(experiment):
     files, before = MemberFiles(experiment.paths), contents(experiment.paths)
     state = stratus.reference(letkf(5, 1, ["U", "T"], dtype="f4"), files, until=0)
@@ -105,7 +137,7 @@ def test_a_staggered_wind_gets_the_change_once_however_often_it_is_written(exper
     before["T"][1, 2, 3, 4] = 9
     for _ in range(2):
         files.write(state)
-        xr.testing.assert_allclose(contents(files.paths), before, rtol=1e-6)
+        xr.testing.assert_allclose(contents(files.paths).drop_vars("U_ANALYSIS"), before, rtol=1e-6)
 
 
 @pytest.mark.parametrize(
@@ -123,12 +155,12 @@ def test_a_staggered_wind_gets_the_change_once_however_often_it_is_written(exper
     ],
 )
 def test_a_bad_member_is_named(experiment, damage, message):
+    with pytest.raises(stratus.InvalidError, match="`T` has 4 members, but there are 5 files"):
+        stratus.reference(letkf(4, 1, ["T"]), experiment.paths)
     with netCDF4.Dataset(experiment.paths[3], "r+") as file:
         damage(file)
     with pytest.raises(stratus.InvalidError, match=f"Member 3, .*member_03.nc: {message}"):
         stratus.reference(letkf(5, 1, ["T"]), experiment.paths)
-    with pytest.raises(stratus.InvalidError, match="`T` has 4 members, but there are 5 files"):
-        stratus.reference(letkf(4, 1, ["T"]), experiment.paths)
 
 
 def test_no_file_changes_unless_all_can_be_written(experiment, tmp_path):

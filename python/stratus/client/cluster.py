@@ -187,7 +187,6 @@ class Cluster:
             retained,
             stated_shape,
         )
-        from stratus.client.initial import Initial
         from stratus.client.iterations import positive
         from stratus.client.pieces import check_part
         from stratus.client.simulation import Simulation
@@ -204,12 +203,9 @@ class Cluster:
             raise errors.InvalidError(
                 f"{name} has no initial state yet. Give `initial=`, or --initial."
             )
-        model, grid = completed(model, initial, grid, existing)
-        source, shape = None, stated_shape(grid, shape)
         is_shared = part is not None and part[1] > 1
-        if initial is not None:
-            source = Initial(initial, model, grid, shape, existing, is_shared)
-        shape = source.shape if source else shape or (existing or {})["shape"]
+        model, grid, source = completed(model, initial, grid, existing, shape, is_shared)
+        shape = source.shape if source else stated_shape(grid, shape) or (existing or {})["shape"]
         readers = [readers] if isinstance(readers, str) else readers
         options = {
             "priority": priority,

@@ -4,6 +4,7 @@ import contextlib
 import os
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
+from importlib.util import find_spec
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self
 
@@ -17,6 +18,7 @@ from stratus.folder import StrPath, local_path
 from stratus.grid import AXES
 from stratus.member_files import as_member_files, wrf
 from stratus.model import vectors
+from stratus.netcdf import LOCK, require_whole, require_whole_source
 from stratus.units import conversion, split_units
 
 if TYPE_CHECKING:
@@ -78,6 +80,7 @@ def opened(source: Any, model: Declaration) -> Any:
         return files.fields(model.state, model.missing_state)
     is_path = isinstance(source, str | os.PathLike)
     found, is_export = _open(source, model.state) if is_path else (source, False)
+    require_whole_source(found)
     if not _is_commit(found):
         return wrf.unstaggered(found, model.state) if hasattr(found, "data_vars") else found
     found = found.copy()
@@ -318,15 +321,16 @@ def _open(path: StrPath, fields: Mapping[str, str]) -> tuple[Any, bool]:
         if Path(path).suffix == ".npz":
             return dict(np.load(local_path(path))), False
         if local_path(path).is_file():
-            dataset, is_export = xr.open_dataset(local_path(path), **options), False
+            require_whole(local_path(path))
+            with LOCK:
+                dataset, is_export = xr.open_dataset(local_path(path), lock=LOCK, **options), False
         else:
             dataset, is_export = _open_zarr(path, list(fields), options)
     except InvalidError:
         raise
     except (OSError, TypeError, ValueError) as error:
-        raise InvalidError(
-            f"Cannot open {path}: {error} (NetCDF needs `pip install netcdf4`.)"
-        ) from error
+        advice = "" if find_spec("netCDF4") else " (NetCDF needs `pip install netcdf4`.)"
+        raise InvalidError(f"Cannot open {path}: {error}{advice}") from error
     if isinstance(dataset, dict):
         return dataset, False
     return dataset.squeeze(

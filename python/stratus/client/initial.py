@@ -22,7 +22,7 @@ from stratus.client.spool import Spool, corner, spooled
 from stratus.decoding import is_in_memory, is_labelled
 from stratus.errors import ConflictError, InvalidError
 from stratus.folder import StrPath
-from stratus.grid import Grid
+from stratus.grid import Grid, heights_digest
 from stratus.member_files import MemberFiles, as_member_files
 from stratus.member_files.spooled import TILE_BYTES, spooled_digest
 from stratus.model import vectors
@@ -87,9 +87,12 @@ class Initial:
         self._cutting = threading.Lock()
         #: Whether a box was found to have other cells alone than in the slabs.
         self.has_cut_boxes = False
+        if files := as_member_files(source):
+            files.check(Grid.of_simulation(existing) if existing and is_assigned else grid)
         opened = fields.opened(source, self._model)
+        self._heights = opened.get("height") if hasattr(opened, "data_vars") else None
         #: Member files have been copied, so they cannot change, and are read as whole vectors.
-        self._is_copied = as_member_files(source) is not None
+        self._is_copied = files is not None
         if not isinstance(opened, Mapping) and not callable(opened):
             raise InvalidError(
                 f"{'An assignment' if is_assigned else '`initial`'} is a dict of fields, an xarray "
@@ -135,8 +138,7 @@ class Initial:
         self._check_shapes(given, self.shape)
         self._crs = grid_mappings.projection(opened, given.split)
         if grid is None and existing and tuple(existing["shape"]) == self.shape:
-            placed = existing["metadata"].get("coordinates")
-            grid = Grid.from_metadata(self.shape, existing["periodic"], placed) if placed else None
+            grid = Grid.of_simulation(existing) if existing["metadata"].get("coordinates") else None
         #: The grid, if the caller or the source's coordinates give one.
         self.grid = grid
         if grid is None and not is_assigned:
@@ -158,6 +160,7 @@ class Initial:
         """New values for some fields of the simulation that has this description."""
         model, shape = Declaration.of(description), description["shape"]
         if member is not None and (files := as_member_files(source)):
+            files.check(Grid.of_simulation(description))
             source = files.fields_of_member(model.state, model.missing_state)
         return cls(
             source, model, None, shape, description, is_shared, is_assigned=True, member=member
@@ -167,6 +170,13 @@ class Initial:
     def whole(self) -> Box:
         """The box of all the cells."""
         return tuple(slice(0, length) for length in self.shape)
+
+    def grid_over_terrain(self) -> Grid | None:
+        """The grid with its heights, if the source's z says that those are its field `height`."""
+        if self._heights is None or not (self.grid and heights_digest(self.grid.to_metadata())):
+            return None
+        heights = self._heights.transpose(*self.grid.axes).to_numpy()
+        return self.grid.replace(levels=heights, vertical=None, periodic=self.periodic)
 
     def attributes(self, field: str) -> dict[str, Any]:
         """A field's attributes in the source Dataset, such as its units."""

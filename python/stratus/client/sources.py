@@ -1,9 +1,13 @@
-"""Completes a model and a grid from each other, and from the initial state's member files."""
+"""Settles a simulation's grid, and completes and checks its model and initial state against it."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import TYPE_CHECKING, Any
 
-from stratus.client.definition import checked
+import numpy as np
+
+from stratus.client.definition import checked, stated_shape
+from stratus.client.initial import Initial
+from stratus.errors import ModelError
 from stratus.grid import Grid, heights_digest
 from stratus.member_files import as_member_files
 
@@ -12,16 +16,31 @@ if TYPE_CHECKING:
 
 
 def completed(
-    model: "Model", initial: Any, grid: Grid | None, existing: Mapping[str, Any] | None
-) -> tuple["Model", Grid | None]:
-    """The model with a field for any heights by column, and the grid if that is known by now."""
-    if grid is None and existing is None and (files := as_member_files(initial)):
+    model: "Model",
+    initial: Any,
+    grid: Grid | None,
+    existing: Mapping[str, Any] | None,
+    shape: Sequence[int] | None = None,
+    is_shared: bool = False,
+) -> tuple["Model", Grid | None, Initial | None]:
+    """The model with a field for any heights by column, the grid to state, and the cells."""
+    files, model = as_member_files(initial), checked(model)
+    if grid is None and existing is None and files:
         grid = files.grid
-    model = checked(model).on(grid if isinstance(grid, Grid) else None)
-    if grid is None and existing and stored_heights(existing):
-        files = as_member_files(initial)
-        return model.with_heights(getattr(files and files.grid, "heights", None)), None
-    return model, grid
+    shape = stated_shape(grid, shape)
+    if grid is None and existing:
+        _check_made_for(model, Grid.of_simulation(existing))
+        if stored_heights(existing):
+            model = model.with_heights(getattr(files and files.grid, "heights", None))
+    model = model.on(grid)
+    if initial is None:
+        return model, grid, None
+    source = Initial(initial, model, grid, shape, existing, is_shared)
+    if grid is None and existing is None:
+        if over_terrain := source.grid_over_terrain():
+            return completed(model, initial, over_terrain, None, shape, is_shared)
+        _check_made_for(model, source.grid or Grid(source.shape))
+    return model, grid, source
 
 
 def stored_heights(description: Mapping[str, Any]) -> str | None:
@@ -30,9 +49,19 @@ def stored_heights(description: Mapping[str, Any]) -> str | None:
     return heights_digest(description["metadata"].get("coordinates", {})) if has_field else None
 
 
-def check_place(source: Any, description: Mapping[str, Any]) -> None:
-    """Raises if member files lie elsewhere than a simulation's grid, as a moved nest does."""
-    placed = description["metadata"].get("coordinates", {})
-    if "crs" not in placed or not (files := as_member_files(source)):
+def _check_made_for(model: "Model", grid: Grid) -> None:
+    """Like `Model.on`, for a grid from coordinates, which are rounded and may lack an axis."""
+    if (own := model.made_for) is None:
         return
-    files.check_place(Grid.from_metadata(description["shape"], description["periodic"], placed))
+    digest, own_digest = (heights_digest(it.to_metadata()) for it in (grid, own))
+    is_same = own.shape == grid.shape and digest in (None, own_digest)
+    for axis, centres in grid.coordinates().items():
+        if is_same and not np.array_equal(centres, np.arange(len(centres))):
+            gaps = np.diff([centres, own.coordinates()[axis]])
+            gaps = gaps if axis == "z" else abs(gaps)
+            is_same = np.allclose(gaps[0], gaps[1], rtol=1e-3, atol=0)
+    if not is_same:
+        raise ModelError(
+            f"The model was made for {own}, and not for the simulation's {grid}. Make it again "
+            "with that grid."
+        )

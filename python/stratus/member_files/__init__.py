@@ -60,7 +60,11 @@ class MemberFiles:
         y, x = grid.horizontal_cells(table["latitude"], table["longitude"]).values()
         with np.errstate(invalid="ignore", divide="ignore"):
             z = level_of(
-                logarithms, np.log(in_units("pressure", table["pressure"], "Pa")), y, x, grid.periodic
+                logarithms,
+                np.log(in_units("pressure", table["pressure"], "Pa")),
+                y,
+                x,
+                grid.periodic,
             )
         below = np.nan_to_num(z).clip(0, len(logarithms) - 2).astype(int)
         column = at_columns(grid.heights, y, x, grid.periodic)

@@ -7,8 +7,9 @@ import numpy as np
 import xarray as xr
 
 from stratus.radar import files
+from stratus.radar.formats.cfradial import NO_ECHO, RANGE_FOLDED
 from stratus.radar.placement import fixed_site
-from stratus.radar.quantities import REFLECTIVITY, VELOCITY
+from stratus.radar.quantities import REFLECTIVITY, VELOCITY, find
 from stratus.radar.volume import Site, Sweep, common_range_m, signed
 
 _UNITS = dict.fromkeys(REFLECTIVITY, "dBZ") | dict.fromkeys(VELOCITY, "m s-1")
@@ -23,8 +24,9 @@ def open_volume(
     """Reads a radar file into a DataTree, to be changed and then passed to `read`.
 
     The tree is laid out like xradar's, with the groups `sweep_0`, `sweep_1` and so on. Every gate
-    with no data is NaN, so arithmetic cannot turn it into a measurement. All rays of a sweep have
-    the time of its start. `site` and `partial` are as for `read`.
+    with no data is NaN, so arithmetic cannot turn it into a measurement. The coordinates `no_echo`
+    and `range_folded` mark the gaps in the reflectivity that the file explains. All rays of a sweep
+    have the time of its start. `site` and `partial` are as for `read`.
     """
     with files.opened(path, partial=partial) as volume:
         antenna = fixed_site(volume) if site is None else Site(*site)
@@ -36,9 +38,13 @@ def open_volume(
 def _dataset(number: int, sweep: Sweep) -> xr.Dataset:
     range_m = common_range_m(sweep.moments.values())
     variables: dict[str, Any] = {}
+    gaps: dict[str, Any] = {}
     for name, moment in sweep.moments.items():
         attributes = ({"units": _UNITS[name]} if name in _UNITS else {}) | dict(moment.attributes)
-        variables[name] = ("ray", "range"), moment.at(range_m).measured.astype("f4"), attributes
+        values, gates = moment.at(range_m), ("ray", "range")
+        variables[name] = gates, values.measured.astype("f4"), attributes
+        if name == find(sweep, None, REFLECTIVITY):
+            gaps = {NO_ECHO: (gates, values.clear), RANGE_FOLDED: (gates, values.folded)}
     turn, climb = (np.nansum(abs(signed(np.diff(it)))) for it in (sweep.azimuth, sweep.elevation))
     is_rhi, rays = climb > turn, len(sweep.azimuth)
     variables |= {
@@ -54,4 +60,4 @@ def _dataset(number: int, sweep: Sweep) -> xr.Dataset:
         "range": ("range", range_m, {"units": "m"}),
     }
     angle = "elevation" if is_rhi else "azimuth"
-    return xr.Dataset(variables, coordinates).sortby(angle).swap_dims(ray=angle)
+    return xr.Dataset(variables, coordinates | gaps).sortby(angle).swap_dims(ray=angle)

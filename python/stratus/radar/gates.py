@@ -70,7 +70,7 @@ def read(
     `stratus.observations`. Its kinds are `reflectivity`, `radial_velocity` and `clear_air`.
 
     Gates are dropped as `no_echo`, `range_folded`, `velocity_only`, `no_direction`, `off_grid`
-    or `aliased`.
+    or `aliased`. With `clear_air`, a gap that the format does not call clear is `not_measured`.
     """
     if grid.crs is None or len(grid.shape) != 3 or grid.vertical:
         raise InvalidError(
@@ -116,7 +116,7 @@ def _gates(scan: _Scan, dropped: Counter[str]) -> tuple[list[Floats], Floats, Fl
     """A sweep's rays in the order of their azimuths, with each gate's reflectivity and velocity."""
     sweep, *names = scan
     range_m = common_range_m(sweep.moments[name] for name in names if name)
-    (dbz, folded), (vr, _) = (_values(sweep, name, range_m) for name in names)
+    (dbz, folded, _), (vr, *_) = (_values(sweep, name, range_m) for name in names)
     if scan.velocity:
         vr *= to_outward_m_s(scan.velocity, sweep.moments[scan.velocity])
     dropped.update(_unusable(dbz, vr, folded))
@@ -155,7 +155,7 @@ def _values(sweep: Sweep, name: str | None, range_m: Floats) -> Values:
     if name:
         return sweep.moments[name].at(range_m)
     shape = len(sweep.azimuth), len(range_m)
-    return Values(np.full(shape, np.nan), np.zeros(shape, bool))
+    return Values(np.full(shape, np.nan), *np.zeros((2, *shape), bool))
 
 
 def _unusable(dbz: Floats, vr: Floats, folded: np.ndarray) -> dict[str, int]:

@@ -6,8 +6,15 @@ from stratus.units import conversion
 
 _OUTWARD = "radial_velocity_of_scatterers_away_from_instrument"
 # In order of preference. The short names are ODIM's and xradar's, and the long ones CfRadial's.
-REFLECTIVITY = ("DBZH", "DBZ", "DBZV", "equivalent_reflectivity_factor", "DBZC", "DBTH", "TH")
-VELOCITY = ("VRADDH", "VRADH", "VRAD", "VEL", f"corrected_{_OUTWARD}", _OUTWARD, "VRADV")
+# Those of two letters are UF's, which Radx keeps.
+REFLECTIVITY = (
+    "DBZH", "DBZ", "DBZV", "equivalent_reflectivity_factor", "DBZC", "CZ", "DZ", "DBTH", "TH",
+)  # fmt: skip
+_UNFOLDED = (
+    "VRADDH", f"corrected_{_OUTWARD}", "corrected_velocity", "dealiased_velocity",
+    "unfolded_velocity", "VRADDV",
+)  # fmt: skip
+VELOCITY = (*_UNFOLDED, "VRADH", "VRAD", "VEL", "VE", _OUTWARD, "VRADV", "VR")
 #: These include ground clutter, but Py-ART and others give them the reflectivity's standard name.
 _UNFILTERED = ("total_power", "DBT", "DBZ_TOT", "DBTH", "TH")
 

@@ -16,6 +16,8 @@ from stratus.radar.volume import Floats, Site, Sweep, Values
 ERRORS = {"reflectivity": 5.0, "clear_air": 5.0, "radial_velocity": 2.0}
 #: A box is clear if no gate in it has more than this. Its value is then 0 dBZ.
 MAX_CLEAR_DBZ = 5.0
+#: No weather radar folds its velocities at less than this.
+MIN_NYQUIST_M_S = 3.0
 
 
 @dataclass(frozen=True)
@@ -36,10 +38,11 @@ class Averaging:
             np.isfinite(values.measured),
             np.isfinite(sweep.azimuth + sweep.elevation),
         )
-        is_used = has_value
+        is_used, gaps = has_value, "no_echo"
         if self.clear_air_m and kind == "reflectivity":
             # A ray that has no value at all may not have been transmitted.
-            is_used = ~values.folded & has_value.any(axis=1, keepdims=True)
+            is_used = has_value | (values.clear & has_value.any(axis=1, keepdims=True))
+            gaps = "not_measured"
         ray, gate = np.nonzero(is_used & is_aimed[:, None])
         beams = trace(self.site, sweep.azimuth[ray], sweep.elevation[ray], range_m[gate])
         bearing, azimuth = np.radians(beams.bearing), np.radians(sweep.azimuth[ray])
@@ -60,12 +63,13 @@ class Averaging:
         is_inside = self.grid.contains(self.grid.cells(*beams[:3]), self.outside)
         dropped = Counter(
             range_folded=int(values.folded.sum()),
-            no_echo=int((~is_used & ~values.folded).sum()),
             no_direction=int(is_used.sum()) - len(gates),
             off_grid=int((~is_inside).sum()),
         )
+        dropped[gaps] = int((~is_used & ~values.folded).sum())
         offsets_m = (beams.ground_m * [np.cos(azimuth), np.sin(azimuth)])[:, is_inside]
-        found = pd.concat(self._averaged(kind, gates[is_inside], offsets_m, sweep, dropped))
+        fold_m_s = _fold_m_s(sweep, gates["value"])
+        found = pd.concat(self._averaged(kind, gates[is_inside], offsets_m, fold_m_s, dropped))
         site = {f"radar_{name}": float(value) for name, value in self.site._asdict().items()}
         shared = {
             "time": sweep.start.astype("M8[ms]"),
@@ -77,26 +81,43 @@ class Averaging:
         ), dropped
 
     def _averaged(
-        self, kind: str, gates: pd.DataFrame, offsets_m: Floats, sweep: Sweep, dropped: Counter[str]
+        self,
+        kind: str,
+        gates: pd.DataFrame,
+        offsets_m: Floats,
+        fold_m_s: float,
+        dropped: Counter[str],
     ) -> Iterator[pd.DataFrame]:
         is_echo = gates["value"].notna().to_numpy()
         echoes = gates[is_echo].assign(gates=1)
         if self.superob_m:
-            keys = offsets_m[:, is_echo] // self.superob_m
+            keys = _boxes(offsets_m[:, is_echo], echoes["height"], self.superob_m)
             if kind == "radial_velocity":
                 # The mean across a fold is no velocity at all.
                 median = (
                     echoes["value"].groupby([*keys]).transform("quantile", interpolation="lower")
                 )
-                is_folded = (
-                    abs(echoes["value"] - median) > (sweep.nyquist_m_s or np.inf)
-                ).to_numpy()
+                is_folded = (abs(echoes["value"] - median) > fold_m_s).to_numpy()
                 dropped["aliased"] += int(is_folded.sum())
                 echoes, keys = echoes[~is_folded], keys[:, ~is_folded]
             boxes = echoes.groupby([*keys])
             echoes = boxes.mean().assign(gates=boxes.size())
         yield echoes.assign(kind=kind).reset_index(drop=True)
         if self.clear_air_m and kind == "reflectivity":
-            boxes = gates.groupby([*(offsets_m // self.clear_air_m)])
+            boxes = gates.groupby([*_boxes(offsets_m, gates["height"], self.clear_air_m)])
             clear = boxes.mean().assign(gates=boxes.size(), value=0.0, kind="clear_air")
             yield clear[~(boxes["value"].max() > MAX_CLEAR_DBZ)].reset_index(drop=True)
+
+
+def _boxes(offsets_m: Floats, heights: pd.Series, side_m: float) -> Floats:
+    """The three indices of each gate's box. A column of boxes begins at its lowest gate."""
+    columns = offsets_m // side_m
+    above_m = heights - heights.groupby([*columns]).transform("min")
+    return np.vstack([columns, above_m.to_numpy() // side_m])
+
+
+def _fold_m_s(sweep: Sweep, velocities: pd.Series) -> float:
+    """The Nyquist velocity. If none is stated, a sweep that has a fold shows it as its extreme."""
+    if 0 < sweep.nyquist_m_s < 1000:
+        return sweep.nyquist_m_s
+    return float(np.fmax(velocities.abs().max(), MIN_NYQUIST_M_S))

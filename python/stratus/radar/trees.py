@@ -152,9 +152,9 @@ def _with_gaps(
     nearest = stored.range_m[np.searchsorted(stored.range_m, range_m - _ROUNDING_M)]
     if (abs(nearest - range_m) > _ROUNDING_M).any():
         raise _refusal(f"the gates of {name} do not lie where its file says that they do")
-    measured, folded = stored.at(moment.range_m)
+    measured, folded, clear = stored.at(moment.range_m)
     values.measured[np.isnan(measured)[rays]] = np.nan
-    return replace(moment, decode=lambda: Values(values.measured, folded[rays]))
+    return replace(moment, decode=lambda: Values(values.measured, folded[rays], clear[rays]))
 
 
 def _refusal(reason: str) -> InvalidError:

@@ -26,13 +26,17 @@ class Packing(NamedTuple):
     empty: tuple[float, ...] = ()
     #: The code among `empty` for an echo whose range is ambiguous.
     folded: int | None = None
+    #: The code among `empty` that means only this: the gate was measured, and had no echo.
+    clear: float | None = None
 
 
 class Values(NamedTuple):
-    """A moment by ray and gate, with NaN for no data, and which gates are range-folded."""
+    """A moment by ray and gate, with NaN for no data, and what its format says of those gaps."""
 
     measured: Floats
     folded: NDArray[np.bool_]
+    #: Measured, with no echo. A gap that is neither folded nor clear says nothing of the weather.
+    clear: NDArray[np.bool_]
 
 
 @dataclass(frozen=True)
@@ -54,9 +58,9 @@ class Moment:
         count = len(self.range_m)
         gate = np.floor((range_m - self.range_m[0]) / _length_m(self.range_m) + 0.5).astype(int)
         inside, gate = (gate >= 0) & (gate < count), gate.clip(0, count - 1)
-        measured, folded = (array.take(gate, axis=1) for array in values)
+        measured, folded, clear = (array.take(gate, axis=1) for array in values)
         measured[:, ~inside] = np.nan
-        return Values(measured, folded & inside)
+        return Values(measured, folded & inside, clear & inside)
 
 
 @dataclass(frozen=True)
@@ -82,8 +86,13 @@ class Volume:
     lacking: str | None = None
 
 
-def packed(stored: Any, packing: Packing, first_m: float, length_m: float) -> Moment:
-    """A moment of stored numbers, by ray and gate. `first_m` is to the first gate's centre."""
+def packed(
+    stored: Any, packing: Packing, first_m: float, length_m: float, counts: ArrayLike | None = None
+) -> Moment:
+    """A moment of stored numbers, by ray and gate. `first_m` is to the first gate's centre.
+
+    `counts` has each ray's number of gates, if some rays are padded.
+    """
     if not length_m > 0:
         raise ValueError(f"its gates are {length_m} m long")
 
@@ -92,9 +101,14 @@ def packed(stored: Any, packing: Packing, first_m: float, length_m: float) -> Mo
         measured = numbers.astype("f8") * packing.gain + packing.offset
         for code in packing.empty:
             measured[numbers == code] = np.nan
-        if packing.folded is None:
-            return Values(measured, np.zeros(numbers.shape, bool))
-        return Values(measured, numbers == packing.folded)
+        folded, clear = (
+            np.zeros(numbers.shape, bool) if code is None else numbers == code
+            for code in (packing.folded, packing.clear)
+        )
+        if counts is not None:
+            is_padding = np.arange(numbers.shape[1]) >= np.reshape(counts, (-1, 1))
+            measured[is_padding], folded[is_padding], clear[is_padding] = np.nan, False, False
+        return Values(measured, folded, clear)
 
     return Moment(decode, first_m + length_m * np.arange(stored.shape[1], dtype="f8"), packing)
 

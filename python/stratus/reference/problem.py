@@ -12,7 +12,7 @@ import xarray as xr
 
 from stratus.client import batches as tables
 from stratus.client import diagnostics, kinds
-from stratus.client.definition import field_attributes, stated_shape
+from stratus.client.definition import field_attributes
 from stratus.client.history import Ack
 from stratus.client.initial import Initial, InitialLike
 from stratus.client.iterations import first_iteration
@@ -57,8 +57,9 @@ class Problem:
         axis: TimeAxis | None,
     ) -> "Problem":
         tables.check_invalid(invalid)
-        model, grid = completed(model, initial, grid, None)
-        source = Initial(initial, model, grid, stated_shape(grid, shape))
+        model, grid, source = completed(model, initial, grid, None, shape)
+        if source is None:
+            raise InvalidError("The reference needs an initial state.")
         grid = source.grid or Grid(source.shape)
         grid = grid.replace(periodic=source.periodic if periodic is None else periodic)
         cells = source.all_cells()

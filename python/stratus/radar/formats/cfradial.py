@@ -4,7 +4,6 @@ Version 2 has a group for each sweep. Version 1 has all rays in its root, and li
 starts and ends. Its moments may be one long row, along `n_points`.
 """
 
-import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
 from functools import partial
@@ -15,9 +14,13 @@ import numpy as np
 import xarray as xr
 
 from stratus.decoding import FILLS, decoded, without_stale_range
+from stratus.netcdf import LOCK
+from stratus.radar.formats import nexrad
 from stratus.radar.volume import Floats, Moment, Packing, Sweep, Values, Volume
 from stratus.units import in_units
 
+#: The masks by which a sweep of a tree says why its reflectivity has gaps.
+RANGE_FOLDED, NO_ECHO = "range_folded", "no_echo"
 _SITE_UNITS = {"latitude": "degrees", "longitude": "degrees", "altitude": "m"}
 _FROM_IRIS = (
     "xradar made it from IRIS (Sigmet), whose empty gates it may show as measurements. Give the "
@@ -32,8 +35,6 @@ _REFUSED = {
     "hpl": "it is from a Halo Photonics lidar, which measures no reflectivity",
     "metek": "it is from a Metek MRR, which does not scan",
 }
-# The NetCDF library is not thread-safe, and xarray does not lock it while it reads metadata.
-_NETCDF_LOCK = threading.RLock()
 
 
 @contextmanager
@@ -43,7 +44,8 @@ def opened(source: bytes | Path) -> Iterator[xr.DataTree]:
         import netCDF4  # noqa: F401  (xarray would not say that it is this package that is missing.)
     engine = "netcdf4" if isinstance(source, bytes) else "zarr"
     options: dict[str, Any] = {"decode_times": False, "decode_timedelta": False}
-    with _NETCDF_LOCK, xr.open_datatree(source, engine=engine, **options) as tree:
+    # xarray does not lock the library while it reads metadata.
+    with LOCK.own, xr.open_datatree(source, engine=engine, **options) as tree:
         yield tree
 
 
@@ -84,6 +86,10 @@ def sweeps(node: xr.DataTree, tree: xr.DataTree) -> Iterator[Sweep]:
     for number in range(group.sizes[each]):
         part = group.isel({each: number})
         first, last = (int(part[f"sweep_{end}_ray_index"]) for end in ("start", "end"))
+        if last >= group.sizes[ray]:
+            raise NotImplementedError(
+                f"it is incomplete: sweep {number} ends at ray {last}, of {group.sizes[ray]} rays"
+            )
         for rays in _by_gates(part.isel({ray: slice(first, last + 1)})):
             yield _sweep(rays, (number,), is_nexrad)
 
@@ -146,9 +152,9 @@ def _packing(moment: xr.DataArray, is_nexrad: bool) -> Packing | None:
     packing = Packing(stored.get("scale_factor", 1), stored.get("add_offset", 0))
     is_unsigned = np.dtype(stored["dtype"]).kind == "u" and "scale_factor" in stored
     if is_nexrad and is_unsigned:
-        return packing._replace(empty=(0, 1), folded=1)
+        return nexrad.CODES._replace(gain=packing.gain, offset=packing.offset)
     if "_Undetect" in stored:
-        return packing._replace(empty=(stored["_Undetect"],))
+        return packing._replace(empty=(stored["_Undetect"],), clear=stored["_Undetect"])
     # Radars that pack into unsigned numbers keep 0 for no data, unless they name a fill value.
     if is_unsigned and all(stored.get(fill) is None for fill in FILLS):
         return packing._replace(empty=(0,))
@@ -160,14 +166,21 @@ def _values(rays: xr.Dataset, name: str, packing: Packing | None) -> Values:
     measured = (
         _in_rows(moment, rays) if moment.ndim == 1 else _unpacked(moment.transpose(..., "range"))
     )
-    folded = np.zeros(measured.shape, bool)
+    folded, clear = (np.isnan(measured) & _mask(rays, it) for it in (RANGE_FOLDED, NO_ECHO))
     if packing and packing.empty:
         numbers = (measured - packing.offset) / packing.gain
         for code in packing.empty:
             is_code = np.isclose(numbers, code, rtol=1e-6, atol=1e-6 if packing.gain == 1 else 0.05)
             measured[is_code] = np.nan
             folded = is_code if code == packing.folded else folded
-    return Values(measured, folded)
+            clear = is_code if code == packing.clear else clear
+    return Values(measured, folded, clear)
+
+
+def _mask(rays: xr.Dataset, name: str) -> Any:
+    if name not in rays.variables or rays[name].ndim != 2:
+        return False
+    return rays[name].transpose(..., "range").to_numpy() == 1
 
 
 def _unpacked(moment: xr.DataArray) -> Floats:

@@ -24,13 +24,15 @@ def _sweep(scan: Any, number: int) -> Sweep:
     how, rays = attributes("how/extended", scan) | attributes("how", scan), scan["ray_header"][:]
     length_m = how["range_step"] * how["range_samples"]
     first_m = how.get("range_start", 0) + length_m / 2
-    moments = {}
+    moments, packed_m_s = {}, np.nan
     for stored in numbered(scan, "moment_").values():
         if len(stored) != len(rays):
             raise ValueError(f"{stored.name} has {len(stored)} rays, and not {len(rays)}")
         about = own_attributes(stored)
         name = about["moment"].upper()
         packing = _packing(stored.dtype, about)
+        if _NAMES.get(name) == "VRADH" and packing.empty:
+            packed_m_s = about["dyn_range_max"]
         moments[_NAMES.get(name, name)] = packed(stored, packing, first_m, length_m)
     return Sweep(
         (number,),
@@ -38,7 +40,7 @@ def _sweep(scan: Any, number: int) -> Sweep:
         signed(midway(rays["elevation_start"], rays["elevation_stop"])),
         moments,
         np.datetime64(int(rays["timestamp"].min()), "us"),
-        float(how.get("nyquist_velocity", np.nan)),
+        float(how.get("nyquist_velocity", packed_m_s)),
     )
 
 

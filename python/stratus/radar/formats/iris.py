@@ -29,9 +29,9 @@ _END_OF_RAY, _DATA_RUN = 1, 0x8000
 #: The data type that holds more about each ray, and its version that has the antenna's position.
 _EXTENDED_HEADER, _WITH_POSITION = 0, 1
 
-# 0 is "no data". The highest number is "not scanned", except in a folded velocity of one byte.
+# 0 is below the thresholds. The highest number is "not scanned", but for a folded velocity's byte.
 _BYTE, _WORD = (0, 255), (0, 65535)
-_HALF_DB, _HUNDREDTHS = Packing(0.5, -32, _BYTE), Packing(0.01, -327.68, _WORD)
+_HALF_DB, _HUNDREDTHS = Packing(0.5, -32, _BYTE, clear=0), Packing(0.01, -327.68, _WORD, clear=0)
 _SQUARED_RATIO, _RATIO = Packing(1 / 253, -1 / 253, _BYTE), Packing(1 / 65533, -1 / 65533, _WORD)
 #: By data type. Where a moment is there in both sizes, the later and finer one is kept.
 _TYPES = {
@@ -169,14 +169,12 @@ def _sweep(number: int, stream: bytes, rays: dict[int, NDArray[np.uint16]], task
 
 def _moment(words: NDArray[np.uint16], bits: int, packing: Packing, task: _Task) -> Moment:
     stored = words[:, _RAY_HEADER_WORDS:].view(f"<u{bits // 8}")[:, : task.gates]
-    # What follows the last gate of a short ray need not be zeros.
-    stored[np.arange(task.gates) >= words[:, [_GATE_COUNT]]] = 0
-    moment = packed(stored, packing, task.first_m, task.length_m)
+    moment = packed(stored, packing, task.first_m, task.length_m, words[:, _GATE_COUNT])
     if packing is not _SQUARED_RATIO:
         return moment
 
     def decode() -> Values:
-        squares, folded = moment.decode()
-        return Values(np.sqrt(squares), folded)
+        squares = moment.decode()
+        return squares._replace(measured=np.sqrt(squares.measured))
 
     return replace(moment, decode=decode)

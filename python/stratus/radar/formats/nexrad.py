@@ -15,7 +15,8 @@ from stratus.radar.volume import Packing, Volume
 _VOLUME_HEADER_BYTES, _LINK_HEADER_BYTES, _HEADERS_BYTES = 24, 12, 28
 #: Every message but 29 and 31 is padded to this size.
 _FRAME_BYTES = 2432
-_BELOW_THRESHOLD, _RANGE_FOLDED = 0, 1
+#: 0 is "below threshold", and 1 is "range folded".
+CODES = Packing(empty=(0, 1), folded=1, clear=0)
 #: The statuses of the first ray of an elevation, of a volume, and of a volume's last elevation.
 _STARTS = (0, 3, 5)
 _ELEVATION_END, _VOLUME_START, _VOLUME_END = 2, 3, 4
@@ -125,7 +126,7 @@ def _message_1(body: memoryview) -> _Radial:
 
 
 def _packing(scale: float, zero: float) -> Packing:
-    return Packing(1 / scale, -zero / scale, (_BELOW_THRESHOLD, _RANGE_FOLDED), _RANGE_FOLDED)
+    return CODES._replace(gain=1 / scale, offset=-zero / scale)
 
 
 def _time(day: int, time_ms: int) -> np.datetime64:

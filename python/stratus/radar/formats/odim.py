@@ -4,19 +4,18 @@ An attribute may stand in the root, in a dataset or beside the data. The innermo
 """
 
 from dataclasses import replace
-from functools import partial
 from typing import Any
 
 import numpy as np
 
+from stratus.radar.formats import odim_codes
 from stratus.radar.formats.hdf5 import attributes, numbered, own_attributes
-from stratus.radar.quantities import REFLECTIVITY
+from stratus.radar.quantities import VELOCITY
 from stratus.radar.volume import (
     Floats,
     Moment,
     Packing,
     Sweep,
-    Values,
     Volume,
     instant,
     midway,
@@ -25,10 +24,6 @@ from stratus.radar.volume import (
 )
 
 _POLAR_OBJECTS = ("PVOL", "SCAN", "AZIM", "ELEV", "RAY")
-#: The gains and offsets of NEXRAD's reflectivity and velocities, whose code 1 is "range folded".
-_NEXRAD_PACKINGS = ((0.5, -33), (0.5, -64.5), (1, -129))
-#: The reflectivities as which xradar shows IRIS's code for no data, in one byte and in two.
-_IRIS_EMPTY_DBZ = (-32, -327.68)
 
 
 def read(file: Any) -> Volume:
@@ -66,46 +61,43 @@ def _sweep(file: Any, dataset: Any, number: int) -> Sweep:
     )
     rays = int(where["nrays"])
     moments: dict[str, Moment] = {}
+    unsure, nyquist_m_s = set[str](), how.get("NI", np.nan)
     for data in parts:
-        moments.setdefault(*_moment(file, dataset, data, rays))
+        name, moment, has_lost_codes = _moment(file, dataset, data, rays)
+        if moments.setdefault(name, moment) is moment and has_lost_codes:
+            unsure.add(name)
+        if name in VELOCITY:
+            nyquist_m_s = attributes("how", data).get("NI", nyquist_m_s)
     start: np.datetime64 = np.datetime64("NaT", "s")
     if len(digits := f"{what.get('startdate')}{what.get('starttime')}") == 14 and digits.isdigit():
         start = instant(int(digits[:4]), *(int(digits[at : at + 2]) for at in range(4, 14, 2)))
     angles = _azimuth(where, how, rays), _elevation(where, how, rays)
-    return Sweep((number,), *angles, moments, start, how.get("NI", np.nan))
+    return odim_codes.checked(Sweep((number,), *angles, moments, start, nyquist_m_s), unsure)
 
 
-def _moment(file: Any, dataset: Any, data: Any, rays: int) -> tuple[str, Moment]:
-    what, where = (attributes(name, file, dataset, data) for name in ("what", "where"))
+def _moment(file: Any, dataset: Any, data: Any, rays: int) -> tuple[str, Moment, bool]:
+    """A quantity's name and gates, and whether its `undetect` is not the code that it has."""
+    what, where, how = (attributes(it, file, dataset, data) for it in ("what", "where", "how"))
     stored = data["data"]
     if stored.ndim != 2 or len(stored) != rays:
         raise ValueError(f"{stored.name} has the shape {stored.shape}, but there are {rays} rays")
-    empty = [what[code] for code in ("nodata", "undetect") if code in what]
-    packing = Packing(what.get("gain", 1), what.get("offset", 0), tuple(empty))
-    # xradar writes the type's largest number for `undetect`, and leaves the source's codes.
-    is_converted = attributes("how", file).get("_modification_program") == "xradar"
-    has_lost_codes = is_converted and what.get("undetect") == np.ma.minimum_fill_value(stored.dtype)
-    if stored.dtype.kind == "u" and (has_lost_codes or "undetect" not in what):
-        packing = packing._replace(empty=(*empty, 0))
-        if has_lost_codes and packing[:2] in _NEXRAD_PACKINGS:
-            packing = packing._replace(empty=(*empty, 0, 1), folded=1)
+    packing, has_lost_codes = odim_codes.packing_of(what, how, stored.dtype)
+    if what["quantity"] in VELOCITY and stored.dtype.kind in "iu":
+        packing = _in_m_s(packing, stored.dtype, how)
     first_m = where.get("rstart", 0) * _rstart_unit_m(file) + where["rscale"] / 2
-    moment = packed(stored, packing, first_m, where["rscale"])
-    if has_lost_codes and stored.dtype.kind == "f" and what["quantity"] in REFLECTIVITY:
-        moment = replace(moment, decode=partial(_without_unpacked_codes, moment))
-    return what["quantity"], moment
+    return what["quantity"], packed(stored, packing, first_m, where["rscale"]), has_lost_codes
 
 
-def _without_unpacked_codes(reflectivity: Moment) -> Values:
-    """Refuses floats that are mostly a code, since the velocity's codes could not be told."""
-    values = reflectivity.decode()
-    dbz, counts = np.unique(values.measured[np.isfinite(values.measured)], return_counts=True)
-    if len(dbz) and np.isclose(commonest := dbz[counts.argmax()], _IRIS_EMPTY_DBZ).any():
+def _in_m_s(packing: Packing, kind: np.dtype, how: dict[str, Any]) -> Packing:
+    """IRIS's converter leaves a velocity as a share of the Nyquist velocity, from -1 to 1."""
+    ends = packing.gain * np.array([np.iinfo(kind).min, np.iinfo(kind).max]) + packing.offset
+    if not np.allclose(ends, (-1, 1), atol=0.05):
+        return packing
+    if not (nyquist_m_s := how.get("NI", 0)) > 0:
         raise NotImplementedError(
-            f"xradar wrote its empty gates as measurements of {commonest:g} dBZ. Give the path of "
-            "the file that it was made from"
+            "its velocities are shares of the Nyquist velocity, and it has no `how/NI` to give that"
         )
-    return values
+    return packing._replace(gain=packing.gain * nyquist_m_s, offset=packing.offset * nyquist_m_s)
 
 
 def _rstart_unit_m(file: Any) -> int:

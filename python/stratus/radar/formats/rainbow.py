@@ -34,6 +34,8 @@ def _settings(*elements: Element) -> dict[str, str]:
     settings: dict[str, str] = {}
     for element in elements:
         settings |= element.attrib | {child.tag: child.text for child in element if child.text}
+        for velocities in element.findall("dynv[@max]"):
+            settings["nyquist"] = velocities.attrib["max"]
     return settings
 
 
@@ -71,8 +73,9 @@ def _sweep(
     first_m = (
         1000 * float(settings.get("start_range", settings.get("startrange", 0))) + length_m / 2
     )
-    moments = {}
+    moments, nyquist = {}, settings.get("nyquist", "nan")
     for about in (it.attrib for it in data.findall("rawdata")):
+        nyquist = about["max"] if about["type"] == "V" else nyquist
         packing = between(float(about["min"]), float(about["max"]), int(about["depth"]))
         stored = _array(about, blobs).reshape(len(moving), int(about["bins"]))
         moments[_NAMES.get(about["type"], about["type"])] = packed(
@@ -80,4 +83,4 @@ def _sweep(
         )
     start = np.datetime64(f"{data.attrib['date']}T{data.attrib['time']}")
     azimuth, elevation = (fixed, signed(moving)) if is_rhi else (moving, fixed)
-    return Sweep((number,), azimuth, elevation, moments, start)
+    return Sweep((number,), azimuth, elevation, moments, start, float(nyquist))

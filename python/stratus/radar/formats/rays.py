@@ -38,10 +38,10 @@ def _sweep(rays: list[Ray]) -> Sweep:
     for name, layout in first.layouts.items():
         rows = [ray.stored[name] for ray in rays]
         kind = np.result_type(*{row.dtype for row in rows})
-        stored = np.full((len(rows), max(map(len, rows))), layout.packing.empty[0], kind)
+        stored = np.zeros((len(rows), max(map(len, rows))), kind)
         for padded, row in zip(stored, rows, strict=True):
             padded[: len(row)] = row
         if stored.size:
-            moments[name] = packed(stored, *layout)
+            moments[name] = packed(stored, *layout, list(map(len, rows)))
     azimuth, elevation = np.array([(ray.azimuth, ray.elevation) for ray in rays]).T
     return Sweep((first.sweep,), azimuth, elevation, moments, first.time, first.nyquist_m_s)

@@ -1,8 +1,10 @@
 """The Universal Format: a record of 16-bit words for each ray. Its positions count words from 1."""
 
+import itertools
 import re
 import struct
 from collections.abc import Iterator
+from dataclasses import replace
 
 import numpy as np
 
@@ -18,23 +20,40 @@ _NAMES = {
 }  # fmt: skip
 #: The facility that Py-ART names. It writes the range of the first gate's near edge.
 _PYART = b"XXXXXXXX"
+#: Two modes of a sweep. That of a PPI may be a sector or a circle.
+_RHI, _SURVEILLANCE = 3, 8
+_JITTER_DEGREES = 5
 
 
 def read(content: bytes) -> Volume:
-    return volume_of(_rays(content))
-
-
-def _rays(content: bytes) -> list[Ray]:
     rays: list[Ray] = []
+    modes, is_whole = dict[int, int](), True
     for record, order in _records(content):
         ray = _ray(record, order)
-        is_continued = struct.unpack_from(f"{order}h", record, 16)[0] > 1
-        if is_continued and rays and rays[-1][:3] == ray[:3]:
+        data_header, part, modes[ray.sweep] = struct.unpack_from(f"{order}8xH6xh50xh", record)
+        is_whole = part >= struct.unpack_from(f"{order}h", record, 2 * data_header)[0] or not part
+        if part > 1 and rays and rays[-1][:3] == ray[:3]:
             rays[-1].layouts.update(ray.layouts)
             rays[-1].stored.update(ray.stored)
         else:
             rays.append(ray)
-    return rays
+    lacking = _lacking(rays, modes) if is_whole else "a record of its last ray"
+    return replace(volume_of(rays), lacking=lacking)
+
+
+def _lacking(rays: list[Ray], modes: dict[int, int]) -> str | None:
+    """UF does not mark its end, but a last sweep that stops sooner than all others shows a cut."""
+    last, turns = rays[-1].sweep, []
+    for sweep, run in itertools.groupby(rays, lambda it: it.sweep):
+        if modes[sweep] == modes[last]:
+            angles = [it.elevation if modes[sweep] == _RHI else it.azimuth for it in run]
+            turn = np.ptp(np.unwrap(angles, period=360))
+            turns.append(min(turn * len(angles) / max(len(angles) - 1, 1), 360))
+    due = min(turns[:-1], default=360 if modes[last] == _SURVEILLANCE and turns[-1] else 0)
+    # Sectors and RHIs of one volume differ more than circles do.
+    if turns[-1] < (due - _JITTER_DEGREES if due > 360 - _JITTER_DEGREES else 0.8 * due - 1):
+        return f"{due - turns[-1]:.0f} degrees of its last sweep"
+    return None
 
 
 def _records(content: bytes) -> Iterator[tuple[memoryview, str]]:
