@@ -1,8 +1,10 @@
 import logging
+import threading
 
 import pytest
-from moto.server import ThreadedMotoServer
+from werkzeug.serving import make_server
 
+from archive.gateway import Gateway
 from archive.s3 import new_bucket
 
 
@@ -13,10 +15,16 @@ def folder(tmp_path):
 
 
 @pytest.fixture
-def bucket(monkeypatch):
+def gateway():
+    """What every request to `bucket` passes through."""
+    return Gateway()
+
+
+@pytest.fixture
+def bucket(gateway, monkeypatch):
     """The URL of a prefix on a new S3 server. Nodes that start later inherit the credentials."""
     logging.getLogger("werkzeug").setLevel(logging.WARNING)
-    server = ThreadedMotoServer("127.0.0.1", 0, verbose=False)
-    server.start()
-    yield new_bucket("http://{}:{}".format(*server.get_host_and_port()), monkeypatch)
-    server.stop()
+    server = make_server("127.0.0.1", 0, gateway, threaded=True)
+    threading.Thread(target=server.serve_forever, args=[0.05], daemon=True).start()
+    yield new_bucket(f"http://127.0.0.1:{server.port}", monkeypatch)
+    server.shutdown()

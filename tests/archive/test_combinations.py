@@ -187,3 +187,35 @@ def test_the_assignment_of_one_member_is_restored(folder):
     with local_cluster(2) as cluster:
         cluster.archive.restore(folder)
         assert cluster.open("forecast").status()["digest"] == digest
+
+
+def test_a_restore_begins_again_if_a_rescue_has_lost_one_of_its_batches(folder):
+    with local_cluster(2) as cluster:
+        cluster.archive.set(folder)
+        forecast = Forecast(cluster)
+        for number in range(30):
+            forecast.observe(f"scan-{number}", rows(number))
+        forecast.sim.run(3)
+        cluster.archive.wait()
+    last = max(folder.glob("*/*/batches/*.parquet"))
+    aside = last.rename(folder.with_name("aside"))
+    os.mkfifo(last)
+    with local_cluster(5) as cluster:
+        nodes = cluster.nodes
+        eventually(lambda: all(node["voter"] for node in cluster.status()["nodes"]))
+        disks = {node: ask(cluster, node, "GET", "/v1/rescue")["disk"] for node in nodes}
+
+        def lacks_a_batch(survivors):
+            order = {"survivors": [disks[node] for node in survivors]}
+            found = ask(cluster, survivors[0], "POST", "/v1/rescue/found", order)
+            return any(it["lost_batches"] for it in found["simulations"])
+
+        ask(cluster, nodes[0], "POST", "/v1/archive/restore", {"location": str(folder)})
+        ask(cluster, nodes[0], "POST", "/v1/archive/restore/forecast", {})
+        survivors = eventually(lambda: next(filter(lacks_a_batch, combinations(nodes, 2)), None))
+        for node in set(nodes) - set(survivors):
+            node.wipe()
+        aside.replace(last)
+        rescue(cluster)
+        assert cluster.archive.restore(folder) == {"forecast": 3}
+        forecast.check(cluster.open("forecast").run(5), 5)

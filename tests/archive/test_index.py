@@ -5,8 +5,10 @@ import re
 import shutil
 
 import pytest
+from werkzeug import Response
 
 from archive.forecast import GAUGES, Forecast, facts, rows
+from archive.gateway import error
 from archive.s3 import upload
 from archive.test_restore import flip, local_cluster
 from cluster.cases import eventually
@@ -98,3 +100,28 @@ def test_old_indexes_are_pruned_and_damaged_ones_are_named_or_passed_over(origin
         flip(page)
     with local_cluster(2) as cluster:
         assert {it: facts(cluster.open(it)) for it in cluster.archive.restore(copy)} == before
+
+
+def test_a_restore_has_copied_its_index_or_else_uses_the_manifests(original, copy, bucket, gateway):
+    upload(copy, bucket)
+    with local_cluster(2) as cluster:
+
+        def lose_pages(call):
+            is_page = call.is_a("GET", "/forecast-") and call.is_a("GET", "/segments/")
+            begun = is_page and [it["name"] for it in cluster.archive.status()["simulations"]]
+            return Response(status=404) if begun and "forecast" in begun else None
+
+        gateway.rule = lose_pages
+        names = cluster.archive.restore(bucket)
+        gateway.rule = lambda _: error(503)
+        assert {it: facts(cluster.open(it)) for it in names} == original[2]
+        assert cluster.open("fork").observe(rows(0), id="new").first_iteration == UNTIL + 1
+
+
+def test_a_fork_of_an_expired_commit_holds_up_neither_prune_nor_unset(copy):
+    with local_cluster(2) as cluster:
+        cluster.archive.restore(copy, without="fork")
+        cluster.open("forecast").fork("trial", UNTIL - 30).delete()
+        cluster.archive.prune(3600)
+        cluster.archive.unset()
+        assert cluster.archive.status()["location"] is None

@@ -1,14 +1,21 @@
-//! Opens an S3 bucket with this process's credentials.
+//! An archive in an S3 bucket, which is opened with this process's credentials.
 //!
 //! As in AWS's own tools, keys in the environment come first, then a profile, and then the role of
 //! the container or the machine. `object_store` handles all but profiles.
 
-use std::env;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
+use std::{env, io};
 
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, AwsCredential, Checksum};
-use object_store::{ClientConfigKey, CredentialProvider, Error, Result, RetryConfig};
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{
+    ClientConfigKey, CredentialProvider, Error, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode,
+    Result, RetryConfig,
+};
 use reqsign_aws_core::{
     Credential, ProcessCredentialProvider, ProfileCredentialProvider, SharedConfig,
 };
@@ -17,14 +24,111 @@ use reqsign_core::{Context, OsEnv, ProvideCredential};
 use reqsign_file_read_tokio::TokioFileRead;
 use tokio::sync::Mutex;
 
+use crate::medium::{Dated, MAX_DELETED_FILES, Medium, within};
+
 /// A failed task is repeated anyway, so a request gives up early and its error is reported.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_RETRIES: usize = 4;
 /// Keys that state no expiry are read again after this long, since a program may replace them.
 const REREAD_PERIOD: Duration = Duration::from_secs(5);
 
-/// It blocks, so it must run on a thread for blocking work.
-pub(crate) fn open(name: &str) -> Result<AmazonS3> {
+pub(crate) struct Bucket(PrefixStore<AmazonS3>);
+
+impl Bucket {
+    /// Opens `BUCKET/PREFIX`. It blocks, so it must run on a thread for blocking work.
+    pub fn open(place: &str) -> io::Result<Bucket> {
+        let (name, prefix) = place.split_once('/').unwrap_or((place, ""));
+        Ok(Bucket(PrefixStore::new(connect(name).map_err(failure)?, path(prefix))))
+    }
+}
+
+#[async_trait::async_trait]
+impl Medium for Bucket {
+    async fn get(&self, file: &str) -> io::Result<Option<Dated<Bytes>>> {
+        let found = match within(0, self.0.get(&path(file))).await? {
+            Err(Error::NotFound { .. }) => return Ok(None),
+            found => found.map_err(failure)?,
+        };
+        let time_s = written_s(&found.meta);
+        Ok(Some((answer(found.meta.size as usize, found.bytes()).await?, time_s)))
+    }
+
+    async fn put(&self, file: &str, contents: Bytes) -> io::Result<()> {
+        answer(contents.len(), self.0.put(&path(file), contents.into())).await.map(drop)
+    }
+
+    async fn create(&self, file: &str, contents: Bytes) -> io::Result<()> {
+        match within(0, self.0.put_opts(&path(file), contents.into(), PutMode::Create.into()))
+            .await?
+        {
+            Ok(_) | Err(Error::AlreadyExists { .. }) => Ok(()),
+            Err(error) => Err(failure(error)),
+        }
+    }
+
+    async fn list(&self, folder: &str, after: &str) -> io::Result<Vec<Dated<String>>> {
+        let listed =
+            self.0.list_with_offset(Some(&path(folder)), &path(&format!("{folder}/{after}")));
+        answer(0, listed.map_ok(|it| (name(&it.location), written_s(&it))).try_collect()).await
+    }
+
+    async fn top(&self) -> io::Result<Vec<String>> {
+        let listed = answer(0, self.0.list_with_delimiter(None)).await?;
+        let files = listed.objects.iter().filter(|it| it.size > 0).map(|it| &it.location);
+        Ok(files.chain(&listed.common_prefixes).map(name).collect())
+    }
+
+    async fn delete(&self, files: Vec<String>) -> io::Result<()> {
+        let mut outcomes =
+            self.0.delete_stream(stream::iter(files).map(|it| Ok(path(&it))).boxed());
+        while let Some(outcome) = within(0, outcomes.next()).await? {
+            match outcome {
+                Ok(_) | Err(Error::NotFound { .. }) => {}
+                Err(error) => return Err(failure(error)),
+            }
+        }
+        Ok(())
+    }
+
+    async fn delete_some(&self, folder: &str) -> io::Result<bool> {
+        // Some programs add an empty key for each folder. It is listed without its last "/", and
+        // so cannot be deleted. No file of an archive is empty.
+        let listed =
+            self.0.list(Some(&path(folder))).try_filter(|it| std::future::ready(it.size > 0));
+        let files = listed.take(MAX_DELETED_FILES).map_ok(|it| it.location.into());
+        let files: Vec<String> = answer(0, files.try_collect()).await?;
+        let is_all = files.len() < MAX_DELETED_FILES;
+        self.delete(files).await.map(|()| is_all)
+    }
+}
+
+async fn answer<T>(bytes: usize, request: impl Future<Output = Result<T>>) -> io::Result<T> {
+    within(bytes, request).await?.map_err(failure)
+}
+
+fn failure(error: Error) -> io::Error {
+    // A bulk delete is answered key by key, and `object_store` gives a key's code only as text.
+    match matches!(error, Error::PermissionDenied { .. } | Error::Unauthenticated { .. })
+        || error.to_string().contains("(code: AccessDenied)")
+    {
+        true => io::Error::new(io::ErrorKind::PermissionDenied, error),
+        false => io::Error::other(error),
+    }
+}
+
+fn path(file: &str) -> Path {
+    Path::parse(file).unwrap_or_else(|_| Path::from(file))
+}
+
+fn name(path: &Path) -> String {
+    path.filename().unwrap_or_default().into()
+}
+
+fn written_s(file: &ObjectMeta) -> f64 {
+    file.last_modified.timestamp_millis() as f64 / 1e3
+}
+
+fn connect(name: &str) -> Result<AmazonS3> {
     let retry =
         RetryConfig { max_retries: MAX_RETRIES, retry_timeout: RETRY_TIMEOUT, ..<_>::default() };
     let mut builder = AmazonS3Builder::from_env()

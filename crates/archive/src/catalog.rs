@@ -1,23 +1,20 @@
-//! Writes and reads the catalog, and the records of the simulations that have left it.
+//! Writes and reads the catalog.
 //!
 //! A catalog is named by its owner's term and by an index of the log. So the last name in order is
 //! the newest catalog, even if a paused node or a replaced cluster writes an old one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures_util::{StreamExt, TryStreamExt, stream};
-use stratus_protocol::ledger::{ArchiveStep, EpochId, Simulation};
-use stratus_protocol::{Error, Index, Ledger, Request};
+use stratus_protocol::ledger::{ArchiveStep, Simulation};
+use stratus_protocol::{Ledger, Request};
 
-use crate::format::{Catalog, CatalogName, Deleted, Listing, now_s};
+use crate::format::{Catalog, CatalogName, Listing};
 use crate::store::Store;
-use crate::{Archiver, Result};
+use crate::{Archiver, Fault, Result};
 
-const CATALOGS: &str = "catalogs";
-const DELETED: &str = "deleted";
-const RECORDS_AT_ONCE: usize = 32;
+pub(crate) const CATALOGS: &str = "catalogs";
 
-fn stem([term, index]: CatalogName) -> String {
+pub(crate) fn stem([term, index]: CatalogName) -> String {
     format!("{term:010}-{index:020}")
 }
 
@@ -25,13 +22,9 @@ pub(crate) fn catalog_file(name: CatalogName) -> String {
     format!("{CATALOGS}/{}.json", stem(name))
 }
 
-pub(crate) fn deleted_file(folder: &str) -> String {
-    format!("{DELETED}/{folder}.json")
-}
-
 impl Catalog {
     /// The archive's location, and its catalog as of this ledger.
-    fn of(ledger: &Ledger) -> Option<(String, EpochId, Index, Catalog)> {
+    fn of(ledger: &Ledger) -> Option<(String, Catalog)> {
         let config = ledger.archive.writable()?;
         let listing = |sim: &Simulation| {
             let lineage = sim
@@ -41,24 +34,25 @@ impl Catalog {
                 .lineage
                 .clone();
             let is_continued = lineage.is_continued_by(ledger.author(sim.id));
+            let settings = lineage.ends_with_cut().then(|| sim.settings());
             Some((
                 ledger.with_public_id(lineage.id).ok()?.name.clone(),
-                Listing { lineage, is_continued },
+                Listing { lineage, is_continued, settings },
             ))
         };
         let catalog = Catalog {
             state_every: config.state_every,
             last_sim: ledger.last_sim,
             prunings: ledger.archive.prunings,
+            released: ledger.archive.released.clone(),
             tokens: ledger.tokens.clone(),
             limits: ledger.limits.clone(),
             simulations: ledger.simulations.values().filter_map(listing).collect(),
         };
-        let epoch = ledger.epochs.latest().unwrap_or_default();
-        Some((config.location.clone(), epoch, ledger.index, catalog))
+        Some((config.location.clone(), catalog))
     }
 
-    fn folders(&self) -> BTreeSet<&str> {
+    pub fn folders(&self) -> BTreeSet<&str> {
         self.simulations.values().map(|it| it.lineage.folder.as_str()).collect()
     }
 }
@@ -91,59 +85,35 @@ impl Store {
         let name = self.newest_catalog_name().await?;
         self.get_json(&catalog_file(name.ok_or_else(|| self.damaged(CATALOGS, "is empty"))?)).await
     }
-
-    /// Records the simulations that the newest catalog lists and that `next` does not.
-    async fn record_deletions(&self, newest: CatalogName, next: &Catalog) -> Result<()> {
-        let previous: Catalog = match self.get_json(&catalog_file(newest)).await {
-            // A damaged catalog must not keep a sound one from being written.
-            Err(Error::Invalid(damage)) => {
-                tracing::warn!(damage, "simulations that were just deleted cannot be undeleted");
-                return Ok(());
-            }
-            previous => previous?,
-        };
-        let kept = next.folders();
-        for (name, listing) in previous.simulations {
-            let deleted = Deleted { name, deleted_s: now_s(), listing };
-            if !kept.contains(deleted.folder()) {
-                self.put_json(&deleted_file(deleted.folder()), &deleted).await?;
-            }
-        }
-        Ok(())
-    }
 }
 
 impl Archiver {
     pub(crate) async fn write_catalog(&self) -> Result<()> {
         self.node.ask(Request::BackgroundSync).await?;
-        let Some((location, epoch, index, catalog)) =
-            self.node.look(|it| Ok(Catalog::of(it))).await?
-        else {
+        let look = self.node.look(|it| {
+            Ok((Catalog::of(it), it.epochs.latest(), it.index, it.archive.deletions.clone()))
+        });
+        let (Some((location, catalog)), epoch, index, deletions) = look.await? else {
             return Ok(());
         };
         let store = self.open(&location).await?;
-        let name = [self.term_of(&store, epoch).await?, index.0];
-        if let Some(newest) = store.newest_catalog_name().await?.filter(|&it| it < name) {
-            store.record_deletions(newest, &catalog).await?;
+        let owner = self.hold(&store).await?;
+        if owner.epoch != epoch.unwrap_or_default() {
+            return Err(Fault::passing("the cluster has just restarted"));
         }
+        let name = [owner.term, index.0];
+        store.record_deletions(deletions, name, &catalog).await?;
         store.put_json(&catalog_file(name), &catalog).await?;
-        self.check_owner(&store).await?;
+        self.hold(&store).await?;
         store.mark(Some(name)).await?;
         self.node.log(ArchiveStep::CatalogWritten(index)).await
     }
 
-    /// The simulations that have left the catalog and have not been pruned, oldest first.
-    pub async fn deleted(&self) -> Result<Vec<Deleted>> {
-        let store = &self.store().await?;
-        let catalog = store.newest_catalog().await?;
-        // The record of an undeleted simulation stays, since a bucket may forbid deleting it.
-        let (mut folders, listed) = (store.list(DELETED, "").await?, catalog.folders());
-        folders.retain(|folder, _| !listed.contains(folder.as_str()));
-        let read = |folder: String| async move { store.find_json(&deleted_file(&folder)).await };
-        let records = stream::iter(folders.into_keys()).map(read).buffered(RECORDS_AT_ONCE);
-        let records: Vec<Option<Deleted>> = records.try_collect().await?;
-        let mut deleted = Vec::from_iter(records.into_iter().flatten());
-        deleted.sort_by(|a, b| a.deleted_s.total_cmp(&b.deleted_s));
-        Ok(deleted)
+    /// Writes the catalog, if it lacks a change that this node knows of.
+    pub async fn update_catalog(&self) -> Result<()> {
+        match self.node.look(|ledger| Ok(ledger.archive.is_catalog_due())).await? {
+            true => self.write_catalog().await,
+            false => Ok(()),
+        }
     }
 }

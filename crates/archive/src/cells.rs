@@ -199,6 +199,37 @@ impl Zarr {
         try_join_all(Vec::from_iter(files.into_iter().map(put))).await.map(drop)
     }
 
+    /// An error unless the documents and the coordinates are there, and agree. They have no
+    /// checksums, and another release may have worded the documents differently.
+    pub async fn check_metadata(
+        self: &Arc<Self>,
+        describe: DescribeZarr,
+        commit: Iteration,
+    ) -> Result<()> {
+        let path = |key: &str| format!("{}/{key}", self.path);
+        let parse =
+            |contents: Bytes| serde_json::from_slice::<Value>(&contents).unwrap_or_default();
+        let invalid = |file: &str| self.store.damaged(file, "is invalid");
+        let group = parse(self.store.get(&path("zarr.json")).await?);
+        let arrays = group["consolidated_metadata"]["metadata"].as_object();
+        let arrays = arrays.ok_or_else(|| invalid(&path("zarr.json")))?;
+        for (name, document) in arrays {
+            let file = path(&format!("{name}/zarr.json"));
+            if parse(self.store.get(&file).await?) != *document {
+                return Err(self.store.damaged(&file, "differs from the zarr.json of its group"));
+            }
+        }
+        let definition = self.definition.clone();
+        let described = offload(move || Ok(describe(&definition, commit, Map::new()))).await?;
+        for (key, values) in described.coordinates {
+            let is_listed = key.split_once('/').is_some_and(|it| arrays.contains_key(it.0));
+            if is_listed && self.store.get(&path(&key)).await? != values {
+                return Err(invalid(&path(&key)));
+            }
+        }
+        Ok(())
+    }
+
     fn metadata(
         &self,
         describe: DescribeZarr,

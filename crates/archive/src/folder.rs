@@ -1,10 +1,10 @@
 //! The folder of one simulation, and the sequence of its manifests.
 
 use serde::{Deserialize, Serialize};
-use stratus_protocol::Error;
-use stratus_protocol::ledger::{Author, Cut, Definition, Lineage};
+use stratus_protocol::ledger::{Author, Cut, Definition, Lineage, Settings};
 
 use crate::Result;
+use crate::fault::unless_damaged;
 use crate::format::{DEFINITION_FILE, Listing, Manifest};
 use crate::store::{SIMULATIONS, Store};
 
@@ -35,13 +35,16 @@ impl Manifest {
 }
 
 impl Folder {
-    /// The folder of a listed simulation, with the manifests that followed its catalog.
-    pub async fn open(store: Store, listing: Listing) -> Result<Folder> {
+    /// The folder of a listed simulation, with the manifests that followed its catalog. Also gives
+    /// the listing's settings, unless a manifest has newer ones.
+    pub async fn open(store: Store, listing: Listing) -> Result<(Folder, Option<Settings>)> {
+        let counted = listing.lineage.stretches;
         let mut folder = Folder { store, lineage: listing.lineage };
         if listing.is_continued {
             folder.lineage.stretches = folder.count_stretches().await?;
         }
-        Ok(folder)
+        let settings = listing.settings.filter(|_| folder.lineage.stretches == counted);
+        Ok((folder, settings))
     }
 
     /// The path within the archive of a file of this folder.
@@ -74,9 +77,19 @@ impl Folder {
         format!("{}/{number:010}.json", self.history(number))
     }
 
+    /// The path of the count that was written after the manifest with this number.
+    pub fn count_path(&self, number: u64) -> String {
+        format!("{}/count.json", self.history(number))
+    }
+
     /// A manifest, without what a restore to an earlier commit has abandoned.
     pub async fn manifest(&self, number: u64) -> Result<Manifest> {
-        let mut manifest: Manifest = self.store.get_json(&self.manifest_path(number)).await?;
+        let file = self.manifest_path(number);
+        let found = self.store.find_dated_json::<Manifest>(&file).await?;
+        let (mut manifest, stored_s) =
+            found.ok_or_else(|| self.store.damaged(&file, "is missing"))?;
+        // One clock that is behind must not make it old enough to be pruned.
+        manifest.written_s = manifest.written_s.max(stored_s);
         let cuts = self.lineage.cuts.iter().filter(|cut| number < cut.stretches);
         cuts.for_each(|&cut| manifest.apply(cut));
         Ok(manifest)
@@ -87,14 +100,13 @@ impl Folder {
         let number = self.lineage.stretches;
         self.store.put_json(&self.manifest_path(number), manifest).await?;
         let count = Count { stretches: number + 1 };
-        self.store.put_json(&format!("{}/count.json", self.history(number)), &count).await
+        self.store.put_json(&self.count_path(number), &count).await
     }
 
     /// How many manifests there must be. A catalog's number can be out of date, and so can the
     /// count, if a paused node has written it late.
     async fn count_stretches(&self) -> Result<u64> {
-        let file = format!("{}/count.json", self.history(u64::MAX));
-        let counted = self.store.find_json::<Count>(&file).await?;
+        let counted = self.store.find_json::<Count>(&self.count_path(u64::MAX)).await?;
         let mut count = self.lineage.stretches.max(counted.map_or(0, |it| it.stretches));
         while self.store.find_json::<Manifest>(&self.manifest_path(count)).await?.is_some() {
             count += 1;
@@ -108,10 +120,7 @@ impl Folder {
         let (mut low, mut high) = (0, self.lineage.stretches.saturating_sub(1));
         while low < high {
             let middle = low + (high - low) / 2;
-            let passes = match self.manifest(middle).await {
-                Err(Error::Invalid(_)) => true,
-                manifest => test(&manifest?),
-            };
+            let passes = unless_damaged(self.manifest(middle).await)?.is_none_or(|it| test(&it));
             (low, high) = if passes { (low, middle) } else { (middle + 1, high) };
         }
         Ok(low)

@@ -7,7 +7,7 @@
 //! stratus-archive.json                       the format's number
 //! owners/TERM.json                           the epoch that may write; the highest term counts
 //! catalogs/TERM-INDEX.json                   users and simulations; the last name in order counts
-//! deleted/NAME-EPOCH-ID.json                 a simulation that has left the catalog
+//! deleted/NAME-EPOCH-ID@TERM-INDEX.json      a simulation that has left the catalog
 //! simulations/NAME-EPOCH-ID/
 //!     definition.json                        the grid, the compiled model, the owner
 //!     history/EPOCH-ID/NUMBER.json           a manifest: a stretch of commits, with their batches
@@ -21,7 +21,7 @@
 //!
 //! A manifest is written after the files that it names, and a file counts only from then on.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::SystemTime;
 
@@ -30,7 +30,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratus_grid::Digest;
 use stratus_protocol::ledger::{
-    Ack, CommitRecord, Fields, Limits, Lineage, Probe, SetAside, Token,
+    Ack, CommitRecord, Fields, Limits, Lineage, Origin, Probe, SetAside, Settings, StopRule, Token,
 };
 use stratus_protocol::{Error, Iteration, SimId};
 use twox_hash::XxHash3_64;
@@ -39,7 +39,9 @@ use crate::Result;
 use crate::store::{MARKER_FILE, Store, encode_json};
 
 /// Raise this with any change to these documents, or to the layout of chunks or tables.
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
+/// Its documents only lack fields that have defaults, so they are read as they are.
+const OLDEST_FORMAT: u32 = 3;
 
 /// Marks a location as an archive.
 #[derive(Serialize, Deserialize)]
@@ -60,6 +62,9 @@ pub(crate) struct Catalog {
     pub last_sim: SimId,
     /// How often the cluster had released files for pruning.
     pub prunings: u64,
+    /// The folders that are being pruned.
+    #[serde(default)]
+    pub released: BTreeSet<String>,
     pub tokens: BTreeMap<String, Token>,
     pub limits: BTreeMap<String, Limits>,
     pub simulations: BTreeMap<String, Listing>,
@@ -71,6 +76,8 @@ pub(crate) struct Listing {
     pub lineage: Lineage,
     /// Whether the last author's later manifests count too.
     pub is_continued: bool,
+    /// They replace those of the last manifest that `lineage` counts.
+    pub settings: Option<Settings>,
 }
 
 /// A simulation that was deleted, or that a restore left out.
@@ -106,11 +113,33 @@ pub(crate) struct Manifest {
     pub readers: Vec<String>,
     pub tags: BTreeMap<String, Iteration>,
     pub set_aside: SetAside,
+    /// The options that the simulation was forked with.
+    pub origin: Option<Origin>,
+    pub stop: Option<Stop>,
     /// The files of all the probes so far.
     pub probes: Vec<String>,
     pub states: Vec<State>,
     pub commits: Vec<Commit>,
     pub batches: Vec<Batch>,
+}
+
+/// Where the last stop rule was met.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Stop {
+    iteration: Iteration,
+    /// The statistic and the bits of the threshold, unless new input has followed.
+    rule: Option<(usize, u64)>,
+}
+
+impl Stop {
+    pub fn encode((iteration, rule): (Iteration, Option<StopRule>)) -> Stop {
+        Stop { iteration, rule: rule.map(|it| (it.statistic, it.below.to_bits())) }
+    }
+
+    pub fn decode(self) -> (Iteration, Option<StopRule>) {
+        let rule = |(statistic, bits)| StopRule { statistic, below: f64::from_bits(bits) };
+        (self.iteration, self.rule.map(rule))
+    }
 }
 
 /// A commit whose cells are archived.
@@ -150,6 +179,14 @@ pub(crate) struct ProbeFile {
 }
 
 impl Manifest {
+    pub fn settings(&self) -> Settings {
+        Settings {
+            retention: self.retention,
+            readers: self.readers.clone(),
+            tags: self.tags.clone(),
+        }
+    }
+
     /// The record of a commit of this stretch.
     pub fn record(&self, iteration: Iteration) -> Option<&CommitRecord> {
         self.commits.iter().find(|it| it.iteration == iteration).map(|it| &it.record)
@@ -195,10 +232,10 @@ impl Store {
     pub async fn check_marker(&self) -> Result<Option<CatalogName>> {
         let location = self.location();
         match self.find_json(MARKER_FILE).await? {
-            Some(Marker { format: FORMAT, catalog }) => Ok(catalog),
+            Some(Marker { format: OLDEST_FORMAT..=FORMAT, catalog }) => Ok(catalog),
             Some(Marker { format, .. }) => Err(Error::Invalid(format!(
-                "{location}/{MARKER_FILE} has format {format}, and this version reads {FORMAT}"
-            ))),
+                "{location}/{MARKER_FILE} has format {format}, and this version reads up to {FORMAT}"
+            )).into()),
             None => Err(self.unmarked()),
         }
     }

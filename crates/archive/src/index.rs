@@ -7,13 +7,14 @@ use std::sync::Arc;
 
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use stratus_protocol::ledger::{ArchiveStep, HistoryIndex, ParcelId, Segment};
-use stratus_protocol::{ArchiveRequest, Error, Request, SimId};
+use stratus_protocol::ledger::{ArchiveStep, HistoryIndex, ParcelId, RestoreStep, Segment};
+use stratus_protocol::{ArchiveRequest, Request, SimId};
 use tokio::time::sleep;
 
+use crate::fault::unless_damaged;
 use crate::folder::Folder;
 use crate::store::{Store, copies};
-use crate::{Archiver, RETRY_PAUSE, Result};
+use crate::{Archiver, Fault, RETRY_PAUSE, Result};
 
 /// An index is written after this many stretches.
 pub(crate) const INDEX_STRETCHES: u64 = 32;
@@ -29,14 +30,6 @@ pub(crate) fn indexable(stretches: u64) -> u64 {
 /// The paths of an archived segment's pages. The last is written last, and deleted first.
 pub(crate) fn pages(segment: &Segment) -> impl DoubleEndedIterator<Item = String> {
     (0..segment.pages).filter_map(|page| segment.archived_page(page))
-}
-
-/// Takes a damaged file for a missing one.
-fn unless_damaged<T>(outcome: Result<T>) -> Result<Option<T>> {
-    match outcome {
-        Err(Error::Invalid(_)) => Ok(None),
-        outcome => outcome.map(Some),
-    }
 }
 
 impl Store {
@@ -117,7 +110,7 @@ impl Archiver {
         let stretches = indexable(lineage.stretches);
         let Some(number) = stretches.checked_sub(1) else { return Ok(()) };
         let folder = Folder { store: self.store().await?, lineage };
-        self.check_owner(&folder.store).await?;
+        self.hold(&folder.store).await?;
         let mut index = folder.through(number, index).await?;
         for segment in Vec::from_iter(index.tables.segments_mut()) {
             let file = segment.file;
@@ -129,7 +122,7 @@ impl Archiver {
                 return if is_kept { Err(error) } else { Ok(()) };
             }
         }
-        self.check_owner(&folder.store).await?;
+        self.hold(&folder.store).await?;
         folder.store.put_json(&folder.index_path(number), &index).await?;
         self.node.log(ArchiveStep::Indexed { sim, stretches }).await
     }
@@ -159,10 +152,40 @@ impl Archiver {
         stream::repeat(()).for_each_concurrent(FILES_AT_ONCE, supply).await;
     }
 
+    /// Tells the restores that are fetching a page that waiting will not help.
+    async fn report_page(&self, path: String, fault: &Fault) -> Result<()> {
+        let step = match fault {
+            Fault::Damaged(_) => RestoreStep::DropIndex,
+            Fault::Refused(why) => RestoreStep::Fail(why.clone()),
+            Fault::Other(_) => return Ok(()),
+        };
+        let waiting = self.node.look(move |ledger| {
+            let has_it =
+                |it: &Segment| it.archived_at.as_deref() == path.rsplit_once('/').map(|it| it.0);
+            let sims = ledger.simulations.values().filter(|sim| sim.restoring.is_some());
+            Ok(Vec::from_iter(sims.filter(|sim| sim.segments().any(has_it)).map(|sim| sim.id)))
+        });
+        for sim in waiting.await? {
+            self.node.log_restore(sim, step.clone()).await?;
+        }
+        Ok(())
+    }
+
+    /// An error if the store does not give the segments that a restore is waiting for.
+    pub(crate) async fn watch_fetching(&self, sim: SimId) -> Result<()> {
+        sleep(RETRY_PAUSE).await;
+        let first = self.node.look_at(sim, |sim| sim.segments().flat_map(pages).next()).await?;
+        let Some(page) = first else { return Ok(()) };
+        unless_damaged(self.store().await?.get_page(&page).await).map(drop)
+    }
+
     async fn supply_page(&self) -> Result<()> {
         let path = self.node.bytes(Request::Archive(ArchiveRequest::AwaitWantedPage)).await?;
         let path = String::from_utf8_lossy(&path).into_owned();
         let page = async { self.store().await?.get_page(&path).await }.await;
+        if let Err(fault) = &page {
+            self.report_page(path.clone(), fault).await?;
+        }
         let page = page.inspect_err(|error| tracing::warn!(%error, "old history cannot be read"));
         self.node.ask(Request::Archive(ArchiveRequest::SupplyPage(path, page.ok()))).await.map(drop)
     }

@@ -9,10 +9,15 @@ mod blosc;
 mod bucket;
 mod catalog;
 mod cells;
+mod copy;
+mod deleted;
+mod fault;
 mod folder;
 mod format;
 mod index;
 mod load;
+mod medium;
+mod mount;
 mod node;
 mod owner;
 mod parts;
@@ -30,18 +35,18 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use stratus_node::Handle;
-use stratus_protocol::Error;
 
 pub use cells::{DescribeZarr, ZarrDescription};
+pub use fault::Fault;
 pub use format::Deleted;
+pub use owner::OUTDATED;
 pub use restore::{Choice, Purpose, copy_name};
 pub use verify::{Position, Verified};
 
 use crate::node::Node;
 use crate::store::Store;
 
-/// A damaged archive gives [`Error::Invalid`], and an unreachable one [`Error::Unavailable`].
-type Result<T> = std::result::Result<T, Error>;
+type Result<T> = std::result::Result<T, Fault>;
 
 /// How long one request of a pruning or a verification works before it responds.
 const STEP_TIME: Duration = Duration::from_secs(2);
@@ -85,6 +90,9 @@ impl Archiver {
         }
         let location = location.to_owned();
         let store = node::offload(move || Store::open(location)).await?;
-        Ok(cached().insert(store).clone())
+        // All callers must share one, since it limits the threads that they use.
+        let mut cached = cached();
+        cached.take_if(|it| it.location() != store.location());
+        Ok(cached.get_or_insert(store).clone())
     }
 }

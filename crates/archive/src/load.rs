@@ -14,7 +14,7 @@ use crate::cells::{READER_BYTES, Zarr, ZarrReader};
 use crate::folder::Folder;
 use crate::format::{Batch, Commit, state_file};
 use crate::node::Node;
-use crate::{Archiver, Result, table};
+use crate::{Archiver, Fault, Result, table};
 
 /// How many manifests are fetched ahead of the one that is being logged.
 const MANIFESTS_AT_ONCE: usize = 32;
@@ -63,7 +63,8 @@ impl<'a> Loader<'a> {
 
     pub async fn load_part(&self, part: u32) -> Result<()> {
         match self.load_pieces(part).await {
-            Err(Error::Invalid(why)) => return self.fail_on_state(why).await,
+            // A state in cold storage is refused. Recomputing it gives nothing up.
+            Err(Fault::Damaged(why) | Fault::Refused(why)) => return self.fail_on_state(why).await,
             outcome => outcome?,
         }
         let (anchor, record) = &self.restore.anchor;

@@ -11,7 +11,7 @@ use stratus_protocol::{
 };
 use tokio::time::{sleep, timeout};
 
-use crate::Result;
+use crate::{Fault, Result};
 
 /// A request may have to wait for a model to compile, or for a lost anchor to be recomputed.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(280);
@@ -39,7 +39,7 @@ impl Node {
             }
         };
         let late = |_| Error::Unavailable("the cluster did not answer in time".into());
-        timeout(REQUEST_TIMEOUT, attempts).await.map_err(late)?
+        timeout(REQUEST_TIMEOUT, attempts).await.map_err(late)?.map_err(Fault::Other)
     }
 
     pub async fn bytes(&self, request: Request) -> Result<Bytes> {
@@ -60,9 +60,9 @@ impl Node {
     /// Runs `look` on the protocol's thread, so it must be quick.
     pub async fn look<T: Send + 'static>(
         &self,
-        look: impl FnOnce(&Ledger) -> Result<T> + Send + 'static,
+        look: impl FnOnce(&Ledger) -> std::result::Result<T, Error> + Send + 'static,
     ) -> Result<T> {
-        self.0.inspect(|view| look(view.ledger)).await?
+        Ok(self.0.inspect(|view| look(view.ledger)).await??)
     }
 
     pub async fn look_at<T: Send + 'static>(
@@ -131,6 +131,6 @@ impl Node {
 pub(crate) async fn offload<T: Send + 'static>(
     work: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
-    let stopping = |_| Error::Unavailable("this node is stopping; try another".into());
+    let stopping = |_| Fault::passing("this node is stopping; try another");
     tokio::task::spawn_blocking(work).await.map_err(stopping)?
 }

@@ -5,17 +5,27 @@
 //! history, and each new epoch takes the next term. So of two histories that diverge, one loses the
 //! archive. A restore takes the next term whoever has the last.
 //!
+//! A ledger that was rescued, or has gone back to a backup, may count on files that were pruned
+//! since. So a term is used only if the catalog before it counts no pruning that the ledger lacks.
+//!
 //! A node checks the owner after it has written a file, and before it reports the file. A restore
 //! reads after it has become the owner. So it finds all that was ever reported as archived.
 
 use serde::{Deserialize, Serialize};
 use stratus_protocol::ledger::{ArchiveConfig, ArchiveMode, ArchiveStep, EpochId};
-use stratus_protocol::{Error, Iteration};
+use stratus_protocol::{Error, Iteration, Request, Requester};
 
-use crate::store::Store;
-use crate::{Archiver, Result};
+use crate::catalog::catalog_file;
+use crate::fault::unless_damaged;
+use crate::format::Catalog;
+use crate::store::{MARKER_FILE, Store};
+use crate::{Archiver, Fault, Result};
 
 const OWNERS: &str = "owners";
+/// What is said of an archive that a history which the ledger lacks has pruned.
+pub const OUTDATED: &str = "has been pruned since this cluster's backup or rescued ledger, and may \
+    lack what the cluster counts on. Restore it on a new cluster, or run `stratus archive unset` and \
+    choose an empty location";
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Owner {
@@ -32,32 +42,57 @@ pub(crate) fn owner_file(term: u64) -> String {
 impl Store {
     /// The highest term, also if its record has been lost.
     pub(crate) async fn term(&self) -> Result<u64> {
-        let marked = self.check_marker().await?.map_or(0, |[term, _]| term);
-        Ok(self
-            .list(OWNERS, &format!("{marked:010}"))
-            .await?
-            .keys()
-            .filter_map(|it| it.parse().ok())
-            .fold(marked, u64::max))
+        self.term_since(self.marked_term().await?).await
     }
 
-    async fn owner(&self) -> Result<Owner> {
-        self.get_json(&owner_file(self.term().await?)).await
+    /// A term that has a catalog.
+    async fn marked_term(&self) -> Result<Option<u64>> {
+        Ok(self.check_marker().await?.map(|[term, _]| term))
+    }
+
+    async fn term_since(&self, marked: Option<u64>) -> Result<u64> {
+        let marked = marked.unwrap_or(0);
+        let listed = self.list(OWNERS, &format!("{marked:010}")).await?;
+        Ok(listed.keys().filter_map(|it| it.parse().ok()).fold(marked, u64::max))
+    }
+
+    /// The owner, and whether it is known to have written a catalog.
+    async fn owner(&self) -> Result<(Owner, bool)> {
+        let marked = self.marked_term().await?;
+        let term = self.term_since(marked).await?;
+        Ok((self.get_json(&owner_file(term)).await?, marked == Some(term)))
     }
 
     /// Makes `owner` the owner, unless another has taken its term. It is safe to repeat.
     async fn claim(&self, owner: Owner) -> Result<Owner> {
-        let file = owner_file(owner.term);
-        self.create_json(&file, &owner).await?;
-        if self.get_json::<Owner>(&file).await? == owner { Ok(owner) } else { Err(self.taken()) }
+        let is_made = self.create_json(&owner_file(owner.term), &owner).await?;
+        if is_made { Ok(owner) } else { Err(self.taken()) }
     }
 
-    fn taken(&self) -> Error {
+    /// An error unless the location has only hidden files, and what an interrupted `set` leaves.
+    async fn check_empty(&self) -> Result<()> {
+        let mut names = self.top().await?;
+        let is_marked = names.iter().any(|it| it.starts_with(MARKER_FILE));
+        names.retain(|it| !it.starts_with('.') && !it.starts_with(MARKER_FILE));
+        match names.iter().find(|it| ![OWNERS, "lost+found"].contains(&it.as_str())) {
+            None => Ok(()),
+            Some(_) if is_marked => Err(self.taken()),
+            Some(name) => {
+                let location = self.location();
+                let message =
+                    format!("{location} is not empty: it has {name:?}; choose an empty location");
+                Err(Error::Conflict(message).into())
+            }
+        }
+    }
+
+    fn taken(&self) -> Fault {
         let location = self.location();
         Error::Conflict(format!(
             "{location} already holds an archive that is not this cluster's to write; restore it \
              on a new cluster, or choose an empty location"
         ))
+        .into()
     }
 }
 
@@ -66,34 +101,69 @@ impl Archiver {
         self.node.look(|ledger| Ok(ledger.epochs.latest().unwrap_or_default())).await
     }
 
-    /// The owner, if it is this cluster. Otherwise the ledger is told, and the cluster stops writing.
-    pub(crate) async fn check_owner(&self, store: &Store) -> Result<Owner> {
-        let owner = store.owner().await?;
-        let is_own = || self.node.look(move |ledger| Ok(ledger.epochs.includes(Some(owner.epoch))));
-        if !is_own().await? {
+    async fn is_own(&self, Owner { epoch, .. }: Owner) -> Result<bool> {
+        self.node.look(move |ledger| Ok(ledger.epochs.includes(Some(epoch)))).await
+    }
+
+    /// The record with which the present epoch may write. It takes the next term if it has none
+    /// yet. If the archive is lost, the ledger is told, and the cluster stops writing.
+    pub(crate) async fn hold(&self, store: &Store) -> Result<Owner> {
+        let (owner, has_catalog) = store.owner().await?;
+        if !self.is_own(owner).await? {
             // This also brings the replica up to date, which may only have lacked a new epoch.
             let location = store.location().into();
             self.node.log(ArchiveStep::OwnedBy { location, owner: owner.epoch }).await?;
         }
-        if is_own().await? { Ok(owner) } else { Err(store.taken()) }
+        match self.is_own(owner).await? {
+            true if has_catalog && owner.epoch == self.epoch().await? => Ok(owner),
+            true => self.succeed(&Requester::CLUSTER, store, owner).await,
+            false => Err(store.taken()),
+        }
     }
 
-    /// The term of `epoch`, which must be the present one. It takes the next if it has none yet.
-    pub(crate) async fn term_of(&self, store: &Store, epoch: EpochId) -> Result<u64> {
-        let owner = self.check_owner(store).await?;
-        if self.epoch().await? != epoch {
-            return Err(Error::Unavailable("the cluster has just restarted".into()));
+    /// Takes the term after that of `last`, unless this epoch has that one. `last` can go on
+    /// pruning until then, so the check is made again.
+    async fn succeed(&self, requester: &Requester, store: &Store, last: Owner) -> Result<Owner> {
+        let epoch = self.epoch().await?;
+        self.check_prunings(store, last, epoch).await?;
+        if last.epoch == epoch {
+            // The node that claimed it may have stopped before it wrote the second copy.
+            return store.put_json(&owner_file(last.term), &last).await.map(|()| last);
         }
-        if owner.epoch == epoch {
-            return Ok(owner.term);
+        let next = Owner { term: last.term + 1, epoch, ..last };
+        let owner = self.claim_for(requester, store, next).await?;
+        self.check_prunings(store, owner, epoch).await.map(|()| owner)
+    }
+
+    /// An error if an earlier epoch of this cluster has pruned more than the ledger knows of.
+    async fn check_prunings(&self, store: &Store, owner: Owner, epoch: EpochId) -> Result<()> {
+        let earlier = owner.first_term..owner.term + u64::from(owner.epoch != epoch);
+        let name = store.newest_catalog_name().await?.filter(|[term, _]| earlier.contains(term));
+        let Some(name) = name else { return Ok(()) };
+        let catalog = unless_damaged(store.get_json::<Catalog>(&catalog_file(name)).await)?;
+        let prunings = catalog.map_or(0, |it| it.prunings);
+        if prunings <= self.node.look(|ledger| Ok(ledger.archive.prunings)).await? {
+            return Ok(());
         }
-        Ok(store.claim(Owner { term: owner.term + 1, epoch, ..owner }).await?.term)
+        let location = store.location();
+        self.node.log(ArchiveStep::PrunedBefore { location: location.into(), prunings }).await?;
+        Err(Error::Conflict(format!("{location} {OUTDATED}")).into())
+    }
+
+    /// Claims the archive. No entry of the log is made that would check the requester's token.
+    async fn claim_for(&self, requester: &Requester, store: &Store, owner: Owner) -> Result<Owner> {
+        self.node.ask(Request::Sync).await?;
+        let token = requester.token;
+        if self.node.look(move |ledger| Ok(ledger.is_revoked(token))).await? {
+            return Err(Error::Revoked.into());
+        }
+        store.claim(owner).await
     }
 
     /// Takes the archive from its cluster for good, for a restore. Returns the new term.
-    pub(crate) async fn replace_owner(&self, store: &Store) -> Result<u64> {
+    pub(crate) async fn replace_owner(&self, requester: &Requester, store: &Store) -> Result<u64> {
         let (term, epoch) = (store.term().await? + 1, self.epoch().await?);
-        Ok(store.claim(Owner { term, epoch, first_term: term }).await?.term)
+        Ok(self.claim_for(requester, store, Owner { term, epoch, first_term: term }).await?.term)
     }
 
     /// Makes this cluster the owner of `location`, and returns the configuration to set.
@@ -102,6 +172,7 @@ impl Archiver {
     /// takes its archive from the history that it abandoned.
     pub async fn prepare(
         &self,
+        requester: &Requester,
         location: String,
         state_every: Iteration,
         take_over: bool,
@@ -115,34 +186,34 @@ impl Archiver {
         let (present, store) = (look.await?, self.open(&config.location).await?);
         config.first_term = match present {
             Some(present) if take_over && present.mode != ArchiveMode::ReadOnly => {
-                self.take_over(&store, present.first_term).await?
+                self.take_over(requester, &store).await?
             }
-            Some(_) => self.check_owner(&store).await?,
-            None if store.catalogs(None).await?.is_empty() => {
-                let owner =
-                    store.claim(Owner { term: 0, epoch: self.epoch().await?, first_term: 0 });
-                let owner = owner.await?;
+            Some(_) => self.hold(&store).await?,
+            None => {
+                store.check_empty().await?;
+                let owner = Owner { term: 0, epoch: self.epoch().await?, first_term: 0 };
+                self.claim_for(requester, &store, owner).await?;
                 store.mark(None).await.map(|()| owner)?
             }
-            None => return Err(store.taken()),
         }
         .first_term;
         Ok(config)
     }
 
-    async fn take_over(&self, store: &Store, first_term: u64) -> Result<Owner> {
-        let (owner, epoch) = (store.owner().await?, self.epoch().await?);
-        if owner.first_term != first_term {
-            return Err(store.taken());
+    /// Succeeds an owner of another history. Both must descend from one owner, with no restore since.
+    async fn take_over(&self, requester: &Requester, store: &Store) -> Result<Owner> {
+        let (last, _) = store.owner().await?;
+        for term in (last.first_term..=last.term).rev() {
+            if let Some(ancestor) = unless_damaged(store.get_json(&owner_file(term)).await)?
+                && self.is_own(ancestor).await?
+            {
+                // The other history's simulations can then be undeleted with their ids.
+                if let Some(catalog) = unless_damaged(store.newest_catalog().await)? {
+                    self.node.log(ArchiveStep::SkipIds(catalog.last_sim)).await?;
+                }
+                return self.succeed(requester, store, last).await;
+            }
         }
-        let known = self.node.look(|ledger| Ok(ledger.archive.prunings)).await?;
-        if store.newest_catalog().await?.prunings > known {
-            return Err(Error::Conflict(format!(
-                "{} has been pruned since this cluster's backup, and may lack what the cluster \
-                 counts on; run `stratus archive unset`, and choose an empty location",
-                store.location()
-            )));
-        }
-        store.claim(Owner { term: owner.term + 1, epoch, first_term }).await
+        Err(store.taken())
     }
 }

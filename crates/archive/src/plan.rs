@@ -1,22 +1,16 @@
 //! Finds what the restore of a commit needs: an archived state, and the stretches that follow it.
 
-use std::collections::BTreeMap;
-
 use stratus_protocol::ledger::{
-    CommitRecord, Cut, Definition, HistoryIndex, Probe, Restore, Restored, Watermark,
+    CommitRecord, Cut, Definition, HistoryIndex, Probe, Promised, Restore, Restored, Settings,
+    Watermark,
 };
 use stratus_protocol::{Error, Iteration};
 
-use crate::Result;
+use crate::fault::unless_damaged;
 use crate::folder::Folder;
-use crate::format::{Manifest, ProbeFile, State};
+use crate::format::{Manifest, ProbeFile, State, Stop};
 use crate::index::indexable;
-
-/// The commits that pruning spares.
-pub(crate) struct Pins {
-    pub tags: BTreeMap<String, Iteration>,
-    pub keep_every: Option<u64>,
-}
+use crate::{Fault, Result};
 
 /// A state that an earlier attempt could not read, and why.
 #[derive(Clone)]
@@ -25,23 +19,15 @@ pub(crate) struct DamagedState {
     pub why: String,
 }
 
-impl Pins {
-    /// The first pinned commit from `iteration` on.
-    pub fn next(&self, iteration: Iteration) -> Option<Iteration> {
-        let tagged = self.tags.values().copied().filter(|&it| it >= iteration);
-        tagged.chain(self.keep_every.and_then(|it| iteration.checked_next_multiple_of(it))).min()
-    }
-}
-
-pub(crate) fn not_archived(iteration: Iteration) -> Error {
-    Error::NotFound(format!("iteration {iteration} is not in the archive"))
+pub(crate) fn not_archived(iteration: Iteration) -> Fault {
+    Error::NotFound(format!("iteration {iteration} is not in the archive")).into()
 }
 
 impl Folder {
     /// An error if a commit has been pruned.
-    pub fn check_kept(&self, iteration: Iteration, pins: &Pins) -> Result<()> {
-        let is_kept =
-            iteration >= self.lineage.pruned.before || pins.next(iteration) == Some(iteration);
+    pub fn check_kept(&self, iteration: Iteration, promised: &Promised) -> Result<()> {
+        let is_kept = iteration >= self.lineage.pruned.before
+            || promised.next_pinned(iteration) == Some(iteration);
         if is_kept { Ok(()) } else { Err(not_archived(iteration)) }
     }
 
@@ -61,6 +47,11 @@ impl Folder {
         Ok(None)
     }
 
+    /// The inputs that followed a tag from before the archive began are gone.
+    fn can_recompute(&self, commit: Iteration, from: &State) -> bool {
+        from.iteration == commit || from.iteration >= self.lineage.start
+    }
+
     /// The restore of commit `last` without the earlier history, from a state before `damaged`.
     pub async fn plan(
         &self,
@@ -77,10 +68,11 @@ impl Folder {
             Some(it) if it.iteration <= lineage.pruned.before => None,
             Some(it) => self.state_for(it.iteration - 1).await?,
         };
-        // The inputs that followed a tag from before the archive began are gone.
-        let usable = found.filter(|(it, _)| it.iteration == last || it.iteration >= lineage.start);
+        let usable = found.filter(|(state, _)| self.can_recompute(last, state));
         let Some((state, record)) = usable else {
-            return Err(damaged.map_or_else(|| not_archived(last), |it| Error::Invalid(it.why)));
+            return Err(
+                damaged.map_or_else(|| not_archived(last), |it| Error::Invalid(it.why).into())
+            );
         };
         Ok(Restore {
             lineage,
@@ -94,6 +86,8 @@ impl Folder {
             probes: Vec::new(),
             set_aside: manifest.set_aside.through(last),
             kind,
+            origin: None,
+            stop: None,
         })
     }
 
@@ -102,19 +96,22 @@ impl Folder {
     pub async fn plan_original(
         mut self,
         at: Option<Iteration>,
+        listed: Option<Settings>,
         damaged: Option<DamagedState>,
     ) -> Result<Option<(Definition, Restore)>> {
-        let Some(number) = self.lineage.stretches.checked_sub(1) else { return Ok(None) };
-        // Who may read the simulation is taken from the newest manifest, whichever commit is wanted.
-        let newest = match (self.manifest(number).await, at) {
-            (Err(Error::Invalid(_)), Some(at)) => self.manifest(self.number_of(at).await?).await?,
-            (newest, _) => newest?,
+        if self.lineage.stretches == 0 {
+            return at.map_or(Ok(None), |at| Err(not_archived(at)));
+        }
+        // The newest settings hold, whichever commit is wanted.
+        let settings = match listed {
+            Some(settings) => settings,
+            None => self.newest_sound_manifest().await?.settings(),
         };
-        let Manifest { retention, readers, mut tags, .. } = newest;
+        let Settings { retention, readers, mut tags } = settings.clone();
         let definition = Definition { retention, readers, ..self.definition().await? };
         let index = self.newest_index().await?.map(|(_, index)| index);
         if let Some(at) = at {
-            self.check_kept(at, &Pins { tags: tags.clone(), keep_every: definition.keep_every })?;
+            self.check_kept(at, &Promised::new(&settings, definition.keep_every, at))?;
             self.cut_after(at).await?;
         }
         let head = self.manifest(self.lineage.stretches - 1).await?;
@@ -139,10 +136,21 @@ impl Folder {
             self.plan(last, damaged, Restored::Original(watermark.into(), tags)).await?;
         (restore.sequences_end, restore.probes) = (head.sequences.end, probes);
         restore.set_aside = head.set_aside;
+        restore.origin = head.origin;
+        restore.stop = head.stop.map(Stop::decode).filter(|it| it.0 <= last);
         // Later stretches may have batches for the commits that follow.
         restore.lineage.stretches = self.lineage.stretches;
         self.add_history(&mut restore, index).await?;
         Ok(Some((definition, restore)))
+    }
+
+    async fn newest_sound_manifest(&self) -> Result<Manifest> {
+        for number in (1..self.lineage.stretches).rev() {
+            if let Some(manifest) = unless_damaged(self.manifest(number).await)? {
+                return Ok(manifest);
+            }
+        }
+        self.manifest(0).await
     }
 
     /// Abandons the commits after `last`, and the batches that arrived after all of its own.
@@ -150,7 +158,12 @@ impl Folder {
         let number = self.number_of(last).await?;
         let manifest = self.manifest(number).await?;
         let sequences_end = manifest.record(last).ok_or_else(|| not_archived(last))?.sequences.end;
-        self.lineage.cut(Cut { stretches: number + 1, commits_end: last + 1, sequences_end });
+        let (state, _) = self.state_for(last).await?.ok_or_else(|| not_archived(last))?;
+        if !self.can_recompute(last, &state) {
+            return Err(not_archived(last));
+        }
+        let cut = Cut { stretches: number + 1, commits_end: last + 1, sequences_end };
+        self.lineage.cut(cut, state.iteration);
         Ok(())
     }
 

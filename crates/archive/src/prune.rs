@@ -7,31 +7,31 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
-use stratus_protocol::ledger::{ArchiveStep, Definition, Lineage, Pruned, Simulation};
-use stratus_protocol::{Error, Iteration, SimId};
+use stratus_protocol::ledger::{ArchiveStep, Definition, Lineage, Promised, Pruned, Simulation};
+use stratus_protocol::{Error, Iteration, Ledger, SimId};
 
-use crate::catalog::{catalog_file, deleted_file};
+use crate::catalog::{CATALOGS, catalog_file};
 use crate::folder::Folder;
-use crate::format::{Batch, DEFINITION_FILE, Manifest};
-use crate::plan::Pins;
-use crate::store::{Store, copies};
-use crate::{Archiver, Result, STEP_TIME};
+use crate::format::{Batch, Manifest};
+use crate::store::{SIMULATIONS, Store, copies};
+use crate::{Archiver, Fault, Result, STEP_TIME};
+
+/// The most folders that one entry of the log releases.
+const FOLDERS_AT_ONCE: usize = 1000;
 
 /// What pruning needs of a simulation, copied at one moment.
 pub(crate) struct Subject {
-    sim: SimId,
+    pub sim: SimId,
     pub definition: Arc<Definition>,
     lineage: Lineage,
-    /// Commits from this one on may yet be tagged.
-    oldest: Iteration,
-    pins: Pins,
+    promised: Promised,
 }
 
 /// Decides which files of one simulation are still needed.
 pub(crate) struct Pruner {
     pub folder: Folder,
     of: Subject,
-    /// The archived state from which each pinned commit is recomputed.
+    /// The archived state from which each of some commits is recomputed.
     sources: BTreeMap<Iteration, Iteration>,
 }
 
@@ -42,7 +42,7 @@ pub(crate) struct Unneeded {
 }
 
 impl Subject {
-    pub fn of(sim: &Simulation) -> Option<Subject> {
+    pub fn of(ledger: &Ledger, sim: &Simulation) -> Option<Subject> {
         let watermark =
             sim.watermark.as_ref().filter(|it| it.lineage.stretches > 0 && !it.awaits_predecessor);
         Some(Subject {
@@ -52,8 +52,7 @@ impl Subject {
                 .clone(),
             sim: sim.id,
             definition: sim.definition.clone(),
-            oldest: sim.oldest(),
-            pins: Pins { tags: sim.all_tags(), keep_every: sim.definition.keep_every },
+            promised: ledger.promised(sim),
         })
     }
 }
@@ -67,14 +66,13 @@ impl Archiver {
         mut from: (SimId, u64),
     ) -> Result<Option<(SimId, u64)>> {
         if !self.node.look(|ledger| Ok(ledger.archive.writable().is_some())).await? {
-            return Err(Error::Conflict("the cluster does not write to an archive".into()));
+            return Err(Error::Conflict("the cluster does not write to an archive".into()).into());
         }
-        self.node.look(|ledger| ledger.check_segments_fetched()).await?;
         let (store, end) = (self.store().await?, Instant::now() + STEP_TIME);
-        self.check_owner(&store).await?;
+        self.hold(&store).await?;
         while Instant::now() < end {
             let next = self.node.look(move |ledger| {
-                Ok(ledger.simulations.range(from.0..).find_map(|(_, sim)| Subject::of(sim)))
+                Ok(ledger.simulations.range(from.0..).find_map(|(_, sim)| Subject::of(ledger, sim)))
             });
             let Some(of) = next.await? else {
                 let is_done = self.prune_deleted(&store, before_s).await?;
@@ -87,40 +85,72 @@ impl Archiver {
         Ok(Some(from))
     }
 
-    /// Has the ledger and the catalog record a pruning.
-    async fn record_pruning(&self, progress: Option<(SimId, Pruned)>) -> Result<()> {
-        self.node.log(ArchiveStep::Prune(progress)).await?;
-        self.write_catalog().await?;
-        self.check_owner(&self.store().await?).await.map(drop)
+    /// Has the ledger record a pruning, unless the store would refuse to carry it out.
+    async fn release(&self, store: &Store, step: ArchiveStep) -> Result<()> {
+        store.delete(vec![format!("{SIMULATIONS}/nothing")]).await?;
+        self.log_pruning(step).await
+    }
+
+    async fn log_pruning(&self, step: ArchiveStep) -> Result<()> {
+        match self.node.log(step).await {
+            Err(Fault::Other(Error::NotFound(why))) => Err(Fault::passing(why)),
+            outcome => outcome,
+        }
+    }
+
+    /// Returns once any later owner would find all that the ledger has released.
+    async fn publish_releases(&self, store: &Store) -> Result<()> {
+        self.update_catalog().await?;
+        self.hold(store).await?;
+        let location = store.location().to_owned();
+        let is_set =
+            move |it: &Ledger| Ok(it.archive.writable().is_some_and(|it| it.location == location));
+        let unset = || Fault::passing("the cluster no longer writes to this archive");
+        self.node.look(is_set).await?.then_some(()).ok_or_else(unset)
+    }
+
+    /// Releases simulations that were deleted before `before_s`. Returns whether there were any.
+    async fn release_deleted(&self, store: &Store, before_s: f64) -> Result<bool> {
+        let look = self.node.look(|ledger| {
+            let watermarks = ledger.simulations.values().filter_map(|sim| sim.watermark.as_ref());
+            Ok((ledger.index, Vec::from_iter(watermarks.map(|it| it.lineage.folder.clone()))))
+        });
+        let (as_of, used) = look.await?;
+        let due = self.deleted().await?.into_iter().filter(|it| it.deleted_s < before_s);
+        let due = due.map(|it| it.listing.lineage.folder).filter(|it| !used.contains(it));
+        let folders = Vec::from_iter(due.take(FOLDERS_AT_ONCE));
+        if folders.is_empty() {
+            return Ok(false);
+        }
+        self.release(store, ArchiveStep::ReleaseFolders { folders, as_of }).await.map(|()| true)
+    }
+
+    /// Deletes some files of these released folders, and the records of those that are then gone.
+    async fn delete_folders(&self, store: &Store, folders: Vec<String>) -> Result<()> {
+        self.publish_releases(store).await?;
+        let (records, end) = (store.deletion_records().await?, Instant::now() + STEP_TIME);
+        let mut gone = Vec::new();
+        while let Some(folder) = folders.get(gone.len()).filter(|_| Instant::now() < end) {
+            if store.delete_some(&format!("{SIMULATIONS}/{folder}")).await? {
+                let own = records.iter().filter(|it| it.folder == *folder);
+                let files = own.flat_map(|it| copies(&it.file)).collect();
+                store.delete(files).await?;
+                gone.push(folder.clone());
+            }
+        }
+        self.node.log(ArchiveStep::FoldersPruned(gone)).await
     }
 
     /// Deletes some files of deleted simulations, and then old catalogs. Returns whether it is done.
     async fn prune_deleted(&self, store: &Store, before_s: f64) -> Result<bool> {
-        let mut due = self.deleted().await?;
-        let returning = self.node.look(|ledger| {
-            let watermarks = ledger.simulations.values().filter_map(|sim| sim.watermark.as_ref());
-            Ok(Vec::from_iter(watermarks.map(|it| it.lineage.folder.clone())))
-        });
-        let returning = returning.await?;
-        due.retain(|it| it.deleted_s < before_s && returning.iter().all(|own| own != it.folder()));
-        if !due.is_empty() {
-            self.record_pruning(None).await?;
+        let released = self.node.look(|it| Ok(Vec::from_iter(it.archive.released.clone()))).await?;
+        if !released.is_empty() {
+            return self.delete_folders(store, released).await.map(|()| false);
         }
-        let end = Instant::now() + STEP_TIME;
-        for deleted in due {
-            let folder = Folder { store: store.clone(), lineage: deleted.listing.lineage };
-            // This goes first, so that a simulation that is partly pruned cannot be undeleted.
-            store.delete(copies(&folder.path(DEFINITION_FILE)).into()).await?;
-            while !store.delete_some(&folder.path("")).await? {
-                if Instant::now() > end {
-                    return Ok(false);
-                }
-            }
-            store.delete(copies(&deleted_file(&folder.lineage.folder)).into()).await?;
-            if Instant::now() > end {
-                return Ok(false);
-            }
+        if self.release_deleted(store, before_s).await? {
+            return Ok(false);
         }
+        store.delete_drafts(CATALOGS, before_s).await?;
         let mut catalogs = store.catalogs(None).await?;
         catalogs.pop_last();
         catalogs.retain(|_, written_s| *written_s < before_s);
@@ -141,6 +171,9 @@ impl Pruner {
     /// Prunes the stretches `from` this one on. Returns the next, unless all is done.
     async fn step(mut self, archiver: &Archiver, before_s: f64, from: u64) -> Result<Option<u64>> {
         let (sim, old) = (self.of.sim, self.of.lineage.pruned);
+        // A restore would go by the newest manifest, which may lack the latest changes.
+        let newest = self.folder.manifest(self.folder.lineage.stretches - 1).await?;
+        self.of.promised.add(&newest.settings(), newest.iterations.end.saturating_sub(1));
         let before = old.before.max(self.horizon(before_s).await?.unwrap_or(0));
         let (mut pruned, mut is_recorded) = (Pruned { before, ..old }, false);
         let (mut next, end) = (None, Instant::now() + STEP_TIME);
@@ -159,7 +192,10 @@ impl Pruner {
                     <= before;
             let Unneeded { stores, tables } = self.take_unneeded(&mut manifest, before).await?;
             if stores.len() + tables.len() > 0 && !std::mem::replace(&mut is_recorded, true) {
-                archiver.record_pruning(Some((sim, pruned))).await?;
+                archiver
+                    .release(&self.folder.store, ArchiveStep::Prune(Some((sim, pruned))))
+                    .await?;
+                archiver.publish_releases(&self.folder.store).await?;
             }
             self.folder.store.delete(tables).await?;
             for store in stores {
@@ -172,10 +208,13 @@ impl Pruner {
             }
         }
         if next.is_none() {
-            self.folder.prune_indexes(before_s).await?;
+            self.folder.store.delete_drafts(&self.folder.path("batches"), before_s).await?;
+            if archiver.node.look(|it| Ok(it.check_segments_fetched().is_ok())).await? {
+                self.folder.prune_indexes(before_s).await?;
+            }
         }
         if pruned != old {
-            archiver.node.log(ArchiveStep::Prune(Some((sim, pruned)))).await?;
+            archiver.log_pruning(ArchiveStep::Prune(Some((sim, pruned)))).await?;
         }
         Ok(next)
     }
@@ -186,24 +225,28 @@ impl Pruner {
         let number = self.folder.first_manifest(|it| it.written_s >= before_s).await?;
         let Manifest { written_s, iterations, .. } = self.folder.manifest(number).await?;
         let first_kept = if written_s >= before_s { iterations.start } else { iterations.end };
-        let needed = self.folder.state_for(first_kept.min(self.of.oldest)).await?;
+        let needed = self.folder.state_for(first_kept.min(self.of.promised.from)).await?;
         let Some(earlier) = needed.and_then(|(it, _)| it.iteration.checked_sub(1)) else {
             return Ok(None);
         };
         Ok(self.folder.state_for(earlier).await?.map(|(it, _)| it.iteration))
     }
 
-    /// The state from which the first pinned commit from `iteration` on is recomputed.
-    async fn next_source(&mut self, iteration: Iteration) -> Result<Iteration> {
-        let Some(pinned) = self.of.pins.next(iteration) else { return Ok(Iteration::MAX) };
-        if let Some(&source) = self.sources.get(&pinned) {
+    /// The state from which a commit is recomputed.
+    async fn source(&mut self, commit: Iteration) -> Result<Iteration> {
+        if let Some(&source) = self.sources.get(&commit) {
             return Ok(source);
         }
-        let source = self.folder.state_for(pinned).await?.map_or(0, |(it, _)| it.iteration);
-        Ok(*self.sources.entry(pinned).or_insert(source))
+        let source = self.folder.state_for(commit).await?.map_or(0, |(it, _)| it.iteration);
+        Ok(*self.sources.entry(commit).or_insert(source))
     }
 
-    /// Takes out of `manifest` the files that neither a pinned commit nor one from `horizon` on needs.
+    /// The source of the first kept commit from `iteration` on, or else of `horizon`.
+    async fn next_source(&mut self, iteration: Iteration, horizon: Iteration) -> Result<Iteration> {
+        self.source(self.of.promised.next(iteration).min(horizon)).await
+    }
+
+    /// Takes out of `manifest` the files that no promised commit needs, nor one from `horizon` on.
     pub async fn take_unneeded(
         &mut self,
         manifest: &mut Manifest,
@@ -212,7 +255,7 @@ impl Pruner {
         let (mut stores, mut tables) = (Vec::new(), Vec::new());
         for state in std::mem::take(&mut manifest.states) {
             let iteration = state.iteration;
-            match iteration < horizon && iteration < self.next_source(iteration).await? {
+            match iteration < horizon && iteration < self.next_source(iteration, horizon).await? {
                 true => stores.push(self.folder.path(&state.file)),
                 false => manifest.states.push(state),
             }
@@ -221,7 +264,7 @@ impl Pruner {
             // A commit that is restored goes on with the batches that were booked for later ones.
             let first = ack.first_iteration.min(manifest.iterations.start);
             let last = self.of.definition.last_iteration(ack.cohort());
-            if last <= horizon && last <= self.next_source(first).await? {
+            if last <= horizon && last <= self.next_source(first, horizon).await? {
                 let files = if ack.is_assignment { &mut stores } else { &mut tables };
                 files.extend(file.take().map(|file| self.folder.path(&file)));
             }

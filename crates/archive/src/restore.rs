@@ -7,9 +7,9 @@ use stratus_protocol::ledger::{
 use stratus_protocol::{Error, Iteration, Request, Requester, Response, SimId};
 
 use crate::folder::Folder;
-use crate::plan::{DamagedState, Pins, not_archived};
+use crate::plan::{DamagedState, not_archived};
 use crate::store::Store;
-use crate::{Archiver, Result};
+use crate::{Archiver, Fault, Result};
 
 /// More ids than a cluster can have given out after its last catalog, even through a rescue.
 const SKIPPED_IDS: u64 = 1 << 33;
@@ -41,15 +41,37 @@ pub fn copy_name(sim: SimId, iteration: Iteration, purpose: Purpose, user: &str)
     format!("~{}@{iteration}:{purpose}:{user}", sim.0)
 }
 
-/// The state on which a restore has failed, if it has.
-fn damaged_state(sim: &Simulation) -> Option<DamagedState> {
-    let restoring = sim.restoring.as_ref().filter(|it| it.is_state_damaged)?;
-    let why = sim.failure.as_ref()?.message.clone();
-    Some(DamagedState { iteration: restoring.restore.anchor.0, why })
+/// A simulation that an earlier request has begun to restore.
+struct Attempt {
+    id: SimId,
+    /// Until it has finished: the commit that it was asked for, if not for the newest.
+    at: Option<Option<Iteration>>,
+    failure: Option<String>,
+    /// The state on which it has failed.
+    damaged: Option<DamagedState>,
+    /// Whether another attempt may get past its failure.
+    can_begin_again: bool,
 }
 
-fn no_simulation(name: &str) -> Error {
-    Error::NotFound(format!("the archive has no simulation {name:?}")).shortened()
+impl Attempt {
+    fn of(sim: &Simulation) -> Attempt {
+        let restoring = sim.restoring.as_ref();
+        let failure = sim.failure.as_ref().map(|it| it.message.clone());
+        let anchor = restoring.filter(|it| it.is_state_damaged).map(|it| it.restore.anchor.0);
+        Attempt {
+            id: sim.id,
+            at: restoring.map(|it| it.restore.chosen_commit()),
+            damaged: anchor
+                .zip(failure.clone())
+                .map(|(iteration, why)| DamagedState { iteration, why }),
+            failure,
+            can_begin_again: restoring.is_some_and(|it| it.can_begin_again()),
+        }
+    }
+}
+
+fn no_simulation(name: &str) -> Fault {
+    Error::NotFound(format!("the archive has no simulation {name:?}")).shortened().into()
 }
 
 impl Archiver {
@@ -71,7 +93,7 @@ impl Archiver {
         if self.node.look(move |ledger| ledger.awaits_restore(&place, mode)).await? {
             let first_term = match mode {
                 ArchiveMode::ReadOnly => store.term().await? + 1,
-                _ => self.replace_owner(&store).await?,
+                _ => self.replace_owner(requester, &store).await?,
             };
             // Each owner since that catalog may have given out ids.
             let [term, _] = store.newest_catalog_name().await?.unwrap_or_default();
@@ -80,7 +102,8 @@ impl Archiver {
                 SimId(catalog.last_sim.0 + first_term.abs_diff(term).max(1) * SKIPPED_IDS);
             let config =
                 ArchiveConfig { location, state_every: catalog.state_every, mode, first_term };
-            let step = Box::new(ClusterRestore::Begin { config, last_sim });
+            let step =
+                Box::new(ClusterRestore::Begin { config, last_sim, released: catalog.released });
             self.node.ask_for(requester, Request::RestoreCluster(step)).await?;
         }
         Ok(catalog.simulations.into_keys().collect())
@@ -90,12 +113,13 @@ impl Archiver {
     pub async fn finish_restore(&self, requester: &Requester) -> Result<()> {
         let catalog = self.store().await?.newest_catalog().await?;
         let step = ClusterRestore::Finish { tokens: catalog.tokens, limits: catalog.limits };
-        self.node.ask_for(requester, Request::RestoreCluster(Box::new(step))).await.map(drop)
+        self.node.ask_for(requester, Request::RestoreCluster(Box::new(step))).await?;
+        self.update_catalog().await
     }
 
     /// Begins to restore a simulation under `name`, unless that has been done. An attempt that has
-    /// failed on a damaged state is replaced by one from the state before. Returns `None` if none
-    /// of the simulation's states had reached the archive.
+    /// failed on a damaged state is replaced by one from the state before, and so is one of another
+    /// commit. Returns `None` if none of the simulation's states had reached the archive.
     pub async fn restore(
         &self,
         requester: &Requester,
@@ -114,30 +138,27 @@ impl Archiver {
         };
         let folder = choice.deleted.or(listing.as_ref().map(|it| it.lineage.folder.clone()));
         let attempt = self.find_attempt(&name, folder).await?;
-        if let Some((id, None)) = attempt {
-            return Ok(Some(id));
+        let is_alike = |it: &&Attempt| it.at.is_none_or(|at| at == choice.at);
+        let alike = attempt.as_ref().filter(is_alike);
+        if let Some(joined) = alike.filter(|it| !it.can_begin_again) {
+            return Ok(Some(joined.id));
         }
         let missing = || no_simulation(&name);
-        let folder = Folder::open(store, listing.ok_or_else(missing)?).await?;
-        let (failed, damaged) = attempt.unzip();
-        let Some(plan) = folder.plan_original(choice.at, damaged.flatten()).await? else {
+        let (folder, settings) = Folder::open(store, listing.ok_or_else(missing)?).await?;
+        let (damaged, failed) = (alike.and_then(|it| it.damaged.clone()), attempt.map(|it| it.id));
+        let Some(plan) = folder.plan_original(choice.at, settings, damaged).await? else {
             return Ok(None);
         };
         self.create(requester, name, plan, failed).await.map(Some)
     }
 
-    /// The simulation that has `name`, which must have this `folder` in the archive, and the state
-    /// on which its restore has failed.
-    async fn find_attempt(
-        &self,
-        name: &str,
-        folder: Option<String>,
-    ) -> Result<Option<(SimId, Option<DamagedState>)>> {
+    /// The simulation that has `name`, which must have this `folder` in the archive.
+    async fn find_attempt(&self, name: &str, folder: Option<String>) -> Result<Option<Attempt>> {
         let name = name.to_owned();
         let find = self.node.look(move |ledger| match ledger.named(&name) {
             None => Ok(None),
             Some(sim) if sim.watermark.as_ref().map(|it| &it.lineage.folder) == folder.as_ref() => {
-                Ok(Some((sim.id, damaged_state(sim))))
+                Ok(Some(Attempt::of(sim)))
             }
             Some(_) => Err(Error::Conflict(format!(
                 "the cluster has another simulation named {name:?}; choose another name"
@@ -156,27 +177,25 @@ impl Archiver {
         user: &str,
     ) -> Result<SimId> {
         let name = copy_name(sim, iteration, purpose, user);
-        let (attempt, damaged) = self.find_attempt(&name, None).await?.unzip();
-        if let Some(copy) = attempt {
-            let failure = self.node.look(move |ledger| {
-                Ok(ledger.simulations.get(&copy).and_then(|it| it.failure.clone()))
-            });
-            let Some(failure) = failure.await? else { return Ok(copy) };
+        let mut damaged = None;
+        if let Some(copy) = self.find_attempt(&name, None).await? {
+            let Some(failure) = copy.failure else { return Ok(copy.id) };
             // After an error the next recall starts again, in case the archive has been mended.
-            self.node.ask_for(requester, Request::Delete { sim: copy }).await?;
-            if let Some(None) = damaged {
-                return Err(Error::Invalid(failure.message));
+            self.node.ask_for(requester, Request::Delete { sim: copy.id }).await?;
+            if !copy.can_begin_again {
+                return Err(Error::Invalid(failure).into());
             }
+            damaged = copy.damaged;
         }
-        let look = self.node.look_at(sim, move |sim| {
-            let archived = sim.watermark.as_ref().filter(|it| iteration < it.commits_end)?;
-            let pins = Pins { tags: sim.all_tags(), keep_every: sim.definition.keep_every };
-            Some((archived.lineage.clone(), pins))
+        let look = self.node.look(move |ledger| {
+            let sim = ledger.simulation(sim)?;
+            let archived = sim.watermark.as_ref().filter(|it| iteration < it.commits_end);
+            Ok(archived.map(|it| (it.lineage.clone(), ledger.promised(sim))))
         });
-        let (lineage, pins) = look.await?.ok_or_else(|| not_archived(iteration))?;
+        let (lineage, promised) = look.await?.ok_or_else(|| not_archived(iteration))?;
         let folder = Folder { store: self.store().await?, lineage };
-        folder.check_kept(iteration, &pins)?;
-        let mut restore = folder.plan(iteration, damaged.flatten(), Restored::CopyOf(sim)).await?;
+        folder.check_kept(iteration, &promised)?;
+        let mut restore = folder.plan(iteration, damaged, Restored::CopyOf(sim)).await?;
         if purpose == Purpose::Fork {
             let index = folder.newest_index().await?.map(|(_, index)| index);
             folder.add_history(&mut restore, index).await?;
@@ -205,7 +224,7 @@ impl Archiver {
         self.open(location).await?.check_marker().await.map(drop)
     }
 
-    /// Creates a simulation that is to be restored, in place of a `failed` attempt.
+    /// Creates a simulation that is to be restored, in place of an earlier attempt.
     async fn create(
         &self,
         requester: &Requester,
@@ -214,11 +233,7 @@ impl Archiver {
         failed: Option<SimId>,
     ) -> Result<SimId> {
         if let Some(sim) = failed {
-            tracing::warn!(
-                name,
-                from = restore.anchor.0,
-                "recomputing a state that the archive cannot give"
-            );
+            tracing::warn!(name, from = restore.anchor.0, "a restore begins again");
             // A call is one command.
             let requester = Requester { call: None, ..requester.clone() };
             self.node.ask_for(&requester, Request::Delete { sim }).await?;

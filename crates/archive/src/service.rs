@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use stratus_node::View;
 use stratus_protocol::ledger::{ArchiveStep, RestoreStep};
-use stratus_protocol::{NodeId, Request, SimId};
+use stratus_protocol::{Error, NodeId, Request, SimId};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
@@ -106,7 +106,9 @@ impl Archiver {
         let is_write =
             matches!(task, Task::WriteCatalog | Task::WritePart(..) | Task::WriteManifest(..));
         if is_write && self.node.look(|ledger| Ok(ledger.archive.error.is_none())).await? {
-            self.node.log(ArchiveStep::Failed(error.clone().shortened().to_string())).await?;
+            self.node
+                .log(ArchiveStep::Failed(Error::from(error.clone()).shortened().to_string()))
+                .await?;
         }
         Err(error)
     }
@@ -122,14 +124,17 @@ impl Archiver {
                     None => writer.write_manifest().await,
                 }
             }
-            Task::LoadPart(sim, _) | Task::LogHistory(sim) | Task::Run(sim) | Task::Verify(sim) => {
-                match self.continue_restore(sim, task).await {
-                    Err(error) if !error.is_transient() || waited > RESTORE_TIMEOUT => {
-                        self.node.log_restore(sim, RestoreStep::Fail(error.to_string())).await
-                    }
-                    outcome => outcome,
+            Task::ReportLoss(sim) => self.node.log_restore(sim, RestoreStep::FailOnLoss).await,
+            Task::AwaitIndex(sim, _)
+            | Task::LoadPart(sim, _)
+            | Task::LogHistory(sim)
+            | Task::Run(sim)
+            | Task::Verify(sim) => match self.continue_restore(sim, task).await {
+                Err(error) if !error.is_transient() || waited > RESTORE_TIMEOUT => {
+                    self.node.log_restore(sim, RestoreStep::Fail(error.to_string())).await
                 }
-            }
+                outcome => outcome,
+            },
             Task::WriteIndex(sim, _) => self.write_index(sim).await,
             Task::DeleteCopy(sim) => self.node.ask(Request::Delete { sim }).await.map(drop),
         }
@@ -139,6 +144,7 @@ impl Archiver {
         let Some(loader) = Loader::new(self, sim).await? else { return Ok(()) };
         match task {
             Task::LoadPart(_, part) => loader.load_part(part).await,
+            Task::AwaitIndex(..) => self.watch_fetching(sim).await,
             Task::LogHistory(_) => loader.log_history().await,
             Task::Run(_) => loader.run().await,
             _ => loader.verify().await,

@@ -4,23 +4,20 @@
 //! checked before a parser sees the file. A JSON document cannot be recomputed, so it is stored twice.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::try_join;
-use futures_util::{StreamExt, TryStreamExt, stream};
-use object_store::local::LocalFileSystem;
-use object_store::path::Path;
-use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use stratus_protocol::Error;
-use tokio::time::timeout;
 use twox_hash::XxHash3_64;
 
-use crate::{Result, bucket};
+use crate::bucket::Bucket;
+use crate::medium::{Dated, MAX_DELETED_FILES, Medium};
+use crate::mount::Mount;
+use crate::{Fault, RETRY_PAUSE, Result};
 
 /// The file that marks a location as an archive.
 pub(crate) const MARKER_FILE: &str = "stratus-archive.json";
@@ -31,36 +28,28 @@ pub(crate) const EMPTY_CHECKSUM: &str = "stratus-xxh3:0000000000000000";
 const CHECKSUM_DIGITS: usize = 16;
 /// What the name of a document's second copy ends with.
 const COPY: &str = ".copy";
-/// The time limit of a request that carries no data.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
-/// A transfer also gets the time that it would take at this rate.
-const MIN_BYTES_PER_S: u64 = 16 << 10;
+/// How often a conditional write is tried while it conflicts with others that write nothing.
+const CREATE_ATTEMPTS: usize = 3;
 
 #[derive(Clone)]
 pub(crate) struct Store {
     location: Arc<str>,
-    objects: Arc<dyn ObjectStore>,
+    medium: Arc<dyn Medium>,
 }
 
 impl Store {
     /// Opens `s3://BUCKET/PREFIX`, with the `AWS_*` variables of this process, or a folder.
     pub fn open(location: String) -> Result<Store> {
         let unreachable = |error| failure_at(&location, error);
-        let objects: Arc<dyn ObjectStore> = match location.strip_prefix("s3://") {
-            Some(rest) => {
-                let (name, prefix) = rest.split_once('/').unwrap_or((rest, ""));
-                Arc::new(PrefixStore::new(bucket::open(name).map_err(unreachable)?, path(prefix)))
-            }
-            None if location.starts_with('/') => {
-                let folder = LocalFileSystem::new_with_prefix(&location).map_err(unreachable)?;
-                Arc::new(folder.with_fsync(true).with_automatic_cleanup(true))
-            }
+        let medium: Arc<dyn Medium> = match location.strip_prefix("s3://") {
+            Some(place) => Arc::new(Bucket::open(place).map_err(unreachable)?),
+            None if location.starts_with('/') => Arc::new(Mount::new(&location)),
             None => {
                 let message = "an archive's location is an absolute path, or s3://BUCKET/PREFIX";
-                return Err(Error::Invalid(message.into()));
+                return Err(Error::Invalid(message.into()).into());
             }
         };
-        Ok(Store { location: location.into(), objects })
+        Ok(Store { location: location.into(), medium })
     }
 
     pub fn location(&self) -> &str {
@@ -68,37 +57,27 @@ impl Store {
     }
 
     /// The error for a file that cannot be used.
-    pub fn damaged(&self, file: &str, why: impl std::fmt::Display) -> Error {
-        Error::Invalid(format!("the archive is damaged: {}/{file} {why}", self.location))
+    pub fn damaged(&self, file: &str, why: impl std::fmt::Display) -> Fault {
+        Fault::Damaged(format!("the archive is damaged: {}/{file} {why}", self.location))
     }
 
-    /// Waits for a request that moves this many `bytes`.
-    async fn within<T>(&self, bytes: usize, request: impl Future<Output = T>) -> Result<T> {
-        let limit = REQUEST_TIMEOUT + Duration::from_secs(bytes as u64 / MIN_BYTES_PER_S);
-        let silent =
-            |_| Error::Unavailable(format!("the archive {} does not answer", self.location));
-        timeout(limit, request).await.map_err(silent)
-    }
-
-    fn failure(&self, error: object_store::Error) -> Error {
-        failure_at(&self.location, error)
+    fn answer<T>(&self, outcome: io::Result<T>) -> Result<T> {
+        outcome.map_err(|error| failure_at(&self.location, error))
     }
 
     pub async fn put(&self, file: &str, contents: impl Into<Bytes>) -> Result<()> {
-        let (file, contents) = (path(file), contents.into());
-        let outcome = self.within(contents.len(), self.objects.put(&file, contents.into())).await?;
-        outcome.map(drop).map_err(|error| self.failure(error))
+        self.answer(self.medium.put(file, contents.into()).await)
     }
 
-    /// `None` if the file is missing. A simulation's file does not count as missing while the whole
-    /// archive is, as under an empty mount point, or a restore would pass over sound files.
-    async fn find(&self, file: &str) -> Result<Option<Bytes>> {
-        let found = self.fetch(file).await?;
-        if found.is_some() || !file.starts_with(SIMULATIONS) {
+    /// `None` if the file is missing. It does not count as missing while the whole archive is, as
+    /// under an empty mount point, or sound files would be passed over.
+    async fn find(&self, file: &str) -> Result<Option<Dated<Bytes>>> {
+        let found = self.answer(self.medium.get(file).await)?;
+        if found.is_some() || file.starts_with(MARKER_FILE) {
             return Ok(found);
         }
         for marker in copies(MARKER_FILE) {
-            if self.fetch(&marker).await?.is_some() {
+            if self.answer(self.medium.get(&marker).await)?.is_some() {
                 return Ok(None);
             }
         }
@@ -106,60 +85,48 @@ impl Store {
     }
 
     /// The error for a location that has no [`MARKER_FILE`].
-    pub fn unmarked(&self) -> Error {
+    pub fn unmarked(&self) -> Fault {
         let location = self.location();
-        Error::Unavailable(format!(
+        Fault::passing(format!(
             "{location}/{MARKER_FILE} is missing; is this an archive, and can every node see it?"
         ))
     }
 
-    async fn fetch(&self, file: &str) -> Result<Option<Bytes>> {
-        let found = match self.within(0, self.objects.get(&path(file))).await? {
-            Err(object_store::Error::NotFound { .. }) => return Ok(None),
-            found => found.map_err(|error| self.failure(error))?,
-        };
-        let contents = self.within(found.meta.size as usize, found.bytes()).await?;
-        contents.map(Some).map_err(|error| self.failure(error))
-    }
-
     pub async fn get(&self, file: &str) -> Result<Bytes> {
-        self.find(file).await?.ok_or_else(|| self.damaged(file, "is missing"))
+        Ok(self.find(file).await?.ok_or_else(|| self.damaged(file, "is missing"))?.0)
     }
 
     /// Deletes files, of which some may be gone already.
     pub async fn delete(&self, files: Vec<String>) -> Result<()> {
-        let mut outcomes =
-            self.objects.delete_stream(stream::iter(files).map(|it| Ok(path(&it))).boxed());
-        while let Some(outcome) = self.within(0, outcomes.next()).await? {
-            match outcome {
-                Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
-                Err(error) => return Err(self.failure(error)),
-            }
+        for files in files.chunks(MAX_DELETED_FILES) {
+            self.answer(self.medium.delete(files.into()).await)?;
         }
         Ok(())
     }
 
     /// Deletes some of the files under `folder`, at any depth. Returns whether none is left.
     pub async fn delete_some(&self, folder: &str) -> Result<bool> {
-        const MAX_FILES: usize = 1000;
-        let listed = self.objects.list(Some(&path(folder))).take(MAX_FILES);
-        let files = self.within(0, listed.map_ok(|it| it.location.into()).try_collect()).await?;
-        let files: Vec<String> = files.map_err(|error| self.failure(error))?;
-        let is_all = files.len() < MAX_FILES;
-        self.delete(files).await.map(|()| is_all)
+        self.answer(self.medium.delete_some(folder).await)
+    }
+
+    /// Deletes what writes that were interrupted before `before_s` have left in `folder`.
+    pub async fn delete_drafts(&self, folder: &str, before_s: f64) -> Result<()> {
+        self.answer(self.medium.delete_drafts(folder, before_s).await)
+    }
+
+    /// The names of the files and folders at the top.
+    pub async fn top(&self) -> Result<Vec<String>> {
+        self.answer(self.medium.top().await)
     }
 
     /// The names of the JSON documents in `folder` from the name `first` on, without their endings,
     /// and when each was written.
     pub async fn list(&self, folder: &str, first: &str) -> Result<BTreeMap<String, f64>> {
-        let listed =
-            self.objects.list_with_offset(Some(&path(folder)), &path(&format!("{folder}/{first}")));
-        let files = self.within(0, listed.try_collect::<Vec<_>>()).await?;
-        let document = |file: object_store::ObjectMeta| {
-            let name = file.location.filename()?.trim_end_matches(COPY).strip_suffix(".json")?;
-            Some((name.into(), file.last_modified.timestamp_millis() as f64 / 1e3))
+        let document = |(name, written_s): Dated<String>| {
+            Some((name.trim_end_matches(COPY).strip_suffix(".json")?.into(), written_s))
         };
-        Ok(files.map_err(|error| self.failure(error))?.into_iter().filter_map(document).collect())
+        let files = self.answer(self.medium.list(folder, first).await)?;
+        Ok(files.into_iter().filter_map(document).collect())
     }
 
     pub async fn put_json(&self, file: &str, document: &impl Serialize) -> Result<()> {
@@ -172,20 +139,30 @@ impl Store {
         try_join(self.put(&first, contents.clone()), self.put(&second, contents)).await.map(drop)
     }
 
-    /// Writes a document by a conditional write, unless it exists.
-    pub async fn create_json(&self, file: &str, document: &impl Serialize) -> Result<()> {
+    /// Writes a document by a conditional write, unless another exists. Returns whether the file
+    /// has this one. It is safe to repeat, since the file decides and not the write's reply.
+    pub async fn create_json(&self, file: &str, document: &impl Serialize) -> Result<bool> {
         let ([first, second], contents) = (copies(file), Bytes::from(encode_json(document)));
-        let first = path(&first);
-        let create = self.objects.put_opts(&first, contents.clone().into(), PutMode::Create.into());
-        match self.within(0, create).await? {
-            Ok(_) => self.put(&second, contents).await,
-            Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
-            Err(error) => Err(self.failure(error)),
+        for _ in 0..CREATE_ATTEMPTS {
+            self.answer(self.medium.create(&first, contents.clone()).await)?;
+            match self.answer(self.medium.get(&first).await)? {
+                Some((found, _)) if found != contents => return Ok(false),
+                Some(_) => return self.put(&second, contents).await.map(|()| true),
+                None => tokio::time::sleep(RETRY_PAUSE).await,
+            }
         }
+        Err(Fault::passing(format!("another write of {}/{file} is under way", self.location)))
     }
 
     /// A sound copy of a document, or `None` if it has no copy at all.
     pub async fn find_json<T: DeserializeOwned>(&self, file: &str) -> Result<Option<T>> {
+        Ok(self.find_dated_json(file).await?.map(|it| it.0))
+    }
+
+    pub async fn find_dated_json<T: DeserializeOwned>(
+        &self,
+        file: &str,
+    ) -> Result<Option<Dated<T>>> {
         self.find_copy(file, |copy, contents| self.decode_json(copy, &contents)).await
     }
 
@@ -199,19 +176,19 @@ impl Store {
             self.check(copy, &contents)?;
             Ok(contents.slice(..contents.len() - EMPTY_CHECKSUM.len()))
         };
-        self.find_copy(file, decode).await?.ok_or_else(|| self.damaged(file, "is missing"))
+        Ok(self.find_copy(file, decode).await?.ok_or_else(|| self.damaged(file, "is missing"))?.0)
     }
 
     async fn find_copy<T>(
         &self,
         file: &str,
         decode: impl Fn(&str, Bytes) -> Result<T>,
-    ) -> Result<Option<T>> {
+    ) -> Result<Option<Dated<T>>> {
         let mut damage = None;
         for copy in copies(file) {
-            let Some(contents) = self.find(&copy).await? else { continue };
+            let Some((contents, written_s)) = self.find(&copy).await? else { continue };
             match decode(&copy, contents) {
-                Ok(document) => return Ok(Some(document)),
+                Ok(document) => return Ok(Some((document, written_s))),
                 Err(error) => damage = damage.or(Some(error)),
             }
         }
@@ -265,18 +242,13 @@ fn checksum(contents: &[u8]) -> Option<(usize, String)> {
     Some((place, format!("{:016x}", XxHash3_64::oneshot_with_seed(after, &contents[..place]))))
 }
 
-fn path(file: &str) -> Path {
-    Path::parse(file).unwrap_or_else(|_| Path::from(file))
-}
-
-/// A refusal lasts until someone acts, unlike an outage. S3 also refuses to read a cold object.
-fn failure_at(location: &str, error: object_store::Error) -> Error {
-    use object_store::Error::{PermissionDenied, Unauthenticated};
-    match error {
-        PermissionDenied { .. } | Unauthenticated { .. } => {
-            Error::Invalid(format!("the archive {location} refuses a request: {error}"))
+/// S3 also refuses to read a cold object.
+fn failure_at(location: &str, error: io::Error) -> Fault {
+    match error.kind() {
+        io::ErrorKind::PermissionDenied => {
+            Fault::Refused(format!("the archive {location} refuses a request: {error}"))
         }
-        _ => Error::Unavailable(format!("the archive {location} cannot be reached: {error}")),
+        _ => Fault::passing(format!("the archive {location} cannot be reached: {error}")),
     }
 }
 

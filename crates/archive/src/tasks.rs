@@ -27,6 +27,9 @@ pub(crate) enum Task {
     WriteManifest(SimId, Index),
     /// Writes an index of more than this many stretches.
     WriteIndex(SimId, u64),
+    /// Waits while this many segments of a restore's index have yet to be fetched.
+    AwaitIndex(SimId, usize),
+    ReportLoss(SimId),
     LoadPart(SimId, u32),
     LogHistory(SimId),
     Run(SimId),
@@ -75,7 +78,7 @@ pub(crate) fn jobs(ledger: &Ledger) -> Option<Vec<Job>> {
     if archive.writable().is_some() {
         jobs.extend(ledger.simulations.values().filter_map(index_job));
     }
-    if archive.writable().is_some() && archive.written_at < archive.changed_at {
+    if archive.is_catalog_due() {
         let (tasks, lagging_at) = (vec![Task::WriteCatalog], Some(archive.written_at.0));
         jobs.push(Job {
             sim: None,
@@ -93,6 +96,12 @@ pub(crate) fn jobs(ledger: &Ledger) -> Option<Vec<Job>> {
 fn job(ledger: &Ledger, sim: &Simulation) -> Option<Job> {
     let (mut delay, mut lagging_at) = (Duration::ZERO, None);
     let tasks = match (&sim.restoring, &sim.watermark) {
+        (Some(_), _) if sim.failure.is_none() && has_lost_inputs(ledger, sim) => {
+            vec![Task::ReportLoss(sim.id)]
+        }
+        (Some(_), _) if sim.failure.is_none() && sim.has_archived_segments() => {
+            vec![Task::AwaitIndex(sim.id, sim.segments().flat_map(|it| &it.archived_at).count())]
+        }
         (Some(restoring), _) if sim.failure.is_none() => restore_tasks(ledger, sim, restoring),
         _ if sim.copy_of.is_some() && sim.leases.is_empty() => {
             delay = COPY_TIMEOUT;
@@ -118,6 +127,12 @@ fn job(ledger: &Ledger, sim: &Simulation) -> Option<Job> {
         delay,
         lagging_at,
     })
+}
+
+/// Whether a restore cannot go on, since what it has loaded or computed has no holder left.
+fn has_lost_inputs(ledger: &Ledger, sim: &Simulation) -> bool {
+    let left = ledger.remains(sim);
+    !left.lost_batches.is_empty() || !left.lost_commits.is_empty() || left.is_model_lost
 }
 
 fn index_job(sim: &Simulation) -> Option<Job> {

@@ -1,4 +1,5 @@
-//! Reads an archive back, and checks each file against its checksum and its manifest.
+//! Reads an archive back, and checks each file against its checksum and its manifest. A
+//! damaged state or input that the cluster still holds is written again.
 //!
 //! The work is done in short steps, so any node can take the next, and several can work at once.
 
@@ -6,19 +7,21 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use stratus_grid::{Digest, Region};
 use stratus_protocol::ledger::{Ack, Definition};
-use stratus_protocol::{Error, Iteration};
+use stratus_protocol::{Error, Iteration, Ledger, SimId};
 
 use crate::catalog::catalog_file;
 use crate::cells::Zarr;
+use crate::copy::{Copier, Source};
 use crate::folder::Folder;
-use crate::format::{DEFINITION_FILE, Manifest};
+use crate::format::{Batch, DEFINITION_FILE, Manifest};
 use crate::node::offload;
 use crate::owner::owner_file;
 use crate::prune::{Pruner, Subject};
 use crate::store::{MARKER_FILE, Store, copies};
-use crate::{Archiver, Result, STEP_TIME, index, table};
+use crate::{Archiver, Fault, Result, STEP_TIME, index, table};
 
 /// How far the verification of a simulation has got.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -42,22 +45,32 @@ pub struct Verified {
 /// What is read at once.
 enum Item {
     Document(String),
-    Batch(String, Ack),
+    Batch { file: String, id: String, ack: Ack },
     BeginState,
-    Chunk(Arc<Zarr>, Region),
+    Chunk(Source, Arc<Zarr>, Region),
+    Metadata(Source, Arc<Zarr>, Value),
     EndState(String, Digest),
 }
 
 impl Verified {
-    /// Notes damage as a problem. Any other error ends the step.
+    /// Notes damage or a refusal as a problem. Any other error ends the step.
     fn note<T>(&mut self, outcome: Result<T>) -> Result<Option<T>> {
         self.checked += 1;
         match outcome {
-            Err(Error::Invalid(problem)) => {
+            Err(Fault::Damaged(problem) | Fault::Refused(problem)) => {
                 self.problems.push(problem);
                 Ok(None)
             }
             outcome => outcome.map(Some),
+        }
+    }
+
+    /// Adds to the last problem how writing its file again has gone.
+    fn note_repair(&mut self, outcome: Result<()>) {
+        let problem = self.problems.last_mut().expect("only a damaged file is written again");
+        match outcome {
+            Ok(()) => problem.push_str("; it has been written again"),
+            Err(error) => problem.push_str(&format!("; writing it again failed: {error}")),
         }
     }
 
@@ -70,15 +83,19 @@ impl Verified {
 }
 
 impl Archiver {
-    /// Verifies the documents that lead a restore to the simulations.
-    pub async fn verify_catalog(&self) -> Result<Verified> {
+    /// Takes a step in verifying the documents that lead a restore to the simulations.
+    pub async fn verify_catalog(&self, from: Option<Position>) -> Result<Verified> {
         let (store, mut verified) = (self.store().await?, Verified::default());
         let catalog = store.check_marker().await?;
+        let records = store.deletion_records().await?.into_iter().map(|it| it.file);
         let files = catalog.into_iter().flat_map(|name| [catalog_file(name), owner_file(name[0])]);
-        for file in Vec::from_iter(files.chain([MARKER_FILE.into()])) {
-            verified.check_document(&store, &file).await?;
+        let files = Vec::from_iter(files.chain([MARKER_FILE.into()]).chain(records));
+        let (mut at, end) = (from.unwrap_or_default(), Instant::now() + STEP_TIME);
+        while let Some(file) = files.get(at.item).filter(|_| Instant::now() < end) {
+            verified.check_document(&store, file).await?;
+            at.item += 1;
         }
-        Ok(verified)
+        Ok(Verified { next: (at.item < files.len()).then_some(at), ..verified })
     }
 
     /// Takes a step in verifying what was archived of the simulation `name` since `since_s`.
@@ -89,11 +106,14 @@ impl Archiver {
         from: Option<Position>,
     ) -> Result<Verified> {
         let mut verified = Verified::default();
-        let subject = self.node.look(move |ledger| Ok(ledger.named(&name).and_then(Subject::of)));
+        let wanted = name.clone();
+        let subject =
+            self.node.look(move |it| Ok(it.named(&wanted).and_then(|sim| Subject::of(it, sim))));
         let Some(subject) = subject.await? else { return Ok(verified) };
-        let definition = subject.definition.clone();
+        let (sim, definition) = (subject.sim, subject.definition.clone());
         let mut pruner = Pruner::new(self.store().await?, subject);
         let folder = pruner.folder.clone();
+        let copier = Copier { node: &self.node, sim, definition: &definition, folder: &folder };
         let mut at = match from {
             Some(position) => position,
             None => {
@@ -107,9 +127,10 @@ impl Archiver {
             let mut items = vec![Item::Document(folder.manifest_path(at.stretch))];
             if let Some(mut manifest) = verified.note(folder.manifest(at.stretch).await)? {
                 pruner.take_unneeded(&mut manifest, folder.lineage.pruned.before).await?;
-                items.extend(items_of(&folder, &definition, &manifest));
+                items.extend(items_of(&name, &folder, &definition, &manifest));
                 // The newest manifest names all the probes, and only the newest index is needed.
                 if at.stretch + 1 == folder.lineage.stretches {
+                    items.push(Item::Document(folder.count_path(at.stretch)));
                     items.extend(manifest.probes.iter().map(|it| Item::Document(folder.path(it))));
                     if let Some((file, index)) = folder.newest_index().await? {
                         let pages = index.tables.segments().flat_map(index::pages);
@@ -118,8 +139,7 @@ impl Archiver {
                 }
             }
             for item in items.into_iter().skip(at.item) {
-                self.check(item, (&folder.store, &definition), &mut at.digest, &mut verified)
-                    .await?;
+                self.check(item, &copier, &mut at.digest, &mut verified).await?;
                 at.item += 1;
                 if Instant::now() > end {
                     return Ok(Verified { next: Some(at), ..verified });
@@ -130,24 +150,61 @@ impl Archiver {
         Ok(verified)
     }
 
+    /// Notes the outcome of a check. Returns whether it is damage, in an archive that may be written.
+    async fn is_to_be_mended(
+        &self,
+        store: &Store,
+        outcome: Result<()>,
+        verified: &mut Verified,
+    ) -> Result<bool> {
+        let is_damaged = matches!(outcome, Err(Fault::Damaged(_)));
+        verified.note(outcome)?;
+        Ok(is_damaged
+            && self.node.look(|ledger| Ok(ledger.archive.writable().is_some())).await?
+            && self.hold(store).await.is_ok())
+    }
+
     async fn check(
         &self,
         item: Item,
-        (store, definition): (&Store, &Arc<Definition>),
+        copier @ &Copier { sim, definition, folder, .. }: &Copier<'_>,
         digest: &mut Option<Digest>,
         verified: &mut Verified,
     ) -> Result<()> {
+        let store = &folder.store;
         match item {
             Item::Document(file) => verified.check_document(store, &file).await?,
-            Item::Batch(file, ack) => {
+            Item::Batch { file, id, ack } => {
                 let bytes = table::packed_bytes(&definition.model.observation, &ack);
-                let _memory = self.node.reserve(bytes, 0).await;
-                verified.note(table::read(store, file, definition.clone(), ack).await)?;
+                let memory = self.node.reserve(bytes, 0).await;
+                let outcome = table::read(store, file, definition.clone(), ack).await.map(drop);
+                drop(memory);
+                let own = ack.sequence..ack.sequence + 1;
+                let find = self.node.look_at(sim, move |it| it.parcels_with(&own).next().cloned());
+                if self.is_to_be_mended(store, outcome, verified).await?
+                    && let Some(parcel) = find.await?
+                {
+                    let wanted = |sequence| (sequence == ack.sequence).then(|| (id.clone(), ack));
+                    verified.note_repair(copier.write_batches(&parcel, wanted).await);
+                }
+            }
+            Item::Metadata(source, zarr, about) => {
+                let (describe, commit) = (self.describe_zarr, source.commit());
+                let outcome = zarr.check_metadata(describe, commit).await;
+                if self.is_to_be_mended(store, outcome, verified).await? {
+                    verified.note_repair(zarr.write_metadata(describe, commit, about).await);
+                }
             }
             Item::BeginState => *digest = Some(Digest::default()),
-            Item::Chunk(zarr, chunk) => {
-                let _memory = self.node.reserve(chunk.volume() * zarr.cell_bytes(), 0).await;
-                let (cells, grid) = (verified.note(zarr.read_chunk(chunk).await)?, definition.grid);
+            Item::Chunk(source, zarr, chunk) => {
+                let memory = self.node.reserve(chunk.volume() * zarr.cell_bytes(), 0).await;
+                let (outcome, grid) = (zarr.read_chunk(chunk).await, definition.grid);
+                let (cells, _memory) = outcome.clone().ok().map(|it| (it, memory)).unzip();
+                if self.is_to_be_mended(store, outcome.map(drop), verified).await?
+                    && self.node.look(move |ledger| holds(ledger, sim, source)).await?
+                {
+                    verified.note_repair(copier.write_chunk(source, &zarr, chunk).await);
+                }
                 let both = digest.zip(cells);
                 *digest =
                     offload(move || Ok(both.map(|(sum, cells)| sum + Digest::of(&grid, &cells))))
@@ -163,28 +220,47 @@ impl Archiver {
     }
 }
 
-/// The files that a manifest names.
-fn items_of(folder: &Folder, definition: &Arc<Definition>, manifest: &Manifest) -> Vec<Item> {
-    let chunks = |file: &str, fields| {
+/// Whether the cluster still has these cells.
+fn holds(ledger: &Ledger, sim: SimId, source: Source) -> std::result::Result<bool, Error> {
+    let sim = ledger.simulation(sim)?;
+    Ok(match source {
+        Source::State(iteration) => ledger.check_kept(sim, iteration).is_ok(),
+        Source::Assignment(ack) => {
+            sim.assignments.contains_key(&(ack.first_iteration, ack.sequence))
+        }
+    })
+}
+
+/// The files that a manifest of the simulation `name` lists.
+fn items_of(
+    name: &str,
+    folder: &Folder,
+    definition: &Arc<Definition>,
+    manifest: &Manifest,
+) -> Vec<Item> {
+    let zarr_items = |source: Source, label: &str, file: &str, fields| {
         let zarr = Zarr::new(&folder.store, folder.path(file), definition, fields);
-        zarr.chunks(definition.grid.whole())
-            .into_iter()
-            .map(move |it| Item::Chunk(zarr.clone(), it))
+        let metadata = Item::Metadata(source, zarr.clone(), source.about(name, label));
+        let chunks = zarr.chunks(definition.grid.whole()).into_iter();
+        chunks.map(move |it| Item::Chunk(source, zarr.clone(), it)).chain([metadata])
     };
     let digest = |iteration: Iteration| manifest.record(iteration).map(|it| it.summary.digest);
     let mut items = Vec::new();
     for state in &manifest.states {
         items.push(Item::BeginState);
-        items.extend(chunks(&state.file, None));
-        items.push(Item::EndState(
-            folder.path(&state.file),
-            digest(state.iteration).unwrap_or_default(),
-        ));
+        let (source, digest) =
+            (Source::State(state.iteration), digest(state.iteration).unwrap_or_default());
+        items.extend(zarr_items(source, &digest.to_string(), &state.file, None));
+        items.push(Item::EndState(folder.path(&state.file), digest));
     }
-    for batch in &manifest.batches {
-        match (&batch.file, &batch.fields) {
-            (Some(file), None) => items.push(Item::Batch(folder.path(file), batch.ack)),
-            (Some(file), fields) => items.extend(chunks(file, fields.as_ref())),
+    for Batch { id, ack, file, fields } in &manifest.batches {
+        match (file, fields.as_ref()) {
+            (Some(file), None) => {
+                items.push(Item::Batch { file: folder.path(file), id: id.clone(), ack: *ack })
+            }
+            (Some(file), fields) => {
+                items.extend(zarr_items(Source::Assignment(*ack), id, file, fields))
+            }
             (None, _) => {}
         }
     }

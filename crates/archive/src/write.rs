@@ -1,29 +1,25 @@
 //! Writes the parts of a stretch, and then its manifest.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::sync::Arc;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use futures_util::{StreamExt, TryStreamExt, stream};
-use serde_json::{Value, json};
-use stratus_grid::{Digest, Region};
+use serde_json::Value;
+use stratus_grid::Digest;
 use stratus_protocol::ledger::{
-    Ack, ArchiveStep, Definition, Fields, Lineage, ParcelRef, Recorder, SetAside, Stretch,
+    Ack, ArchiveStep, Definition, Fields, Lineage, Origin, Recorder, SetAside, Stretch,
 };
-use stratus_protocol::{ArchiveRequest, Error, Index, Iteration, Ledger, Request, Response, SimId};
+use stratus_protocol::{ArchiveRequest, Index, Iteration, Ledger, Request, Response, SimId};
 
 use crate::cells::Zarr;
+use crate::copy::{Copier, Source};
 use crate::folder::Folder;
 use crate::format::{
-    Batch, Commit, DEFINITION_FILE, Manifest, ProbeFile, State, batch_file, now_s, state_file,
+    Batch, Commit, DEFINITION_FILE, Manifest, ProbeFile, State, Stop, batch_file, now_s, state_file,
 };
 use crate::node::offload;
 use crate::parts::Layout;
-use crate::{Archiver, Result, table};
-
-/// How many of the small batches of one parcel are written at once.
-const FILES_AT_ONCE: usize = 16;
+use crate::{Archiver, Result};
 
 /// All that writing a stretch needs from the ledger, copied at one moment.
 struct Snapshot {
@@ -38,6 +34,8 @@ struct Snapshot {
     assignments: BTreeMap<u64, Fields>,
     tags: BTreeMap<String, Iteration>,
     set_aside: SetAside,
+    origin: Option<Origin>,
+    stop: Option<Stop>,
     recorders: Vec<Recorder>,
 }
 
@@ -48,13 +46,6 @@ pub(crate) struct Writer<'a> {
     of: Snapshot,
     /// The stretch's batches and their ids, by sequence.
     batches: BTreeMap<u64, (String, Ack)>,
-}
-
-/// What a Zarr store is a copy of.
-#[derive(Clone, Copy)]
-enum Source {
-    State(Iteration),
-    Assignment(Ack),
 }
 
 impl Snapshot {
@@ -74,6 +65,8 @@ impl Snapshot {
             assignments: assignments.map(|(key, it)| (key.1, it.fields.clone())).collect(),
             tags: sim.all_tags(),
             set_aside: sim.succession.set_aside.through(stretch.commits.end),
+            origin: sim.origin,
+            stop: sim.last_stop().map(Stop::encode),
             recorders: sim.recorders[..stretch.probes.end].to_vec(),
             stretch,
         };
@@ -87,7 +80,7 @@ impl<'a> Writer<'a> {
         let found = archiver.node.look(move |ledger| Ok(Snapshot::of(ledger, sim, begun_at)));
         let Some((location, lineage, of)) = found.await? else { return Ok(None) };
         let store = archiver.open(&location).await?;
-        archiver.check_owner(&store).await?;
+        archiver.hold(&store).await?;
         let sequences = of.stretch.sequences.clone();
         let request = |from, limit| Request::Batches { sim, from, limit };
         let page_of = |it| if let Response::Batches(page) = it { Some(page) } else { None };
@@ -99,7 +92,7 @@ impl<'a> Writer<'a> {
 
     /// Logs `step`, unless the folder was unmounted meanwhile, or a restore may have missed the files.
     async fn report(&self, step: ArchiveStep) -> Result<()> {
-        self.archiver.check_owner(&self.folder.store).await?;
+        self.archiver.hold(&self.folder.store).await?;
         self.archiver.node.log(step).await
     }
 
@@ -110,14 +103,12 @@ impl<'a> Writer<'a> {
             Zarr::new(&self.folder.store, self.folder.path(&file), definition, fields)
         };
         let states = states.iter().map(|&(k, digest, _)| {
-            let about = json!({
-                "stratus_simulation": name, "stratus_iteration": k, "stratus_digest": digest.to_string(),
-            });
+            let about = Source::State(k).about(name, &digest.to_string());
             (Source::State(k), zarr(state_file(k, digest), None), about)
         });
         let assignments = assignments.iter().map(|(sequence, fields)| {
             let (id, ack) = &self.batches[sequence];
-            let about = json!({"stratus_simulation": name, "stratus_batch": id});
+            let about = Source::Assignment(*ack).about(name, id);
             (Source::Assignment(*ack), zarr(batch_file(ack), Some(fields)), about)
         });
         states.chain(assignments).collect()
@@ -125,76 +116,22 @@ impl<'a> Writer<'a> {
 
     pub async fn write_part(&self, part: u32) -> Result<()> {
         let Snapshot { sim, definition, stretch, layout, .. } = &self.of;
+        let copier =
+            Copier { node: &self.archiver.node, sim: *sim, definition, folder: &self.folder };
         for (source, zarr, _) in self.stores() {
             for &tile in layout.tiles(part) {
                 for chunk in zarr.chunks_centred_in(definition.grid.region(tile)) {
-                    self.write_chunk(source, &zarr, chunk).await?;
+                    copier.write_chunk(source, &zarr, chunk).await?;
                 }
             }
         }
         for parcel in layout.parcels(part) {
-            self.write_batches(parcel, layout.sequences(part)).await?;
+            let own = |it| {
+                self.batches.get(&it).filter(|_| layout.sequences(part).contains(&it)).cloned()
+            };
+            copier.write_batches(parcel, own).await?;
         }
         self.report(ArchiveStep::PartWritten { sim: *sim, begun_at: stretch.begun_at, part }).await
-    }
-
-    async fn write_chunk(&self, source: Source, zarr: &Arc<Zarr>, region: Region) -> Result<()> {
-        let (node, sim) = (&self.archiver.node, self.of.sim);
-        let bytes = region.volume() * zarr.cell_bytes();
-        let _memory = node.admit(self.of.definition.priority, bytes, 0).await?;
-        let records = match source {
-            Source::Assignment(ack) => {
-                let key = (ack.first_iteration, ack.sequence);
-                node.bytes(Request::Archive(ArchiveRequest::ReadAssignment { sim, key, region }))
-                    .await?
-            }
-            Source::State(iteration) => {
-                // A read that may recompute also logs a lease, so try the other kind first.
-                let read =
-                    |if_stored| Request::Read { sim, iteration, region, field: None, if_stored };
-                match node.bytes(read(true)).await {
-                    Err(Error::Conflict(_)) => node.bytes(read(false)).await?,
-                    records => records?,
-                }
-            }
-        };
-        zarr.write_chunk(region, records).await
-    }
-
-    /// Writes those batches of a parcel that have these sequences.
-    async fn write_batches(&self, parcel: &ParcelRef, sequences: Range<u64>) -> Result<()> {
-        let (node, definition) = (&self.archiver.node, self.of.definition.clone());
-        let batch = |(position, sequence): (u64, &Option<u64>)| {
-            Some((
-                position,
-                self.batches.get(&sequence.filter(|it| sequences.contains(it))?)?.clone(),
-            ))
-        };
-        let batches = BTreeMap::from_iter((0..).zip(&parcel.sequences).filter_map(batch));
-        let bytes = parcel.rows as usize * definition.row_format().row_bytes();
-        let _memory = node.admit(definition.priority, bytes, 0).await?;
-        let rows = node.bytes(Request::Archive(ArchiveRequest::ReadParcel(parcel.parcel))).await?;
-        let files = offload(move || {
-            let schema = &definition.model.observation;
-            let acks = batches.iter().map(|(&position, (_, ack))| (position, *ack)).collect();
-            let all_packed = table::unsort(schema, &rows, &acks);
-            drop(rows);
-            let encode = |((id, ack), packed): (&(String, Ack), Vec<u8>)| {
-                if !table::has_fingerprint(&packed, ack) {
-                    return Err(Error::Unavailable(format!("the batch {id:?} was read wrongly")));
-                }
-                Ok((batch_file(ack), table::encode(schema, id, ack, &packed)))
-            };
-            batches.values().zip(all_packed).map(encode).collect()
-        });
-        self.put_all(files.await?).await
-    }
-
-    async fn put_all(&self, files: Vec<(String, Vec<u8>)>) -> Result<()> {
-        let put = |(file, contents): (String, Vec<u8>)| async move {
-            self.folder.store.put(&self.folder.path(&file), contents).await
-        };
-        stream::iter(files).map(put).buffer_unordered(FILES_AT_ONCE).try_collect().await
     }
 
     pub async fn write_manifest(&self) -> Result<()> {
@@ -203,11 +140,7 @@ impl<'a> Writer<'a> {
             self.write_definition().await?;
         }
         for (source, zarr, about) in self.stores() {
-            let commit = match source {
-                Source::State(iteration) => iteration,
-                Source::Assignment(ack) => ack.first_iteration - 1,
-            };
-            zarr.write_metadata(self.archiver.describe_zarr, commit, about).await?;
+            zarr.write_metadata(self.archiver.describe_zarr, source.commit(), about).await?;
         }
         let state = |(iteration, digest, statistics): &(Iteration, Digest, Vec<f64>)| State {
             iteration: *iteration,
@@ -222,6 +155,8 @@ impl<'a> Writer<'a> {
             readers: definition.readers.clone(),
             tags: self.of.tags.clone(),
             set_aside: self.of.set_aside.clone(),
+            origin: self.of.origin,
+            stop: self.of.stop,
             probes: self.write_probes().await?,
             commits: self.commits().await?,
             states: states.iter().map(state).collect(),

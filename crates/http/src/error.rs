@@ -65,6 +65,12 @@ impl Kind {
     }
 }
 
+impl From<stratus_archive::Fault> for Error {
+    fn from(fault: stratus_archive::Fault) -> Error {
+        ProtocolError::from(fault).into()
+    }
+}
+
 impl From<ProtocolError> for Error {
     fn from(error: ProtocolError) -> Error {
         let kind = match error {

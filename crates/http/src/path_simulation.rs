@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use axum::extract::FromRequestParts;
+use axum::http::Method;
 use axum::http::request::Parts;
 use serde::Deserialize;
 use stratus_protocol::ledger::{Definition, Simulation};
@@ -20,6 +21,9 @@ pub(crate) struct PathSimulation {
     pub id: SimId,
     /// The id that clients are given, which a restore keeps.
     pub public_id: SimId,
+    pub identity: String,
+    /// Whether it is a temporary copy of an expired commit.
+    is_copy: bool,
     pub name: String,
     pub definition: Arc<Definition>,
 }
@@ -34,6 +38,8 @@ impl PathSimulation {
         PathSimulation {
             id: sim.id,
             public_id: sim.public_id(),
+            identity: sim.identity(),
+            is_copy: sim.copy_of.is_some(),
             name: sim.name.clone(),
             definition: sim.definition.clone(),
         }
@@ -68,16 +74,27 @@ impl PathSimulation {
         let cluster = &server.cluster;
         let (id, instance) =
             name.split_once('.').map_or((&*name, None), |it| (it.0, Some(it.1.to_owned())));
-        if let Some(id) = id.strip_prefix('~').and_then(|id| id.parse().ok()).map(SimId) {
+        let wanted = id.strip_prefix('~').unwrap_or_default().to_owned();
+        let user = caller.clone();
+        let permitted =
+            move |ledger: &Ledger, sim: &Simulation| match user.may_see_copy(ledger, sim) {
+                true => Ok(PathSimulation::of(sim)),
+                false => Err(PathSimulation::of(sim).refusal("read")),
+            };
+        if let Some(id) = wanted.split('-').next().and_then(|id| id.parse().ok()).map(SimId) {
             let found = cluster.find(caller.arrived, move |ledger| {
                 ledger.check_not_restoring()?;
                 let sim = ledger.with_public_id(id)?;
+                if sim.public_id() != id || wanted.contains('-') && wanted != sim.identity() {
+                    let message = format!("the simulation {id} is gone, and another has its id");
+                    return Err(Kind::NotFound.with_message(message));
+                }
                 if instance.is_some_and(|it| it != instance_of(ledger, sim.id)) {
                     let message =
                         "the simulation may have gone back since it was opened; open it again";
                     return Err(Kind::NotFound.with_message(message));
                 }
-                Ok(PathSimulation::of(sim))
+                permitted(ledger, sim)
             });
             return found.await.map_err(|error| error.recast(Kind::NotFound, Kind::Expired));
         }
@@ -87,7 +104,7 @@ impl PathSimulation {
             Kind::NotFound.with_message(format!("there is no simulation named '{name:.200}'"));
         let found = cluster.look(move |ledger| {
             ledger.check_not_restoring()?;
-            ledger.named(&name).map(PathSimulation::of).ok_or(missing)
+            permitted(ledger, ledger.named(&name).ok_or(missing)?)
         });
         found.await
     }
@@ -128,6 +145,10 @@ impl FromRequestParts<Shared> for Owned {
 
     async fn from_request_parts(parts: &mut Parts, server: &Shared) -> Result<Self> {
         let (sim, caller) = in_path(parts, server).await?;
+        if sim.is_copy && parts.method != Method::DELETE {
+            let message = "a copy of an expired commit can only be read, forked or deleted";
+            return Err(Kind::Conflict.with_message(message));
+        }
         let allowed = caller.may_change(&sim.definition.owner);
         if allowed { Ok(Owned(sim)) } else { Err(sim.refusal("change")) }
     }

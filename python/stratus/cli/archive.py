@@ -32,10 +32,11 @@ def set_(cluster: Cluster, location: str, state_every: int | None, take_over: bo
 
 @archive.command()
 @click.confirmation_option(prompt="Expired commits will no longer be readable. Stop archiving?")
+@click.option("--force", is_flag=True, help="Give up kept commits that only the archive has.")
 @login.connected()
-def unset(cluster: Cluster) -> None:
+def unset(cluster: Cluster, force: bool) -> None:
     """Stop using the archive. Its files stay."""
-    cluster.archive.unset()
+    cluster.archive.unset(force=force)
     click.echo("The cluster has no archive.")
 
 

@@ -168,6 +168,8 @@ def _describe_simulation(name: str, committed: int | None, **left: Any) -> Itera
         yield f"  {left['lost_blocks']} blocks of that commit have no surviving holder; {remedy}."
     if left["damaged_tags"]:
         yield f"  Tags with blocks that have no surviving holder: {_names(left['damaged_tags'])}."
+    if lost := [f"{a}" if a == b else f"{a} to {b}" for a, b in left["lost_commits"]]:
+        yield f"  LOST: kept commits with blocks that have no surviving holder: {_names(lost)}."
     if left["lost_batches"]:
         yield f"  LOST: batches with no surviving holder: {_names(left['lost_batches'])}."
     if left["is_model_lost"]:

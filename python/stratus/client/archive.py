@@ -56,9 +56,14 @@ class Archive:
         }
         self._transport.change("PUT", "/v1/archive", request)
 
-    def unset(self) -> None:
-        """Stops using the archive, whose files stay. Commits then expire, and cannot be read."""
-        self._transport.change("DELETE", "/v1/archive")
+    def unset(self, *, force: bool = False) -> None:
+        """Stops using the archive, whose files stay. Commits then expire, and cannot be read.
+
+        Args:
+            force: Give up the commits of tags, `keep_every` and the retention that only the archive
+                has, as after a restore. Otherwise they make this a `ConflictError`.
+        """
+        self._transport.change("DELETE", "/v1/archive" + ("?force=true" if force else ""))
 
     def status(self) -> dict[str, Any]:
         """Its `location`, `mode`, `is_current`, `lag_s` and `error`, and its `simulations`."""
@@ -138,13 +143,18 @@ class Archive:
         except errors.InvalidError:
             self._discard(name)
             raise
+        # This waits for the catalog that lists it again.
+        self.deleted()
         for sim in self.status()["simulations"]:
             if sim["name"] == name:
                 return sim["archived"]
         raise errors.NotFoundError(f"No state of {which!r} had reached the archive.")
 
     def verify(self, newer_than_s: float | None = None) -> Verification:
-        """Reads back what is archived of the cluster's simulations, or only what is this recent."""
+        """Reads back what is archived of the cluster's simulations, or only what is this recent.
+
+        A damaged state or input is named, and written again if the cluster still holds it.
+        """
         since_s = 0 if newer_than_s is None else time.time() - newer_than_s
         names = [None, *(sim["name"] for sim in self.status()["simulations"])]
         requests = ({"simulation": name, "since_s": since_s} for name in names)
@@ -156,7 +166,7 @@ class Archive:
     def prune(self, older_than_s: float) -> None:
         """Gives up the commits that were archived, and the simulations deleted, so long ago.
 
-        Pinned commits stay, and so do those that the cluster still has, and all the history.
+        The commits of tags, `keep_every` and the retention stay, and so does all the history.
         """
         if not older_than_s >= 0:
             raise errors.InvalidError(f"An age cannot be {older_than_s} s.")
@@ -190,7 +200,7 @@ class Archive:
             sims = [it for it in self.status()["simulations"] if it["is_restoring"]]
             sims = [it for it in sims if it["name"] in choices and it["name"] not in failures]
             failed = {it["name"]: it["restore_failure"] for it in sims if it["restore_failure"]}
-            due = [it["name"] for it in sims if it["is_state_damaged"]]
+            due = [it["name"] for it in sims if it["is_state_damaged"] or it["is_lost"]]
             failures |= {name: why for name, why in failed.items() if name not in due}
             is_working = any(it["name"] not in failures for it in sims)
         if failures:
@@ -217,10 +227,6 @@ def recall(
                 return f"/v1/simulations/~{copy['id']}", str(copy["iteration"])
     except (errors.NotFoundError, errors.ExpiredError):
         raise expired from None
-
-
-def _is_working(sims: list[dict[str, Any]]) -> bool:
-    return any(sim["is_restoring"] and not sim["restore_failure"] for sim in sims)
 
 
 def _absolute(location: StrPath) -> str:

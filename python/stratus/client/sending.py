@@ -93,7 +93,7 @@ class Sender:
     ) -> None:
         self._transport, self._grid, self._sent = transport, grid, sent
         self._batches_from, self._booking = batches_from, booking
-        self._path = f"/v1/simulations/~{description['id']}"
+        self._path = f"/v1/simulations/~{description['identity']}"
         self._schema = description["model"]["observation"]
         self._fields = {field["name"]: field["dtype"] for field in self._schema}
         self._outside = description["model"]["outside"]

@@ -18,6 +18,7 @@ from xarray.core import indexing
 
 from stratus import errors
 from stratus.bounded_map import bounded_map
+from stratus.client.history import listed
 from stratus.client.lease import Lease, box_query
 from stratus.client.state import THREADS, FieldArray, State, as_dataset
 from stratus.client.transport import Request, Transport
@@ -30,6 +31,8 @@ ANCHOR_INTERVAL = 50
 MAX_LEASED_BYTES = 1 << 30
 #: Up to this size, reading one field also reads the others, which saves them a replay each.
 MAX_SHARED_BYTES = 256 << 20
+#: Commits that are this near each other have their digests fetched together.
+DIGESTS_AT_ONCE = 1000
 
 Key = tuple[Any, ...]
 
@@ -40,7 +43,9 @@ class Series:
     def __init__(
         self, transport: Transport, status: dict[str, Any], iterations: Sequence[int]
     ) -> None:
-        self._transport, self._path = transport, f"/v1/simulations/~{status['id']}"
+        self._transport, self._path = transport, f"/v1/simulations/~{status['identity']}"
+        #: Requests under this path fail once the simulation may have gone back.
+        self._fenced = f"{self._path}.{status['instance']}"
         self.description, self.iterations = status, list(iterations)
         self.types = vectors.declared_types(status["model"]["state"])
         for k in iterations:
@@ -53,7 +58,22 @@ class Series:
                     f"Iteration {k} of {status['name']} has expired; the oldest kept is "
                     f"{status['oldest']}. Choose a longer retention, `keep_every=` or a probe."
                 )
+        self._digests = self._find_digests()
         self.__setstate__({})
+
+    def _find_digests(self) -> dict[int, str]:
+        """The digest of each commit. After a restore, its iteration may stand for other cells."""
+
+        def page(query: str) -> dict[str, Any]:
+            return self._transport.json("GET", f"{self._path}/history?{query}", kind="history")
+
+        def find(near: list[int]) -> list[tuple[int, str]]:
+            commits, wanted = listed(page, "commits", near[0], near[-1] + 1), set(near)
+            return [(it["iteration"], it["digest"]) for it in commits if it["iteration"] in wanted]
+
+        runs = itertools.groupby(sorted(self.iterations), lambda k: k // DIGESTS_AT_ONCE)
+        found = bounded_map(find, [list(run) for _, run in runs], THREADS)
+        return dict(itertools.chain.from_iterable(found))
 
     def __getstate__(self) -> dict[str, Any]:
         return {k: v for k, v in vars(self).items() if k not in ("_lock", "_spare", "_last")}
@@ -131,7 +151,7 @@ class Series:
         if len(group) > 1 and not self._is_stored(group[0]):
             box = tuple(slice(side[0], side[-1] + 1) for side in window)
             query = f"{box_query(box)}&earlier={','.join(map(str, group[:-1]))}"
-            path = f"{self._path}/iterations/{group[-1]}/cells?{query}"
+            path = f"{self._fenced}/iterations/{group[-1]}/cells?{query}"
             with contextlib.suppress(errors.ConflictError, errors.ExpiredError):
                 _, body = self._transport.send(
                     Request("GET", path, kind="series", long_timeout=True)
@@ -149,7 +169,7 @@ class Series:
         count = 1 if self._is_archived(group[0]) else count
 
         def lease(k: int) -> Lease:
-            return Lease(self._transport, self._path, str(k))
+            return Lease(self._transport, self._path, str(k), self._digests.get(k))
 
         for start in range(0, len(group), count):
             yield list(bounded_map(lease, group[start : start + count], THREADS))

@@ -59,6 +59,7 @@ class Wait:
     ) -> None:
         self._transport, self.status, self._until, self._asked = transport, status, until, asked
         self._id, self._name = status["id"], status["name"]
+        self._path = f"/v1/simulations/~{status['identity']}"
         self._is_silent = False
         self._stop, self._unchecked = stop, status["stop_from"] if stop else until
         #: The commit that ends the wait, as far as is known now.
@@ -84,7 +85,7 @@ class Wait:
 
     def _has_ended(self, limit: Limit) -> bool:
         def page(query: str) -> Any:
-            path = f"/v1/simulations/~{self._id}/history?{query}"
+            path = f"{self._path}/history?{query}"
             return self._transport.json("GET", path, timeout_s=limit.cut(self._transport.timeout_s))
 
         newest = committed(self.status)
@@ -101,7 +102,7 @@ class Wait:
             time.sleep(0.02)
         held_s = round(min(POLL_S, max(limit.left_s, 0.01)), 3)
         timeout_s = limit.cut(self._transport.timeout_s * LONG_TIMEOUT_FACTOR)
-        path = f"/v1/simulations/~{self._id}/wait?until={iteration}&timeout_s={held_s}"
+        path = f"{self._path}/wait?until={iteration}&timeout_s={held_s}"
         if self._stop and self.status["stopped_at"] is None:
             path += "&or_stopped=true"
         try:

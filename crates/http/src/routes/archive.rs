@@ -4,15 +4,15 @@ use axum::Extension;
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use stratus_archive::{Choice, Position};
-use stratus_protocol::ledger::{ANCHOR_INTERVAL, ArchiveMode, Simulation, Watermark};
-use stratus_protocol::{Iteration, Request, SimId};
+use stratus_archive::{Choice, OUTDATED, Position};
+use stratus_protocol::ledger::{ANCHOR_INTERVAL, ArchiveMode, ArchiveStep, Simulation};
+use stratus_protocol::{ArchiveRequest, Iteration, Request, SimId};
 
 use super::{HttpResult, brief, changed};
 use crate::Shared;
 use crate::caller::Caller;
 use crate::error::{Kind, Result};
-use crate::extract::{JsonBody, Path, check_length, check_name};
+use crate::extract::{JsonBody, Path, Query, check_length, check_name};
 use crate::offload::render;
 
 const MAX_LOCATION_BYTES: usize = 1024;
@@ -57,6 +57,13 @@ pub(super) struct Verifying {
     from: Option<Position>,
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Unsetting {
+    #[serde(default)]
+    force: bool,
+}
+
 /// How much of one simulation is in the archive.
 #[derive(Serialize)]
 struct Progress {
@@ -73,21 +80,24 @@ struct Progress {
     restore_failure: Option<String>,
     /// Whether the failure is that of a state, which another attempt would recompute.
     is_state_damaged: bool,
+    /// Whether the cluster has lost a part of it, which another attempt would load again.
+    is_lost: bool,
 }
 
 impl Progress {
     fn of(sim: &Simulation) -> Option<Progress> {
         let watermark = sim.watermark.as_ref().filter(|_| !sim.succession.is_superseded)?;
-        let Watermark { lineage, has_changed, .. } = watermark;
+        let lineage = &watermark.lineage;
         Some(Progress {
             name: sim.name.clone(),
             folder: lineage.folder.clone(),
             archived: watermark.newest_commit(),
             is_current: !sim.has_unarchived(),
-            oldest: lineage.start.max(lineage.pruned.before),
+            oldest: lineage.oldest(),
             is_restoring: sim.restoring.as_ref().is_some_and(|it| !it.is_verified),
-            restored_at: sim.restoring.as_ref().filter(|_| *has_changed).map(|it| it.restore.last),
+            restored_at: sim.restoring.as_ref().and_then(|it| it.restore.chosen_commit()),
             is_state_damaged: sim.restoring.as_ref().is_some_and(|it| it.is_state_damaged),
+            is_lost: sim.restoring.as_ref().is_some_and(|it| it.is_lost),
             restore_failure: sim.restoring.as_ref().and(sim.failure.clone()).map(|it| it.message),
         })
     }
@@ -111,6 +121,7 @@ pub(super) async fn show(
     let is_listed = archive.writable().is_some() && archive.written_at >= archive.changed_at;
     let is_current = is_listed && simulations.iter().all(|it| it.is_current);
     let error = match archive.config.as_ref().map(|it| it.mode) {
+        Some(_) if archive.is_outdated => Some(format!("the archive {OUTDATED}")),
         Some(ArchiveMode::Replaced) => Some(REPLACED.into()),
         _ => health.error.or(archive.error.clone()).filter(|_| !is_current),
     };
@@ -136,18 +147,28 @@ pub(super) async fn set(
     check_still_allowed(&server, &caller).await?;
     let present = server.cluster.look(|it| Ok(it.archive.config.as_ref().map(|it| it.state_every)));
     let state_every = state_every.or(present.await?).unwrap_or(ANCHOR_INTERVAL);
+    let (requester, location) = (caller.requester(), checked_location(&location)?);
     // A location that cannot be reached now is more likely a mistake than an outage.
-    let prepared = server.archiver.prepare(checked_location(&location)?, state_every, take_over);
+    let prepared = server.archiver.prepare(&requester, location, state_every, take_over);
     let prepared: Result<_> = prepared.await.map_err(Into::into);
     let config = prepared.map_err(|error| error.recast(Kind::Unavailable, Kind::Invalid))?;
-    changed(&server, &caller, Request::SetArchive(Some(config))).await
+    let answer = changed(&server, &caller, Request::SetArchive(Some(config))).await?;
+    if take_over {
+        server.archiver.update_catalog().await?;
+    }
+    Ok(answer)
 }
 
 pub(super) async fn unset(
     State(server): State<Shared>,
     Extension(caller): Extension<Caller>,
+    Query(Unsetting { force }): Query<Unsetting>,
 ) -> HttpResult {
-    changed(&server, &caller, Request::SetArchive(None)).await
+    let request = match force {
+        true => Request::Archive(ArchiveRequest::Log(ArchiveStep::Abandon)),
+        false => Request::SetArchive(None),
+    };
+    changed(&server, &caller, request).await
 }
 
 pub(super) async fn begin_restore(
@@ -231,7 +252,7 @@ pub(super) async fn verify(
     server.cluster.sync(caller.arrived).await?;
     brief(json!(match simulation {
         Some(name) => server.archiver.verify(name, since_s, from).await?,
-        None => server.archiver.verify_catalog().await?,
+        None => server.archiver.verify_catalog(from).await?,
     }))
 }
 

@@ -1,8 +1,7 @@
 //! A simulation's old batch ids, commit records and readings, as the archive has them sorted.
 //!
-//! A restore lists the archived segments in the new simulation's tables, and does not read them.
-//! Lookups read single pages from the archive until the segments have been fetched. So the time of
-//! a restore does not depend on the length of the history.
+//! A restore lists the archived segments in the new simulation's tables, and the nodes copy them
+//! before anything else is loaded. That is much quicker than logging what the manifests say.
 
 use serde::{Deserialize, Serialize};
 
@@ -74,6 +73,16 @@ impl Simulation {
         (self.lsm, self.exclusions) = (index.tables, index.exclusions);
         self.recent_batches.extend(index.unsealed);
         self.next_sequence = index.sequences_end;
+    }
+
+    /// Has a restore take all the history from the manifests. Nothing else is loaded or sealed
+    /// while a segment has yet to be fetched, so this only undoes [`Self::adopt_index`].
+    pub(super) fn drop_index(&mut self) {
+        let Some(restoring) = &mut self.restoring else { return };
+        (restoring.commits_end, restoring.restore.stretches.start) = (self.first_commit, 0);
+        self.lsm = LsmTables::starting_at(self.first_commit);
+        (self.exclusions, self.recent_batches, self.next_sequence) = Default::default();
+        self.recount();
     }
 }
 

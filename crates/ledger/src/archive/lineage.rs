@@ -24,6 +24,9 @@ pub struct Lineage {
     pub cuts: Vec<Cut>,
     /// What has been pruned.
     pub pruned: Pruned,
+    /// The simulation's [`birth`](crate::Simulation::birth).
+    #[serde(default, with = "crate::since_format_10")]
+    pub birth: EpochId,
 }
 
 /// One simulation of one epoch.
@@ -67,13 +70,23 @@ impl Lineage {
         !self.is_continued_by(author) || self.authors.contains_key(&(self.stretches - 1))
     }
 
-    /// Abandons all that follows `cut`.
-    pub fn cut(&mut self, cut: Cut) {
+    /// Of the commits before this one, only the pinned ones can be read.
+    pub fn oldest(&self) -> Iteration {
+        self.start.max(self.pruned.before)
+    }
+
+    /// Whether no manifest has followed the last cut, so that the last one has old settings.
+    pub fn ends_with_cut(&self) -> bool {
+        self.cuts.last().is_some_and(|cut| cut.stretches == self.stretches)
+    }
+
+    /// Abandons all that follows `cut`. The last commit that is left is recomputed from `state`.
+    pub fn cut(&mut self, cut: Cut, state: Iteration) {
         self.stretches = cut.stretches;
         self.authors.split_off(&cut.stretches);
         self.cuts.iter_mut().for_each(|it| it.stretches = it.stretches.min(cut.stretches));
         self.cuts.push(cut);
-        self.pruned.before = self.pruned.before.min(cut.commits_end - 1);
+        (self.start, self.pruned.before) = (self.start.min(state), self.pruned.before.min(state));
         self.pruned.stretches = self.pruned.stretches.min(cut.stretches);
     }
 }

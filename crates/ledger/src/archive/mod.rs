@@ -5,8 +5,10 @@
 //! node writes its manifest, and then the simulation's *watermark* advances. Nothing beyond the
 //! watermark expires.
 
+pub mod deletions;
 pub mod history_index;
 pub mod lineage;
+pub mod promised;
 pub mod recovery;
 pub mod restore;
 
@@ -16,8 +18,9 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ANCHOR_INTERVAL, EpochId, Error, Index, Iteration, Ledger, ParcelRef, SimId, Simulation,
+    ANCHOR_INTERVAL, EpochId, Error, Format, Index, Iteration, Ledger, ParcelRef, SimId, Simulation,
 };
+use deletions::Deletion;
 use lineage::{Author, Lineage, Pruned};
 use restore::RestoreStep;
 
@@ -53,7 +56,7 @@ pub enum ArchiveMode {
     Restoring,
     /// It only reads the archive, and commits expire as usual.
     ReadOnly,
-    /// Another cluster has become the owner. Nothing is written, and nothing more expires.
+    /// Another cluster or history has the archive. Nothing is written, and nothing more expires.
     Replaced,
 }
 
@@ -74,6 +77,18 @@ pub struct Archive {
     mode_after_restore: Option<ArchiveMode>,
     /// The restored simulations, by their public ids.
     pub(crate) restored_ids: BTreeMap<SimId, SimId>,
+    /// The deletions that no catalog has recorded yet.
+    #[serde(with = "crate::since_format_10")]
+    pub deletions: Vec<Deletion>,
+    /// The folders of the deleted simulations that are being pruned. They cannot be undeleted.
+    #[serde(with = "crate::since_format_10")]
+    pub released: BTreeSet<String>,
+    /// The last entry that began to restore a simulation.
+    #[serde(with = "crate::since_format_10")]
+    undeleted_at: Index,
+    /// Whether the archive was lost because a history that this ledger lacks has pruned it.
+    #[serde(with = "crate::since_format_10")]
+    pub is_outdated: bool,
 }
 
 /// How much of a simulation is in the archive.
@@ -148,8 +163,18 @@ pub enum ArchiveStep {
     OwnedBy { location: String, owner: EpochId },
     /// Writing has failed, for this reason.
     Failed(String),
-    /// Files are about to be pruned, or have been: of this simulation, or else of deleted ones.
+    /// Files of this simulation are about to be pruned, or have been. Only format 9 has `None`.
     Prune(Option<(SimId, Pruned)>),
+    /// These folders are about to be pruned. Their simulations were deleted as of that entry.
+    ReleaseFolders { folders: Vec<String>, as_of: Index },
+    /// Nothing is left of these folders.
+    FoldersPruned(Vec<String>),
+    /// The catalog at `location` is of an earlier epoch, and counts so many prunings.
+    PrunedBefore { location: String, prunings: u64 },
+    /// An abandoned history has given out the ids up to this one.
+    SkipIds(SimId),
+    /// Unsets the archive, and gives up the promised commits that only it has.
+    Abandon,
 }
 
 impl Parts {
@@ -178,6 +203,11 @@ pub fn share(part: u32, parts: u32, items: usize) -> Range<usize> {
 }
 
 impl Archive {
+    /// Whether the cluster has to write another catalog.
+    pub fn is_catalog_due(&self) -> bool {
+        self.writable().is_some() && self.written_at < self.changed_at
+    }
+
     /// The configuration, if the cluster writes to an archive.
     pub fn writable(&self) -> Option<&ArchiveConfig> {
         self.config.as_ref().filter(|config| config.mode == ArchiveMode::Writing)
@@ -269,6 +299,11 @@ impl Ledger {
             Some(config) => self.check_archive_change(config)?,
             None => self.check_archive_unused()?,
         }
+        self.change_archive(config);
+        Ok(())
+    }
+
+    fn change_archive(&mut self, config: Option<ArchiveConfig>) {
         // This abandons a restore, whose simulations no client has seen.
         if self.archive.mode_after_restore.take().is_some() {
             Vec::from_iter(self.simulations.keys().copied())
@@ -276,28 +311,28 @@ impl Ledger {
                 .for_each(|it| self.delete(it));
         }
         self.adopt_archive(config);
-        Ok(())
     }
 
     fn adopt_archive(&mut self, config: Option<ArchiveConfig>) {
         (self.archive.config, self.archive.error) = (config, None);
+        self.archive.is_outdated = false;
+        if self.archive.config.is_none() {
+            (self.archive.deletions, self.archive.released) = Default::default();
+        }
         self.note_catalog_change();
         for id in Vec::from_iter(self.simulations.keys().copied()) {
             self.update_watermark(id);
         }
     }
 
-    /// An error if a simulation would lose a tag, its history or its restore without the archive.
+    /// An error if a simulation would lose a promised commit, its history or its restore.
     fn check_archive_unused(&self) -> Result<(), Error> {
         if self.archive.mode_after_restore.is_some() {
             return Ok(());
         }
         for sim in self.simulations.values() {
             let name = &sim.name;
-            if sim.restoring.is_some() {
-                let message = format!("{name:?} is being restored; wait for it, or delete it");
-                return Err(Error::Conflict(message));
-            }
+            sim.check_not_loading()?;
             let mut tags = sim.earlier_tags.iter().filter(|_| !sim.succession.is_superseded);
             if let Some((tag, _)) = tags.find(|it| !self.is_pinned_by_predecessor(sim, *it.1)) {
                 return Err(Error::Conflict(format!(
@@ -305,8 +340,38 @@ impl Ledger {
                      export it if it is wanted, and then untag it"
                 )));
             }
+            if let Some(k) = self.first_only_archived(sim).filter(|_| self.format() >= Format::V10)
+            {
+                return Err(Error::Conflict(format!(
+                    "commit {k} of {name:?} is kept by its retention or `keep_every`, and is only \
+                     in the archive; fork or export such commits if they are wanted, and then give \
+                     them up with `stratus archive unset --force`"
+                )));
+            }
         }
         self.check_segments_fetched()
+    }
+
+    fn abandon_archive(&mut self) -> Result<(), Error> {
+        if self.archive.mode_after_restore.is_none() {
+            self.simulations.values().try_for_each(Simulation::check_not_loading)?;
+            self.check_segments_fetched()?;
+        }
+        for id in Vec::from_iter(self.simulations.keys().copied()) {
+            let sim = &self.simulations[&id];
+            let mut tags = sim.earlier_tags.clone();
+            tags.retain(|_, k| self.is_pinned_by_predecessor(sim, *k));
+            self.simulation_mut(id)?.earlier_tags = tags;
+        }
+        self.change_archive(None);
+        Ok(())
+    }
+
+    /// Stops writing to the archive at `location`. Returns whether the cluster wrote to it.
+    fn lose_archive(&mut self, location: &str) -> bool {
+        let config = self.archive.writable().filter(|it| it.location == location).cloned();
+        let lost = config.map(|config| ArchiveConfig { mode: ArchiveMode::Replaced, ..config });
+        lost.map(|config| self.adopt_archive(Some(config))).is_some()
     }
 
     /// An error unless the cluster can be given this configuration.
@@ -323,8 +388,21 @@ impl Ledger {
                 "the cluster has the archive {location}; first run `stratus archive unset`"
             )));
         }
+        let is_format_10 = self.format() >= Format::V10;
+        let shown = self.simulations.values().filter(|sim| !sim.succession.is_superseded);
+        let mut tags = shown.flat_map(|sim| sim.earlier_tags.keys().map(|tag| (tag, &sim.name)));
+        // With no archive, only a predecessor can have the commit of such a tag.
+        if let Some((tag, name)) =
+            tags.next().filter(|_| is_format_10 && self.archive.config.is_none())
+        {
+            return Err(Error::Conflict(format!(
+                "the tag {tag:?} of {name:?} cannot be archived, because an earlier release has set \
+                 batches aside after it; fork it, and then untag it"
+            )));
+        }
         let has_gap = |sim: &&Simulation| {
             let watermark = sim.watermark.as_ref();
+            let watermark = watermark.filter(|it| !(it.awaits_predecessor && is_format_10));
             watermark.is_some_and(|it| sim.oldest() >= it.commits_end.max(it.lineage.start + 1))
         };
         match self
@@ -355,7 +433,7 @@ impl Ledger {
         {
             let folder = format!("{:.100}-{:016x}-{}", sim.name, epoch.0, id.0);
             let (id, start) = (sim.public_id(), sim.oldest());
-            let lineage = Lineage { id, folder, start, ..Lineage::default() };
+            let lineage = Lineage { id, birth: sim.birth, folder, start, ..Lineage::default() };
             sim.watermark = Some(Watermark::new(lineage, sim.first_commit));
         }
         sim.watermark.iter_mut().for_each(|watermark| watermark.is_active = is_active);
@@ -371,6 +449,7 @@ impl Ledger {
         match step {
             ArchiveStep::CatalogWritten(index) => {
                 self.archive.written_at = self.archive.written_at.max(index);
+                self.archive.deletions.retain(|it| it.at > index);
                 self.archive.error = None;
             }
             ArchiveStep::Begin { sim, number } => self.begin_stretch(sim, number)?,
@@ -380,6 +459,9 @@ impl Ledger {
             }
             ArchiveStep::Finish { sim, begun_at } => {
                 self.archive.error = None;
+                if self.format() >= Format::V10 && self.watermark_at(sim, begun_at)?.is_some() {
+                    self.list_author(sim)?;
+                }
                 let (written_at, author) = (self.archive.written_at, self.author(sim));
                 // A manifest that no catalog leads to could not be restored.
                 let listed =
@@ -398,26 +480,25 @@ impl Ledger {
             }
             ArchiveStep::Restore(sim, step) => self.apply_restore_step(sim, *step)?,
             ArchiveStep::OwnedBy { location, owner } => {
-                let lost = self.archive.writable().filter(|it| it.location == location).cloned();
-                if let Some(config) = lost.filter(|_| !self.epochs.includes(Some(owner))) {
-                    self.adopt_archive(Some(ArchiveConfig {
-                        mode: ArchiveMode::Replaced,
-                        ..config
-                    }));
+                if !self.epochs.includes(Some(owner)) {
+                    self.lose_archive(&location);
+                }
+            }
+            ArchiveStep::PrunedBefore { location, prunings } => {
+                if prunings > self.archive.prunings && self.lose_archive(&location) {
+                    self.archive.is_outdated = true;
                 }
             }
             ArchiveStep::Failed(why) => self.archive.error = self.archive.writable().map(|_| why),
-            ArchiveStep::Prune(progress) => {
-                self.archive.prunings += 1;
-                self.note_catalog_change();
-                if let Some((sim, new)) = progress
-                    && let Some(watermark) = &mut self.simulation_mut(sim)?.watermark
-                {
-                    let Pruned { before, stretches } = &mut watermark.lineage.pruned;
-                    (*before, *stretches) =
-                        (new.before.max(*before), new.stretches.max(*stretches));
-                }
+            ArchiveStep::Prune(progress) => self.release_files(progress)?,
+            ArchiveStep::ReleaseFolders { folders, as_of } => {
+                self.release_folders(folders, as_of)?
             }
+            ArchiveStep::FoldersPruned(folders) => {
+                self.archive.released.retain(|it| !folders.contains(it));
+            }
+            ArchiveStep::SkipIds(last) => self.last_sim = self.last_sim.max(last),
+            ArchiveStep::Abandon => self.abandon_archive()?,
         }
         Ok(())
     }
@@ -451,12 +532,20 @@ impl Ledger {
             return Ok(());
         };
         let stretch = sim.next_stretch(watermark, config.state_every, index);
-        let author = self.author(id);
         let watermark = self.simulation_mut(id)?.watermark.as_mut().expect("it was just found");
         (watermark.pending, watermark.has_changed) = (Some(stretch), false);
+        self.list_author(id)
+    }
+
+    /// Gives the pending stretch to the present author, whose manifests a catalog will lead to. A
+    /// manifest that an earlier epoch had begun is thus written again, and counts only then.
+    fn list_author(&mut self, id: SimId) -> Result<(), Error> {
+        let (author, index) = (self.author(id), self.index);
+        let watermark = self.simulation_mut(id)?.watermark.as_mut().expect("a stretch is pending");
         if !watermark.lineage.is_continued_by(author) {
-            watermark.lineage.authors.insert(number, author);
+            watermark.lineage.authors.insert(watermark.lineage.stretches, author);
             watermark.listed_at = index;
+            watermark.pending.iter_mut().for_each(|stretch| stretch.begun_at = index);
             self.note_catalog_change();
         }
         Ok(())

@@ -1,7 +1,7 @@
 //! The restore of a whole cluster. It begins in an empty cluster, which then refuses all other
 //! work. Its users and simulations appear with one command, so no client sees a part of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -13,8 +13,13 @@ use crate::{Error, Ledger, Limits, SimId, Simulation, Token};
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum ClusterRestore {
     /// `config` is what the cluster will have afterwards. No earlier cluster of this archive has
-    /// given a simulation an id above `last_sim`.
-    Begin { config: ArchiveConfig, last_sim: SimId },
+    /// given a simulation an id above `last_sim`. The `released` folders were being pruned.
+    Begin {
+        config: ArchiveConfig,
+        last_sim: SimId,
+        #[serde(with = "crate::since_format_10")]
+        released: BTreeSet<String>,
+    },
     /// Adds the users, and lets them use the restored simulations.
     Finish { tokens: BTreeMap<String, Token>, limits: BTreeMap<String, Limits> },
 }
@@ -24,6 +29,11 @@ impl Simulation {
     /// `id` names stored values and is never used twice.
     pub fn public_id(&self) -> SimId {
         self.restored_id.unwrap_or(self.id)
+    }
+
+    /// Names this very simulation. Another cluster, or another history, may use its id too.
+    pub fn identity(&self) -> String {
+        format!("{}-{:016x}", self.public_id(), self.birth.0)
     }
 }
 
@@ -56,7 +66,7 @@ impl Ledger {
 
     pub(crate) fn restore_cluster(&mut self, step: ClusterRestore) -> Result<(), Error> {
         match step {
-            ClusterRestore::Begin { config, last_sim } => {
+            ClusterRestore::Begin { config, last_sim, released } => {
                 if self.awaits_restore(&config.location, config.mode)? {
                     let mode = config.mode;
                     self.set_archive(Some(ArchiveConfig {
@@ -65,6 +75,7 @@ impl Ledger {
                     }))?;
                     self.archive.mode_after_restore = Some(mode);
                     self.last_sim = self.last_sim.max(last_sim);
+                    self.archive.released = released;
                 }
                 Ok(())
             }

@@ -16,8 +16,9 @@ use super::history_index::HistoryIndex;
 use super::{Lineage, Parts, Watermark};
 use crate::data::settings::MAX_RECENT_BATCHES;
 use crate::{
-    Ack, Assignment, CommitRecord, EVERYONE, Error, Fields, Iteration, Ledger, NodeIncarnation,
-    Parcel, ParcelId, ParcelRef, Probe, SetAside, SimId, Simulation, SimulationFailure,
+    Ack, Assignment, CommitRecord, EVERYONE, Error, Fields, Format, Iteration, Ledger,
+    NodeIncarnation, Origin, Parcel, ParcelId, ParcelRef, Probe, SetAside, SimId, Simulation,
+    SimulationFailure, StopRule,
 };
 
 /// No more history is logged while this many commits are not sealed.
@@ -49,6 +50,12 @@ pub struct Restore {
     pub set_aside: SetAside,
     /// What the new simulation is.
     pub kind: Restored,
+    /// The options that the simulation was forked with.
+    #[serde(with = "crate::since_format_10")]
+    pub origin: Option<Origin>,
+    /// The commit that met the last stop rule, and that rule unless new input has followed.
+    #[serde(with = "crate::since_format_10")]
+    pub stop: Option<(Iteration, Option<StopRule>)>,
 }
 
 /// What a restored simulation is.
@@ -75,6 +82,9 @@ pub struct Restoring {
     pub is_verified: bool,
     /// Whether the restore failed on its anchor's state, so that an earlier anchor may do.
     pub is_state_damaged: bool,
+    /// Whether it failed because the cluster has lost what was loaded, so that it may begin again.
+    #[serde(with = "crate::since_format_10")]
+    pub is_lost: bool,
 }
 
 /// The records of consecutive stretches.
@@ -112,9 +122,25 @@ pub enum RestoreStep {
     Fail(String),
     /// The anchor's state cannot be read, for this reason.
     FailOnState(String),
+    /// A page of the index is damaged.
+    DropIndex,
+    /// Something that was loaded has no holder left.
+    FailOnLoss,
+}
+
+impl Restoring {
+    /// Whether it has failed in a way that another attempt may get past.
+    pub fn can_begin_again(&self) -> bool {
+        self.is_state_damaged || self.is_lost
+    }
 }
 
 impl Restore {
+    /// The commit that was asked for, if not the newest. Only then is a manifest due at once.
+    pub fn chosen_commit(&self) -> Option<Iteration> {
+        matches!(&self.kind, Restored::Original(it, _) if it.has_changed).then_some(self.last)
+    }
+
     /// Whether the owner's quota applies. A simulation that existed comes back even if its owner's
     /// limit has been lowered since, or is smaller in this cluster.
     pub fn needs_quota(&self) -> bool {
@@ -135,6 +161,17 @@ impl Simulation {
         }
     }
 
+    /// An error while the simulation needs the archive for its restore.
+    pub(super) fn check_not_loading(&self) -> Result<(), Error> {
+        let refusal = || format!("{:?} is being restored; wait for it, or delete it", self.name);
+        self.restoring.as_ref().map_or(Ok(()), |_| Err(Error::Conflict(refusal())))
+    }
+
+    /// What [`Restore::stop`] is to be.
+    pub fn last_stop(&self) -> Option<(Iteration, Option<StopRule>)> {
+        self.stopped_at.map(|k| (k, self.met_rule))
+    }
+
     /// Makes a new simulation wait for `restore`.
     pub(crate) fn begin_restore(&mut self, mut restore: Restore) -> Result<(), Error> {
         for (probe, first) in std::mem::take(&mut restore.probes) {
@@ -146,6 +183,7 @@ impl Simulation {
             Restored::Original(watermark, tags) => {
                 self.earlier_tags = tags.clone();
                 self.restored_id = Some(watermark.lineage.id);
+                (self.birth, self.origin) = (watermark.lineage.birth, restore.origin);
                 self.watermark = Some(Watermark::clone(watermark));
             }
             Restored::CopyOf(original) => self.copy_of = Some(*original),
@@ -157,9 +195,16 @@ impl Simulation {
         // The size of the inputs is not known yet, so a state stands for them.
         let parts = Parts::for_bytes(2 * self.definition.state_bytes());
         let commits_end = self.lsm.commits_end;
-        let (is_loaded, is_verified, is_state_damaged) = Default::default();
-        let restoring =
-            Restoring { restore, parts, commits_end, is_loaded, is_verified, is_state_damaged };
+        let (is_loaded, is_verified, is_state_damaged, is_lost) = Default::default();
+        let restoring = Restoring {
+            restore,
+            parts,
+            commits_end,
+            is_loaded,
+            is_verified,
+            is_state_damaged,
+            is_lost,
+        };
         self.restoring = Some(Box::new(restoring));
         Ok(())
     }
@@ -208,21 +253,77 @@ impl Simulation {
 
 impl Ledger {
     /// An error unless a simulation may be created now, with this restore or with none.
-    pub(crate) fn check_creation(&self, restore: Option<&Restore>) -> Result<(), Error> {
-        let Some(Restore { kind: Restored::Original(..), lineage, .. }) = restore else {
-            return self.check_not_restoring();
-        };
-        match self.with_public_id(lineage.id) {
-            Ok(sim) => {
-                Err(Error::Conflict(format!("the cluster has it already, as {:?}", sim.name)))
+    pub(crate) fn check_creation(
+        &self,
+        owner: &str,
+        restore: Option<&Restore>,
+    ) -> Result<(), Error> {
+        let is_format_10 = self.format() >= Format::V10;
+        let lineage = match restore.map(|it| (&it.kind, &it.lineage)) {
+            Some((Restored::Original(..), lineage)) => lineage,
+            Some((&Restored::CopyOf(original), _))
+                if is_format_10 && !self.may_copy(owner, original) =>
+            {
+                return Err(Error::NotFound(format!("{owner} can no longer read the simulation")));
             }
-            Err(_) => Ok(()),
+            _ => return self.check_not_restoring(),
+        };
+        if self.archive.released.contains(&lineage.folder) {
+            return Err(Error::NotFound("the simulation is being pruned".into()));
+        }
+        let has_folder =
+            |sim: &&Simulation| sim.watermark.iter().any(|it| it.lineage.folder == lineage.folder);
+        let present = match is_format_10 {
+            true => self.simulations.values().find(has_folder),
+            false => self.with_public_id(lineage.id).ok(),
+        };
+        let refusal = |name| Error::Conflict(format!("the cluster has it already, as {name:?}"));
+        present.map_or(Ok(()), |sim| Err(refusal(&sim.name)))
+    }
+
+    /// The epoch in which a simulation that is made now is born.
+    pub(crate) fn birth(&self) -> crate::EpochId {
+        self.epochs.latest().filter(|_| self.format() >= Format::V10).unwrap_or_default()
+    }
+
+    /// Reserves the public id of a simulation that is being restored. If a history that went back
+    /// has given that id to another simulation, then this one gets a new id.
+    pub(crate) fn reserve_public_id(&mut self, sim: &mut Simulation) {
+        let Some(public) = &mut sim.restored_id else { return };
+        if self.format() >= Format::V10 {
+            if self.simulations.values().any(|other| other.public_id() == *public) {
+                *public = sim.id;
+                sim.watermark.iter_mut().for_each(|it| it.lineage.id = sim.id);
+            }
+            (self.last_sim, self.archive.undeleted_at) = (self.last_sim.max(*public), self.index);
+        }
+        self.archive.restored_ids.insert(*public, sim.id);
+    }
+
+    /// Whether `user` may have a temporary copy of `original`.
+    fn may_copy(&self, user: &str, original: SimId) -> bool {
+        self.newest_of(original).is_ok_and(|Simulation { definition, .. }| {
+            let mut users = definition.readers.iter().chain([&definition.owner]);
+            users.any(|it| it == user || it == EVERYONE) || self.is_admin(user)
+        })
+    }
+
+    /// Deletes the temporary copies whose owners may no longer read the originals.
+    pub(crate) fn delete_forbidden_copies(&mut self) {
+        let is_forbidden = |copy: &&Simulation| {
+            copy.copy_of.is_some_and(|original| !self.may_copy(&copy.definition.owner, original))
+        };
+        let copies = self.simulations.values().filter(|_| self.format() >= Format::V10);
+        for copy in Vec::from_iter(copies.filter(is_forbidden).map(|copy| copy.id)) {
+            self.delete(copy);
         }
     }
 
-    /// Deletes the temporary copies of `original` whose owners are not among its readers any more.
-    /// An administrator's client recalls its copy again.
+    /// Does so after a change to `original`. Format 9 also deleted the copies of administrators.
     pub(crate) fn delete_unreadable_copies(&mut self, original: SimId) {
+        if self.format() >= Format::V10 {
+            return self.delete_forbidden_copies();
+        }
         let may_read = |user: &String| {
             self.simulations.get(&original).is_some_and(|Simulation { definition, .. }| {
                 definition.owner == *user
@@ -239,11 +340,21 @@ impl Ledger {
     pub(super) fn apply_restore_step(&mut self, id: SimId, step: RestoreStep) -> Result<(), Error> {
         let is_alone = self.check_not_restoring().is_ok();
         let sim = self.simulation_mut(id)?;
+        let awaits_index = sim.has_archived_segments();
         let Some(restoring) = &mut sim.restoring else { return Ok(()) };
-        let Restore { last, sequences_end, .. } = restoring.restore;
+        let Restore { last, sequences_end, stop, .. } = restoring.restore;
         restoring.is_state_damaged |= matches!(step, RestoreStep::FailOnState(_));
         match step {
+            RestoreStep::FailOnLoss => {
+                (restoring.is_verified, restoring.is_lost) = (false, true);
+                let message = "the cluster has lost a part of it; restore it again".into();
+                self.apply_restore_step(id, RestoreStep::Fail(message))?;
+            }
             _ if restoring.is_verified => {}
+            RestoreStep::DropIndex if awaits_index && !restoring.is_loaded => {
+                sim.drop_index();
+                self.drop_unused_files();
+            }
             RestoreStep::AddParcel(contents, parcel, acked_by) if !restoring.is_loaded => {
                 self.add_restored_parcel(id, contents, parcel, &acked_by)?;
             }
@@ -258,6 +369,9 @@ impl Ledger {
             }
             RestoreStep::Finish if sim.committed == Some(last) => {
                 (restoring.is_verified, sim.failure) = (true, None);
+                if let Some((k, rule)) = stop {
+                    (sim.stopped_at, sim.met_rule) = (Some(k), rule);
+                }
                 if is_alone && sim.restoring.take().is_some() && sim.copy_of.is_none() {
                     self.note_catalog_change();
                 }
@@ -266,7 +380,10 @@ impl Ledger {
                 let iteration = sim.committed.unwrap_or(sim.base.iteration) + 1;
                 sim.failure.get_or_insert(SimulationFailure { iteration, message });
             }
-            RestoreStep::AddParcel(..) | RestoreStep::Run | RestoreStep::Finish => {}
+            RestoreStep::AddParcel(..)
+            | RestoreStep::Run
+            | RestoreStep::Finish
+            | RestoreStep::DropIndex => {}
         }
         Ok(())
     }

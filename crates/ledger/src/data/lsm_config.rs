@@ -44,7 +44,9 @@ impl LsmConfig {
         let recent = &sim.recent_batches;
         let begun = || recent.values().filter(|ack| ack.first_iteration <= sim.started).count();
         let is_due = recent.len() >= self.seal_batches || begun() >= self.seal_begun_batches;
-        is_due.then_some(sim.lsm.batches_end..sim.next_sequence)
+        // A restore may yet drop its index, with the batches that came from it.
+        let is_settled = sim.restoring.is_none() || !sim.has_archived_segments();
+        (is_due && is_settled).then_some(sim.lsm.batches_end..sim.next_sequence)
     }
 
     /// The commits to seal.
@@ -64,13 +66,12 @@ impl LsmConfig {
         Some(start..start + alike.count() as u64)
     }
 
-    /// A segment to fetch from the archive. Ids come first, since every new batch is looked up. A
-    /// temporary copy is only forked, and its fork fetches what it needs.
+    /// A segment to fetch from the archive.
     pub fn due_fetch(&self, sim: &Simulation) -> Option<(Table, Segment)> {
         let of = |table| {
             Some((table, sim.lsm[table].all.iter().find(|it| it.archived_at.is_some())?.clone()))
         };
-        let is_due = sim.restoring.is_none() && sim.copy_of.is_none();
+        let is_due = sim.restoring.is_none() || sim.failure.is_none();
         Table::ALL.into_iter().filter(|_| is_due).find_map(of)
     }
 

@@ -52,6 +52,8 @@ pub struct Remains {
     pub newest_whole: Option<Iteration>,
     /// The tags whose commits have a block with no holder.
     pub damaged_tags: Vec<String>,
+    /// The promised commits that are neither whole nor can be recomputed, as first and last.
+    pub lost_commits: Vec<[Iteration; 2]>,
     /// The kept batches with a part that has no holder: their ids, or else `#` and their sequences.
     pub lost_batches: Vec<String>,
     /// Whether a page of the model's module has no holder.
@@ -173,6 +175,13 @@ impl Ledger {
             recent.map_or_else(|| format!("#{sequence}"), |(id, _)| id.clone())
         };
         let damaged_tags = sim.tags.iter().filter(|(_, iteration)| !is_whole(iteration));
+        let (promised, oldest) = (self.promised(sim), sim.oldest());
+        let first = promised.next_pinned(sim.base.iteration);
+        let pinned = std::iter::successors(first, |k| promised.next_pinned(k + 1));
+        let pinned = pinned.take_while(|&k| k < oldest).filter(|&k| !sim.has_expired(k));
+        let mut lost_commits = Vec::from_iter(pinned.filter(|k| !is_whole(k)).map(|k| [k, k]));
+        let retained = sim.committed.into_iter().flat_map(|newest| oldest..=newest);
+        lost_commits.extend(retained.take_while(|k| !is_whole(k)).last().map(|k| [oldest, k]));
         let module = &self.files[&sim.module_file];
         Remains {
             name: sim.name.clone(),
@@ -181,6 +190,7 @@ impl Ledger {
             lost_blocks: lost_blocks(sim.committed.unwrap_or(sim.base.iteration)).unwrap_or(0),
             newest_whole: sim.committed.and_then(|newest| (sim.oldest()..=newest).rfind(is_whole)),
             damaged_tags: damaged_tags.map(|(tag, _)| tag.clone()).collect(),
+            lost_commits,
             lost_batches: lost.into_iter().map(batch_name).collect(),
             is_model_lost: (0..module.pages).any(|page| module.holders_of(page).is_empty()),
         }

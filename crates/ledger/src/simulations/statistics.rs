@@ -126,6 +126,9 @@ impl Ledger {
             )));
         }
         self.run_until(id, until)?;
+        if self.format() >= crate::Format::V10 {
+            self.simulation_mut(id)?.note_change();
+        }
         let sim = self.simulation_mut(id)?;
         (sim.stopped_at, sim.met_rule) = (None, None);
         if newest == until {

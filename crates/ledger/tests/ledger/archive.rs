@@ -1,6 +1,8 @@
 //! The stretches of an archive, and what their watermark holds back.
 
-use stratus_ledger::{ArchiveConfig, ArchiveMode, ArchiveStep, Command, Error, Stretch, Watermark};
+use stratus_ledger::{
+    ArchiveConfig, ArchiveMode, ArchiveStep, Command, Error, Pruned, Stretch, Watermark,
+};
 
 use crate::age::Forecast;
 
@@ -85,4 +87,18 @@ fn writing_cannot_resume_after_commits_have_expired_unarchived() {
     forecast.set_archive("/a", ArchiveMode::ReadOnly).unwrap();
     (0..4).for_each(|_| forecast.cycle(1));
     assert!(matches!(forecast.set_archive("/a", ArchiveMode::Writing), Err(Error::Conflict(_))));
+}
+
+#[test]
+fn a_pruning_is_refused_if_the_retention_has_grown_since_it_was_planned() {
+    let mut forecast = archived_forecast();
+    (0..6).for_each(|_| forecast.cycle(1));
+    let (sim, stretch) = (forecast.sim, forecast.begin());
+    forecast.write_catalog();
+    forecast.write(&stretch);
+    let prune = |before| ArchiveStep::Prune(Some((sim, Pruned { before, stretches: 0 })));
+    forecast.step(prune(50));
+    forecast.cluster.command(Command::SetRetention { sim, retention: 220 }).unwrap();
+    let outcome = forecast.cluster.command(Command::Archive(prune(100)));
+    assert!(matches!(outcome, Err(Error::Unavailable(_))));
 }

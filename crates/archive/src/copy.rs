@@ -1,0 +1,120 @@
+//! Copies states, assignments and batches from the cluster to their files in the archive.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use stratus_grid::Region;
+use stratus_protocol::ledger::{Ack, Definition, ParcelRef};
+use stratus_protocol::{ArchiveRequest, Error, Iteration, Request, SimId};
+
+use crate::cells::Zarr;
+use crate::folder::Folder;
+use crate::format::batch_file;
+use crate::node::{Node, offload};
+use crate::{Fault, Result, table};
+
+/// How many of the small batches of one parcel are written at once.
+const FILES_AT_ONCE: usize = 16;
+
+/// What a Zarr store is a copy of.
+#[derive(Clone, Copy)]
+pub(crate) enum Source {
+    State(Iteration),
+    Assignment(Ack),
+}
+
+pub(crate) struct Copier<'a> {
+    pub node: &'a Node,
+    pub sim: SimId,
+    pub definition: &'a Arc<Definition>,
+    pub folder: &'a Folder,
+}
+
+impl Source {
+    /// The commit whose coordinates its store has.
+    pub fn commit(self) -> Iteration {
+        match self {
+            Source::State(iteration) => iteration,
+            Source::Assignment(ack) => ack.first_iteration - 1,
+        }
+    }
+
+    /// The attributes that say what its store holds. `label` is a digest, or an assignment's id.
+    pub fn about(self, name: &str, label: &str) -> serde_json::Value {
+        match self {
+            Source::State(k) => serde_json::json!({
+                "stratus_simulation": name, "stratus_iteration": k, "stratus_digest": label,
+            }),
+            Source::Assignment(_) => {
+                serde_json::json!({"stratus_simulation": name, "stratus_batch": label})
+            }
+        }
+    }
+}
+
+impl Copier<'_> {
+    pub async fn write_chunk(
+        &self,
+        source: Source,
+        zarr: &Arc<Zarr>,
+        region: Region,
+    ) -> Result<()> {
+        let (node, sim) = (self.node, self.sim);
+        let bytes = region.volume() * zarr.cell_bytes();
+        let _memory = node.admit(self.definition.priority, bytes, 0).await?;
+        let records = match source {
+            Source::Assignment(ack) => {
+                let key = (ack.first_iteration, ack.sequence);
+                node.bytes(Request::Archive(ArchiveRequest::ReadAssignment { sim, key, region }))
+                    .await?
+            }
+            Source::State(iteration) => {
+                // A read that may recompute also logs a lease, so try the other kind first.
+                let read =
+                    |if_stored| Request::Read { sim, iteration, region, field: None, if_stored };
+                match node.bytes(read(true)).await {
+                    Err(Fault::Other(Error::Conflict(_))) => node.bytes(read(false)).await?,
+                    records => records?,
+                }
+            }
+        };
+        zarr.write_chunk(region, records).await
+    }
+
+    /// Writes those batches of a parcel for whose sequences `wanted` gives an id and an [`Ack`].
+    pub async fn write_batches(
+        &self,
+        parcel: &ParcelRef,
+        wanted: impl Fn(u64) -> Option<(String, Ack)>,
+    ) -> Result<()> {
+        let (node, definition) = (self.node, self.definition.clone());
+        let batch =
+            |(position, sequence): (u64, &Option<u64>)| Some((position, wanted((*sequence)?)?));
+        let batches = BTreeMap::from_iter((0..).zip(&parcel.sequences).filter_map(batch));
+        let bytes = parcel.rows as usize * definition.row_format().row_bytes();
+        let _memory = node.admit(definition.priority, bytes, 0).await?;
+        let rows = node.bytes(Request::Archive(ArchiveRequest::ReadParcel(parcel.parcel))).await?;
+        let files = offload(move || {
+            let schema = &definition.model.observation;
+            let acks = batches.iter().map(|(&position, (_, ack))| (position, *ack)).collect();
+            let all_packed = table::unsort(schema, &rows, &acks);
+            drop(rows);
+            let encode = |((id, ack), packed): (&(String, Ack), Vec<u8>)| {
+                if !table::has_fingerprint(&packed, ack) {
+                    return Err(Fault::passing(format!("the batch {id:?} was read wrongly")));
+                }
+                Ok((batch_file(ack), table::encode(schema, id, ack, &packed)))
+            };
+            batches.values().zip(all_packed).map(encode).collect()
+        });
+        self.put_all(files.await?).await
+    }
+
+    async fn put_all(&self, files: Vec<(String, Vec<u8>)>) -> Result<()> {
+        let put = |(file, contents): (String, Vec<u8>)| async move {
+            self.folder.store.put(&self.folder.path(&file), contents).await
+        };
+        stream::iter(files).map(put).buffer_unordered(FILES_AT_ONCE).try_collect().await
+    }
+}

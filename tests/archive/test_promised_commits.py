@@ -1,0 +1,107 @@
+"""Tags, `keep_every` and the retention hold also for commits that only the archive has."""
+
+import shutil
+
+import pytest
+
+import stratus
+from archive.forecast import CYCLE, Forecast, rows
+from archive.gateway import error
+from archive.test_restore import local_cluster
+from cluster.cases import eventually
+from cluster.test_rescue import ask
+
+
+@pytest.fixture(scope="module")
+def original(tmp_path_factory):
+    """An archive of three simulations, of which one is older than the archive."""
+    folder = tmp_path_factory.mktemp("original")
+    with local_cluster(2) as cluster:
+        early = Forecast(cluster, "early", keep_every=40)
+        early.observe("scan", rows(0))
+        early.sim.run(20)
+        early.sim.tag("good")
+        early.sim.run(100)
+        eventually(lambda: early.sim.status()["oldest"] == 100)
+        cluster.archive.set(folder)
+        (whole := Forecast(cluster, "whole", retention=None)).cycles(range(6))
+        (tagged := Forecast(cluster, "tagged")).observe("climate", rows(7), lifetime=1000)
+        tagged.sim.run(70)
+        tagged.sim.tag("good")
+        tagged.sim.run(320)
+        cluster.archive.wait()
+    return folder, {"early": early, "whole": whole, "tagged": tagged}
+
+
+@pytest.fixture
+def copy(original, tmp_path):
+    return shutil.copytree(original[0], tmp_path / "copy")
+
+
+def test_neither_prune_nor_unset_gives_up_what_a_restored_simulation_keeps(original, copy):
+    with local_cluster(2) as cluster:
+        (archive := cluster.archive).restore(copy, without="tagged")
+        archive.prune(0)
+        original[1]["whole"].check((whole := cluster.open("whole")).read(20), 20)
+        (early := cluster.open("early")).untag("good")
+        with pytest.raises(stratus.ConflictError, match=r'commit 0 of "(early|whole)"'):
+            archive.unset()
+        whole.set_retention(0)
+        with pytest.raises(stratus.ConflictError, match='commit 0 of "early"'):
+            archive.unset()
+        early.delete()
+        whole.set_retention(30)
+        with pytest.raises(stratus.ConflictError, match='commit 180 of "whole"'):
+            archive.unset()
+        archive.unset(force=True)
+        assert archive.status()["location"] is None
+
+
+def test_a_restore_at_a_pruned_tag_keeps_its_state_when_the_tag_is_removed(original, copy):
+    with local_cluster(2) as cluster:
+        cluster.archive.restore(copy, without=["early", "whole"])
+        cluster.archive.prune(0)
+    with local_cluster(2) as cluster:
+        cluster.archive.restore(copy, at={"tagged": 70})
+        (sim := cluster.open("tagged")).untag("good")
+        sim.run(90)
+        cluster.archive.wait()
+        cluster.archive.prune(0)
+    with local_cluster(2) as cluster:
+        assert cluster.archive.restore(copy) == {"tagged": 90}
+        original[1]["tagged"].check(cluster.open("tagged").read(), 90)
+
+
+def test_a_tag_that_is_older_than_the_archive_can_be_restored_and_continued(original, copy):
+    with local_cluster(2) as cluster:
+        with pytest.raises(stratus.InvalidError, match="21 is not in the archive"):
+            cluster.archive.restore(copy, at={"early": 21})
+        assert cluster.archive.restore(copy, at={"early": 20})["early"] == 20
+        cluster.open("early").run(30)
+        cluster.archive.wait()
+    with local_cluster(2) as cluster:
+        assert cluster.archive.restore(copy)["early"] == 30
+        original[1]["early"].check(cluster.open("early").read(), 30)
+
+
+def test_a_tag_is_spared_until_its_removal_is_archived(bucket, gateway):
+    with local_cluster(2) as cluster:
+        cluster.archive.set(bucket)
+        (forecast := Forecast(cluster)).cycles([0])
+        forecast.sim.tag("storm")
+        forecast.sim.run(200)
+        eventually(lambda: forecast.sim.status()["oldest"] == 200)
+        gateway.rule = lambda call: error(503) if call.is_a("PUT", "/history/") else None
+        forecast.sim.untag("storm")
+        cluster.archive.prune(0)
+    with local_cluster(2) as cluster:
+        cluster.archive.restore(bucket)
+        forecast.check(cluster.open("forecast").read("storm"), CYCLE)
+
+
+def test_a_rescues_report_has_every_kept_commit_that_no_survivor_holds():
+    with local_cluster(2) as cluster:
+        (sim := Forecast(cluster, keep_every=20).sim).run(53)
+        eventually(lambda: sim.status()["oldest"] == 50)
+        found = ask(cluster, cluster.nodes[0], "POST", "/v1/rescue/found", {"survivors": []})
+        assert found["simulations"][0]["lost_commits"] == [[0, 0], [20, 20], [40, 40], [50, 53]]
