@@ -148,9 +148,12 @@ impl Ledger {
             )));
         }
         self.run_until(id, until)?;
-        let counts_batches = self.format() >= Format::V10;
+        if self.format() >= Format::V10 {
+            let sim = self.simulation_mut(id)?;
+            sim.batches_before_rule = Some(sim.next_sequence);
+            sim.note_change();
+        }
         let sim = self.simulation_mut(id)?;
-        sim.batches_before_rule = counts_batches.then_some(sim.next_sequence);
         (sim.stopped_at, sim.met_rule) = (None, None);
         if newest == until {
             return Ok(until);
