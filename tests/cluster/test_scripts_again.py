@@ -1,6 +1,9 @@
 """A script that runs again gets what its first run got, and one client's call spoils no other's."""
 
 import shutil
+import subprocess
+import sys
+import warnings
 
 import numpy as np
 import pandas as pd
@@ -165,3 +168,34 @@ def test_a_step_that_is_no_whole_number_of_nanoseconds_keeps_its_times(step, ite
     assert axis.locate("2026-05-01T00:01") == (iteration, True)
     assert axis.locate(axis.times(iteration)) == (iteration, True)
     assert axis.locate("2026-05-01T00:01:00.000001") == (iteration + 1, False)
+
+
+def test_the_command_keeps_its_output_if_the_newest_file_is_gone(cluster, name, tmp_path):
+    def exported():
+        words = ["run", "job.py", "in", "--cluster", cluster.dir, "--name", name, "-o", "out"]
+        subprocess.run([sys.executable, "-m", "stratus", *words], cwd=tmp_path, check=True)
+        return xr.open_zarr(tmp_path / "out").iteration
+
+    (tmp_path / "job.py").write_text(
+        "import stratus\nmodel, initial = stratus.Model({'t': 'f8'}), {'t': [0.0, 0.0]}\n"
+        "model.aggregate(lambda cell, total: None)\n"
+    )
+    (tmp_path / "in").mkdir()
+    for number in 1, 2:
+        (newest := tmp_path / f"in/{number}.csv").write_text("x,site\n1,a\n")
+        assert exported() == number
+    newest.unlink()
+    assert exported() == 2
+
+
+def test_a_model_of_an_earlier_release_does_not_run_on_in_silence(cluster, name, monkeypatch):
+    monkeypatch.setattr("stratus.client.stored_model.is_from_earlier_release", lambda _: True)
+    with warnings.catch_warnings(action="error", category=stratus.CrossCheckWarning):
+        halving(cluster, name).run(1)
+    with pytest.warns(stratus.CrossCheckWarning, match="An earlier release compiled"):
+        cluster.open(name).run(2)
+
+
+def test_a_history_from_a_time_is_refused_at_once(cluster, name):
+    with pytest.raises(stratus.InvalidError, match="whole number"):
+        halving(cluster, name).statistics(start=pd.Timestamp("2026-05-01"))

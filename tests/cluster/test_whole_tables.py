@@ -48,9 +48,10 @@ def hourly(first):
 @pytest.mark.parametrize("file", ["a.parquet", "a.csv"])
 def test_a_partition_is_a_part_of_the_default_id(cluster, name, tmp_path, kinds, file):
     sim = summing(cluster, name, kinds=kinds)
+    sim.observe(GAUGES)
     days = [1, 2, "01", "monday"]
     acks = [sim.observe(written(tmp_path / f"day={day}" / file)) for day in days]
-    assert [ack.sequence for ack in acks] == [0, 1, 2, 3]
+    assert [ack.sequence for ack in acks] == [1, 2, 3, 4]
     assert [sim.observe(GAUGES.assign(day=day)) for day in days] == acks
 
 
@@ -69,8 +70,9 @@ def test_an_index_is_a_part_of_the_default_id_with_kinds_too(cluster, name, tmp_
     ],
 )
 def test_a_table_that_has_a_shorter_id_from_an_earlier_release_does_not_count_again(
-    cluster, name, tmp_path, kinds, former_id
+    cluster, name, tmp_path, kinds, former_id, monkeypatch
 ):
+    monkeypatch.setattr("stratus.client.sending.is_from_earlier_release", lambda _: True)
     sim = summing(cluster, name, kinds=kinds)
     path = written(tmp_path / "day=1/a.parquet")
     ack = sim.observe(path, id=former_id)

@@ -131,6 +131,9 @@ def run(
         )
         acks, refusals = _ingest(simulation, files, "drop" if drop_invalid else "raise")
         if until is None:
+            # A file that is refused or gone now may have been taken before.
+            newest = simulation.committed
+            acks += [it for it in simulation.batches() if it.rows and it.first_iteration <= newest]
             until = max(ack.first_iteration for ack in acks) + (job.model.lifetime or 0) - 1
         stop = Below(*stop_below) if stop_below else None
         until = int(simulation.run(until, stop=stop).stratus_iteration)

@@ -6,6 +6,8 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any, Self
 
+from stratus.client.iterations import whole
+
 if TYPE_CHECKING:
     import pandas as pd
 
@@ -20,7 +22,8 @@ def listed(
 ) -> Iterator[dict[str, Any]]:
     """Commits by iteration, or batches by sequence, fetched a page at a time by `get(query)`."""
     key, (other,) = _LISTS[what], _LISTS.keys() - {what}
-    position: int | None = start
+    position: int | None = whole(start)
+    stop = None if stop is None else whole(stop)
     while position is not None and (stop is None or position < stop):
         limit = "" if stop is None else f"&{what}={stop - position}"
         page = get(f"from_{key}={position}&{other}=0{limit}")

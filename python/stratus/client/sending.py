@@ -20,6 +20,7 @@ from stratus.client.division import Division, Known, Parts, Sizes, division
 from stratus.client.history import Ack
 from stratus.client.iterations import first_iteration, positive
 from stratus.client.members import Labels
+from stratus.client.stored_model import is_from_earlier_release
 from stratus.client.table_files import InputFile, Rows
 from stratus.client.transport import MIN_LARGE_BODY_BYTES, Request, Transport, segment
 from stratus.grid import Grid, for_kernel
@@ -103,6 +104,8 @@ class Sender:
         self._path = f"/v1/simulations/~{description['identity']}"
         self._schema = description["model"]["observation"]
         self._fields = {field["name"]: field["dtype"] for field in self._schema}
+        # A fork has the ids of its parent, which may be older.
+        self._may_have_shorter_ids = is_from_earlier_release(description) or description["first"]
         self._outside = description["model"]["outside"]
         self._kinds = [kind["name"] for kind in description["model"]["kinds"]]
         self._labels = Labels.from_metadata(description["metadata"])
@@ -132,7 +135,7 @@ class Sender:
         if file:
             columns = file.partition_columns(max(map(len, columns.values()))) | columns
         former = []
-        if columns.keys() != kept.keys():
+        if self._may_have_shorter_ids and columns.keys() != kept.keys():
             former.append(FormerId(default_id(kept) + suffix, is_ambiguous=True))
         if not suffix:
             own_id, old_body = batches.content_id(body), batches.undecoded(adapted, *model)

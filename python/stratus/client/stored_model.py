@@ -2,10 +2,11 @@
 
 import contextlib
 import math
+import warnings
 from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any
 
-from stratus.errors import ConflictError
+from stratus.errors import ConflictError, CrossCheckWarning
 
 if TYPE_CHECKING:
     from stratus.model import Model
@@ -47,6 +48,24 @@ def explaining_conflict(existing: dict[str, Any] | None) -> Iterator[None]:
                 "results may be wrong. " + WAYS_ON.format(existing["name"])
             ) from None
         raise
+
+
+def is_from_earlier_release(description: dict[str, Any]) -> bool:
+    """Whether a simulation was created before storage format 10, which began random identities."""
+    return not int(description["identity"].partition("-")[2].partition(".")[0], 16)
+
+
+def warn_if_doubtful(description: dict[str, Any]) -> None:
+    """Warns before a run of a module that this compiler has not reproduced, and may not."""
+    from stratus.model.compiler.abi import VERSION
+
+    if description["model"]["interface"] < VERSION or is_from_earlier_release(description):
+        warnings.warn(
+            f"An earlier release compiled the model of {description['name']}, and compiled some "
+            "models wrongly. `cluster.simulation(name, model)` resumes only the sound ones.",
+            CrossCheckWarning,
+            stacklevel=3,
+        )
 
 
 def _quanta(model: dict[str, Any]) -> dict[str, float]:

@@ -54,5 +54,10 @@ fn the_parts_of_an_assignment_come_from_one_source() {
 
     send_half(&mut forecast, 1, 7).unwrap();
     assert_eq!(forecast.simulation().assigned(1).len(), 1);
-    assert_eq!(forecast.simulation().recent_batches["forecast"].source, 7);
+    let ack = forecast.simulation().recent_batches["forecast"];
+    let is_source = |(bytes, source): (std::ops::Range<usize>, u64)| {
+        let fields = Fields(Vec::from_iter([bytes]));
+        DraftId { sim: forecast.sim, id: "forecast".into(), fields, source }.is_source_of(&ack)
+    };
+    assert_eq!([(0..4, 7), (0..4, 8), (4..8, 7)].map(is_source), [true, false, false]);
 }
