@@ -96,7 +96,7 @@ def test_old_indexes_are_pruned_and_damaged_ones_are_named_or_passed_over(origin
         for page in copy.glob("*/*/segments/*/*0"):
             flip(page)
         assert "/segments/" in cluster.archive.verify().problems[0]
-    for page in copy.glob("*/fork-*/segments/*/*.copy"):
+    for page in [*copy.glob("*/*/segments/*/*0"), *copy.glob("*/fork-*/segments/*/*.copy")]:
         flip(page)
     with local_cluster(2) as cluster:
         assert {it: facts(cluster.open(it)) for it in cluster.archive.restore(copy)} == before

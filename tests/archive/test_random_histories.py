@@ -192,7 +192,8 @@ class History:
             multiples = range(0, last, it.keep_every) if it.keep_every else []
             for k in {last, oldest, *multiples[-2:], *sim.status()["tags"].values()}:
                 assert sim.read(k).stratus_digest == it.digests[k]
-        assert not checker.archive.verify().problems
+        # The copy may have been made in the middle of a manifest.
+        assert not [it for it in checker.archive.verify().problems if "/history/" not in it]
         for name in (name for name, last in restored.items() if last is not None):
             checker.open(name).delete()
         checker.archive.unset()
@@ -210,6 +211,9 @@ def play(seed, steps, bucket, gateway, folder):
                 getattr(history, step)()
                 faults.deliver_one_late_write()
                 history.check(checker, lambda: gateway.files(bucket), folder / "copy")
+        gateway.rule = None
+        history.cluster.archive.wait()
+        assert not history.cluster.archive.verify().problems
     finally:
         history.cluster.close()
 

@@ -34,6 +34,7 @@ def test_a_refused_catalog_does_not_lose_a_simulation_that_a_restore_left_out(bu
         with pytest.raises(stratus.InvalidError, match="refuses"):
             cluster.archive.restore(bucket, without="forecast")
         gateway.rule = None
+        assert cluster.archive.restore(bucket, without="forecast") == {}
         assert cluster.archive.undelete("forecast") == 0
 
 
@@ -117,18 +118,36 @@ def test_verify_writes_again_what_the_cluster_still_holds(folder):
         cluster.archive.set(folder, state_every=100)
         (forecast := Forecast(cluster, retention=None)).cycles(range(2))
         cluster.archive.wait()
-        patterns = "batches/*.parquet", "states/*/t/c/0/0/0", "assignments/*/t/c/0/0/0"
+        patterns = "batches/*.parquet", "states/*/t/c/0/0/0", "assignments/*/t/c/0/0/0", "*.json"
         damaged = [min(folder.glob(f"*/*/{it}")) for it in patterns]
         for path in damaged:
             flip(path)
         (document := min(folder.glob("*/*/states/*/ice/zarr.json"))).unlink()
         problems = cluster.archive.verify().problems
         assert all(any(f"{path} " in it for it in problems) for path in [*damaged, document])
-        assert [it.endswith("written again") for it in problems] == [True] * 4
+        assert [it.endswith("written again") for it in problems] == [True] * 5
         assert not cluster.archive.verify().problems
     forecast.check(xr.open_zarr(document.parents[1], consolidated=False), 0)
     with local_cluster(2) as cluster:
         assert cluster.archive.restore(folder) == {"forecast": 2 * CYCLE}
+
+
+def test_a_half_written_manifest_and_a_late_marker_are_no_damage(folder):
+    with local_cluster(2) as cluster:
+        cluster.archive.set(folder)
+        sim = Forecast(cluster).sim
+        cluster.archive.wait()
+        sim.run(50)
+        cluster.archive.wait()
+    max(folder.glob("*/*/history/*/0*.json")).unlink()
+    late = (marker := folder / "stratus-archive.json").read_bytes()
+    with local_cluster(2) as cluster:
+        cluster.archive.restore(folder)
+        cluster.archive.prune(0)
+        cluster.archive.wait()
+        marker.with_name("late").write_bytes(late)
+        marker.with_name("late").replace(marker)
+        assert not cluster.archive.verify().problems
 
 
 def test_prune_removes_the_drafts_of_interrupted_writes(folder):

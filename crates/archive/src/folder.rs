@@ -99,6 +99,17 @@ impl Folder {
     pub async fn append(&self, manifest: &Manifest) -> Result<()> {
         let number = self.lineage.stretches;
         self.store.put_json(&self.manifest_path(number), manifest).await?;
+        self.write_count(number).await
+    }
+
+    /// Finishes the writing of the last manifest, whose cluster may have been lost in the middle.
+    pub async fn complete(&self) -> Result<()> {
+        let Some(number) = self.lineage.stretches.checked_sub(1) else { return Ok(()) };
+        unless_damaged(self.store.rewrite(&self.manifest_path(number)).await)?;
+        self.write_count(number).await
+    }
+
+    async fn write_count(&self, number: u64) -> Result<()> {
         let count = Count { stretches: number + 1 };
         self.store.put_json(&self.count_path(number), &count).await
     }

@@ -105,6 +105,14 @@ impl Archiver {
         self.node.look(move |ledger| Ok(ledger.epochs.includes(Some(epoch)))).await
     }
 
+    /// Whether this cluster has taken the archive, as a restore that is not read-only has.
+    pub(crate) async fn owns(&self, store: &Store) -> Result<bool> {
+        match unless_damaged(store.owner().await)? {
+            Some((owner, _)) => self.is_own(owner).await,
+            None => Ok(false),
+        }
+    }
+
     /// The record with which the present epoch may write. It takes the next term if it has none
     /// yet. If the archive is lost, the ledger is told, and the cluster stops writing.
     pub(crate) async fn hold(&self, store: &Store) -> Result<Owner> {

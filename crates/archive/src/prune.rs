@@ -151,9 +151,9 @@ impl Archiver {
             return Ok(false);
         }
         store.delete_drafts(CATALOGS, before_s).await?;
-        let mut catalogs = store.catalogs(None).await?;
-        catalogs.pop_last();
-        catalogs.retain(|_, written_s| *written_s < before_s);
+        // A catalog after the marked one may have only one copy so far.
+        let (marked, mut catalogs) = (store.check_marker().await?, store.catalogs(None).await?);
+        catalogs.retain(|&name, written_s| Some(name) < marked && *written_s < before_s);
         let files = catalogs.into_keys().flat_map(|it| copies(&catalog_file(it))).collect();
         store.delete(files).await.map(|()| true)
     }

@@ -143,8 +143,12 @@ impl Archiver {
         if let Some(joined) = alike.filter(|it| !it.can_begin_again) {
             return Ok(Some(joined.id));
         }
-        let missing = || no_simulation(&name);
-        let (folder, settings) = Folder::open(store, listing.ok_or_else(missing)?).await?;
+        let listing = listing.ok_or_else(|| no_simulation(&name))?;
+        let counted = listing.lineage.stretches;
+        let (folder, settings) = Folder::open(store, listing).await?;
+        if folder.lineage.stretches > counted && self.owns(&folder.store).await? {
+            folder.complete().await?;
+        }
         let (damaged, failed) = (alike.and_then(|it| it.damaged.clone()), attempt.map(|it| it.id));
         let Some(plan) = folder.plan_original(choice.at, settings, damaged).await? else {
             return Ok(None);

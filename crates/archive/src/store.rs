@@ -179,6 +179,13 @@ impl Store {
         Ok(self.find_copy(file, decode).await?.ok_or_else(|| self.damaged(file, "is missing"))?.0)
     }
 
+    /// Writes both copies of a document or a page again, from one that is sound.
+    pub async fn rewrite(&self, file: &str) -> Result<()> {
+        let sound = |copy: &str, contents: Bytes| self.check(copy, &contents).map(|()| contents);
+        let found = self.find_copy(file, sound).await?;
+        self.put_twice(file, found.ok_or_else(|| self.damaged(file, "is missing"))?.0).await
+    }
+
     async fn find_copy<T>(
         &self,
         file: &str,

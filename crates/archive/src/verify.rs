@@ -1,5 +1,5 @@
 //! Reads an archive back, and checks each file against its checksum and its manifest. A
-//! damaged state or input that the cluster still holds is written again.
+//! damaged file is written again if it has a sound copy, or if the cluster still holds its values.
 //!
 //! The work is done in short steps, so any node can take the next, and several can work at once.
 
@@ -73,26 +73,24 @@ impl Verified {
             Err(error) => problem.push_str(&format!("; writing it again failed: {error}")),
         }
     }
-
-    async fn check_document(&mut self, store: &Store, file: &str) -> Result<()> {
-        for copy in copies(file) {
-            self.note(store.get(&copy).await.and_then(|contents| store.check(&copy, &contents)))?;
-        }
-        Ok(())
-    }
 }
 
 impl Archiver {
     /// Takes a step in verifying the documents that lead a restore to the simulations.
     pub async fn verify_catalog(&self, from: Option<Position>) -> Result<Verified> {
         let (store, mut verified) = (self.store().await?, Verified::default());
-        let catalog = store.check_marker().await?;
+        // A marker that was written late may name a catalog that has been pruned.
+        let marked = store.check_marker().await?;
+        let catalog = marked.and(store.catalogs(marked).await?.into_keys().next()).or(marked);
+        if catalog != store.newest_catalog_name().await? {
+            verified.note(store.newest_catalog().await)?;
+        }
         let records = store.deletion_records().await?.into_iter().map(|it| it.file);
         let files = catalog.into_iter().flat_map(|name| [catalog_file(name), owner_file(name[0])]);
         let files = Vec::from_iter(files.chain([MARKER_FILE.into()]).chain(records));
         let (mut at, end) = (from.unwrap_or_default(), Instant::now() + STEP_TIME);
         while let Some(file) = files.get(at.item).filter(|_| Instant::now() < end) {
-            verified.check_document(&store, file).await?;
+            self.check_document(&store, file, &mut verified).await?;
             at.item += 1;
         }
         Ok(Verified { next: (at.item < files.len()).then_some(at), ..verified })
@@ -118,7 +116,8 @@ impl Archiver {
             Some(position) => position,
             None => {
                 let stretch = folder.first_manifest(|it| it.written_s >= since_s).await?;
-                verified.check_document(&folder.store, &folder.path(DEFINITION_FILE)).await?;
+                self.check_document(&folder.store, &folder.path(DEFINITION_FILE), &mut verified)
+                    .await?;
                 Position { stretch, ..Position::default() }
             }
         };
@@ -164,6 +163,21 @@ impl Archiver {
             && self.hold(store).await.is_ok())
     }
 
+    async fn check_document(
+        &self,
+        store: &Store,
+        file: &str,
+        verified: &mut Verified,
+    ) -> Result<()> {
+        for copy in copies(file) {
+            let outcome = store.get(&copy).await.and_then(|contents| store.check(&copy, &contents));
+            if self.is_to_be_mended(store, outcome, verified).await? {
+                verified.note_repair(store.rewrite(file).await);
+            }
+        }
+        Ok(())
+    }
+
     async fn check(
         &self,
         item: Item,
@@ -173,7 +187,7 @@ impl Archiver {
     ) -> Result<()> {
         let store = &folder.store;
         match item {
-            Item::Document(file) => verified.check_document(store, &file).await?,
+            Item::Document(file) => self.check_document(store, &file, verified).await?,
             Item::Batch { file, id, ack } => {
                 let bytes = table::packed_bytes(&definition.model.observation, &ack);
                 let memory = self.node.reserve(bytes, 0).await;

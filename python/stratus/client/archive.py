@@ -116,9 +116,12 @@ class Archive:
                 if sim["restore_failure"] or name in without or sim["restored_at"] != at.get(name):
                     self._discard(name)
             self._load(choices)
-            self._transport.change("PUT", "/v1/archive/restore", kind="archive")
-        elif at or without:
+        elif any(
+            it["name"] in without or it["archived"] != at.get(it["name"], it["archived"])
+            for it in now["simulations"]
+        ):
             raise errors.ConflictError("The cluster has been restored already. Start a new one.")
+        self._transport.change("PUT", "/v1/archive/restore", kind="archive")
         newest = {sim["name"]: sim["archived"] for sim in self.status()["simulations"]}
         return {name: newest.get(name) for name in choices}
 
@@ -153,7 +156,7 @@ class Archive:
     def verify(self, newer_than_s: float | None = None) -> Verification:
         """Reads back what is archived of the cluster's simulations, or only what is this recent.
 
-        A damaged state or input is named, and written again if the cluster still holds it.
+        A damaged file is named, and written again from its copy or the cluster, if either has it.
         """
         since_s = 0 if newer_than_s is None else time.time() - newer_than_s
         names = [None, *(sim["name"] for sim in self.status()["simulations"])]
