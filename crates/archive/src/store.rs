@@ -179,6 +179,12 @@ impl Store {
         Ok(self.find_copy(file, decode).await?.ok_or_else(|| self.damaged(file, "is missing"))?.0)
     }
 
+    /// Whether one copy of a document exists, and the other does not.
+    pub async fn has_one_copy(&self, file: &str) -> Result<bool> {
+        let [first, second] = copies(file);
+        Ok(self.find(&first).await?.is_some() != self.find(&second).await?.is_some())
+    }
+
     /// Writes both copies of a document or a page again, from one that is sound.
     pub async fn rewrite(&self, file: &str) -> Result<()> {
         let sound = |copy: &str, contents: Bytes| self.check(copy, &contents).map(|()| contents);

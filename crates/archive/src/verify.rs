@@ -79,18 +79,17 @@ impl Archiver {
     /// Takes a step in verifying the documents that lead a restore to the simulations.
     pub async fn verify_catalog(&self, from: Option<Position>) -> Result<Verified> {
         let (store, mut verified) = (self.store().await?, Verified::default());
-        // A marker that was written late may name a catalog that has been pruned.
-        let marked = store.check_marker().await?;
-        let catalog = marked.and(store.catalogs(marked).await?.into_keys().next()).or(marked);
-        if catalog != store.newest_catalog_name().await? {
-            verified.note(store.newest_catalog().await)?;
-        }
-        let records = store.deletion_records().await?.into_iter().map(|it| it.file);
-        let files = catalog.into_iter().flat_map(|name| [catalog_file(name), owner_file(name[0])]);
-        let files = Vec::from_iter(files.chain([MARKER_FILE.into()]).chain(records));
+        let (marked, newest) = (store.check_marker().await?, store.newest_catalog_name().await?);
+        // Each file, and whether its writing is known to have finished.
+        let mut files = vec![(MARKER_FILE.into(), true)];
+        files.extend(marked.map(|[term, _]| (owner_file(term), true)));
+        files.extend(newest.map(|name| (catalog_file(name), newest == marked)));
+        files.extend(store.deletion_records().await?.into_iter().map(|it| (it.file, false)));
         let (mut at, end) = (from.unwrap_or_default(), Instant::now() + STEP_TIME);
-        while let Some(file) = files.get(at.item).filter(|_| Instant::now() < end) {
-            self.check_document(&store, file, &mut verified).await?;
+        while let Some((file, is_finished)) = files.get(at.item).filter(|_| Instant::now() < end) {
+            if *is_finished || !store.has_one_copy(file).await? {
+                self.check_document(&store, file, &mut verified).await?;
+            }
             at.item += 1;
         }
         Ok(Verified { next: (at.item < files.len()).then_some(at), ..verified })

@@ -110,16 +110,15 @@ class Archive:
         request["names"] = sorted({*at, *without})
         found = self._transport.json("POST", "/v1/archive/restore", request, kind="archive")
         choices = {it: {"at": at.get(it)} for it in found["simulations"] if it not in without}
-        if (now := self.status())["mode"] == "restoring":
+        now = self.status()
+        newest = {sim["name"]: sim["archived"] for sim in now["simulations"]}
+        if now["mode"] == "restoring":
             for sim in now["simulations"]:
                 name = sim["name"]
                 if sim["restore_failure"] or name in without or sim["restored_at"] != at.get(name):
                     self._discard(name)
             self._load(choices)
-        elif any(
-            it["name"] in without or it["archived"] != at.get(it["name"], it["archived"])
-            for it in now["simulations"]
-        ):
+        elif not at.items() <= newest.items() or without & newest.keys():
             raise errors.ConflictError("The cluster has been restored already. Start a new one.")
         self._transport.change("PUT", "/v1/archive/restore", kind="archive")
         newest = {sim["name"]: sim["archived"] for sim in self.status()["simulations"]}
@@ -146,11 +145,10 @@ class Archive:
         except errors.InvalidError:
             self._discard(name)
             raise
-        # This waits for the catalog that lists it again.
-        self.deleted()
-        for sim in self.status()["simulations"]:
-            if sim["name"] == name:
+        while sim := self._progress().get(name):
+            if not sim["awaits_catalog"]:
                 return sim["archived"]
+            time.sleep(POLL_PERIOD_S)
         raise errors.NotFoundError(f"No state of {which!r} had reached the archive.")
 
     def verify(self, newer_than_s: float | None = None) -> Verification:
@@ -174,6 +172,9 @@ class Archive:
         if not older_than_s >= 0:
             raise errors.InvalidError(f"An age cannot be {older_than_s} s.")
         self._steps("prune", {"before_s": time.time() - older_than_s})
+
+    def _progress(self) -> dict[str, dict[str, Any]]:
+        return {sim["name"]: sim for sim in self.status()["simulations"]}
 
     def _steps(self, route: str, request: dict[str, Any]) -> list[dict[str, Any]]:
         """The answers to all the steps of a long job."""

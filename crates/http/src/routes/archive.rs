@@ -5,7 +5,7 @@ use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use stratus_archive::{Choice, OUTDATED, Position};
-use stratus_protocol::ledger::{ANCHOR_INTERVAL, ArchiveMode, ArchiveStep, Simulation};
+use stratus_protocol::ledger::{ANCHOR_INTERVAL, Archive, ArchiveMode, ArchiveStep, Simulation};
 use stratus_protocol::{ArchiveRequest, Iteration, Request, SimId};
 
 use super::{HttpResult, brief, changed};
@@ -75,6 +75,8 @@ struct Progress {
     oldest: Iteration,
     is_current: bool,
     is_restoring: bool,
+    /// Whether a catalog has yet to be written that leads to it, as after an undelete.
+    awaits_catalog: bool,
     /// The commit that an unfinished restore was asked for, if not for the newest.
     restored_at: Option<Iteration>,
     restore_failure: Option<String>,
@@ -85,7 +87,7 @@ struct Progress {
 }
 
 impl Progress {
-    fn of(sim: &Simulation) -> Option<Progress> {
+    fn of(archive: &Archive, sim: &Simulation) -> Option<Progress> {
         let watermark = sim.watermark.as_ref().filter(|_| !sim.succession.is_superseded)?;
         let lineage = &watermark.lineage;
         Some(Progress {
@@ -95,6 +97,7 @@ impl Progress {
             is_current: !sim.has_unarchived(),
             oldest: lineage.oldest(),
             is_restoring: sim.restoring.as_ref().is_some_and(|it| !it.is_verified),
+            awaits_catalog: archive.is_catalog_due() && archive.written_at < watermark.listed_at,
             restored_at: sim.restoring.as_ref().and_then(|it| it.restore.chosen_commit()),
             is_state_damaged: sim.restoring.as_ref().is_some_and(|it| it.is_state_damaged),
             is_lost: sim.restoring.as_ref().is_some_and(|it| it.is_lost),
@@ -114,7 +117,8 @@ pub(super) async fn show(
 ) -> HttpResult {
     server.cluster.sync(caller.arrived).await?;
     let look = server.cluster.look(|ledger| {
-        let simulations = ledger.simulations.values().filter_map(Progress::of);
+        let simulations =
+            ledger.simulations.values().filter_map(|it| Progress::of(&ledger.archive, it));
         Ok((ledger.archive.clone(), Vec::from_iter(simulations)))
     });
     let ((archive, simulations), health) = (look.await?, server.archiver.health());

@@ -108,7 +108,7 @@ pub struct Watermark {
     pub has_changed: bool,
     /// Whether the watermark holds back expiry. In a read-only archive it does not.
     pub is_active: bool,
-    /// The entry that last added to `lineage.authors`.
+    /// The entry that last added to `lineage.authors`, or that undeleted the simulation.
     pub listed_at: Index,
     /// Whether a predecessor has yet to archive its part. This is then an old copy of its watermark.
     pub awaits_predecessor: bool,

@@ -339,6 +339,7 @@ impl Ledger {
 
     pub(super) fn apply_restore_step(&mut self, id: SimId, step: RestoreStep) -> Result<(), Error> {
         let is_alone = self.check_not_restoring().is_ok();
+        let listed_at = (self.format() >= Format::V10).then_some(self.index);
         let sim = self.simulation_mut(id)?;
         let awaits_index = sim.has_archived_segments();
         let Some(restoring) = &mut sim.restoring else { return Ok(()) };
@@ -373,6 +374,9 @@ impl Ledger {
                     (sim.stopped_at, sim.met_rule) = (Some(k), rule);
                 }
                 if is_alone && sim.restoring.take().is_some() && sim.copy_of.is_none() {
+                    if let Some((watermark, index)) = sim.watermark.as_mut().zip(listed_at) {
+                        watermark.listed_at = index;
+                    }
                     self.note_catalog_change();
                 }
             }
