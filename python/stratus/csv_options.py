@@ -4,6 +4,7 @@ import codecs
 import os
 from collections.abc import Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass, field
+from typing import Literal
 
 from stratus.errors import InvalidError
 
@@ -21,7 +22,9 @@ class Csv:
         times: For each column of times that are not ISO 8601, a format of `strptime` or CF units:
             `{"time": "%d/%m/%Y %H:%M"}`, `"days since 1899-12-30"` or `"seconds"`.
         missing: What stands for a missing value, beside an empty cell, `NA`, `NaN` and the like.
+            Until it is stated, a lone value such as -999 is refused.
         skip_after_header: How many rows below the header are not data, such as a row of units.
+        notes: Whether to "skip" or "keep" rows that begin with `#`, or with a cell such as `Total`.
     """
 
     path: str | os.PathLike[str]
@@ -31,8 +34,9 @@ class Csv:
     encoding: str = "utf-8"
     columns: Mapping[str, str] = field(default_factory=dict)
     times: Mapping[str, str] = field(default_factory=dict)
-    missing: Sequence[str | float] = ()
+    missing: Sequence[str | float] | None = None
     skip_after_header: int = 0
+    notes: Literal["skip", "keep"] | None = None
 
     def __post_init__(self) -> None:
         for name, mark in ("separator", self.separator), ("decimal", self.decimal):
@@ -42,6 +46,8 @@ class Csv:
             raise InvalidError("`columns` and `times` are dicts, whose keys are the model's names.")
         if isinstance(self.missing, str | float | int):
             raise InvalidError(f"`missing` is a list, such as [{self.missing!r}].")
+        if self.notes not in (None, "skip", "keep"):
+            raise InvalidError(f'`notes` is "skip" or "keep", not {self.notes!r}.')
         try:
             codecs.lookup(self.encoding)
         except LookupError as error:

@@ -54,6 +54,9 @@ def read(tmp_path):
         ("Stations\n\n" + CLEAN).replace("\n", "\r\n"),
         "".join(f'"{line.replace(",", chr(34) + "," + chr(34))}"\n' for line in CLEAN.splitlines()),
         CLEAN.replace("Étel", '"Lyon,\n""Bron"""'),
+        CLEAN.replace("station", '"station\r\n(WMO)"'),
+        CLEAN.replace(",", ", ").replace("\n", ', "a, b"\n'),
+        HEADER + "# checked\n" + FIRST + "# so, too\n" + SECOND,
         CLEAN.replace("-3\n", "-3.0\n").replace("12.25", "+1.225E1"),
         with_times("2026-05-01 14:00:00+02:00", "2026-05-13T06:00:00.000Z"),
     ],
@@ -62,9 +65,11 @@ def test_ordinary_variants_give_the_same_rows(read, content):
     assert read(content) == ROWS
 
 
-@pytest.mark.parametrize("name", ["A.CSV", "a.tsv", "a.txt", "a.csv.gz"])
+@pytest.mark.parametrize("name", ["A.CSV", "a.tsv", "a.txt", "a.csv.gz", "A.CSV.GZ"])
 def test_a_file_is_known_by_its_ending(read, name):
-    assert read(gzip.compress(CLEAN.encode()) if name.endswith("gz") else CLEAN, name) == ROWS
+    assert (
+        read(gzip.compress(CLEAN.encode()) if name.lower().endswith("gz") else CLEAN, name) == ROWS
+    )
 
 
 @pytest.mark.parametrize(
@@ -72,6 +77,14 @@ def test_a_file_is_known_by_its_ending(read, name):
     [
         (CLEAN.replace(",", ";").replace(".", ","), "line 2: '45,5'.* decimal", {"decimal": ","}),
         (CLEAN.replace(",", " "), "no header.* separator", {"separator": " "}),
+        (CLEAN.replace(",", "   ").replace("\n", " \n "), "no header", {"separator": " "}),
+        (CLEAN + "#" + FIRST, "line 4: .* a comment or a total", {"notes": "skip"}),
+        (CLEAN + FIRST.replace("00123", "Total"), "line 4: .* or a total", {"notes": "skip"}),
+        (
+            CLEAN.replace(",t,", ",TMP,").replace("station", "T"),
+            "line 3: 'Étel' in column `t`",
+            {"columns": {"t": "tmp"}},
+        ),
         (CLEAN.encode("cp1252"), "not utf-8 text", {"encoding": "cp1252"}),
         (CLEAN.encode("utf-16"), "not utf-8 text", {"encoding": "utf-16"}),
         (
@@ -112,6 +125,8 @@ def test_a_spreadsheets_days_become_seconds_since_1970(read):
         (CLEAN.replace("06:00", "06:00+02"), "line 3: .* in the form of the column's first"),
         (CLEAN + "00124,2026-05-01T12:00,45", "line 4: .* 6 columns, but this row into 3"),
         (CLEAN.replace("\n", ",a\n").replace("993,a", '993,"a'), "line 2: a quote is not closed"),
+        (CLEAN.replace("00123", '"').replace("Étel", '"'), "line 2: .*ditto marks"),
+        (CLEAN.replace("-0.75", "-999.0"), "line 3: -999 in column `t` is far from"),
         (CLEAN.replace(",n\n", ",t\n"), "two columns named `t`"),
     ],
 )
@@ -123,6 +138,19 @@ def test_a_refusal_names_the_line_and_the_cause(read, content, complaint):
 def test_a_point_is_no_decimal_mark_beside_a_decimal_comma(read):
     with pytest.raises(stratus.InvalidError, match=r"line 3: '1\.200'"):
         read(CLEAN.replace(",", ";").replace(".", ",").replace("-0,75", "1.200"), decimal=",")
+
+
+@pytest.mark.parametrize("option", [{"columns": {"t": "tmp"}}, {"times": {"tmp": "seconds"}}])
+def test_an_option_that_matches_no_column_is_refused(read, option):
+    with pytest.raises(stratus.InvalidError, match="'tmp'"):
+        read(CLEAN, **option)
+
+
+def test_a_code_is_read_as_its_columns_cells_are(read):
+    content = CLEAN.replace("-0.75", "-999.90").replace(",", ";").replace(".", ",")
+    assert read(content, decimal=",", missing=["-999,9"])["t"] == [12.25, None]
+    assert read(content, decimal=",", missing=[])["t"] == [12.25, -999.9]
+    assert read(content.replace("12,25", "-950"), decimal=",")["t"] == [-950, -999.9]
 
 
 def test_letter_case_tells_two_fields_apart(read):

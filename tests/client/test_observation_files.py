@@ -105,7 +105,7 @@ def test_a_binary_sequence_equals_its_text(table, tmp_path, order, real):
     pd.testing.assert_frame_equal(read(tmp_path / "binary"), table)
 
 
-@pytest.mark.parametrize("name", ["copy.nc", "obs_seq.copy"])
+@pytest.mark.parametrize("name", ["COPY.NC", "obs_seq.copy"])
 def test_a_table_is_read_as_it_was_written(table, tmp_path, name):
     write(table, tmp_path / name)
     pd.testing.assert_frame_equal(read(tmp_path / name), table, check_like=True, check_dtype=False)
@@ -182,6 +182,54 @@ def test_a_damaged_file_is_named(tmp_path, content, message):
     (tmp_path / "bad").write_bytes(content)
     with pytest.raises(stratus.InvalidError, match=f"Cannot read .*bad: {message}"):
         read(tmp_path / "bad")
+
+
+def ioda(path, variables, **attributes):
+    with netCDF4.Dataset(path, "w") as file:
+        file.createDimension("Location", 2)
+        file.createDimension("Level", 2)
+        place = {"MetaData/latitude": [35.5, 35], "MetaData/longitude": [-97, -96.5]}
+        for name, values in (place | variables).items():
+            file.createVariable(name, "f4", ("Location", "Level")[: np.ndim(values)])[:] = values
+            file[name].setncatts(attributes)
+    return read(path)
+
+
+def test_ioda_gives_profiles_their_levels_and_applies_no_valid_range(tmp_path):
+    levels = np.array([[100, 200], [300, 400]])
+    variables = {"MetaData/height": levels, "ObsValue/pressure": 1000 - levels}
+    variables |= {"ObsValue/t": levels, "DerivedObsValue/t": -levels, "QualityMarker/t": levels}
+    table = ioda(tmp_path / "a.nc", variables, valid_range=np.float32([0, 150]))
+    found = table[table.kind == "t"][["height", "pressure", "value", "qc"]].values.tolist()
+    assert found == [[it, 1000 - it, -it, it] for it in (100, 200, 300, 400)]
+
+
+@pytest.mark.parametrize("azimuths", [(0, 90), (90, 0), (180, 270)])
+def test_a_beam_points_away_from_its_radar_however_its_azimuth_counts(tmp_path, azimuths):
+    beams = {"stationLatitude": [35, 35], "stationLongitude": [263, 263], "sinTilt": [0, 0]}
+    beams |= {f"{it.__name__}AzimuthCosTilt": it(np.radians(azimuths)) for it in (np.sin, np.cos)}
+    variables = {f"MetaData/{k}": v for k, v in beams.items()} | {"ObsValue/radialVelocity": [1, 2]}
+    if 180 in azimuths:
+        with pytest.raises(stratus.InvalidError, match="do not point away"):
+            ioda(tmp_path / "a.nc", variables)
+    else:
+        table = ioda(tmp_path / "a.nc", variables)
+        np.testing.assert_allclose(table[["north", "east"]], np.eye(2), atol=1e-6)
+
+
+def test_a_sequence_keeps_pressures_and_has_a_beam_only_where_dart_reads_one(table, tmp_path):
+    kinds = ["U_WIND_10M", "RADAR_REFLECTIVITY", "radialVelocity", "DOPPLER_RADIAL_VELOCITY"]
+    write(table.iloc[[0, 1, 1, 1]].assign(kind=kinds, height=1500, up=0), tmp_path / "out")
+    wanted = [[85000, np.nan, np.nan, np.nan], [1, np.nan, 0.5, 0.5]]
+    np.testing.assert_array_equal(read(tmp_path / "out")[["pressure", "east"]].T, wanted)
+    assert (tmp_path / "out").read_text().count("platform") == 2
+
+
+def test_a_sequence_is_not_written_without_the_metadata_that_it_had(tmp_path):
+    unknown = in_binary("<", "d").replace(struct.pack("<i", -123), bytes(4))
+    (tmp_path / "binary").write_bytes(unknown)
+    with pytest.raises(stratus.InvalidError, match="DART needs the metadata"):
+        write(read(tmp_path / "binary"), tmp_path / "text")
 
 
 def test_a_failed_write_leaves_the_old_file(table, tmp_path):

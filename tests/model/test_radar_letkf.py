@@ -5,7 +5,7 @@ import pytest
 
 import stratus
 from bench.radar_letkf import FIELDS, RADII_M, Independent, radar_filter
-from stratus.models import Kind, letkf, reflectivity, temperature, wind
+from stratus.models import Kind, Operator, letkf, reflectivity, temperature, wind
 
 SHAPE, MEMBERS = (8, 24, 24), 10
 CELLS = [tuple(it) for it in np.random.default_rng(0).integers(SHAPE, size=(40, 3))]
@@ -100,6 +100,56 @@ def test_winds_are_turned_to_the_grid_and_a_station_below_it_counts():
     wanted = [[5, 7], [-1, -2], np.array([300, 310]) * 0.8 ** (2 / 7)]
     np.testing.assert_allclose(state.diagnostics[0]["hx"].to_pylist(), wanted, atol=1e-4)
     assert (initial["V"] != state.V).any(["y", "x", "member"]).values.tolist() == [True, False]
+
+
+def _codes(model, background, **rows):
+    count = len(rows["x"])
+    rows = {"value": [0.5] * count, "variance": [1.0] * count} | rows
+    state = stratus.reference(model, background, [(1, rows)], grid=model.made_for)
+    return state.diagnostics[0]["qc"].to_pylist(), state
+
+
+@pytest.mark.parametrize("shape", [(4,), (1, 5), (3, 2, 4)])
+def test_a_cell_takes_a_row_once_however_short_a_periodic_axis_is(shape):
+    background, first = np.random.default_rng(0).normal(size=(*shape, 6)), (0,) * len(shape)
+    row = {axis: [0.0] for axis in "zyx"[-len(shape) :]} | {"value": [3.0], "variance": [4.0]}
+    state = stratus.reference(letkf(6, 1.5), {"u": background}, [(1, row)], periodic=True)
+    mean, variance = background[first].mean(), background[first].var(ddof=1)
+    wanted = mean + variance / (variance + 4) * (3 - mean)
+    assert state.u.values[first].mean() == pytest.approx(wanted)
+    assert (state.u != background).all()
+
+
+def test_a_row_that_lacks_a_column_or_reaches_no_cell_is_not_assimilated():
+    channel = Operator(lambda obs, at, height: at.u * (1.0, 0.5)[int(obs.n)], columns=("n",))
+    model = letkf(5, kinds={"near": Kind(channel, 0.4), "far": Kind("u", 6)})
+    background = {"u": np.random.default_rng(0).normal(size=(8, 5))}
+    rows = {"kind": ["near"] * 4 + ["far"], "x": [1, 1, 1.5, -3, -3], "n": [1, np.nan, 1, 1, 1]}
+    codes, state = _codes(model, background, **rows)
+    assert (codes, state.statistics["count"]) == ([0, 4, 1, 4, 0], [2])
+    both = background | {"v": background["u"]}
+    assert _codes(letkf(5, 1, ["u", "v"]), both, x=[1, 1], field=[1, 2])[0] == [0, 4]
+
+
+def test_an_operator_never_gets_a_pressure_for_a_height():
+    grid = stratus.Grid((2, 2, 2), levels=[500, 300], vertical={"units": "hPa"})
+    model = letkf(3, kinds={"h": Kind(lambda obs, at, height: at.u + height, 50)}, grid=grid)
+    rows = {"x": [0, 0], "y": [0, 0], "level": [300, 300], "height": [9200, np.nan]}
+    codes, state = _codes(model, {"u": np.zeros((2, 2, 2, 3))}, value=[9200] * 2, **rows)
+    assert (codes, state.diagnostics[0]["hx"][0].as_py()) == ([0, 4], [9200] * 3)
+
+
+def test_many_rows_at_one_cell_count_as_their_mean():
+    updates = {"u": ["u"], "v": ["u", "v"], "w": None}
+    kinds = {name: Kind(name, 0.5, updates=it) for name, it in updates.items()}
+    members, count = np.random.default_rng(0).normal(size=(2, 100)), 16_000
+    rows = {"kind": "w", "x": np.zeros(count), "variance": np.full(count, count)}
+    state = _codes(letkf(100, fields=[*kinds], kinds=kinds), dict.fromkeys(kinds, members), **rows)[
+        1
+    ]
+    mean, variance = members[0].mean(), members[0].var(ddof=1)
+    wanted = mean + variance / (variance + 1) * (0.5 - mean)
+    assert state.u.values[0].mean() == pytest.approx(wanted)
 
 
 GRID = stratus.Grid((4, 4), spacing=2e3, projection="+proj=stere +lat_0=90")

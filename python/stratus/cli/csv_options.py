@@ -17,8 +17,14 @@ _OPTIONS: dict[str, dict[str, Any]] = {
     "encoding": {"metavar": "NAME", "default": "utf-8"},
     "columns": _PAIRS | {"metavar": "NAME HEADER", "help": "A column with another name."},
     "times": _PAIRS | {"metavar": "NAME FORM", "help": "Such as '%d/%m/%Y %H:%M', or seconds."},
-    "missing": {"metavar": "CODE", "multiple": True, "help": "What stands for a missing value."},
+    "missing": {
+        "metavar": "CODE",
+        "multiple": True,
+        "callback": lambda *it: it[2] or None,
+        "help": "What stands for a missing value.",
+    },
     "skip_after_header": {"type": click.IntRange(0), "metavar": "ROWS", "default": 0},
+    "notes": {"type": click.Choice(["skip", "keep"]), "help": "For comments and rows of totals."},
 }
 
 

@@ -17,6 +17,7 @@ import numpy as np
 import pyarrow as pa
 
 from stratus.client.batch_ids import default_id
+from stratus.client.column_types import spelt_like, usable_types
 from stratus.client.columns import (
     PLACE,
     as_dataset,
@@ -24,7 +25,6 @@ from stratus.client.columns import (
     flattened,
     model_table,
     named_columns,
-    usable_types,
     vector_sizes,
 )
 from stratus.client.table_files import InputFile, Rows, open_parquet, reading
@@ -82,7 +82,7 @@ def _rows_of_batch(path: str | os.PathLike[str], fields: Collection[str], grid: 
 
 def _is_ready(file: InputFile, content: bytes | None, fields: Collection[str], grid: Grid) -> bool:
     """Whether a node can take a file as it is."""
-    if file.csv or not file.partitions().keys().isdisjoint(fields):
+    if file.csv or any(spelt_like(key, fields) for key in file.partitions()):
         return False
     schema = open_parquet(file.path, content).schema_arrow
     used = [column.type for column in schema if column.name in fields]

@@ -10,25 +10,15 @@ import numpy as np
 import pyarrow as pa
 
 from stratus.client import coordinates, members
+from stratus.client.column_types import takes_levels
 from stratus.decoding import decoded, is_labelled, without_range, without_stale_range
 from stratus.errors import InvalidError
-from stratus.grid import AXES, Grid
-from stratus.units import conversion, split_units
+from stratus.grid import AXES, TOLERANCE, Grid
+from stratus.units import conversion, in_units, split_units
 
 PLACE = ("latitude", "longitude", "height")
 #: The columns that can give a vertical position in the units of the grid's levels.
 VERTICAL = ("height", "level")
-
-
-def usable_types(fields: Collection[str], grid: Grid) -> dict[str, str]:
-    """The type of each column that a table may give. `fields` may map names to types."""
-    places = ["latitude", "longitude"] if grid.crs else []
-    if "z" in grid.axes:
-        has_heights = grid.crs or grid.levels or grid.heights is not None
-        places += ["height"] if has_heights and not grid.vertical else []
-        places += ["level"] if grid.levels or grid.vertical else []
-    types = fields if isinstance(fields, Mapping) else dict.fromkeys(fields, "f8")
-    return dict.fromkeys(places, "f8") | dict(types)
 
 
 def model_table(observations: Any, fields: Collection[str], grid: Grid) -> pa.Table:
@@ -37,12 +27,22 @@ def model_table(observations: Any, fields: Collection[str], grid: Grid) -> pa.Ta
         if name in columns:
             _check_units(name, columns[name], grid)
             columns |= members.columns(name, columns[name], size)
-    for name in columns.keys() & fields:
+    # A model that has a place as a field gets it in the units by which the row was placed.
+    is_placed = grid.crs or grid.levels or grid.heights is not None
+    converted = {
+        name: in_units(name, columns[name], wanted)
+        for name, wanted in zip(PLACE, ("degrees", "degrees", "m"), strict=True)
+        if is_placed
+        and name in fields
+        and conversion(split_units(columns.get(name))[1] or wanted, wanted) not in (None, 1)
+    }
+    for name in (columns.keys() & fields) - converted.keys():
         _check_units(name, columns[name], grid)
     for name in columns.keys() & {*PLACE, *VERTICAL}:
         if _has_decimals(columns[name]):
             columns[name] = _array(name, columns[name], _is_integer(name, fields))
-    columns |= _positions(columns, grid)
+    columns |= {axis: _snapped(at, axis, grid) for axis, at in _positions(columns, grid).items()}
+    columns |= converted
     # Report a missing column here. Only the client can list the other columns, one of which may be
     # a misspelling.
     for name in fields:
@@ -74,12 +74,14 @@ def _positions(columns: dict[str, Any], grid: Grid) -> dict[str, Any]:
         if uses_height and {"height", "y", "x"} <= known.keys():
             found["z"] = grid.vertical_cells(known["height"], known["y"], known["x"])
         return found
-    has_level = "level" in columns and (grid.levels or grid.vertical)
+    has_level = (
+        "level" in columns and takes_levels(grid) and (grid.vertical or "height" not in columns)
+    )
     if "z" in grid.axes and "z" not in columns and has_level:
         vertical = {"z": grid.vertical_cells(columns["level"])}
     elif "z" not in columns and "height" in columns and grid.levels and not grid.vertical:
         vertical = {"z": grid.vertical_cells(columns["height"])}
-    elif "z" in columns and "height" not in columns and (grid.vertical or grid.levels):
+    elif "z" in columns and (grid.vertical or (grid.levels and "height" not in columns)):
         vertical = {}
     elif is_geographic:
         return grid.cells(columns["latitude"], columns["longitude"], columns.get("height"))
@@ -88,6 +90,24 @@ def _positions(columns: dict[str, Any], grid: Grid) -> dict[str, Any]:
     if is_geographic:
         return vertical | grid.horizontal_cells(columns["latitude"], columns["longitude"])
     return vertical
+
+
+def _snapped(at: np.ndarray, axis: str, grid: Grid) -> np.ndarray:
+    """Moves positions onto an edge of the grid, if only rounding has put them beyond it."""
+    centres, step = grid.coordinates()[axis], grid.mean_spacing[grid.axes.index(axis)]
+    slack = min(1e-6 + float(np.finfo("f4").eps) * abs(centres / step).max(), TOLERANCE)
+    edge = np.clip(at, 0, len(centres) - 1)
+    return np.where(abs(at - edge) <= slack, edge, at)
+
+
+def floats(name: str, column: Any, units: str | None = None) -> np.ndarray:
+    """A column's numbers, with NaN where they are missing. It converts any units to `units`."""
+    if units and split_units(column)[1]:
+        return in_units(name, column, units)
+    try:
+        return np.asarray(_array(name, column, False).cast(pa.float64()))
+    except pa.ArrowException as error:
+        raise InvalidError(f"Column `{name}` needs numbers: {error}") from error
 
 
 def vector_sizes(fields: Collection[str]) -> Counter[str]:
@@ -137,7 +157,35 @@ def named_columns(observations: Any, fields: Collection[str], grid: Grid) -> dic
     for name, count in Counter(name for name, _ in pairs).items():
         if count > 1 and name in (*fields, *PLACE, *VERTICAL):
             raise InvalidError(f"The batch has two columns named `{name}`.")
-    return dict(pairs)
+    if isinstance(observations, Mapping):
+        return _paired_by_label(dict(pairs))
+    index: Any = getattr(observations, "index", None)
+    # A level such as `x` may have a grid's coordinates, and not cells.
+    levels = {*getattr(index, "names", ())} & {*fields, *PLACE, *VERTICAL} - {*AXES}
+    return {name: index.get_level_values(name) for name in levels} | dict(pairs)
+
+
+def _paired_by_label(columns: dict[str, Any]) -> dict[str, Any]:
+    """Puts columns that have the same labels, as Series and DataArrays do, in the first's order."""
+    first: dict[Any, tuple[str, Any]] = {}
+    for name, column in columns.items():
+        if hasattr(column, "indexes") and column.ndim:
+            rows, index = column, column.indexes.get(column.dims[0])
+        else:
+            rows, index = getattr(column, "iloc", None), getattr(column, "index", None)
+        if rows is None or index is None:
+            continue
+        other, wanted = first.setdefault((*index.names, len(index)), (name, index))
+        if index.equals(wanted):
+            continue
+        if index.is_unique and wanted.is_unique and (order := index.get_indexer(wanted)).min() >= 0:
+            columns[name] = rows[order]
+        elif any(index.names) or index.dtype.kind not in "iu":
+            raise InvalidError(
+                f"The columns `{other}` and `{name}` have different labels. Join them in one "
+                "table, or give their `.values` to pair them by position."
+            )
+    return columns
 
 
 def column_pairs(observations: Any) -> list[tuple[str, Any]]:
@@ -221,7 +269,7 @@ def _in_arrow(name: str, column: Any, is_integer: bool) -> pa.Array | pa.Chunked
             )
         values = values.astype(values.dtype.newbyteorder("="), copy=False)
         if values.dtype.kind not in "iuf" or np.ma.isMaskedArray(values):
-            return pa.array(values)
+            return pa.array(values, from_pandas=values.dtype.kind == "O")
         # Avoid `pa.array`: it imports pandas, which delays the first batch by a second.
         buffer = pa.py_buffer(np.ascontiguousarray(values))
         return pa.Array.from_buffers(pa.from_numpy_dtype(values.dtype), len(values), [None, buffer])
@@ -241,6 +289,8 @@ def _plain_numbers(name: str, column: Any, is_integer: bool) -> Any:
     """An Arrow column, with the values of its categories, and its decimals as plain numbers."""
     if pa.types.is_dictionary(column.type):
         column = column.cast(column.type.value_type)
+    if pa.types.is_null(column.type):
+        return column.cast(pa.int64())
     if not pa.types.is_decimal(column.type):
         return column
     if not is_integer:

@@ -82,7 +82,7 @@ class Division:
     def batches(self) -> Iterator[tuple[int, Any]]:
         """Each batch with its first row's number. The file is read a batch at a time."""
         if not self.starts:
-            yield 0, self.rows.table() if self.rows.file.csv else self.rows.file
+            yield 0, self.rows.table() if self.rows.is_parsed else self.rows.file
             return
         spans = list(itertools.pairwise([*self.starts, self.rows.count]))
         sizes = [stop - start for start, stop in spans]

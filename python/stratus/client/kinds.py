@@ -7,37 +7,43 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 
-from stratus.client.columns import named_columns, usable_types, vector_sizes
-from stratus.client.table_files import InputFile, Rows
+from stratus.client.column_types import DIRECTION, spelt_like, usable_types
+from stratus.client.columns import floats, named_columns, vector_sizes
+from stratus.client.table_files import InputFile, Rows, without_other_rows
 from stratus.errors import InvalidError
 from stratus.grid import Grid
 
-#: The metadata of an Arrow column whose nulls mark rows of another kind, and not mistakes.
-SPARSE = {b"stratus_nulls": b"other rows"}
 #: The columns that every kind uses. A table without them would change nothing, and say nothing.
 _COMMON_COLUMNS = ("value", "variance")
 
 
 def adapted(
-    table: Any, kinds: Sequence[str], fields: Sequence[Mapping[str, Any]], grid: Grid
+    table: Any,
+    kinds: Sequence[str],
+    fields: Sequence[Mapping[str, Any]],
+    grid: Grid,
+    keeps_rows: bool = False,
 ) -> Any:
     """The table with a number for each name in `kind`. `fields` describes an observation.
 
     Kinds use different columns, so a table may leave out most columns that may be missing. Rows
-    that lack a `SPARSE` column are left out unless that is such a column.
+    that lack a `SPARSE` column are left out unless that is such a column, or with `keeps_rows`.
     """
-    if isinstance(table, pa.Table | pa.RecordBatch):
-        taken = {field["name"] for field in fields if field["may_be_missing"]}
-        for name in [
-            it.name for it in table.schema if it.metadata == SPARSE and it.name not in taken
-        ]:
-            table = table.filter(table[name].is_valid())
+    optional = optional_fields(fields)
+    types = usable_types({field["name"]: field["dtype"] for field in fields}, grid, kinds)
+    if isinstance(table, str | os.PathLike) and (kinds or not InputFile.of(table).csv):
+        rows = Rows(InputFile.of(table), types, None if keeps_rows else optional)
+        table = rows.table() if kinds or rows.is_parsed else table
+    elif isinstance(table, pa.Table | pa.RecordBatch) and not keeps_rows:
+        table = without_other_rows(table, optional)
     if not kinds:
         return table
-    types = {field["name"]: field["dtype"] for field in fields}
-    if isinstance(table, str | os.PathLike):
-        table = Rows(InputFile.of(table), file_types(types, kinds, grid)).table()
-    columns = named_columns(table, types, grid)
+    directions = [name for name in DIRECTION if name in types]
+    columns = named_columns(table, [*(field["name"] for field in fields), *directions], grid)
+    # These have defaults, which must not stand for a column in another letter case.
+    for name in {"kind", *directions, *optional} - columns.keys():
+        if other := spelt_like(name, columns.keys() - types.keys()):
+            columns[name] = columns[other]
     count = next(
         (len(columns[it]) for it in ("kind", "x", "longitude") if _is_column(columns.get(it))), 0
     )
@@ -46,9 +52,9 @@ def adapted(
     kind = columns.get("kind", kinds[0])
     columns["kind"] = _numbers(kind if _is_column(kind) else pa.repeat(kind, count), kinds)
     has_compass = grid.crs and {"east", "north", "latitude", "longitude"} <= columns.keys()
-    if has_compass and "ex" in types and "ex" not in columns:
+    if has_compass and (types.keys() & {"ex", "ey", "ez"}) - columns.keys() and "ex" not in columns:
         columns |= _along_axes(columns, grid)
-    for name in (field["name"] for field in fields if field["may_be_missing"]):
+    for name in optional:
         if name not in columns and name.partition("[")[0] not in columns:
             if name in _COMMON_COLUMNS:
                 raise InvalidError(f"The batch has no column `{name}`.")
@@ -62,15 +68,17 @@ def adapted(
     return columns
 
 
-def file_types(types: Mapping[str, str], kinds: Sequence[str], grid: Grid) -> dict[str, str]:
-    """The type of each column of a file that has numbers."""
-    return usable_types({k: v for k, v in types.items() if not (kinds and k == "kind")}, grid)
+def optional_fields(fields: Sequence[Mapping[str, Any]]) -> list[str]:
+    """The names of an observation's fields that may be missing."""
+    return [field["name"] for field in fields if field["may_be_missing"]]
 
 
 def _along_axes(columns: Mapping[str, Any], grid: Grid) -> dict[str, Any]:
     """Turns the direction `east`, `north`, `up` into `ex`, `ey`, `ez`, along the grid's axes."""
-    names = "east", "north", "latitude", "longitude"
-    east, north, *place = (np.asarray(columns[name], "f8") for name in names)
+    east, north = (floats(name, columns[name]) for name in DIRECTION[:2])
+    place = [floats(name, columns[name], "degrees") for name in ("latitude", "longitude")]
+    if len({len(it) for it in (east, north, *place)}) > 1:
+        raise InvalidError("`east`, `north`, `latitude` and `longitude` must be equally long.")
     ey, ex = np.hypot(east, north) * grid.headings(
         place[0], place[1], np.degrees(np.arctan2(east, north))
     )

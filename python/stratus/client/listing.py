@@ -14,6 +14,10 @@ from stratus.errors import InvalidError, SkippedFilesWarning
 
 #: What writers of Parquet put beside their data. These files have no rows.
 _MARKER = re.compile(r"_SUCCESS|_(common_)?metadata|\..*\.crc")
+#: The endings of tables that are not read. To leave one out would lose its rows.
+_OTHER_TABLE = re.compile(
+    r"(?i)\.(xlsx?|ods|feather|arrow|orc|([ct]sv|parquet)\.(zip|xz|lzma|lz4|br|bz2|7z|z|tar(\.\w+)?))$"
+)
 
 
 def tables(source: Any) -> list[InputFile] | None:
@@ -47,8 +51,15 @@ class Listing:
             return [InputFile.of(source)]
         found = [InputFile.of(source, path.relative_to(folder)) for path in self._walk(folder)]
         converted = {PARQUET_ENDING.sub("", it.name) for it in found if it.is_table and not it.csv}
+        stems = converted | {CSV_ENDING.sub("", it.name) for it in found if it.csv}
         taken = []
         for file in found:
+            stem, is_other = _OTHER_TABLE.subn("", file.name)
+            if self._only_tables and is_other and not file.is_table and stem not in stems:
+                raise InvalidError(
+                    f"{file.path} is a table in a format that is not read. Save it as Parquet or "
+                    "CSV, move it away, or list the files to take."
+                )
             if self._only_tables and not file.is_table:
                 self._leave_out(file.path, "its name does not end in .parquet or .csv")
             elif file.csv and CSV_ENDING.sub("", file.name) in converted:

@@ -15,6 +15,7 @@ from stratus import binary, errors
 from stratus.bounded_map import bounded_map
 from stratus.client import batches, kinds
 from stratus.client.batch_ids import default_id
+from stratus.client.column_types import DIRECTION, usable_types
 from stratus.client.connections import body_bytes
 from stratus.client.division import Division, Known, Parts, Sizes, division
 from stratus.client.history import Ack
@@ -116,6 +117,12 @@ class Sender:
             return self._with_default_id(observations)
         return Batch(id, batches.encode(self._adapted(observations), self._fields, self._grid))
 
+    def every_row(self, observations: Any) -> batches.Pieces:
+        """Encodes a table with all its rows, also those that a batch would leave out."""
+        table = self._labels.aligned_table(observations, self._fields)
+        table = kinds.adapted(table, self._kinds, self._schema, self._grid, keeps_rows=True)
+        return batches.encode(table, self._fields, self._grid)
+
     def _adapted(self, table: Any) -> Any:
         return kinds.adapted(table, self._kinds, self._schema, self._grid)
 
@@ -134,6 +141,20 @@ class Sender:
         former = []
         if columns.keys() != kept.keys():
             former.append(FormerId(default_id(kept) + suffix, is_ambiguous=True))
+        if (
+            file
+            and file.csv
+            and self._kinds
+            and (texts := kept.keys() & DIRECTION - self._fields.keys())
+        ):
+            # Storage format 9 has ids for which a file's directions were text.
+            old = Rows(
+                file, usable_types(self._fields, self._grid) | {"kind": (*self._kinds,)}
+            ).table()
+            old_columns = kept | {it: old[it] for it in texts & {*old.column_names}}
+            former.append(
+                FormerId(default_id(old_columns) + suffix, is_ambiguous=bool(file.partitions()))
+            )
         if not suffix:
             own_id, old_body = batches.content_id(body), batches.undecoded(adapted, *model)
             old_id = batches.content_id(old_body) if old_body else own_id
@@ -142,7 +163,8 @@ class Sender:
         return Batch(default_id(columns) + suffix, body, tuple(former))
 
     def _rows(self, file: InputFile) -> Rows:
-        return Rows(file, kinds.file_types(self._fields, self._kinds, self._grid))
+        types = usable_types(self._fields, self._grid, self._kinds)
+        return Rows(file, types, kinds.optional_fields(self._schema))
 
     def send(self, batch: Batch, known: Known | None = None) -> Ack:
         """Uploads a batch, unless it has the values of the one that is `known` under its id."""

@@ -4,7 +4,7 @@ import contextlib
 import itertools
 import os
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any, NamedTuple, Self
@@ -12,11 +12,15 @@ from urllib.parse import unquote
 
 import pyarrow as pa
 
+from stratus.client.column_types import SPARSE, ColumnType, spelt_like
 from stratus.csv_options import Csv
 from stratus.errors import InvalidError
+from stratus.grid import AXES
 
-PARQUET_ENDING = re.compile(r"(?i)\.(parquet|parq|pq)$")
-CSV_ENDING = re.compile(r"(?i:\.[ct]sv)(\.gz|\.bz2|\.zst)?$")
+PARQUET_ENDING = re.compile(r"(?i)\.(parquet|parq|pq)(\.(gzip|gz|snappy|zstd?|br|brotli|lz4))?$")
+CSV_ENDING = re.compile(r"(?i)\.[ct]sv(\.gz|\.gzip|\.bz2|\.zstd?)?$")
+#: Digits that may be a date, perhaps with its hour, minute and second.
+_DATE_DIGITS = re.compile(r"(19|20)\d\d(0[1-9]|1[0-2])([0-2]\d|3[01])(\d\d){0,3}")
 _NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
 
 
@@ -57,6 +61,10 @@ class InputFile:
     @property
     def is_table(self) -> bool:
         """Whether it is known to be a CSV or Parquet file."""
+        if not self.path.suffix and not self.csv and self.path.is_file():
+            # Hive and Trino give their files no ending.
+            with contextlib.suppress(OSError), self.path.open("rb") as file:
+                return file.read(4) == b"PAR1"
         return bool(self.csv or PARQUET_ENDING.search(self.name))
 
     def claim(self, name: str) -> bool:
@@ -100,10 +108,16 @@ def _version(path: Path) -> _Version | None:
 class Rows:
     """A file's rows. A CSV file is read at once, and a Parquet file when its rows are asked for.
 
-    `types` has the type of each column that the simulation can use.
+    `types` has the type of each column that the simulation can use. With `optional`, the rows are
+    those that `without_other_rows` keeps.
     """
 
-    def __init__(self, file: InputFile, types: Mapping[str, str]) -> None:
+    def __init__(
+        self,
+        file: InputFile,
+        types: Mapping[str, ColumnType],
+        optional: Collection[str] | None = None,
+    ) -> None:
         self.file, self._types, self._parsed = file, types, None
         self._version = _version(file.path)
         if file.csv:
@@ -111,7 +125,16 @@ class Rows:
 
             self._parsed = csv_files.read(file.csv, types)
             self._check_unchanged()
+        elif optional is not None and sparse_columns(
+            open_parquet(file.path).schema_arrow, optional
+        ):
+            self._parsed = without_other_rows(self.table(), optional)
         self.count: int = len(self._parsed) if self._parsed is not None else count_rows(file.path)
+
+    @property
+    def is_parsed(self) -> bool:
+        """Whether the rows have been read, since a node cannot take the file as it is."""
+        return self._parsed is not None
 
     def table(self, content: Any = None) -> pa.Table:
         """All the rows. `content` is that of a Parquet file, if it has been read."""
@@ -139,7 +162,8 @@ class Rows:
             raise InvalidError(f"{self.file.path} changed while it was read. Send it again.")
 
     def _with_partitions(self, rows: Any) -> Any:
-        for name, text in self.file.partitions().items():
+        for key, text in self.file.partitions().items():
+            name = key if key.lower() in AXES else spelt_like(key, self._types) or key
             if name in self._types and name not in rows.schema.names:
                 rows = rows.append_column(name, pa.repeat(self._value(name, text), len(rows)))
         return rows
@@ -148,15 +172,39 @@ class Rows:
         from stratus.client import text_values
 
         column = pa.array([None if text == _NULL_PARTITION else text], pa.string())
-        try:
-            if text_values.is_iso_date(text):
-                return text_values.iso_dates(column, text)[0]
-            return text_values.numbers(column, self._types[name])[0]
-        except ValueError as error:
+        lead, dtype = (
+            f"{self.file.path} is in a partition whose `{name}` is {text!r}",
+            self._types[name],
+        )
+        if text_values.is_time(name, dtype) and _DATE_DIGITS.fullmatch(text):
             raise InvalidError(
-                f"{self.file.path} is in a partition whose `{name}` is {text!r}, which is neither "
-                "a date nor a number that the model's field can hold."
+                f"{lead}, which may be a date or seconds. Name it like `{name}=2026-05-01`, "
+                f"or `{name}={text}.0` for seconds."
+            )
+        try:
+            return text_values.parser(dtype, text)(column)[0]
+        except ValueError as error:
+            if isinstance(dtype, tuple):
+                raise InvalidError(f"{lead}. The model has {', '.join(dtype)}.") from error
+            raise InvalidError(
+                f"{lead}, which is neither a date nor a number that the model's field can hold."
             ) from error
+
+
+def sparse_columns(schema: pa.Schema, optional: Collection[str]) -> list[str]:
+    """The `SPARSE` columns, but for those that a model can do without."""
+    return [
+        it.name
+        for it in schema
+        if it.name not in optional and SPARSE.items() <= (it.metadata or {}).items()
+    ]
+
+
+def without_other_rows(table: Any, optional: Collection[str]) -> Any:
+    """An Arrow table without the rows that lack one of its `sparse_columns`."""
+    for name in sparse_columns(table.schema, optional):
+        table = table.filter(table[name].is_valid())
+    return table
 
 
 def absolute(path: Path) -> Path:

@@ -2,14 +2,42 @@
 
 import re
 from collections.abc import Callable
+from functools import partial
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from stratus.client.column_types import ColumnType, spelt_like
 from stratus.units import in_seconds
 
 #: Converts a column of text. It raises a `ValueError` if any value does not fit.
 Parser = Callable[[pa.Array], pa.Array]
+#: A number in such a column may be seconds, a spreadsheet's days, or digits such as 2026050112.
+_TIME_NAME = re.compile(r"(?i)(.*_)?(time|date|datetime|timestamp)")
+
+
+def parser(dtype: ColumnType, first: str, decimal: str = ".") -> Parser:
+    """How to convert a column of this type, whose first value is `first`."""
+    if isinstance(dtype, tuple):
+        return partial(kind_names, kinds=dtype)
+    if is_iso_date(first):
+        return partial(iso_dates, like=first)
+    return partial(numbers, dtype=dtype, decimal=decimal)
+
+
+def is_time(name: str, dtype: ColumnType) -> bool:
+    """Whether a field is named as a time, and is wide enough for dates."""
+    return "8" in dtype and bool(_TIME_NAME.fullmatch(name))
+
+
+def kind_names(text: pa.Array, kinds: tuple[str, ...]) -> pa.Array:
+    """Kinds in the model's spelling. They may be given by number, unless any is named by one."""
+    numbered = {} if any(map(str.isdigit, kinds)) else {str(n): it for n, it in enumerate(kinds)}
+    given = text.drop_null().unique()
+    names = [spelt_like(it, kinds) or numbered.get(it) for it in given.to_pylist()]
+    if None in names:
+        raise ValueError("a kind is not the model's")
+    return pa.array(names, pa.string()).take(pc.index_in(text, given))
 
 
 def is_iso_date(text: str) -> bool:

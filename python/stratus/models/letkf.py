@@ -22,6 +22,10 @@ GROSS_OUTLIER = 10.0
 ASSIMILATED, EVALUATED, OPERATOR_FAILED, BAD_INPUT, OUTLIER = 0, 1, 4, 6, 7
 #: A row's variance must be at least this share of the ensemble's, or rounding would swamp the rest.
 MIN_VARIANCE_RATIO = 1e-10
+#: A miss of this many spreads is always an outlier. Its analysis could overflow.
+MAX_OUTLIER = 1e12
+#: A cell weighs this many values of anomalies at a time, however many rows reach it.
+MAX_WEIGHED = 1 << 20
 #: Shares a little above 1 are in use. Much more is a percentage.
 MAX_RTPS = 2
 #: Adaptive inflation: the default standard deviation of its estimate, and its greatest value.
@@ -131,8 +135,7 @@ def _any_field(names: tuple[str, ...], half_width: Any) -> Kind:
 
     def measured(obs, at, height):
         field = obs.field if names[1:] else 0
-        assert 0 <= field < len(names), "an observation's field is not one of the model's"
-        predicted = getattr(at, names[0])
+        predicted = math.nan * getattr(at, names[0])
         for number, name in enumerate(names):
             if number == field:
                 predicted = getattr(at, name)
@@ -155,17 +158,24 @@ def _reaches(kinds: Mapping[str, Kind], grid: Grid | None) -> dict[str, Any]:
 def _trigger(
     members: int, names: tuple[str, ...], kinds: list[Kind], grid: Grid | None, has_kinds: bool
 ) -> Callable[..., None]:
-    functions = tuple(kind.resolved_operator().function for kind in kinds)
+    # A missing `hx` shows in the prediction itself.
+    operators = tuple(
+        (it.function, tuple(name for name in it.columns if name != "hx"))
+        for it in map(Kind.resolved_operator, kinds)
+    )
     radii = np.array([kind.radii for kind in kinds])
     steps = localisation.cell_sizes(grid) / radii
-    outliers = np.array([kind.outlier or math.inf for kind in kinds], float)
+    outliers = np.array([min(kind.outlier or math.inf, MAX_OUTLIER) for kind in kinds], float)
     fates = np.array([ASSIMILATED if _updated(kind, names) else EVALUATED for kind in kinds])
     levels = None if grid and grid.periodic[0] else Levels.of(grid)
     by_column = grid is not None and grid.heights is not None
     side, lowest, highest = localisation.patches(grid, levels)
     last_row, last_column = (side * length - 1 for length in lowest.shape[:2])
 
-    def height_of(obs, at):
+    is_altitude, metres = localisation.altitudes(grid)
+    widths = np.array([localisation.reach("", kind.radii, grid) for kind in kinds]) * 2 + 1
+
+    def level_of(obs, at):
         given = obs.height if has_kinds else math.nan
         if by_column:
             return at.height if math.isnan(given) else given
@@ -185,26 +195,28 @@ def _trigger(
         is_near = abs(miss) <= min(outliers[kind] * math.sqrt(variance + obs.variance), 1e100)
         return fates[kind] if is_near else OUTLIER
 
-    def localise(obs, state, emit):
-        assert levels is None or state.shape[0] <= len(levels.lowest), OTHER_LEVELS
-        kind, at = obs.kind if has_kinds else 0, state.interpolate(obs)
-        height, predicted = height_of(obs, at), np.zeros(members)
-        for number, function in enumerate(functions):
+    def predict(obs, kind, at, level):
+        given = obs.height if has_kinds and not is_altitude else math.nan
+        height, predicted = level * metres if math.isnan(given) else given, np.zeros(members)
+        for number, (function, columns) in enumerate(operators):
             if number == kind:
-                predicted[:] = function(obs, at, height)
-        miss, anomaly = obs.value - predicted.mean(), predicted - predicted.mean()
-        variance = anomaly @ anomaly / (members - 1)
-        qc = fate(obs, kind, miss, variance, state.parameters.max_qc)
-        emit.diagnostics(miss=miss, spread=np.sqrt(variance), qc=qc, hx=predicted)
-        if qc != ASSIMILATED:
-            return
-        emit.statistics(count=1, miss=miss, miss_squared=miss * miss)
-        about = np.array([float(kind), height if by_column else 0.0, 1 / obs.variance, miss])
-        (dz, dy, dx), per_height = steps[kind], 1 / radii[kind, 0]
+                if any(math.isnan(getattr(obs, name)) for name in columns):
+                    predicted[:] = math.nan
+                else:
+                    predicted[:] = function(obs, at, height)
+        return predicted
+
+    def spread_out(obs, state, emit, kind, level, about, anomaly, is_used):
+        """Gives a used row to each cell within its radius. Returns whether there is such a cell."""
+        (dz, dy, dx), per_height, has_reached = steps[kind], 1 / radii[kind, 0], False
+        deep, long, wide = localisation.half_periods(obs, state.shape, widths[kind])
         for cell in nearby(obs):
-            k, j, i = (0, 0, cell) if len(state.shape) == 1 else (0, *cell)[-3:]
+            k, j, i = localisation.indices(cell, state.shape)
             across = ((j - obs.y) * dy) ** 2 + ((i - obs.x) * dx) ** 2
             if across >= 1:
+                continue
+            is_nearest = -long <= j - obs.y < long and -wide <= i - obs.x < wide
+            if not (is_nearest and -deep <= k - obs.z < deep):
                 continue
             if levels is None:
                 up = (k - obs.z) * dz
@@ -215,11 +227,35 @@ def _trigger(
                     if side
                     else (0, 0, k)
                 )
-                up = max(lowest[patch] - height, height - highest[patch], 0.0) * per_height
+                up = max(lowest[patch] - level, level - highest[patch], 0.0) * per_height
             if across + up**2 < 1:
+                has_reached = True
+                if not is_used:
+                    break
                 emit(
                     cell, squared=across + (0 if by_column else up**2), about=about, anomaly=anomaly
                 )
+        return has_reached
+
+    def localise(obs, state, emit):
+        assert levels is None or state.shape[0] <= len(levels.lowest), OTHER_LEVELS
+        kind, at = obs.kind if has_kinds else 0, state.interpolate(obs)
+        level = level_of(obs, at)
+        predicted = predict(obs, kind, at, level)
+        miss, anomaly = obs.value - predicted.mean(), predicted - predicted.mean()
+        variance = anomaly @ anomaly / (members - 1)
+        qc = fate(obs, kind, miss, variance, state.parameters.max_qc)
+        if qc not in (BAD_INPUT, OPERATOR_FAILED):
+            about = np.array([float(kind), level if by_column else 0.0, 1 / obs.variance, miss])
+            if not spread_out(obs, state, emit, kind, level, about, anomaly, qc == ASSIMILATED):
+                if localisation.is_outside(obs, state.shape):
+                    qc, miss, variance = OPERATOR_FAILED, math.nan, math.nan
+                    predicted[:] = math.nan
+                elif qc == ASSIMILATED:
+                    qc = EVALUATED
+        emit.diagnostics(miss=miss, spread=np.sqrt(variance), qc=qc, hx=predicted)
+        if qc == ASSIMILATED:
+            emit.statistics(count=1, miss=miss, miss_squared=miss * miss)
 
     return localise
 
@@ -250,14 +286,19 @@ def _aggregate(
             taper = gaspari_cohn(2 * math.sqrt(seen.squared + up**2))
             tapers[n] = taper if taper > min_taper else 0.0
         widening = cell.inflation if deviation else 1.0
+        weights, members = np.zeros(len(total)), total.anomaly.shape[1]
+        scaled = np.zeros((min(len(total), MAX_WEIGHED // members), members))
         for uses, updated, floors in groups:
-            weights = np.zeros(len(total))
             for n, seen in enumerate(total):
                 weights[n] = tapers[n] * seen.about[2] * uses[int(seen.about[0])]
             if weights.any():
                 values = [getattr(cell, name) for name in updated]
                 _update(
-                    values, floors, (total.anomaly, misses, weights), widening, state.parameters
+                    values,
+                    floors,
+                    (total.anomaly, misses, weights, scaled),
+                    widening,
+                    state.parameters,
                 )
         if deviation:
             cell.inflation = _estimate(
@@ -293,9 +334,13 @@ def _update(values, floors, seen, widening, parameters):
             new[member] = max(mean + anomalies[member] * (factor * parameters.inflation), floor)
 
 
-def _information(anomalies, misses, weights):
-    """What the observations add to the precision of the members' weights, and to their pull."""
-    scaled, pulls, count = np.zeros(anomalies.shape), np.zeros(len(weights)), 0
+def _information(anomalies, misses, weights, scaled):
+    """What the observations add to the precision of the members' weights, and to their pull.
+
+    They are weighed in `scaled`, as many at a time as it has rows.
+    """
+    members, pulls, count = anomalies.shape[1], np.zeros(len(scaled)), 0
+    precision, pull = np.zeros((members, members)), np.zeros(members)
     for n, weight in enumerate(weights):
         root, row, anomaly = np.sqrt(weight), scaled[count], anomalies[n]
         # Two members that are read before either is written share an instruction.
@@ -304,8 +349,12 @@ def _information(anomalies, misses, weights):
         row[-1] = anomaly[-1] * root
         pulls[count] = root * misses[n]
         count += int(weight > 0)
-    scaled = scaled[:count]
-    return scaled.T @ scaled, pulls[:count] @ scaled
+        if count == len(scaled) or (count and n == len(weights) - 1):
+            part = scaled[:count]
+            precision += part.T @ part
+            pull += pulls[:count] @ part
+            count = 0
+    return precision, pull
 
 
 def _moments(values):

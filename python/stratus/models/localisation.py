@@ -7,7 +7,9 @@ import numpy as np
 
 from stratus.errors import ModelError
 from stratus.grid import Grid
+from stratus.model import nearby
 from stratus.model.resolved import MAX_REACH
+from stratus.units import conversion
 
 #: The most patches along an axis, which bounds the tables in a model.
 MAX_PATCHES = 32
@@ -91,6 +93,45 @@ def reach(name: str, radii: tuple[float, ...], grid: Grid | None) -> tuple[int, 
             f"Kind {name!r} reaches {max(cells)} cells, and may reach {MAX_REACH}.{advice}"
         )
     return tuple(cells)
+
+
+def altitudes(grid: Grid | None) -> tuple[bool, float]:
+    """Whether z is known to be above sea level, and the metres in one unit of it, or NaN."""
+    if grid is None:
+        return False, 1.0
+    if not grid.vertical:
+        return bool(grid.crs) or grid.heights is not None, 1.0
+    is_depth = grid.vertical.get("positive") == "down"
+    metres = None if is_depth else conversion(grid.vertical.get("units", "1"), "m")
+    return False, float(metres or math.nan)
+
+
+def indices(cell, shape):
+    """A cell of `nearby`, with three indices."""
+    return (0, 0, cell) if len(shape) == 1 else (0, *cell)[-3:]
+
+
+def is_outside(obs, shape):
+    """Whether an observation lies beyond an edge of the grid."""
+    position = (obs.z, obs.y, obs.x)[-len(shape) :]
+    return any(not 0 <= position[axis] <= shape[axis] - 1 for axis in range(len(shape)))
+
+
+def half_periods(obs, shape, widths):
+    """Half the length of each axis round which `nearby` wraps, and infinity for the others.
+
+    A cell that is further off along such an axis is also reached by a shorter way. `widths` are
+    the most cells that `nearby` gives along each axis.
+    """
+    deep, long, wide = math.inf, math.inf, math.inf
+    levels, rows, columns = (1 << 30, 1 << 30, *shape)[-3:]
+    if widths[0] > levels or widths[1] > rows or widths[2] > columns:
+        for cell in nearby(obs):
+            k, j, i = indices(cell, shape)
+            deep = deep if 0 <= k < levels else levels / 2
+            long = long if 0 <= j < rows else rows / 2
+            wide = wide if 0 <= i < columns else columns / 2
+    return deep, long, wide
 
 
 def gaspari_cohn(r):

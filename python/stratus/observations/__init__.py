@@ -45,7 +45,7 @@ def write(table: Any, path: StrPath, format: Literal["ioda", "obs_seq"] | None =
             otherwise "obs_seq".
     """
     file, frame = local_path(path), as_frame(table)
-    format = format or ("ioda" if file.suffix in _NETCDF_SUFFIXES else "obs_seq")
+    format = format or ("ioda" if file.suffix.lower() in _NETCDF_SUFFIXES else "obs_seq")
     if format not in ("ioda", "obs_seq"):
         raise InvalidError(f'`format` is "ioda" or "obs_seq", not {format!r}.')
     for name in "kind", "time", "latitude", "longitude", "value", "variance":

@@ -3,13 +3,15 @@
 import re
 from collections import defaultdict
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import pandas as pd
 import xarray as xr
 
+from stratus.decoding import FILLS, PACKING, decoded
 from stratus.netcdf import open_netcdf
+from stratus.observations.beams import with_beams
 from stratus.observations.tables import floats, members
 from stratus.units import conversion
 
@@ -35,6 +37,11 @@ _MEMBERS = {"hx": re.compile(r"hofx0?_(\d+)"), "analysis": re.compile(r"hofx1_(\
 _FILLS = {"f4": np.float32(-3.3687953e38), "i4": -2147483643, "i8": -9223372036854775801}
 
 
+class _Metadata(NamedTuple):
+    dimensions: tuple[str, ...]
+    values: np.ndarray
+
+
 def read(path: Path) -> pd.DataFrame:
     """A row for each value that is not missing, in the order of the locations."""
     with open_netcdf(path) as file:
@@ -46,12 +53,17 @@ def read(path: Path) -> pd.DataFrame:
             raise ValueError(
                 "it is not IODA, which has ObsValue, and MetaData with latitude and longitude"
             )
-        along = groups["MetaData"]["latitude"].dimensions
-        places = _places(
-            {k: v for k, v in groups.pop("MetaData").items() if v.dimensions[:1] == along}
-        )
-        parts = [_rows(name, groups, file, along) for name in groups["ObsValue"]]
+        along = groups["MetaData"]["latitude"].dimensions[:1]
+        metadata = {k: v for k, v in groups.pop("MetaData").items() if v.dimensions[:1] == along}
+        # JEDI prefers what it has derived.
+        for group in "ObsValue", "ObsError":
+            groups[group] = groups[group] | groups.pop(f"Derived{group}", {})
+        stated = {_COLUMNS.get(name, name) for name in metadata}
+        observed = ({"height", "pressure"} - stated) & groups["ObsValue"].keys()
+        places = _places(metadata | {name: groups["ObsValue"][name] for name in observed})
+        parts = [_rows(name, groups, file, places) for name in groups["ObsValue"]]
     empty = pd.DataFrame({"kind": pd.array([], "str"), "value": [], "variance": []})
+    empty = empty.assign(**{column: it.values.ravel()[:0] for column, it in places.items()})
     rows = pd.concat([it for it in parts if len(it)] or [empty]).sort_index(kind="stable")
     for column, pattern in _MEMBERS.items():
         numbered = {int(it[1]): name for name in rows if (it := pattern.fullmatch(str(name)))}
@@ -59,23 +71,30 @@ def read(path: Path) -> pd.DataFrame:
             rows = rows.drop(columns=names).assign(**{column: list(rows[names].to_numpy("f8"))})
     if "hx" in rows and "omb" in rows:
         rows["background"] = rows["hx"]
-    places = places.drop(columns=list(rows), errors="ignore").iloc[rows.index]
-    return pd.concat([it.reset_index(drop=True) for it in (rows, places)], axis=1)
+    if "QualityMarker" in rows:
+        rows["qc"] = rows.get("qc", rows["QualityMarker"]).fillna(rows["QualityMarker"])
+    return with_beams(rows.reset_index(drop=True))
 
 
 def _values(variable: Any) -> np.ndarray:
     """A variable's text, or its numbers with NaN where they are missing."""
+    variable.set_auto_maskandscale(False)
     values = variable[...]
     if values.dtype.kind == "S":
         return np.strings.decode(np.ma.filled(values, b"").view(f"S{values.shape[-1]}")[..., 0])
+    # Converters state a `valid_range` that they do not apply, and neither does JEDI.
+    coding = {key: getattr(variable, key) for key in (*FILLS, *PACKING) if hasattr(variable, key)}
+    if values.dtype.kind in "iuf":
+        stored = xr.Variable(variable.dimensions, values, coding, {"source": "IODA"})
+        values = decoded(variable.name, stored, exact=True)
     if values.dtype.kind == "f":
         # JEDI's own missing value is not always the file's fill value.
         values = np.ma.masked_where(abs(np.ma.getdata(values)) > 1e36, values)
     return values.astype("f8").filled(np.nan) if np.ma.is_masked(values) else np.asarray(values)
 
 
-def _places(variables: dict[str, Any]) -> pd.DataFrame:
-    columns: dict[str, Any] = {}
+def _places(variables: dict[str, Any]) -> dict[str, _Metadata]:
+    columns = {}
     for name, variable in sorted(variables.items(), key=lambda it: it[0] in _COLUMNS):
         column, values, units = (
             _COLUMNS.get(name, name),
@@ -92,21 +111,16 @@ def _places(variables: dict[str, Any]) -> pd.DataFrame:
             if (factor := conversion(units, _METADATA[column][1])) is None:
                 raise ValueError(f"MetaData/{name} is in {units}")
             values = values * factor
-        if values.ndim == 1 and (column == name or column not in variables or column == "time"):
-            columns[column] = values
-    if "up" not in columns and {"beamAzimuthAngle", "beamTiltAngle"} <= columns.keys():
-        azimuth, tilt = np.radians([columns["beamAzimuthAngle"], columns["beamTiltAngle"]])
-        columns |= {
-            "east": np.sin(azimuth) * np.cos(tilt),
-            "north": np.cos(azimuth) * np.cos(tilt),
-            "up": np.sin(tilt),
-        }
-    return pd.DataFrame(columns)
+        if column == name or column not in variables or column == "time":
+            columns[column] = _Metadata(variable.dimensions[: values.ndim], values)
+    return columns
 
 
-def _rows(name: str, groups: dict[str, Any], file: Any, along: tuple[str, ...]) -> pd.DataFrame:
+def _rows(
+    name: str, groups: dict[str, Any], file: Any, places: dict[str, _Metadata]
+) -> pd.DataFrame:
     """One quantity's values, and what the other groups say of them, indexed by location."""
-    observed = groups["ObsValue"][name]
+    observed, along = groups["ObsValue"][name], places["latitude"].dimensions[:1]
     if observed.dimensions[:1] != along or observed.ndim > 2:
         raise ValueError(f"ObsValue/{name} has the dimensions {observed.dimensions}")
     values = _values(observed)
@@ -120,6 +134,11 @@ def _rows(name: str, groups: dict[str, Any], file: Any, along: tuple[str, ...]) 
     if observed.ndim == 2:
         labels = file.variables.get(observed.dimensions[1])
         columns[observed.dimensions[1]] = at[1] if labels is None else _values(labels)[at[1]]
+    for column, (dimensions, known) in places.items():
+        if dimensions == observed.dimensions[: len(dimensions)]:
+            columns.setdefault(column, known[at[: len(dimensions)]])
+        elif column in ("latitude", "longitude"):
+            raise ValueError(f"ObsValue/{name} lacks the dimensions of its {column}, {dimensions}")
     return pd.DataFrame(columns, index=at[0])
 
 

@@ -8,8 +8,9 @@ from typing import Any
 import numpy as np
 import pandas as pd
 
-from stratus.observations.obs_seq_records import Header, Record, split
-from stratus.observations.tables import DIRECTION, floats, members
+from stratus.client.column_types import DIRECTION
+from stratus.observations.obs_seq_records import UNREAD, Header, Record, split
+from stratus.observations.tables import floats, is_wind, members
 
 _MISSING = -888888.0
 _EPOCH = np.datetime64("1601-01-01", "s")
@@ -20,6 +21,8 @@ _STATUS = "DART quality control"
 _RADAR = ("radar_longitude", "radar_latitude", "radar_altitude")
 #: DART reads a radar's place and beam with this kind alone.
 _DOPPLER = "DOPPLER_RADIAL_VELOCITY"
+#: Its other kinds, and reflectivities. Any further kind keeps the beam that it has.
+_NO_BEAM = r"(?!RADIAL_)[A-Z\d]+(_[A-Z\d]+)+|(?i:.*reflectivity.*|clear_air)"
 
 
 def read(path: Path) -> pd.DataFrame:
@@ -38,9 +41,10 @@ def read(path: Path) -> pd.DataFrame:
         "height": np.where(np.isin(code, (_SURFACE, _HEIGHT)), level, np.nan),
         "pressure": np.where(code == _PRESSURE, level, np.nan),
         "variance": _or_nan(np.array([it.variance for it in records])),
+        "which_vert": code.astype(int),
     }
     if not np.isin(code, (_PRESSURE, _HEIGHT)).all():
-        columns |= {"which_vert": code.astype(int), "vertical": level}
+        columns["vertical"] = level
     values = np.reshape([it.values for it in records], (len(records), len(header.names)))
     columns |= _copies(header, _or_nan(values))
     if any(it.radar for it in records):
@@ -152,7 +156,8 @@ def _locations(longitude: Any, latitude: Any, level: Any, codes: Any) -> list[st
 def _definitions(frame: pd.DataFrame, kinds: dict[str, int]) -> Iterator[str]:
     height, pressure, code = (floats(frame, name) for name in ("height", "pressure", "which_vert"))
     usual = np.select([~np.isnan(height), ~np.isnan(pressure)], [_HEIGHT, _PRESSURE], _UNDEFINED)
-    code = np.where(np.isnan(code), usual, code)
+    is_lost = ((code == _PRESSURE) & np.isnan(pressure)) | ((code == _HEIGHT) & np.isnan(height))
+    code = np.where(np.isnan(code) | (is_lost & (usual != _UNDEFINED)), usual, code)
     level = np.select(
         [np.isin(code, (_SURFACE, _HEIGHT)), code == _PRESSURE],
         [height, pressure],
@@ -163,15 +168,26 @@ def _definitions(frame: pd.DataFrame, kinds: dict[str, int]) -> Iterator[str]:
     radars = _locations(east, north, up, [_HEIGHT] * len(frame))
     beams = _lines(" ", *(floats(frame, name) for name in DIRECTION))
     nyquists, variances = (_lines("", floats(frame, name)) for name in ("nyquist", "variance"))
-    has_radar = (frame["kind"] == _DOPPLER).to_numpy() | (np.nan_to_num(floats(frame, "up")) != 0)
+    names = frame["kind"].astype(str)
+    has_beam = (
+        ~np.isnan(floats(frame, "east"))
+        & ~is_wind(names)
+        & ~names.isin([it for it in kinds if re.fullmatch(_NO_BEAM, it)])
+    )
+    has_radar = ((names == _DOPPLER) | has_beam).to_numpy()
     hx, metadata = members(frame, "hx"), list(frame.get("metadata", [""] * len(frame)))
+    if UNREAD in (texts := [it if isinstance(it, str) else "" for it in metadata]):
+        raise ValueError(
+            f"DART needs the metadata of {names.iloc[texts.index(UNREAD)]}, which is not read from "
+            "a binary sequence. Leave those rows out, or read the sequence as text"
+        )
     days, seconds = np.divmod((frame["time"].to_numpy("M8[s]") - _EPOCH).astype(int), 86400)
     for n, kind in enumerate(frame["kind"]):
         lines = ["obdef", places[n], "kind", kinds[str(kind)]]
         if has_radar[n]:
             lines += ["platform", radars[n], "dir3d", beams[n], nyquists[n], n + 1]
-        if isinstance(metadata[n], str) and metadata[n]:
-            lines.append(metadata[n])
+        if texts[n]:
+            lines.append(texts[n])
         if not np.isnan(hx[n]).all():
             lines += [f"external_FO{hx.shape[1]:8}{n + 1:8}", *_lines("", hx[n])]
         yield "\n".join(map(str, [*lines, f"{seconds[n]} {days[n]}", variances[n]]))

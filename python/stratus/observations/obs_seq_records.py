@@ -14,6 +14,8 @@ _HEADER = re.compile(
 _NOT_ON_A_SPHERE = "its locations are not longitudes, latitudes and levels"
 #: In a binary file, this follows the number of an outside operator's values.
 _EXTERNAL_CODE = -123
+#: The metadata of a binary record, whose layout only DART knows.
+UNREAD = "(binary)"
 
 
 class Header(NamedTuple):
@@ -141,7 +143,7 @@ def _binary(content: bytes) -> tuple[Header, Iterator[Record]]:
             where,
             number,
             radar,
-            "",
+            UNREAD if extra and not radar else "",
             hx,
             86400 * days + seconds,
             error,

@@ -6,14 +6,15 @@ from typing import Any
 import numpy as np
 import pandas as pd
 
+from stratus.client.column_types import DIRECTION
 from stratus.errors import InvalidError
 
 #: The kinds, in DART's and JEDI's names, that are the wind towards the east or the north.
 _WINDS = {
-    "east": r".*_U_(WIND_COMPONENT|10_METER_WIND)|windEastward(At10M)?|eastward_wind",
-    "north": r".*_V_(WIND_COMPONENT|10_METER_WIND)|windNorthward(At10M)?|northward_wind",
+    towards: rf"(?i)(.*_)?{letter}_?(10_METER_)?WIND(_COMPONENT|(_AT)?_\d+M)?"
+    rf"|(wind{towards}ward|{towards}ward_wind)(_?At_?(\d+M|surface))?"
+    for towards, letter in [("east", "U"), ("north", "V")]
 }
-DIRECTION = ("east", "north", "up")
 
 
 def as_frame(table: Any) -> pd.DataFrame:
@@ -43,10 +44,15 @@ def members(frame: pd.DataFrame, name: str) -> np.ndarray:
     return matrix
 
 
+def is_wind(kinds: pd.Series) -> pd.Series:
+    """Which of these kinds are a component of the wind, whose name gives its direction."""
+    return kinds.str.fullmatch(_WINDS["east"]) | kinds.str.fullmatch(_WINDS["north"])
+
+
 def with_wind_directions(frame: pd.DataFrame) -> pd.DataFrame:
     """Gives each component of the wind its direction, as a radial velocity has."""
     for towards, pattern in _WINDS.items():
-        if len(frame) and (is_wind := frame["kind"].str.fullmatch(pattern)).any():
+        if len(frame) and (is_own := frame["kind"].str.fullmatch(pattern)).any():
             for name in DIRECTION:
-                frame[name] = np.where(is_wind, float(name == towards), floats(frame, name))
+                frame[name] = np.where(is_own, float(name == towards), floats(frame, name))
     return frame

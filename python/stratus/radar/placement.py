@@ -8,7 +8,7 @@ import numpy as np
 import pyarrow as pa
 import pyproj
 
-from stratus.client.kinds import SPARSE
+from stratus.client.column_types import SPARSE
 from stratus.errors import InvalidError
 from stratus.grid import Grid
 from stratus.radar.volume import Floats, Site, Volume

@@ -6,7 +6,7 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any
 
-from stratus.client.columns import usable_types
+from stratus.client.column_types import usable_types
 from stratus.client.table_files import CSV_ENDING, InputFile, Rows
 from stratus.errors import InvalidError
 from stratus.grid import Grid
