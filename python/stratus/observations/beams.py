@@ -5,11 +5,10 @@ import pandas as pd
 
 from stratus.observations.tables import floats
 
-#: The names that files have for the radar's place.
+#: The names that converters have for the radar's place.
 _SITES = (
     ("stationLatitude", "stationLongitude"),
     ("station_latitude", "station_longitude"),
-    ("radar_latitude", "radar_longitude"),
 )
 #: A nearer gate's place says too little of its bearing.
 _MIN_DISTANCE_M = 1000
