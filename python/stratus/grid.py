@@ -338,12 +338,6 @@ class Grid:
             levels=coordinates["z"]["values"] if has_levels else None,
         )
 
-    @classmethod
-    def of_simulation(cls, description: Mapping[str, Any]) -> Self:
-        """The grid in a simulation's description, which lacks any heights by column."""
-        coordinates = description["metadata"].get("coordinates", {})
-        return cls.from_metadata(description["shape"], description["periodic"], coordinates)
-
     def __eq__(self, other: object) -> bool:
         return isinstance(other, Grid) and self._identity() == other._identity()
 
@@ -413,6 +407,12 @@ class Grid:
                 "Make it with `Grid.around(...)` or `Grid(..., projection=...)`."
             )
         return pyproj.Transformer.from_crs("EPSG:4326", self.crs, always_xy=True)
+
+
+def grid_of(description: Mapping[str, Any]) -> Grid:
+    """The grid in a simulation's description, which lacks any heights by column."""
+    coordinates = description["metadata"].get("coordinates", {})
+    return Grid.from_metadata(description["shape"], description["periodic"], coordinates)
 
 
 def for_kernel(grid: Grid) -> dict[str, Any]:

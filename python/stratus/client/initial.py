@@ -22,7 +22,7 @@ from stratus.client.spool import Spool, corner, spooled
 from stratus.decoding import is_in_memory, is_labelled
 from stratus.errors import ConflictError, InvalidError
 from stratus.folder import StrPath
-from stratus.grid import Grid, heights_digest
+from stratus.grid import Grid, grid_of, heights_digest
 from stratus.member_files import MemberFiles, as_member_files
 from stratus.member_files.spooled import TILE_BYTES, spooled_digest
 from stratus.model import vectors
@@ -86,7 +86,7 @@ class Initial:
         #: Whether a box was found to have other cells alone than in the slabs.
         self.has_cut_boxes = False
         if files := as_member_files(source):
-            files.check(Grid.of_simulation(existing) if existing and is_assigned else grid)
+            files.check(grid_of(existing) if existing and is_assigned else grid)
         opened = fields.opened(source, self._model)
         _check_opened(source)
         self._heights = opened.get("height") if hasattr(opened, "data_vars") else None
@@ -137,7 +137,7 @@ class Initial:
         self._check_shapes(given, self.shape)
         self._crs = grid_mappings.projection(opened, given.split)
         if grid is None and existing and tuple(existing["shape"]) == self.shape:
-            grid = Grid.of_simulation(existing) if existing["metadata"].get("coordinates") else None
+            grid = grid_of(existing) if existing["metadata"].get("coordinates") else None
         #: The grid, if the caller or the source's coordinates give one.
         self.grid = grid
         if grid is None and not is_assigned:
@@ -159,7 +159,7 @@ class Initial:
         """New values for some fields of the simulation that has this description."""
         model, shape = Declaration.of(description), description["shape"]
         if member is not None and (files := as_member_files(source)):
-            files.check(Grid.of_simulation(description))
+            files.check(grid_of(description))
             source = files.fields_of_member(model.state, model.missing_state)
         return cls(
             source, model, None, shape, description, is_shared, is_assigned=True, member=member

@@ -8,7 +8,7 @@ import numpy as np
 from stratus.client.definition import checked, stated_shape
 from stratus.client.initial import Initial
 from stratus.errors import ModelError
-from stratus.grid import Grid, heights_digest
+from stratus.grid import Grid, grid_of, heights_digest
 from stratus.member_files import as_member_files
 
 if TYPE_CHECKING:
@@ -29,7 +29,7 @@ def completed(
         grid = files.grid
     shape = stated_shape(grid, shape)
     if grid is None and existing:
-        _check_made_for(model, Grid.of_simulation(existing))
+        _check_made_for(model, grid_of(existing))
         if stored_heights(existing):
             model = model.with_heights(getattr(files and files.grid, "heights", None))
     model = model.on(grid)
