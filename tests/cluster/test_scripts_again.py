@@ -113,8 +113,8 @@ def test_an_assignment_with_no_id_does_not_count_again_in_a_second_run(cluster, 
     assert again.assign({"t": 2}).sequence == 2
 
 
-def still(state):
-    model = stratus.Model(state)
+def still(state, **options):
+    model = stratus.Model(state, **options)
     model.aggregate(lambda cell, total: None)
     return model
 
@@ -199,3 +199,25 @@ def test_a_model_of_an_earlier_release_does_not_run_on_in_silence(cluster, name,
 def test_a_history_from_a_time_is_refused_at_once(cluster, name):
     with pytest.raises(stratus.InvalidError, match="whole number"):
         halving(cluster, name).statistics(start=pd.Timestamp("2026-05-01"))
+
+
+def test_attributes_that_are_copied_from_a_commit_say_nothing_of_another(cluster, name):
+    ring = cluster.simulation(f"{name}-ring", still({"t": "f8"}), {"t": [0, 1]}, periodic=True)
+    attributes = ring.read().attrs | {"title": "a line"}
+    for _ in range(2):
+        line = cluster.simulation(name, still({"t": "f8"}), {"t": [1, 2]}, attributes=attributes)
+    assert line.read().title == "a line"
+    assert "stratus_periodic" not in line.read().attrs
+    assert "stratus_digest" not in line.read([0]).attrs
+
+
+def test_a_model_with_other_units_neither_resumes_nor_forks_a_simulation(cluster, name):
+    def model(units):
+        return still({"t": "f8"}, attributes={"t": {"units": units}})
+
+    sim = cluster.simulation(name, model("K"), {"t": [280, 290]})
+    with pytest.raises(stratus.ConflictError, match="in K, but this model declares degC"):
+        sim.fork(f"{name}-fork", model=model("degC"))
+    with pytest.raises(stratus.ConflictError, match="in K, but this model declares degC"):
+        cluster.simulation(name, model("degC"))
+    assert sim.fork(f"{name}-fork", model=model("kelvin")).committed == 0

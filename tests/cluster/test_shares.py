@@ -1,9 +1,12 @@
 """A share of an assignment that was confirmed stays, and is taken for no other."""
 
+import re
+
 import pytest
 
 import stratus
 from cluster.test_scripts_again import still
+from stratus.client import assignment
 
 MEMBERS = 17
 
@@ -38,3 +41,18 @@ def test_a_call_that_is_refused_leaves_the_shares_of_others(sim):
 def test_one_client_may_be_many_assignments_ahead_of_another(sim):
     assert not any(share(sim, 0, member, f"m{member}") for member in range(MEMBERS))
     assert all(share(sim, 1, member, f"m{member}") for member in range(MEMBERS))
+
+
+def test_an_assignment_whose_pieces_a_rival_keeps_displacing_is_a_conflict(sim, monkeypatch):
+    send_pieces = assignment.send_pieces
+
+    def then_a_rival(transport, cells, upload, path, shown):
+        answers = send_pieces(transport, cells, upload, path, shown)
+        rival = lambda index: re.sub(r"source=\w+", f"source={0:016}", path(index))  # noqa: E731
+        send_pieces(transport, cells, upload, rival, shown)
+        return answers
+
+    monkeypatch.setattr(assignment, "send_pieces", then_a_rival)
+    monkeypatch.setattr(assignment, "BACKOFF_ATTEMPTS", 0)
+    with pytest.raises(stratus.ConflictError, match="Another client keeps sending"):
+        sim.assign({"u": 5}, id="a", member=0)

@@ -147,9 +147,11 @@ def test_a_trigger_that_meets_only_inherited_batches_warns_once(
         sim.run(1)
 
 
-def posted(cluster, sim, values, query=""):
+def posted(cluster, sim, values, query="", kind=7):
     """Posts a Parquet file as it is, with these values of `v`."""
-    table = pa.table({"x": np.arange(float(len(values))), "v": values, "site": [7] * len(values)})
+    table = pa.table(
+        {"x": np.arange(float(len(values))), "v": values, "kind": [kind] * len(values)}
+    )
     pq.write_table(table, file := io.BytesIO())
     path = f"/v1/simulations/{sim.name}/batches/a{query}"
     return json.loads(cluster._transport.send(Request("POST", path, file.getvalue()))[1])
@@ -165,3 +167,37 @@ def test_a_node_takes_the_durations_of_a_parquet_file_as_seconds(cluster, name, 
 def test_a_column_of_only_nulls_is_one_of_missing_numbers(cluster, name):
     answer = posted(cluster, summing(cluster, name), pa.nulls(3), "?invalid=drop")
     assert [(it["reason"], it["rows"]) for it in answer["reasons"]] == [("null", 3)]
+
+
+@pytest.mark.parametrize("kind", [-1, 2])
+def test_a_node_refuses_a_number_that_is_no_kind(cluster, name, kind):
+    sim = summing(cluster, name, kinds={"radar": 0, "sonde": 0})
+    with pytest.raises(stratus.InvalidError, match="kind"):
+        posted(cluster, sim, [1.0], kind=kind)
+    assert posted(cluster, sim, [1.0], kind=1)["rows"] == 1
+
+
+def test_two_files_that_would_share_an_id_are_refused_before_either_is_sent(
+    cluster, name, tmp_path
+):
+    sim = summing(cluster, name)
+    folders = [written(tmp_path / day / "a.parquet").parent for day in ("monday", "tuesday")]
+    with pytest.raises(stratus.InvalidError, match="would both have the id"):
+        sim.ingest(folders)
+    assert not list(sim.batches())
+
+
+def test_a_file_counts_once_through_a_link_to_its_folder(cluster, name, tmp_path):
+    sim = summing(cluster, name)
+    (tmp_path / "latest").symlink_to(written(tmp_path / "in/monday/a.parquet").parent)
+    assert sim.ingest(tmp_path / "in") == sim.ingest(tmp_path / "latest")
+
+
+@pytest.mark.parametrize("v", [0.25, 9.0])
+def test_a_file_keeps_its_id_though_a_file_of_the_parent_has_that_name(cluster, name, tmp_path, v):
+    sim = summing(cluster, name)
+    (first,) = sim.ingest(written(tmp_path / "in/monday/noon.parquet").parent)
+    written(tmp_path / "in/noon.parquet", GAUGES.assign(v=[v, 0.5]))
+    for _ in range(2):
+        again, new = sim.ingest(tmp_path / "in")
+        assert (again, new.id, new.sequence) == (first, "in/noon.parquet", 1)

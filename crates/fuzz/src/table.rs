@@ -22,7 +22,7 @@ pub(crate) fn table(input: &[u8]) {
     let schema = Schema(fields.map(|(name, dtype)| Field::new(name, dtype)).into());
     let grid = Grid::new([1, 40, 50], [false, false, true]).expect("the shape is small");
     let invalid = [InvalidRows::Raise, InvalidRows::Drop][input.len() / 8 % 2];
-    let target = Target { grid, outside: [0; 3], dimensions: 2, schema, invalid };
+    let target = Target { grid, outside: [0; 3], dimensions: 2, schema, kinds: 0, invalid };
     let Ok(Ok(rows)) = catch_unwind(|| decode(&target, Bytes::copy_from_slice(input))) else {
         return;
     };

@@ -3,7 +3,9 @@
 import contextlib
 import hashlib
 import json
+import random
 import threading
+import time
 from collections.abc import Callable, Iterator
 from typing import Any
 from urllib.parse import urlencode
@@ -16,7 +18,9 @@ from stratus.client.transport import Request, Transport
 from stratus.progress import bar
 
 #: How often the pieces are sent. The cluster drops pieces only if another client has interfered.
-MAX_ATTEMPTS = 3
+MAX_ATTEMPTS = 6
+#: The longest wait after such an attempt, in times its own length.
+BACKOFF_ATTEMPTS = 4
 DISCARD_TIMEOUT_S = 2.0
 
 _NAMING = threading.Lock()
@@ -97,12 +101,16 @@ def send(
         return json.loads(transport.send(request)[1])
 
     try:
-        for _ in range(MAX_ATTEMPTS - 1):
+        for _ in range(MAX_ATTEMPTS):
+            began = time.monotonic()
             with contextlib.suppress(errors.NotFoundError):
-                answer = send_and_confirm()
-                break
-        else:
-            answer = send_and_confirm()
+                return Ack.from_json(answer) if (answer := send_and_confirm()) else None
+            # Two clients that displace each other's pieces must not meet again.
+            time.sleep(random.uniform(0, BACKOFF_ATTEMPTS) * (time.monotonic() - began))
+        raise errors.ConflictError(
+            "Another client keeps sending other values under this assignment's id, or over 16 "
+            "assignments are being sent at once. Give each its own id, and send fewer at a time."
+        )
     except BaseException:
         # The pieces of other clients may be confirmed already, and must stay.
         if part is None:
@@ -110,4 +118,3 @@ def send(
             with contextlib.suppress(errors.Error):
                 transport.send(discard, DISCARD_TIMEOUT_S)
         raise
-    return Ack.from_json(answer) if answer else None

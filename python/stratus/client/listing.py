@@ -41,10 +41,10 @@ class Listing:
         found = [file for source in given for file in self._files(source)]
         # A file that is reached through two of the given folders has one name, and so counts once.
         first: dict[Path, InputFile] = {}
-        found = [first.setdefault(absolute(file.path), file) for file in found]
-        names = {file.name for file in found}
+        found = [first.setdefault(_in_real_folder(file.path), file) for file in found]
+        _check_names(found)
         claims: dict[str, Path] = {}
-        self.files = [it if it.aliases else _with_aliases(it, names, claims) for it in found]
+        self.files = [it if it.aliases else _with_aliases(it, claims) for it in found]
 
     def _files(self, source: str | os.PathLike[str]) -> list[InputFile]:
         if not _is_folder(folder := Path(source)):
@@ -112,9 +112,21 @@ def _is_folder(path: Path) -> bool:
     return path.is_dir() and path.suffix != ".zarr"
 
 
-def _with_aliases(file: InputFile, taken: set[str], claims: dict[str, Path]) -> InputFile:
-    parts = absolute(file.path).parts
-    endings = ("/".join(parts[start:]) for start in range(1, len(parts)))
-    return replace(
-        file, aliases=tuple(name for name in endings if name not in taken), claims=claims
-    )
+def _in_real_folder(path: Path) -> Path:
+    return Path(os.path.realpath(path.parent)) / path.name
+
+
+def _check_names(files: Iterable[InputFile]) -> None:
+    first: dict[str, InputFile] = {}
+    for file in files:
+        if (other := first.setdefault(file.name, file)) is not file:
+            raise InvalidError(
+                f"{other.path} and {file.path} would both have the id {file.name!r}. Give a folder "
+                "that holds both, or rename one."
+            )
+
+
+def _with_aliases(file: InputFile, claims: dict[str, Path]) -> InputFile:
+    ways = absolute(file.path).parts, _in_real_folder(file.path).parts
+    endings = {"/".join(parts[start:]): None for parts in ways for start in range(1, len(parts))}
+    return replace(file, aliases=tuple(it for it in endings if it != file.name), claims=claims)

@@ -186,7 +186,7 @@ class Sender:
         """Sends the table of a file, which may have been sent through another folder."""
         stored = self._stored_names(file, file.aliases)
         sent = (name for name in stored if self._has_rows(self.find(name), table))
-        return self.send_again(next(filter(file.claim, sent), file.name), table)
+        return self.send_again(next(filter(file.claim, sent), None) or file.unclaimed_name(), table)
 
     def find(self, id: str) -> Known | None:
         """The batch with this id, if the simulation has it."""
@@ -227,17 +227,18 @@ class Sender:
         """
         sizes = Sizes(batch_rows, self.small_rows, small)
         divide = partial(self._divisions, sizes=sizes, parts=parts)
-        for own, sent in bounded_map(divide, files, threads):
+        for listed, under, sent in bounded_map(divide, files, threads):
             # Files claim in the order of their listing, so that all clients agree.
-            file = next((it for it in sent if it.rows.file.claim(it.name)), None) or own()
+            file = next((it for it in sent if listed.claim(it.name)), None)
+            file = file or under(listed.unclaimed_name())
             if file.is_half_sent:
                 self._compare_stored(file)
             yield from self._jobs_of_file(file)
 
     def _divisions(
         self, file: InputFile, sizes: Sizes, parts: Parts
-    ) -> tuple[Callable[[], Division], list[Division]]:
-        """The file's division under its own name, and those in which it may have been sent."""
+    ) -> tuple[InputFile, Callable[[str], Division], list[Division]]:
+        """The file, its division under any name, and those in which it may have been sent."""
         rows, sent = self._rows(file), []
         parts.update(self._batches_from)
         for name in self._stored_names(file, parts.possible_aliases(file)):
@@ -246,10 +247,12 @@ class Sender:
                 found = division(rows, name, sizes, self.find, parts)
                 if self._has_rows(found.known, next(found.batches())[1]):
                     sent.append(found)
-        own = cache(partial(division, rows, file.name, sizes, self.find, parts))
+        under = cache(lambda name: division(rows, name, sizes, self.find, parts))
         if not sent:
-            own()
-        return own, sent
+            # Its requests are made on this thread. A conflict comes again if the name is used.
+            with contextlib.suppress(errors.ConflictError):
+                under(file.name)
+        return file, under, sent
 
     def _stored_names(self, file: InputFile, aliases: Iterable[str]) -> list[str]:
         """The names to compare a file with, the longest first, if a batch has one of `aliases`."""

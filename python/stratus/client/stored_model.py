@@ -50,6 +50,19 @@ def explaining_conflict(existing: dict[str, Any] | None) -> Iterator[None]:
         raise
 
 
+def check_units(model: "Model", description: dict[str, Any]) -> None:
+    """Raises if a model declares other units for a field than the simulation's cells have."""
+    from stratus.units import conversion
+
+    for name, attributes in description["metadata"].get("fields", {}).items():
+        stored, own = attributes.get("units"), model.attributes.get(name, {}).get("units")
+        if stored and own and conversion(stored, own) != 1:
+            raise ConflictError(
+                f"The cells of {description['name']} have `{name}` in {stored}, but this model "
+                f"declares {own}. Convert a commit, and start a new simulation from it."
+            )
+
+
 def is_from_earlier_release(description: dict[str, Any]) -> bool:
     """Whether a simulation was created before storage format 10, which began random identities."""
     return not int(description["identity"].partition("-")[2].partition(".")[0], 16)

@@ -71,6 +71,11 @@ class InputFile:
         """Takes the stored batch `name` for this file's, unless another file has taken it."""
         return self.claims.setdefault(name, self.path) == self.path
 
+    def unclaimed_name(self) -> str:
+        """Its name, or a longer one if the batch under that is another file's. It claims it."""
+        longer = sorted((it for it in self.aliases if it.endswith(f"/{self.name}")), key=len)
+        return next(filter(self.claim, [self.name, *longer]), self.name)
+
     def partitions(self) -> dict[str, str]:
         """The values that its folders, such as `day=3`, give to all its rows."""
         pairs = (folder.split("=", 1) for folder in self.name.split("/")[:-1] if "=" in folder)

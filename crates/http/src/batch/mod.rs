@@ -33,6 +33,9 @@ pub struct Target {
     pub dimensions: usize,
     /// The model's observation fields.
     pub schema: Schema,
+    /// How many kinds of observation the model has. If it has any, `kind` is the number of one.
+    #[serde(default)]
+    pub kinds: usize,
     /// What to do with a row that has an unusable value.
     pub invalid: InvalidRows,
 }

@@ -36,8 +36,9 @@ struct Slots<'a> {
     dtype: Dtype,
     /// What a null or a NaN is stored as, if the field may be missing.
     missing: Option<&'static [u8]>,
-    /// For a position, the least and the greatest value.
+    /// For a position or a kind, the least and the greatest value, and the defect of any other.
     limits: Option<[f64; 2]>,
+    beyond_limits: Defect,
 }
 
 impl<'a> Packer<'a> {
@@ -74,7 +75,7 @@ impl<'a> Packer<'a> {
     }
 
     fn push_stripe(&mut self, stripe: &RecordBatch) {
-        let Target { schema, invalid, .. } = self.target;
+        let Target { schema, invalid, kinds, .. } = self.target;
         let (row_bytes, mut dropped) = (schema.bytes(), BTreeSet::new());
         // A column that the table leaves out is never written, so it stays zero.
         if *invalid == InvalidRows::Drop {
@@ -85,13 +86,15 @@ impl<'a> Packer<'a> {
             let Some(column) = stripe.column_by_name(&field.name) else { continue };
             let rows = &mut self.stripe;
             let missing = field.dtype.missing().filter(|_| field.may_be_missing);
+            let kinds = (*kinds > 0 && field.name == "kind").then(|| [0.0, (kinds - 1) as f64]);
             let slots = Slots {
                 rows,
                 row_bytes,
                 offset,
                 dtype: field.dtype,
                 missing,
-                limits: (index < 3).then(|| self.target.limits(index)),
+                limits: (index < 3).then(|| self.target.limits(index)).or(kinds),
+                beyond_limits: if index < 3 { Defect::OffGrid } else { Defect::OutOfRange },
             };
             slots.fill(&without_scale(in_seconds(column, field.dtype)), &mut |row, defect| {
                 if *invalid == InvalidRows::Drop && !dropped.insert(row) {
@@ -202,7 +205,7 @@ impl Slots<'_> {
             }
             match convert(value) {
                 _ if column.is_null(index) => note(index, Defect::Null),
-                Some((_, stored)) if !allowed.contains(&stored) => note(index, Defect::OffGrid),
+                Some((_, stored)) if !allowed.contains(&stored) => note(index, self.beyond_limits),
                 Some((_, stored)) if (stored - value.as_()).abs() > max_error => {
                     note(index, Defect::Imprecise);
                 }

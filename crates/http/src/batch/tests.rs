@@ -15,6 +15,7 @@ use super::*;
 fn target(dtype: Dtype) -> Target {
     let fields = [("z", Dtype::F4), ("y", Dtype::F4), ("x", Dtype::F4), ("t", dtype)];
     Target {
+        kinds: 0,
         outside: [0; 3],
         grid: Grid::new([1, 10, 20], [false, false, true]).unwrap(),
         dimensions: 2,
