@@ -61,6 +61,7 @@ class Grid:
         levels: The coordinate of each level, rising or falling, in place of the origin and spacing
             of z. An observation's `height` or `level` is interpolated linearly between them.
             An array of the grid's shape gives each cell's own height, as over terrain.
+        units: Without a projection, the units of some axes, as in `{"y": "km", "x": "km"}`.
 
     `origin`, `spacing` and `periodic` take one value for each axis, or one for all. With
     `levels`, `origin` and `spacing` may leave out z.
@@ -76,6 +77,7 @@ class Grid:
         periodic: bool | Sequence[bool] = False,
         vertical: Mapping[str, str] | None = None,
         levels: ArrayLike | None = None,
+        units: Mapping[str, str | None] | None = None,
     ) -> None:
         if np.ndim(shape) != 1 or not 1 <= len(shape) <= 3 or min(shape) < 1:
             raise InvalidError(f"A grid has 1 to 3 axes of at least one cell, not {shape}.")
@@ -83,7 +85,8 @@ class Grid:
         if self.shape != tuple(shape):
             raise InvalidError(f"A grid's shape counts whole cells, unlike {shape}.")
         self.axes = AXES[-len(shape) :]
-        units = vertical.get("units") if vertical else "m"
+        self._stated_units = {axis: str(it) for axis, it in (units or {}).items() if it}
+        z_units = vertical.get("units") if vertical else "m"
         #: Each cell's height in metres, if that varies by column. Then z counts levels.
         self.heights = None
         if levels is not None and np.ndim(levels) == 3:
@@ -93,7 +96,7 @@ class Grid:
                 )
             self.heights, levels = _checked_heights(levels, self.shape), None
         #: The coordinate of each level, or `None` if the origin and spacing give them.
-        self.levels = None if levels is None else _checked_levels(levels, self.shape, units)
+        self.levels = None if levels is None else _checked_levels(levels, self.shape, z_units)
         z = self.levels if self.heights is None else (0.0, 1.0)
         self.origin = self._with_z("origin", origin, z and z[0])
         self.mean_spacing = self._with_z("spacing", spacing, z and _mean_step(z))
@@ -160,7 +163,7 @@ class Grid:
         if abs(north).max() > 90:
             raise InvalidError("A latitude lies from -90 to 90. The latitudes come first.")
         z = () if levels is None else np.shape(np.atleast_1d(levels))[:1]
-        wraps = abs(abs(_mean_step(east)) * len(east) - 360) < TOLERANCE * abs(_mean_step(east))
+        wraps = circles_the_earth(len(east), _mean_step(east))
         return cls(
             (*z, len(north), len(east)),
             origin=(north[0], east[0]),
@@ -176,6 +179,7 @@ class Grid:
         kept = {key: getattr(self, key) for key in ("origin", "shape", "periodic", "vertical")}
         levels = self.levels if self.heights is None else self.heights
         kept |= {"spacing": self.mean_spacing, "levels": levels, "projection": self.crs}
+        kept["units"] = self._stated_units
         return type(self)(**kept | changes)
 
     def coordinates(self) -> dict[str, NDArray[np.float64]]:
@@ -336,6 +340,7 @@ class Grid:
             periodic=periodic,
             vertical=None if is_height else vertical or {"long_name": "level"},
             levels=coordinates["z"]["values"] if has_levels else None,
+            units={axis: attributes[axis].get("units") for axis in regular if not crs},
         )
 
     def __eq__(self, other: object) -> bool:
@@ -389,7 +394,8 @@ class Grid:
         if axis == "z" and self.heights is not None:
             return _LEVEL_NUMBER
         if self.crs is None:
-            return {}
+            is_stated = axis in self._stated_units and not (axis == "z" and self.levels)
+            return {"units": self._stated_units[axis]} if is_stated else {}
         if axis == "z":
             return _PROJECTED[axis]
         if self.crs.is_geographic:
@@ -407,6 +413,11 @@ class Grid:
                 "Make it with `Grid.around(...)` or `Grid(..., projection=...)`."
             )
         return pyproj.Transformer.from_crs("EPSG:4326", self.crs, always_xy=True)
+
+
+def circles_the_earth(count: int, step_degrees: float) -> bool:
+    """Whether so many evenly spaced longitudes go exactly once round."""
+    return bool(abs(abs(step_degrees) * count - 360) < TOLERANCE * abs(step_degrees))
 
 
 def grid_of(description: Mapping[str, Any]) -> Grid:

@@ -59,6 +59,10 @@ class _LibraryLock:
 
 #: The library is not thread-safe, even for different files. Every call of it needs this lock.
 LOCK = _LibraryLock()
+# A child must not inherit it from another thread.
+os.register_at_fork(
+    before=LOCK.own.acquire, after_in_parent=LOCK.own.release, after_in_child=LOCK.own.release
+)
 
 
 @contextlib.contextmanager

@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 
-from stratus.client import coordinates, members
+from stratus.client import altitudes, coordinates, members
 from stratus.client.column_types import takes_levels
 from stratus.decoding import decoded, is_labelled, without_range, without_stale_range
 from stratus.errors import InvalidError
@@ -39,8 +39,11 @@ def model_table(observations: Any, fields: Collection[str], grid: Grid) -> pa.Ta
     for name in (columns.keys() & fields) - converted.keys():
         _check_units(name, columns[name], grid)
     for name in columns.keys() & {*PLACE, *VERTICAL}:
-        if _has_decimals(columns[name]):
+        if _has_objects(columns[name]):
             columns[name] = _array(name, columns[name], _is_integer(name, fields))
+    if "z" not in grid.axes and "x" not in columns:
+        # Beside a longitude on a flat grid, it is a station's elevation.
+        columns.pop("z", None)
     columns |= {axis: _snapped(at, axis, grid) for axis, at in _positions(columns, grid).items()}
     columns |= converted
     # Report a missing column here. Only the client can list the other columns, one of which may be
@@ -64,6 +67,13 @@ def _positions(columns: dict[str, Any], grid: Grid) -> dict[str, Any]:
     uses_height = "z" in grid.axes and (is_geographic or "z" not in columns)
     if uses_height and coordinates.points_down(columns.get("height")):
         raise InvalidError("Column `height` is a depth. Give metres above sea level.")
+    height = columns.get("height")
+    is_altitude = uses_height and grid.crs and not grid.vertical
+    if is_altitude and is_labelled(height) and (meaning := altitudes.other_meaning(height)):
+        raise InvalidError(
+            f"Column `height` is not above sea level: its label is '{meaning}'. Convert it. If it "
+            "is above sea level, set its `standard_name` to 'altitude'."
+        )
     if grid.heights is not None:
         found = (
             grid.horizontal_cells(columns["latitude"], columns["longitude"])
@@ -221,7 +231,8 @@ def flattened(dataset: Any, fields: Collection[str], grid: Grid) -> dict[str, An
     # A dimension without coordinates gives positions in cells, unless there are longitudes.
     placed = "x" not in dataset.variables and "longitude" in dataset.variables
     known = {*dataset.variables, *(() if placed else dataset.dims)}
-    for axis in known.intersection(grid.axes).difference(dataset.variables) if grid.crs else ():
+    placeable = grid.axes if grid.crs else "z" if grid.levels or grid.heights is not None else ""
+    for axis in known.intersection(placeable).difference(dataset.variables):
         if other := coordinates.placing_variable(dataset, axis, fields):
             raise InvalidError(
                 f"The batch's `{axis}` only numbers its rows, and `{other}` says where they are. "
@@ -302,8 +313,10 @@ def _plain_numbers(name: str, column: Any, is_integer: bool) -> Any:
         raise InvalidError(f"Column `{name}` needs whole numbers of 64 bits: {error}") from error
 
 
-def _has_decimals(column: Any) -> bool:
+def _has_objects(column: Any) -> bool:
+    """Whether a column has decimals, or `None` among its numbers."""
     if isinstance(column, pa.Array | pa.ChunkedArray):
-        return pa.types.is_decimal(column.type)
+        return pa.types.is_decimal(column.type) or pa.types.is_null(column.type)
     has_objects = isinstance(column, list) or getattr(getattr(column, "dtype", 0), "kind", 0) == "O"
-    return has_objects and any(isinstance(value, Decimal) for value in column)
+    kinds = {*map(type, column)} if has_objects else set()
+    return bool(kinds & {Decimal, type(None)}) and str not in kinds

@@ -1,5 +1,6 @@
 """Reads the coordinates of labelled arrays, and aligns the arrays with a grid."""
 
+import re
 from collections.abc import Collection, Mapping, Sequence
 from typing import Any
 
@@ -22,6 +23,8 @@ _LABELS = {
     "y": _LATITUDES | {"y", "projection_y_coordinate", "grid_latitude", "south_north"},
     "x": _LONGITUDES | {"x", "projection_x_coordinate", "grid_longitude", "west_east"},
 }
+#: The names of dimensions that are never an axis of a grid.
+_NO_AXIS = re.compile(r"(?i)(valid_)?times?|members?|ensemble|reali[sz]ation")
 
 
 def with_grid_axes(fields: Mapping[str, Any]) -> dict[str, Any]:
@@ -33,9 +36,12 @@ def with_grid_axes(fields: Mapping[str, Any]) -> dict[str, Any]:
     }
 
 
-def described_grid(fields: Mapping[str, Any], shape: Sequence[int], crs: Any) -> Grid | None:
+def described_grid(
+    fields: Mapping[str, Any], shape: Sequence[int], crs: Any, is_commit: bool
+) -> Grid | None:
     """The grid that the fields' coordinates describe. An axis with none counts in cells."""
     axes = AXES[-len(shape) :]
+    fields = {k: _by_auxiliaries(v, True, crs is None) for k, v in fields.items()}
     found = {a: v[a] for v in reversed(list(fields.values())) for a in axes if _has(v, a)}
     if not found:
         return None
@@ -43,7 +49,8 @@ def described_grid(fields: Mapping[str, Any], shape: Sequence[int], crs: Any) ->
         crs = None
     elif crs is None and _are_geographic(found["y"], found["x"]):
         crs = "EPSG:4326"
-    vertical = _vertical(found.get("z")) if len(shape) == 3 else None
+    is_own_z = is_commit and "z" in found and found["z"].attrs.get("axis") == "Z"
+    vertical = _vertical(found.get("z"), is_own_z) if len(shape) == 3 else None
     units = Grid(shape, projection=crs, vertical=vertical).units
     centres = [_centres(found[a], units[a]) if a in found else np.arange(2.0) for a in axes]
     if crs is not None and units["x"] in _DEGREES:
@@ -51,7 +58,10 @@ def described_grid(fields: Mapping[str, Any], shape: Sequence[int], crs: Any) ->
     steps = [_step(found.get(a), centre) for a, centre in zip(axes, centres, strict=True)]
     levels = None
     for axis, centre, step in zip(axes, centres, steps, strict=True):
-        if _close(centre, centre[0] + step * np.arange(len(centre)), step):
+        has_levels = (
+            axis == "z" and is_own_z and len(centre) > 1 and "spacing" not in found["z"].attrs
+        )
+        if not has_levels and _close(centre, centre[0] + step * np.arange(len(centre)), step):
             continue
         if axis == "z":
             levels = centre if vertical else _centres(found[axis], "m")
@@ -61,13 +71,24 @@ def described_grid(fields: Mapping[str, Any], shape: Sequence[int], crs: Any) ->
                 "regular grid, or drop that coordinate to count in cells."
             )
     origin = [centre[0] for centre in centres]
+    # Degrees with no projection are kept as plain numbers.
+    stated = {axis: split_units(it)[1] for axis, it in found.items()}
+    stated = {a: it for a, it in stated.items() if it and (a == "z" or conversion(it, "m"))}
     return Grid(
-        shape, origin=origin, spacing=steps, projection=crs, vertical=vertical, levels=levels
+        shape,
+        origin=origin,
+        spacing=steps,
+        projection=crs,
+        vertical=vertical,
+        levels=levels,
+        units=stated,
     )
 
 
 def fitted(name: str, field: Any, grid: Grid, box: Sequence[slice], crs: Any) -> Any:
     """Reorders a DataArray to match a box of the grid. Its coordinates must be the box's."""
+    has_altitudes = bool(grid.crs or grid.levels) and not grid.vertical and grid.heights is None
+    field = _by_auxiliaries(field, has_altitudes, grid.units["x"] == "degrees_east")
     centres = {a: c[side] for (a, c), side in zip(grid.coordinates().items(), box, strict=True)}
     for axis, spacing in zip(grid.axes, grid.mean_spacing, strict=True):
         if not _has(field, axis):
@@ -94,6 +115,24 @@ def fitted(name: str, field: Any, grid: Grid, box: Sequence[slice], crs: Any) ->
     if grid.crs is not None and {"y", "x"} <= set(field.dims):
         _check_corners(name, field, grid, box, crs)
     return field
+
+
+def _by_auxiliaries(field: Any, altitude: bool, geographic: bool) -> Any:
+    """Gives axes with no coordinate the altitudes, or even degrees, that lie along them."""
+    found = {}
+    for along in getattr(field, "coords", {}).values():
+        if along.ndim != 1 or _has(field, axis := along.dims[0]):
+            continue
+        if axis == "z":
+            is_place = altitude and altitudes.is_altitude(along)
+        else:
+            is_place = geographic and bool(
+                _labels(along) & (_LATITUDES if axis == "y" else _LONGITUDES)
+            )
+            is_place = is_place and len(along) > 1 and _is_even(_continuous(_centres(along, None)))
+        if is_place:
+            found[axis] = along.assign_attrs(original_name=along.name).variable
+    return field.assign_coords(found) if found else field
 
 
 def has_geographic_axes(field: Any) -> bool:
@@ -205,7 +244,12 @@ def _renamed(name: str, field: Any, known: dict[Any, str]) -> Any:
     field = field.squeeze([d for d in single if d in field.coords or str(d).lower() == "time"])
     # A dimension with neither a known name nor coordinates goes by its position, as in NumPy.
     axes = {
-        dim: axis_of(field, dim) or (AXES[at] if at >= -3 and dim not in field.coords else "")
+        dim: axis_of(field, dim)
+        or (
+            AXES[at]
+            if at >= -3 and dim not in field.coords and not _NO_AXIS.fullmatch(str(dim))
+            else ""
+        )
         for at, dim in enumerate(field.dims, -field.ndim)
     }
     distinct = len(set(axes.values()) - {""}) == field.ndim
@@ -244,13 +288,15 @@ def _has(field: Any, axis: str) -> bool:
     return axis in getattr(field, "coords", ())
 
 
-def _vertical(z: Any) -> dict[str, str] | None:
+def _vertical(z: Any, is_own: bool) -> dict[str, str] | None:
     """The CF attributes of the vertical axis, or `None` if its levels are altitudes."""
     if z is None:
         return {"long_name": "level"}
-    if altitudes.is_altitude(z):
+    labels = z.attrs.get("standard_name"), z.attrs.get("units")
+    is_stated = is_own and labels not in ((None, None), ("altitude", "m"))
+    if altitudes.is_altitude(z) and not is_stated:
         return None
-    if "spacing" in z.attrs and z.attrs.get("axis") == "Z":
+    if is_own or ("spacing" in z.attrs and z.attrs.get("axis") == "Z"):
         # Stratus wrote these.
         own = {
             k: str(v) for k, v in z.attrs.items() if k not in ("axis", "spacing", "original_name")

@@ -81,7 +81,7 @@ def opened(source: Any, model: Declaration) -> Any:
     is_path = isinstance(source, str | os.PathLike)
     found, is_export = _open(source, model.state) if is_path else (source, False)
     require_whole_source(found)
-    if not _is_commit(found):
+    if not is_commit(found):
         return wrf.unstaggered(found, model.state) if hasattr(found, "data_vars") else found
     found = found.copy()
     for name in found.data_vars.keys() & model.state.keys():
@@ -118,7 +118,7 @@ def plain(source: Any, model: Declaration) -> dict[str, Any]:
         fields[name], units = split_units(_supported(name, given[name]))
         attributes = model.attributes.get(name, {})
         dtype = vectors.numpy_type(model.state[name]).base
-        _check_packing(name, fields[name], attributes, dtype, _is_commit(source))
+        _check_packing(name, fields[name], attributes, dtype, is_commit(source))
         wanted = attributes.get("units")
         if units and wanted and conversion(units, wanted) != 1:
             raise InvalidError(
@@ -266,7 +266,7 @@ def _supported(name: str, field: Any) -> Any:
     return field
 
 
-def _is_commit(source: Any) -> bool:
+def is_commit(source: Any) -> bool:
     """Whether a source is a commit's Dataset, or has been made from one."""
     return hasattr(source, "data_vars") and "stratus_digest" in source.attrs
 

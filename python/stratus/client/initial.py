@@ -22,7 +22,7 @@ from stratus.client.spool import Spool, corner, spooled
 from stratus.decoding import is_in_memory, is_labelled
 from stratus.errors import ConflictError, InvalidError
 from stratus.folder import StrPath
-from stratus.grid import Grid, grid_of, heights_digest
+from stratus.grid import Grid, circles_the_earth, grid_of, heights_digest
 from stratus.member_files import MemberFiles, as_member_files
 from stratus.member_files.spooled import TILE_BYTES, spooled_digest
 from stratus.model import vectors
@@ -135,18 +135,35 @@ class Initial:
         self.threads = max(2, min(self.member_bytes // (2 * SLAB_BYTES), cores(), MAX_THREADS))
         self.box_cells = (TILE_BYTES if self._is_copied else SLAB_BYTES) // self._dtype.itemsize
         self._check_shapes(given, self.shape)
+        is_commit = fields.is_commit(opened)
         self._crs = grid_mappings.projection(opened, given.split)
         if grid is None and existing and tuple(existing["shape"]) == self.shape:
             grid = grid_of(existing) if existing["metadata"].get("coordinates") else None
         #: The grid, if the caller or the source's coordinates give one.
         self.grid = grid
         if grid is None and not is_assigned:
-            self.grid = coordinates.described_grid(given.split, self.shape, self._crs)
+            self.grid = coordinates.described_grid(given.split, self.shape, self._crs, is_commit)
         self._given = self._fitted(given, self.whole)
         #: The axes that wrap round, by the caller's grid or else by the source's label.
         self.periodic = tuple(
             grid.periodic if grid else coordinates.periodic_axes(opened, self.shape)
         )
+        if not (grid or is_commit) and self.grid and self.grid.crs and self.grid.crs.is_geographic:
+            wraps = circles_the_earth(self.shape[-1], self.grid.mean_spacing[-1])
+            self.periodic = (*self.periodic[:-1], self.periodic[-1] or wraps)
+        if grid and "height" in given.split and "height" in opened:
+            self._check_heights(grid)
+
+    def _check_heights(self, grid: Grid) -> None:
+        """Over terrain, the field `height` is the grid's, and no source may give another."""
+        if not (digest := heights_digest(grid.to_metadata())):
+            return
+        (own,) = self._values("height", self._given, self.shape, self.whole)
+        own = np.broadcast_to(own[..., 0], self.shape)
+        if heights_digest(Grid(self.shape, levels=own).to_metadata()) != digest:
+            raise InvalidError(
+                "`height` differs from the grid's heights, which a simulation keeps. Leave it out."
+            )
 
     @classmethod
     def assigned(

@@ -95,7 +95,8 @@ def _numbers(column: Any, kinds: Sequence[str]) -> Any:
     try:
         if not isinstance(column, pa.Array | pa.ChunkedArray):
             column = pa.array(np.asarray(column), from_pandas=True)
-        if pa.types.is_integer(column.type):
+        # pandas turns whole numbers into floats if any is missing.
+        if pa.types.is_integer(column.type) or pa.types.is_floating(column.type):
             numbers = pc.index_in(column.cast("int64"), pa.array(range(len(kinds))))
         else:
             numbers = pc.index_in(column.cast("string"), pa.array(kinds))
