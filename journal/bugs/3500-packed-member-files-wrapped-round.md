@@ -1,5 +1,7 @@
 # 3500. An analysis wrapped round in packed member files
 
+Status: current
+
 **Found by.** An outside test of the file readers.
 
 **How it showed.** T was 163 K off in a public WRF file of 16 bits, and the files had been replaced.

@@ -1,5 +1,7 @@
 # 3501. Writing an analysis moved the ground and the lid
 
+Status: current
+
 **Found by.** An outside test of the ensemble filter.
 
 **How it showed.** PH at the ground changed by metres, differently in each member, and W at the lid was no longer 0.

@@ -1,5 +1,7 @@
 # 3502. An analysis of T left THM as it was
 
+Status: current
+
 **Found by.** An outside test of the file readers.
 
 **How it showed.** WRF 4 starts from THM, so the forecast would have ignored the analysis of temperature.

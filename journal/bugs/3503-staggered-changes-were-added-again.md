@@ -1,5 +1,7 @@
 # 3503. A second write changed winds that no analysis had updated
 
+Status: current
+
 **Found by.** An outside test of the ensemble filter.
 
 **How it showed.** After two passes with a write each, U was 0.65 m/s off far from the second observation. With one

@@ -1,5 +1,7 @@
 # 3504. Files and filters of another place were taken
 
+Status: current
+
 **Found by.** An outside test of the ensemble filter.
 
 **How it showed.** Another domain's files started a simulation and were overwritten. A moved nest passed unless it was

@@ -1,5 +1,7 @@
 # 3505. NetCDF gave zeros when cut short, and crashed in threads
 
+Status: current
+
 **Found by.** Outside tests of the readers and of the service.
 
 **How it showed.** A classic file that lacked its last bytes gave a pressure of 0 Pa. Threads that read member files or

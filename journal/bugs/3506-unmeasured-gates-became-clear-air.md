@@ -1,5 +1,7 @@
 # 3506. Gates that were never measured became clear air
 
+Status: current
+
 **Found by.** An outside test of the ensemble filter.
 
 **How it showed.** ODIM's `nodata`, and range-folded gates after `open_volume`, gave rows of 0 dBZ. Their analysis

@@ -1,5 +1,7 @@
 # 3507. Radial velocities were taken on trust
 
+Status: current
+
 **Found by.** An outside test of the file readers.
 
 **How it showed.** Shares of the Nyquist velocity were read as m/s. Rainbow's gates were averaged across a fold. `VEL`

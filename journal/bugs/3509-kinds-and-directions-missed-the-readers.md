@@ -1,5 +1,7 @@
 # 3509. Kinds and directions missed the readers' rules
 
+Status: current
+
 **Found by.** Outside tests of the readers, the filter and the clients.
 
 **How it showed.** A wind counted as a temperature if the header was `KIND`, the folder was `kind=U`, or the kind was in

@@ -1,5 +1,7 @@
 # 3510. CSV options that matched nothing were passed over, and ordinary files refused
 
+Status: current
+
 **Found by.** An outside test of the file readers.
 
 **How it showed.** A stated column in other letters gave way to another column, and `-999,90` missed the code `-999,9`.

@@ -1,5 +1,7 @@
 # 3511. Comments, totals and -999 were data, and tables were left out
 
+Status: current
+
 **Found by.** A known issue.
 
 **How it showed.** A row that was commented out counted, as did a row of totals and -999. `ingest` returned without

@@ -1,5 +1,7 @@
 # 3513. IODA lost heights and values, and mirrored beams
 
+Status: current
+
 **Found by.** Outside tests of the readers and of their assumptions.
 
 **How it showed.** Profiles had no heights, stations above 1,000 m vanished, and NOAA's westerly wind was southerly.

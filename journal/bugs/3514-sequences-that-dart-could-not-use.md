@@ -1,5 +1,7 @@
 # 3514. Written sequences lost pressures and beams, or stopped DART
 
+Status: current
+
 **Found by.** An outside test of the file readers.
 
 **How it showed.** Reflectivities had a `platform` block, level beams had none, and soundings came back on heights.

@@ -1,5 +1,7 @@
 # 3515. The filter counted rows twice, misreported them, or stopped
 
+Status: current
+
 **Found by.** An outside test of the ensemble filter.
 
 **How it showed.** On a short periodic axis a gain was 0.399 for 0.273. Rows that reached no cell had the code 0.

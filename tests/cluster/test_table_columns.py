@@ -1,14 +1,17 @@
 """A table gives the same batch in every form, with its kinds, directions, labels and heights."""
 
 import gzip
+from decimal import Decimal
 
 import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+import xarray as xr
 
 import stratus
+from stratus.client.batch_ids import default_id
 from stratus.client.column_types import SPARSE
 
 GRID = stratus.Grid.around(35, -97, shape=(3, 5, 5), spacing=1000, levels=[0, 300, 9000])
@@ -60,6 +63,41 @@ def test_columns_with_different_labels_are_not_paired(sim):
 def test_a_column_may_have_only_nulls(sim):
     for nulls in [None, None], [pd.NA, 1.0]:
         assert sim.observe(TABLE.assign(ex=nulls)).rows == 2
+
+
+def test_a_table_counts_once_however_its_numbers_and_dates_are_spelt(sim, tmp_path):
+    table = TABLE.assign(station=[72357, 3], seen=pd.Timestamp("2026-05-01T06:00"))
+    table.to_csv(tmp_path / "a.csv", index=False)
+    ack = sim.observe(table)
+    for form in tmp_path / "a.csv", table.assign(value=[Decimal("12.0"), Decimal("40.00")]):
+        assert sim.observe(form) == ack
+    assert sim.observe(table.assign(station=["72357", "03"])) != ack
+
+
+@pytest.fixture
+def plain(cluster, name):
+    model = stratus.Model({"t": "f4"}, {"n": "i8", "pair": ("f4?", 2)}, diagnostics={"n": "i8"})
+    model.trigger(lambda obs, state, emit: emit.diagnostics(n=obs.n))
+    model.aggregate(lambda cell, total: None)
+    return cluster.simulation(name, model, {"t": [0, 0]})
+
+
+def test_a_table_is_found_under_an_id_for_which_its_digits_were_text(plain):
+    table = {"x": [0.0], "n": [1], "pair": [[1, 2]], "station": ["7"]}
+    assert plain.observe(table, default_id(table)) == plain.observe(table)
+
+
+def test_one_row_with_a_missing_value_does_not_refuse_the_others(plain):
+    table = {"x": [0.0, 1.0], "pair": pa.array([[1, 2], None])}
+    for column in pd.Series([1, None]), xr.DataArray([2, 99], attrs={"valid_max": 9}):
+        assert plain.observe(table | {"n": column}, invalid="drop").rows == 1
+
+
+def test_a_time_may_count_in_multiples_of_a_unit(plain):
+    rows = [{"x": [0.0], "pair": [[1, 2]], "n": np.array([2], it)} for it in ("m8[s]", "m8[30s]")]
+    acks = list(map(plain.observe, rows))
+    plain.run(1)
+    assert [plain.diagnostics(ack.id)["n"][0].as_py() for ack in acks] == [2, 60]
 
 
 def test_partitions_give_kinds_and_no_table_is_passed_over(sim, tmp_path):

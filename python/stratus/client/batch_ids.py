@@ -9,6 +9,7 @@ import hashlib
 import itertools
 import json
 from collections.abc import Iterable, Iterator, Mapping
+from decimal import Decimal
 from typing import Any
 
 import numpy as np
@@ -33,6 +34,52 @@ def default_id(columns: Mapping[str, Any]) -> str:
             column.update(part)
         whole.update(json.dumps(name).encode() + column.digest())
     return PREFIX + whole.hexdigest()[:32]
+
+
+def spelt_values(columns: Mapping[str, Any]) -> dict[str, Any]:
+    """The values of those columns that only spell numbers or dates, as text or as decimals."""
+    found = {name: _spelt(column) for name, column in columns.items()}
+    return {name: values for name, values in found.items() if values is not None}
+
+
+def _spelt(column: Any) -> Any:
+    if getattr(getattr(column, "dtype", None), "kind", "O") not in "OUT":
+        return None
+    with contextlib.suppress(*_NOT_CONVERTIBLE):
+        if not isinstance(column, pa.Array | pa.ChunkedArray):
+            column = pa.array(np.asarray(column, object), from_pandas=True)
+        if pa.types.is_dictionary(column.type):
+            column = _without_dictionary(column)
+        if "string" in str(column.type):
+            column = column.cast(pa.large_string())
+        elif not pa.types.is_decimal(column.type):
+            return None
+        return _numbers_or_dates(column)
+    return None
+
+
+def _numbers_or_dates(column: Any) -> Any:
+    import pyarrow.compute as pc
+
+    from stratus.client import text_values
+
+    unique = column.unique()
+    given = [None if it == "" else it for it in unique.to_pylist()]
+    first = next((it for it in given if it is not None), None)
+    if isinstance(first, str) and text_values.is_iso_date(first):
+        values = text_values.iso_dates(pa.array(given), first)
+    else:
+        values = pa.array([None if it is None else _number(it) for it in given])
+    return values.take(pc.index_in(column, unique))
+
+
+def _number(spelt: str | Decimal) -> float:
+    """Raises `ValueError` if a number would lose anything, such as the zeros of `00123`."""
+    for kind in int, float:
+        with contextlib.suppress(ValueError):
+            if type(spelt)(repr(kind(spelt))) == spelt:
+                return kind(spelt)
+    raise ValueError(f"{spelt} is no plain number")
 
 
 def _canonical(name: str, column: Any) -> Iterator[Any]:
@@ -62,8 +109,9 @@ def _of_array(name: str, column: Any) -> Iterator[Any]:
         return _of_objects(name, list(column))
     if values.dtype.kind in "biuf":
         return _of_numbers(np.asarray(values), np.ma.getmaskarray(values))
-    if values.dtype.kind in "mM" and np.datetime_data(values.dtype)[0] not in _PER_SECOND:
-        values = values.astype(f"{values.dtype.kind}8[s]")
+    if values.dtype.kind in "mM":
+        unit = np.datetime_data(values.dtype)[0]
+        values = values.astype(f"{values.dtype.kind}8[{unit if unit in _PER_SECOND else 's'}]")
     try:
         native = values.astype(values.dtype.newbyteorder("="), copy=False)
         converted = pa.array(native, from_pandas=True)

@@ -1,5 +1,6 @@
 """Finds a model's columns in any kind of table, and converts its places to cells."""
 
+import contextlib
 import re
 from collections import Counter
 from collections.abc import Collection, Mapping
@@ -11,7 +12,7 @@ import pyarrow as pa
 
 from stratus.client import altitudes, coordinates, members
 from stratus.client.column_types import takes_levels
-from stratus.decoding import decoded, is_labelled, without_range, without_stale_range
+from stratus.decoding import CODING, decoded, is_labelled, without_range, without_stale_range
 from stratus.errors import InvalidError
 from stratus.grid import AXES, TOLERANCE, Grid
 from stratus.units import conversion, in_units, split_units
@@ -258,7 +259,17 @@ def _is_nullable(column: Any) -> bool:
 
 
 def _array(name: str, column: Any, is_integer: bool) -> pa.Array | pa.ChunkedArray:
-    return _plain_numbers(name, _in_arrow(name, column, is_integer), is_integer)
+    array = _plain_numbers(name, _in_arrow(name, column, is_integer), is_integer)
+    if not (is_integer and pa.types.is_floating(array.type)):
+        return array
+    # pandas and xarray turn integers into floats if any is missing, or may be.
+    stored = np.dtype(column.encoding.get("dtype", "f8") if is_labelled(column) else "f8")
+    nullable = pa.array(np.asarray(array), from_pandas=True)
+    is_exact = not (abs(np.asarray(array)) >= 2.0**53).any()
+    with contextlib.suppress(pa.ArrowInvalid):
+        if is_exact and (nullable.null_count or stored.kind in "iu"):
+            return nullable.cast(pa.int64())
+    return array
 
 
 def _in_arrow(name: str, column: Any, is_integer: bool) -> pa.Array | pa.ChunkedArray:
@@ -269,8 +280,12 @@ def _in_arrow(name: str, column: Any, is_integer: bool) -> pa.Array | pa.Chunked
         if getattr(getattr(column, "dtype", None), "tz", None) or _is_nullable(column):
             return pa.array(column.data if is_labelled(column) else column)
         values = decoded(name, without_stale_range(name, column), exact=is_integer)
-        if values.dtype.kind in "mM" and np.datetime_data(values.dtype)[0] in "YMWDhm":
-            values = values.astype(f"{values.dtype.kind}8[s]")
+        if values.dtype.kind in "mM":
+            # Arrow would ignore the count in a unit such as 30 s.
+            unit = np.datetime_data(values.dtype)[0]
+            values = values.astype(
+                f"{values.dtype.kind}8[{'s' if unit in 'YMWDhm' else unit}]", copy=False
+            )
         if values.ndim != 1 or isinstance(column, Mapping):
             raise ValueError(f"its shape is {values.shape}")
         if np.ma.is_masked(values) and _is_masked_by_range(name, column):
@@ -288,6 +303,21 @@ def _in_arrow(name: str, column: Any, is_integer: bool) -> pa.Array | pa.Chunked
         raise
     except (TypeError, ValueError, pa.ArrowException) as error:
         raise InvalidError(f"Column `{name}` is not one row of numbers: {error}") from error
+
+
+def with_ranges_applied(table: Any, names: Collection[str]) -> Any:
+    """The table with NaN wherever one of these columns is beyond its valid range."""
+    masked = {}
+    for name in names if isinstance(table, Mapping) else ():
+        if name in table and _is_masked_by_range(name, column := table[name]):
+            values = decoded(name, without_stale_range(name, column))
+            if np.ma.is_masked(values):
+                plain = column.copy(data=np.ma.filled(values.astype("f8"), np.nan)).drop_encoding()
+                plain.attrs = {k: v for k, v in column.attrs.items() if k not in CODING}
+                masked[name] = plain
+    if not masked:
+        return table
+    return table.assign(masked) if hasattr(table, "data_vars") else {**table, **masked}
 
 
 def _is_masked_by_range(name: str, column: Any) -> bool:

@@ -8,7 +8,7 @@ import numpy as np
 import pyarrow as pa
 
 from stratus.client.column_types import DIRECTION, spelt_like, usable_types
-from stratus.client.columns import floats, named_columns, vector_sizes
+from stratus.client.columns import floats, named_columns, with_ranges_applied
 from stratus.client.table_files import InputFile, Rows, without_other_rows
 from stratus.errors import InvalidError
 from stratus.grid import Grid
@@ -36,6 +36,7 @@ def adapted(
         table = rows.table() if kinds or rows.is_parsed else table
     elif isinstance(table, pa.Table | pa.RecordBatch) and not keeps_rows:
         table = without_other_rows(table, optional)
+    table = with_ranges_applied(table, optional)
     if not kinds:
         return table
     directions = [name for name in DIRECTION if name in types]
@@ -59,12 +60,6 @@ def adapted(
             if name in _COMMON_COLUMNS:
                 raise InvalidError(f"The batch has no column `{name}`.")
             columns[name] = np.full(count, np.nan, "f4")
-    for name, size in vector_sizes(types).items():
-        # Where pandas joins tables, a vector that one of them lacks becomes a single NaN.
-        if getattr(columns.get(name), "dtype", None) == np.dtype(object) and count:
-            columns[name] = [
-                it if np.ndim(it) else np.full(size, it, float) for it in columns[name]
-            ]
     return columns
 
 

@@ -161,7 +161,12 @@ def columns(name: str, column: Any, size: int) -> dict[str, Any]:
         return dict(zip(names, split(name, column, size, None), strict=True))
     try:
         rows: Any = decoded(name, column, exact=True)
-        rows = np.ma.stack(list(rows)) if rows.dtype == object and rows.size else rows
+        if rows.dtype == object and rows.ndim == 1 and rows.size:
+            # A row that has no vector is a null in Arrow, and a single NaN in pandas.
+            lacking = np.ma.masked_all(size, "i1")
+            rows = np.ma.stack(
+                [lacking if not np.ndim(it) and (it is None or it != it) else it for it in rows]
+            )
         if rows.shape[1:] != (size,) and rows.size:
             raise ValueError(f"its shape is {rows.shape}")
     except (TypeError, ValueError) as error:

@@ -14,8 +14,9 @@ from urllib.parse import urlencode
 from stratus import binary, errors
 from stratus.bounded_map import bounded_map
 from stratus.client import batches, kinds
-from stratus.client.batch_ids import default_id
+from stratus.client.batch_ids import default_id, spelt_values
 from stratus.client.column_types import DIRECTION, usable_types
+from stratus.client.columns import with_ranges_applied
 from stratus.client.connections import body_bytes
 from stratus.client.division import Division, Known, Parts, Sizes, division
 from stratus.client.history import Ack
@@ -127,6 +128,8 @@ class Sender:
         return batches.encode(table, self._fields, self._grid)
 
     def _adapted(self, table: Any) -> Any:
+        if self._booking.invalid == "drop":
+            table = with_ranges_applied(table, self._fields)
         return kinds.adapted(table, self._kinds, self._schema, self._grid)
 
     def _with_default_id(self, given: Any) -> Batch:
@@ -163,7 +166,9 @@ class Sender:
             old_id = batches.content_id(old_body) if old_body else own_id
             is_covered = old_id == own_id and batches.covered(body, kept, *model)
             former.append(FormerId(old_id, is_ambiguous=not is_covered))
-        return Batch(default_id(columns) + suffix, body, tuple(former))
+        if spelt := spelt_values(columns):
+            former.insert(0, FormerId(default_id(columns) + suffix, is_ambiguous=False))
+        return Batch(default_id(columns | spelt) + suffix, body, tuple(former))
 
     def _rows(self, file: InputFile) -> Rows:
         types = usable_types(self._fields, self._grid, self._kinds)
