@@ -84,6 +84,7 @@ def test_a_restored_simulation_has_its_origin_and_its_stop_but_no_other_handles(
         sim.run(60)
         fork = sim.fork("trial", 3, without=["scan"])
         fork.run(55)
+        sim.fork("newest").run(100)
         return stopped, sim.identity, fork.identity
 
     with local_cluster(2) as cluster:

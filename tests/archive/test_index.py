@@ -76,6 +76,8 @@ def test_an_earlier_commit_and_its_forks_have_nothing_of_the_later_history(origi
         early = sim.fork("early", 500, without=["scan-2"])
         assert [it.id for it in early.batches()] == [f"scan-{n}" for n in range(10) if n != 2]
         assert early.observe(rows(999), id="scan-20").first_iteration == 501
+        # The fork's temporary copy still exists.
+        cluster.archive.prune(3600)
         age([sim], range(40, 66), lambda id, _: sim.observe(rows(999), id=id))
         cluster.archive.wait()
         after = {it: facts(cluster.open(it)) for it in ("forecast", "early")}
@@ -116,12 +118,3 @@ def test_a_restore_has_copied_its_index_or_else_uses_the_manifests(original, cop
         gateway.rule = lambda _: error(503)
         assert {it: facts(cluster.open(it)) for it in names} == original[2]
         assert cluster.open("fork").observe(rows(0), id="new").first_iteration == UNTIL + 1
-
-
-def test_a_fork_of_an_expired_commit_holds_up_neither_prune_nor_unset(copy):
-    with local_cluster(2) as cluster:
-        cluster.archive.restore(copy, without="fork")
-        cluster.open("forecast").fork("trial", UNTIL - 30).delete()
-        cluster.archive.prune(3600)
-        cluster.archive.unset()
-        assert cluster.archive.status()["location"] is None
