@@ -1,5 +1,6 @@
 """Finds a model's columns in any kind of table, and converts its places to cells."""
 
+import contextlib
 import re
 from collections import Counter
 from collections.abc import Collection, Mapping
@@ -9,9 +10,9 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 
-from stratus.client import coordinates, members
+from stratus.client import altitudes, coordinates, members
 from stratus.client.column_types import takes_levels
-from stratus.decoding import decoded, is_labelled, without_range, without_stale_range
+from stratus.decoding import CODING, decoded, is_labelled, without_range, without_stale_range
 from stratus.errors import InvalidError
 from stratus.grid import AXES, TOLERANCE, Grid
 from stratus.units import conversion, in_units, split_units
@@ -39,8 +40,11 @@ def model_table(observations: Any, fields: Collection[str], grid: Grid) -> pa.Ta
     for name in (columns.keys() & fields) - converted.keys():
         _check_units(name, columns[name], grid)
     for name in columns.keys() & {*PLACE, *VERTICAL}:
-        if _has_decimals(columns[name]):
+        if _has_objects(columns[name]):
             columns[name] = _array(name, columns[name], _is_integer(name, fields))
+    if "z" not in grid.axes and "x" not in columns:
+        # Beside a longitude on a flat grid, it is a station's elevation.
+        columns.pop("z", None)
     columns |= {axis: _snapped(at, axis, grid) for axis, at in _positions(columns, grid).items()}
     columns |= converted
     # Report a missing column here. Only the client can list the other columns, one of which may be
@@ -64,6 +68,13 @@ def _positions(columns: dict[str, Any], grid: Grid) -> dict[str, Any]:
     uses_height = "z" in grid.axes and (is_geographic or "z" not in columns)
     if uses_height and coordinates.points_down(columns.get("height")):
         raise InvalidError("Column `height` is a depth. Give metres above sea level.")
+    height = columns.get("height")
+    is_altitude = uses_height and grid.crs and not grid.vertical
+    if is_altitude and is_labelled(height) and (meaning := altitudes.other_meaning(height)):
+        raise InvalidError(
+            f"Column `height` is not above sea level: its label is '{meaning}'. Convert it. If it "
+            "is above sea level, set its `standard_name` to 'altitude'."
+        )
     if grid.heights is not None:
         found = (
             grid.horizontal_cells(columns["latitude"], columns["longitude"])
@@ -221,7 +232,8 @@ def flattened(dataset: Any, fields: Collection[str], grid: Grid) -> dict[str, An
     # A dimension without coordinates gives positions in cells, unless there are longitudes.
     placed = "x" not in dataset.variables and "longitude" in dataset.variables
     known = {*dataset.variables, *(() if placed else dataset.dims)}
-    for axis in known.intersection(grid.axes).difference(dataset.variables) if grid.crs else ():
+    placeable = grid.axes if grid.crs else "z" if grid.levels or grid.heights is not None else ""
+    for axis in known.intersection(placeable).difference(dataset.variables):
         if other := coordinates.placing_variable(dataset, axis, fields):
             raise InvalidError(
                 f"The batch's `{axis}` only numbers its rows, and `{other}` says where they are. "
@@ -247,7 +259,17 @@ def _is_nullable(column: Any) -> bool:
 
 
 def _array(name: str, column: Any, is_integer: bool) -> pa.Array | pa.ChunkedArray:
-    return _plain_numbers(name, _in_arrow(name, column, is_integer), is_integer)
+    array = _plain_numbers(name, _in_arrow(name, column, is_integer), is_integer)
+    if not (is_integer and pa.types.is_floating(array.type)):
+        return array
+    # pandas and xarray turn integers into floats if any is missing, or may be.
+    stored = np.dtype(column.encoding.get("dtype", "f8") if is_labelled(column) else "f8")
+    nullable = pa.array(np.asarray(array), from_pandas=True)
+    is_exact = not (abs(np.asarray(array)) >= 2.0**53).any()
+    with contextlib.suppress(pa.ArrowInvalid):
+        if is_exact and (nullable.null_count or stored.kind in "iu"):
+            return nullable.cast(pa.int64())
+    return array
 
 
 def _in_arrow(name: str, column: Any, is_integer: bool) -> pa.Array | pa.ChunkedArray:
@@ -258,8 +280,12 @@ def _in_arrow(name: str, column: Any, is_integer: bool) -> pa.Array | pa.Chunked
         if getattr(getattr(column, "dtype", None), "tz", None) or _is_nullable(column):
             return pa.array(column.data if is_labelled(column) else column)
         values = decoded(name, without_stale_range(name, column), exact=is_integer)
-        if values.dtype.kind in "mM" and np.datetime_data(values.dtype)[0] in "YMWDhm":
-            values = values.astype(f"{values.dtype.kind}8[s]")
+        if values.dtype.kind in "mM":
+            # Arrow would ignore the count in a unit such as 30 s.
+            unit = np.datetime_data(values.dtype)[0]
+            values = values.astype(
+                f"{values.dtype.kind}8[{'s' if unit in 'YMWDhm' else unit}]", copy=False
+            )
         if values.ndim != 1 or isinstance(column, Mapping):
             raise ValueError(f"its shape is {values.shape}")
         if np.ma.is_masked(values) and _is_masked_by_range(name, column):
@@ -277,6 +303,21 @@ def _in_arrow(name: str, column: Any, is_integer: bool) -> pa.Array | pa.Chunked
         raise
     except (TypeError, ValueError, pa.ArrowException) as error:
         raise InvalidError(f"Column `{name}` is not one row of numbers: {error}") from error
+
+
+def with_ranges_applied(table: Any, names: Collection[str]) -> Any:
+    """The table with NaN wherever one of these columns is beyond its valid range."""
+    masked = {}
+    for name in names if isinstance(table, Mapping) else ():
+        if name in table and _is_masked_by_range(name, column := table[name]):
+            values = decoded(name, without_stale_range(name, column))
+            if np.ma.is_masked(values):
+                plain = column.copy(data=np.ma.filled(values.astype("f8"), np.nan)).drop_encoding()
+                plain.attrs = {k: v for k, v in column.attrs.items() if k not in CODING}
+                masked[name] = plain
+    if not masked:
+        return table
+    return table.assign(masked) if hasattr(table, "data_vars") else {**table, **masked}
 
 
 def _is_masked_by_range(name: str, column: Any) -> bool:
@@ -302,8 +343,10 @@ def _plain_numbers(name: str, column: Any, is_integer: bool) -> Any:
         raise InvalidError(f"Column `{name}` needs whole numbers of 64 bits: {error}") from error
 
 
-def _has_decimals(column: Any) -> bool:
+def _has_objects(column: Any) -> bool:
+    """Whether a column has decimals, or `None` among its numbers."""
     if isinstance(column, pa.Array | pa.ChunkedArray):
-        return pa.types.is_decimal(column.type)
+        return pa.types.is_decimal(column.type) or pa.types.is_null(column.type)
     has_objects = isinstance(column, list) or getattr(getattr(column, "dtype", 0), "kind", 0) == "O"
-    return has_objects and any(isinstance(value, Decimal) for value in column)
+    kinds = {*map(type, column)} if has_objects else set()
+    return bool(kinds & {Decimal, type(None)}) and str not in kinds
