@@ -111,19 +111,24 @@ def test_an_assignment_that_cannot_fit_leaves_room_for_the_forecast():
         require_batch_of_forecast(cluster, 200_000)
 
 
-@open_bug("other", "P59, P61")
+@open_bug("other", "P59, P61", by_timing=True)
 def test_one_users_small_batches_leave_room_for_anothers():
     """One user's many small batches can have another user's first batch refused."""
     with sized([128] * 2) as cluster:
-        ada = user(cluster, "ada").simulation("gauges", adding, zeros(8))
-        bob = user(cluster, "bob").simulation("sondes", adding, zeros(8))
+        ada, bob, row = user(cluster, "ada"), user(cluster, "bob"), batch(1, 8)
+        gauges = [ada.simulation(f"gauge-{number}", adding, zeros(8)) for number in range(32)]
+        sondes = bob.simulation("sondes", adding, zeros(8))
         ada._transport.timeout_s = bob._transport.timeout_s = PATIENCE_S
-        row = batch(1, 8)
-        with contextlib.suppress(stratus.CapacityError, stratus.UnavailableError):
-            for number in range(12_288):
-                ada.observe(row, id=str(number))
+
+        def flood(sim):
+            with contextlib.suppress(stratus.CapacityError, stratus.UnavailableError):
+                for number in range(400):
+                    sim.observe(row, id=str(number))
+
+        with ThreadPoolExecutor(len(gauges)) as clients:
+            list(clients.map(flood, gauges))
         with defect(stratus.UnavailableError, "batches"):
-            bob.observe(row)
+            sondes.observe(row)
 
 
 def require_peak(nodes, limit_mib):
