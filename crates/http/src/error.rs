@@ -40,6 +40,8 @@ pub(crate) enum Kind {
 pub(crate) enum Code {
     /// The same data may be accepted in smaller requests.
     SendSmaller,
+    /// Nothing was done, and the same request may be accepted once there is room.
+    NoRoom,
 }
 
 #[derive(Debug, Serialize)]
@@ -90,7 +92,8 @@ impl From<ProtocolError> for Error {
                 };
             }
         };
-        kind.with_message(error.to_string())
+        let code = error.lacks_room().then_some(Code::NoRoom);
+        Error { code, ..kind.with_message(error.to_string()) }
     }
 }
 

@@ -55,7 +55,7 @@ impl Assigned {
         let blocks = blocks[0]..=blocks[blocks.len() - 1];
         Request::ConfirmPieces {
             of: self.draft(sim),
-            sent: Confirmation { blocks, digest, at: self.at },
+            sent: Confirmation { blocks, digest, at: self.at, room_until: None },
         }
     }
 }

@@ -295,7 +295,12 @@ impl World {
         // Every third batch has a reach of its own.
         let number = sim.next_sequence;
         let reach = (number % 3 == 2).then(|| [3, 6, 12].map(|it| (number / it % 2) as u8));
-        Booking { at, lifetime: self.one_in(4).then(|| 1 << self.rng.u32(..7)), reach }
+        Booking {
+            at,
+            lifetime: self.one_in(4).then(|| 1 << self.rng.u32(..7)),
+            reach,
+            ..Booking::default()
+        }
     }
 
     /// Resends a batch. With the same id it is a duplicate. With a new id, or in a fork that left

@@ -45,7 +45,9 @@ _folder = click.Path(exists=True, file_okay=False, writable=True, path_type=Path
     "--name-time", metavar="FORM", help="The date in a file's name, such as %Y%m%d_%H%M%S."
 )
 @click.option(
-    "--max-age", type=Duration(), help="Reject a file that is this much older than its cycle."
+    "--max-age",
+    type=Duration(),
+    help="Reject a file that is this much older than its cycle.  [default: a day older than the last]",
 )
 @click.option(
     "--backlog",
@@ -95,7 +97,7 @@ def cycle(model_file: str, folder: Path, every: float, **given: Any) -> None:
         cut_off_s=given["cut_off"] or 0,
         settle_s=0 if given["renamed"] else given["settle"],
         is_renamed=given["renamed"],
-        max_age_s=given["max_age"] or math.inf,
+        max_age_s=given["max_age"],
         invalid="drop" if given["drop_invalid"] else "raise",
         members=_members(given["members"]),
         until=given["until"] or math.inf,

@@ -25,6 +25,7 @@ def send(
     at: int | None,
     part: tuple[int, int] | None,
     progress: bool | None,
+    room_until: int | None = None,
 ) -> Ack | None:
     """Sends and confirms the pieces of the assignment at `path`, or one share of them.
 
@@ -46,6 +47,7 @@ def send(
             )
         digests = [json.loads(answers[piece["index"]])["digest"] for piece in pieces]
         sent = {"digests": digests, "first_piece": pieces[0]["index"], "at": at}
+        sent |= {"room_until": room_until} if room_until else {}
         request = Request("POST", path + query, json.dumps(sent).encode(), kind="batch")
         return json.loads(transport.send(request)[1])
 
@@ -59,7 +61,12 @@ def send(
     except BaseException:
         # The pieces of other clients may be confirmed already, and must stay.
         if part is None:
-            with contextlib.suppress(errors.Error):
-                transport.send(Request("DELETE", path, is_change=True), DISCARD_TIMEOUT_S)
+            discard(transport, path)
         raise
     return Ack.from_json(answer) if answer else None
+
+
+def discard(transport: Transport, path: str) -> None:
+    """Drops the draft at `path`, if the cluster answers soon."""
+    with contextlib.suppress(errors.Error):
+        transport.send(Request("DELETE", path, is_change=True), DISCARD_TIMEOUT_S)

@@ -323,7 +323,9 @@ def explained(refusal: InvalidError, grid: Grid) -> InvalidError:
 
 def _check_size(rows: int, size_bytes: int) -> None:
     if rows > MAX_ROWS or size_bytes > MAX_BYTES:
-        raise InvalidError(
+        refusal = InvalidError(
             f"A batch holds at most {MAX_ROWS:,} rows and {MAX_BYTES >> 20} MiB, and this has "
             f"{rows:,} rows and {size_bytes >> 20} MiB. `sim.ingest` sends it as many batches."
         )
+        refusal.code = "send_smaller"
+        raise refusal

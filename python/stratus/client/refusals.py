@@ -1,5 +1,7 @@
 """Turns a node's refusal into an exception."""
 
+from dataclasses import replace
+
 from stratus import errors
 from stratus.client.connections import Answer
 
@@ -24,6 +26,12 @@ def error_of(answer: Answer) -> errors.Error:
     if isinstance(error, errors.InvalidError):
         error.reasons = complaint.get("reasons", ())
     return error
+
+
+def final_if_no_room(answer: Answer) -> Answer:
+    """The answer for a caller that does not wait for room."""
+    lacks_room = answer.status == 503 and answer.complaint.get("code") == "no_room"
+    return replace(answer, status=507) if lacks_room else answer
 
 
 def unavailable(code: str | None, message: str) -> errors.Error:

@@ -18,18 +18,23 @@ class CommandError(Error):
     """A command failed, or ran out of time."""
 
 
+def timeout_s(settings: Settings) -> float:
+    """How long a command may take."""
+    return max(settings.deadline_s, MIN_TIMEOUT_S)
+
+
 def run(command: str, settings: Settings, cycle: Cycle, **variables: Any) -> None:
     """Runs a command in a shell, with facts about the cycle in `STRATUS_...` variables."""
     variables |= {"simulation": settings.name, "iteration": cycle.until, "time": cycle.date()}
     env = os.environ | {f"STRATUS_{name.upper()}": str(it) for name, it in variables.items()}
-    timeout_s = max(settings.deadline_s, MIN_TIMEOUT_S)
+    limit_s = timeout_s(settings)
     with subprocess.Popen(
         command, shell=True, env=env, stdin=subprocess.DEVNULL, process_group=0
     ) as process:
         try:
-            status = process.wait(timeout_s)
+            status = process.wait(limit_s)
         except subprocess.TimeoutExpired:
-            raise CommandError(f"`{command}` was stopped after {timeout_s:g} s") from None
+            raise CommandError(f"`{command}` was stopped after {limit_s:g} s") from None
         finally:
             if process.returncode is None:
                 with contextlib.suppress(ProcessLookupError):

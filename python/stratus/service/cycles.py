@@ -1,22 +1,21 @@
 """The service's outer loop: it opens the simulation, and does so again after any disturbance."""
 
-import contextlib
-import fcntl
 import logging
+import sqlite3
 import time
-from collections.abc import Callable, Iterator
-from pathlib import Path
+from collections.abc import Callable
 
 import xarray as xr
 
 from stratus import errors
 from stratus.client.cluster import Cluster
 from stratus.client.simulation import Simulation
-from stratus.service import reading
-from stratus.service.inbox import Inbox
+from stratus.service.failures import Inquiry
+from stratus.service.faults import NotNowError
 from stratus.service.journal import Journal
 from stratus.service.session import Session
 from stratus.service.settings import Settings
+from stratus.service.site import Site, opened
 
 RETRY_S = 1.0
 #: Waiting can mend these. A new cluster knows neither the token nor the simulation until its
@@ -28,6 +27,8 @@ PASSING = (
     errors.AccessError,
     errors.NotFoundError,
     errors.ExpiredError,
+    NotNowError,
+    OSError,
 )
 
 log = logging.getLogger(__name__)
@@ -38,26 +39,61 @@ Define = Callable[[Cluster, bool], Simulation]
 
 def serve(connect: Callable[[], Cluster], define: Define, settings: Settings) -> None:
     """Runs cycles until the last one, or until an error that waiting cannot mend."""
-    settings.records.mkdir(exist_ok=True)
-    with (
-        _only_service(settings.records),
-        contextlib.closing(Journal(settings.records / "journal.sqlite")) as journal,
-    ):
-        inbox, started = Inbox(settings.folder), time.monotonic()
-        inbox.scan()
-        reading.prepare()
-        _import_lazy_modules()
-        # Files that are already there must have settled before the first cycle that is due.
-        time.sleep(max(started + settings.settle_s - time.monotonic(), 0))
-        while True:
-            try:
-                with connect() as cluster:
-                    simulation = _open(cluster, define, settings, journal)
-                    if Session(cluster, simulation, settings, journal, inbox).run():
-                        return
-            except PASSING as error:
-                log.warning("trying again: %s", error)
-                time.sleep(RETRY_S)
+    try:
+        with opened(settings) as site:
+            site.inbox.scan()
+            _import_lazy_modules()
+            _keep_trying(connect, define, site)
+    except sqlite3.Error as error:
+        raise errors.Error(f"Cannot keep the journal in {settings.records}: {error}.") from error
+    except OSError as error:
+        raise errors.Error(f"Cannot use {settings.folder}: {error}.") from error
+
+
+def _keep_trying(connect: Callable[[], Cluster], define: Define, site: Site) -> None:
+    retried: set[int] = set()
+    while True:
+        try:
+            with connect() as cluster:
+                # Only cycles free room, so a request must not wait for it.
+                cluster._transport.waits_for_room = False
+                simulation = _open(cluster, define, site.settings, site.journal)
+                try:
+                    return Session(simulation, site).run()
+                except errors.ModelError:
+                    if not _mend(cluster, simulation, site, retried):
+                        raise
+        except PASSING as error:
+            log.warning("trying again: %s", error)
+            time.sleep(RETRY_S)
+        except sqlite3.OperationalError as error:
+            if error.sqlite_errorcode != sqlite3.SQLITE_FULL:
+                raise
+            log.warning("trying again: the disk of %s is full", site.settings.records)
+            time.sleep(RETRY_S)
+
+
+def _mend(cluster: Cluster, simulation: Simulation, site: Site, retried: set[int]) -> bool:
+    """Lets a failed simulation go on, if it can. No iteration is `retried` unchanged twice."""
+    if not (failure := simulation.status()["failure"]):
+        return False
+    if simulation.wait((failed := failure["iteration"]) - 1) >= failed:
+        return True
+    if culprit := Inquiry(cluster, simulation, site.journal).culprit():
+        ids = [ack.id for ack in culprit]
+        site.inbox.explain(ids[0], f"It made iteration {failed} fail: {failure['message']}")
+        site.journal.set_aside(ids, failed)
+        simulation.set_aside(ids)
+        return True
+    if failed in retried:
+        return False
+    retried.add(failed)
+    log.error("iteration %d failed, but passes in a fork: %s", failed, failure["message"])
+    try:
+        simulation.clear_failure()
+    except (errors.AccessError, errors.ConflictError):
+        return False
+    return True
 
 
 def _import_lazy_modules() -> None:
@@ -69,9 +105,14 @@ def _open(cluster: Cluster, define: Define, settings: Settings, journal: Journal
     """The journal's simulation, through a handle that expires if the simulation goes back."""
     if not (known := journal.simulation()):
         simulation = define(cluster, True)
-        journal.begin(simulation.name, simulation.id)
+        journal.begin(simulation.name, simulation.identity)
         return simulation._fenced()
-    if known == (settings.name, cluster.open(settings.name).id):
+    if known[0] != settings.name:
+        raise errors.ConflictError(
+            f"{settings.folder} has fed {known[0]}, so give `--name {known[0]}`. "
+            f"Or to begin again with {settings.name}, remove {settings.records}."
+        )
+    if known[1] == cluster.open(settings.name).identity:
         simulation = define(cluster, False)._fenced()
         if _has_history(simulation, journal):
             return simulation
@@ -88,13 +129,3 @@ def _has_history(simulation: Simulation, journal: Journal) -> bool:
         return True
     commits = simulation.history(cycle.until, cycle.until + 1).commits
     return journal.published(cycle)[0] in (None, *(commit.digest for commit in commits))
-
-
-@contextlib.contextmanager
-def _only_service(records: Path) -> Iterator[None]:
-    with (records / "lock").open("w") as lock:
-        try:
-            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise errors.ConflictError(f"Another service is watching {records.parent}.") from None
-        yield

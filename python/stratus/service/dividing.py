@@ -1,70 +1,119 @@
-"""Sends a file as one batch, or as several if the cluster cannot take one so large.
+"""Sends a file as one batch, or as parts that the cluster acknowledges together or not at all."""
 
-A batch cannot be withdrawn. So all rows are checked before the first part is sent, and the journal
-lists every part beforehand, which makes a service that was killed send the rest before the cut-off.
-"""
-
-from typing import Any, Literal
+import hashlib
+import secrets
+from dataclasses import dataclass, replace
+from typing import Any
 
 from stratus import errors
-from stratus.client.batches import is_too_large
+from stratus.client import batches
+from stratus.client.assignment import discard
 from stratus.client.history import Ack
 from stratus.client.sending import Booking
 from stratus.client.simulation import Simulation
-from stratus.service.journal import Journal
+from stratus.client.transport import Request, segment
+from stratus.service.faults import NotNowError
+
+#: Tables, by the numbers of their first rows in their file.
+Parts = dict[int, Any]
 
 
-def parts_of(name: str, table: Any, rows: int) -> dict[str, Any]:
-    """A file's batches of this many rows, by the ids that `ingest` gives them."""
-    starts = range(0, len(table), rows)
-    return {f"{name}#{start}" if start else name: table.slice(start, rows) for start in starts}
+class LateError(NotNowError):
+    """The iteration that a file was booked for has started."""
+
+
+@dataclass(frozen=True)
+class CycleBooking(Booking):
+    """A booking with the options that only the service uses."""
+
+    #: A batch is refused unless there is still room to run to this iteration.
+    room_until: int | None = None
+    #: The draft that the batch joins, and its place there.
+    part: str | None = None
+
+
+def part_id(name: str, start: int) -> str:
+    """The id that `ingest` gives a file's batch."""
+    return f"{name}#{start}" if start else name
+
+
+def discard_draft(simulation: Simulation, name: str) -> None:
+    """Frees the room that a file's parts take, unless they have been acknowledged."""
+    discard(simulation._transport, f"{simulation._path}/assignments/{_draft_id(name)}")
 
 
 class FileSender:
-    """Sends whole tables, and records their batches in the journal."""
+    """Sends the rows of one file."""
 
-    def __init__(
-        self, simulation: Simulation, journal: Journal, invalid: Literal["raise", "drop"]
-    ) -> None:
-        self._simulation, self._journal, self._invalid = simulation, journal, invalid
-        self._sender = simulation._sender(Booking(invalid=invalid))
+    def __init__(self, simulation: Simulation, name: str, booking: CycleBooking) -> None:
+        self._simulation, self._name, self._booking = simulation, name, booking
+        self._sender = simulation._sender(booking)
 
-    def send_batch(self, id: str, table: Any, at: int | None) -> Ack:
-        ack = self._simulation.observe(table, id, at=at, invalid=self._invalid)
-        self._journal.add_batches([ack])
-        return ack
+    def parts_as_sent(self, first: Ack, table: Any) -> Parts:
+        """A file, divided as it was when it got this first batch."""
+        parts = _cut({0: table}, first.sent_rows or len(table) or 1)
+        ids = (part_id(self._name, start) for start in parts)
+        is_divided = first.sent_rows == self._sender.small_rows or all(map(self._sender.find, ids))
+        return parts if is_divided else {0: table}
 
-    def send_new(self, name: str, table: Any, at: int) -> Ack:
-        """Returns the acknowledgment of the first batch."""
+    def send(self, parts: Parts) -> list[Ack]:
+        """Sends the parts that the simulation lacks, cut smaller if need be.
+
+        Raises `ConflictError`, and adds nothing, if it has other rows under any of their ids.
+        """
         try:
-            return self.send_batch(name, table, at)
+            return self._complete(parts)
         except errors.Error as refusal:
-            if not is_too_large(refusal) or len(table) <= self._sender.small_rows:
+            if not batches.is_too_large(refusal):
                 raise
-        return self._send_parts(name, parts_of(name, table, self._sender.small_rows), at)
+            new = {start: it for start, it in parts.items() if not self._find(start)}
+            if len(smaller := _cut(new, self._sender.small_rows)) == len(new):
+                raise
+        return self._complete(dict(sorted((parts | smaller).items())))
 
-    def send_known(self, first: Ack, table: Any, at: int) -> Ack:
-        """Raises unless the simulation has these rows. Sends the parts that it had no room for."""
-        parts = parts_of(first.id, table, first.sent_rows or len(table) or 1)
-        is_own = first.sent_rows == self._sender.small_rows
-        if len(parts) > 1 and (is_own or all(map(self._simulation.batch, parts))):
-            return self._send_parts(first.id, parts, at)
-        return self.send_batch(first.id, table, None)
-
-    def _send_parts(self, name: str, parts: dict[str, Any], at: int) -> Ack:
-        new = [id for id in parts if not self._simulation.batch(id)]
-        acks = {id: self.send_batch(id, parts[id], None) for id in parts if id not in new}
-        # A part that will be refused goes first.
-        new.sort(key=lambda id: self._is_valid(id, parts[id]))
-        self._journal.expect_batches(new, at)
+    def _complete(self, parts: Parts) -> list[Ack]:
+        new = {start: it for start, it in parts.items() if not self._find(start)}
+        comparer = self._simulation._sender(Booking(invalid=self._booking.invalid))
+        old = (it for it in parts if it not in new)
+        acks = [comparer.send(comparer.prepare(parts[it], part_id(self._name, it))) for it in old]
         try:
-            for id in new:
-                acks[id] = self.send_batch(id, parts[id], at)
-        except (errors.InvalidError, errors.ConflictError, errors.CapacityError):
-            for id in parts.keys() - acks.keys():
-                self._journal.forget_batch(id)
-            raise
-        return acks[name]
+            return acks + self._add(new)
+        except errors.ConflictError as conflict:
+            if any(map(self._find, new)):
+                raise
+            raise LateError(str(conflict)) from conflict
 
-    def _is_valid(self, id: str, table: Any) -> bool:
-        return self._sender._fingerprint(self._sender.prepare(table, id).body) is not None
+    def _add(self, parts: Parts) -> list[Ack]:
+        prepared = (self._sender.prepare(parts[it], part_id(self._name, it)) for it in parts)
+        if len(parts) <= 1:
+            return [*map(self._sender.send, prepared)]
+        simulation, attempt = self._simulation, f"{_draft_id(self._name)},{secrets.token_hex(8)}"
+        try:
+            for index, batch in enumerate(prepared):
+                query = replace(self._booking, part=f"{attempt},{index},{len(parts)}").query()
+                path = f"{simulation._path}/batches/{segment(batch.id)}?{query}"
+                try:
+                    simulation._transport.send(Request("POST", path, batch.body, kind="batch"))
+                except errors.InvalidError as refusal:
+                    reason = batches.explained(refusal, simulation.grid)
+                    raise errors.InvalidError(f"{batch.id}: {reason}") from None
+        finally:
+            discard_draft(simulation, self._name)
+        if len(acks := [*filter(None, map(self._find, parts))]) < len(parts):
+            raise NotNowError("The cluster dropped some of its parts before the last had arrived.")
+        return acks
+
+    def _find(self, start: int) -> Ack | None:
+        return self._simulation.batch(part_id(self._name, start))
+
+
+def _cut(parts: Parts, rows: int) -> Parts:
+    return {
+        start + offset: table.slice(offset, rows)
+        for start, table in parts.items()
+        for offset in range(0, len(table) or 1, rows)
+    }
+
+
+def _draft_id(name: str) -> str:
+    return hashlib.sha256(name.encode()).hexdigest()[:16]

@@ -1,45 +1,146 @@
-"""Finds the batch that has made the model fail."""
+"""Finds out, in forks, what has made the model fail.
+
+A failure that names a batch shows only where the model noticed. The batch is blamed if it fails on
+earlier states too. If it does not, the state is at fault, and setting batches aside cannot mend that.
+"""
 
 import bisect
 import contextlib
+from collections.abc import Sequence
 from typing import Any
 
 from stratus import errors
 from stratus.client.cluster import Cluster
+from stratus.client.history import Ack
 from stratus.client.simulation import Simulation
+from stratus.service.journal import Journal
 
 #: It leaves room for the trial's ending, within the 128 bytes of a name.
 MAX_STEM = 90
+#: A message names at most this many inputs.
+MAX_NAMED = 20
+
+#: An assignment, or all the batches of one file.
+Input = list[Ack]
 
 
-def culprit(cluster: Cluster, simulation: Simulation, failure: dict[str, Any]) -> str | None:
-    """The id of a batch to set aside, or `None` if the iteration fails without any batch too.
+class Inquiry:
+    """One failure, of a simulation that has committed all the iterations before it."""
 
-    A failure in a trigger names its batch. Otherwise forks try the iteration with fewer batches.
-    The culprit is then the first that cannot be added to those that were acknowledged before it.
-    """
-    failed = failure["iteration"]
-    if simulation.wait(failed - 1) >= failed:
-        return None
-    if failure["batch"] is not None:
-        return failure["batch"]
-    lifetime = simulation.status()["model"]["lifetime"]
-    acks = simulation.history(failed - 1).batches
-    live = [ack.id for ack in acks if ack.first_iteration <= failed < ack.end(lifetime)]
-    name = f"{simulation.name[:MAX_STEM]}:trial-{simulation.id}"
+    def __init__(self, cluster: Cluster, simulation: Simulation, journal: Journal) -> None:
+        self._cluster, self._simulation, self._journal = cluster, simulation, journal
+        status = simulation.status()
+        self._failure: dict[str, Any] = status["failure"]
+        self._failed, self._oldest = self._failure["iteration"], status["oldest"]
+        cycle = next(iter(journal.cycles_after(self._failed - 1)), None)
+        #: The commit from which the failed cycle began.
+        self._start = max(
+            min(cycle.first if cycle else self._failed, self._failed) - 1, self._oldest
+        )
+        self._lifetime = status["model"]["lifetime"]
+        acks = simulation.history(self._start).batches
+        self._acks = [it for it in acks if it.first_iteration <= self._failed]
+        inputs: dict[tuple[str, int], Input] = {}
+        for ack in (it for it in self._acks if self._failed < it.end(self._lifetime)):
+            name, _ = journal.file_of(ack.id, ack.first_iteration)
+            inputs.setdefault((name, ack.first_iteration), []).append(ack)
+        self._assignments = [it for it in inputs.values() if it[0].is_assignment]
+        self._files = [it for it in inputs.values() if not it[0].is_assignment]
 
-    def fails_with(count: int) -> bool:
+    def culprit(self) -> Input | None:
+        """The input to set aside, or `None` if the failure does not repeat.
+
+        Raises `ModelError` if it repeats, but no input that can be set aside is its cause.
+        """
+        assignments, files = self._assignments, self._files
+        decided = self._journal.set_aside_from(self._failed)
+        if again := next((it for it in assignments + files if it[0].id in decided), None):
+            return again
+        named = next((it for it in files if self._failure["batch"] in (a.id for a in it)), None)
+        try:
+            return self._culprit_by_trials(named)
+        except errors.CapacityError:
+            if not named:
+                raise
+        # With no room for a trial, the failure is believed, but not for one cycle after another.
+        first = min(
+            it.sequence for it in self._acks if it.first_iteration == named[0].first_iteration
+        )
+        if any(it.is_set_aside for it in self._simulation.batches(max(first - 1, 0), first)):
+            raise self._stop(named, "So did the file before it, and a fork to try it does not fit.")
+        return named
+
+    def _culprit_by_trials(self, named: Input | None) -> Input | None:
+        assignments, files = self._assignments, self._files
+        if not named and not self._fails(assignments + files):
+            return None
+        if assignments and (self._fails(assignments) or not self._fails(files)):
+            return assignments[-1]
+        suspect = named
+        if not suspect:
+            counts = range(len(files))
+            count = bisect.bisect_left(
+                counts, True, key=lambda n: self._fails(assignments + files[:n])
+            )
+            if not count:
+                raise self._stop(None, "It fails with no observations too.")
+            if not self._fails([*assignments, suspect := files[count - 1]]):
+                # It is one file too many, as when a sum overflows.
+                return suspect
+        for commit in dict.fromkeys([self._start, self._oldest]):
+            if (commit < self._failed - 1 or assignments) and self._passes_on(commit, suspect):
+                raise self._stop(suspect, self._suspicion(commit, suspect))
+        return suspect
+
+    def _fails(self, inputs: Sequence[Input]) -> bool:
+        """Whether the iteration fails with only these inputs."""
+        return self._trial(inputs, self._failed - 1, self._failed - 1)
+
+    def _passes_on(self, commit: int, suspect: Input) -> bool:
+        """Whether the cycle so far passes with this input alone, from an earlier state."""
+        try:
+            return not self._trial([suspect], self._start, commit)
+        except (errors.InvalidError, errors.ExpiredError):
+            # This raises if it is the handle that has expired.
+            self._simulation.status()
+            return False
+
+    def _trial(self, inputs: Sequence[Input], start: int, state: int) -> bool:
+        """Whether a fork of commit `start` fails, with these inputs and the cells of `state`."""
+        simulation, kept = self._simulation, {ack.id for it in inputs for ack in it}
+        name = f"{simulation.name[:MAX_STEM]}:trial-{simulation.id}"
         # A service that was killed may have left its trial.
         with contextlib.suppress(errors.NotFoundError):
-            cluster.open(name).delete()
-        trial = simulation.fork(name, failed - 1, without=live[count:], later_batches=True)
+            self._cluster.open(name).delete()
+        live = (
+            it for it in self._acks if max(start + 1, it.first_iteration) < it.end(self._lifetime)
+        )
+        without = [it.id for it in live if it.id not in kept]
+        trial = simulation.fork(name, start, without=without, later_batches=True)
         try:
-            trial.run(failed, progress=False)
+            if state != start:
+                trial.assign(simulation.read(state), f"{name}/state", at=start + 1, progress=False)
+            trial.run(self._failed, progress=False)
         except errors.ModelError:
             return True
         finally:
             trial.delete()
         return False
 
-    count = bisect.bisect_left(range(len(live)), True, key=fails_with)
-    return live[count - 1] if count else None
+    def _suspicion(self, commit: int, suspect: Input) -> str:
+        acks = self._simulation.history(commit).batches
+        since = [it for it in acks if commit < it.first_iteration <= self._failed]
+        ids = [it.id for it in since if it not in suspect][-MAX_NAMED:]
+        return (
+            f"But it passes on commit {commit}, so the state has been spoilt since. The latest "
+            f"inputs were {ids}. Restore a commit from before the bad one, without it."
+        )
+
+    def _stop(self, suspect: Input | None, why: str) -> errors.ModelError:
+        lines = [f"{self._simulation.name} failed: {self._failure['message']}"]
+        if suspect:
+            ids = [it.id for it in suspect]
+            why = (
+                f"{ids[0]} fails. {why} Or to go on without this file, call `sim.set_aside({ids})`."
+            )
+        return errors.ModelError("\n".join([*lines, why, "New files wait in the watched folder."]))

@@ -1,32 +1,38 @@
-"""Takes one file, so that it counts once, and whole or not at all."""
+"""Takes one file, so that it counts once, and whole or not at all.
+
+A file is taken, or bad, or waits. It is bad only if its own name or bytes were refused.
+"""
 
 import logging
 import sqlite3
 import time
 from collections.abc import Callable
 from contextlib import AbstractContextManager
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
 from stratus import errors
-from stratus.client.batches import is_too_large
+from stratus.client import kinds
 from stratus.client.history import Ack
 from stratus.client.simulation import Simulation
-from stratus.service import metrics, reading
-from stratus.service.dividing import FileSender
-from stratus.service.inbox import Arrival, Inbox
-from stratus.service.journal import Cycle, Journal
-from stratus.service.settings import Settings
+from stratus.client.table_files import CSV_ENDING, InputFile
+from stratus.service import metrics
+from stratus.service.copies import hash_of, safe_commit
+from stratus.service.dividing import CycleBooking, FileSender, LateError, discard_draft, part_id
+from stratus.service.faults import NotNowError, is_the_machines
+from stratus.service.inbox import Arrival
+from stratus.service.journal import Cycle, SentFile
+from stratus.service.reading import Order, UnreadableError
+from stratus.service.site import Site
 
 #: A file that cannot be decoded is rejected once it has not changed for this many settling times.
 PATIENCE = 30
-#: How long a file waits after the cluster had no room for it.
+#: The longest that a file waits before it is tried again.
 RETRY_S = 10.0
 
 log = logging.getLogger(__name__)
 
-#: Any other exception while a file is read or encoded rejects the file.
-NOT_THE_FILES = errors.Error, OSError, MemoryError, ImportError, sqlite3.Error
 #: Gives the cycle that takes files, if any, and keeps it open within its block.
 OpenCycle = Callable[[], AbstractContextManager[Cycle | None]]
 
@@ -34,100 +40,225 @@ OpenCycle = Callable[[], AbstractContextManager[Cycle | None]]
 class Files:
     """What becomes of each file."""
 
-    def __init__(
-        self, simulation: Simulation, settings: Settings, journal: Journal, inbox: Inbox
-    ) -> None:
-        self._simulation, self._settings = simulation, settings
-        self._journal, self._inbox = journal, inbox
-        self._sender = FileSender(simulation, journal, settings.invalid)
-        schema = simulation._description["model"]["observation"]
-        self._fields = {field["name"]: field["dtype"] for field in schema}
+    def __init__(self, simulation: Simulation, site: Site) -> None:
+        self._simulation, self._settings, self._readers = simulation, site.settings, site.readers
+        self._journal, self._inbox, self._copies = site.journal, site.inbox, site.copies
+        model = simulation._description["model"]
+        fields = {field["name"]: field["dtype"] for field in model["observation"]}
+        names = [kind["name"] for kind in model["kinds"]]
+        self._types = kinds.file_types(fields, names, simulation.grid)
 
     def is_for(self, file: Arrival, cycle: Cycle) -> bool:
         """Whether `cycle` may take the file, which otherwise waits for a later one."""
         try:
-            is_dated = self._settings.name_time or self._settings.backlog == "each"
-            return not is_dated or self._date(file) <= cycle.date_s
+            early_s = self._date(file) - cycle.date_s
         except errors.InvalidError:
             return True
+        if self._settings.name_time or self._settings.backlog == "each":
+            return early_s <= 0
+        # A late cycle takes all that has arrived, but for what came when a later one was due.
+        return early_s < self._settings.period_s
 
     def take(self, file: Arrival, open_cycle: OpenCycle) -> None:
         """Sends a file for the cycle that is open once it has been read, and moves it."""
+        copy = None
         try:
-            self._take(file, open_cycle)
-        except (OSError, MemoryError, ImportError) as error:
-            log.error("%a stays where it is: %a", file.path.name, error)
-            file.retry_s = time.monotonic() + RETRY_S
-
-    def _take(self, file: Arrival, open_cycle: OpenCycle) -> None:
-        try:
-            date_s, table = self._date(file), self._read(file.path)
-            with open_cycle() as cycle:
-                if cycle is None or file.has_changed():
-                    return
-                ack = self._send(file.path.name, table, date_s, cycle)
-                if not file.has_changed():
-                    self._inbox.mark_taken(file.path)
+            self._take(file, copy := self._copies.make(file.path), open_cycle)
         except Exception as error:
-            return self._refuse(file, error)
-        metrics.taken_files.inc()
-        log.info("%s: %d rows from iteration %d", ack.id, len(table), ack.first_iteration)
+            reason = str(error).replace(str(copy or file.path), str(file.path)) or repr(error)
+            self._refuse(file, error, reason)
+        finally:
+            if copy and not self._journal.has_copy(copy.parent.name):
+                self._copies.remove(copy.parent.name)
 
     def send_again(self, id: str, first: int) -> None:
-        """Gives a simulation a batch that the journal has from iteration `first` on."""
-        name, starts = self._journal.file_of(id)
-        if id not in starts:
-            return None
-        if not (path := self._inbox.find(name)):
+        """Gives a simulation the file whose batch the journal has from iteration `first` on.
+
+        The file is given up only if its bytes are gone. Any other trouble is raised.
+        """
+        name, spans = self._journal.file_of(id, first)
+        sent = self._journal.file(name)
+        if not (source := self._source(name, sent)):
             self._inbox.explain(name, "The cluster has lost this batch, and taken/ lacks its file.")
-            metrics.rejected_files.inc()
-            return self._journal.forget_batch(id)
+            return self._journal.forget_batches([part_id(name, it) for it in spans])
+        copy, acks = self._copies.make(source), []
         try:
-            table, start = self._read(path), starts[id]
-            end = min((it for it in starts.values() if it > start), default=len(table))
-            self._sender.send_batch(id, table.slice(start, end - start), first)
-            return None
-        except errors.ConflictError:
+            acks = self._send_spans(copy, sent, spans, first)
+        except LateError:
             log.warning("%s is late, since someone else has run iteration %d", name, first)
-            self._inbox.put_back(path)
-        except errors.InvalidError as refusal:
-            self._inbox.reject(path, refusal)
-        for part in starts:
-            self._journal.forget_batch(part)
+            self._inbox.put_back(copy)
+        except (errors.InvalidError, errors.ConflictError) as refusal:
+            self._inbox.explain(name, f"The cluster has lost this batch. {refusal}")
+        finally:
+            self._copies.remove(copy.parent.name)
+        self._journal.add_batches(acks)
+        self._journal.forget_batches([] if acks else [part_id(name, it) for it in spans])
+
+    def release_copies(self) -> None:
+        """Deletes the copies of the files that the archive has, or all if there is no archive."""
+        safe = safe_commit(self._simulation.status())
+        for file in self._journal.copied_files():
+            if file.first <= safe:
+                self._release(file)
+
+    def discard_drafts(self) -> None:
+        """Frees the room of the parts that a service sent just before it was killed."""
+        for file in self._journal.copied_files():
+            if not self._journal.has_batch(file.name):
+                discard_draft(self._simulation, file.name)
+
+    def _take(self, file: Arrival, copy: Path, open_cycle: OpenCycle) -> None:
+        name, ending = file.path.name, CSV_ENDING.search(file.path.name)
+        if ending and not ending[1] and not self._settings.is_renamed:
+            raise UnreadableError(
+                "Nothing shows whether a plain CSV file is whole. Compress it. Or have it renamed "
+                "into the folder once it is written, and give the service --renamed."
+            )
+        if file.is_link and (other := self._journal.name_of(file.origin, hash_of(copy), name)):
+            log.info("%s is another name for %s, which counts once", name, other)
+            return self._inbox.mark_taken(file.path, copy)
+        table = self._read(copy, self._settings.csv)
+        with open_cycle() as cycle:
+            if cycle is None or file.has_changed():
+                return None
+            status = self._simulation.status()
+            sent = self._send(file, copy, table, cycle, status)
+            if not file.has_changed():
+                self._inbox.mark_taken(file.path, copy)
+            else:
+                self._inbox.add_taken(copy)
+        if not status["is_archived"]:
+            self._release(sent)
+        metrics.taken_files.inc()
+        log.info("%s: %d rows from iteration %d", name, len(table), sent.first)
+
+    def _send(
+        self, file: Arrival, copy: Path, table: Any, cycle: Cycle, status: dict[str, Any]
+    ) -> SentFile:
+        settings, name, date_s = self._settings, file.path.name, self._date(file)
+        sent = SentFile(
+            name,
+            copy.parent.name,
+            hash_of(copy),
+            file.origin,
+            date_s,
+            cycle.first,
+            status["rewind_count"],
+            settings.invalid,
+            settings.csv,
+        )
+        room_until = settings.room_until(cycle.until, status["retention"])
+        booking = CycleBooking(cycle.first, invalid=settings.invalid, room_until=room_until)
+        sender = FileSender(self._simulation, name, booking)
+        if known := self._simulation.batch(name):
+            acks = sender.send(sender.parts_as_sent(known, table))
+            self._record(sent := replace(sent, first=known.first_iteration))
+        else:
+            self._check_age(date_s, cycle)
+            # The batch may count even if the service never hears so.
+            self._record(sent)
+            acks = sender.send({0: table})
+            if (age_s := cycle.date_s - date_s) >= settings.period_s:
+                log.warning(
+                    "%s is %.0f s older than its analysis, of %s", name, age_s, cycle.date()
+                )
+                metrics.late_files.inc()
+        self._journal.add_batches(acks)
+        return sent
+
+    def _send_spans(
+        self, copy: Path, sent: SentFile | None, spans: dict[int, int | None], first: int
+    ) -> list[Ack]:
+        """Without a record, which the first journals lack, the file is trusted."""
+        if sent and hash_of(copy) != sent.hash:
+            raise errors.InvalidError("Its file has been changed since it was taken.")
+        options = sent or self._settings
+        try:
+            table = self._read(copy, options.csv)
+        except UnreadableError as error:
+            if sent:
+                raise NotNowError(f"{copy.name} was read before, but not now: {error}") from error
+            raise
+        sender = FileSender(
+            self._simulation, copy.name, CycleBooking(first, invalid=options.invalid)
+        )
+        return sender.send({start: table.slice(start, rows) for start, rows in spans.items()})
+
+    def _source(self, name: str, sent: SentFile | None) -> Path | None:
+        """After a restore to a chosen commit, taken/ decides, so that a file can be taken back."""
+        taken = self._inbox.find(name)
+        if sent and sent.copy and (own := self._copies.path(sent.copy, name)).exists():
+            if taken:
+                return own
+            if sent.rewind_count >= self._simulation.status()["rewind_count"]:
+                self._inbox.add_taken(own)
+                return own
+        return taken
+
+    def _record(self, file: SentFile) -> None:
+        earlier = self._journal.file(file.name)
+        self._journal.add_file(file)
+        self._copies.remove(earlier.copy if earlier else None)
+
+    def _release(self, file: SentFile) -> None:
+        self._journal.release_copy(file.copy)
+        self._copies.remove(file.copy)
 
     def _date(self, file: Arrival) -> float:
         if self._settings.name_time:
             return self._settings.date_in_name(file.path.name)
         return file.written_s - self._settings.cut_off_s
 
-    def _read(self, path: Path) -> Any:
-        return reading.read(path, self._fields, self._simulation.grid, self._settings)
-
-    def _send(self, name: str, table: Any, date_s: float, cycle: Cycle) -> Ack:
-        if known := self._simulation.batch(name):
-            return self._sender.send_known(known, table, cycle.first)
-        if (age_s := cycle.date_s - date_s) > self._settings.max_age_s:
+    def _check_age(self, date_s: float, cycle: Cycle) -> None:
+        last = self._journal.last_through(cycle.first - 1)
+        most_s = self._settings.allowed_age_s(cycle.date_s - last.date_s if last else 0)
+        if (age_s := cycle.date_s - date_s) > most_s:
             raise errors.InvalidError(
                 f"It is {age_s:.0f} s older than the analysis of {cycle.date()}, and --max-age "
-                f"allows {self._settings.max_age_s:g} s."
+                f"allows {most_s:.0f} s."
             )
-        ack = self._sender.send_new(name, table, cycle.first)
-        metrics.late_files.inc(age_s >= self._settings.period_s)
-        return ack
 
-    def _refuse(self, file: Arrival, error: Exception) -> None:
-        """Rejects a file, or has it wait. An error that is not about the file is raised again."""
-        is_refusal = isinstance(error, errors.InvalidError | errors.ConflictError) or is_too_large(
-            error
-        )
+    def _read(self, copy: Path, csv: dict[str, Any]) -> Any:
+        """Reads a copy as if it lay in the watched folder, whose name may be a partition."""
+        file = InputFile.of(self._settings.folder / copy.name)
+        options = file.csv and replace(file.csv, path=copy, **csv)
+        order = Order(replace(file, path=copy, csv=options), self._types, self._simulation.grid)
+        return self._readers.read(order)
+
+    def _refuse(self, file: Arrival, error: Exception, reason: str) -> None:
+        """Rejects a file, or has it wait. An error that any file would meet is raised again."""
         patience_s = PATIENCE * self._settings.settle_s
-        if isinstance(error, errors.CapacityError) and not is_refusal:
-            log.warning("%s stays until there is room: %s", file.path.name, error)
-            file.retry_s = time.monotonic() + RETRY_S
-        elif isinstance(error, NOT_THE_FILES) and not is_refusal:
+        if _is_the_clusters(file, error):
             raise error
-        elif isinstance(error, reading.UnreadableError) and file.unchanged_s < patience_s:
+        if file.has_changed():
+            return None
+        if isinstance(error, UnreadableError) and file.unchanged_s < patience_s:
             log.warning("%a cannot be read, and may still be being written", file.path.name)
             file.retry_s = file.seen_s + patience_s
-        elif not file.has_changed():
-            self._inbox.reject(file.path, error)
+            return None
+        if _is_the_files(error):
+            try:
+                return self._inbox.reject(file.path, reason)
+            except OSError as failure:
+                reason = f"{reason} It cannot be moved to rejected/: {failure}"
+        log.warning("%a stays, and will be tried again: %a", file.path.name, reason)
+        metrics.failed_uploads.inc()
+        file.retry_s = time.monotonic() + min(RETRY_S, self._settings.period_s)
+
+
+def _is_the_clusters(file: Arrival, error: Exception) -> bool:
+    if isinstance(error, errors.UnavailableError):
+        is_news = not file.has_failed
+        file.timeouts += 1
+        return is_news
+    of_one_file = errors.InvalidError | errors.ConflictError | errors.CapacityError
+    return isinstance(error, errors.Error) and not isinstance(error, of_one_file | NotNowError)
+
+
+def _is_the_files(error: Exception) -> bool:
+    if isinstance(error, errors.Error):
+        is_refusal = isinstance(error, errors.InvalidError | errors.ConflictError)
+    else:
+        # Libraries refuse a strange name or table in their own ways.
+        is_refusal = not isinstance(error, OSError | sqlite3.Error)
+    return is_refusal and not is_the_machines(error)

@@ -1,21 +1,40 @@
 """Runs an outside forecast from one analysis to the date of the next, and assigns its result."""
 
 import logging
+import re
 import secrets
 import shutil
+import sqlite3
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
-from stratus import errors
+from stratus import durable, errors
+from stratus.client import assignment
+from stratus.client.initial import Initial
 from stratus.client.simulation import Simulation
-from stratus.durable import flush
+from stratus.client.sources import check_place
+from stratus.client.transport import segment
 from stratus.member_files import MemberFiles
 from stratus.service import commands, metrics
-from stratus.service.journal import Cycle, Journal
+from stratus.service.copies import safe_commit
+from stratus.service.faults import NotNowError, is_the_machines
+from stratus.service.journal import Cycle, Forecast, Journal
 from stratus.service.settings import Settings
 
 #: How the ids of the assignments begin. No file has such a name.
 ID_PREFIX = "forecast/"
+ID = re.compile(ID_PREFIX + r"\d+(\.\d+)?")
+#: How often the command is tried for a cycle that is repeated, before its analysis may change.
+MAX_REPEATS = 3
+#: These are about the simulation as a whole, and so are no failure of one forecast.
+_OF_THE_CLUSTER = (
+    errors.UnavailableError,
+    errors.AccessError,
+    errors.ExpiredError,
+    errors.ModelError,
+    sqlite3.Error,
+)
 
 log = logging.getLogger(__name__)
 
@@ -27,84 +46,138 @@ class Forecasts:
         self._simulation, self._settings, self._journal = simulation, settings, journal
         self._folder = settings.records.absolute() / "forecasts"
 
-    def has_result(self, cycle: Cycle) -> bool:
-        return self._result(cycle.first).exists()
+    def date_of(self, cycle: Cycle) -> int | None:
+        """The date of the first guess that the simulation has for a cycle, if it has one."""
+        assigned = self._assigned(cycle.first)
+        return assigned[-1].date_s if assigned else None
 
     def prepare(self, cycle: Cycle) -> None:
         """Has `cycle` start from a forecast. If that fails, it starts from the last analysis."""
-        last = self._journal.last_through(cycle.first - 1)
-        if not self._settings.forecast or not last or self._simulation.batch(_id(cycle.first)):
+        if not self._settings.forecast or not self._journal.last_through(cycle.first - 1):
             return
+        # An assignment cannot be withdrawn. If a cycle gets another date, a second one overrides it.
+        count = len(self._assigned(cycle.first))
+        id = f"{ID_PREFIX}{cycle.first}" + (f".{count + 1}" if count else "")
+        room_until = self._settings.room_until(cycle.until, self._simulation.retention)
         try:
-            if not self.has_result(cycle):
-                self._clear()
-                self._run(self._settings.forecast, last, cycle)
-        except (commands.CommandError, errors.InvalidError, OSError) as error:
-            return _report(cycle.first, error)
-        self.assign(cycle.first)
+            self._clear(cycle.first)
+            self._provide(id, cycle, room_until)
+        except _OF_THE_CLUSTER:
+            raise
+        except Exception as error:  # Each library reports damage in its own ways.
+            self._give_up(id, cycle, error)
 
-    def assign(self, first: int) -> None:
-        """Assigns the result that iteration `first` is to read."""
-        try:
-            paths = _files_in(self._result(first))
-            if not paths:
-                raise errors.InvalidError("it has left no file")
-            source: Any = paths[0] if len(paths) == 1 and self._settings.members is None else paths
-            ack = self._simulation.assign(source, _id(first), at=first, progress=False)
-        except (errors.InvalidError, errors.ConflictError, OSError) as error:
-            self._journal.forget_batch(_id(first))
-            shutil.rmtree(self._result(first), ignore_errors=True)
-            return _report(first, error)
+    def send_again(self, id: str, first: int) -> None:
+        """Gives a simulation the first guess that the journal has for iteration `first`."""
+        until = first + self._settings.iterations - 1
+        cycle = next(iter(self._journal.cycles_after(first - 1)), Cycle(first, until, 0))
+        dates = (it.date_s for it in self._journal.forecasts(first) if it.id == id)
+        cycle = replace(cycle, first=first, date_s=next(dates, cycle.date_s))
+        self._simulation.run(first - 1, progress=False)
+        for left in reversed(range(MAX_REPEATS)):
+            try:
+                return self._provide(id, cycle, None)
+            except (*_OF_THE_CLUSTER, errors.CapacityError):
+                raise
+            except Exception as error:
+                if is_the_machines(error):
+                    raise NotNowError(f"{id} cannot be assigned now: {error}") from error
+                self._discard(self._result(id))
+                if not left:
+                    self._give_up(id, cycle, error)
+
+    def _provide(self, id: str, cycle: Cycle, room_until: int | None) -> None:
+        """Assigns a result that was made for the cycle's date from the simulation's own analysis."""
+        (start,) = self._simulation._commits(cycle.first - 1, cycle.first)
+        wanted, result = Forecast(id, cycle.first, cycle.date_s, start["digest"]), self._result(id)
+        if wanted not in self._journal.forecasts(cycle.first) or not result.exists():
+            durable.make_folder(self._folder)
+            self._discard(result)
+            self._journal.add_forecast(wanted)
+            self._run(cycle, result)
+        if not (paths := _files_in(result)):
+            raise errors.InvalidError("it has left no file")
+        source: Any = paths[0] if len(paths) == 1 and self._settings.members is None else paths
+        simulation, path = self._simulation, f"{self._simulation._path}/assignments/{segment(id)}"
+        check_place(source, simulation._description)
+        cells = Initial.assigned(source, simulation._description, None, False)
+        ack = assignment.send(
+            simulation._transport, path, cells, cycle.first, None, False, room_until
+        )
         self._journal.add_batches([ack] if ack else [])
 
-    def _result(self, first: int) -> Path:
-        return self._folder / str(first)
+    def _give_up(self, id: str, cycle: Cycle, error: Exception) -> None:
+        log.error("iteration %d goes on without a forecast: %s", cycle.first, error)
+        metrics.failed_commands.inc()
+        self._journal.forget_batches([id])
+        self._discard(self._result(id))
 
-    def _run(self, command: str, last: Cycle, cycle: Cycle) -> None:
+    def _assigned(self, first: int) -> list[Forecast]:
+        return [it for it in self._journal.forecasts(first) if self._simulation.batch(it.id)]
+
+    def _result(self, id: str) -> Path:
+        return self._folder / id.removeprefix(ID_PREFIX)
+
+    def _work_folder(self) -> Path:
         # The command of a service that was killed may still be writing to its own folder.
-        work = self._folder / f"work-{secrets.token_hex(4)}"
-        given, made = work / "input", work / "output"
-        for folder in given, made:
-            folder.mkdir(parents=True)
-        self._write_analysis(given, cycle.first - 1)
-        variables = {"start": last.date(), "seconds": cycle.date_s - last.date_s}
-        commands.run(command, self._settings, cycle, input=given, output=made, **variables)
-        for path in [*made.rglob("*"), made]:
-            flush(path)
-        made.rename(self._result(cycle.first))
-        flush(self._folder)
-        shutil.rmtree(work, ignore_errors=True)
+        return self._folder / f"work-{secrets.token_hex(4)}"
 
-    def _write_analysis(self, folder: Path, commit: int) -> None:
+    def _discard(self, result: Path) -> None:
+        """Deletes a result, so that no part of it is ever left under its name."""
+        if result.exists():
+            result.rename(work := self._work_folder())
+            durable.flush(self._folder)
+            shutil.rmtree(work, ignore_errors=True)
+
+    def _run(self, cycle: Cycle, result: Path) -> None:
+        command, last = self._settings.forecast, self._journal.last_through(cycle.first - 1)
+        if not command or not last:
+            raise errors.InvalidError("its result cannot be used, and there is no --forecast")
+        work = self._work_folder()
+        try:
+            given, made = work / "input", work / "output"
+            for folder in given, made:
+                folder.mkdir(parents=True)
+            self._write_analysis(given, cycle.first)
+            variables = {"start": last.date(), "seconds": cycle.date_s - last.date_s}
+            commands.run(command, self._settings, cycle, input=given, output=made, **variables)
+            # A link may lead to a file that the next run writes over, so the result is a copy.
+            (visible := work / "visible").mkdir()
+            for path in _files_in(made):
+                (visible / path.name).symlink_to(path)
+            durable.copy(visible, result)
+        finally:
+            shutil.rmtree(work, ignore_errors=True)
+
+    def _write_analysis(self, folder: Path, first: int) -> None:
         if self._settings.members is None:
-            self._simulation.export(folder / "analysis.zarr", commit, progress=False)
+            self._simulation.export(folder / "analysis.zarr", first - 1, progress=False)
             return
-        newest = self._newest()
-        files = MemberFiles(_files_in(newest) if newest else self._settings.members)
+        template = self._template(first)
+        files = MemberFiles(_files_in(template) if template else self._settings.members)
         targets = (folder / f"member-{n + 1:04d}.nc" for n in range(len(files.paths)))
-        files.write(self._simulation.read(commit), to=targets)
+        files.write(self._simulation.read(first - 1), to=targets)
 
-    def _newest(self) -> Path | None:
-        """The last result, from which the present analysis began."""
-        return max(self._folder.glob("[0-9]*"), key=lambda it: int(it.name), default=None)
+    def _template(self, first: int) -> Path | None:
+        """The last result that took part before iteration `first`."""
+        earlier = (it for it in self._folder.glob("[0-9]*") if _place(it)[0] < first)
+        for result in sorted(earlier, key=_place, reverse=True):
+            if (ack := self._simulation.batch(ID_PREFIX + result.name)) and not ack.is_set_aside:
+                return result
+        return None
 
-    def _clear(self) -> None:
+    def _clear(self, first: int) -> None:
         """Deletes the results that no restore would need, and abandoned work."""
-        status = self._simulation.status()
-        safe = (status["archived"] or 0) if status["is_archived"] else status["committed"]
-        for folder in {*self._folder.glob("*")} - {self._newest() or self._folder}:
-            if not folder.name.isdigit() or int(folder.name) <= safe:
-                shutil.rmtree(folder, ignore_errors=True)
+        safe, template = safe_commit(self._simulation.status()), self._template(first)
+        for folder in {*self._folder.glob("*")} - {template}:
+            if not folder.name[0].isdigit() or _place(folder)[0] <= safe:
+                self._discard(folder)
 
 
 def _files_in(result: Path) -> list[Path]:
-    return sorted(result.glob("[!.]*"))
+    return sorted(it for it in result.iterdir() if not it.name.startswith("."))
 
 
-def _id(first: int) -> str:
-    return f"{ID_PREFIX}{first}"
-
-
-def _report(first: int, error: Exception) -> None:
-    log.error("iteration %d goes on without a forecast: %s", first, error)
-    metrics.failed_commands.inc()
+def _place(result: Path) -> list[int]:
+    """A result's iteration, and its number if it overrides another."""
+    return [int(number) for number in result.name.split(".")]

@@ -1,19 +1,27 @@
 """The watched folder. A file leaves it only when its batch is durable, or is refused for good."""
 
+import contextlib
 import itertools
 import logging
+import math
 import os
 import stat
 import time
 from dataclasses import dataclass
 from pathlib import Path
 
+from stratus import durable
 from stratus.service import metrics
 
 #: Programs give these endings to files that they are still writing.
 UNFINISHED = (".tmp", ".part", ".partial", ".filepart")
-#: A name has at most 255 bytes, and that of a rejected file must leave room for its endings.
-MAX_REJECTED_NAME_BYTES = 235
+MAX_NAME_BYTES = 255
+#: It leaves room for a number and `.reason`.
+MAX_REJECTED_NAME_BYTES = MAX_NAME_BYTES - 20
+#: A file that has met no answer in this many sessions is itself taken to be the reason.
+MAX_TIMEOUTS = 2
+#: As many links as Linux follows.
+MAX_LINKS = 40
 
 log = logging.getLogger(__name__)
 
@@ -31,8 +39,27 @@ class Arrival:
     seen_s: float
     #: When it was written, counted from 1970, but no later than it was first seen.
     written_s: float
+    #: When the folder was last seen without it, by the monotonic clock.
+    absent_s: float
     #: By the monotonic clock, it is not tried again before this.
     retry_s: float = 0.0
+    #: How often the cluster has given no answer to it.
+    timeouts: int = 0
+
+    @property
+    def has_failed(self) -> bool:
+        """Whether it has been tried, and waits."""
+        return self.retry_s > 0 or self.timeouts >= MAX_TIMEOUTS
+
+    @property
+    def is_link(self) -> bool:
+        """Whether its contents have another name too."""
+        return self.path.is_symlink() or self.path.stat().st_nlink > 1
+
+    @property
+    def origin(self) -> str:
+        """The same for all the names of one file."""
+        return ":".join(map(str, self.version))
 
     @property
     def unchanged_s(self) -> float:
@@ -48,44 +75,56 @@ class Inbox:
     def __init__(self, folder: Path) -> None:
         self._folder = folder
         self._seen: dict[Path, Arrival] = {}
+        self._scanned_s = -math.inf
 
     def scan(self) -> list[Arrival]:
         """The files that wait, in the order of their names."""
-        seen = {}
+        seen, began_s = {}, time.monotonic()
         for path in sorted(self._folder.iterdir()):
-            is_hidden = path.name[0] in "._" or path.suffix in UNFINISHED
-            if not is_hidden and (version := _version(path)):
-                old = self._seen.get(path)
-                new = Arrival(path, version, time.monotonic(), min(version[2] / 1e9, time.time()))
+            if _is_offered(path) and (version := _version(path)) and not self._is_alias(path):
+                old, written_s = self._seen.get(path), min(version[2] / 1e9, time.time())
+                new = Arrival(path, version, time.monotonic(), written_s, self._scanned_s)
                 seen[path] = old if old and old.version == version else new
-        self._seen = seen
+        self._seen, self._scanned_s = seen, began_s
         metrics.waiting_files.set(len(seen))
         return list(seen.values())
 
     def find(self, name: str) -> Path | None:
-        """A file that was taken. An operator may have moved it back."""
-        paths = self._folder / "taken" / name, self._folder / name
-        return next((it for it in paths if it.name == name and _version(it)), None)
+        """A file that was taken, or that an operator has moved back. Raises if it cannot tell."""
+        if (taken := self._folder / "taken").is_symlink():
+            # Its disk may be away.
+            taken.stat()
+        paths = taken / name, self._folder / name
+        is_a_name = paths[0].name == name and len(os.fsencode(name)) <= MAX_NAME_BYTES
+        return next((it for it in paths if is_a_name and it.is_file()), None)
 
-    def mark_taken(self, path: Path) -> None:
-        path.replace(self._subfolder("taken") / path.name)
+    def mark_taken(self, path: Path, copy: Path) -> None:
+        """Moves a file to taken/. A link gives way to a `copy` of what it led to."""
+        if path.is_symlink():
+            self.add_taken(copy)
+            durable.remove(path)
+        else:
+            _move(path, self._subfolder("taken") / path.name)
 
-    def put_back(self, path: Path) -> None:
+    def add_taken(self, copy: Path) -> None:
+        durable.copy(copy, self._subfolder("taken") / copy.name)
+
+    def put_back(self, copy: Path) -> None:
         """Has a taken file sent again, unless another of its name is waiting."""
-        if not (target := self._folder / path.name).exists():
-            path.replace(target)
+        if not (target := self._folder / copy.name).exists():
+            durable.copy(copy, target)
 
     def reject(self, path: Path, reason: object) -> None:
-        path.replace(self.explain(path.name, reason))
-        metrics.rejected_files.inc()
+        _move(path, self.explain(path.name, reason))
 
     def explain(self, name: str, reason: object) -> Path:
         """Records why a file does not count. Returns a free path for it, beside the reason."""
         folder = self._subfolder("rejected")
         short = os.fsdecode(os.fsencode(name.replace("/", "_"))[:MAX_REJECTED_NAME_BYTES])
         names = (short if n == 1 else f"{short}.{n}" for n in itertools.count(1))
-        free = next(it for it in names if not (folder / it).exists())
-        (folder / f"{free}.reason").write_text(f"{reason}\n", errors="replace")
+        free = next(it for it in names if not os.path.lexists(folder / it))
+        durable.write(folder / f"{free}.reason", f"{reason}\n".encode(errors="replace"))
+        metrics.rejected_files.inc()
         # A name that is not UTF-8 cannot be written to every log.
         message = f"{name} is set aside: {reason}"
         log.error("%s", message.encode(errors="backslashreplace").decode())
@@ -94,7 +133,36 @@ class Inbox:
     def _subfolder(self, name: str) -> Path:
         # An operator may have removed it, to clear it out.
         (folder := self._folder / name).mkdir(exist_ok=True)
+        durable.flush(self._folder)
         return folder
+
+    def _is_alias(self, path: Path) -> bool:
+        """Whether this is a link to a file that the folder offers, or has offered, by itself."""
+        if not os.path.islink(path):  # noqa: PTH114  (`Path` raises if the disk is away.)
+            return False
+        own = {os.path.realpath(self._folder / it) for it in (".", "taken", "rejected")}
+        with contextlib.suppress(OSError):
+            for _ in range(MAX_LINKS):
+                path = path.parent / path.readlink()
+                if _is_offered(path) and os.path.realpath(path.parent) in own:
+                    return True
+        return False
+
+
+def _is_offered(path: Path) -> bool:
+    return not path.name.startswith((".", "_")) and path.suffix not in UNFINISHED
+
+
+def _move(path: Path, target: Path) -> None:
+    """A link still leads to its file afterwards."""
+    if path.is_symlink():
+        durable.symlink(target, path.resolve())
+        durable.remove(path)
+    elif target.exists() and not target.is_symlink() and path.samefile(target):
+        # Renaming one name of a file to another does nothing.
+        durable.remove(path)
+    else:
+        durable.move(path, target)
 
 
 def _version(path: Path) -> Version | None:

@@ -1,16 +1,19 @@
 """The service's durable record of its cycles and their batches, in SQLite."""
 
+import itertools
+import json
 import re
 import sqlite3
 import threading
 import time
-from dataclasses import astuple, dataclass
+from dataclasses import astuple, dataclass, replace
 from pathlib import Path
 from typing import Any
 
 from stratus.client.history import Ack
+from stratus.errors import ConflictError
 
-_TABLES = """
+_FIRST_TABLES = """
 create table if not exists simulation (name text not null, id integer not null);
 create table if not exists cycles (
     first integer not null,
@@ -28,8 +31,30 @@ create table if not exists batches (id text primary key, first integer, sequence
 create index if not exists batches_by_first on batches (first);
 create index if not exists batches_by_sequence on batches (sequence);
 """
-#: Above every sequence of a batch.
-_UNSENT = 1 << 62
+_TO_FORMAT_1 = """
+alter table simulation rename to old_simulation;
+-- The journal has every batch whose sequence is below `recorded`.
+create table simulation (name text not null, identity text not null, recorded integer not null);
+insert into simulation select name, id || '-0000000000000000', 0 from old_simulation;
+drop table old_simulation;
+create table set_aside (id text primary key, iteration integer not null);
+create table files (
+    name text primary key, copy text, hash text, origin text, date_s real, first integer,
+    rewind_count integer, invalid text, csv text
+);
+create index files_by_origin on files (origin);
+create index files_by_first on files (first);
+create index copied_files on files (copy) where copy is not null;
+create table forecasts (id text primary key, first integer, date_s integer, start_digest text);
+create index forecasts_by_first on forecasts (first);
+insert into forecasts select 'forecast/' || cycles.first, cycles.first, cycles.date_s, last.digest
+    from cycles left join cycles as last on last.until = cycles.first - 1
+    where not cycles.is_closed or 'forecast/' || cycles.first in (select id from batches);
+"""
+#: The script that brings a journal from each format to the next. `user_version` has its format.
+_MIGRATIONS = [_FIRST_TABLES + _TO_FORMAT_1]
+#: Above every iteration.
+_NEVER = 1 << 62
 
 
 @dataclass(frozen=True)
@@ -47,6 +72,36 @@ class Cycle:
         return time.strftime(form, time.gmtime(self.date_s))
 
 
+@dataclass(frozen=True)
+class SentFile:
+    """A file that the cluster has been sent, or is about to be."""
+
+    name: str
+    #: The key of the service's own copy, until the archive has the batch.
+    copy: str | None
+    hash: str
+    #: What all the names of one file share.
+    origin: str
+    date_s: float
+    first: int
+    #: How often the simulation had been restored to a chosen commit.
+    rewind_count: int
+    #: The options with which it was read.
+    invalid: str
+    csv: dict[str, Any]
+
+
+@dataclass(frozen=True)
+class Forecast:
+    """A result of the outside forecast."""
+
+    id: str
+    first: int
+    date_s: int
+    #: The digest of the analysis that it was made from.
+    start_digest: str | None
+
+
 class Journal:
     """Each change is on disk when its method returns. Threads may share it."""
 
@@ -55,17 +110,23 @@ class Journal:
         self._database = sqlite3.connect(path, check_same_thread=False)
         # With an exclusive lock the write-ahead log needs no shared memory, so it works on NFS.
         modes = "pragma locking_mode=exclusive; pragma journal_mode=wal; pragma synchronous=full;"
-        self._database.executescript(modes + _TABLES)
+        self._database.executescript(modes)
+        ((found,),) = self._run("pragma user_version")
+        if found > len(_MIGRATIONS):
+            raise ConflictError(f"A later release of Stratus wrote {path}. Use that one.")
+        for number, script in enumerate(_MIGRATIONS[found:], found + 1):
+            self._database.executescript(f"begin; {script} pragma user_version={number}; commit;")
 
     def close(self) -> None:
-        self._database.close()
+        with self._lock:
+            self._database.close()
 
-    def simulation(self) -> tuple[str, int] | None:
-        """The name and id of the simulation that the journal describes."""
-        return next(iter(self._run("select name, id from simulation")), None)
+    def simulation(self) -> tuple[str, str] | None:
+        """The name and identity of the simulation that the journal describes."""
+        return next(iter(self._run("select name, identity from simulation")), None)
 
-    def begin(self, name: str, id: int) -> None:
-        self._run("insert into simulation values (?, ?)", name, id)
+    def begin(self, name: str, identity: str) -> None:
+        self._run("insert into simulation values (?, ?, 0)", name, identity)
 
     def save(self, cycle: Cycle) -> None:
         self._run(
@@ -83,44 +144,124 @@ class Journal:
     def last_through(self, commit: int) -> Cycle | None:
         return next(iter(self._cycles("until <= ? order by until desc limit 1", commit)), None)
 
+    def last_closed(self) -> Cycle | None:
+        return self.last_through(cycle.first - 1 if (cycle := self.open_cycle()) else _NEVER)
+
+    def open_cycle(self) -> Cycle | None:
+        """The cycle that takes files. Only the last can be open."""
+        return cycle if (cycle := self.last_through(_NEVER)) and not cycle.is_closed else None
+
     def due_through(self, commit: int) -> list[Cycle]:
         """The cycles that are to be published, oldest first."""
         return self._cycles("is_due and is_closed and until <= ? order by until", commit)
 
-    def rewind(self, commit: int) -> None:
+    def rewind(self, commit: int, batch_count: int) -> None:
         """Notes that the later cycles are yet to be computed, and so may come out differently."""
         self._run("update cycles set is_due = 1 where until > ?", commit)
+        self._run("update simulation set recorded = min(recorded, ?)", batch_count)
 
     def published(self, cycle: Cycle) -> tuple[str | None, str | None]:
         """The digest and the hash of the inputs that were last published for a cycle."""
         return self._run("select digest, inputs from cycles where until = ?", cycle.until)[0]
 
-    def mark_published(self, cycle: Cycle, digest: str | None, inputs: str | None) -> None:
-        change = "update cycles set is_due = 0, digest = ?, inputs = ? where until = ?"
-        self._run(change, digest, inputs, cycle.until)
+    def mark_published(
+        self, cycle: Cycle, digest: str | None, inputs: str | None, is_due: bool
+    ) -> None:
+        change = "update cycles set is_due = ?, digest = ?, inputs = ? where until = ?"
+        self._run(change, is_due, digest, inputs, cycle.until)
+
+    def published_date_s(self) -> int:
+        """The date of the newest analysis that was published, or 0."""
+        cycles = self._cycles(
+            "digest is not null and until < ? order by until desc limit 1", _NEVER
+        )
+        return cycles[0].date_s if cycles else 0
 
     def add_batches(self, acks: list[Ack]) -> None:
-        self._put_batches([(ack.id, ack.first_iteration, ack.sequence) for ack in acks])
+        rows = [(ack.id, ack.first_iteration, ack.sequence) for ack in acks]
+        self._run_each("replace into batches values (?, ?, ?)", rows)
 
-    def expect_batches(self, ids: list[str], first: int) -> None:
-        """Lists batches that are about to be sent, after all that have been."""
-        self._put_batches([(id, first, place) for place, id in enumerate(ids, _UNSENT)])
+    def recorded(self) -> int:
+        """The sequence from which the journal may lack some of the simulation's batches."""
+        return self._run("select recorded from simulation")[0][0]
 
-    def file_of(self, id: str) -> tuple[str, dict[str, int]]:
-        """The name of a batch's file, and the first row of each listed batch of that file."""
+    def record(self, acks: list[Ack]) -> None:
+        """Adds the batches that follow those which are `recorded`."""
+        self.add_batches(acks)
+        self._run("update simulation set recorded = ?", acks[-1].sequence + 1)
+
+    def has_batch(self, id: str) -> bool:
+        return bool(self._run("select 1 from batches where id = ?", id))
+
+    def forget_batches(self, ids: list[str]) -> None:
+        for table in "set_aside", "batches":
+            self._run_each(f"delete from {table} where id = ?", [(id,) for id in ids])
+
+    def set_aside(self, ids: list[str], iteration: int) -> None:
+        self._run_each("replace into set_aside values (?, ?)", [(id, iteration) for id in ids])
+
+    def set_aside_from(self, iteration: int) -> set[str]:
+        """The batches that were found to make this iteration fail."""
+        return {
+            id for (id,) in self._run("select id from set_aside where iteration = ?", iteration)
+        }
+
+    def file_of(self, id: str, first: int) -> tuple[str, dict[int, int | None]]:
+        """The name of a batch's file, and the sizes of its batches that begin at iteration `first`.
+
+        They are listed by their first rows. A file that is one batch has no size.
+        """
         name = re.sub(r"#\d+$", "", id)
-        listed = self._run("select id from batches where id between ? and ?", name, f"{name}$")
-        matches = (re.fullmatch(re.escape(name) + r"(?:#(\d+))?", it) for (it,) in listed)
-        starts = {match[0]: int(match[1] or 0) for match in matches if match}
+        listed = self._run(
+            "select id, first from batches where id between ? and ?", name, f"{name}$"
+        )
+        pattern = re.escape(name) + r"(?:#([1-9]\d*))?"
+        parts = {it: (int(m[1] or 0), at) for it, at in listed if (m := re.fullmatch(pattern, it))}
         # A file's own name may end in such a number.
-        return (name, starts) if name in starts or id not in starts else (id, {id: 0})
+        if (
+            name not in parts
+            or id not in parts
+            or len(parts) == 1
+            or (id != name and self.file(id))
+        ):
+            return id, {0: None}
+        starts = sorted(start for start, _ in parts.values())
+        sizes = {a: b - a for a, b in itertools.pairwise([*starts, starts[-1] + starts[1]])}
+        return name, {start: sizes[start] for start, at in sorted(parts.values()) if at == first}
 
-    def _put_batches(self, rows: list[tuple[str, int, int]]) -> None:
-        with self._lock, self._database:
-            self._database.executemany("replace into batches values (?, ?, ?)", rows)
+    def add_file(self, file: SentFile) -> None:
+        row = *astuple(file)[:-1], json.dumps(file.csv)
+        self._run("replace into files values (?, ?, ?, ?, ?, ?, ?, ?, ?)", *row)
 
-    def forget_batch(self, id: str) -> None:
-        self._run("delete from batches where id = ?", id)
+    def file(self, name: str) -> SentFile | None:
+        return next(iter(self._files("name = ?", name)), None)
+
+    def copied_files(self) -> list[SentFile]:
+        """The files of which the service keeps a copy."""
+        return self._files("copy is not null")
+
+    def has_copy(self, key: str) -> bool:
+        return bool(self._files("copy = ?", key))
+
+    def release_copy(self, key: str | None) -> None:
+        self._run("update files set copy = null where copy = ?", key)
+
+    def name_of(self, origin: str, hash: str, other_than: str) -> str | None:
+        """The name under which the very same file has counted."""
+        files = self._files("origin = ? and hash = ? and name != ?", origin, hash, other_than)
+        return next((it.name for it in files if self.has_batch(it.name)), None)
+
+    def newest_date_s(self, first: int) -> float:
+        """The latest date of a file that was sent for this iteration."""
+        return max((it.date_s for it in self._files("first = ?", first)), default=0)
+
+    def add_forecast(self, forecast: Forecast) -> None:
+        self._run("replace into forecasts values (?, ?, ?, ?)", *astuple(forecast))
+
+    def forecasts(self, first: int) -> list[Forecast]:
+        """The results that were made for an iteration, oldest first."""
+        rows = self._run("select * from forecasts where first = ? order by length(id), id", first)
+        return [Forecast(*row) for row in rows]
 
     def batches_after(self, commit: int, count: int) -> list[tuple[str, int]]:
         """The id and first iteration of each batch that a simulation may lack, in their order.
@@ -133,6 +274,14 @@ class Journal:
     def _cycles(self, condition: str, commit: int) -> list[Cycle]:
         query = f"select first, until, date_s, is_closed from cycles where {condition}"
         return [Cycle(*row) for row in self._run(query, commit)]
+
+    def _files(self, condition: str, *values: Any) -> list[SentFile]:
+        rows = self._run(f"select * from files where {condition}", *values)
+        return [replace(SentFile(*row), csv=json.loads(row[-1])) for row in rows]
+
+    def _run_each(self, statement: str, rows: list[Any]) -> None:
+        with self._lock, self._database:
+            self._database.executemany(statement, rows)
 
     def _run(self, statement: str, *values: Any) -> list[Any]:
         with self._lock, self._database:

@@ -3,160 +3,170 @@
 import hashlib
 import json
 import logging
-import shutil
+import math
 import threading
-from concurrent.futures import Future, ThreadPoolExecutor, wait
+import time
 from dataclasses import asdict
-from pathlib import Path
-from typing import Self
+from typing import Any
 
 from stratus import errors
 from stratus.client.simulation import Simulation
-from stratus.durable import flush
 from stratus.service import commands, metrics
+from stratus.service.analyses import Analyses
 from stratus.service.journal import Cycle, Journal
 from stratus.service.settings import Settings
-from stratus.time_axis import TimeAxis
 
 log = logging.getLogger(__name__)
 
 
 class Publisher:
-    """Exports each analysis, points `latest` to it, and then runs the command that tells others."""
+    """Exports each analysis, points `latest` to it, and then runs the command that tells others.
 
-    def __init__(self, simulation: Simulation, settings: Settings, journal: Journal) -> None:
-        self._simulation, self._settings, self._journal = simulation, settings, journal
-        self._thread, self._stop = ThreadPoolExecutor(1), threading.Event()
-        self._passes: list[Future[None]] = []
-        self._committed = 0
+    One thread serves all sessions, so that none has to wait for a disk that hangs.
+    """
+
+    def __init__(self, settings: Settings, journal: Journal) -> None:
+        self._settings, self._journal = settings, journal
+        self._analyses = Analyses(settings.export, settings.name) if settings.export else None
+        #: The date of the newest analysis that was there when the service started, or 0.
+        self.found_date_s = self._analyses.newest_date_s() if self._analyses else 0
+        self._published_s = max(self.found_date_s, journal.published_date_s())
+        metrics.published_date.set(self._published_s)
         #: The cycles whose last attempt has failed, with the one that has waited longest first.
         self._failed: dict[Cycle, None] = {}
+        #: When the present attempt began, by the monotonic clock.
+        self._began_s = math.inf
+        #: Guards all that follows.
+        self._changed = threading.Condition()
+        self._simulation: Simulation | None = None
+        self._committed = 0
+        #: How many passes have been asked for, and how many of those are done.
+        self._asked = self._done = 0
+        self._error: Exception | None = None
+        self._is_closed = False
+        threading.Thread(target=self._work, daemon=True).start()
 
-    def __enter__(self) -> Self:
-        return self
+    def close(self) -> None:
+        with self._changed:
+            self._simulation, self._is_closed = None, True
+            self._changed.notify_all()
 
-    def __exit__(self, *_: object) -> None:
-        self._stop.set()
-        self._thread.shutdown(cancel_futures=True)
+    def follow(self, simulation: Simulation, status: dict[str, Any]) -> None:
+        """Begins a session with a simulation that has this status, and may have gone back."""
+        with self._changed:
+            self._simulation, self._committed = simulation, 0
+            self._journal.rewind(status["committed"], status["batch_count"])
 
     def publish_through(self, committed: int) -> None:
         """Begins to publish all that is due up to this commit."""
-        self._committed = committed
-        while self._passes and self._passes[0].done():
-            self._passes.pop(0).result()
-        self._passes.append(self._thread.submit(self._pass, committed))
+        with self._changed:
+            self._committed, self._asked = committed, self._asked + 1
+            self._changed.notify_all()
 
     def keep_up(self, timeout_s: float) -> None:
-        """Waits for all but the newest analysis, so that none expires while cycles catch up."""
-        wait(self._passes[:-1], timeout_s)
+        """Waits for all but the newest analysis, so that none expires while cycles catch up.
+
+        It does not wait for an attempt that has taken longer than a command may.
+        """
+        end_s, patience_s = time.monotonic() + timeout_s, commands.timeout_s(self._settings)
+        with self._changed:
+            while self._done < self._asked - 1:
+                if (left_s := min(end_s, self._began_s + patience_s) - time.monotonic()) <= 0:
+                    return
+                self._changed.wait(min(left_s, patience_s))
 
     def finish(self) -> None:
         """Waits for all analyses, and raises unless they are all published."""
-        for each in self._passes:
-            each.result()
-        if self._failed:
+        with self._changed:
+            self._changed.wait_for(lambda: self._done == self._asked)
+            if self._error:
+                raise self._error
+        if self._journal.due_through(self._committed):
             raise errors.Error("Some analyses were not published. Start the service again.")
 
-    def _pass(self, committed: int) -> None:
-        new = [it for it in self._journal.due_through(committed) if it not in self._failed]
-        old = list(self._failed)
+    def _work(self) -> None:
+        while True:
+            with self._changed:
+                self._changed.wait_for(lambda: self._done < self._asked or self._is_closed)
+                asked, simulation, committed = self._asked, self._simulation, self._committed
+            if not simulation:
+                return
+            error = None
+            try:
+                self._pass(simulation, committed)
+            except Exception as raised:
+                log.warning("publishing is put off: %s", raised)
+                error = raised
+            with self._changed:
+                self._done, self._error, self._began_s = asked, error, math.inf
+                self._changed.notify_all()
+
+    def _pass(self, simulation: Simulation, committed: int) -> None:
+        due = dict.fromkeys(self._journal.due_through(committed))
+        self._failed = {cycle: None for cycle in self._failed if cycle in due}
+        new, old = [it for it in due if it not in self._failed], list(self._failed)
         for cycle in new:
-            self._attempt(cycle)
+            self._attempt(simulation, cycle)
         # Old failures must not hold up a new analysis.
         for cycle in old:
-            if self._committed > committed or not self._attempt(cycle):
+            if self._committed > committed or not self._attempt(simulation, cycle):
                 break
 
-    def _attempt(self, cycle: Cycle) -> bool:
-        if self._stop.is_set():
+    def _attempt(self, simulation: Simulation, cycle: Cycle) -> bool:
+        if simulation is not self._simulation:
             return False
         self._failed.pop(cycle, None)
+        self._began_s = time.monotonic()
         try:
-            self._publish(cycle)
-            return True
+            published = self._publish(simulation, cycle)
         except commands.CommandError as error:
             log.error("cannot tell of %s, and will try again: %s", cycle.date(), error)
             metrics.failed_commands.inc()
-        except errors.ExpiredError:
-            # This raises if it is the handle that has expired.
-            self._simulation.status()
-            log.error("the analysis of %s expired before it could be exported", cycle.date())
-            metrics.failed_exports.inc()
-            self._journal.mark_published(cycle, None, None)
-            return True
-        except (errors.UnavailableError, errors.AccessError):
+        except (errors.UnavailableError, errors.AccessError, errors.ExpiredError):
             raise
-        except (errors.Error, OSError) as error:
+        except Exception as error:
             log.error(
                 "cannot write the analysis of %s, and will try again: %s", cycle.date(), error
             )
             metrics.failed_exports.inc()
+        else:
+            with self._changed:
+                # The simulation may have gone back meanwhile.
+                self._journal.mark_published(cycle, *published, simulation is not self._simulation)
+            return True
         self._failed[cycle] = None
         return False
 
-    def _publish(self, cycle: Cycle) -> None:
-        history = self._simulation.history(cycle.first - 1, cycle.until + 1)
-        acks = [ack for ack in history.batches if ack.first_iteration <= cycle.until]
-        new = [ack for ack in acks if ack.first_iteration >= cycle.first]
-        self._journal.add_batches(new)
-        lifetime = self._simulation._description["model"]["lifetime"]
-        # A batch that was set aside is also listed with the first iteration that lacks it.
-        acks = [it for it in acks if it.end(lifetime) + it.is_set_aside > cycle.first]
-        inputs = json.dumps([*map(asdict, acks)])
-        digest, inputs_hash = (
-            history.commits[-1].digest,
-            hashlib.sha256(inputs.encode()).hexdigest(),
-        )
-        if (earlier := self._journal.published(cycle)) != (digest, inputs_hash):
-            folder = self._settings.export
-            path = folder and self._export(folder.absolute(), cycle, digest, inputs)
+    def _publish(self, simulation: Simulation, cycle: Cycle) -> tuple[str | None, str | None]:
+        """Returns the digest and the hash of the inputs that others now know of."""
+        digest, inputs = _description(simulation, cycle)
+        wanted = digest, hashlib.sha256(inputs.encode()).hexdigest()
+        if (earlier := self._journal.published(cycle)) != wanted:
+            try:
+                path = self._analyses and self._analyses.add(simulation, cycle, digest, inputs)
+            except errors.ExpiredError:
+                # This raises if it is the handle that has expired.
+                simulation.status()
+                log.error("the analysis of %s expired before it could be exported", cycle.date())
+                metrics.failed_exports.inc()
+                if self._analyses:
+                    self._analyses.withdraw(cycle)
+                return None, None
             if earlier[0]:
                 log.warning("the analysis of %s has changed since it was published", cycle.date())
             if command := self._settings.notify:
                 commands.run(command, self._settings, cycle, analysis=path or "", digest=digest)
             log.info("published the analysis of %s", cycle.date())
-        self._journal.mark_published(cycle, digest, inputs_hash)
-        if cycle.until == self._committed:
-            metrics.published_date.set(cycle.date_s)
-
-    def _export(self, folder: Path, cycle: Cycle, digest: str, inputs: str) -> Path:
-        name = self._settings.name
-        dated = Path(cycle.date("%Y-%m-%d"), f"{name}-{cycle.date('%Y%m%dT%H%M%SZ')}.zarr")
-        held = _attributes(path := folder / dated)
-        if (held.get("stratus_digest"), held.get("stratus_inputs")) != (digest, inputs):
-            if old := held.get("stratus_digest"):
-                shutil.copytree(
-                    path, folder / "superseded" / f"{path.stem}-{old}.zarr", dirs_exist_ok=True
-                )
-            self._dated(cycle, inputs).export(path, cycle.until, overwrite=True, progress=False)
-        # The last service may have been killed just after it had renamed the store.
-        flush(path.parent)
-        _link(folder / f"{name}-{cycle.until:09d}.zarr", dated)
-        if not (latest := folder / "latest").is_symlink() or latest.readlink() < dated:
-            _link(latest, dated)
-        flush(folder)
-        return path
-
-    def _dated(self, cycle: Cycle, inputs: str) -> Simulation:
-        """A handle in whose Datasets the cycle's last commit has its date and its inputs."""
-        metadata = self._simulation._description["metadata"]
-        axis = TimeAxis(start_ns=cycle.date_s * 10**9 - cycle.until, step_ns=1)
-        attributes = metadata.get("attributes", {}) | {"stratus_inputs": inputs}
-        return self._simulation._altered(
-            metadata=metadata | {"time": asdict(axis), "attributes": attributes}
-        )
+        self._published_s = max(self._published_s, cycle.date_s)
+        metrics.published_date.set(self._published_s)
+        return wanted
 
 
-def _attributes(store: Path) -> dict[str, str]:
-    """Those of an export, or none if there is no readable one."""
-    try:
-        return json.loads((store / "zarr.json").read_text())["attributes"]
-    except (FileNotFoundError, ValueError, KeyError):
-        return {}
-
-
-def _link(path: Path, target: Path) -> None:
-    """Makes or replaces a symbolic link in one step."""
-    (draft := path.with_name(f".{path.name}.new")).unlink(missing_ok=True)
-    draft.symlink_to(target)
-    draft.replace(path)
+def _description(simulation: Simulation, cycle: Cycle) -> tuple[str, str]:
+    """The digest of a cycle's analysis, and its inputs as JSON."""
+    history = simulation.history(cycle.first - 1, cycle.until + 1)
+    lifetime = simulation._description["model"]["lifetime"]
+    acks = [ack for ack in history.batches if ack.first_iteration <= cycle.until]
+    # A batch that was set aside is also listed with the first iteration that lacks it.
+    acks = [it for it in acks if it.end(lifetime) + it.is_set_aside > cycle.first]
+    return history.commits[-1].digest, json.dumps([*map(asdict, acks)])

@@ -1,78 +1,117 @@
-"""Reads each file in a process of its own, so that no file can crash or hang the service."""
+"""Reads each file in a process of its own, so that no file can crash or hang the service.
 
-import multiprocessing
-from dataclasses import replace
-from multiprocessing.connection import Connection
-from pathlib import Path
+Readers are forked from a process that has imported the libraries and has no threads. It is reached
+through a pair of sockets, which needs no name in a folder that someone might clean.
+"""
+
+import importlib
+import os
+import signal
+import socket
+import subprocess
+import sys
+import threading
+from dataclasses import dataclass
+from multiprocessing.connection import Connection, Pipe
 from typing import Any
 
-from stratus.client.columns import usable_types
-from stratus.client.table_files import CSV_ENDING, InputFile, Rows
+from stratus.client.table_files import InputFile, Rows
 from stratus.errors import InvalidError
 from stratus.grid import Grid
-from stratus.service.settings import Settings
+from stratus.service.faults import NotNowError, is_the_machines
 
-TIMEOUT_S = 300.0
-
-_processes = multiprocessing.get_context("forkserver")
-_processes.set_forkserver_preload([__name__, "pyarrow.parquet", "stratus.radar"])
+TIMEOUT_S = 300
 
 
 class UnreadableError(InvalidError):
     """A file cannot be decoded. Its writer may not have finished."""
 
 
-def prepare() -> None:
-    """Starts the process from which readers are forked, so that the first file need not wait."""
-    (process := _processes.Process(target=int)).start()
-    process.join()
+@dataclass(frozen=True)
+class Order:
+    """A file to read, for a model whose columns have these types."""
 
+    file: InputFile
+    types: dict[str, str]
+    grid: Grid
 
-def read(path: Path, fields: dict[str, str], grid: Grid, settings: Settings) -> Any:
-    """The whole table of a file, for a model with these observation `fields`."""
-    answers, theirs = _processes.Pipe(duplex=False)
-    process = _processes.Process(
-        target=_answer, args=(theirs, path, fields, grid, settings), daemon=True
-    )
-    with answers:
-        with theirs:
-            process.start()
-        try:
-            is_ready = answers.poll(TIMEOUT_S)
-            answer = answers.recv() if is_ready else f"Reading it took over {TIMEOUT_S:g} s."
-        except (EOFError, OSError):
-            answer = "The process that read it crashed."
-        finally:
-            process.kill()
-            process.join()
-    if isinstance(answer, str):
-        raise UnreadableError(answer)
-    return answer
-
-
-def _answer(answers: Connection, *arguments: Any) -> None:
-    try:
-        answers.send(_table(*arguments))
-    except Exception as error:  # Each library reports damage in its own ways.
-        answers.send(str(error) or repr(error))
-
-
-def _table(path: Path, fields: dict[str, str], grid: Grid, settings: Settings) -> Any:
-    file = InputFile.of(path)
-    if not file.is_table:
+    def table(self) -> Any:
+        """All of the file's rows."""
+        if self.file.is_table:
+            return Rows(self.file, self.types).table()
         from stratus import radar
 
         try:
-            return radar.read(path, grid).table
+            return radar.read(self.file.path, self.grid).table
         except InvalidError as error:
             lead = "It does not end in .parquet or .csv, so it was taken for a radar volume."
             raise InvalidError(f"{lead} {error}") from error
-    if file.csv:
-        is_compressed = (ending := CSV_ENDING.search(path.name)) and ending[1]
-        if not (is_compressed or settings.is_renamed):
-            raise InvalidError(
-                "Nothing shows whether a plain CSV file is whole. Compress it. Or have it renamed "
-                "into the folder once it is written, and give the service --renamed."
-            )
-        file = replace(file, csv=replace(file.csv, **settings.csv))
-    return Rows(file, usable_types(fields, grid)).table()
+
+
+class Readers:
+    """Threads may share it."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._start()
+
+    def close(self) -> None:
+        self._socket.close()
+        self._parent.kill()
+        self._parent.wait()
+
+    def read(self, order: Order) -> Any:
+        """The whole table of a file."""
+        ours, theirs = Pipe()
+        with ours:
+            with theirs, self._lock:
+                if self._parent.poll() is not None:
+                    self._socket.close()
+                    self._start()
+                socket.send_fds(self._socket, [b"."], [theirs.fileno()])
+            try:
+                ours.recv()
+            except EOFError:
+                raise NotNowError("No process could be started to read it.") from None
+            ours.send(order)
+            try:
+                answer = ours.recv()
+            except (EOFError, OSError):
+                answer = UnreadableError(f"Its reader crashed, or took over {TIMEOUT_S} s.")
+        if isinstance(answer, Exception):
+            raise answer
+        return answer
+
+    def _start(self) -> None:
+        self._socket, theirs = socket.socketpair()
+        code = f"import sys; sys.path = {sys.path!r}; import {__name__} as it; it.fork_readers()"
+        with theirs:
+            self._parent = subprocess.Popen([sys.executable, "-c", code], stdin=theirs.fileno())
+
+
+def fork_readers() -> None:
+    """Forks a reader for each connection that arrives on standard input, until that is closed."""
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+    for module in "pyarrow.parquet", "stratus.radar":
+        importlib.import_module(module)
+    signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+    service = socket.socket(fileno=0)
+    while descriptors := socket.recv_fds(service, 1, 1)[1]:
+        with Connection(descriptors[0]) as connection:
+            if not os.fork():
+                try:
+                    service.close()
+                    _answer(connection)
+                finally:
+                    os._exit(0)
+
+
+def _answer(connection: Connection) -> None:
+    signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+    signal.alarm(TIMEOUT_S)
+    connection.send("ready")
+    try:
+        connection.send(connection.recv().table())
+    except Exception as error:  # Each library reports damage in its own ways.
+        kind = NotNowError if is_the_machines(error) else UnreadableError
+        connection.send(kind(str(error) or repr(error)))

@@ -1,22 +1,22 @@
 """Runs cycles for as long as the simulation stays within reach, and loses nothing."""
 
+import itertools
 import logging
+import math
 import time
 from dataclasses import replace
 
-from stratus import errors
-from stratus.client.cluster import Cluster
 from stratus.client.simulation import Simulation
-from stratus.service import failures, forecast, metrics
+from stratus.service import forecast, metrics
 from stratus.service.files import Files
-from stratus.service.inbox import Inbox
 from stratus.service.intake import Intake
-from stratus.service.journal import Cycle, Journal
-from stratus.service.publishing import Publisher
-from stratus.service.settings import Settings
+from stratus.service.journal import Cycle
+from stratus.service.site import Site
 
 #: How often a service that waits for a cut-off checks that the simulation has not gone back.
 CHECK_PERIOD_S = 5.0
+#: How many batches the journal records in one transaction.
+PAGE_BATCHES = 10_000
 
 log = logging.getLogger(__name__)
 
@@ -24,78 +24,78 @@ log = logging.getLogger(__name__)
 class Session:
     """Repeats what the journal has and the simulation lacks, and then follows the schedule."""
 
-    def __init__(
-        self,
-        cluster: Cluster,
-        simulation: Simulation,
-        settings: Settings,
-        journal: Journal,
-        inbox: Inbox,
-    ) -> None:
-        self._cluster, self._simulation, self._settings = cluster, simulation, settings
-        self._journal, self._inbox = journal, inbox
-        self._files = Files(simulation, settings, journal, inbox)
-        self._intake = Intake(self._files, inbox, settings.settle_s, simulation.is_ordered)
-        self._forecasts = forecast.Forecasts(simulation, settings, journal)
-        self._publisher = Publisher(simulation, settings, journal)
+    def __init__(self, simulation: Simulation, site: Site) -> None:
+        self._simulation, self._settings = simulation, site.settings
+        self._journal, self._publisher = site.journal, site.publisher
+        self._files = Files(simulation, site)
+        self._intake = Intake(
+            self._files, site.inbox, site.settings.settle_s, simulation.is_ordered
+        )
+        self._forecasts = forecast.Forecasts(simulation, site.settings, site.journal)
         self._status = status = simulation.status()
         #: The journal's batches that have yet to be looked for in the simulation.
-        self._unchecked = journal.batches_after(status["committed"], status["batch_count"])
+        self._unchecked = site.journal.batches_after(status["committed"], status["batch_count"])
 
-    def run(self) -> bool:
-        """Returns true after the last cycle, and false once a batch has been set aside."""
-        try:
-            with self._publisher, self._intake:
-                self._follow_schedule(self._catch_up())
-                self._publisher.finish()
-            return True
-        except errors.ModelError:
-            failure = self._simulation.status()["failure"]
-            if not failure or not (
-                id := failures.culprit(self._cluster, self._simulation, failure)
-            ):
-                raise
-        self._inbox.explain(
-            id, f"It made iteration {failure['iteration']} fail: {failure['message']}"
-        )
-        # A divided file goes as a whole.
-        parts = {it: self._simulation.batch(it) for it in {id, *self._journal.file_of(id)[1]}}
-        firsts = {it: ack.first_iteration for it, ack in parts.items() if ack}
-        self._simulation.set_aside([it for it in firsts if firsts[it] == firsts[id]])
-        return False
+    def run(self) -> None:
+        """Returns after the last cycle."""
+        self._publisher.follow(self._simulation, self._status)
+        self._files.discard_drafts()
+        cycle = self._catch_up()
+        with self._intake:
+            self._follow_schedule(cycle)
+        self._publisher.finish()
 
     def _catch_up(self) -> Cycle | None:
         """Finishes the cycles that were closed. Returns the next, unless the service is to end."""
         journal, committed = self._journal, self._status["committed"]
-        journal.rewind(committed)
-        self._publisher.publish_through(committed)
-        last = journal.last_through(committed)
-        for cycle in journal.cycles_after(committed):
-            if not cycle.is_closed and cycle.first > self._status["until"]:
-                self._send_again(cycle.until)
-                return cycle if cycle.first <= self._settings.until else None
-            if cycle.is_closed:
-                self._send_again(cycle.until)
-                self._compute(last := cycle)
-            else:
-                log.warning("someone else has run the simulation past iteration %d", cycle.first)
-                journal.forget(cycle)
+        self._publish_through(committed)
+        unclosed = journal.open_cycle()
+        for cycle in (it for it in journal.cycles_after(committed) if it.is_closed):
+            self._publisher.keep_up(math.inf)
+            self._send_again(cycle.until)
+            self._compute(cycle)
+        last = journal.last_closed()
+        if unclosed and not self._is_overtaken(unclosed):
+            self._send_again(unclosed.until)
+            is_wanted = unclosed.first <= self._settings.until
+            return self._rescheduled(unclosed, last) if is_wanted else None
         commit = max(self._status["until"], last.until if last else 0)
         self._send_again(commit + self._settings.iterations)
-        return self._add_cycle(
-            commit, last.date_s if last else self._settings.last_due(time.time())
+        date_s = max(last.date_s if last else 0, self._publisher.found_date_s)
+        if not last or commit > last.until:
+            # A journal that was put back does not know which dates those iterations have had.
+            date_s = max(date_s, self._settings.last_due(time.time()))
+        if unclosed:
+            log.warning("someone else has run the cycle from iteration %d", unclosed.first)
+            journal.forget(unclosed)
+        return self._add_cycle(commit, date_s)
+
+    def _is_overtaken(self, cycle: Cycle) -> bool:
+        """Whether someone else has gone past an open cycle, or has published its date."""
+        if self._status["until"] >= cycle.until:
+            return self._status["until"] > cycle.until or cycle.date_s <= time.time()
+        return cycle.date_s <= self._publisher.found_date_s
+
+    def _rescheduled(self, cycle: Cycle, last: Cycle | None) -> Cycle:
+        """An open cycle, with the date that the present settings give it."""
+        settings = self._settings
+        coming_s = settings.date_after(
+            max(settings.last_due(time.time()), last.date_s if last else 0)
         )
+        # No analysis is dated before a file that it has taken.
+        newest_s = math.ceil(self._journal.newest_date_s(cycle.first))
+        date_s = max(coming_s, settings.date_after(newest_s - 1))
+        return replace(cycle, date_s=min(date_s, settings.date_after(cycle.date_s - 1)))
 
     def _send_again(self, until: int) -> None:
-        """Sends the batches that the simulation has lost, of those that begin by `until`."""
+        """Sends the inputs that the simulation has lost, of those that begin by `until`."""
         due = [it for it in self._unchecked if it[1] <= until]
         self._unchecked = [it for it in self._unchecked if it[1] > until]
-        for id, first in (it for it in due if not self._simulation.batch(it[0])):
-            log.warning("the simulation lacks %s, so it is sent again", id)
-            if id.startswith(forecast.ID_PREFIX):
-                self._forecasts.assign(first)
-            else:
-                self._files.send_again(id, first)
+        for id, first in due:
+            if self._journal.has_batch(id) and not self._simulation.batch(id):
+                log.warning("the simulation lacks %s, so it is sent again", id)
+                source = self._forecasts if forecast.ID.fullmatch(id) else self._files
+                source.send_again(id, first)
 
     def _add_cycle(self, commit: int, date_s: int) -> Cycle | None:
         """The cycle after the analysis that has this commit and date, unless that is the last."""
@@ -108,24 +108,46 @@ class Session:
 
     def _follow_schedule(self, cycle: Cycle | None) -> None:
         while cycle:
-            self._intake.open(cycle := self._skip_backlog(cycle))
-            self._forecasts.prepare(cycle)
-            self._publisher.keep_up(self._settings.deadline_s)
-            self._wait_until(cut_off_s := cycle.date_s + self._settings.cut_off_s)
-            self._intake.take_arrived(self._settings.deadline_s)
-            self._intake.open(None)
-            self._intake.check()
-            self._journal.save(closed := replace(cycle, is_closed=True))
+            closed = self._close(self._open(cycle))
             self._simulation.run(closed.until, wait=False)
-            self._intake.open(cycle := self._add_cycle(closed.until, closed.date_s))
+            # Someone else may have asked for more.
+            commit = max(closed.until, self._simulation.status()["until"])
+            self._intake.open(cycle := self._add_cycle(commit, closed.date_s))
             self._compute(closed)
-            self._measure(closed, time.time() - cut_off_s)
+
+    def _open(self, cycle: Cycle) -> Cycle:
+        """Has a cycle take files, and gives it its first guess, which fixes its date."""
+        if self._forecasts.date_of(cycle) != cycle.date_s:
+            self._intake.open(cycle := self._skip_backlog(cycle))
+            self._journal.save(cycle)
+            self._forecasts.prepare(cycle)
+            cycle = replace(cycle, date_s=self._forecasts.date_of(cycle) or cycle.date_s)
+        self._intake.open(cycle)
+        if cycle.date_s > time.time() + self._settings.period_s:
+            log.warning(
+                "the next cycle is at %s, since an input or the last analysis is dated ahead",
+                cycle.date(),
+            )
+        return cycle
+
+    def _close(self, cycle: Cycle) -> Cycle:
+        """Waits for the cut-off, and until each file that is due has been tried."""
+        settings = self._settings
+        is_backlog = cycle.date_s < settings.last_due(time.time())
+        self._publisher.keep_up(math.inf if is_backlog else settings.deadline_s)
+        self._wait_until(cycle.date_s + settings.cut_off_s)
+        # While the cluster is away, the cycle stays open.
+        self._simulation.status()
+        if not self._forecasts.date_of(cycle):
+            self._intake.open(cycle := self._skip_backlog(cycle))
+        self._intake.close(settings.deadline_s)
+        self._journal.save(closed := replace(cycle, is_closed=True))
+        return closed
 
     def _skip_backlog(self, cycle: Cycle) -> Cycle:
-        """Gives a cycle the latest date that is due, unless its forecast is for its own."""
+        """Gives a cycle the latest date that is due."""
         date_s = self._settings.last_due(time.time())
-        is_fixed = self._settings.backlog == "each" or self._forecasts.has_result(cycle)
-        if date_s > cycle.date_s and not is_fixed:
+        if date_s > cycle.date_s and self._settings.backlog == "merge":
             missed, cycle = cycle, replace(cycle, date_s=date_s)
             log.warning("the cycles from %s on are merged into %s", missed.date(), cycle.date())
             metrics.missed_deadlines.inc()
@@ -141,7 +163,19 @@ class Session:
 
     def _compute(self, cycle: Cycle) -> None:
         self._simulation.run(cycle.until, progress=False)
-        self._publisher.publish_through(cycle.until)
+        seconds = time.time() - cycle.date_s - self._settings.cut_off_s
+        is_repeated = self._journal.published(cycle)[0]
+        self._publish_through(cycle.until)
+        if not is_repeated:
+            self._measure(cycle, seconds)
+        self._files.release_copies()
+
+    def _publish_through(self, commit: int) -> None:
+        """No analysis is published before the journal has its inputs, whoever has sent them."""
+        acks = self._simulation.batches(self._journal.recorded())
+        while page := list(itertools.islice(acks, PAGE_BATCHES)):
+            self._journal.record(page)
+        self._publisher.publish_through(commit)
 
     def _measure(self, cycle: Cycle, seconds: float) -> None:
         log.info("%s: iteration %d is committed, after %.3f s", cycle.date(), cycle.until, seconds)

@@ -7,10 +7,17 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Literal
 
+from stratus.csv_options import Csv
 from stratus.errors import InvalidError
 
 #: How many digits each code of `name_time` stands for.
 _DIGITS = {"%Y": 4, "%y": 2, "%m": 2, "%d": 2, "%j": 3, "%H": 2, "%M": 2, "%S": 2}
+#: By default a file may be this much older than the analysis before its own.
+DEFAULT_LATENESS_S = 86_400
+#: An input expires within this many iterations of the end of its retention.
+ANCHOR_INTERVAL = 50
+#: A longer retention is taken to be one that will be shortened when the disks fill.
+MAX_PLANNED_RETENTION = 200
 
 
 @dataclass(frozen=True)
@@ -31,7 +38,7 @@ class Settings:
     #: Whether a file gets its name only when it is whole.
     is_renamed: bool = False
     name_time: str | None = None
-    max_age_s: float = math.inf
+    max_age_s: float | None = None
     backlog: Literal["merge", "each"] = "merge"
     invalid: Literal["raise", "drop"] = "raise"
     csv: dict[str, Any] = field(default_factory=dict)
@@ -44,9 +51,12 @@ class Settings:
     until: float = math.inf
 
     def __post_init__(self) -> None:
-        codes = set(re.findall("%.?", self.name_time or "%Y"))
-        if codes - _DIGITS.keys() or codes.isdisjoint({"%Y", "%y"}):
+        codes = re.findall("%.?", self.name_time or "%Y")
+        if {*codes} - _DIGITS.keys() or {*codes}.isdisjoint({"%Y", "%y"}):
             raise InvalidError(f"--name-time needs the year, and may use {' '.join(_DIGITS)}.")
+        if len(codes) > len({*codes}):
+            raise InvalidError("--name-time is the form of one date, so it has each code once.")
+        Csv(self.folder, **self.csv)
 
     @property
     def records(self) -> Path:
@@ -60,6 +70,16 @@ class Settings:
     def date_after(self, date_s: int) -> int:
         """The first date of an analysis that is later than `date_s`."""
         return (date_s // self.period_s + 1) * self.period_s
+
+    def allowed_age_s(self, gap_s: float) -> float:
+        """How much older a file may be than an analysis that is `gap_s` after the last."""
+        return self.max_age_s or max(gap_s, self.period_s) + max(DEFAULT_LATENESS_S, self.period_s)
+
+    def room_until(self, until: int, retention: int | None) -> int:
+        """How far the simulation must be able to run, for a cycle's inputs to expire."""
+        is_planned = retention is not None and retention <= MAX_PLANNED_RETENTION
+        ahead = (retention or 0) + ANCHOR_INTERVAL if is_planned else 0
+        return int(max(until, min(until + ahead, self.until)))
 
     def date_in_name(self, name: str) -> float:
         """The date that `name_time` finds in a file's name."""

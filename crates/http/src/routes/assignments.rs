@@ -50,6 +50,7 @@ pub(super) struct Sent {
     #[serde(default)]
     first_piece: usize,
     at: Option<Iteration>,
+    room_until: Option<Iteration>,
 }
 
 /// How an assignment to some fields is divided.
@@ -154,7 +155,7 @@ pub(super) async fn confirm(
     Owned(sim): Owned,
     Path((_, id)): Path<(String, String)>,
     Query(selection): Query<Selection>,
-    JsonBody(Sent { digests, first_piece, at }): JsonBody<Sent>,
+    JsonBody(Sent { digests, first_piece, at, room_until }): JsonBody<Sent>,
 ) -> HttpResult {
     let layout = Layout::of(&sim, id.clone(), &selection)?;
     let parsed = digests.iter().map(|it| u64::from_str_radix(it, 16).ok().map(Digest));
@@ -166,7 +167,7 @@ pub(super) async fn confirm(
         let message = "only some pieces are confirmed, so give 'source', a hash of all the cells";
         return Err(Kind::Invalid.with_message(message));
     }
-    let sent = Confirmation { blocks, digest, at };
+    let sent = Confirmation { blocks, digest, at, room_until };
     match server.cluster.change(&caller, Request::ConfirmPieces { of: layout.draft, sent }).await? {
         Response::Ack(ack) => brief(json!(Acknowledgment::of(&sim, id, ack))),
         _ => brief(json!({})),

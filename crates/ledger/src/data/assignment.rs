@@ -20,8 +20,8 @@ use twox_hash::XxHash3_64;
 use super::disk_space::PAGE_BYTES;
 use super::settings::MAX_DRAFTS;
 use crate::{
-    Ack, Booking, Definition, Error, Index, Iteration, Ledger, NodeId, NodeIncarnation, Parcel,
-    ParcelId, SimId, Simulation,
+    Ack, Booking, Definition, Error, Index, Iteration, Ledger, NewBatch, NodeId, NodeIncarnation,
+    Parcel, ParcelId, SimId, Simulation,
 };
 
 /// Some fields of the state, as ascending ranges of a cell's bytes. A piece of an assignment has
@@ -38,13 +38,15 @@ pub struct Assignment {
     pub pieces: Vec<(Block, ParcelId)>,
 }
 
-/// The pieces that have arrived of an assignment that is not complete.
+/// What has arrived of an assignment, or of [batches that count together](super::parts).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Draft {
     fields: Fields,
-    source: u64,
+    pub(super) source: u64,
     pieces: BTreeMap<Block, DraftPiece>,
     changed_at: Index,
+    #[serde(with = "crate::since_format_10")]
+    pub(super) parts: BTreeMap<u32, (ParcelId, NewBatch)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -89,6 +91,9 @@ pub struct Confirmation {
     pub digest: Digest,
     /// The iteration that is to read the new values, or `None` for the first that has not started.
     pub at: Option<Iteration>,
+    /// See [`Booking::room_until`].
+    #[serde(with = "crate::since_format_10")]
+    pub room_until: Option<Iteration>,
 }
 
 impl Fields {
@@ -134,7 +139,8 @@ impl Draft {
 impl Confirmation {
     /// An assignment takes part in one iteration.
     pub fn booking(&self) -> Booking {
-        Booking { at: self.at, lifetime: Some(1), reach: None }
+        let Confirmation { at, room_until, .. } = *self;
+        Booking { at, lifetime: Some(1), room_until, ..Booking::default() }
     }
 }
 
@@ -145,7 +151,7 @@ impl Simulation {
         assignments.map(|(_, assignment)| assignment.clone()).collect()
     }
 
-    /// The pieces of the simulation's assignments and drafts, each with the disk that a copy takes.
+    /// The parcels of the simulation's assignments and drafts, each with the disk that a copy takes.
     pub(crate) fn assigned_parcels(&self) -> impl Iterator<Item = (ParcelId, u64)> {
         let kept = self.assignments.values().flat_map(|assignment| {
             assignment.pieces.iter().map(|&(block, parcel)| (&assignment.fields, block, parcel))
@@ -154,7 +160,11 @@ impl Simulation {
             draft.pieces.iter().map(|(&block, piece)| (&draft.fields, block, piece.parcel))
         });
         let all = kept.chain(drafted);
+        let parts = self.drafts.values().flat_map(|draft| draft.parts.values());
+        let parts =
+            parts.map(|(parcel, it)| (*parcel, self.definition.parcel_bytes(it.rows.into())));
         all.map(|(fields, block, parcel)| (parcel, fields.piece_bytes(&self.definition, block)))
+            .chain(parts)
     }
 }
 
@@ -206,29 +216,42 @@ impl Ledger {
         self.check_piece(&to, block, digest)?;
         let holders = self.upload_holders(parcel, &acked_by)?;
         let bytes = to.fields.piece_bytes(&sim.definition, block);
-        let displaced = match sim.drafts.get(&to.id) {
-            Some(draft) => (!draft.is_of(&to)).then_some(&to.id),
-            None if sim.drafts.len() < MAX_DRAFTS => None,
-            None => sim.drafts.iter().min_by_key(|(_, draft)| draft.changed_at).map(|(id, _)| id),
-        };
-        if let Some(id) = displaced.cloned() {
-            self.discard_draft(to.sim, &id)?;
-        }
+        let is_new = !sim.drafts.get(&to.id).is_some_and(|draft| draft.is_of(&to));
+        let usage = Simulation::piece_usage(bytes, is_new.then_some(&to.id));
         self.upload_bytes += bytes;
         self.parcels.insert(parcel, Parcel { holders, rows: 0, bytes });
-        let (changed_at, sim) = (self.index, self.simulation_mut(to.sim)?);
-        let usage =
-            Simulation::piece_usage(bytes, (!sim.drafts.contains_key(&to.id)).then_some(&to.id));
-        let new =
-            Draft { fields: to.fields, source: to.source, pieces: BTreeMap::new(), changed_at };
-        let draft = sim.drafts.entry(to.id).or_insert(new);
-        draft.changed_at = changed_at;
+        let draft = self.open_draft(to.sim, &to.id, to.fields, to.source)?;
         let is_confirmed = draft.pieces.get(&block).is_some_and(|it| it.is_confirmed);
         match draft.pieces.insert(block, DraftPiece { parcel, digest, is_confirmed }) {
             Some(old) => self.drop_parcel(old.parcel),
-            None => sim.count_parcel(usage),
+            None => self.simulation_mut(to.sim)?.count_parcel(usage),
         }
         Ok(())
+    }
+
+    /// The draft of these fields and this source. A new one displaces any other of its id, or else
+    /// the idlest if there are too many.
+    pub(super) fn open_draft(
+        &mut self,
+        sim: SimId,
+        id: &str,
+        fields: Fields,
+        source: u64,
+    ) -> Result<&mut Draft, Error> {
+        let drafts = &self.simulation(sim)?.drafts;
+        let displaced = match drafts.get(id) {
+            Some(draft) => (draft.fields != fields || draft.source != source).then_some(id),
+            None if drafts.len() < MAX_DRAFTS => None,
+            None => drafts.iter().min_by_key(|(_, it)| it.changed_at).map(|(id, _)| id.as_str()),
+        };
+        if let Some(id) = displaced.map(str::to_owned) {
+            self.discard_draft(sim, &id)?;
+        }
+        let (changed_at, (pieces, parts)) = (self.index, Default::default());
+        let new = Draft { fields, source, pieces, changed_at, parts };
+        let draft = self.simulation_mut(sim)?.drafts.entry(id.into()).or_insert(new);
+        draft.changed_at = changed_at;
+        Ok(draft)
     }
 
     /// Confirms some pieces of a draft. If all are then confirmed, it adds the assignment.
@@ -245,6 +268,7 @@ impl Ledger {
         sim.check_new_id(checked_below)?;
         let cohort = sim.cohort_for(confirmation.booking())?;
         self.check_draft(sim, &of, confirmation)?;
+        self.check_room_until(sim, confirmation.room_until, [], 0)?;
         let sim = self.simulation_mut(of.sim)?;
         let pieces = &mut sim.drafts.get_mut(&of.id).expect("the draft was checked").pieces;
         pieces.range_mut(confirmation.blocks.clone()).for_each(|(_, it)| it.is_confirmed = true);
@@ -300,6 +324,7 @@ impl Ledger {
         let Some(draft) = sim.drafts.remove(id) else { return Ok(()) };
         sim.recount();
         draft.pieces.values().for_each(|piece| self.drop_parcel(piece.parcel));
+        draft.parts.values().for_each(|(parcel, _)| self.drop_parcel(*parcel));
         Ok(())
     }
 }

@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 use stratus_kernel::BatchReach;
 
-use crate::{Ack, Definition, Error, Iteration, ParcelRef, Simulation};
+use crate::{Ack, BatchPart, Definition, Error, Iteration, ParcelRef, Simulation};
 
 /// The highest first iteration and the longest lifetime that can be booked.
 const MAX_BOOKED: u64 = 1 << 48;
@@ -38,13 +38,19 @@ pub struct Booking {
     pub lifetime: Option<u64>,
     /// How far its triggers emit, or `None` for the model's reach.
     pub reach: Option<BatchReach>,
+    /// The batch is refused unless there is still room to run to this iteration.
+    #[serde(with = "crate::since_format_10")]
+    pub room_until: Option<Iteration>,
+    /// The batch counts only together with the other parts.
+    #[serde(with = "crate::since_format_10")]
+    pub part: Option<BatchPart>,
 }
 
 impl Booking {
     /// An error if a number is out of range.
     pub fn check(self) -> Result<(), Error> {
         let is_valid = |it: Option<u64>| it.is_none_or(|it| (1..=MAX_BOOKED).contains(&it));
-        match is_valid(self.at) && is_valid(self.lifetime) {
+        match is_valid(self.at) && is_valid(self.lifetime) && is_valid(self.room_until) {
             true => Ok(()),
             false => Err(Error::Invalid("`at` and `lifetime` must be between 1 and 2^48".into())),
         }
@@ -81,7 +87,10 @@ impl Definition {
 impl Simulation {
     /// The cohort that a batch would join now. It is an error if the booked iteration has started,
     /// because that iteration's batches are fixed.
-    pub fn cohort_for(&self, Booking { at, lifetime, reach }: Booking) -> Result<Cohort, Error> {
+    pub fn cohort_for(
+        &self,
+        Booking { at, lifetime, reach, .. }: Booking,
+    ) -> Result<Cohort, Error> {
         let next = self.started + 1;
         match at.unwrap_or(next) {
             first if first >= next => Ok(Cohort { lifetime, first, reach }),

@@ -8,6 +8,10 @@ use crate::{Ack, Index, Iteration, SimId};
 /// It leaves room for a simulation's failure, and for the advice that follows it.
 const MAX_MESSAGE_BYTES: usize = FAILURE_BYTES as usize + 1024;
 
+/// The words by which [`Error::lacks_room`] knows a refusal. Logs keep errors as a kind and a text.
+pub(crate) const DISKS_ARE_FULL: &str = "the disks are full";
+pub(crate) const POOL_IS_FULL: &str = "over their shared limit";
+
 /// A command's result, or the reason why it was refused.
 pub type CommandResult = Result<Applied, Error>;
 
@@ -90,6 +94,12 @@ impl Error {
             StaleCall(_) | Revoked | CrowdedOut => {}
         }
         self
+    }
+
+    /// Whether nothing was done for lack of room, which may come with an expiry or a machine.
+    pub fn lacks_room(&self) -> bool {
+        let Error::Unavailable(message) = self else { return false };
+        [DISKS_ARE_FULL, POOL_IS_FULL].iter().any(|words| message.contains(words))
     }
 
     /// Whether the client is to try again.

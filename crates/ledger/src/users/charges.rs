@@ -134,7 +134,7 @@ impl Simulation {
     }
 
     /// The anchors after the first, and the multiples of `keep_every`, once `until` is reached.
-    fn added_checkpoints(&self, until: Iteration, retention: u64) -> u64 {
+    pub(super) fn added_checkpoints(&self, until: Iteration, retention: u64) -> u64 {
         let anchors = self.retained_commits(until, retention) / ANCHOR_INTERVAL;
         sum([anchors, self.multiples_through(until)])
     }

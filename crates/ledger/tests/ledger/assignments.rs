@@ -19,7 +19,7 @@ fn an_assignment_is_not_added_while_a_piece_lacks_a_copy() {
         let piece = NewPiece { block, digest, parcel: forecast.upload_id(), acked_by };
         forecast.cluster.command(Command::AddPiece(draft.clone(), piece)).unwrap();
     };
-    let confirmation = Confirmation { blocks: block..=block, digest, at: None };
+    let confirmation = Confirmation { blocks: block..=block, digest, at: None, room_until: None };
     let confirm = Command::ConfirmPieces(draft.clone(), confirmation, 0);
 
     store(&mut forecast, first_holders.clone());
@@ -41,7 +41,7 @@ fn send_half(forecast: &mut Forecast, half: u64, source: u64) -> CommandResult {
     let (block, digest, acked_by) = (Block::at(1, half), Digest(source), forecast.acked_by());
     let piece = NewPiece { block, digest, parcel: forecast.upload_id(), acked_by };
     forecast.cluster.command(Command::AddPiece(draft.clone(), piece))?;
-    let confirmation = Confirmation { blocks: block..=block, digest, at: None };
+    let confirmation = Confirmation { blocks: block..=block, digest, at: None, room_until: None };
     forecast.cluster.command(Command::ConfirmPieces(draft, confirmation, 0))
 }
 

@@ -121,7 +121,7 @@ impl World {
         for (id, ack) in &new {
             let is_new = !seen.batches.contains_key(id);
             Promise::ExactlyOnce.require(is_new, format_args!("{id} was taken twice"));
-            let Booking { at, lifetime, reach } = self.oracle.bookings[id];
+            let Booking { at, lifetime, reach, .. } = self.oracle.bookings[id];
             let first = ack.first_iteration;
             let is_next = first > seen.started
                 && at.map_or(first <= sim.started + 1, |at| at == first)

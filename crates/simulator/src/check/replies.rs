@@ -74,9 +74,10 @@ impl World {
                 oracle.bookings.insert(id.clone(), *booking);
             }
             Request::ConfirmPieces { of, sent } => {
-                oracle
-                    .bookings
-                    .insert(of.id.clone(), Booking { at: sent.at, lifetime: Some(1), reach: None });
+                oracle.bookings.insert(
+                    of.id.clone(),
+                    Booking { at: sent.at, lifetime: Some(1), ..Booking::default() },
+                );
             }
             Request::Run { sim, until } | Request::RunWithStop { sim, until, .. } => {
                 let asked = oracle.asked_until.entry(*sim).or_default();

@@ -92,7 +92,7 @@ fn a_fork_takes_what_was_booked_ahead_only_with_its_later_batches() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 3, |it| it.model.lifetime = Some(1));
         let (sim, simulation, rows) = (scene.sim, scene.simulation().clone(), scene.rows(9));
-        let booking = Booking { at: Some(4), lifetime: Some(3), reach: None };
+        let booking = Booking { at: Some(4), lifetime: Some(3), ..Booking::default() };
         let ack = scene.world.book(sim, "ahead", rows.clone(), booking).unwrap();
         let assigned = scene.world.new_assignment(&simulation, 3, Some(3));
         scene.world.assign(sim, &assigned).unwrap();
