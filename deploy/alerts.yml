@@ -118,7 +118,7 @@ groups:
         expr: increase(stratus_cycle_rejected_files_total[15m]) > 0
         labels: { severity: warning }
         annotations:
-          summary: "The cycling service has rejected files."
+          summary: "The cycling service has rejected files, or set some aside."
           action: "The watched folder's rejected/ has each file and its reason."
 
       - alert: StratusExportsFailing

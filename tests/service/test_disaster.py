@@ -111,7 +111,11 @@ def test_every_analysis_is_right_and_every_good_file_counts_once(tmp_path, reque
     assert service.names("rejected") == feed.bad
 
 
-def test_a_service_that_waits_through_a_restore_repeats_the_lost_cycles(tmp_path, folder):
+@pytest.mark.parametrize("is_taken_back", [False, True])
+def test_a_service_that_waits_through_a_restore_repeats_the_lost_cycles(
+    tmp_path, folder, is_taken_back
+):
+    """A file that is gone from taken/ comes back, unless the restore is to a chosen commit."""
     files = {f"{number}.parquet": CASE.batch(number) for number in range(3)}
 
     def deliver(name):
@@ -128,10 +132,12 @@ def test_a_service_that_waits_through_a_restore_repeats_the_lost_cycles(tmp_path
         deliver("0.parquet")
         sim = old.open("forecast")
         eventually(lambda: sim.status()["archived"])
-        away = folder.rename(tmp_path / "away")
+        away = folder if is_taken_back else folder.rename(tmp_path / "away")
         deliver("1.parquet")
         deliver("2.parquet")
         lost = sim.batch("2.parquet").first_iteration
+        eventually(lambda: not is_taken_back or sim.status()["archived"] >= lost)
+        at = {"forecast": sim.batch("1.parquet").first_iteration - 1} if is_taken_back else {}
         for node in old.nodes:
             node.wipe()
         before = [it.load() for it in service.analyses()]
@@ -142,10 +148,10 @@ def test_a_service_that_waits_through_a_restore_repeats_the_lost_cycles(tmp_path
         new = stack.enter_context(
             stratus.LocalCluster(2, old.dir, threads=1, configure=same_address)
         )
-        assert new.archive.restore(away)["forecast"] < lost
+        assert new.archive.restore(away, at=at)["forecast"] < lost
         eventually(lambda: len(service.analyses()) > len(before) + 1)
     after = service.analyses()
-    assert list(check(after, files)) == ["0.parquet", "1.parquet"]
+    assert list(check(after, files)) == list(files)[: 3 - is_taken_back]
     changed = [a for a, b in zip(before, after, strict=False) if not a.identical(b)]
-    assert "2.parquet" in changed[0].stratus_inputs
+    assert "2.parquet" in changed[0].stratus_inputs if is_taken_back else not changed
     assert all(list(service.exports.glob(f"superseded/*{it.stratus_digest}*")) for it in changed)

@@ -1,10 +1,13 @@
 """What `stratus cycle` does with each file, also while it is killed at random."""
 
+import contextlib
 import gzip
 import os
 import random
 import shutil
 import time
+from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pandas as pd
@@ -14,7 +17,16 @@ import pytest
 
 import stratus
 from cluster.cases import assert_same_bits, eventually, nudging
-from service.running import CASE, ITERATIONS, Service, bad_file, check
+from service.running import CASE, ITERATIONS, JOB, Service, bad_file, check
+from stratus.service.faults import NotNowError
+from stratus.service.reading import Readers, UnreadableError
+
+KINDS_JOB = """
+import numpy as np
+from stratus.models import Kind, letkf
+model = letkf(3, fields=["T"], kinds={"T": Kind("T", radius=2, vertical_radius=2)})
+initial = {"T": np.random.default_rng(0).normal(280, 1, (2, 8, 8, 3))}
+"""
 
 
 def parquet(columns):
@@ -135,10 +147,7 @@ def test_a_file_that_is_too_large_for_a_node_counts_whole_in_one_cycle_or_not_at
             assert (service.names("rejected"), [*sim.batches()]) == ({"spoiled.parquet"}, [])
             service.deliver("large.parquet", sound)
             eventually(lambda: sim.batch("large.parquet"))
-        # No new file is valid now, so only the journal can have the rest sent.
-        service.command += ["--name-time", "%Y"]
-        with service:
-            eventually(lambda: sum(ack.rows for ack in sim.batches()) == rows)
+        assert sum(ack.rows for ack in sim.batches()) == rows
         acks = [*sim.batches()]
         assert (len(acks) > 2, {ack.first_iteration for ack in acks}) == (True, {1})
         pq.write_table(pa.table(sound), tmp_path / "large.parquet")
@@ -173,3 +182,38 @@ def test_ingest_names_the_file_that_it_refuses(cluster, name, tmp_path):
     pq.write_table(pa.table(bad_file(1)), tmp_path / "radar-17.parquet")
     with pytest.raises(stratus.InvalidError, match=r"^radar-17\.parquet: "):
         cluster.simulation(name, nudging(), CASE.initial).ingest(tmp_path)
+
+
+def test_files_that_do_not_fit_on_the_disks_wait_while_cycles_go_on(tmp_path):
+    with stratus.LocalCluster(2, threads=1, disk="64MiB") as cluster:
+        service = Service(cluster, tmp_path, "forecast", "--every", "1s", "--iterations", 1)
+        (tmp_path / "job.py").write_text(JOB.replace("nudging()", "nudging(0, 1)"))
+        for number in range(12):
+            service.deliver(f"{number}.parquet", CASE.batch(0, 300_000))
+        assert "the disks are full" in service.run("--until", 2, "--deadline", "5min")
+        assert (len(service.analyses()), service.names("rejected")) == (2, set())
+        assert service.names(".") != set() != service.names("taken")
+
+
+def test_a_csv_file_with_kinds_is_read_after_the_temporary_folder_is_cleaned(
+    cluster, name, tmp_path, monkeypatch
+):
+    (temporary := tmp_path / ("long" * 30)).mkdir()
+    monkeypatch.setenv("TMPDIR", str(temporary))
+    service = Service(cluster, tmp_path, name, "--every", "3650d", "--renamed")
+    (tmp_path / "job.py").write_text(KINDS_JOB)
+    with service:
+        for file in "a.csv", "b.csv":
+            service.deliver(file, b"kind,z,y,x,value,variance\nT,0,2,3,281,1\n")
+            service.await_file(file)
+            shutil.rmtree(temporary)
+            temporary.mkdir()
+    assert [ack.rows for ack in cluster.open(name).batches()] == [1, 1]
+
+
+@pytest.mark.parametrize(
+    ("path", "error"), [("/proc/self/mem", NotNowError), ("/dev/null/file", UnreadableError)]
+)
+def test_an_error_of_the_disk_is_not_taken_for_damage(path, error):
+    with contextlib.closing(Readers()) as readers, pytest.raises(error):
+        readers.read(SimpleNamespace(table=Path(path).read_bytes))

@@ -12,6 +12,7 @@ import xarray as xr
 
 import stratus
 from cluster.cases import eventually, nudging
+from service.office import identity
 from service.running import CASE, ITERATIONS, Service, check, inputs
 from stratus.service.journal import Cycle, Journal
 
@@ -43,7 +44,7 @@ def after_an_outage(cluster, name, root, *options):
     service = Service(cluster, root, name, "--every", f"{PERIOD_DAYS}d", *options)
     (service.inbox / ".stratus").mkdir()
     with contextlib.closing(Journal(service.inbox / ".stratus/journal.sqlite")) as journal:
-        journal.begin(name, cluster.simulation(name, nudging(), CASE.initial).id)
+        journal.begin(name, identity(cluster.simulation(name, nudging(), CASE.initial)))
         journal.save(Cycle(1, ITERATIONS, LAST_DUE_S - 2 * PERIOD_S))
     return service
 

@@ -14,11 +14,14 @@ from stratus.cli import login
 from stratus.cli.csv_options import csv_options
 from stratus.cli.duration import Duration
 from stratus.cli.run import Job
-from stratus.client.cluster import Cluster
+from stratus.client.cluster import Cluster, connect
 from stratus.errors import NotFoundError
 
 if TYPE_CHECKING:
     from stratus.client.simulation import Simulation
+
+#: How long the cluster has to vouch for the token of a request for metrics.
+TOKEN_TIMEOUT_S = 2.0
 
 _folder = click.Path(exists=True, file_okay=False, writable=True, path_type=Path)
 
@@ -47,7 +50,7 @@ _folder = click.Path(exists=True, file_okay=False, writable=True, path_type=Path
 @click.option(
     "--max-age",
     type=Duration(),
-    help="Reject a file that is this much older than its cycle.  [default: a day older than the last]",
+    help="Reject a file this much older than its cycle.  [default: a day older than the last]",
 )
 @click.option(
     "--backlog",
@@ -70,6 +73,11 @@ _folder = click.Path(exists=True, file_okay=False, writable=True, path_type=Path
 @click.option("--export", type=_folder, help="Write each analysis into this folder, as Zarr.")
 @click.option("--notify", metavar="COMMAND", help="Run this after each analysis.")
 @click.option("--metrics", metavar="HOST:PORT", help="Serve metrics for Prometheus here.")
+@click.option(
+    "--metrics-tls",
+    type=click.Path(exists=True, dir_okay=False, path_type=Path),
+    help="A certificate and its key, which --metrics needs beyond this machine.",
+)
 @click.option("--until", type=click.IntRange(1), help="End after this iteration.  [default: never]")
 @csv_options
 @login.where("A cluster folder, or some nodes' URLs.")
@@ -77,7 +85,7 @@ _folder = click.Path(exists=True, file_okay=False, writable=True, path_type=Path
 def cycle(model_file: str, folder: Path, every: float, **given: Any) -> None:
     """Take in a folder's files, and run a forecast on a schedule.
 
-    MODEL_FILE is as for `stratus run`. Each file is one batch, named after the file. It then moves
+    MODEL_FILE is as for `stratus run`. Each file counts whole, under its own name. It then moves
     to FOLDER/taken, or to FOLDER/rejected with the reason beside it. If the command is killed, or
     the cluster is restored, it goes on where it was, and neither skips nor repeats a file.
     """
@@ -106,9 +114,9 @@ def cycle(model_file: str, folder: Path, every: float, **given: Any) -> None:
     logging.basicConfig(format="%(asctime)s %(levelname)s %(message)s")
     logging.getLogger("stratus.service").setLevel(logging.INFO)
     if given["metrics"]:
-        _serve_metrics(given["metrics"])
-    connect = partial(login.log_in, given["where"], given["token_file"], given["ca"])
-    serve(connect, partial(_define, job, settings.name, given), settings)
+        _serve_metrics(settings.name, given)
+    log_in = partial(login.log_in, given["where"], given["token_file"], given["ca"])
+    serve(log_in, partial(_define, job, settings.name, given), settings)
 
 
 def _define(
@@ -136,12 +144,8 @@ def _members(pattern: str | None) -> tuple[Path, ...] | None:
     return tuple(map(Path, sorted(glob.glob(pattern), key=padded)))  # noqa: PTH207  (it may be absolute)
 
 
-def _serve_metrics(address: str) -> None:
-    from prometheus_client import start_http_server
+def _serve_metrics(name: str, given: dict[str, Any]) -> None:
+    from stratus.service.metrics_server import Viewers, serve_metrics
 
-    from stratus.service.metrics import REGISTRY
-
-    host, _, port = address.rpartition(":")
-    if not (host and port.isdecimal() and int(port) < 2**16):
-        raise click.UsageError(f"--metrics is an address such as 127.0.0.1:7472, not {address}.")
-    start_http_server(int(port), host.strip("[]"), REGISTRY)
+    log_in = partial(connect, given["where"], ca=given["ca"], timeout_s=TOKEN_TIMEOUT_S)
+    serve_metrics(given["metrics"], given["metrics_tls"], Viewers(log_in, name))

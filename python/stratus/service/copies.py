@@ -1,4 +1,4 @@
-"""The service's own copies of files. It reads and sends only these, since nobody else writes them."""
+"""The service's own copies of files. It sends only these, since nobody else writes them."""
 
 import hashlib
 import secrets

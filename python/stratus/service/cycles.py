@@ -105,14 +105,14 @@ def _open(cluster: Cluster, define: Define, settings: Settings, journal: Journal
     """The journal's simulation, through a handle that expires if the simulation goes back."""
     if not (known := journal.simulation()):
         simulation = define(cluster, True)
-        journal.begin(simulation.name, simulation.identity)
+        journal.begin(simulation.name, _identity(simulation))
         return simulation._fenced()
     if known[0] != settings.name:
         raise errors.ConflictError(
             f"{settings.folder} has fed {known[0]}, so give `--name {known[0]}`. "
             f"Or to begin again with {settings.name}, remove {settings.records}."
         )
-    if known[1] == cluster.open(settings.name).identity:
+    if known[1] == _identity(cluster.open(settings.name)):
         simulation = define(cluster, False)._fenced()
         if _has_history(simulation, journal):
             return simulation
@@ -120,6 +120,10 @@ def _open(cluster: Cluster, define: Define, settings: Settings, journal: Journal
         f"This cluster's {settings.name} is not the simulation that {settings.folder} has fed. "
         f"Restore that one. Or to begin again with this one, remove {settings.records}."
     )
+
+
+def _identity(simulation: Simulation) -> str:
+    return simulation._description.get("identity", f"{simulation.id}-{0:016x}")
 
 
 def _has_history(simulation: Simulation, journal: Journal) -> bool:

@@ -1,7 +1,7 @@
 """Finds out, in forks, what has made the model fail.
 
 A failure that names a batch shows only where the model noticed. The batch is blamed if it fails on
-earlier states too. If it does not, the state is at fault, and setting batches aside cannot mend that.
+earlier states too. Otherwise the state is at fault, which setting batches aside cannot mend.
 """
 
 import bisect

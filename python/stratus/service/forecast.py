@@ -55,7 +55,7 @@ class Forecasts:
         """Has `cycle` start from a forecast. If that fails, it starts from the last analysis."""
         if not self._settings.forecast or not self._journal.last_through(cycle.first - 1):
             return
-        # An assignment cannot be withdrawn. If a cycle gets another date, a second one overrides it.
+        # An assignment cannot be withdrawn. If a cycle gets another date, a second overrides it.
         count = len(self._assigned(cycle.first))
         id = f"{ID_PREFIX}{cycle.first}" + (f".{count + 1}" if count else "")
         room_until = self._settings.room_until(cycle.until, self._simulation.retention)
@@ -87,7 +87,7 @@ class Forecasts:
                     self._give_up(id, cycle, error)
 
     def _provide(self, id: str, cycle: Cycle, room_until: int | None) -> None:
-        """Assigns a result that was made for the cycle's date from the simulation's own analysis."""
+        """Assigns a result made for the cycle's date from the simulation's own analysis."""
         (start,) = self._simulation._commits(cycle.first - 1, cycle.first)
         wanted, result = Forecast(id, cycle.first, cycle.date_s, start["digest"]), self._result(id)
         if wanted not in self._journal.forecasts(cycle.first) or not result.exists():

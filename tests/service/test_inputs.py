@@ -1,0 +1,157 @@
+"""Which cycle takes a file, what waits, and what is blamed when the model fails."""
+
+import os
+import time
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import stratus
+from service.office import MAX_ROWS, PERSISTENCE, Office, summing
+
+
+@pytest.fixture
+def office(cluster, name, tmp_path):
+    return Office(cluster, name, tmp_path, token=cluster.create_token(name))
+
+
+def leave_room(cluster, office, more_bytes):
+    used = cluster.limits(office.name)["disk_bytes"]["used"]
+    cluster.set_limits(office.name, disk_bytes=used + more_bytes)
+
+
+def test_missed_cycles_wait_for_files_that_nobody_has_seen_settle(office):
+    for hour in 1, 2, 3:
+        office.deliver(f"{hour}.parquet", [hour], hour)
+    office.run(3, is_renamed=False, settle_s=2)
+    assert office.totals() == [1, 3, 6]
+
+
+def test_a_cycle_whose_forecast_fixes_its_date_takes_no_files_of_later_cycles(office):
+    office.settings |= {"backlog": "merge", "forecast": PERSISTENCE}
+    office.run_until(1, lambda: office.sim.batch("forecast/2"))
+    office.deliver("later.parquet", [1], 6)
+    office.run(6, until=3)
+    assert office.inputs()[1] == ["forecast/2"]
+    assert office.totals() == [0, 0, 1]
+
+
+@pytest.mark.parametrize("forecast", [None, PERSISTENCE])
+def test_a_shorter_period_gives_the_open_cycle_its_date(office, forecast):
+    office.settings["forecast"] = forecast
+    office.run_until(1, lambda: office.sim.batch("forecast/2") if forecast else office.totals())
+    office.run(1.1 - 1 / 3600, period_s=360, until=2)
+    date = time.strftime("%FT%TZ", time.gmtime(office.date_s(1) + 360))
+    assert office.analyses()[1][1]["stratus_time"] == date
+    assert office.inputs()[1] == (["forecast/2", "forecast/2.2"] if forecast else [])
+
+
+def test_an_old_file_is_rejected_unless_it_has_waited_through_an_outage(office):
+    office.run(1)
+    office.deliver("old.parquet", [1], -24 * 365)
+    office.deliver("waited.parquet", [2], 2)
+    office.run(100, backlog="merge", until=2)
+    assert office.totals() == [0, 2]
+    assert "--max-age" in office.reason("old.parquet")
+
+
+def test_a_file_joins_the_next_cycle_if_someone_has_run_its_own(office):
+    office.sim.run(1)
+    office.deliver("a.parquet", [1], 0)
+    office.run(1 - 3 / 3600, until=1)
+    office.run(3, until=2)
+    assert (office.totals()[-1], list(office.inbox.glob("rejected/*"))) == (1, [])
+
+
+@pytest.mark.parametrize("is_outside", [False, True])
+@pytest.mark.parametrize("link", [os.symlink, os.link])
+def test_two_names_of_one_file_count_once(office, link, is_outside):
+    path = office.deliver("a.parquet", [1], 1, office.root if is_outside else None)
+    for name in "b.parquet", "newest.parquet":
+        link(path, office.inbox / name)
+    office.run(2)
+    assert office.totals() == [1, 1]
+
+
+def test_a_file_whose_parts_do_not_all_fit_waits_whole_and_holds_no_room(cluster, office):
+    office.deliver("large.parquet", [1] * 40 * MAX_ROWS, 1)
+    office.deliver("small.parquet", [1000], 2)
+    leave_room(cluster, office, 400_000)
+    assert office.run(1)["failed_uploads_total"]
+    (office.inbox / "large.parquet").rename(office.root / "large.parquet")
+    office.run(2)
+    (office.root / "large.parquet").rename(office.inbox / "large.parquet")
+    leave_room(cluster, office, 10**9)
+    office.run(3)
+    assert office.totals() == [0, 1000, 1000 + 40 * MAX_ROWS]
+
+
+def test_inputs_leave_room_for_the_run_that_makes_them_expire(cluster, office):
+    for number in range(40):
+        office.deliver(f"{number}.parquet", [1] * (MAX_ROWS + 1), 1)
+    leave_room(cluster, office, 400_000)
+    office.run(3, forecast=PERSISTENCE)
+    assert 0 < office.totals()[-1] < 40 * (MAX_ROWS + 1)
+    office.sim.run(151)
+
+
+def test_a_file_whose_later_parts_cannot_have_ids_adds_nothing(office):
+    office.deliver("n" * 247 + ".parquet", [1] * 4 * MAX_ROWS, 1)
+    assert (office.run(1)["rejected_files_total"], office.totals()) == (1, [0])
+
+
+def test_a_good_file_is_not_blamed_for_a_spoilt_state(office):
+    for hour, value in (1, 1), (2, -9999), (4, 1):
+        office.deliver(f"{hour}.parquet", [value], hour)
+    with pytest.raises(stratus.ModelError, match=r"passes on commit 0.*2\.parquet"):
+        office.run(5)
+    assert not any(ack.is_set_aside for ack in office.sim.batches())
+
+
+def test_a_wild_forecast_is_set_aside_and_the_files_count(office):
+    wild = office.root / "wild.npz"
+    np.savez(wild, n=[-1.0] * 8)
+    office.deliver("good.parquet", [1], 2)
+    office.run(2, forecast=f'cp {wild} "$STRATUS_OUTPUT"')
+    assert (office.inputs(), office.totals()) == ([[], ["good.parquet"]], [0, 1])
+
+
+@pytest.mark.parametrize("has_room_for_a_fork", [True, False])
+def test_a_cycle_with_a_file_that_is_set_aside_is_counted(cluster, office, has_room_for_a_fork):
+    cluster.set_limits(office.name, simulations=1 + has_room_for_a_fork)
+    office.deliver("bad.parquet", [1] * MAX_ROWS + [1e30], 1)
+    office.deliver("good.parquet", [7], 1)
+    shown = office.run(1.5)
+    counts = [shown[f"{it}_total"] for it in ("cycles", "missed_deadlines", "rejected_files")]
+    assert (counts, office.totals()) == ([1, 1, 1], [7])
+
+
+def test_a_hung_publisher_does_not_keep_a_file_from_being_set_aside(office):
+    os.mkfifo(pipe := office.root / "pipe")
+    office.deliver("bad.parquet", [1e30], 2)
+    office.settings["notify"] = f"cat {pipe}"
+    office.run_until(2, lambda: office.sim.committed == 2)
+    os.close(os.open(pipe, os.O_RDWR))
+
+
+def test_a_field_named_time_is_published(cluster, name, tmp_path):
+    office = Office(cluster, name, tmp_path, summing(time="f8"))
+    office.run(1)
+    assert xr.open_zarr(office.exports / "latest")["time"].shape == (8,)
+
+
+def test_latest_follows_the_date_whatever_the_name(office):
+    day = time.strftime("%F/zzz-%Y%m%dT%H%M%SZ.zarr", time.gmtime(office.date_s(1)))
+    (office.exports / "latest").symlink_to(day)
+    office.run(1)
+    assert (office.exports / "latest").readlink().name.startswith(office.name)
+
+
+@pytest.mark.parametrize(
+    ("settings", "reason"),
+    [({"name_time": "s%Y%m_e%Y%m"}, "each code once"), ({"csv": {"encoding": "utf9"}}, "encoding")],
+)
+def test_options_that_no_file_could_meet_are_refused_at_the_start(office, settings, reason):
+    with pytest.raises(stratus.InvalidError, match=reason):
+        office.run(1, **settings)

@@ -1,0 +1,51 @@
+"""The service shows its metrics only to those to whom the cluster shows the simulation's."""
+
+import http.client
+import ssl
+import subprocess
+
+import pytest
+
+from cluster.cases import eventually
+from service.running import Service
+from stratus.local import ports
+
+CERTIFICATE = (
+    "openssl req -x509 -newkey ed25519 -nodes -subj /CN=cycle -keyout key -out certificate"
+)
+
+
+@pytest.mark.parametrize("has_tls", [False, True])
+def test_metrics_need_a_token_that_may_see_the_simulation(cluster, name, tmp_path, has_tls):
+    def get(token):
+        connection = http.client.HTTPConnection(address)
+        if has_tls:
+            context = ssl.create_default_context(cafile=tmp_path / "certificate")
+            connection = http.client.HTTPSConnection(address, context=context)
+        connection.request(
+            "GET", "/metrics", headers=token and {"Authorization": f"Bearer {token}"}
+        )
+        return b"stratus_cycle" in connection.getresponse().read()
+
+    address = f"127.0.0.1:{ports.claim(tmp_path, 1, ())[0]}"
+    options = ["--every", "1s", "--reader", f"{name}-ada", "--metrics", address]
+    if has_tls:
+        words = [*CERTIFICATE.split(), "-addext", "subjectAltName=IP:127.0.0.1"]
+        subprocess.run(words, cwd=tmp_path, check=True)
+        both = "".join((tmp_path / it).read_text() for it in ("key", "certificate"))
+        (tmp_path / "both.pem").write_text(both)
+        options += ["--metrics-tls", tmp_path / "both.pem"]
+    ada, bo = (cluster.create_token(f"{name}-{user}", "read") for user in ("ada", "bo"))
+    with Service(cluster, tmp_path, name, *options) as service:
+        eventually((service.exports / "latest").exists)
+        eventually(lambda: get(ada))
+        assert not any(map(get, [{}, "wrong", bo]))
+        cluster.revoke_token(f"{name}-ada")
+        eventually(lambda: not get(ada))
+
+
+def test_tokens_cross_no_network_unencrypted(cluster, name, tmp_path):
+    with pytest.raises(AssertionError, match="--metrics-tls"):
+        Service(cluster, tmp_path, name, "--every", "1s").run(
+            "--metrics", "0.0.0.0:0", "--until", 1
+        )

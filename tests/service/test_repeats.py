@@ -1,0 +1,157 @@
+"""Lost cycles are repeated from the journal's record, and for its own simulation alone."""
+
+import contextlib
+import shutil
+import sqlite3
+
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+
+import stratus
+from service.office import MAX_ROWS, PERSISTENCE, Fault, Office
+from stratus.service.journal import Journal
+
+FIRST_JOURNAL = """
+create table simulation (name text not null, id integer not null);
+create table cycles (first integer not null, until integer primary key, date_s integer not null,
+    is_closed integer not null, digest text, inputs text, is_due integer not null default 1);
+create table batches (id text primary key, first integer, sequence integer);
+"""
+
+
+@pytest.fixture
+def office(cluster, name, tmp_path):
+    return Office(cluster, name, tmp_path)
+
+
+def assert_repeats_alike(office, hour, **settings):
+    before = office.analyses()
+    office.lose_all_cycles()
+    office.run(hour, **settings)
+    assert (office.analyses(), office.analyses("superseded")) == (before, [])
+    assert office.sim.status()["digest"] == before[-1][1]["stratus_digest"]
+
+
+def counting_forecast(office, leave):
+    """A command whose result for cycle `n` has `n` in each cell, and is always made at one path."""
+    for number in range(2, 6):
+        np.savez(office.root / f"{number}.npz", n=np.full(8, float(number)))
+    made = office.root / "made.npz"
+    return f'cp {office.root}/$STRATUS_ITERATION.npz {made} && {leave} {made} "$STRATUS_OUTPUT"'
+
+
+def test_forecasts_whose_results_are_gone_are_run_again(office):
+    office.settings["forecast"] = counting_forecast(office, "cp")
+    office.run(5)
+    assert office.totals() == [0, 16, 24, 32, 40]
+    assert_repeats_alike(office, 5)
+
+
+@pytest.mark.parametrize("leave", ["ln", "ln -s", 'mkfifo "$STRATUS_OUTPUT/.log" && cp'])
+def test_a_forecasts_result_is_kept_as_a_copy(office, leave):
+    office.run(3, forecast=counting_forecast(office, leave))
+    assert office.totals() == [0, 16, 24]
+    assert_repeats_alike(office, 3, forecast="false")
+
+
+def test_a_result_that_cannot_be_decoded_is_a_failed_forecast(office):
+    command = counting_forecast(office, "cp") + ' && truncate -s 99 "$STRATUS_OUTPUT"/*'
+    assert office.run(2, forecast=command)["failed_commands_total"] == 1
+    assert office.inputs() == [[], []]
+
+
+def test_a_file_that_is_taken_back_leaves_the_forecasts_too(office):
+    office.settings["forecast"] = PERSISTENCE
+    office.deliver("wrong.parquet", [1000], 1)
+    office.run(3)
+    (office.inbox / "taken/wrong.parquet").unlink()
+    office.lose_all_cycles()
+    office.run(3, Fault("cut"))
+    assert office.totals() == [0, 0, 0]
+    assert [total for total, _ in office.analyses("superseded")] == [1000] * 3
+
+
+def test_a_power_cut_takes_no_file_no_reason_and_no_journal(office):
+    office.deliver("good.parquet", [7], 1)
+    office.deliver("bad.parquet", [None], 1)
+    shutil.rmtree(office.journal.parent)
+    office.run(1, Fault("cut"), period_s=1)
+    assert (office.totals(), "not finite" in office.reason("bad.parquet")) == ([7], True)
+    assert_repeats_alike(office, 1)
+
+
+def test_a_file_that_came_as_a_link_outlasts_what_it_led_to(office):
+    target = office.deliver("a.parquet", [7], 1, office.root)
+    (office.inbox / "a.parquet").symlink_to("../../a.parquet")
+    office.run(1)
+    target.unlink()
+    assert_repeats_alike(office, 1)
+
+
+def test_a_file_is_read_again_with_its_partition_and_its_options(cluster, name, tmp_path):
+    office = Office(cluster, name, tmp_path, inbox="x=0")
+    path = office.deliver("a.parquet", [7, None], 0)
+    pq.write_table(pq.ParquetFile(path).read(["v"]), path)
+    office.run(1, invalid="drop")
+    assert office.totals() == [7]
+    assert_repeats_alike(office, 1)
+
+
+def test_a_file_that_has_changed_in_taken_does_not_count_under_its_old_id(office):
+    office.deliver("a.parquet", [7], 1)
+    office.run(1)
+    office.deliver("a.parquet", [8], 1, office.inbox / "taken")
+    office.lose_all_cycles()
+    office.run(1)
+    assert (office.inputs(), "changed" in office.reason("a.parquet")) == ([[]], True)
+
+
+def test_lost_cycles_wait_while_the_disk_of_taken_is_away(office):
+    office.deliver("a.parquet", [7], 1)
+    office.run(1)
+    away = (office.inbox / "taken").rename(office.root / "away")
+    (office.inbox / "taken").symlink_to(office.root / "back")
+    office.lose_all_cycles()
+    office.run_until(1, lambda: "trying again" in (office.root / "log").read_text())
+    away.rename(office.root / "back")
+    assert_repeats_alike(office, 1)
+    assert office.totals() == [7]
+
+
+def test_an_old_copy_of_the_journal_gives_no_published_date_to_another_iteration(office):
+    office.run(1)
+    old = office.journal.read_bytes()
+    office.deliver("a.parquet", [7], 2)
+    office.run(3)
+    before = office.analyses()
+    office.journal.write_bytes(old)
+    office.run(4 - 3 / 3600, until=4, period_s=1)
+    assert (office.analyses()[:3], office.totals()[3:]) == (before, [7])
+
+
+def test_another_name_is_refused(office):
+    office.name += "-renamed"
+    with pytest.raises(stratus.ConflictError, match="--name"):
+        office.run(1)
+
+
+def test_a_journal_of_the_first_format_goes_on_from_the_middle_of_a_file(office):
+    values = [1, 10, 100] * MAX_ROWS
+    table = pq.read_table(office.deliver("a.parquet", values, 1))
+    office.sim.observe(table.slice(0, MAX_ROWS), "a.parquet", at=1)
+    office.journal.unlink()
+    with contextlib.closing(sqlite3.connect(office.journal)) as database, database:
+        database.executescript(FIRST_JOURNAL)
+        database.execute("insert into simulation values (?, ?)", [office.name, office.sim.id])
+        database.execute(
+            "insert into cycles values (1, 1, ?, 0, null, null, 1)", [office.date_s(1)]
+        )
+        parts = [(f"a.parquet#{n * MAX_ROWS}", 1, 2**62 + n) for n in (1, 2)]
+        database.executemany("insert into batches values (?, ?, ?)", [("a.parquet", 1, 0), *parts])
+    with contextlib.closing(Journal(office.journal)) as journal:
+        assert journal.simulation() == (office.name, f"{office.sim.id}-{0:016x}")
+    office.adopt_simulation()
+    office.run(2)
+    assert office.totals() == [sum(values)] * 2
+    assert_repeats_alike(office, 2)
