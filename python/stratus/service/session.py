@@ -51,7 +51,8 @@ class Session:
         self._publish_through(committed)
         unclosed = journal.open_cycle()
         for cycle in (it for it in journal.cycles_after(committed) if it.is_closed):
-            self._publisher.keep_up(math.inf)
+            is_repeated = journal.published(cycle)[0]
+            self._publisher.keep_up(math.inf if is_repeated else self._settings.deadline_s)
             self._send_again(cycle.until)
             self._compute(cycle)
         last = journal.last_closed()
@@ -133,7 +134,7 @@ class Session:
     def _close(self, cycle: Cycle) -> Cycle:
         """Waits for the cut-off, and until each file that is due has been tried."""
         settings = self._settings
-        is_backlog = cycle.date_s < settings.last_due(time.time())
+        is_backlog = settings.backlog == "each" and cycle.date_s < settings.last_due(time.time())
         self._publisher.keep_up(math.inf if is_backlog else settings.deadline_s)
         self._wait_until(cycle.date_s + settings.cut_off_s)
         # While the cluster is away, the cycle stays open.
