@@ -83,7 +83,7 @@ class Office:
         (self.inbox / ".stratus").mkdir()
         self.journal = self.inbox / ".stratus/journal.sqlite"
         with contextlib.closing(Journal(self.journal)) as journal:
-            journal.begin(name, identity(self.sim))
+            journal.begin(name, self.sim.identity)
             journal.save(Cycle(1, 1, self.date_s(1)))
 
     def date_s(self, hour):
@@ -135,7 +135,7 @@ class Office:
 
     def adopt_simulation(self):
         with contextlib.closing(sqlite3.connect(self.journal)) as database, database:
-            database.execute("update simulation set identity = ?", [identity(self.sim)])
+            database.execute("update simulation set identity = ?", [self.sim.identity])
 
     def analyses(self, folder="2*"):
         """The total and the attributes of each analysis, by date."""
@@ -158,10 +158,6 @@ class Office:
         return self.cluster.simulation(self.name, self.model, initial, progress=False)
 
 
-def identity(sim):
-    return stratus.service.cycles._identity(sim)
-
-
 def _live(where, token, settings, now_s, fault, outcome):
     def end(result):
         with lock:
@@ -182,7 +178,9 @@ def _live(where, token, settings, now_s, fault, outcome):
     offset_s = now_s - (clock := time.time)()
     time.time = lambda: clock() + offset_s
     batches.MAX_ROWS, batches.rows_for_any_node = MAX_ROWS, lambda _: MAX_ROWS
-    site.Readers = lambda: SimpleNamespace(read=reading.Order.table, close=int)
+    site.Readers = lambda: SimpleNamespace(
+        read=reading.Order.table, close=int, wait_until_ready=int
+    )
     stratus.service.cycles.RETRY_S = 0.01
     if fault and fault.kind == "cut":
         tree = folders.FlushedTree(outcome.with_name("disk"))

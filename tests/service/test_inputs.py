@@ -131,8 +131,9 @@ def test_a_hung_publisher_does_not_keep_a_file_from_being_set_aside(office):
     os.mkfifo(pipe := office.root / "pipe")
     office.deliver("bad.parquet", [1e30], 2)
     office.settings["notify"] = f"cat {pipe}"
-    office.run_until(2, lambda: office.sim.committed == 2)
-    os.close(os.open(pipe, os.O_RDWR))
+    with open(os.open(pipe, os.O_RDWR)):
+        office.run_until(2, lambda: office.sim.committed == 2)
+        pipe.unlink()
 
 
 def test_a_field_named_time_is_published(cluster, name, tmp_path):

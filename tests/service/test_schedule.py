@@ -12,7 +12,6 @@ import xarray as xr
 
 import stratus
 from cluster.cases import eventually, nudging
-from service.office import identity
 from service.running import CASE, ITERATIONS, Service, check, inputs
 from stratus.service.journal import Cycle, Journal
 
@@ -44,7 +43,7 @@ def after_an_outage(cluster, name, root, *options):
     service = Service(cluster, root, name, "--every", f"{PERIOD_DAYS}d", *options)
     (service.inbox / ".stratus").mkdir()
     with contextlib.closing(Journal(service.inbox / ".stratus/journal.sqlite")) as journal:
-        journal.begin(name, identity(cluster.simulation(name, nudging(), CASE.initial)))
+        journal.begin(name, cluster.simulation(name, nudging(), CASE.initial).identity)
         journal.save(Cycle(1, ITERATIONS, LAST_DUE_S - 2 * PERIOD_S))
     return service
 

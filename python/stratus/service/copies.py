@@ -14,14 +14,15 @@ class Copies:
     """Each copy has its file's name, in a folder of its own. That folder's name is its key."""
 
     def __init__(self, records: Path) -> None:
-        self._folder = records.absolute() / "copies"
+        self._folder = durable.make_folder(records.absolute() / "copies")
 
     def make(self, source: Path) -> Path:
         """A durable copy of a file, or of the one that a link leads to."""
         copy = self.path(secrets.token_hex(8), source.name)
         try:
-            durable.make_folder(copy.parent)
+            copy.parent.mkdir()
             durable.copy(source, copy)
+            durable.flush(self._folder)
         except OSError:
             self.remove(copy.parent.name)
             raise

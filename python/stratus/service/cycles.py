@@ -43,6 +43,7 @@ def serve(connect: Callable[[], Cluster], define: Define, settings: Settings) ->
         with opened(settings) as site:
             site.inbox.scan()
             _import_lazy_modules()
+            site.readers.wait_until_ready()
             _keep_trying(connect, define, site)
     except sqlite3.Error as error:
         raise errors.Error(f"Cannot keep the journal in {settings.records}: {error}.") from error
@@ -81,8 +82,9 @@ def _mend(cluster: Cluster, simulation: Simulation, site: Site, retried: set[int
         return True
     if culprit := Inquiry(cluster, simulation, site.journal).culprit():
         ids = [ack.id for ack in culprit]
-        site.inbox.explain(ids[0], f"It made iteration {failed} fail: {failure['message']}")
-        site.journal.set_aside(ids, failed)
+        if ids[0] not in site.journal.set_aside_from(failed):
+            site.inbox.explain(ids[0], f"It made iteration {failed} fail: {failure['message']}")
+            site.journal.set_aside(ids, failed)
         simulation.set_aside(ids)
         return True
     if failed in retried:
@@ -105,14 +107,14 @@ def _open(cluster: Cluster, define: Define, settings: Settings, journal: Journal
     """The journal's simulation, through a handle that expires if the simulation goes back."""
     if not (known := journal.simulation()):
         simulation = define(cluster, True)
-        journal.begin(simulation.name, _identity(simulation))
+        journal.begin(simulation.name, simulation.identity)
         return simulation._fenced()
     if known[0] != settings.name:
         raise errors.ConflictError(
             f"{settings.folder} has fed {known[0]}, so give `--name {known[0]}`. "
             f"Or to begin again with {settings.name}, remove {settings.records}."
         )
-    if known[1] == _identity(cluster.open(settings.name)):
+    if known[1] == cluster.open(settings.name).identity:
         simulation = define(cluster, False)._fenced()
         if _has_history(simulation, journal):
             return simulation
@@ -120,10 +122,6 @@ def _open(cluster: Cluster, define: Define, settings: Settings, journal: Journal
         f"This cluster's {settings.name} is not the simulation that {settings.folder} has fed. "
         f"Restore that one. Or to begin again with this one, remove {settings.records}."
     )
-
-
-def _identity(simulation: Simulation) -> str:
-    return simulation._description.get("identity", f"{simulation.id}-{0:016x}")
 
 
 def _has_history(simulation: Simulation, journal: Journal) -> bool:

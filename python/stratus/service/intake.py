@@ -4,7 +4,7 @@ import contextlib
 import threading
 import time
 from collections.abc import Iterator
-from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from functools import partial
 from typing import Self
 
@@ -47,10 +47,10 @@ class Intake:
         with self._changed:
             self._cycle = cycle
 
-    def close(self, patience_s: float) -> None:
+    def close(self, timeout_s: float) -> None:
         """Ends the open cycle's intake, once each file that is there now has been tried.
 
-        It gives up on files that are being read if none has ended for `patience_s`. It never waits
+        It gives up on files that are being read after `timeout_s`. It never waits
         for a file that has failed before. Such a file's booking puts it in this cycle or in none.
         """
         with self._changed:
@@ -62,8 +62,7 @@ class Intake:
         self._start_jobs()
         with self._changed:
             jobs = {job for job, file in self._jobs.items() if not file.has_failed}
-        while jobs and (done := wait(jobs, patience_s, FIRST_COMPLETED).done):
-            jobs -= done
+        wait(jobs, min(timeout_s, threading.TIMEOUT_MAX))
         with self._changed:
             self._cycle = None
             self._changed.wait_for(lambda: not self._uploads)

@@ -63,14 +63,14 @@ class Publisher:
             self._committed, self._asked = committed, self._asked + 1
             self._changed.notify_all()
 
-    def keep_up(self, timeout_s: float) -> None:
-        """Waits for all but the newest analysis, so that none expires while cycles catch up.
+    def keep_up(self, oldest: int, timeout_s: float) -> None:
+        """Waits for the analyses that expire once `oldest` is the oldest commit, but the newest.
 
         It does not wait for an attempt that has taken longer than a command may.
         """
         end_s, patience_s = time.monotonic() + timeout_s, commands.timeout_s(self._settings)
         with self._changed:
-            while self._done < self._asked - 1:
+            while self._done < self._asked - 1 and self._is_due_before(oldest):
                 if (left_s := min(end_s, self._began_s + patience_s) - time.monotonic()) <= 0:
                     return
                 self._changed.wait(min(left_s, patience_s))
@@ -83,6 +83,9 @@ class Publisher:
                 raise self._error
         if self._journal.due_through(self._committed):
             raise errors.Error("Some analyses were not published. Start the service again.")
+
+    def _is_due_before(self, commit: int) -> bool:
+        return any(it not in self._failed for it in self._journal.due_through(commit - 1))
 
     def _work(self) -> None:
         while True:
@@ -116,7 +119,9 @@ class Publisher:
         if simulation is not self._simulation:
             return False
         self._failed.pop(cycle, None)
-        self._began_s = time.monotonic()
+        with self._changed:
+            self._began_s = time.monotonic()
+            self._changed.notify_all()
         try:
             published = self._publish(simulation, cycle)
         except commands.CommandError as error:

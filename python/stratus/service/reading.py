@@ -4,6 +4,7 @@ Readers are forked from a process that has imported the libraries and has no thr
 through a pair of sockets, which needs no name in a folder that someone might clean.
 """
 
+import contextlib
 import importlib
 import os
 import signal
@@ -11,6 +12,7 @@ import socket
 import subprocess
 import sys
 import threading
+from collections.abc import Iterator
 from dataclasses import dataclass
 from multiprocessing.connection import Connection, Pipe
 from typing import Any
@@ -60,8 +62,25 @@ class Readers:
         self._parent.kill()
         self._parent.wait()
 
+    def wait_until_ready(self) -> None:
+        """Returns once a reader can start at once, so that no cycle's time is spent on imports."""
+        with self._reader():
+            pass
+
     def read(self, order: Order) -> Any:
         """The whole table of a file."""
+        with self._reader() as ours:
+            ours.send(order)
+            try:
+                answer = ours.recv()
+            except (EOFError, OSError):
+                answer = UnreadableError(f"Its reader crashed, or took over {TIMEOUT_S} s.")
+        if isinstance(answer, Exception):
+            raise answer
+        return answer
+
+    @contextlib.contextmanager
+    def _reader(self) -> Iterator[Connection]:
         ours, theirs = Pipe()
         with ours:
             with theirs, self._lock:
@@ -72,15 +91,8 @@ class Readers:
             try:
                 ours.recv()
             except EOFError:
-                raise NotNowError("No process could be started to read it.") from None
-            ours.send(order)
-            try:
-                answer = ours.recv()
-            except (EOFError, OSError):
-                answer = UnreadableError(f"Its reader crashed, or took over {TIMEOUT_S} s.")
-        if isinstance(answer, Exception):
-            raise answer
-        return answer
+                raise NotNowError("No process could be started to read files.") from None
+            yield ours
 
     def _start(self) -> None:
         self._socket, theirs = socket.socketpair()

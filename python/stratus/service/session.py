@@ -15,6 +15,8 @@ from stratus.service.site import Site
 
 #: How often a service that waits for a cut-off checks that the simulation has not gone back.
 CHECK_PERIOD_S = 5.0
+#: After an outage, a cycle waits for its files for up to this part of the outage's length.
+CATCH_UP_SHARE = 0.1
 #: How many batches the journal records in one transaction.
 PAGE_BATCHES = 10_000
 
@@ -51,8 +53,7 @@ class Session:
         self._publish_through(committed)
         unclosed = journal.open_cycle()
         for cycle in (it for it in journal.cycles_after(committed) if it.is_closed):
-            is_repeated = journal.published(cycle)[0]
-            self._publisher.keep_up(math.inf if is_repeated else self._settings.deadline_s)
+            self._keep_up(cycle, is_past=bool(journal.published(cycle)[0]))
             self._send_again(cycle.until)
             self._compute(cycle)
         last = journal.last_closed()
@@ -134,16 +135,26 @@ class Session:
     def _close(self, cycle: Cycle) -> Cycle:
         """Waits for the cut-off, and until each file that is due has been tried."""
         settings = self._settings
-        is_backlog = settings.backlog == "each" and cycle.date_s < settings.last_due(time.time())
-        self._publisher.keep_up(math.inf if is_backlog else settings.deadline_s)
+        is_past = settings.backlog == "each" and cycle.date_s < settings.last_due(time.time())
+        self._keep_up(cycle, is_past)
         self._wait_until(cycle.date_s + settings.cut_off_s)
         # While the cluster is away, the cycle stays open.
         self._simulation.status()
         if not self._forecasts.date_of(cycle):
             self._intake.open(cycle := self._skip_backlog(cycle))
-        self._intake.close(settings.deadline_s)
+        last = self._journal.last_closed()
+        allowed_s = max(
+            settings.deadline_s, (cycle.date_s - (last or cycle).date_s) * CATCH_UP_SHARE
+        )
+        self._intake.close(math.inf if is_past else allowed_s)
         self._journal.save(closed := replace(cycle, is_closed=True))
         return closed
+
+    def _keep_up(self, cycle: Cycle, is_past: bool) -> None:
+        """Waits for the exports that this cycle would expire. Only a past cycle has time for all."""
+        if (retention := self._simulation.retention) is not None:
+            timeout_s = math.inf if is_past else self._settings.deadline_s
+            self._publisher.keep_up(cycle.until - retention, timeout_s)
 
     def _skip_backlog(self, cycle: Cycle) -> Cycle:
         """Gives a cycle the latest date that is due."""

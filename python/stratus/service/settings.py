@@ -77,9 +77,9 @@ class Settings:
 
     def room_until(self, until: int, retention: int | None) -> int:
         """How far the simulation must be able to run, for a cycle's inputs to expire."""
-        is_planned = retention is not None and retention <= MAX_PLANNED_RETENTION
-        ahead = (retention or 0) + ANCHOR_INTERVAL if is_planned else 0
-        return int(max(until, min(until + ahead, self.until)))
+        if retention is None or retention > MAX_PLANNED_RETENTION:
+            return until
+        return until + retention + ANCHOR_INTERVAL
 
     def date_in_name(self, name: str) -> float:
         """The date that `name_time` finds in a file's name."""
