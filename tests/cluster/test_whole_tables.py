@@ -1,5 +1,7 @@
 """Tables that differ in anything are different batches, and a stored batch stands for one file."""
 
+import io
+import json
 import re
 import threading
 import warnings
@@ -7,11 +9,13 @@ import warnings
 import numpy as np
 import pandas as pd
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 import stratus
 from cluster.cases import counting, eventually
 from stratus.client.connections import Attempt
+from stratus.client.transport import Request
 
 GAUGES = pd.DataFrame({"x": [1.0, 5.0], "v": [0.25, 0.5]})
 
@@ -44,9 +48,10 @@ def hourly(first):
 @pytest.mark.parametrize("file", ["a.parquet", "a.csv"])
 def test_a_partition_is_a_part_of_the_default_id(cluster, name, tmp_path, kinds, file):
     sim = summing(cluster, name, kinds=kinds)
+    sim.observe(GAUGES)
     days = [1, 2, "01", "monday"]
     acks = [sim.observe(written(tmp_path / f"day={day}" / file)) for day in days]
-    assert [ack.sequence for ack in acks] == [0, 1, 2, 3]
+    assert [ack.sequence for ack in acks] == [1, 2, 3, 4]
     assert [sim.observe(GAUGES.assign(day=day)) for day in days] == acks
 
 
@@ -65,8 +70,9 @@ def test_an_index_is_a_part_of_the_default_id_with_kinds_too(cluster, name, tmp_
     ],
 )
 def test_a_table_that_has_a_shorter_id_from_an_earlier_release_does_not_count_again(
-    cluster, name, tmp_path, kinds, former_id
+    cluster, name, tmp_path, kinds, former_id, monkeypatch
 ):
+    monkeypatch.setattr("stratus.client.sending.is_from_earlier_release", lambda _: True)
     sim = summing(cluster, name, kinds=kinds)
     path = written(tmp_path / "day=1/a.parquet")
     ack = sim.observe(path, id=former_id)
@@ -139,3 +145,23 @@ def test_a_trigger_that_meets_only_inherited_batches_warns_once(
     with warnings.catch_warnings(action="error", category=stratus.CrossCheckWarning):
         fork.run(2)
         sim.run(1)
+
+
+def posted(cluster, sim, values, query=""):
+    """Posts a Parquet file as it is, with these values of `v`."""
+    table = pa.table({"x": np.arange(float(len(values))), "v": values, "site": [7] * len(values)})
+    pq.write_table(table, file := io.BytesIO())
+    path = f"/v1/simulations/{sim.name}/batches/a{query}"
+    return json.loads(cluster._transport.send(Request("POST", path, file.getvalue()))[1])
+
+
+@pytest.mark.parametrize("is_categorical", [False, True])
+def test_a_node_takes_the_durations_of_a_parquet_file_as_seconds(cluster, name, is_categorical):
+    sim, values = summing(cluster, name), pa.array([90_000], pa.duration("ms"))
+    posted(cluster, sim, values.dictionary_encode() if is_categorical else values)
+    assert cluster.open(name).run(1)["θ"][0] == 90
+
+
+def test_a_column_of_only_nulls_is_one_of_missing_numbers(cluster, name):
+    answer = posted(cluster, summing(cluster, name), pa.nulls(3), "?invalid=drop")
+    assert [(it["reason"], it["rows"]) for it in answer["reasons"]] == [("null", 3)]

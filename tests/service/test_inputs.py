@@ -131,7 +131,7 @@ def test_a_hung_publisher_does_not_keep_a_file_from_being_set_aside(office):
     os.mkfifo(pipe := office.root / "pipe")
     office.deliver("bad.parquet", [1e30], 2)
     office.settings["notify"] = f"cat {pipe}"
-    with open(os.open(pipe, os.O_RDWR)):
+    with pipe.open("r+b", buffering=0):
         office.run_until(2, lambda: office.sim.committed == 2)
         pipe.unlink()
 

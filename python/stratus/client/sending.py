@@ -15,11 +15,13 @@ from stratus import binary, errors
 from stratus.bounded_map import bounded_map
 from stratus.client import batches, kinds
 from stratus.client.batch_ids import default_id
+from stratus.client.column_types import DIRECTION, usable_types
 from stratus.client.connections import body_bytes
 from stratus.client.division import Division, Known, Parts, Sizes, division
 from stratus.client.history import Ack
 from stratus.client.iterations import first_iteration, positive
 from stratus.client.members import Labels
+from stratus.client.stored_model import is_from_earlier_release
 from stratus.client.table_files import InputFile, Rows
 from stratus.client.transport import MIN_LARGE_BODY_BYTES, Request, Transport, segment
 from stratus.grid import Grid, for_kernel
@@ -103,6 +105,8 @@ class Sender:
         self._path = f"/v1/simulations/~{description['identity']}"
         self._schema = description["model"]["observation"]
         self._fields = {field["name"]: field["dtype"] for field in self._schema}
+        # A fork has the ids of its parent, which may be older.
+        self._may_have_shorter_ids = is_from_earlier_release(description) or description["first"]
         self._outside = description["model"]["outside"]
         self._kinds = [kind["name"] for kind in description["model"]["kinds"]]
         self._labels = Labels.from_metadata(description["metadata"])
@@ -115,6 +119,12 @@ class Sender:
         if id is None:
             return self._with_default_id(observations)
         return Batch(id, batches.encode(self._adapted(observations), self._fields, self._grid))
+
+    def every_row(self, observations: Any) -> batches.Pieces:
+        """Encodes a table with all its rows, also those that a batch would leave out."""
+        table = self._labels.aligned_table(observations, self._fields)
+        table = kinds.adapted(table, self._kinds, self._schema, self._grid, keeps_rows=True)
+        return batches.encode(table, self._fields, self._grid)
 
     def _adapted(self, table: Any) -> Any:
         return kinds.adapted(table, self._kinds, self._schema, self._grid)
@@ -132,8 +142,22 @@ class Sender:
         if file:
             columns = file.partition_columns(max(map(len, columns.values()))) | columns
         former = []
-        if columns.keys() != kept.keys():
+        if self._may_have_shorter_ids and columns.keys() != kept.keys():
             former.append(FormerId(default_id(kept) + suffix, is_ambiguous=True))
+        if (
+            file
+            and file.csv
+            and self._kinds
+            and (texts := kept.keys() & DIRECTION - self._fields.keys())
+        ):
+            # Storage format 9 has ids for which a file's directions were text.
+            old = Rows(
+                file, usable_types(self._fields, self._grid) | {"kind": (*self._kinds,)}
+            ).table()
+            old_columns = kept | {it: old[it] for it in texts & {*old.column_names}}
+            former.append(
+                FormerId(default_id(old_columns) + suffix, is_ambiguous=bool(file.partitions()))
+            )
         if not suffix:
             own_id, old_body = batches.content_id(body), batches.undecoded(adapted, *model)
             old_id = batches.content_id(old_body) if old_body else own_id
@@ -142,7 +166,8 @@ class Sender:
         return Batch(default_id(columns) + suffix, body, tuple(former))
 
     def _rows(self, file: InputFile) -> Rows:
-        return Rows(file, kinds.file_types(self._fields, self._kinds, self._grid))
+        types = usable_types(self._fields, self._grid, self._kinds)
+        return Rows(file, types, kinds.optional_fields(self._schema))
 
     def send(self, batch: Batch, known: Known | None = None) -> Ack:
         """Uploads a batch, unless it has the values of the one that is `known` under its id."""

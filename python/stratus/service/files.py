@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from stratus import errors
-from stratus.client import kinds
+from stratus.client.column_types import usable_types
 from stratus.client.history import Ack
 from stratus.client.simulation import Simulation
 from stratus.client.table_files import CSV_ENDING, InputFile
@@ -46,7 +46,7 @@ class Files:
         model = simulation._description["model"]
         fields = {field["name"]: field["dtype"] for field in model["observation"]}
         names = [kind["name"] for kind in model["kinds"]]
-        self._types = kinds.file_types(fields, names, simulation.grid)
+        self._types = usable_types(fields, simulation.grid, names)
 
     def is_for(self, file: Arrival, cycle: Cycle) -> bool:
         """Whether `cycle` may take the file, which otherwise waits for a later one."""

@@ -13,7 +13,6 @@ from stratus import durable, errors
 from stratus.client import assignment
 from stratus.client.initial import Initial
 from stratus.client.simulation import Simulation
-from stratus.client.sources import check_place
 from stratus.client.transport import segment
 from stratus.member_files import MemberFiles
 from stratus.service import commands, metrics
@@ -99,10 +98,10 @@ class Forecasts:
             raise errors.InvalidError("it has left no file")
         source: Any = paths[0] if len(paths) == 1 and self._settings.members is None else paths
         simulation, path = self._simulation, f"{self._simulation._path}/assignments/{segment(id)}"
-        check_place(source, simulation._description)
         cells = Initial.assigned(source, simulation._description, None, False)
+        hash = assignment.source_of(cells, cycle.first)
         ack = assignment.send(
-            simulation._transport, path, cells, cycle.first, None, False, room_until
+            simulation._transport, path, cells, hash, cycle.first, None, False, room_until
         )
         self._journal.add_batches([ack] if ack else [])
 

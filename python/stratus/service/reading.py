@@ -17,6 +17,7 @@ from dataclasses import dataclass
 from multiprocessing.connection import Connection, Pipe
 from typing import Any
 
+from stratus.client.column_types import ColumnType
 from stratus.client.table_files import InputFile, Rows
 from stratus.errors import InvalidError
 from stratus.grid import Grid
@@ -34,7 +35,7 @@ class Order:
     """A file to read, for a model whose columns have these types."""
 
     file: InputFile
-    types: dict[str, str]
+    types: dict[str, ColumnType]
     grid: Grid
 
     def table(self) -> Any:

@@ -151,7 +151,7 @@ class Session:
         return closed
 
     def _keep_up(self, cycle: Cycle, is_past: bool) -> None:
-        """Waits for the exports that this cycle would expire. Only a past cycle has time for all."""
+        """Waits for the exports that this cycle would expire, but not beyond its deadline."""
         if (retention := self._simulation.retention) is not None:
             timeout_s = math.inf if is_past else self._settings.deadline_s
             self._publisher.keep_up(cycle.until - retention, timeout_s)

@@ -20,8 +20,8 @@ use twox_hash::XxHash3_64;
 use super::disk_space::PAGE_BYTES;
 use super::settings::MAX_DRAFTS;
 use crate::{
-    Ack, Booking, Definition, Error, Index, Iteration, Ledger, NewBatch, NodeId, NodeIncarnation,
-    Parcel, ParcelId, SimId, Simulation,
+    Ack, Booking, Definition, Error, Format, Index, Iteration, Ledger, NewBatch, NodeId,
+    NodeIncarnation, Parcel, ParcelId, SimId, Simulation,
 };
 
 /// Some fields of the state, as ascending ranges of a cell's bytes. A piece of an assignment has
@@ -130,7 +130,24 @@ impl Fields {
     }
 }
 
+impl DraftId {
+    /// What an acknowledgment keeps, so that a share can be compared with the whole.
+    fn source_with_fields(&self) -> u64 {
+        self.fields.fingerprint(Digest(self.source))
+    }
+
+    /// Whether these are the source and the fields of an assignment that is complete. One of
+    /// storage format 9 has kept only its source.
+    pub fn is_source_of(&self, ack: &Ack) -> bool {
+        [self.source_with_fields(), self.source].contains(&ack.source)
+    }
+}
+
 impl Draft {
+    fn has_confirmed_piece(&self) -> bool {
+        self.pieces.values().any(|it| it.is_confirmed)
+    }
+
     fn is_of(&self, id: &DraftId) -> bool {
         self.fields == id.fields && self.source == id.source
     }
@@ -184,7 +201,7 @@ impl Ledger {
             true => {
                 draft.pieces.get(&block).is_some_and(|it| it.is_confirmed && it.digest != digest)
             }
-            false => draft.pieces.values().any(|it| it.is_confirmed),
+            false => draft.has_confirmed_piece(),
         };
         if sim.drafts.get(&to.id).is_some_and(differs) {
             return Err(Error::Conflict(format!(
@@ -239,10 +256,12 @@ impl Ledger {
         source: u64,
     ) -> Result<&mut Draft, Error> {
         let drafts = &self.simulation(sim)?.drafts;
+        let keeps_shares = self.format() >= Format::V10;
+        let idle = drafts.iter().filter(|(_, it)| !(keeps_shares && it.has_confirmed_piece()));
         let displaced = match drafts.get(id) {
             Some(draft) => (draft.fields != fields || draft.source != source).then_some(id),
-            None if drafts.len() < MAX_DRAFTS => None,
-            None => drafts.iter().min_by_key(|(_, it)| it.changed_at).map(|(id, _)| id.as_str()),
+            None if idle.clone().count() < MAX_DRAFTS => None,
+            None => idle.min_by_key(|(_, it)| it.changed_at).map(|(id, _)| id.as_str()),
         };
         if let Some(id) = displaced.map(str::to_owned) {
             self.discard_draft(sim, &id)?;
@@ -269,6 +288,7 @@ impl Ledger {
         let cohort = sim.cohort_for(confirmation.booking())?;
         self.check_draft(sim, &of, confirmation)?;
         self.check_room_until(sim, confirmation.room_until, [], 0)?;
+        let source = if self.format() >= Format::V10 { of.source_with_fields() } else { of.source };
         let sim = self.simulation_mut(of.sim)?;
         let pieces = &mut sim.drafts.get_mut(&of.id).expect("the draft was checked").pieces;
         pieces.range_mut(confirmation.blocks.clone()).for_each(|(_, it)| it.is_confirmed = true);
@@ -284,7 +304,7 @@ impl Ledger {
             lifetime: cohort.lifetime,
             reach: None,
             is_assignment: true,
-            source: of.source,
+            source,
             rows: 0,
             dropped: 0,
             fingerprint: fields.fingerprint(pieces.values().map(|it| it.digest).sum()),
@@ -316,6 +336,14 @@ impl Ledger {
         draft.pieces.values().try_for_each(|it| {
             self.check_copies(&self.non_draining(&self.parcels[&it.parcel].holders))
         })
+    }
+
+    /// Drops a draft, unless some client has had a share of it confirmed.
+    pub(crate) fn abandon_draft(&mut self, sim: SimId, id: &str) -> Result<(), Error> {
+        match self.simulation(sim)?.drafts.get(id).is_some_and(Draft::has_confirmed_piece) {
+            true => Ok(()),
+            false => self.discard_draft(sim, id),
+        }
     }
 
     /// Drops a draft, if it exists.

@@ -73,7 +73,7 @@ impl Forecast {
         let batch =
             NewBatch { id, rows: 250_000, dropped: 0, fingerprint: u64::MAX, is_resent: false };
         let (sim, parcel, acked_by) = (self.sim, self.upload_id(), self.acked_by());
-        Command::AddParcel(Manifest {
+        Command::AddParcel(Box::new(Manifest {
             sim,
             parcel,
             batches: vec![batch],
@@ -81,7 +81,7 @@ impl Forecast {
             checked_below,
             acked_by,
             sender: None,
-        })
+        }))
     }
 
     /// A commit of the head whose blocks are on every node.
