@@ -1,5 +1,6 @@
 """Which cycle takes a file, what waits, and what is blamed when the model fails."""
 
+import contextlib
 import os
 import time
 
@@ -9,6 +10,8 @@ import xarray as xr
 
 import stratus
 from service.office import MAX_ROWS, PERSISTENCE, Office, summing
+from stratus.service.failures import Inquiry
+from stratus.service.journal import Journal
 
 
 @pytest.fixture
@@ -156,3 +159,12 @@ def test_latest_follows_the_date_whatever_the_name(office):
 def test_options_that_no_file_could_meet_are_refused_at_the_start(office, settings, reason):
     with pytest.raises(stratus.InvalidError, match=reason):
         office.run(1, **settings)
+
+
+def test_no_file_is_blamed_for_a_failure_that_does_not_repeat(office, monkeypatch):
+    office.sim.observe({"x": [0.0], "v": [1.0]}, "good.parquet")
+    crashed = {"failure": {"iteration": 1, "batch": None, "message": "its work crashed nodes"}}
+    status = office.sim.status() | crashed
+    monkeypatch.setattr(office.sim, "status", lambda: status)
+    with contextlib.closing(Journal(office.journal)) as journal:
+        assert Inquiry(office.cluster, office.sim, journal).culprit() is None

@@ -155,3 +155,25 @@ def test_a_journal_of_the_first_format_goes_on_from_the_middle_of_a_file(office)
     office.run(2)
     assert office.totals() == [sum(values)] * 2
     assert_repeats_alike(office, 2)
+
+
+def test_another_clusters_simulation_of_the_same_name_and_id_is_refused(tmp_path):
+    with stratus.LocalCluster(2, threads=1) as old:
+        (office := Office(old, "forecast", tmp_path)).run(1)
+    with stratus.LocalCluster(2, threads=1) as new:
+        assert (
+            new.simulation("forecast", office.model, office.exports / "latest").id == office.sim.id
+        )
+        office.where = new.dir
+        with pytest.raises(stratus.ConflictError, match="is not the simulation"):
+            office.run(2)
+
+
+def test_repeated_cycles_wait_for_a_slow_publisher(office):
+    office.deliver("wrong.parquet", [1000], 1)
+    office.run(8)
+    (office.inbox / "taken/wrong.parquet").unlink()
+    office.lose_all_cycles()
+    office.sim.set_retention(2)
+    office.run(8, notify="sleep 0.3")
+    assert office.totals() == [0] * 8
