@@ -94,10 +94,11 @@ def test_no_file_stops_the_service(cluster, name, tmp_path):
     text = pd.DataFrame(CASE.batch(0)).to_csv().encode()
     files = {
         os.fsdecode(b"caf\xe9.parquet"): sound,
-        "n" * 255: sound,
+        "n" * 255: sound[:-9],
         "damaged.parquet": sound.replace(b"spare", b"sp\xadre"),
         "page.parquet": sound[:4] + bytes(40) + sound[44:],
         "maybe-whole.csv": text,
+        "maybe-whole.txt": text,
         "half.csv.gz": gzip.compress(text)[:-200],
         "empty": b"",
     }

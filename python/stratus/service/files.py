@@ -109,7 +109,8 @@ class Files:
 
     def _take(self, file: Arrival, copy: Path, open_cycle: OpenCycle) -> None:
         name, ending = file.path.name, CSV_ENDING.search(file.path.name)
-        if ending and not ending[1] and not self._settings.is_renamed:
+        is_plain = InputFile.of(copy).csv and not (ending and ending[1])
+        if is_plain and not self._settings.is_renamed:
             raise UnreadableError(
                 "Nothing shows whether a plain CSV file is whole. Compress it. Or have it renamed "
                 "into the folder once it is written, and give the service --renamed."
