@@ -1,6 +1,6 @@
 # 1641. A simulation sets a batch aside by becoming its own fork
 
-Status: current
+Status: replaced by 3200
 
 **Problem.** One file with valid but absurd values stopped the forecast until an operator forked it under another name, and every reader had to follow.
 

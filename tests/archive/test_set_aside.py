@@ -1,30 +1,12 @@
 """A failed simulation goes on without a batch, under its own name and with its own history."""
 
-import gc
-
 import numpy as np
 import pytest
 
 import stratus
 from archive.forecast import GAUGES, Forecast, facts, rows
 from archive.test_restore import local_cluster
-from cluster.cases import eventually
-
-#: A batch adds its value to its cell in each iteration, until the cell overflows.
-adding = stratus.Model(
-    state={"t": "f4"}, observation={"t": "f4"}, transition={"t": stratus.Sum()}, reach=0, lifetime=9
-)
-
-
-@adding.trigger
-def trigger(obs, state, emit):
-    for cell in stratus.nearby(obs):
-        emit(*cell, t=obs.t)
-
-
-@adding.aggregate
-def aggregate(cell, total):
-    cell.t += total.t
+from cluster.test_set_aside import CORNER, adding, fail, values
 
 
 def poison(forecast, id):
@@ -64,10 +46,7 @@ def test_earlier_commits_stay_for_their_retention_or_their_tag():
             it["digest"] for it in before[1]
         ]
         assert len(sim.probes["gauges"].iteration) == 385
-        sim.untag("before")
-        sim.untag("later")
-        gc.collect()
-        eventually(lambda: cluster.limits()["simulations"]["used"] == 1)
+        assert cluster.limits()["simulations"]["used"] == 1
 
 
 def test_a_batch_that_fails_late_keeps_its_earlier_iterations_through_a_restore(folder):
@@ -89,3 +68,27 @@ def test_a_batch_that_fails_late_keeps_its_earlier_iterations_through_a_restore(
     with local_cluster(2) as cluster:
         assert cluster.archive.restore(folder) == {"sums": 9}
         assert facts(cluster.open("sums")) == before
+
+
+def test_a_late_archive_gives_the_same_commits_forks_and_readings(folder):
+    with local_cluster(2) as cluster:
+        sim = fail(cluster, "sums")
+        sim.tag("early", 2)
+        sim.probe("while-failed", CORNER)
+        sim.set_aside("large")
+        sim.probe("afterwards", CORNER)
+        sim.fork("whole").tag("start")
+        sim.fork("repeated", 1, later_batches=True)
+        wanted = values(sim.run(9))
+        cluster.archive.set(folder)
+        cluster.archive.wait()
+    with local_cluster(2) as cluster:
+        cluster.archive.restore(folder)
+        sim, whole = cluster.open("sums"), cluster.open("whole")
+        assert values(sim.read("early"))[0] == 2
+        assert values(whole.read("start"))[0] == 3
+        assert values(sim.probes["afterwards"]) == list(range(4, 10))
+        assert values(cluster.open("repeated").run(9)) == wanted
+        for fork in whole, sim.fork("again", 2):
+            with pytest.raises(stratus.ModelError):
+                fork.run(4)

@@ -1,7 +1,7 @@
 //! The folder of one simulation, and the sequence of its manifests.
 
 use serde::{Deserialize, Serialize};
-use stratus_protocol::ledger::{Author, Cut, Definition, Lineage, Settings};
+use stratus_protocol::ledger::{Author, Cut, Definition, Lineage, SetAside, Settings};
 
 use crate::Result;
 use crate::fault::unless_damaged;
@@ -21,6 +21,15 @@ struct Count {
 }
 
 impl Manifest {
+    /// The marks of a history that ends with the commit `last`. A fork of storage format 9 has no file
+    /// of a batch that its parent had set aside, so that batch stays out.
+    pub fn set_aside_at(&self, last: u64) -> SetAside {
+        let lacking = self.batches.iter().filter(|it| it.file.is_none());
+        let mut marks = self.set_aside.through(last);
+        marks.0.extend(lacking.filter_map(|it| self.set_aside.0.get_key_value(&it.ack.sequence)));
+        marks
+    }
+
     fn apply(&mut self, Cut { commits_end, sequences_end, .. }: Cut) {
         self.iterations =
             self.iterations.start.min(commits_end)..self.iterations.end.min(commits_end);
@@ -29,7 +38,7 @@ impl Manifest {
         self.commits.retain(|it| it.iteration < commits_end);
         self.states.retain(|it| it.iteration < commits_end);
         self.tags.retain(|_, iteration| *iteration < commits_end);
-        self.set_aside = self.set_aside.through(commits_end - 1);
+        self.set_aside = self.set_aside_at(commits_end - 1).below(sequences_end);
         self.batches.retain(|it| it.ack.sequence < sequences_end);
     }
 }

@@ -72,8 +72,10 @@ impl<'a> Loader<'a> {
             self.folder.first_manifest(|it| record.sequences.start < it.sequences.end).await?;
         for number in first..self.folder.lineage.stretches {
             for Batch { id, ack, file, fields } in self.folder.manifest(number).await?.batches {
-                let ack = self.restore.set_aside.apply(ack);
+                // Only a fork needs more of a batch that was set aside than the steps do.
+                let ack = if file.is_some() { ack } else { self.restore.set_aside.apply(ack) };
                 if !self.takes(&ack)
+                    || self.restore.set_aside.0.get(&ack.sequence).is_some_and(|it| it <= anchor)
                     || ack.lifetime == Some(0)
                     || self.definition.last_iteration(ack.cohort()) <= *anchor
                 {

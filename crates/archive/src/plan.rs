@@ -84,7 +84,7 @@ impl Folder {
             stretches: 0..0,
             sequences_end,
             probes: Vec::new(),
-            set_aside: manifest.set_aside.through(last),
+            set_aside: manifest.set_aside_at(last).below(sequences_end),
             kind,
             origin: None,
             stop: None,
@@ -120,9 +120,9 @@ impl Folder {
         }
         let last = head.iterations.end - 1;
         let mut probes = self.probes(&head).await?;
-        // No iteration after `last` has started now, and probes must begin in their order.
-        let unchanged_probes = probes.partition_point(|it| it.1 <= last + 1);
-        probes[unchanged_probes..].iter_mut().for_each(|it| it.1 = last + 1);
+        // No iteration after `last` has started now.
+        let unchanged_probes = probes.iter().take_while(|it| it.1 <= last + 1).count();
+        probes.iter_mut().for_each(|it| it.1 = it.1.min(last + 1));
         tags.retain(|_, tagged| *tagged <= last);
         let watermark = Watermark {
             sequences_end: head.sequences.end,

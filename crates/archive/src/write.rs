@@ -7,7 +7,8 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::Value;
 use stratus_grid::Digest;
 use stratus_protocol::ledger::{
-    Ack, ArchiveStep, Definition, Fields, Lineage, Origin, Recorder, SetAside, Stretch,
+    Ack, ArchiveStep, Definition, Fields, Lineage, Origin, READING_BYTES, Recorder, SetAside,
+    Stretch,
 };
 use stratus_protocol::{ArchiveRequest, Index, Iteration, Ledger, Request, Response, SimId};
 
@@ -55,7 +56,7 @@ impl Snapshot {
         let stretch = watermark.pending.clone().filter(|it| it.begun_at == begun_at)?;
         let state = |k| (k, sim.history[&k].summary.digest, sim.statistics_at(k));
         let assignments =
-            sim.assignments.iter().filter(|(it, _)| stretch.sequences.contains(&it.1));
+            sim.acknowledged_assignments().filter(|(it, _)| stretch.sequences.contains(&it.1));
         let snapshot = Snapshot {
             sim: id,
             name: sim.name.clone(),
@@ -64,7 +65,7 @@ impl Snapshot {
             layout: Layout::of(sim, &stretch),
             assignments: assignments.map(|(key, it)| (key.1, it.fields.clone())).collect(),
             tags: sim.all_tags(),
-            set_aside: sim.succession.set_aside.through(stretch.commits.end),
+            set_aside: sim.succession.set_aside.below(stretch.sequences.end),
             origin: sim.origin,
             stop: sim.last_stop().map(Stop::encode),
             recorders: sim.recorders[..stretch.probes.end].to_vec(),
@@ -191,13 +192,16 @@ impl<'a> Writer<'a> {
     async fn commits(&self) -> Result<Vec<Commit>> {
         let (node, sim, iterations) = (&self.archiver.node, self.of.sim, &self.of.stretch.commits);
         let mut readings = BTreeMap::<Iteration, Vec<u8>>::new();
-        for Recorder { probe, first, .. } in &self.of.recorders {
+        for Recorder { probe, first, readings: place } in &self.of.recorders {
             let request =
                 |from, limit| Request::Readings { sim, probe: probe.name.clone(), from, limit };
             let page_of = |it| if let Response::Readings(page) = it { Some(page) } else { None };
             let own = iterations.start.max(*first)..iterations.end;
             for (iteration, values) in node.list(own, request, page_of).await? {
-                readings.entry(iteration).or_default().extend_from_slice(&values);
+                let all = readings.entry(iteration).or_default();
+                // An older probe may begin later.
+                all.resize(place.start * READING_BYTES, 0);
+                all.extend_from_slice(&values);
             }
         }
         let (records, model) =

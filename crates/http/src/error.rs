@@ -86,6 +86,7 @@ impl From<ProtocolError> for Error {
             ProtocolError::BatchTooLarge(message) => {
                 return Kind::NoRoom.with_message(message).with_code(Code::SendSmaller);
             }
+            ProtocolError::Forbidden(_) => Kind::Forbidden,
             ProtocolError::CrowdedOut => {
                 return Kind::Busy.with_message(error.to_string()).with_code(Code::SendSmaller);
             }

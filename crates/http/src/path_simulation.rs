@@ -49,6 +49,15 @@ impl PathSimulation {
         caller.may_read(&self.definition.owner, &self.definition.readers)
     }
 
+    /// The simulation as this node has it now, if the caller may still read it. A request that has
+    /// waited calls this, or it could give a removed reader what was made after the removal.
+    pub async fn read_again(&self, server: &Server, caller: &Caller) -> Result<PathSimulation> {
+        let id = self.id;
+        let found = server.cluster.look(move |it| Ok(PathSimulation::of(it.simulation(id)?)));
+        let sim = found.await.map_err(|error| error.recast(Kind::NotFound, Kind::Expired))?;
+        if sim.is_readable_by(caller) { Ok(sim) } else { Err(sim.refusal("read")) }
+    }
+
     pub fn metadata(&self) -> Metadata {
         serde_json::from_str(&self.definition.attributes).expect("it was read before it was logged")
     }
@@ -111,7 +120,7 @@ impl PathSimulation {
 }
 
 /// Names a time in which a simulation has lost nothing. It changes with a restore of any kind, and
-/// so with each start of the whole cluster, and when batches are set aside.
+/// so with each start of the whole cluster.
 pub(crate) fn instance_of(ledger: &Ledger, sim: SimId) -> String {
     format!("{:016x}-{sim}", ledger.author(sim).epoch.0)
 }

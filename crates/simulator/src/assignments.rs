@@ -12,7 +12,8 @@ use crate::World;
 /// An assignment as its client has it.
 #[derive(Clone)]
 pub struct Assigned {
-    id: String,
+    /// The assignment's id.
+    pub id: String,
     grid: Grid,
     pub(crate) fields: Fields,
     /// The assigned fields of every cell.

@@ -26,6 +26,8 @@ pub(crate) struct Clients {
     retrying: usize,
     /// Whether the random workload goes on.
     pub active: bool,
+    /// Whether that workload has a client that sends bad batches and sets them aside.
+    pub sets_batches_aside: bool,
     /// The hosts that clients have learned to avoid.
     pub shunned: Vec<HostId>,
     /// Whether an operator enlarges the disks as soon as work is refused for lack of space.

@@ -15,6 +15,7 @@
 
 mod archive;
 mod assignments;
+mod bad_batches;
 mod broken_chains;
 mod check;
 mod client;

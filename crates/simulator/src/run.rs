@@ -85,6 +85,7 @@ impl World {
             self.oracle.wrong_bits.is_twin_due = true;
         }
         self.found((0..machines).chain(extra));
+        self.clients.sets_batches_aside = seed % 7 < 2;
         self.start_clients();
         let (calm, storm) = (self.between(10..5120), self.between(5000..40_000));
         self.pass(calm);

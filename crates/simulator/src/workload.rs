@@ -109,6 +109,10 @@ impl World {
             let caller = (!self.one_in(4)).then(|| self.clients.new_caller());
             self.run_settings_client(caller);
         }
+        if self.clients.sets_batches_aside {
+            let caller = self.clients.new_caller();
+            self.run_bad_batch_client(caller);
+        }
     }
 
     /// One client, which makes one request after another for as long as clients are active.
@@ -155,7 +159,8 @@ impl World {
             return load;
         }
         let (newest, iteration) = (sim.committed.unwrap_or(0), self.random_iteration(&sim));
-        let is_spent = sim.failure.is_some() || newest >= MAX_ITERATIONS;
+        let is_spent =
+            sim.failure.is_some() && !self.clients.sets_batches_aside || newest >= MAX_ITERATIONS;
         match self.rng.u32(..118) {
             115.. => self.random_series(&sim, iteration),
             105..110 => self.random_diagnosis(&sim),
@@ -172,10 +177,7 @@ impl World {
             }
             0..20 if self.oracle.batches(id).len() < MAX_BATCHES => self.new_batch(&sim, 40),
             20..24 => self.repeated_batch(&sim),
-            24..44 => {
-                let until = MAX_ITERATIONS.min(newest + (1 << self.rng.u32(..6)));
-                Request::Run { sim: id, until }
-            }
+            24..44 => Request::Run { sim: id, until: self.random_goal(&sim) },
             44..46 => Request::Cancel { sim: id },
             46..50 => Request::Wait { sim: id, iteration: sim.until },
             50..58 => {
@@ -212,7 +214,9 @@ impl World {
     fn random_diagnosis(&mut self, sim: &Simulation) -> Request {
         let iterations = |ack: &Ack| {
             let last = sim.definition.last_iteration(ack.cohort()).min(sim.committed.unwrap_or(0));
-            ack.first_iteration.max(sim.base.iteration + 1)..=last
+            let mark = sim.succession.set_aside.0.get(&ack.sequence);
+            ack.first_iteration.max(sim.base.iteration + 1)
+                ..=mark.map_or(last, |it| last.min(it - 1))
         };
         let acks = self.oracle.batches(sim.id).values().copied();
         let acks =
@@ -228,9 +232,13 @@ impl World {
         Request::Diagnose { sim: sim.id, of, iteration, on }
     }
 
+    pub(crate) fn random_goal(&mut self, sim: &Simulation) -> Iteration {
+        MAX_ITERATIONS.min(sim.committed.unwrap_or(0) + (1 << self.rng.u32(..6)))
+    }
+
     /// A run whose rule is near the newest statistic, so that some later commit is likely to meet it.
     fn run_with_stop(&mut self, sim: &Simulation) -> Request {
-        let until = MAX_ITERATIONS.min(sim.committed.unwrap_or(0) + (1 << self.rng.u32(..6)));
+        let until = self.random_goal(sim);
         let below = (1.0 + newest_statistic(sim).unwrap_or(0.0)) * (0.9 + 0.15 * self.rng.f64());
         Request::RunWithStop { sim: sim.id, until, rule: StopRule { statistic: 0, below } }
     }

@@ -15,6 +15,7 @@ fn every_promise_is_kept_and_the_rare_paths_are_reached() {
     assert_eq!(sweep.violations, []);
     let rare = [
         "a batch was booked ahead",
+        "a batch was set aside",
         "a broken chain was read",
         "a client was held back",
         "a deposed leader proposed",

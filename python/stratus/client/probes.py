@@ -1,13 +1,13 @@
 """Probes: fields that are interpolated at some positions, and recorded with every commit."""
 
 import json
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
 from stratus import errors
-from stratus.client import batches
+from stratus.client import batches, refusals
 from stratus.client.members import Labels
 from stratus.client.transport import Request, Transport, segment
 from stratus.grid import Grid
@@ -18,6 +18,7 @@ if TYPE_CHECKING:
     import xarray as xr
 
 POINT = "point"
+FIRST_HEADER = "stratus-first-iteration"
 
 
 def define(
@@ -47,7 +48,7 @@ def define(
 def dataset(
     probe: Mapping[str, Any],
     readings: np.ndarray,
-    iterations: range,
+    iterations: Sequence[int],
     types: Mapping[str, str],
     attributes: Mapping[str, Any],
     member_labels: Labels,
@@ -83,13 +84,18 @@ class Probes(Mapping[str, "xr.Dataset"]):
             raise UnknownProbeError(f"There is no probe {name!r}. There are: {list(listed)}.")
         probe, types = listed[name], vectors.declared_types(self._description["model"]["state"])
         width = len(vectors.flattened({field: types[field] for field in probe["fields"]}))
-        iterations, pages = range(probe["first_iteration"], (committed or 0) + 1), []
-        left = iterations
-        while left:
-            query = f"from_iteration={left.start}&commits={len(left)}"
+        row_bytes, pages, iterations = 8 * width * len(probe["positions"]), [], list[int]()
+        start, end = probe["first_iteration"], (committed or 0) + 1
+        while start < end:
+            query = f"from_iteration={start}&commits={end - start}"
             request = Request("GET", f"{self._path}/{segment(name)}/readings?{query}", kind="probe")
-            pages.append(self._transport.send(request)[1])
-            left = left[len(pages[-1]) // (8 * width * len(probe["positions"])) :]
+            _, answer = self._transport.exchange(request)
+            if answer.status != 200:
+                raise refusals.error_of(answer)
+            pages.append(answer.body)
+            first = int(answer.headers.get(FIRST_HEADER, end))
+            start = first + len(answer.body) // row_bytes
+            iterations += range(first, start)
         metadata, values = self._description["metadata"], np.frombuffer(b"".join(pages), "<f8")
         attributes, labels = metadata.get("fields", {}), Labels.from_metadata(metadata)
         readings = dataset(probe, values, iterations, types, attributes, labels)

@@ -2,6 +2,7 @@
 
 use axum::Extension;
 use axum::extract::State;
+use axum::response::IntoResponse;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use stratus_protocol::ledger::{Probe, Recorder};
@@ -22,6 +23,8 @@ use crate::path_simulation::{Owned, PathSimulation, Readable, on_three_axes};
 /// Every node keeps every probe in memory.
 const MAX_ATTRIBUTES_BYTES: usize = 1 << 20;
 const MAX_POSITIONS: usize = 1 << 15;
+/// The iteration at which a page of readings begins. It is absent if no reading is left.
+const FIRST_ITERATION: &str = "stratus-first-iteration";
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -111,8 +114,11 @@ pub(super) async fn readings(
     let Response::Readings(page) = server.cluster.ask_for(&caller, request).await? else {
         unreachable!("a page of readings was asked for")
     };
+    sim.read_again(&server, &caller).await?;
+    let first = page.items.first().map(|it| it.0).or(page.next);
+    let first = first.map(|it| [(FIRST_ITERATION, it.to_string())]);
     let rows = Vec::from_iter(page.items.into_iter().map(|(_, readings)| readings));
     let body = offload(move || Ok(share.attach(rows.concat().into()))).await?;
     charge_during_forecast(&server, &caller, priority, body.len()).await?;
-    Ok(binary(body))
+    Ok((first, binary(body)).into_response())
 }

@@ -243,7 +243,7 @@ impl Simulation {
     pub fn parcels_with(&self, sequences: &Range<u64>) -> impl Iterator<Item = &ParcelRef> {
         let has_one =
             |it: &&ParcelRef| it.sequences.iter().flatten().any(|it| sequences.contains(it));
-        self.cohorts.values().flatten().filter(has_one)
+        self.parcel_refs().filter(has_one)
     }
 
     /// All tags, including those whose commits are only in the archive.
@@ -280,7 +280,8 @@ impl Simulation {
         let states = BTreeSet::from_iter(states.filter(|k| commits.contains(k)));
         let parcels = self.parcels_with(&sequences);
         let batch_bytes: u64 = parcels.map(|it| self.definition.parcel_bytes(it.rows)).sum();
-        let assignments = self.assignments.keys().filter(|(_, it)| sequences.contains(it)).count();
+        let assignments =
+            self.acknowledged_assignments().filter(|((_, it), _)| sequences.contains(it)).count();
         let state_bytes = (states.len() + assignments) as u64 * self.definition.state_bytes();
         // A large parcel gets a part of its own, so that one of its holders can write it.
         let parcel_parts =

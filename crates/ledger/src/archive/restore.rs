@@ -339,6 +339,7 @@ impl Ledger {
 
     pub(super) fn apply_restore_step(&mut self, id: SimId, step: RestoreStep) -> Result<(), Error> {
         let is_alone = self.check_not_restoring().is_ok();
+        let is_loaded_as_acknowledged = self.format() >= Format::V10;
         let listed_at = (self.format() >= Format::V10).then_some(self.index);
         let sim = self.simulation_mut(id)?;
         let awaits_index = sim.has_archived_segments();
@@ -366,6 +367,9 @@ impl Ledger {
                     && restoring.restore.stretches.is_empty() =>
             {
                 (restoring.is_loaded, sim.until, sim.next_sequence) = (true, last, sequences_end);
+                if is_loaded_as_acknowledged {
+                    sim.shorten_batches();
+                }
                 sim.recount();
             }
             RestoreStep::Finish if sim.committed == Some(last) => {

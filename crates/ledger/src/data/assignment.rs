@@ -164,7 +164,7 @@ impl Simulation {
 
     /// The pieces of the simulation's assignments and drafts, each with the disk that a copy takes.
     pub(crate) fn assigned_parcels(&self) -> impl Iterator<Item = (ParcelId, u64)> {
-        let kept = self.assignments.values().flat_map(|assignment| {
+        let kept = self.acknowledged_assignments().flat_map(|(_, assignment)| {
             assignment.pieces.iter().map(|&(block, parcel)| (&assignment.fields, block, parcel))
         });
         let drafted = self.drafts.values().flat_map(|draft| {

@@ -12,6 +12,7 @@ pub(crate) mod gauges;
 mod leases;
 pub(crate) mod model;
 pub(crate) mod plan;
+mod predecessors;
 pub(crate) mod rivals;
 
 use std::cell::Cell;
@@ -164,7 +165,11 @@ impl Ledger {
                     }
                     Format::V9
                 }
-                Format::V9 => Format::V10,
+                Format::V9 => {
+                    self.recover_acknowledged();
+                    self.sort_abandoned_blocks();
+                    Format::V10
+                }
                 Format::V10 => unreachable!("no format is later"),
             };
             self.locate_members();

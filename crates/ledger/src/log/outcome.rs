@@ -67,6 +67,9 @@ pub enum Error {
          batches"
     )]
     CrowdedOut,
+    /// The user has lost the right to do this since it was checked.
+    #[error("{0}")]
+    Forbidden(String),
 }
 
 impl Error {
@@ -82,6 +85,7 @@ impl Error {
             | Failed(message)
             | TooLarge(message)
             | BatchTooLarge(message)
+            | Forbidden(message)
             | Busy(message)
             | Unavailable(message) => {
                 message.truncate(message.floor_char_boundary(MAX_MESSAGE_BYTES));

@@ -108,6 +108,7 @@ impl Ledger {
             at: self.index,
             loaded: loaded(sim),
         }));
+        self.sort_abandoned_blocks();
         let lost = self.members.iter().filter(|member| !survivors.contains(&member.disk));
         for node in Vec::from_iter(lost.map(|member| member.id)) {
             self.set_health(node, NodeHealth::Gone);
@@ -134,6 +135,20 @@ impl Ledger {
             at: self.index,
             loaded: BTreeSet::new(),
         });
+        if self.format() >= Format::V10 {
+            self.sort_abandoned_blocks();
+        }
+    }
+
+    pub(crate) fn sort_abandoned_blocks(&mut self) {
+        self.abandoned_blocks.sort_by_key(|it| (it.sim, it.at));
+    }
+
+    /// What has been abandoned of `sim` after the entry `index`, oldest first.
+    fn abandoned_since(&self, sim: SimId, index: Index) -> &[AbandonedBlocks] {
+        let all = &self.abandoned_blocks;
+        let later = &all[all.partition_point(|it| (it.sim, it.at) <= (sim, index))..];
+        &later[..later.partition_point(|it| it.sim == sim)]
     }
 
     fn forget_abandoned_blocks_of_deleted(&mut self) {
@@ -144,14 +159,14 @@ impl Ledger {
 
     /// The last index at which blocks of `sim` were abandoned.
     pub fn last_abandonment(&self, sim: SimId) -> Option<Index> {
-        self.abandoned_blocks.iter().rfind(|it| it.sim == sim).map(|it| it.at)
+        self.abandoned_since(sim, Index(0)).last().map(|it| it.at)
     }
 
     /// Whether a record that a node stored at the index `stored_at` may be from an abandoned tail, or
-    /// may follow from cells that lost a [dispute](crate::Dispute).
+    /// may follow from cells that lost a [dispute](crate::Dispute), or from a batch that was set aside.
     pub fn is_abandoned(&self, name: Name, stored_at: Index) -> bool {
         let Name::Block(id) = name else { return false };
-        self.abandoned_blocks.iter().any(|it| {
+        self.abandoned_since(id.sim, stored_at).iter().any(|it| {
             let is_loaded = id.iteration == it.from && it.loaded.contains(&id.block);
             it.sim == id.sim && it.from <= id.iteration && stored_at < it.at && !is_loaded
         })
@@ -165,9 +180,9 @@ impl Ledger {
         };
         let is_whole = |iteration: &Iteration| lost_blocks(*iteration) == Some(0);
         let is_lost = |id: ParcelId| self.holders(Name::Parcel(id)).is_empty();
-        let parcels = sim.cohorts.values().flatten().filter(|it| is_lost(it.parcel));
+        let parcels = sim.parcel_refs().filter(|it| is_lost(it.parcel));
         let mut lost = BTreeSet::from_iter(parcels.flat_map(|it| it.sequences.iter().flatten()));
-        for ((_, sequence), assignment) in &sim.assignments {
+        for ((_, sequence), assignment) in sim.acknowledged_assignments() {
             lost.extend(assignment.pieces.iter().any(|&(_, id)| is_lost(id)).then_some(sequence));
         }
         let batch_name = |&sequence: &u64| {

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use serde::Deserialize;
 
-use crate::{Ack, Definition, Error, Iteration, ParcelId, Simulation};
+use crate::{Ack, Definition, Error, Iteration, ParcelRef, Simulation};
 
 /// The observations whose diagnostics are wanted.
 #[derive(Clone, Debug)]
@@ -53,7 +53,7 @@ impl Simulation {
         of: &Diagnosed,
         wanted: Option<Iteration>,
         on: Side,
-    ) -> Result<(Iteration, Option<ParcelId>), Error> {
+    ) -> Result<(Iteration, Option<&ParcelRef>), Error> {
         let (name, newest) = (&self.name, self.committed.unwrap_or(0));
         let ack = if let Diagnosed::Batch(ack) = of { Some(ack) } else { None };
         if self.definition.model.diagnostics.0.is_empty() || ack.is_some_and(|it| it.is_assignment)
@@ -63,7 +63,7 @@ impl Simulation {
             )));
         }
         let (first, last) = match ack {
-            Some(ack) => (ack.first_iteration, self.definition.last_iteration(ack.cohort())),
+            Some(ack) => (ack.first_iteration, self.last_iteration_with(*ack)),
             None => (u64::from(on == Side::Background), Iteration::MAX),
         };
         let iteration = wanted.unwrap_or(newest.min(last).max(first));
@@ -95,8 +95,9 @@ impl Simulation {
         };
         is_kept.then_some(()).ok_or_else(expired)?;
         let Some(ack) = ack else { return Ok((iteration, None)) };
-        let mut parcel_refs = self.cohorts.get(&ack.cohort()).into_iter().flatten();
+        let cohort = self.succession.set_aside.apply(*ack).cohort();
+        let mut parcel_refs = self.cohorts.get(&cohort).into_iter().flatten();
         let holding = parcel_refs.find(|it| it.sequences.contains(&Some(ack.sequence)));
-        holding.map(|it| (iteration, Some(it.parcel))).ok_or_else(expired)
+        holding.map(|it| (iteration, Some(it))).ok_or_else(expired)
     }
 }

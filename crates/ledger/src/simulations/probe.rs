@@ -117,8 +117,11 @@ impl SamplePlace {
 }
 
 impl Simulation {
-    fn recorders_at(&self, iteration: Iteration) -> impl Iterator<Item = &Recorder> {
-        self.recorders.iter().take_while(move |recorder| recorder.first <= iteration)
+    /// The probes whose readings `iteration` has. Each has a fixed place, so this includes any that
+    /// begins later than a newer one, as it may once batches have been set aside.
+    fn recorders_at(&self, iteration: Iteration) -> &[Recorder] {
+        let last = self.recorders.iter().rposition(|recorder| recorder.first <= iteration);
+        &self.recorders[..last.map_or(0, |last| last + 1)]
     }
 
     /// The samples of `iteration` that lie in `region`. The iteration must have started.

@@ -1,16 +1,25 @@
 //! Lets a failed simulation go on without some of its batches.
 //!
-//! Nodes may hold blocks of the failed iteration that were computed with those batches, and a name
-//! must never stand for two values. So the simulation goes on as a fork of its last commit, which
-//! takes over its name, public id and history. The failed one stays as a hidden *predecessor*, for
-//! as long as its commits are retained. It finishes its own archiving, and then hands over.
+//! Each batch gets a *mark*: the failed iteration, from which on it takes no part. Nodes may hold
+//! blocks that were computed with it, so all blocks after the last commit are abandoned.
+//!
+//! Steps use the batch with its shortened lifetime. A fork of an earlier commit, and the archive,
+//! take it as it was acknowledged, so they do not depend on when the batch was set aside.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Ack, Applied, Error, Fork, Iteration, Ledger, SimId, Simulation, Watermark};
+use crate::{
+    Ack, Assignment, Cohort, Error, Format, Iteration, Ledger, ParcelId, ParcelRef, SimId,
+    Simulation,
+};
+
+type Cohorts = BTreeMap<Cohort, Vec<ParcelRef>>;
+/// Single batches, by sequence.
+type Batches = BTreeMap<u64, (Cohort, ParcelRef)>;
 
 /// Every manifest of the archive repeats the list, and every replica of the ledger has it.
 const MAX_SET_ASIDE: usize = 16_384;
@@ -24,10 +33,17 @@ pub struct SetAside(pub BTreeMap<u64, Iteration>);
 pub struct Succession {
     /// The batches, with those of a fork's ancestors.
     pub set_aside: SetAside,
-    /// The simulations that have this one's earlier commits, oldest first.
+    /// The simulations that have this one's earlier commits, oldest first. Only format 9 made them.
     pub(crate) predecessors: Vec<SimId>,
     /// Whether this is itself a predecessor.
     pub is_superseded: bool,
+}
+
+/// The batches and assignments that were set aside, as they were acknowledged.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Acknowledged {
+    batches: Batches,
+    assignments: BTreeMap<(Iteration, u64), Arc<Assignment>>,
 }
 
 impl SetAside {
@@ -42,6 +58,11 @@ impl SetAside {
         (self.0.len() * 2 * size_of::<(u64, Iteration)>()) as u64
     }
 
+    /// Those with a sequence below `end`.
+    pub fn below(&self, end: u64) -> SetAside {
+        SetAside(self.0.range(..end).map(|(&it, &mark)| (it, mark)).collect())
+    }
+
     /// Those that some commit up to `last` went without.
     pub fn through(&self, last: Iteration) -> SetAside {
         SetAside(self.0.iter().map(|(&it, &end)| (it, end)).filter(|it| it.1 <= last).collect())
@@ -50,7 +71,7 @@ impl SetAside {
 
 impl Simulation {
     /// The failed iteration, or an error unless it is the next and has all of these batches.
-    fn check_set_aside(&self, acks: &[Ack]) -> Result<Iteration, Error> {
+    pub(crate) fn check_set_aside(&self, acks: &[Ack]) -> Result<Iteration, Error> {
         self.check_restored()?;
         let (name, next) = (&self.name, self.committed.unwrap_or(0) + 1);
         let refusal =
@@ -74,142 +95,130 @@ impl Simulation {
         }
     }
 
-    fn leave_out(&mut self, ack: &Ack, from: Iteration) {
-        self.succession.set_aside.0.insert(ack.sequence, from);
-        self.assignments.remove(&(ack.first_iteration, ack.sequence));
-        let Some(parcel_refs) = self.cohorts.get_mut(&ack.cohort()) else { return };
-        for sequence in parcel_refs.iter_mut().flat_map(|it| &mut it.sequences) {
-            sequence.take_if(|it| *it == ack.sequence);
+    /// The last iteration in which a batch takes part.
+    pub(crate) fn last_iteration_with(&self, ack: Ack) -> Iteration {
+        self.definition.last_iteration(self.succession.set_aside.apply(ack).cohort())
+    }
+
+    /// Moves each marked batch to the cohort of the lifetime that it really has, if it has any.
+    pub(crate) fn shorten_batches(&mut self) {
+        let marks = &self.succession.set_aside.0;
+        for (sequence, (cohort, own)) in take_batches(&mut self.cohorts, marks) {
+            if let lifetime @ 1.. = marks[&sequence].saturating_sub(cohort.first) {
+                put_batch(&mut self.cohorts, Cohort { lifetime: Some(lifetime), ..cohort }, &own);
+            }
+            self.acknowledged.batches.entry(sequence).or_insert((cohort, own));
         }
-        parcel_refs.retain(|it| it.sequences.iter().any(Option::is_some));
-        self.cohorts.retain(|_, parcel_refs| !parcel_refs.is_empty());
+        let marked = self.assignments.extract_if(.., |(_, it), _| marks.contains_key(it));
+        self.acknowledged.assignments.extend(marked);
     }
 
-    /// Takes all that clients know of `old`, and that a fork does not inherit.
-    fn continue_history(&mut self, old: &Simulation) {
-        (self.name, self.restored_id) = (old.name.clone(), Some(old.public_id()));
-        (self.first_commit, self.history) = (old.first_commit, old.history.clone());
-        (self.recorders, self.readings) = (old.recorders.clone(), old.readings.clone());
-        (self.origin, self.has_bookings, self.unsealed_bytes) =
-            (old.origin, true, old.unsealed_bytes);
-        self.lsm.inherit_commits(&old.lsm);
-        self.earlier_tags = old.all_tags();
-        self.succession = old.succession.clone();
-        self.succession.predecessors.push(old.id);
-        self.watermark = old.watermark.clone().map(|it| Watermark {
-            awaits_predecessor: true,
-            pending: None,
-            ..it
+    /// The cohorts as they would be if no batch had been set aside after the commit `last`.
+    pub(crate) fn cohorts_as_of(&self, last: Iteration) -> Cow<'_, Cohorts> {
+        let (mut cohorts, mut batches) =
+            (Cow::Borrowed(&self.cohorts), self.acknowledged.batches.clone());
+        batches.retain(|sequence, _| self.succession.set_aside.0[sequence] > last);
+        if !batches.is_empty() {
+            take_batches(cohorts.to_mut(), &batches);
+            batches.values().for_each(|(cohort, own)| put_batch(cohorts.to_mut(), *cohort, own));
+        }
+        cohorts
+    }
+
+    /// The kept assignments, with those that were set aside.
+    pub fn acknowledged_assignments(
+        &self,
+    ) -> impl Iterator<Item = (&(Iteration, u64), &Arc<Assignment>)> {
+        self.assignments.iter().chain(&self.acknowledged.assignments)
+    }
+
+    /// The kept batches, with those that were set aside. Such a batch, and its parcel, can be listed
+    /// more than once.
+    pub(crate) fn parcel_refs(&self) -> impl Iterator<Item = &ParcelRef> {
+        self.cohorts.values().flatten().chain(self.acknowledged.batches.values().map(|it| &it.1))
+    }
+
+    /// Gives a new fork, which has its batches as they were acknowledged, the marks up to its first
+    /// commit. With `later_batches` it repeats its parent's history, and so takes the later marks too.
+    pub(crate) fn inherit_marks(&mut self, parent: &Simulation, later_batches: bool) {
+        let from = self.base.iteration;
+        let applies = |sequence: &u64, mark| match parent.acknowledged.batches.get(sequence) {
+            _ if mark <= from => true,
+            // The fork's model may end the batch sooner.
+            Some(&(cohort, _)) => later_batches && mark <= self.definition.last_iteration(cohort),
+            // If format 9 has dropped the rows, the history must say that the fork lacks them.
+            None => later_batches || parent.base.iteration == from && mark == from + 1,
+        };
+        self.succession.set_aside = parent.succession.set_aside.clone();
+        self.succession.set_aside.0.retain(|sequence, mark| applies(sequence, *mark));
+        self.shorten_batches();
+    }
+
+    /// Forgets the batches that were set aside, once no commit that could take them can be forked.
+    /// The archive has them by then. Returns their parcels.
+    pub(crate) fn expire_acknowledged(&mut self) -> Vec<ParcelId> {
+        let (oldest, is_retained) = (self.oldest(), self.retained_cohorts());
+        let Acknowledged { batches, assignments } = &mut self.acknowledged;
+        let batches = batches.extract_if(.., |sequence, &mut (cohort, _)| {
+            let through_mark =
+                self.succession.set_aside.0[sequence].saturating_sub(cohort.first) + 1;
+            !is_retained(Cohort { lifetime: Some(through_mark), ..cohort })
         });
+        let mut parcels = Vec::from_iter(batches.map(|(_, (_, own))| own.parcel));
+        for (_, assignment) in assignments.extract_if(..(oldest + 1, 0), |_, _| true) {
+            parcels.extend(assignment.pieces.iter().map(|&(_, parcel)| parcel));
+        }
+        parcels
     }
+}
 
-    /// Only a node whose replica was behind leads a client to a predecessor, and not for long.
-    pub fn check_not_superseded(&self) -> Result<(), Error> {
-        let message = "the simulation has just set batches aside; try again";
-        if self.succession.is_superseded { Err(Error::Unavailable(message.into())) } else { Ok(()) }
+/// Removes the batches with the `wanted` sequences, and returns each by itself.
+fn take_batches<T>(cohorts: &mut Cohorts, wanted: &BTreeMap<u64, T>) -> Batches {
+    let mut taken = Batches::new();
+    cohorts.retain(|&cohort, parcel_refs| {
+        parcel_refs.retain_mut(|shared| {
+            for position in 0..shared.sequences.len() {
+                if let Some(it) = shared.sequences[position].take_if(|it| wanted.contains_key(it)) {
+                    let mut sequences = vec![None; shared.sequences.len()];
+                    sequences[position] = Some(it);
+                    taken.insert(it, (cohort, ParcelRef { sequences, ..*shared }));
+                }
+            }
+            shared.sequences.iter().any(Option::is_some)
+        });
+        !parcel_refs.is_empty()
+    });
+    taken
+}
+
+/// A cohort lists each parcel once, in the order of their sequences.
+fn put_batch(cohorts: &mut Cohorts, cohort: Cohort, own: &ParcelRef) {
+    let parcel_refs = cohorts.entry(cohort).or_default();
+    if let Some(shared) = parcel_refs.iter_mut().find(|it| it.parcel == own.parcel) {
+        shared.sequences.iter_mut().zip(&own.sequences).for_each(|(it, own)| *it = it.or(*own));
+    } else {
+        let first = |it: &ParcelRef| it.sequences.iter().flatten().next().copied();
+        parcel_refs.insert(parcel_refs.partition_point(|it| first(it) < first(own)), own.clone());
     }
 }
 
 impl Ledger {
-    /// Replaces a failed simulation by an idle one that lacks these batches from now on.
+    /// Makes a failed simulation idle, without these batches from the failed iteration on.
     pub(crate) fn set_aside(&mut self, id: SimId, acks: &[Ack]) -> Result<(), Error> {
-        let old = self.simulation(id)?;
-        let failed = old.check_set_aside(acks)?;
-        let (name, definition) = (format!("~{id}:before-{failed}"), (*old.definition).clone());
-        let fork = Fork {
-            parent: id,
-            iteration: failed - 1,
-            name: name.clone(),
-            without: Vec::new(),
-            later_batches: true,
-            definition,
-        };
-        let Applied::Simulation(new_id) = self.apply_fork(fork, &[], None)? else {
-            unreachable!("a fork gives a simulation")
-        };
-        let [mut old, mut new] = [id, new_id].map(|it| self.simulations.take(it));
-        new.continue_history(&old);
-        acks.iter().for_each(|ack| new.leave_out(ack, failed));
-        self.last_sim.0 += 1;
-        (old.name, old.restored_id, old.until) = (name, Some(self.last_sim), failed - 1);
-        (old.succession.is_superseded, old.succession.predecessors) = (true, Vec::new());
-        for mut sim in [old, new] {
-            sim.recount();
-            self.archive.restored_ids.insert(sim.public_id(), sim.id);
-            self.simulations.insert(sim.id, sim);
+        if self.format() < Format::V10 {
+            return self.supersede(id, acks);
         }
-        self.hand_over_archive(new_id);
+        let sim = self.simulation_mut(id)?;
+        let failed = sim.check_set_aside(acks)?;
+        sim.succession.set_aside.0.extend(acks.iter().map(|ack| (ack.sequence, failed)));
+        sim.shorten_batches();
+        (sim.failure, sim.mismatch, sim.dispute, sim.crashes) = Default::default();
+        // A corrected batch can join the failed iteration, ahead of those that were sent before it.
+        (sim.started, sim.has_bookings) = (failed - 1, true);
+        sim.note_change();
+        self.cancel(id)?;
+        self.abandon_blocks(id, failed);
+        self.restart_runs(self.runs_of(id).map(|(run, _)| run).collect());
         Ok(())
-    }
-
-    /// The simulation with this id, or the one that has superseded it.
-    pub fn newest_of(&self, id: SimId) -> Result<&Simulation, Error> {
-        let sim = self.simulation(id)?;
-        let mut later = self
-            .simulations
-            .range(id..)
-            .map(|it| it.1)
-            .take_while(|_| sim.succession.is_superseded);
-        Ok(later.find(|it| it.succession.predecessors.contains(&id)).unwrap_or(sim))
-    }
-
-    /// The predecessor of `sim` that still has this commit, if any.
-    pub fn predecessor_with(&self, sim: SimId, iteration: Iteration) -> Option<&Simulation> {
-        let sim = self.simulations.get(&sim).filter(|it| it.has_expired(iteration))?;
-        let mut all = sim.succession.predecessors.iter().map(|id| &self.simulations[id]);
-        all.rfind(|it| it.committed >= Some(iteration) && !it.has_expired(iteration))
-    }
-
-    pub(crate) fn is_pinned_by_predecessor(&self, sim: &Simulation, iteration: Iteration) -> bool {
-        let mut all = sim.succession.predecessors.iter().map(|id| &self.simulations[id]);
-        all.any(|it| it.committed >= Some(iteration) && it.is_pinned(iteration))
-    }
-
-    /// Applies a change to each predecessor of a simulation.
-    pub(crate) fn change_predecessors(&mut self, id: SimId, change: impl Fn(&mut Simulation)) {
-        for id in self.simulations[&id].succession.predecessors.clone() {
-            let sim = self.simulations.get_mut(&id).expect("it is deleted with its listing");
-            change(sim);
-            sim.recount();
-        }
-    }
-
-    /// Passes the watermark on from each predecessor of `id` that has nothing left to archive.
-    pub(crate) fn hand_over_archive(&mut self, id: SimId) {
-        let chain = [&self.simulations[&id].succession.predecessors[..], &[id]].concat();
-        for pair in chain.windows(2) {
-            let old = &self.simulations[&pair[0]];
-            if old.watermark.is_some() && !old.has_unarchived() {
-                let watermark =
-                    self.simulations.get_mut(&pair[0]).and_then(|it| it.watermark.take());
-                let new =
-                    self.simulations.get_mut(&pair[1]).expect("it is deleted with its listing");
-                new.watermark = watermark;
-                new.note_change();
-            }
-        }
-    }
-
-    /// Lets the predecessors' commits expire with the retention of `id`, and deletes those
-    /// predecessors that have none left.
-    pub(crate) fn expire_predecessors(&mut self, id: SimId) {
-        // A predecessor's last lease can end while its successor is idle.
-        let Ok(sim @ &Simulation { id, .. }) = self.newest_of(id) else { return };
-        let past = sim.committed.unwrap_or(0).saturating_sub(sim.definition.retention);
-        for old_id in sim.succession.predecessors.clone() {
-            let old = &self.simulations[&old_id];
-            if old.committed >= Some(past) || old.watermark.is_some() {
-                continue;
-            }
-            if old.pinned().next().is_none() && old.leases.is_empty() {
-                self.delete(old_id);
-                let sim = self.simulations.get_mut(&id).expect("the simulation was just found");
-                sim.succession.predecessors.retain(|&it| it != old_id);
-            } else if old.definition.retention > 0 {
-                let old = self.simulations.get_mut(&old_id).expect("the simulation was just found");
-                Arc::make_mut(&mut old.definition).retention = 0;
-                old.recount();
-            }
-        }
     }
 }

@@ -157,7 +157,7 @@ impl Simulation {
     }
 
     /// The most disk that the readings of one commit take, once they are sealed.
-    fn sealed_reading_bytes(&self) -> u64 {
+    pub(crate) fn sealed_reading_bytes(&self) -> u64 {
         match self.reading_bytes() {
             0 => 0,
             bytes => (DISK_BYTES_PER_ROW + bytes as u64) * MAX_COPIES,
@@ -243,7 +243,10 @@ impl Simulation {
         let leased = self.leased_parcels();
         let pieces = self.assigned_parcels().filter(|(parcel, _)| !leased.contains_key(parcel));
         pieces.for_each(|(_, bytes)| usage.add(Self::piece_usage(bytes, None)));
-        let batches = self.cohorts.values().flatten().filter(|it| !leased.contains_key(&it.parcel));
+        let mut counted = std::collections::BTreeSet::new();
+        let may_repeat = !self.succession.set_aside.0.is_empty();
+        let batches = self.parcel_refs().filter(|it| !leased.contains_key(&it.parcel));
+        let batches = batches.filter(|it| !may_repeat || counted.insert(it.parcel));
         for ParcelRef { rows, sequences, .. } in batches {
             usage.add(self.parcel_usage(*rows, sequences.len(), std::iter::empty()));
         }

@@ -200,7 +200,7 @@ pub fn definition(module_bytes: usize) -> Definition {
         keep_every: None,
         retention: 100,
         dimensions: 1,
-        readers: Vec::new(),
+        readers: vec!["ada".into()],
         priority: 1,
         owner: "admin".into(),
         attributes: String::new(),

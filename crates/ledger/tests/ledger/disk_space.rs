@@ -52,6 +52,30 @@ fn a_batch_that_fits_the_cluster_but_none_of_its_disks_is_too_large() {
     assert!(matches!(send(&mut on_disks(&[0.9; 8])), Err(Error::TooLarge(_))));
 }
 
+/// Runs a forecast with a probe towards iteration 400, once batches have overfilled the disks.
+fn run_with_a_probe(points: usize) -> Forecast {
+    let mut forecast = on_disks(&[40.0; 3]);
+    let sim = forecast.sim;
+    forecast.cluster.command(Command::SetRetention { sim, retention: 0 }).unwrap();
+    forecast.cluster.command(Command::AddProbe(sim, crate::probes::of(points).into())).unwrap();
+    fill(&mut forecast);
+    for node in forecast.acked_by() {
+        let bytes = 20 * BATCH_BYTES;
+        forecast.cluster.command(Command::SetDiskCapacity(node, bytes)).unwrap();
+    }
+    forecast.cluster.command(Command::Run { sim, until: 400 }).unwrap();
+    forecast
+}
+
+#[test]
+fn on_full_disks_only_readings_that_do_not_fit_pause_a_run() {
+    for (points, last) in [(1, 50), (1 << 15, 49)] {
+        let forecast = run_with_a_probe(points);
+        let ledger = forecast.cluster.ledger();
+        assert_eq!(ledger.last_with_space(ledger.head(forecast.sim).unwrap().1, 50), last);
+    }
+}
+
 #[test]
 fn untagging_frees_the_batches_that_only_the_tag_kept() {
     let mut forecast = Forecast::new(1);

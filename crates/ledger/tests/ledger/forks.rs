@@ -156,3 +156,12 @@ fn the_newest_commit_does_not_expire_while_forks_wait_for_its_copies() {
     }
     assert_eq!(forecast.simulation().oldest(), 50);
 }
+
+#[test]
+fn a_reader_who_was_removed_while_a_fork_waited_gets_nothing_of_it() {
+    let (mut forecast, _) = forecast();
+    let own = fork(&mut forecast, &[], |it| it.definition.owner = "removed".into());
+    assert!(matches!(own, Err(Error::Forbidden(_))), "{own:?}");
+    fork(&mut forecast, &[], |it| it.definition.readers = vec!["removed".into()]).unwrap();
+    assert!(made(&forecast).definition.readers.is_empty());
+}

@@ -32,16 +32,6 @@ pub(super) fn review(
     false
 }
 
-/// Whether every working node knows which of the simulation's blocks have been abandoned. Until then
-/// no iteration is opened, because a node could still serve a wrong block under its name.
-pub(super) fn is_verdict_known(view: &RunView) -> bool {
-    let Some(index) = view.ledger.last_abandonment(view.run.sim) else { return true };
-    let health = view.coordinator.health.borrow();
-    view.ledger.members.iter().filter(|it| it.is_schedulable()).all(|member| {
-        member.since > index || health.last_report(member.id).is_some_and(|it| it.0.index >= index)
-    })
-}
-
 fn judge(view: &RunView, dispute: &Dispute, receipts: &Receipts) -> Option<Decision> {
     let &Dispute { iteration, block, ref results, arbiter } = dispute;
     let mismatch = Mismatch { block, results: results.clone() };

@@ -88,7 +88,8 @@ async fn read_assignment(
     let find = |ledger: &Ledger| {
         let sim = ledger.simulation(sim)?;
         let expired = || Error::Expired("the assignment has expired".into());
-        Ok((sim.definition.clone(), sim.assignments.get(&key).ok_or_else(expired)?.clone()))
+        let found = sim.acknowledged_assignments().find(|it| *it.0 == key);
+        Ok((sim.definition.clone(), found.ok_or_else(expired)?.1.clone()))
     };
     let ((definition, assignment), regions) = (lookup_or_sync(cx, find).await?, [region]);
     let fetch = fetch_assigned(&cx.transfer, &definition, &assignment, &regions);

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use super::{Gateway, check_name, create, find_batches, fork, lookup_or_sync, read, submit};
+use super::{Gateway, check_name, create, find_batches, fork, lookup_or_sync, read, submit, sync};
 use crate::ledger::{Call, CallerId, Command, Member};
 use crate::request::ClientResult;
 use crate::{Error, Ledger, Request, Requester};
@@ -77,6 +77,7 @@ async fn attempt(cx: &Rc<Gateway>, call: &Requester, request: Request) -> Client
         Request::RestoreCluster(step) => Command::RestoreCluster(step),
         Request::Fork(request) => return fork(cx, call, request).await,
         Request::SetAside { sim, ids } => {
+            sync(cx).await?;
             Command::SetAside(sim, find_batches(cx, sim, &ids).await?)
         }
         Request::Resume { sim } => Command::Resume(sim),

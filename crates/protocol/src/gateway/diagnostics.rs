@@ -18,13 +18,11 @@ use super::settings::{
     PROGRESS_TIMEOUT,
 };
 use super::{Gateway, lookup_or_sync, read};
-use crate::ledger::{Assignment, Definition, Diagnosed, Side};
+use crate::ledger::{Assignment, Definition, Diagnosed, ParcelRef, Side};
 use crate::request::ClientResult;
 use crate::runtime::cancel_on;
 use crate::transfer::Overlays;
-use crate::{
-    Error, Iteration, Ledger, MemoryUse, ParcelId, Priority, Requester, Response, SimId, recompute,
-};
+use crate::{Error, Iteration, Ledger, MemoryUse, Priority, Requester, Response, SimId, recompute};
 
 /// All that the computation needs from the ledger, copied at one moment.
 struct Work {
@@ -32,8 +30,8 @@ struct Work {
     sim: SimId,
     iteration: Iteration,
     on: Side,
-    /// A batch's parcel, and the rows in it.
-    parcel: Option<(ParcelId, usize)>,
+    /// A batch's parcel.
+    parcel: Option<ParcelRef>,
     definition: Arc<Definition>,
     priority: Priority,
     statistics: Vec<f64>,
@@ -61,7 +59,7 @@ pub(super) async fn diagnose(
             sim,
             iteration,
             on,
-            parcel: parcel.map(|id| (id, ledger.parcels[&id].rows as usize)),
+            parcel: parcel.cloned(),
             definition: definition.clone(),
             priority: recompute::priority(ledger, definition, (sim, commit), Some(rank)),
             statistics: simulation.statistics_before(commit + 1),
@@ -88,8 +86,8 @@ impl Work {
     async fn tiles(&self, cx: &Rc<Gateway>, of: &Diagnosed) -> Result<Vec<Tile>, Error> {
         let format = self.definition.row_format();
         let max_cells = MAX_DIAGNOSED_TILE_BYTES / self.definition.cell_bytes();
-        let (ack, parcel) = match (of.clone(), self.parcel) {
-            (Diagnosed::Batch(ack), parcel) => (ack, parcel.expect("a batch has a parcel").0),
+        let (ack, parcel) = match (of.clone(), self.parcel.clone()) {
+            (Diagnosed::Batch(ack), parcel) => (ack, parcel.expect("a batch has a parcel")),
             (Diagnosed::Table(fields), _) => {
                 let divide = move || {
                     let mut rows = Vec::new();
@@ -118,8 +116,10 @@ impl Work {
         let (format, diagnosis_bytes) =
             (self.definition.row_format(), self.definition.model.diagnosis_bytes());
         let rows = of.rows(&self.definition);
-        let (fetched, width) =
-            (self.parcel.map_or(rows, |it| it.1), diagnosis_bytes - Origin::BYTES);
+        let (fetched, width) = (
+            self.parcel.as_ref().map_or(rows, |it| it.rows as usize),
+            diagnosis_bytes - Origin::BYTES,
+        );
         // The rows are held as they were fetched, sorted and tiled, and diagnoses as made and placed.
         let bytes = 3 * fetched * format.row_bytes() + 2 * rows * diagnosis_bytes;
         if bytes as u64 > cx.pool.max_bytes(MemoryUse::Requests) {

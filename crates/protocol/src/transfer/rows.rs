@@ -6,7 +6,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 
 use super::row_coding::{decode_rows, is_over_link};
-use crate::ledger::{Cohort, Holders};
+use crate::ledger::{Holders, ParcelRef};
 use crate::message::{Area, DataRequest, PeerResponse};
 use crate::peers::{Peers, call, fetch_one};
 use crate::storage::SLICE_BYTES;
@@ -34,21 +34,21 @@ pub(crate) async fn fetch_slice(
     fetch_one(cx, sources, || DataRequest::Slice(name, range.start), accept).await
 }
 
-/// The rows that reach each of `areas`, from `parcels` of a cohort. One area may have all the rows of
+/// The rows that reach each of `areas`, from the batches in `parcels`. One area may have all the rows of
 /// a parcel that is too large for the source, so it is then requested in parts. They are not joined,
 /// since a run's claim has no room for one more copy.
 pub(crate) async fn request_rows(
     cx: &Rc<Peers>,
     source: NodeId,
-    cohort: (SimId, Cohort),
-    parcels: &[ParcelId],
+    sim: SimId,
+    parcels: &[ParcelRef],
     areas: &[Area],
 ) -> Option<Vec<Vec<Bytes>>> {
-    let names = parcels.iter().map(|&id| Name::Parcel(id));
+    let names = parcels.iter().map(|it| Name::Parcel(it.parcel));
     let too_large = names.filter(|&name| !cx.ledger().has_memory_for(source, name));
     let bytes: u64 = too_large.filter_map(|name| cx.ledger().oversized_bytes(name)).sum();
     if bytes == 0 {
-        let rows = request_areas(cx, source, cohort, parcels, areas).await?;
+        let rows = request_areas(cx, source, sim, parcels, areas).await?;
         return Some(rows.into_iter().map(|whole| vec![whole]).collect());
     }
     let count = bytes.div_ceil(2 * SLICE_BYTES) as u32;
@@ -56,7 +56,7 @@ pub(crate) async fn request_rows(
         share.divided(count).map(move |share| Area { block, share })
     };
     let parts = Vec::from_iter(areas.iter().flat_map(divide));
-    let rows = request_areas(cx, source, cohort, parcels, &parts).await?;
+    let rows = request_areas(cx, source, sim, parcels, &parts).await?;
     Some(by_area(&rows, count))
 }
 
@@ -69,15 +69,15 @@ fn by_area(parts: &[Bytes], count: u32) -> Vec<Vec<Bytes>> {
 async fn request_areas(
     cx: &Rc<Peers>,
     source: NodeId,
-    (sim, cohort): (SimId, Cohort),
-    parcels: &[ParcelId],
+    sim: SimId,
+    parcels: &[ParcelRef],
     areas: &[Area],
 ) -> Option<Vec<Bytes>> {
     let mut rows = Vec::with_capacity(areas.len());
     while rows.len() < areas.len() {
         let rest = &areas[rows.len()..];
         let (parcels, may_code) = (parcels.into(), is_over_link(cx, source));
-        let want = DataRequest::Rows { sim, cohort, parcels, areas: rest.into(), may_code };
+        let want = DataRequest::Rows { sim, parcels, areas: rest.into(), may_code };
         let (sizes, mut body) = match call(cx, source, want, Bytes::new()).await? {
             (PeerResponse::Rows(sizes), body) => (sizes, body),
             (PeerResponse::CodedRows(sizes, coding), body) => {

@@ -24,8 +24,10 @@ impl Archive {
         let archived = self.0.entry(sim.id).or_default();
         archived.commits.extend(stretch.commits.clone());
         archived.states.extend(sim.states_of(stretch));
-        let observed = sim.cohorts.values().flatten().flat_map(|it| it.sequences.iter().flatten());
-        let kept = observed.chain(sim.assignments.keys().map(|(_, sequence)| sequence));
+        let observed =
+            sim.parcels_with(&stretch.sequences).flat_map(|it| it.sequences.iter().flatten());
+        let kept =
+            observed.chain(sim.acknowledged_assignments().map(|((_, sequence), _)| sequence));
         archived.sequences.extend(kept.filter(|it| stretch.sequences.contains(it)));
     }
 
@@ -42,8 +44,9 @@ impl Archive {
             Promise::Durable.require(is_safe, format_args!("{k} of {name} expired unarchived"));
         }
         for (id, ack) in batches.iter().filter(|_| start < oldest) {
-            let is_needed =
-                ack.first_iteration <= oldest && last_iteration(&sim.definition, ack) > start;
+            let is_needed = ack.first_iteration <= oldest
+                && last_iteration(&sim.definition, ack) > start
+                && sim.succession.set_aside.0.get(&ack.sequence).is_none_or(|&it| it > start);
             let is_safe = !is_needed || archived.sequences.contains(&ack.sequence);
             Promise::Durable.require(is_safe, format_args!("{id} of {name} expired unarchived"));
         }

@@ -148,7 +148,9 @@ impl OpenCalls {
                 Request::Run { sim, until } | Request::RunWithStop { sim, until, .. } => {
                     sim == id && is_raised_to(until)
                 }
-                Request::Cancel { sim } => sim == id && new.until < goal,
+                Request::Cancel { sim } | Request::SetAside { sim, .. } => {
+                    sim == id && new.until < goal
+                }
                 Request::Revoke { ref name } => name != GUEST && new.until < goal,
                 _ => false,
             };
@@ -167,7 +169,7 @@ impl OpenCalls {
         }
     }
 
-    fn require(&self, asks: impl Fn(&Request) -> bool, change: fmt::Arguments) {
+    pub(super) fn require(&self, asks: impl Fn(&Request) -> bool, change: fmt::Arguments) {
         let is_asked = self.0.values().any(|(request, _)| asks(request));
         Promise::CallOrder
             .require(is_asked, format_args!("{change}, and no open call asks for it"));

@@ -36,10 +36,7 @@ impl World {
         let first = known.start.max(sim.base.iteration);
         let is_right = |((iteration, commit), expected): (&(Iteration, CommitRecord), u64)| {
             let cells = &self.oracle.states[&sim.state(expected)];
-            let takes_part = |ack: &&Ack| {
-                let first = ack.first_iteration;
-                (first..=super::last_iteration(&sim.definition, ack)).contains(&expected)
-            };
+            let takes_part = |ack: &&Ack| self.oracle.takes_part(sim, ack, expected);
             let mut inputs = self.oracle.batches(sim.id).values().filter(takes_part);
             *iteration == expected
                 && commit.summary.digest == Digest::of(&sim.definition.grid, cells)

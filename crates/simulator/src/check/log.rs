@@ -37,13 +37,18 @@ impl World {
             let mut seen = seen.unwrap_or_else(|| self.check_origin(sim));
             let due = sim.committed.unwrap_or(0).saturating_sub(sim.definition.retention);
             seen.retained_from = seen.retained_from.max(due);
+            let had_started = seen.started;
+            if self.oracle.check_marks(sim, &seen.batches) {
+                self.marks.insert("a batch was set aside");
+                seen.started = sim.started;
+            }
             let batches = self.check_batches(sim, &seen, owed);
             if let Some(config) = ledger.archive.writable()
                 && self.oracle.archive.check(sim, &batches, config.state_every)
             {
                 self.marks.insert("an archived anchor expired");
             }
-            self.check_probes(sim, seen.started);
+            self.check_probes(sim, had_started);
             self.check_commits(sim, &seen, &batches, owed);
             ledger.runs_of(sim.id).for_each(|(_, run)| self.check_opened(sim, run));
             let (committed, started) = (sim.committed, sim.started);
@@ -224,8 +229,11 @@ impl World {
         iteration: Iteration,
     ) -> Option<(Cells, i128)> {
         let with_rows = |(id, &ack): (&String, &Ack)| (ack, self.oracle.rows[id].clone());
+        let is_observed = |(_, ack): &(_, &Ack)| {
+            !ack.is_assignment && self.oracle.takes_part(sim, ack, iteration)
+        };
         let (before, statistic) = self.read_by(sim, batches, iteration);
-        let batches = batches.iter().filter(|(_, ack)| !ack.is_assignment).map(with_rows).collect();
+        let batches = batches.iter().filter(is_observed).map(with_rows).collect();
         let definition = self.oracle.as_sent(&sim.definition);
         reference::iterate(&definition, (&before, statistic), iteration, batches)
     }
@@ -237,7 +245,8 @@ impl World {
         batches: &Batches,
         iteration: Iteration,
     ) -> (Cells, i128) {
-        let is_due = |(_, ack): &(_, &Ack)| ack.is_assignment && ack.first_iteration == iteration;
+        let is_due =
+            |(_, ack): &(_, &Ack)| ack.is_assignment && self.oracle.takes_part(sim, ack, iteration);
         let mut assignments = Vec::from_iter(batches.iter().filter(is_due));
         assignments.sort_by_key(|(_, ack)| ack.sequence);
         let committed = self.oracle.states[&sim.state(iteration - 1)].clone();

@@ -13,6 +13,7 @@
 //! | `history.rs` | pages of commits and batches, against all that the log has recorded |
 //! | `probes.rs` | when each probe begins, and pages of its readings against the reference |
 //! | `forks.rs` | which batches a fork takes, and the copies of its first commit |
+//! | `set_aside.rs` | which batches are left out, against the open calls |
 //! | `archive.rs` | what has expired, against what the archive holds |
 //! | `bounds.rs` | queues as they run, and what is left at the end |
 
@@ -30,6 +31,7 @@ mod probes;
 mod racks;
 mod reference;
 mod replies;
+mod set_aside;
 mod surplus;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -86,6 +88,8 @@ pub(crate) struct Oracle {
     pub bookings: BTreeMap<String, Booking>,
     /// The assignments that clients have made, by id.
     pub assignments: BTreeMap<String, crate::assignments::Assigned>,
+    /// The batches that each simulation has set aside.
+    marks: BTreeMap<SimId, set_aside::Marks>,
     /// The probes that clients have sent, by name.
     probes: BTreeMap<String, Probe>,
     /// The first iteration of each probe of each simulation.

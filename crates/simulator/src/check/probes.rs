@@ -18,7 +18,8 @@ impl World {
         let how = format_args!("a probe of {} is not as it should be", sim.name);
         Promise::Durable.require(sim.recorders.len() >= known.len(), how);
         for recorder in &sim.recorders {
-            let is_next = (started + 1..=sim.started + 1).contains(&recorder.first);
+            let is_next = (started.min(sim.started) + 1..=started.max(sim.started) + 1)
+                .contains(&recorder.first);
             let old = known.insert(recorder.probe.name.clone(), recorder.first);
             let is_right = old.map_or(is_next, |first| first == recorder.first)
                 && self.oracle.probes[&recorder.probe.name] == *recorder.probe;

@@ -5,7 +5,6 @@ use stratus_grid::Cells;
 use stratus_protocol::Iteration;
 use stratus_protocol::ledger::{Ack, Definition};
 
-use super::last_iteration;
 use crate::assignments::Assigned;
 use crate::model::{ENDLESS, FIELD_BYTES, POISON, Rule, around, parse};
 
@@ -20,7 +19,7 @@ pub fn assign(state: &Cells, assigned: &Assigned) -> Cells {
     Cells::new(state.region(), bytes)
 }
 
-/// The state after `iteration` and its statistic, or `None` if the model fails in it.
+/// The state after `iteration` with these batches, and its statistic. `None` if the model fails.
 pub fn iterate(
     definition: &Definition,
     (before, statistic_before): (&Cells, i128),
@@ -32,9 +31,6 @@ pub fn iterate(
     let rule = rule.reading(read.as_ref());
     let size = before.cell_bytes();
     let state = |cell| &before.bytes()[whole.index_of(cell) * size..][..size];
-    batches.retain(|(ack, _)| {
-        (ack.first_iteration..=last_iteration(definition, ack)).contains(&iteration)
-    });
     batches.sort_by_key(|(ack, _)| ack.sequence);
 
     let (mut totals, mut statistic) = (vec![0; whole.volume()], 0);

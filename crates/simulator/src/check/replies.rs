@@ -2,8 +2,9 @@
 
 use stratus_grid::Cells;
 use stratus_protocol::ledger::{ArchiveStep, Booking, Diagnosed, DraftId, Side, Simulation};
-use stratus_protocol::{ArchiveRequest, Error, Index, Iteration, Request, Response, SimId};
+use stratus_protocol::{ArchiveRequest, Error, Index, Iteration, Ledger, Request, Response, SimId};
 
+use super::set_aside::Marks;
 use super::{Promise, reference};
 use crate::World;
 use crate::ids::ProcessId;
@@ -15,6 +16,8 @@ pub(crate) struct Circumstances {
     committed: Option<Iteration>,
     next_sequence: u64,
     tags: Vec<(String, Iteration)>,
+    /// The batches that had been set aside, by the log and by the ledger of the node that was asked.
+    marks: [Marks; 2],
     /// The next sequence and the next commit, by the ledger of the node that was asked.
     known_ends: (u64, Iteration),
 }
@@ -39,6 +42,7 @@ fn subject(request: &Request) -> (Option<SimId>, Option<Iteration>) {
         | Request::Run { sim, .. }
         | Request::RunWithStop { sim, .. }
         | Request::Cancel { sim }
+        | Request::SetAside { sim, .. }
         | Request::Release { sim, .. }
         | Request::Wait { sim, .. }
         | Request::Commits { sim, .. }
@@ -61,6 +65,24 @@ fn retained_for_diagnosis(request: &Request) -> Option<Iteration> {
         Request::Diagnose { of: Diagnosed::Batch(_), iteration, .. } => Some(iteration - 1),
         Request::Diagnose { iteration, on, .. } => Some(on.commit(iteration)),
         _ => None,
+    }
+}
+
+/// Whether an error is explained by batches that are being set aside.
+fn is_due_to_set_aside(
+    error: &Error,
+    request: &Request,
+    now: &Simulation,
+    then: &Circumstances,
+) -> bool {
+    let [has_changed, was_unknown] =
+        then.marks.each_ref().map(|it| *it != now.succession.set_aside.0);
+    match (request, error) {
+        // The HTTP server syncs the ledger before it waits.
+        (Request::Wait { .. }, Error::Failed(_)) => was_unknown,
+        (_, Error::Failed(_)) => has_changed,
+        (_, Error::Conflict(why)) => has_changed && why.contains("has already started"),
+        _ => false,
     }
 }
 
@@ -99,8 +121,11 @@ impl World {
             let sim = ledger.simulations.get(&id?)?;
             Some((sim.next_sequence, sim.committed.map_or(0, |newest| newest + 1)))
         });
+        let marks = |it: &Ledger| Some(it.simulations.get(&id?)?.succession.set_aside.0.clone());
+        let known_marks = self.process(node).and_then(|it| marks(&it.node.ledger()));
         let sim = id.and_then(|sim| self.ledger().simulations.get(&sim));
         Circumstances {
+            marks: [marks(self.ledger()), known_marks].map(Option::unwrap_or_default),
             known_ends: known_ends.unwrap_or_default(),
             index: self.ledger().index,
             committed: sim.and_then(|sim| sim.committed),
@@ -135,6 +160,10 @@ impl World {
             }
             Err(Error::Conflict(_)) if matches!(request, Request::ReadSeries { .. }) => return,
             Err(error) if self.is_due_to_batch(error, request, then) => return,
+            Err(error) if now.is_some_and(|it| is_due_to_set_aside(error, request, it, then)) => {
+                return;
+            }
+            Err(Error::Conflict(_)) if matches!(request, Request::SetAside { .. }) => return,
             // A tag keeps a commit, but not the batches that follow it.
             Err(Error::Expired(_))
                 if retained_for_diagnosis(request)
@@ -226,6 +255,14 @@ impl World {
                     made.map_or(self.oracle.doomed.contains(id), |it| it.name == *name),
                 )
             }
+            (Request::SetAside { ids, .. }, _) => {
+                let lacks_all = |sim: &Simulation| {
+                    let (batches, marks) =
+                        (self.oracle.batches(sim.id), &self.oracle.marks[&sim.id]);
+                    ids.iter().all(|id| marks.contains_key(&batches[id].sequence))
+                };
+                (Promise::Acknowledged, now.is_none_or(lacks_all))
+            }
             (Request::Delete { .. }, _) => (Promise::Durable, now.is_none()),
             (
                 Request::Observe { .. }
@@ -290,7 +327,7 @@ impl World {
             Error::CrowdedOut | Error::BatchTooLarge(_) => true,
             Error::Invalid(_) | Error::Conflict(_) | Error::StaleCall(_) => false,
             // The workload's requests name no token.
-            Error::Revoked => false,
+            Error::Revoked | Error::Forbidden(_) => false,
             Error::Failed(why) if self.oracle.wrong_bits.explains(sim.id, why) => true,
             Error::Failed(_) => {
                 sim.failure.is_some() && iteration.is_none_or(|k| Some(k) > then.committed)

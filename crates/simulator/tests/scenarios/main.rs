@@ -29,6 +29,7 @@ mod rescue;
 mod restarts;
 mod room;
 mod scene;
+mod set_aside;
 mod sharing;
 mod slack;
 mod spans;

@@ -10,14 +10,17 @@ use crate::storage::settings::SUPERSEDED_DISK_DIVISOR;
 use crate::{BlockId, FileId, Ledger, Name};
 
 /// Releases the unverified blocks that each new recomputation would take over from an earlier one.
-/// That one may have stopped at them, while this node lagged. It also releases what a dispute has
+/// That one may have stopped at them, while this node lagged. It also releases what has been
 /// abandoned. This must be called before a run's first task starts.
 pub(crate) fn release_leftovers(cx: &Rc<LocalStore>) {
     // Until the join, the ledger may be older than the disk.
     let (ledger, known, Some(_)) = (cx.ledger(), cx.last_run.get(), cx.id()) else { return };
     for (&id, run) in ledger.runs.range((Excluded(known), Unbounded)) {
         cx.last_run.set(id);
-        if ledger.last_abandonment(run.sim).is_some() && run.replay_to.is_none() {
+        // A fork's first commit has its parent's name, and the parent may be deleted by now.
+        let named = [run.sim, ledger.simulations[&run.sim].base.sim];
+        if named.iter().any(|&it| ledger.last_abandonment(it).is_some()) && run.replay_to.is_none()
+        {
             release_abandoned(cx);
             let is_committed =
                 |id: &BlockId| Some(id.iteration) <= ledger.simulations[&run.sim].committed;
