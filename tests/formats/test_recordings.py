@@ -15,9 +15,17 @@ import pytest
 import xarray as xr
 
 import stratus
-from formats import contents, recording
+from formats import contents, recording, since_format_9
 
 RECORDED = sorted(it for it in contents.FOLDER.glob("*.tar.xz") if it.name != "0.2.0.tar.xz")
+WITH_AN_ARCHIVE = [it for it in RECORDED if not it.name.endswith("-8.tar.xz")]
+FORMAT_9 = contents.FOLDER / "format-9.tar.xz"
+
+
+def unpack(archive, folder):
+    with tarfile.open(archive) as file:
+        file.extractall(folder, filter="tar")
+    return json.loads((folder / "expected.json").read_text())
 
 
 def bits(array):
@@ -26,13 +34,18 @@ def bits(array):
 
 @pytest.mark.parametrize("archive", RECORDED, ids=lambda path: path.name)
 def test_a_recorded_folder_is_read_and_continued(archive, tmp_path):
-    with tarfile.open(archive) as file:
-        file.extractall(tmp_path, filter="tar")
-    expected = json.loads((tmp_path / "expected.json").read_text())
+    expected = unpack(archive, tmp_path)
+    added = expected.get("since_format_9")
 
     def compare(cluster, stage):
         facts, cells = recording.survey(cluster)
+        if archive == FORMAT_9:
+            # That release kept the commits before a `set_aside`, but called them expired.
+            for name in "set-aside", since_format_9.LATE_PROBES:
+                assert facts[name].pop("oldest") < expected[stage][name].pop("oldest")
         assert facts == expected[stage]
+        if added:
+            assert since_format_9.survey(cluster) == added[stage]
         with np.load(tmp_path / f"{stage}.npz") as recorded:
             assert [key for key in recorded if bits(cells[key]) != bits(recorded[key])] == []
         # The release logged checksums of its ledger, which the replay of its log must match.
@@ -45,10 +58,51 @@ def test_a_recorded_folder_is_read_and_continued(archive, tmp_path):
         recording.send_unnamed(cluster.open("main"), tmp_path)
         check_old_ids(cluster.open("main"))
         cluster.open("main").export(tmp_path / "export.zarr", 184)
+        if added:
+            assert since_format_9.assign_half(cluster, 1)
         recording.go_on(cluster)
     with contents.local_cluster(tmp_path / "cluster") as cluster:
         compare(cluster, "after")
         check_export(cluster, tmp_path)
+
+
+@pytest.mark.parametrize("archive", WITH_AN_ARCHIVE, ids=lambda path: path.name)
+def test_a_recorded_archive_is_restored(archive, tmp_path):
+    expected = unpack(archive, tmp_path)
+    with stratus.LocalCluster(3, threads=1) as cluster:
+        cluster.archive.restore(tmp_path / "archive")
+        found, recorded = since_format_9.survey(cluster), expected["since_format_9"]["before"]
+        # An archive has commits, but not the runs that made them.
+        del found["stopped_at"], recorded["stopped_at"]
+        del recorded["simulations"][since_format_9.LATE_PROBES]
+        assert found == recorded
+        check_tokens(cluster, expected["tokens"])
+        check_old_ids(cluster.open("main"))
+        assert cluster.archive.verify().problems == []
+        set_a_third_aside(cluster.open("set-aside"), expected["before"]["set-aside"])
+
+
+def test_a_simulation_that_format_9_made_its_own_fork_goes_on(tmp_path):
+    expected = unpack(FORMAT_9, tmp_path)
+    with contents.local_cluster(tmp_path / "cluster") as cluster:
+        sim = cluster.open("set-aside")
+        assert sim.read(slice(None)).t[:, 0, 0, 0].values.tolist() == list(range(11))
+        set_a_third_aside(sim, expected["before"]["set-aside"])
+        late = cluster.open(since_format_9.LATE_PROBES).probes["afterwards"]
+        assert late.iteration[0] > 4
+        assert late.t.values.ravel().tolist() == late.iteration.values.tolist()
+
+
+def set_a_third_aside(sim, recorded):
+    digests = [digest for _, digest, _ in recorded["commits"]]
+    since_format_9.set_aside(sim, 3)
+    assert [sim.read(it).stratus_digest for it in range(11)] == digests
+    assert sim.status()["tags"] == recorded["tags"] | {"before-3": 12}
+    assert sim.probes["corner"].t.values.ravel().tolist() == list(range(1, 16))
+    assert [it.lifetime for it in sim.batches() if it.is_set_aside] == [3, 3, 3]
+    for last_good in 3, 8, 13:
+        with pytest.raises(stratus.ModelError):
+            sim.fork(f"from-{last_good}", last_good).run(last_good + 1)
 
 
 def check_tokens(cluster, tokens):
