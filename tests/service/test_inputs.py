@@ -120,7 +120,7 @@ def test_a_wild_forecast_is_set_aside_and_the_files_count(office):
     assert (office.inputs(), office.totals()) == ([[], ["good.parquet"]], [0, 1])
 
 
-@pytest.mark.parametrize("has_room_for_a_fork", [True])
+@pytest.mark.parametrize("has_room_for_a_fork", [True, False])
 def test_a_cycle_with_a_file_that_is_set_aside_is_counted(cluster, office, has_room_for_a_fork):
     cluster.set_limits(office.name, simulations=1 + has_room_for_a_fork)
     office.deliver("bad.parquet", [1] * MAX_ROWS + [1e30], 1)

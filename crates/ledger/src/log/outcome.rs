@@ -8,10 +8,6 @@ use crate::{Ack, Index, Iteration, SimId};
 /// It leaves room for a simulation's failure, and for the advice that follows it.
 const MAX_MESSAGE_BYTES: usize = FAILURE_BYTES as usize + 1024;
 
-/// The words by which [`Error::lacks_room`] knows a refusal. Logs keep errors as a kind and a text.
-pub(crate) const DISKS_ARE_FULL: &str = "the disks are full";
-pub(crate) const POOL_IS_FULL: &str = "over their shared limit";
-
 /// A command's result, or the reason why it was refused.
 pub type CommandResult = Result<Applied, Error>;
 
@@ -77,6 +73,10 @@ pub enum Error {
 }
 
 impl Error {
+    /// The words by which [`Error::lacks_room`] knows a refusal. Logs keep errors as a kind and a text.
+    pub(crate) const DISKS_ARE_FULL: &str = "the disks are full";
+    pub(crate) const POOL_IS_FULL: &str = "over their shared limit";
+
     /// The same error, with a message that is short enough for the ledger to keep as a call's
     /// outcome. A message can quote any amount of a request.
     pub fn shortened(mut self) -> Error {
@@ -103,7 +103,7 @@ impl Error {
     /// Whether nothing was done for lack of room, which may come with an expiry or a machine.
     pub fn lacks_room(&self) -> bool {
         let Error::Unavailable(message) = self else { return false };
-        [DISKS_ARE_FULL, POOL_IS_FULL].iter().any(|words| message.contains(words))
+        [Self::DISKS_ARE_FULL, Self::POOL_IS_FULL].iter().any(|words| message.contains(words))
     }
 
     /// Whether the client is to try again.
