@@ -43,7 +43,7 @@ def after_an_outage(cluster, name, root, *options):
     service = Service(cluster, root, name, "--every", f"{PERIOD_DAYS}d", *options)
     (service.inbox / ".stratus").mkdir()
     with contextlib.closing(Journal(service.inbox / ".stratus/journal.sqlite")) as journal:
-        journal.begin(name, cluster.simulation(name, nudging(), CASE.initial).id)
+        journal.begin(name, cluster.simulation(name, nudging(), CASE.initial).identity)
         journal.save(Cycle(1, ITERATIONS, LAST_DUE_S - 2 * PERIOD_S))
     return service
 

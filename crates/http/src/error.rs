@@ -40,6 +40,8 @@ pub(crate) enum Kind {
 pub(crate) enum Code {
     /// The same data may be accepted in smaller requests.
     SendSmaller,
+    /// Nothing was done, and the same request may be accepted once there is room.
+    NoRoom,
 }
 
 #[derive(Debug, Serialize)]
@@ -86,6 +88,7 @@ impl From<ProtocolError> for Error {
             ProtocolError::BatchTooLarge(message) => {
                 return Kind::NoRoom.with_message(message).with_code(Code::SendSmaller);
             }
+            ProtocolError::Forbidden(_) => Kind::Forbidden,
             ProtocolError::CrowdedOut => {
                 return Kind::Busy.with_message(error.to_string()).with_code(Code::SendSmaller);
             }
@@ -96,7 +99,8 @@ impl From<ProtocolError> for Error {
                 };
             }
         };
-        kind.with_message(error.to_string())
+        let code = error.lacks_room().then_some(Code::NoRoom);
+        Error { code, ..kind.with_message(error.to_string()) }
     }
 }
 

@@ -12,7 +12,8 @@ use crate::World;
 /// An assignment as its client has it.
 #[derive(Clone)]
 pub struct Assigned {
-    id: String,
+    /// The assignment's id.
+    pub id: String,
     grid: Grid,
     pub(crate) fields: Fields,
     /// The assigned fields of every cell.
@@ -55,7 +56,7 @@ impl Assigned {
         let blocks = blocks[0]..=blocks[blocks.len() - 1];
         Request::ConfirmPieces {
             of: self.draft(sim),
-            sent: Confirmation { blocks, digest, at: self.at },
+            sent: Confirmation { blocks, digest, at: self.at, room_until: None },
         }
     }
 }

@@ -67,9 +67,16 @@ pub enum Error {
          batches"
     )]
     CrowdedOut,
+    /// The user has lost the right to do this since it was checked.
+    #[error("{0}")]
+    Forbidden(String),
 }
 
 impl Error {
+    /// The words by which [`Error::lacks_room`] knows a refusal. Logs keep errors as a kind and a text.
+    pub(crate) const DISKS_ARE_FULL: &str = "the disks are full";
+    pub(crate) const POOL_IS_FULL: &str = "over their shared limit";
+
     /// The same error, with a message that is short enough for the ledger to keep as a call's
     /// outcome. A message can quote any amount of a request.
     pub fn shortened(mut self) -> Error {
@@ -82,6 +89,7 @@ impl Error {
             | Failed(message)
             | TooLarge(message)
             | BatchTooLarge(message)
+            | Forbidden(message)
             | Busy(message)
             | Unavailable(message) => {
                 message.truncate(message.floor_char_boundary(MAX_MESSAGE_BYTES));
@@ -90,6 +98,12 @@ impl Error {
             StaleCall(_) | Revoked | CrowdedOut => {}
         }
         self
+    }
+
+    /// Whether nothing was done for lack of room, which may come with an expiry or a machine.
+    pub fn lacks_room(&self) -> bool {
+        let Error::Unavailable(message) = self else { return false };
+        [Self::DISKS_ARE_FULL, Self::POOL_IS_FULL].iter().any(|words| message.contains(words))
     }
 
     /// Whether the client is to try again.
