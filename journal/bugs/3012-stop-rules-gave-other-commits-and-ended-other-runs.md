@@ -12,4 +12,4 @@ Status: current
 
 **Test.** `tests/cluster/test_scripts_again.py`.
 
-**Cost.** A run with a rule makes one more request.
+**Cost.** In a script that runs again, a run with a rule makes up to five requests more. The simulator's checker now accepts that refusal, but only for a run below an earlier rule's goal.

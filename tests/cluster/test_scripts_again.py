@@ -48,6 +48,40 @@ def test_each_cycle_with_a_stop_rule_gives_its_own_commit_again(cluster, name, s
     assert list(script(4)) == [8, 16, 24, 32]
 
 
+def test_cycles_with_two_rules_and_a_booking_give_their_commits_again(cluster, name):
+    def script():
+        sim = halving(cluster, name)
+        sim.observe({"x": [3]}, at=500)
+        for cycle in range(3):
+            sim.observe({"x": [cycle]})
+            for rule in stratus.Below("miss", 0.2), SETTLED:
+                sim.run(1000, stop=rule, wait=False)
+                yield int(sim.run(1000, stop=rule).iteration)
+
+    assert list(script()) == list(script()) == [4, 8, 12, 16, 20, 24]
+
+
+@pytest.mark.parametrize("is_reopened", [False, True])
+def test_a_batch_that_is_sent_in_every_cycle_hides_nobodys_new_one(cluster, name, is_reopened):
+    driver = halving(cluster, name)
+    for cycle in range(3):
+        driver = cluster.open(name) if is_reopened else driver
+        driver.observe({"x": [3]}, id="climate")
+        cluster.open(name).observe({"x": [cycle]})
+        assert driver.run(1000, stop=SETTLED).iteration == 9 + 8 * cycle
+
+
+def test_a_rule_is_met_anew_once_a_booking_has_entered(cluster, name):
+    def script():
+        sim = halving(cluster, name)
+        acks = [sim.observe({"x": [cycle]}, at=20 * cycle + 1) for cycle in range(3)]
+        for ack in acks:
+            sim.run(ack.first_iteration)
+            yield int(sim.run(100, stop=SETTLED).iteration)
+
+    assert list(script()) == list(script()) == [8, 28, 48]
+
+
 def test_old_batches_that_are_sent_with_a_new_one_do_not_hide_it_from_a_rule(cluster, name):
     for count in 1, 2:
         sim = halving(cluster, name)
@@ -111,6 +145,8 @@ def test_an_assignment_with_no_id_does_not_count_again_in_a_second_run(cluster, 
             again.assign({"t": 1})
     assert again.assign({"t": 1}, id=acks[0].id) == acks[0]
     assert again.assign({"t": 2}).sequence == 2
+    sim.run(1)
+    assert sim.fork(f"{name}-fork").assign({"t": 1}).first_iteration == 2
 
 
 def still(state, **options):

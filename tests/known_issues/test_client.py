@@ -5,7 +5,7 @@ import pytest
 import xarray as xr
 
 import stratus
-from cluster.test_scripts_again import mixed_export, still
+from cluster.test_scripts_again import SETTLED, halving, mixed_export, still
 from known_issues.marks import defect, open_bug
 
 
@@ -58,3 +58,18 @@ def test_a_small_periodic_model_with_many_substeps_is_taken():
 
     with stratus.LocalCluster(2, memory="1GiB") as small, defect(stratus.CapacityError, "MiB"):
         small.simulation("box", model, {"t": 0}, shape=(16, 16, 16), periodic=True)
+
+
+@open_bug("wrong answer", "P99")
+def test_a_script_that_ended_before_a_run_gets_its_earlier_commits_again(cluster, name):
+    """If a script with stop rules was killed between a batch and its `run`, then in its second run
+    each earlier rule gives the newest commit."""
+    sim = halving(cluster, name)
+    sim.observe({"x": [0]})
+    sim.run(1000, stop=SETTLED)
+    sim.observe({"x": [1]})
+    again = halving(cluster, name)
+    again.observe({"x": [0]})
+    commit = again.run(1000, stop=SETTLED)
+    with defect():
+        assert commit.iteration == 8

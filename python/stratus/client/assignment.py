@@ -38,7 +38,9 @@ class DefaultIds:
     that means to assign the same values again, so only the caller can say which it is.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, simulation: str) -> None:
+        #: It keeps a fork's names apart from those that it has inherited.
+        self._simulation = simulation
         self._counts: dict[str, int] = {}
         #: For each name, the ids of calls that raised. They may have taken effect.
         self._unsettled: dict[str, list[str]] = {}
@@ -46,7 +48,7 @@ class DefaultIds:
     @contextlib.contextmanager
     def next(self, cells: Initial, source: str, exists: Callable[[str], Any]) -> Iterator[str]:
         """The id for one call."""
-        key = repr([cells.names, cells.member and int(cells.member), source])
+        key = repr([self._simulation, cells.names, cells.member and int(cells.member), source])
         name = f"fields-{hashlib.sha256(key.encode()).hexdigest()[:24]}"
         with _NAMING:
             id = unsettled.pop() if (unsettled := self._unsettled.get(name)) else None

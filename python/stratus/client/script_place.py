@@ -1,45 +1,70 @@
 """Follows a script that is run again through the history that its first run made.
 
 A run with a stop rule names no commit, so what it means depends on where the script has got to.
-The acknowledgments of the batches that it has sent again say where that is.
+A handle is taken for such a script only while all that it has done was done before: it has sent the
+simulation's first batches again, with none left out, and has asked for no new iteration.
 """
 
+from collections.abc import Callable
 from typing import Any
 
 from stratus.client.history import Ack, listed
-from stratus.client.transport import Transport
 from stratus.client.waiting import committed
 from stratus.stop import Below
 
+#: Gives the answer of a route below the simulation's path.
+Get = Callable[[str], dict[str, Any]]
+
 
 class ScriptPlace:
-    """The place of one handle's calls in a simulation's history."""
+    """The place of one handle's calls in the history of the simulation that it describes."""
 
-    def __init__(self) -> None:
-        #: The first iterations of the input since the last run, or where a repeated run ended.
-        self._reached: set[int] = set()
+    def __init__(self, description: dict[str, Any]) -> None:
+        self._old_batches: int = description["batch_count"]
+        self._is_repeating = self._old_batches > 0
+        self._first_commit = self._commit = description["first"]
+        #: The first iteration of each batch that was sent again, by its sequence.
+        self._resent: dict[int, int] = {}
+        #: The rule that `_commit` met, unless anything was sent since.
+        self._met: Below | None = None
 
-    def note_input(self, ack: Ack) -> None:
+    def note_input(self, ack: Ack, *, is_booked: bool) -> None:
         """A batch or an assignment was sent, for the first time or again."""
-        self._reached.add(ack.first_iteration)
+        self._is_repeating &= ack.sequence < self._old_batches
+        if self._is_repeating and ack.sequence not in self._resent:
+            self._resent[ack.sequence], self._met = ack.first_iteration, None
+            self._commit = max(self._commit, 0 if is_booked else ack.first_iteration - 1)
 
-    def note_run(self, until: int, *, is_repeated: bool) -> None:
-        """A run was asked for. Once one has work to do, the script is at the newest commit."""
-        self._reached = {max(*self._reached, until)} if is_repeated and self._reached else set()
+    def note_run(self, status: dict[str, Any], until: int, stop: Below | None) -> None:
+        """The cluster was asked for a run, and answered with this status."""
+        self._is_repeating &= committed(status) >= min(until, status["until"])
+        if not stop and until > self._commit:
+            self._commit, self._met = until, None
 
-    def finished_run(
-        self, transport: Transport, path: str, until: int, stop: Below, timeout_s: float
-    ) -> dict[str, Any] | None:
+    def finished_run(self, get: Get, until: int, stop: Below) -> dict[str, Any] | None:
         """The answer to a run with a rule from this place, if the history has its last commit."""
-        if not self._reached or (first := max(self._reached.copy())) > until:
+        if not (self._is_repeating and (resent := self._resent.copy())):
             return None
 
-        def page(query: str) -> Any:
-            return transport.json("GET", f"{path}/history?{query}", timeout_s=timeout_s)
+        def history(what: str, start: int, end: int) -> Any:
+            return listed(lambda query: get(f"/history?{query}"), what, start, end)
 
-        status = transport.json("GET", path, timeout_s=timeout_s)
-        for commit in listed(page, "commits", first, min(committed(status), until) + 1):
-            if commit["iteration"] == until or stop.is_met(commit["statistics"]):
-                self._reached = set()
-                return status | {"stop_from": commit["iteration"]}
+        def entry_of(sequence: int) -> int:
+            return next(history("batches", sequence, sequence + 1))["first_iteration"]
+
+        status, (first, end) = get(""), (min(resent), max(resent) + 1)
+        newest, count = committed(status), status["batch_count"]
+        # A fork's first batches are those that it has not inherited.
+        if len(resent) < end - first or (first and entry_of(first - 1) > self._first_commit):
+            return None
+        is_last_cycle = end == count
+        if until < newest if is_last_cycle else entry_of(count - 1) == newest + 1:
+            return None
+        has_input = self._commit == self._first_commit or self._commit + 1 in resent.values()
+        start = self._commit + (has_input and stop != self._met)
+        last = min(until, newest, newest if is_last_cycle else entry_of(end) - 1)
+        for commit in history("commits", start, last + 1):
+            if (is_met := stop.is_met(commit["statistics"])) or commit["iteration"] == until:
+                self._commit, self._met = commit["iteration"], stop if is_met else None
+                return status | {"stop_from": self._commit}
         return None

@@ -67,8 +67,7 @@ impl Simulation {
 
     /// Ends the run at the newest commit if that commit meets the stop rule.
     pub(crate) fn apply_stop_rule(&mut self, newest: Iteration) {
-        self.met_rule =
-            self.met_rule.filter(|_| self.has_only_rules_input() || !self.has_input(newest));
+        self.met_rule = self.met_rule.filter(|_| !self.has_input(newest));
         if self.stops_at(&self.history[&newest].summary) {
             (self.until, self.stopped_at, self.met_rule) = (newest, Some(newest), self.stop_rule);
             self.release_unwanted_records();

@@ -98,6 +98,8 @@ pub(crate) struct Oracle {
     modules: Vec<(StoredModule, Bytes)>,
     /// The furthest that clients have asked each simulation to run.
     asked_until: BTreeMap<SimId, Iteration>,
+    /// The same, of the runs that were asked for with a stop rule.
+    ruled_until: BTreeMap<SimId, Iteration>,
     /// The simulations that clients have asked to delete.
     doomed: Vec<SimId>,
     /// For each simulation, the machine of each crash that its work has caused.
