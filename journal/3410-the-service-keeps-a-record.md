@@ -37,7 +37,7 @@ the archive got later, so a file that was taken back returned. The difference is
 | option | why not, or what it costs |
 |---|---|
 | Believe the failure (as before) | A spoilt state has every later file set aside |
-| Stop after two cycles that lose their files | The first cycle's good files are lost. Kept for when no fork fits |
+| Stop after two cycles that lose their files | The first cycle's good files are lost. Kept for when no trial can tell |
 | Go on from an earlier state | It drops good observations that published analyses list |
 | **Try the file on the oldest retained state, and stop if it passes** | Chosen. A bad file costs one or two forks more. A file that fails only on the present state stops the service, though it may be the bad one. A state that was spoilt before the oldest retained commit is not noticed |
 

@@ -168,3 +168,22 @@ def test_no_file_is_blamed_for_a_failure_that_does_not_repeat(office, monkeypatc
     monkeypatch.setattr(office.sim, "status", lambda: status)
     with contextlib.closing(Journal(office.journal)) as journal:
         assert Inquiry(office.cluster, office.sim, journal).culprit() is None
+
+
+def test_files_are_not_set_aside_for_ever_if_the_sound_states_have_expired(office):
+    office.sim.set_retention(1)
+    for hour, value in (1, -9999), (4, 1), (5, 1):
+        office.deliver(f"{hour}.parquet", [value], hour)
+    with pytest.raises(stratus.ModelError, match="So did the file before it"):
+        office.run(5, iterations=50, until=201)
+    assert not office.sim.batch("5.parquet").is_set_aside
+
+
+def test_a_file_that_counted_but_did_not_move_is_moved_even_if_no_cycle_is_left(office):
+    office.deliver("a.parquet", [1], 1)
+    (office.inbox / "taken").touch()
+    office.settings["period_s"] = 10**10
+    office.run_until(1, lambda: office.sim.batch("a.parquet"))
+    (office.inbox / "taken").unlink()
+    office.run(1, until=0)
+    assert [path.name for path in office.inbox.glob("taken/*")] == ["a.parquet"]

@@ -20,7 +20,8 @@ class Copies:
         """A durable copy of a file, or of the one that a link leads to."""
         copy = self.path(secrets.token_hex(8), source.name)
         try:
-            copy.parent.mkdir()
+            for folder in self._folder, copy.parent:
+                folder.mkdir(exist_ok=True)
             durable.copy(source, copy)
             durable.flush(self._folder)
         except OSError:

@@ -62,13 +62,15 @@ class Inquiry:
         except errors.CapacityError:
             if not named:
                 raise
-        # With no room for a trial, the failure is believed, but not for one cycle after another.
-        first = min(
-            it.sequence for it in self._acks if it.first_iteration == named[0].first_iteration
-        )
+        return self._unproven(named, "a fork to try it does not fit")
+
+    def _unproven(self, suspect: Input, why: str) -> Input:
+        """Where no trial can tell, the failure is believed, but not for one cycle after another."""
+        began = suspect[0].first_iteration
+        first = min(it.sequence for it in self._acks if it.first_iteration == began)
         if any(it.is_set_aside for it in self._simulation.batches(max(first - 1, 0), first)):
-            raise self._stop(named, "So did the file before it, and a fork to try it does not fit.")
-        return named
+            raise self._stop(suspect, f"So did the file before it, and {why}.")
+        return suspect
 
     def _culprit_by_trials(self, named: Input | None) -> Input | None:
         assignments, files = self._assignments, self._files
@@ -90,6 +92,15 @@ class Inquiry:
         for commit in dict.fromkeys([self._start, self._oldest]):
             if (commit < self._failed - 1 or assignments) and self._passes_on(commit, suspect):
                 raise self._stop(suspect, self._suspicion(commit, suspect))
+        counted = (
+            it for it in self._simulation.history(self._oldest).batches if not it.is_set_aside
+        )
+        if self._oldest and not any(
+            self._oldest < it.first_iteration <= self._start for it in counted
+        ):
+            return self._unproven(
+                suspect, "no commit is left from before the last input that counted"
+            )
         return suspect
 
     def _fails(self, inputs: Sequence[Input]) -> bool:

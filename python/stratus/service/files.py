@@ -7,8 +7,9 @@ import logging
 import sqlite3
 import time
 from collections.abc import Callable
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, nullcontext
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -101,11 +102,16 @@ class Files:
             if file.first <= safe:
                 self._release(file)
 
-    def discard_drafts(self) -> None:
-        """Frees the room of the parts that a service sent just before it was killed."""
-        for file in self._journal.copied_files():
-            if not self._journal.has_batch(file.name):
-                discard_draft(self._simulation, file.name)
+    def finish_interrupted(self) -> None:
+        """Moves the files that counted just before a kill, and frees the room of half-sent ones."""
+        waiting = {file.path.name: file for file in self._inbox.scan()}
+        for sent in self._journal.copied_files():
+            file = waiting.get(sent.name)
+            if not self._journal.has_batch(sent.name) and not self._simulation.batch(sent.name):
+                discard_draft(self._simulation, sent.name)
+                self._release(sent)
+            elif file and file.origin == sent.origin and self._simulation.batch(sent.name):
+                self.take(file, partial(nullcontext, Cycle(sent.first, sent.first, 0)))
 
     def _take(self, file: Arrival, copy: Path, open_cycle: OpenCycle) -> None:
         name, ending = file.path.name, CSV_ENDING.search(file.path.name)
@@ -115,7 +121,8 @@ class Files:
                 "Nothing shows whether a plain CSV file is whole. Compress it. Or have it renamed "
                 "into the folder once it is written, and give the service --renamed."
             )
-        if file.is_link and (other := self._journal.name_of(file.origin, hash_of(copy), name)):
+        is_new_link = file.is_link and not self._journal.has_batch(name)
+        if is_new_link and (other := self._journal.name_of(file.origin, hash_of(copy), name)):
             log.info("%s is another name for %s, which counts once", name, other)
             return self._inbox.mark_taken(file.path, copy)
         table = self._read(copy, self._settings.csv)
@@ -158,7 +165,11 @@ class Files:
             self._check_age(date_s, cycle)
             # The batch may count even if the service never hears so.
             self._record(sent)
-            acks = sender.send({0: table})
+            try:
+                acks = sender.send({0: table})
+            except (errors.InvalidError, errors.CapacityError):
+                self._release(sent)
+                raise
             if (age_s := cycle.date_s - date_s) >= settings.period_s:
                 log.warning(
                     "%s is %.0f s older than its analysis, of %s", name, age_s, cycle.date()

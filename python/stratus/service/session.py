@@ -35,13 +35,15 @@ class Session:
         )
         self._forecasts = forecast.Forecasts(simulation, site.settings, site.journal)
         self._status = status = simulation.status()
+        #: How far the open cycle's date has been moved, since cycles were missed.
+        self._skipped_s = 0
         #: The journal's batches that have yet to be looked for in the simulation.
         self._unchecked = site.journal.batches_after(status["committed"], status["batch_count"])
 
     def run(self) -> None:
         """Returns after the last cycle."""
         self._publisher.follow(self._simulation, self._status)
-        self._files.discard_drafts()
+        self._files.finish_interrupted()
         cycle = self._catch_up()
         with self._intake:
             self._follow_schedule(cycle)
@@ -142,10 +144,7 @@ class Session:
         self._simulation.status()
         if not self._forecasts.date_of(cycle):
             self._intake.open(cycle := self._skip_backlog(cycle))
-        last = self._journal.last_closed()
-        allowed_s = max(
-            settings.deadline_s, (cycle.date_s - (last or cycle).date_s) * CATCH_UP_SHARE
-        )
+        allowed_s, self._skipped_s = max(settings.deadline_s, self._skipped_s * CATCH_UP_SHARE), 0
         self._intake.close(math.inf if is_past else allowed_s)
         self._journal.save(closed := replace(cycle, is_closed=True))
         return closed
@@ -160,6 +159,7 @@ class Session:
         """Gives a cycle the latest date that is due."""
         date_s = self._settings.last_due(time.time())
         if date_s > cycle.date_s and self._settings.backlog == "merge":
+            self._skipped_s += date_s - cycle.date_s
             missed, cycle = cycle, replace(cycle, date_s=date_s)
             log.warning("the cycles from %s on are merged into %s", missed.date(), cycle.date())
             metrics.missed_deadlines.inc()
