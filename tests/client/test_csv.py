@@ -153,6 +153,10 @@ def test_a_code_is_read_as_its_columns_cells_are(read):
     assert read(content.replace("12,25", "-950"), decimal=",")["t"] == [-950, -999.9]
 
 
+def test_a_longitude_is_no_code(read):
+    assert read(CLEAN.replace("5.25", "-99.9"))["t"] == ROWS["t"]
+
+
 def test_letter_case_tells_two_fields_apart(read):
     fields = dict.fromkeys(["z", "y", "x", "t", "T"], "f4")
     assert read("T,t,Y,X\n1,2,0,1\n", fields=fields) == {"y": [0], "x": [1], "t": [2], "T": [1]}

@@ -1,5 +1,7 @@
 """Member files get an analysis rightly or not at all, and must be of one time and place."""
 
+import hashlib
+
 import netCDF4
 import numpy as np
 import pytest
@@ -91,6 +93,15 @@ def test_two_passes_give_the_files_of_one_write(paths, is_read_again):
     for file in edited(paths):
         file["U"][:] = 7
     assert (state_of(paths, "U").U == 7).all()
+
+
+def test_an_analysis_that_an_earlier_release_marked_is_not_added_again(paths):
+    state, before = state_of(paths, "U") + 1, stored(paths, "U")
+    for number, file in enumerate(edited(paths)):
+        marked = state.U.values[..., number].tobytes() + before[number].tobytes()
+        file["U"].stratus_analysis = hashlib.sha256(marked).hexdigest()[:16]
+    MemberFiles(paths).write(state)
+    np.testing.assert_array_equal(stored(paths, "U"), before)
 
 
 def test_files_of_another_place_are_neither_read_nor_written(paths):

@@ -74,6 +74,13 @@ def test_a_table_counts_once_however_its_numbers_and_dates_are_spelt(sim, tmp_pa
     assert sim.observe(table.assign(station=["72357", "03"])) != ack
 
 
+def test_a_file_is_found_under_the_id_that_an_earlier_release_gave_it(sim, tmp_path, monkeypatch):
+    monkeypatch.setattr("stratus.client.sending.is_from_earlier_release", lambda _: True)
+    path = tmp_path / "a.csv"
+    path.write_text("kind,lat,lon,height,value,level,East,North\nT,35,-97,300,1.5,950,1,0\n")
+    assert sim.observe(path, "rows-6fd519bb9a3a46f38b28163e9dd0baa7") == sim.observe(path)
+
+
 @pytest.fixture
 def plain(cluster, name):
     model = stratus.Model({"t": "f4"}, {"n": "i8", "pair": ("f4?", 2)}, diagnostics={"n": "i8"})

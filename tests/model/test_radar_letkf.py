@@ -139,6 +139,14 @@ def test_an_operator_never_gets_a_pressure_for_a_height():
     assert (codes, state.diagnostics[0]["hx"][0].as_py()) == ([0, 4], [9200] * 3)
 
 
+@pytest.mark.parametrize("variance", [1e-6, 1e-9])
+def test_accurate_observations_pass_the_cross_check(variance):
+    background = {"u": np.random.default_rng(0).normal(size=(12, 20))}
+    model = letkf(20, 2 + variance)
+    state = _codes(model, background, x=[2, 9], variance=[variance] * 2)[1]
+    np.testing.assert_allclose(state.u[[2, 9]], 0.5, atol=0.01)
+
+
 def test_many_rows_at_one_cell_count_as_their_mean():
     updates = {"u": ["u"], "v": ["u", "v"], "w": None}
     kinds = {name: Kind(name, 0.5, updates=it) for name, it in updates.items()}

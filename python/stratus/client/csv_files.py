@@ -124,8 +124,9 @@ class _Reader:
         numbers = values.cast(pa.float64(), safe=False)
         if self._source.missing is None:
             for code in numbers.filter(pc.is_in(numbers, pa.array(_USUAL_CODES))).unique():
-                row = self._rows + pc.index(numbers, code).as_py()
-                self._suspects.setdefault((name, code.as_py()), row)
+                if name != "longitude" or code.as_py() < -360:
+                    row = self._rows + pc.index(numbers, code).as_py()
+                    self._suspects.setdefault((name, code.as_py()), row)
         if not self._codes:
             return values
         return pc.if_else(pc.is_in(numbers, pa.array(self._codes)), None, values)

@@ -23,6 +23,7 @@ def adapted(
     fields: Sequence[Mapping[str, Any]],
     grid: Grid,
     keeps_rows: bool = False,
+    any_case: bool = True,
 ) -> Any:
     """The table with a number for each name in `kind`. `fields` describes an observation.
 
@@ -43,7 +44,7 @@ def adapted(
     columns = named_columns(table, [*(field["name"] for field in fields), *directions], grid)
     # These have defaults, which must not stand for a column in another letter case.
     for name in {"kind", *directions, *optional} - columns.keys():
-        if other := spelt_like(name, columns.keys() - types.keys()):
+        if any_case and (other := spelt_like(name, columns.keys() - types.keys())):
             columns[name] = columns[other]
     count = next(
         (len(columns[it]) for it in ("kind", "x", "longitude") if _is_column(columns.get(it))), 0

@@ -15,7 +15,7 @@ from stratus import binary, errors
 from stratus.bounded_map import bounded_map
 from stratus.client import batches, kinds
 from stratus.client.batch_ids import default_id, spelt_values
-from stratus.client.column_types import DIRECTION, usable_types
+from stratus.client.column_types import usable_types
 from stratus.client.columns import with_ranges_applied
 from stratus.client.connections import body_bytes
 from stratus.client.division import Division, Known, Parts, Sizes, division
@@ -145,22 +145,11 @@ class Sender:
         if file:
             columns = file.partition_columns(max(map(len, columns.values()))) | columns
         former = []
-        if self._may_have_shorter_ids and columns.keys() != kept.keys():
-            former.append(FormerId(default_id(kept) + suffix, is_ambiguous=True))
-        if (
-            file
-            and file.csv
-            and self._kinds
-            and (texts := kept.keys() & DIRECTION - self._fields.keys())
-        ):
-            # Storage format 9 has ids for which a file's directions were text.
-            old = Rows(
-                file, usable_types(self._fields, self._grid) | {"kind": (*self._kinds,)}
-            ).table()
-            old_columns = kept | {it: old[it] for it in texts & {*old.column_names}}
-            former.append(
-                FormerId(default_id(old_columns) + suffix, is_ambiguous=bool(file.partitions()))
-            )
+        if self._may_have_shorter_ids:
+            is_shorter = columns.keys() != kept.keys()
+            with contextlib.suppress(errors.InvalidError):
+                before = batches.all_columns(self._as_in_format_9(file, whole), body, *model)
+                former.append(FormerId(default_id(before) + suffix, is_ambiguous=is_shorter))
         if not suffix:
             own_id, old_body = batches.content_id(body), batches.undecoded(adapted, *model)
             old_id = batches.content_id(old_body) if old_body else own_id
@@ -169,6 +158,18 @@ class Sender:
         if spelt := spelt_values(columns):
             former.insert(0, FormerId(default_id(columns) + suffix, is_ambiguous=False))
         return Batch(default_id(columns | spelt) + suffix, body, tuple(former))
+
+    def _as_in_format_9(self, file: InputFile | None, table: Any) -> Any:
+        """The table from which the ids of storage format 9 were made. Raises if it gave none."""
+        if file and file.csv:
+            types = usable_types(self._fields, self._grid)
+            types = {**({"level": "f8"} if self._grid.levels else {}), **types}
+            table = Rows(
+                file, {k: v for k, v in types.items() if k != "kind" or not self._kinds}
+            ).table()
+        if self._kinds and hasattr(table, "iloc"):
+            table = dict(table.items())
+        return kinds.adapted(table, self._kinds, self._schema, self._grid, any_case=False)
 
     def _rows(self, file: InputFile) -> Rows:
         types = usable_types(self._fields, self._grid, self._kinds)

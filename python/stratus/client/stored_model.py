@@ -41,11 +41,14 @@ def explaining_conflict(existing: dict[str, Any] | None) -> Iterator[None]:
     except ConflictError as conflict:
         from stratus.model.compiler.abi import VERSION
 
-        if existing and 0 < existing["model"]["interface"] < VERSION:
+        is_other = (
+            existing and is_from_earlier_release(existing) and "another model" in str(conflict)
+        )
+        if existing and (is_other or 0 < existing["model"]["interface"] < VERSION):
             raise ConflictError(
                 f"{conflict}\nAn earlier release compiled its model. If the models differ though "
-                "yours is unchanged, the compiler has been corrected since, and the stored model's "
-                "results may be wrong. " + WAYS_ON.format(existing["name"])
+                "yours is unchanged, the compiler has been corrected since, or the stock filter, "
+                "and the stored model's results may be wrong. " + WAYS_ON.format(existing["name"])
             ) from None
         raise
 

@@ -22,6 +22,9 @@ from stratus.model.resolved import record_dtype
 TOLERANCE = {"f4": 1e-6, "f8": 1e-9}
 #: What is left of larger terms that cancel may differ by this share of those terms.
 NOISE = 1e-12
+#: An ill-conditioned step, such as a filter's with accurate observations, may magnify rounding to
+#: this share of the field's own size.
+MAX_MAGNIFIED = 1e-3
 #: How often a trial is repeated with other last bits, and the processor time for all of that.
 NUDGES, NUDGING_LIMIT_S = 8, 3.0
 #: A difference is rounding if it is at most this many times the change that those bits make.
@@ -52,7 +55,10 @@ class Tolerance:
             return True
         cells = map(self.values, (self._trial.cells[index], self._trial.new[index]))
         largest = np.fmax.reduce([abs(cell[it]) for cell in cells for it in self._sizes])
-        return difference <= NOISE * largest and difference <= NUDGE_MARGIN * self._changes[name]
+        field = name.partition("[")[0]
+        own = max(size for it, size in self._sizes.items() if it.partition("[")[0] == field)
+        is_small = difference <= max(NOISE * largest, MAX_MAGNIFIED * own)
+        return is_small and difference <= NUDGE_MARGIN * self._changes[name]
 
     @cached_property
     def _sizes(self) -> dict[str, float]:

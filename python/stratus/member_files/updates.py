@@ -1,5 +1,6 @@
 """What an analysis at the cells' centres means for the variables of WRF's files."""
 
+import hashlib
 from collections.abc import Collection, Iterable
 
 import numpy as np
@@ -39,6 +40,8 @@ def updated(
     # A field of the surface is analysed with the lowest level.
     new = analysis[0] if old.values.ndim < analysis.ndim else analysis
     centres = None
+    if old.staggered and old.analysis is None and old.mark and old.mark == _mark(new, old.values):
+        return old._replace(analysis=new), np.zeros(old.values.shape, bool)
     if old.staggered:
         centres, new = new, _change_at_faces(old, new)
         new[is_fixed] = 0
@@ -46,6 +49,12 @@ def updated(
         new = new.astype(np.result_type(old.values, "f4"), copy=False)
     is_changed = np.isfinite(new) & (new != old.values.astype(new.dtype, copy=False))
     return (old._replace(values=new, analysis=centres), is_changed) if is_changed.any() else None
+
+
+def _mark(analysis: np.ndarray, faces: np.ndarray) -> str:
+    digest = hashlib.sha256(np.ascontiguousarray(analysis).data)
+    digest.update(np.ascontiguousarray(faces).data)
+    return digest.hexdigest()[:16]
 
 
 def _change_at_faces(old: wrf.Variable, analysis: np.ndarray) -> np.ndarray:

@@ -38,6 +38,8 @@ class Variable(NamedTuple):
     quantum: float
     #: The analysis that its faces stand for, if they have not changed since it was written.
     analysis: np.ndarray | None = None
+    #: What files of storage format 9's time have instead: a hash of that analysis and the faces.
+    mark: str | None = None
 
     def centred(self) -> np.ndarray:
         """The values at the cells' centres."""
@@ -105,7 +107,7 @@ class Member:
         record = self.file.variables.get(name + ANALYSIS)
         if hasattr(record, _FACES) and getattr(record, _FACES) == _digest(values):
             return found._replace(analysis=self._values(name + ANALYSIS))
-        return found
+        return found._replace(mark=getattr(self.file[name], "stratus_analysis", None))
 
     def store(self, new: Variable, is_changed: np.ndarray) -> None:
         """Writes some values of a variable, and the analysis that they stand for."""

@@ -69,6 +69,7 @@ def _position_checks(
 def _numbers(column: Any, dtype: str) -> tuple[np.ndarray, np.ndarray]:
     """A column's values, with dates and durations in seconds, and which of them are null."""
     column = column.dictionary_decode() if pa.types.is_dictionary(column.type) else column
+    column = column.cast(pa.int64()) if pa.types.is_null(column.type) else column
     is_null, per_second = np.zeros(len(column), bool), None
     is_date = pa.types.is_timestamp(column.type) or pa.types.is_date(column.type)
     if pa.types.is_duration(column.type) or (is_date and dtype.endswith("8")):
