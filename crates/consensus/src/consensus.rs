@@ -14,7 +14,7 @@ use crate::event::{Event, EventSender};
 use crate::file::Contents;
 use crate::host::{Host, Role};
 use crate::log::Log;
-use crate::membership_plan::{Seats, WantedVoter};
+use crate::membership_plan::Seats;
 use crate::message::{Reply, encode};
 use crate::peers::{Transport, dial};
 use crate::proposals::Proposals;
@@ -98,14 +98,14 @@ impl Consensus {
     }
 
     /// Sets the voters that the leader works towards for the rest of `term`. The leader replaces
-    /// any voter whose disk is lost. A voter that stays silent becomes a learner, unless that would
-    /// leave fewer than `min_voters`.
+    /// any voter whose disk is lost. A voter that stays silent becomes a learner, within the limits
+    /// of `seats`.
     ///
-    /// A leader that is not in `wanted` transfers leadership, and this must then be called on the
+    /// A leader that is not wanted transfers leadership, and this must then be called on the
     /// new leader.
-    pub fn set_voters(&self, term: u64, wanted: Vec<WantedVoter>, min_voters: usize) {
-        if !wanted.is_empty() {
-            self.ask(Some(term), |proposals| proposals.seats = Seats { wanted, min_voters });
+    pub fn set_voters(&self, term: u64, seats: Seats) {
+        if !seats.wanted.is_empty() {
+            self.ask(Some(term), |proposals| proposals.seats = seats);
         }
     }
 

@@ -38,8 +38,8 @@ pub enum Event {
     ReadyVoters(Vec<SocketAddr>),
     /// The sorted addresses and machines of all members of the committed membership, responding or
     /// not: the voters (old and new, during a change) and the learners. An address appears twice
-    /// while a lost disk and its replacement are both members.
-    ConfiguredVoters(Vec<(SocketAddr, Option<String>)>),
+    /// while a lost disk and its replacement are both members. The number counts those that vote.
+    ConfiguredVoters(Vec<(SocketAddr, Option<String>)>, usize),
 }
 
 /// Sends events in a valid order, although several tasks produce them.
@@ -58,6 +58,7 @@ struct Told {
     leader: Option<SocketAddr>,
     voters: Vec<SocketAddr>,
     configured_voters: Vec<(SocketAddr, Option<String>)>,
+    votes: usize,
 }
 
 impl EventSender {
@@ -125,12 +126,14 @@ impl EventSender {
         &self,
         term: u64,
         mut configured_voters: Vec<(SocketAddr, Option<String>)>,
+        votes: usize,
     ) {
         configured_voters.sort_unstable();
         let mut told = self.told.lock().await;
-        if told.leading == Some(term) && told.configured_voters != configured_voters {
-            self.send(Event::ConfiguredVoters(configured_voters.clone())).await;
-            told.configured_voters = configured_voters;
+        let is_new = told.configured_voters != configured_voters || told.votes != votes;
+        if told.leading == Some(term) && is_new {
+            self.send(Event::ConfiguredVoters(configured_voters.clone(), votes)).await;
+            (told.configured_voters, told.votes) = (configured_voters, votes);
         }
     }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustix::fs::{FallocateFlags, fallocate};
 use stratus_consensus::{
-    Config, Consensus, Event, Folder, StateMachine, Status, Transport, WantedVoter,
+    Config, Consensus, Event, Folder, Seats, StateMachine, Status, Transport, WantedVoter,
 };
 use tokio::sync::mpsc;
 use tracing_subscriber::EnvFilter;
@@ -50,6 +50,10 @@ struct Cluster {
     nodes: Network,
     sender: mpsc::UnboundedSender<(u16, Event)>,
     events: mpsc::UnboundedReceiver<(u16, Event)>,
+}
+
+fn seats(wanted: Vec<WantedVoter>) -> Seats {
+    Seats { wanted, min_voters: 2, ..Seats::default() }
 }
 
 fn wanted(addresses: &[SocketAddr]) -> Vec<WantedVoter> {
@@ -184,7 +188,7 @@ async fn large_commands_outlive_compaction_a_restart_and_a_wiped_founder() {
     assert!(file_bytes < 150_000_000, "180 MB of commands left {file_bytes} bytes");
 
     let voters = [1, 2, 3].map(address);
-    cluster.node(leader).set_voters(term, wanted(&voters), 2);
+    cluster.node(leader).set_voters(term, seats(wanted(&voters)));
     cluster.voters(&voters).await;
     for node in 1..=3 {
         cluster.stop(node).await;
@@ -197,7 +201,7 @@ async fn large_commands_outlive_compaction_a_restart_and_a_wiped_founder() {
     let (leader, term, snapshot) = cluster.leader().await;
     assert_ne!(leader, 1);
     assert!(snapshot == expected.0);
-    cluster.node(leader).set_voters(term, wanted(&voters), 2);
+    cluster.node(leader).set_voters(term, seats(wanted(&voters)));
     cluster.voters(&voters).await;
 }
 
@@ -209,7 +213,7 @@ async fn a_cluster_founded_by_mistake_does_not_take_the_real_ones_voters() {
     }
     let (_, term, _) = cluster.leader().await;
     let voters = [1, 2, 3].map(address);
-    cluster.node(1).set_voters(term, wanted(&voters), 2);
+    cluster.node(1).set_voters(term, seats(wanted(&voters)));
     cluster.voters(&voters).await;
     cluster.commit(1, term, "kept".into()).await;
     for node in 1..=3 {
@@ -221,7 +225,7 @@ async fn a_cluster_founded_by_mistake_does_not_take_the_real_ones_voters() {
         cluster.start(node, node == 1).await;
     }
     let (_, term, _) = cluster.leader().await;
-    cluster.node(1).set_voters(term, wanted(&[1, 2, 4].map(address)), 2);
+    cluster.node(1).set_voters(term, seats(wanted(&[1, 2, 4].map(address))));
     cluster.voters(&[1, 4].map(address)).await;
     cluster.start(3, false).await;
     cluster.declare_the_founder_lost().await;
@@ -260,7 +264,7 @@ async fn an_idle_voter_whose_file_is_deleted_gets_the_log_again() {
     }
     let (_, term, _) = cluster.leader().await;
     let voters = [1, 2, 3].map(address);
-    cluster.node(1).set_voters(term, wanted(&voters), 2);
+    cluster.node(1).set_voters(term, seats(wanted(&voters)));
     cluster.voters(&voters).await;
     std::fs::remove_dir_all(cluster.folder(3)).unwrap();
     cluster.voters(&voters[..2]).await;
@@ -277,7 +281,7 @@ async fn only_the_named_process_is_recruited_at_an_address() {
     let (_, term, _) = cluster.leader().await;
     let mut voters = wanted(&[1, 2, 3, 4].map(address));
     (voters[1].process, voters[2].process) = (Some(13), None);
-    cluster.node(1).set_voters(term, voters, 2);
+    cluster.node(1).set_voters(term, seats(voters));
     cluster.voters(&[1, 4].map(address)).await;
     assert_eq!([2, 3].map(|node| cluster.node(node).status()), [Status::Idle, Status::Idle]);
 }

@@ -184,7 +184,7 @@ pub(crate) fn event(news: ConsensusEvent) -> Event {
         ConsensusEvent::LostLeadership => Event::LostLeadership,
         ConsensusEvent::LeaderIs(leader) => Event::LeaderIs(leader),
         ConsensusEvent::ReadyVoters(voters) => Event::ReadyVoters(voters),
-        ConsensusEvent::ConfiguredVoters(voters) => Event::ConfiguredVoters(voters),
+        ConsensusEvent::ConfiguredVoters(voters, votes) => Event::ConfiguredVoters(voters, votes),
     }
 }
 

@@ -11,6 +11,8 @@ use crate::{Iteration, MemoryUsage, SimId};
 pub struct Status {
     /// The node that leads, once it has joined.
     pub leader: Option<NodeId>,
+    /// How many voters there are, whether or not they respond.
+    pub votes: usize,
     /// Every node that has reported to this leader.
     pub nodes: Vec<NodeStatus>,
     /// Every simulation that has a first commit.

@@ -78,7 +78,10 @@ struct NotJoined;
 
 pub fn exit_code(error: &anyhow::Error) -> ExitCode {
     let is_undrained = error.is::<NotJoined>()
-        || matches!(error.downcast_ref(), Some(Quit::CannotDrain | Quit::NoLeader));
+        || matches!(
+            error.downcast_ref(),
+            Some(Quit::CannotDrain | Quit::NoRoom { .. } | Quit::NoLeader)
+        );
     if is_undrained { NOT_DRAINED.into() } else { ExitCode::FAILURE }
 }
 

@@ -35,6 +35,7 @@ pub(crate) struct Consensus {
     /// The voters that the present leader has asked for.
     wanted: Vec<WantedVoter>,
     min_voters: usize,
+    racks: BTreeSet<BTreeSet<String>>,
     election_at: Duration,
     /// The last time at which there was no leader, or faults may have kept a node from it.
     pub leaderless_at: Duration,
@@ -63,6 +64,7 @@ struct Leadership {
     ends_at: Duration,
     told_voters: Vec<SocketAddr>,
     told_configured: Vec<(SocketAddr, Option<String>)>,
+    told_votes: usize,
 }
 
 impl Consensus {
@@ -100,19 +102,6 @@ impl Consensus {
         self.count_votes(|_, _| true)
     }
 
-    /// Demotes the voters that have been silent for long. Those that answer are added again.
-    fn demote_silent_voters(&mut self, now: Duration) {
-        let floor = if self.wanted.is_empty() { usize::MAX } else { self.min_voters };
-        let rest = self.count_votes(|_, it| it.silent_since.is_none());
-        let timeout = if rest > 2 { DEMOTION_TIMEOUT } else { DEMOTION_TO_A_PAIR_TIMEOUT };
-        let mut spare = self.all_votes().saturating_sub(floor);
-        for voter in self.voters.values_mut().filter(|it| !it.is_demoted) {
-            if now >= *voter.silent_since.get_or_insert(now) + timeout && spare > 0 {
-                (voter.is_demoted, spare) = (true, spare - 1);
-            }
-        }
-    }
-
     /// Whether the voters are those that the leader wants, each with its disk or else demoted.
     pub fn is_whole(&self) -> bool {
         self.wanted.iter().map(|it| it.address).eq(self.configured()) && !self.has_lost_voter()
@@ -138,7 +127,7 @@ impl Consensus {
         }
         let shown =
             count_machines(ledger, |it| it.is_staying() && ledger.voters.contains(&it.address));
-        let enrolled = count_machines(ledger, Member::counts_toward_size);
+        let enrolled = count_machines(ledger, |it| !it.draining);
         self.max_lost_disks = self.max_lost_disks.max(limit(shown)).min(limit(enrolled));
     }
 
@@ -184,6 +173,17 @@ impl World {
         self.consensus.voters.len()
     }
 
+    /// The hosts that have a vote, including those that do not respond.
+    pub fn voting_hosts(&self) -> Vec<HostId> {
+        let voters = self.consensus.voters.iter().filter(|(_, it)| !it.is_demoted);
+        voters.map(|(&host, _)| host).collect()
+    }
+
+    /// Why the status says that a rack cannot be lost, if it does.
+    pub fn rack_risk(&self) -> Option<String> {
+        self.ledger().rack_risk(self.consensus.all_votes())
+    }
+
     /// Makes the voter's log on `host` unwritable, while its store works. Its voter stops.
     pub fn block_log(&mut self, host: HostId) {
         self[host].is_log_unwritable = true;
@@ -217,12 +217,13 @@ impl World {
         leader: ProcessId,
         term: Term,
         wanted: &[WantedVoter],
-        min_voters: usize,
+        (min_voters, racks): (usize, BTreeSet<BTreeSet<String>>),
     ) {
         if term != self.consensus.term {
             return;
         }
         (self.consensus.wanted, self.consensus.min_voters) = (wanted.to_vec(), min_voters);
+        self.consensus.racks = racks;
         let configured = self
             .consensus
             .leaderships
@@ -250,13 +251,20 @@ impl World {
             };
             let has_seat = |it: &Member| it.is_staying() || is_configured(it) && !has_no_voter(it);
             let floor = if enrolled >= 5 { 4 } else { 2 };
+            // A drain does not wait for a recruit that cannot vote.
+            let is_excused = |it: &Member| {
+                is_leaving(it)
+                    || self[HostId::of(it)].is_log_unwritable
+                        && ledger.members.iter().any(is_leaving)
+            };
             min_voters < floor
-                || wanted.len() < count_machines(ledger, |it| has_seat(it) && !is_leaving(it))
+                || wanted.len() < count_machines(ledger, |it| has_seat(it) && !is_excused(it))
                 || wanted.len() < floor.min(count_machines(ledger, has_seat))
         };
         // The leader's ledger may be stale, so blame it only for what its ledger shows.
         if is_too_few(self.ledger()) {
-            let knew = self.process(leader).is_some_and(|it| is_too_few(&it.node.ledger()));
+            let process = self[leader.host].process.as_ref().filter(|it| it.id == leader);
+            let knew = process.is_some_and(|it| is_too_few(&it.node.ledger()));
             Promise::Durable.require(!knew, format_args!("the voters are to be only {wanted:?}"));
         }
     }
@@ -341,8 +349,7 @@ impl World {
             self.trace(format_args!("log: {}", stratus_protocol::inspect::describe_entry(&entry)));
         }
         let settings = Settings::of(self.ledger());
-        let enrolled =
-            self.ledger().members.iter().filter(|it| it.counts_toward_size()).map(|it| it.id);
+        let enrolled = self.ledger().members.iter().filter(|it| !it.draining).map(|it| it.id);
         let enrolled = Vec::from_iter(enrolled);
         self.check_surplus(&entry);
         let applied = self.consensus.log.apply(entry);
@@ -374,10 +381,10 @@ impl World {
         self.consensus.wanted.clear();
         self.consensus.election_at = self.now + ELECTION_TIMEOUT;
         let (term, ends_at) = (self.consensus.term, self.now + ELECTION_TIMEOUT);
-        let (told_voters, told_configured) = Default::default();
+        let (told_voters, told_configured, told_votes) = Default::default();
         self.consensus
             .leaderships
-            .insert(term, Leadership { leader, ends_at, told_voters, told_configured });
+            .insert(term, Leadership { leader, ends_at, told_voters, told_configured, told_votes });
         self.tell(leader, Event::Leading { term, snapshot: self.consensus.log.snapshot() });
     }
 
@@ -397,6 +404,46 @@ impl World {
             }
             self.consensus.leaderships.insert(term, leadership);
         }
+    }
+
+    /// Demotes the voters that have been silent for long. Those that answer are added again.
+    fn demote_silent_voters(&mut self) {
+        let (now, consensus) = (self.now, &self.consensus);
+        let floor = if consensus.wanted.is_empty() { usize::MAX } else { consensus.min_voters };
+        let rest = consensus.count_votes(|_, it| it.silent_since.is_none());
+        let timeout = if rest > 2 { DEMOTION_TIMEOUT } else { DEMOTION_TO_A_PAIR_TIMEOUT };
+        let mut spare = consensus.all_votes().saturating_sub(floor);
+        for voter in self.consensus.voters.values_mut().filter(|it| !it.is_demoted) {
+            if now >= *voter.silent_since.get_or_insert(now) + timeout && spare > 0 {
+                (voter.is_demoted, spare) = (true, spare - 1);
+            }
+        }
+        self.balance_votes();
+    }
+
+    /// Gives learners their votes back, if that leaves no rack with most of the votes.
+    fn balance_votes(&mut self) {
+        for host in self.balanced(self.voting_hosts()).into_iter().flatten() {
+            self.consensus.voters.entry(host).and_modify(|it| it.is_demoted = false);
+        }
+    }
+
+    /// `voting` with as many other members as leave no rack over two votes and over half.
+    fn balanced(&self, mut voting: Vec<HostId>) -> Option<Vec<HostId>> {
+        let most = |hosts: &[HostId]| {
+            let names = || hosts.iter().map(|&it| format!("m{}", self[it].machine));
+            let racks = self.consensus.racks.iter();
+            racks.map(|rack| names().filter(|it| rack.contains(it)).count()).max().unwrap_or(0)
+        };
+        let limit = most(&voting);
+        let suffice = |hosts: &[HostId]| limit <= (hosts.len() / 2).max(2);
+        for &spare in self.consensus.voters.keys() {
+            let padded = [&voting[..], &[spare]].concat();
+            if !suffice(&voting) && !voting.contains(&spare) && most(&padded) == limit {
+                voting = padded;
+            }
+        }
+        suffice(&voting).then_some(voting)
     }
 
     /// Adds the wanted nodes that respond. Other voters are removed only while enough remain, and
@@ -421,7 +468,8 @@ impl World {
         };
         let recruits = Vec::from_iter(wanted.iter().filter_map(answering));
         let filled = Vec::from_iter(wanted.iter().filter_map(holder));
-        let is_leader_unwanted = filled.len() == wanted.len() && !filled.contains(&leader.host);
+        let is_filled = filled.len() == wanted.len();
+        let is_leader_unwanted = is_filled && !filled.contains(&leader.host);
         let replaces = |new: HostId, old: HostId| {
             !self.consensus.counts(new)
                 && !filled.contains(&old)
@@ -455,10 +503,35 @@ impl World {
             ready
                 .into_iter()
                 .for_each(|host| self.consensus.add_voter(host, self.hosts[host.0].address));
+            self.balance_votes();
             if is_leader_unwanted {
                 self.hand_over(leader, &[]);
+            } else if is_filled {
+                self.pass_a_vote_to_a_learner(leader.host, &filled);
             }
         }
+    }
+
+    /// Gives the vote of a host that is not `wanted` to a demoted one, if the rest are a majority.
+    fn pass_a_vote_to_a_learner(&mut self, leader: HostId, wanted: &[HostId]) -> Option<()> {
+        let (mut rest, voters) = (self.voting_hosts(), &self.consensus.voters);
+        let is_ready = |host: HostId| voters[&host].has_disk && self.linked(leader, host);
+        let unwanted = rest.iter().copied().filter(|it| !wanted.contains(it));
+        let old = unwanted.min_by_key(|&it| is_ready(it))?;
+        rest.retain(|&it| it != old);
+        (2 * rest.iter().filter(|&&it| is_ready(it)).count() > rest.len() + 1).then_some(())?;
+        let (&heir, _) = voters.iter().find(|&(&new, it)| {
+            let has_own_machine = rest.iter().all(|&it| self[it].machine != self[new].machine);
+            let after = [&rest[..], &[new]].concat();
+            it.is_demoted
+                && wanted.contains(&new)
+                && !self.linked(leader, new)
+                && has_own_machine
+                && self.balanced(after.clone()) == Some(after)
+        })?;
+        self.consensus.voters.remove(&old);
+        self.consensus.voters.get_mut(&heir)?.is_demoted = false;
+        Some(())
     }
 
     /// Requires that no new voter of `target` joins a machine on which another one has its disk.
@@ -481,7 +554,7 @@ impl World {
         for host in answering(self) {
             self.consensus.add_voter(host, self.hosts[host.0].address);
         }
-        self.consensus.demote_silent_voters(self.now);
+        self.demote_silent_voters();
         if !self.consensus.wanted.is_empty() && self.one_in(3) {
             self.change_voters(leader);
         }
@@ -492,11 +565,15 @@ impl World {
         let located =
             |(&host, it): (&HostId, &Voter)| (it.address, Some(format!("m{}", self[host].machine)));
         let configured = Vec::from_iter(self.consensus.voters.iter().map(located));
+        let votes = self.consensus.all_votes();
         let leadership =
             self.consensus.leaderships.get_mut(&self.consensus.term).expect("it leads");
         let told_voters = std::mem::replace(&mut leadership.told_voters, voters.clone());
-        if std::mem::replace(&mut leadership.told_configured, configured.clone()) != configured {
-            self.tell(leader, Event::ConfiguredVoters(configured));
+        let told_votes = std::mem::replace(&mut leadership.told_votes, votes);
+        let told_configured =
+            std::mem::replace(&mut leadership.told_configured, configured.clone());
+        if told_configured != configured || told_votes != votes {
+            self.tell(leader, Event::ConfiguredVoters(configured, votes));
         }
         if told_voters != voters {
             self.tell(leader, Event::ReadyVoters(voters));

@@ -377,8 +377,8 @@ impl World {
             Effect::Release(_) if self.undoes_releases => {}
             Effect::Release(name) => self.release_record(id, name),
             Effect::Propose { term, entry } => self.propose(term, entry),
-            Effect::SetVoters { term, voters, min_voters } => {
-                self.want_voters(id, term, &voters, min_voters)
+            Effect::SetVoters { term, voters, min_voters, racks } => {
+                self.want_voters(id, term, &voters, (min_voters, racks))
             }
             Effect::TransferLeadership(preferred) => self.hand_over(id, &preferred),
             Effect::LeaderIsGone(address) => self.suspect_leader(self.host_at(address)),
@@ -407,6 +407,12 @@ impl World {
                 .require(is_excused, format_args!("{id} gave up a drain with a leader"));
             self.check_leaderless_exit(id);
             self.marks.insert("a drain was given up for lack of a leader");
+        } else if let Err(Quit::NoRoom { reserved_bytes, usable_bytes }) = outcome {
+            let has_full_disk =
+                self.process(id).is_some_and(|it| it.node.ledger().full_disks() > 0);
+            let lacks_room = has_full_disk || reserved_bytes > usable_bytes;
+            Promise::Progress.require(lacks_room, format_args!("{id} gave up a drain that fits"));
+            self.lacks_space();
         } else if let (Err(_), Some(process)) = (&outcome, &self[id.host].process) {
             let ledger = process.node.ledger();
             let can_go = ledger.has_machines(2, |it| it.is_alive() && !it.draining);

@@ -100,7 +100,7 @@ impl Process {
                 leadership.replica.apply(index, &command)
             }
             (Event::ReadyVoters(voters), Some(leadership)) => leadership.voters = voters,
-            (Event::ConfiguredVoters(configured_voters), Some(leadership)) => {
+            (Event::ConfiguredVoters(configured_voters, _), Some(leadership)) => {
                 leadership.configured_voters =
                     configured_voters.into_iter().map(|it| it.0).collect()
             }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::disk_space::MAX_COPIES;
 use super::settings::{OWN_SPANS_DIVISOR, SPANS_DIVISOR};
-use crate::{Format, Iteration, Ledger, Member, ParcelId, SimId, Simulation};
+use crate::{Format, Iteration, Ledger, ParcelId, SimId, Simulation};
 
 /// Disjoint ranges of expired commits. Each leads from a durable commit to the last that needs it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -129,7 +129,7 @@ impl Ledger {
     /// one that others fill reports its new size. A machine that is down still counts, since that is
     /// when a span is needed.
     fn room_for_spans(&self, sim: &Simulation) -> u64 {
-        let usable = self.usable_bytes_of(Member::counts_toward_size);
+        let usable = self.usable_bytes_of(|it| self.counts_toward_size(it));
         let free = usable.saturating_sub(self.reserved_bytes(0));
         let states = self.simulations.footprint().state_bytes.max(sim.commit_bytes());
         let share = u128::from(free) * u128::from(sim.commit_bytes()) / u128::from(states);

@@ -1,56 +1,72 @@
 //! Tells an operator whether any one rack could be lost now.
+//!
+//! It takes each [possible rack](super::possible_racks) away, and asks of the rest what work asks.
 
-use crate::{Ledger, Member};
+use super::possible_racks::{Outlook, Rack, possible_racks};
+use crate::{Cause, Ledger, Member, NodeHealth};
 
 impl Ledger {
-    /// Why the loss of some rack would lose data or stop work, if it would. This visits every value.
-    pub fn rack_risk(&self) -> Option<String> {
-        self.risk_to_work().or_else(|| self.risk_to_votes()).or_else(|| {
-            let count = self.values_in_one_rack();
-            (count > 0).then(|| format!("{count} blocks or batches have no copy in a second rack"))
-        })
-    }
-
-    fn risk_to_work(&self) -> Option<String> {
+    /// Why the loss of some rack would lose data or stop work, if it would. `votes` counts the silent
+    /// voters too. This visits every value.
+    pub fn rack_risk(&self, votes: usize) -> Option<String> {
         if self.members.iter().any(|it| it.rack.is_some() && it.location.rack.is_none()) {
             return Some("labels count only from three racks on".into());
         }
-        let wanted = if self.has_machines(4, Member::counts_toward_size) { 3 } else { 2 };
-        self.members.iter().find_map(|first| {
-            let is_left = |it: &Member| it.is_staying() && !may_fail_with(first, it);
+        let members = Vec::from_iter(&self.members);
+        let racks = || possible_racks(&members, Outlook::Now);
+        let (voters, reserved) = (Vec::from_iter(self.ready_voters()), self.reserved_bytes(0));
+        (racks().find_map(|rack| self.risk_to_work(rack)))
+            .or_else(|| racks().find_map(|rack| self.risk_to_votes(rack, &voters, votes)))
+            .or_else(|| racks().find_map(|rack| self.risk_to_room(rack, reserved)))
+            .or_else(|| self.risk_to_copies())
+    }
 
-            (!self.has_machines(wanted, is_left))
-                .then(|| format!("fewer than {wanted} machines are outside {}", rack_of(first)))
+    fn risk_to_work(&self, rack: Rack<'_>) -> Option<String> {
+        let wanted = if self.has_enrolled(4) { 3 } else { 2 };
+        (!self.has_machines(wanted, |it| works_without(rack, it))).then(|| {
+            let work =
+                if self.has_machines(wanted, |it| !rack.contains(it)) { "work" } else { "are" };
+            format!("fewer than {wanted} machines {work} outside {}", self.name_of(rack))
         })
     }
 
-    fn risk_to_votes(&self) -> Option<String> {
-        let voters = Vec::from_iter(self.ready_voters());
-        let all = voters.len().max(self.min_voters(|_| true));
-        let mut racks = vec![Vec::<&Member>::new()];
-        for &voter in &voters {
-            let fits =
-                |rack: &&Vec<&Member>| !rack.iter().any(|it| it.location.is_apart(voter.location));
-            let grown =
-                Vec::from_iter(racks.iter().filter(fits).map(|it| [&it[..], &[voter]].concat()));
-            racks.extend(grown);
+    fn risk_to_votes(&self, rack: Rack<'_>, ready: &[&Member], votes: usize) -> Option<String> {
+        let left = ready.iter().filter(|it| it.is_reachable() && !rack.contains(it)).count();
+        let all = votes.max(ready.len());
+        (2 * left <= all)
+            .then(|| format!("only {left} of {all} votes answer outside {}", self.name_of(rack)))
+    }
+
+    fn risk_to_room(&self, rack: Rack<'_>, reserved: u64) -> Option<String> {
+        let usable = self.usable_bytes_of(|it| works_without(rack, it));
+        // The two machines that remain of three keep two copies.
+        let is_pair = !self.has_enrolled(4) && self.copies_wanted() == 3;
+        let needed = reserved - if is_pair { self.lasting_bytes() } else { 0 };
+        (needed > usable).then(|| {
+            let [needed, usable] = [needed, usable].map(|bytes| bytes as f64 / 1e9);
+            let rack = self.name_of(rack);
+            format!("{needed:.3} GB of disk are needed, and only {usable:.3} GB are outside {rack}")
+        })
+    }
+
+    fn risk_to_copies(&self) -> Option<String> {
+        let kept = self.kept_on_reachable_nodes().filter(|it| it.wanted > 1);
+        let count = kept.filter(|it| !self.spans_racks(&it.holders, Outlook::Now)).count();
+        (count > 0).then(|| format!("{count} blocks or batches have no copy in a second rack"))
+    }
+
+    fn name_of(&self, rack: Rack<'_>) -> String {
+        let inside = self.members.iter().filter(|it| rack.contains(it));
+        let first = inside.min_by_key(|it| (it.rack.is_none(), it.standing.rank));
+        match first.expect("each possible rack has the member that it was derived from") {
+            Member { rack: Some(label), .. } => format!("rack {label}"),
+            Member { machine, .. } => format!("the rack of {machine}"),
         }
-        let largest = racks.into_iter().max_by_key(Vec::len)?;
-        let (left, rack) = (voters.len() - largest.len(), largest.first().map(|it| rack_of(it)));
-        let rack = rack.unwrap_or("any rack".into());
-        (2 * left <= all).then(|| format!("only {left} of {all} votes are outside {rack}"))
     }
 }
 
-/// Whether `other` may be in a rack that begins at `first`.
-fn may_fail_with(first: &Member, other: &Member) -> bool {
-    let (first, other) = (first.location, other.location);
-    first.shares_rack(other) || !first.is_apart(other) && first.place <= other.place
-}
-
-fn rack_of(member: &Member) -> String {
-    match &member.rack {
-        Some(label) => format!("rack {label}"),
-        None => format!("the rack of {}", member.machine),
-    }
+/// Whether `member` would take work after the loss of `rack`. A slow node does if too few others can.
+fn works_without(rack: Rack<'_>, member: &Member) -> bool {
+    let is_able = matches!(member.health, NodeHealth::Up | NodeHealth::Degraded(Cause::Slow));
+    is_able && !member.draining && !member.is_faulty && !rack.contains(member)
 }

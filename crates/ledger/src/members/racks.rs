@@ -1,7 +1,5 @@
-//! The rule that lets any one rack be lost: two of a value's holders must be apart.
-//!
-//! Two machines are [apart](Location::is_apart) if their rack labels differ. Where a label is missing,
-//! or there are fewer than three, any third of the machines that are consecutive by name may be a rack.
+//! The rule that lets any one rack be lost: no [possible rack](super::possible_racks) has all of a
+//! value's holders.
 //!
 //! Uploads, repair, drains, expiry and the release of surplus copies all ask
 //! [`Ledger::copies_lacking`], so data that is stored in one rack moves as if it had lost a copy.
@@ -10,24 +8,46 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use smallvec::SmallVec;
 use stratus_planner::{Location, MachineId, NodeId, Zone};
 
-use crate::{Format, Ledger, Member, Placement};
-
-/// With fewer racks, one of them has half of the votes.
-const MIN_RACKS: usize = 3;
+use super::possible_racks::{MIN_RACKS, Outlook, most_in_one_rack};
+use crate::{Format, Holders, Ledger, Member, Placement, Standing};
 
 impl Ledger {
     /// How many more copies a value needs, to be on `wanted` machines and in more than one rack.
-    /// `holders` are on different machines. One rack is enough while no node is left in any other.
+    /// `holders` are on different machines.
     pub fn copies_lacking(&self, holders: &[NodeId], wanted: usize) -> usize {
-        let would_help = |it: &Member| it.is_staying() && self.is_apart_from_any(it.id, holders);
+        let lacks_a_rack = || match self.format() >= Format::V10 {
+            true => !self.spans_racks(holders, Outlook::Now) || self.can_spread(holders),
+            false => !self.suffice(holders, wanted, Member::is_staying),
+        };
         match wanted.saturating_sub(holders.len()) {
-            0 if wanted > 1 && !self.spans_racks(holders) => {
-                usize::from(self.members.iter().any(would_help))
-            }
+            0 if wanted > 1 && !self.spans_racks(holders, Outlook::Soon) => lacks_a_rack().into(),
             lacking => lacking,
         }
+    }
+
+    /// Whether there are `wanted` of `holders`, in two racks unless no member that `may_help` is in a
+    /// second.
+    pub(super) fn suffice(
+        &self,
+        holders: &[NodeId],
+        wanted: usize,
+        may_help: impl Fn(&Member) -> bool,
+    ) -> bool {
+        let helps =
+            |it: &Member| may_help(it) && self.spans_racks_with(it.id, holders, Outlook::Now);
+        holders.len() >= wanted
+            && (wanted < 2
+                || self.spans_racks(holders, Outlook::Now)
+                || !self.members.iter().any(helps))
+    }
+
+    /// Whether a copy on some working node would keep `holders` apart when other machines have left.
+    pub(super) fn can_spread(&self, holders: &[NodeId]) -> bool {
+        let mut working = self.members.iter().filter(|it| it.is_schedulable());
+        working.any(|it| self.spans_racks_with(it.id, holders, Outlook::Soon))
     }
 
     /// Whether `holders` lack no copy without the nodes that are draining.
@@ -35,24 +55,37 @@ impl Ledger {
         self.copies_lacking(&self.non_draining(holders), wanted) == 0
     }
 
-    /// Whether some two of `nodes` are apart.
-    pub fn spans_racks(&self, nodes: &[NodeId]) -> bool {
-        (1..nodes.len()).any(|at| self.is_apart_from_any(nodes[at], &nodes[..at]))
+    /// Whether no rack may have all of `nodes`.
+    pub(super) fn spans_racks(&self, nodes: &[NodeId], outlook: Outlook) -> bool {
+        let members = SmallVec::<[_; 8]>::from_iter(nodes.iter().map(|&node| self.member(node)));
+        if self.format() < Format::V10 {
+            return members.iter().any(|a| members.iter().any(|b| a.location.is_apart(b.location)));
+        }
+        most_in_one_rack(&members, outlook) < members.len()
     }
 
-    /// If one rack has all of `holders`, the first of `candidates` in another.
+    fn spans_racks_with(&self, node: NodeId, others: &[NodeId], outlook: Outlook) -> bool {
+        self.spans_racks(&Holders::from_iter(others.iter().copied().chain([node])), outlook)
+    }
+
+    /// If one rack may have all of `holders`, the first of `candidates` in another.
     pub fn first_in_second_rack(
         &self,
         holders: &[NodeId],
-        mut candidates: impl Iterator<Item = NodeId>,
+        candidates: impl Iterator<Item = NodeId> + Clone,
     ) -> Option<NodeId> {
-        (!holders.is_empty() && !self.spans_racks(holders)).then_some(())?;
-        candidates.find(|&node| self.is_apart_from_any(node, holders))
-    }
-
-    fn is_apart_from_any(&self, node: NodeId, others: &[NodeId]) -> bool {
-        let location = self.member(node).location;
-        others.iter().any(|&other| self.member(other).location.is_apart(location))
+        let first = |outlook| {
+            (!holders.is_empty() && !self.spans_racks(holders, outlook))
+                .then(|| candidates.clone().find(|&it| self.spans_racks_with(it, holders, outlook)))
+        };
+        if let Some(node) = first(Outlook::Soon)? {
+            return Some(node);
+        }
+        // Unlabelled holders may need two more copies, under different labels.
+        let has_label = |&node: &NodeId| self.member(node).location.rack.is_some();
+        let labelled =
+            || candidates.clone().find(has_label).filter(|_| !holders.iter().any(has_label));
+        first(Outlook::Now)?.or_else(labelled)
     }
 
     /// Whether a block on these machines may be committed: they are two, and not under one label while
@@ -74,11 +107,12 @@ impl Ledger {
         positions.all(|position| self.may_commit_on(placement.active_holders(position)))
     }
 
-    /// Works out the members' locations and their ring again, after a change of machines or labels.
+    /// Works out the members' locations and their ring again, after a change of machines or labels,
+    /// or of those that are down or draining.
     pub(crate) fn locate_members(&mut self) {
         if self.format() >= Format::V9 {
             let locations = locations(self.members.as_slice());
-            self.members.set_locations(|member| locations[&member.machine_id]);
+            self.members.set_locations(|member| locations[&member.machine_id].clone());
             self.members.set_ring(ring(self.members.as_slice()));
         }
     }
@@ -89,7 +123,9 @@ pub fn is_one_rack<'a>(mut members: impl Iterator<Item = &'a Member>) -> bool {
     members.next().is_none_or(|first| members.all(|it| it.location.shares_rack(first.location)))
 }
 
-fn locations(members: &[Member]) -> BTreeMap<MachineId, Location> {
+fn locations(members: &[Member]) -> BTreeMap<MachineId, (Location, Standing)> {
+    let staying = members.iter().filter(|it| it.is_staying()).map(|it| it.machine_id);
+    let staying = BTreeSet::from_iter(staying);
     // A machine has the label that was last given to any of its nodes.
     let mut members = Vec::from_iter(members);
     members.sort_by_key(|it| (it.rack.is_some(), it.incarnation));
@@ -99,15 +135,28 @@ fn locations(members: &[Member]) -> BTreeMap<MachineId, Location> {
 
     let labels = BTreeSet::from_iter(machines.iter().flat_map(|it| it.rack.as_deref()));
     // Too few racks survive no loss, and are not worth fewer voters or a few overloaded machines.
-    let has_enough = labels.len() >= MIN_RACKS;
+    let has_enough = labels.len() >= MIN_RACKS as usize;
     let numbers = BTreeMap::from_iter(labels.into_iter().filter(|_| has_enough).zip(0..));
-    let rack_size = (machines.len() / MIN_RACKS).max(1) as u64;
-    let locate = |(member, rank): (&Member, u64)| {
+    let (mut all, mut leaving_before) = (Vec::new(), 0);
+    for (member, rank) in machines.iter().zip(0..) {
+        let (machines, is_leaving) = (machines.len() as u32, !staying.contains(&member.machine_id));
+        let standing = Standing { rank, machines, leaving_before, is_leaving, near_racks: vec![] };
+        leaving_before += u32::from(is_leaving);
         let rack = member.rack.as_deref().and_then(|label| numbers.get(label).copied());
-        let place = (rank * u64::from(Location::RACK_WIDTH) / rack_size) as u32;
-        (member.machine_id, Location { rack, place })
-    };
-    machines.into_iter().zip(0..).map(locate).collect()
+        all.push((Location { rack, place: standing.places(rank) }, standing));
+    }
+    note_near_racks(&mut all);
+    machines.iter().map(|it| it.machine_id).zip(all).collect()
+}
+
+fn note_near_racks(all: &mut [(Location, Standing)]) {
+    let labelled = Vec::from_iter(all.iter().filter_map(|(at, it)| Some((at.rack?, it.clone()))));
+    for (_, own) in all.iter_mut().filter(|(at, _)| at.rack.is_none()) {
+        let is_near =
+            |it: &Standing| own.reaches(it, Outlook::Soon) || it.reaches(own, Outlook::Soon);
+        let near = BTreeSet::from_iter(labelled.iter().filter(|it| is_near(&it.1)).map(|it| it.0));
+        own.near_racks = near.into_iter().collect();
+    }
 }
 
 /// Orders names with their numbers by value, so that `n9` precedes `n10`. Stored logs depend on this

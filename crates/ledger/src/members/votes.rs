@@ -1,12 +1,14 @@
 //! How votes are divided among [racks](super::racks), so that a majority outlasts any one.
 //!
-//! A labelled rack has at most two votes, and fewer than half. Without labels every seat is filled,
-//! and votes move apart by name until no third of the machines has half, and no quarter has three.
+//! A label has at most two votes, and fewer than half. No [possible rack](super::possible_racks) has
+//! over half. Votes also move apart by name until no third of the machines has half, and no quarter
+//! has three.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use stratus_planner::{Location, NodeId};
 
+use super::possible_racks::{MIN_RACKS, Outlook, most_in_one_rack, possible_racks};
 use crate::{Ledger, Member};
 
 /// Six voters can restart together without two, seven cannot split evenly, and more would slow every
@@ -21,26 +23,81 @@ impl Ledger {
     }
 
     /// How many voters keep their votes however long they are silent. With two, an entry is on two
-    /// disks. With four it is on three, as five machines that `count` promise if their racks allow.
+    /// disks. With four it is on three, as five machines that `count` promise.
     pub fn min_voters(&self, counts: impl Fn(&Member) -> bool) -> usize {
-        if self.has_machines(5, counts) && self.voters_for(|_| true) >= 4 { 4 } else { 2 }
+        if self.has_machines(5, counts) { 4 } else { 2 }
     }
 
     /// The most votes that one label may have. There is no limit if none keeps every rack below half.
     /// Five machines keep four voters even if a rack then has half, or two lost disks could lose the log.
     pub fn votes_per_rack(&self) -> usize {
-        let seats = |limit| self.seats(limit, Member::counts_toward_size);
-        let is_large = self.has_machines(5, Member::counts_toward_size);
-        let suits = |&limit: &usize| 2 * limit < seats(limit) || is_large && seats(limit) >= 4;
+        let is_large = self.has_enrolled(5);
+        let suits = |&limit: &usize| is_large || 2 * limit < self.seats(limit, |_| true);
         [2, 1].into_iter().find(suits).unwrap_or(MAX_VOTERS)
     }
 
     fn seats(&self, per_rack: usize, counts: impl Fn(&Member) -> bool) -> usize {
-        let (mut machines, mut racks) = (BTreeSet::new(), BTreeMap::new());
-        let mut has_room =
-            |rack| *racks.entry(rack).and_modify(|n| *n += 1).or_insert(0) < per_rack;
-        let firsts = self.members.iter().filter(|it| counts(it) && machines.insert(it.machine_id));
-        firsts.filter(|it| it.location.rack.is_none_or(&mut has_room)).take(MAX_VOTERS).count()
+        self.fill_seats(&Vec::from_iter(self.members.iter().filter(|it| counts(it))), per_rack)
+            .len()
+    }
+
+    /// The first of `ranked` that may vote together, unless others fill more seats. No label has more
+    /// than `per_rack` of them, and no possible rack has most of them.
+    pub fn fill_seats(&self, ranked: &[&Member], per_rack: usize) -> Vec<NodeId> {
+        let fill = |order: &[&Member]| {
+            let most = self.first_voters(order, per_rack, MAX_VOTERS / 2);
+            if self.is_lopsided(&most) { self.first_voters(order, per_rack, 2) } else { most }
+        };
+        let best = fill(ranked);
+        if best.len() == MAX_VOTERS || ranked.iter().all(|it| it.location.rack.is_some()) {
+            return best;
+        }
+        // A machine with no label takes a seat from every rack that it may be in.
+        let mut packed = ranked.to_vec();
+        packed.sort_by_key(|it| (!it.is_staying(), it.location.rack.is_none(), it.standing.rank));
+        Some(fill(&packed)).filter(|it| it.len() > best.len()).unwrap_or(best)
+    }
+
+    fn first_voters(&self, order: &[&Member], per_label: usize, per_rack: usize) -> Vec<NodeId> {
+        let mut voters = Vec::new();
+        for member in order {
+            if voters.len() < MAX_VOTERS && self.may_vote_beside(member.id, &voters, per_label) {
+                voters.push(member.id);
+                if self.most_votes(&voters, Outlook::Now) > per_rack {
+                    voters.pop();
+                }
+            }
+        }
+        voters
+    }
+
+    /// Whether one rack may have over two of `voters` and over half, so that its loss would take the log.
+    pub fn is_lopsided(&self, voters: &[NodeId]) -> bool {
+        self.is_lopsided_in(voters, Outlook::Now)
+    }
+
+    fn is_lopsided_in(&self, voters: &[NodeId], outlook: Outlook) -> bool {
+        self.most_votes(voters, outlook) > (voters.len() / 2).max(2)
+    }
+
+    fn most_votes(&self, voters: &[NodeId], outlook: Outlook) -> usize {
+        most_in_one_rack(&Vec::from_iter(voters.iter().map(|&it| self.member(it))), outlook)
+    }
+
+    /// The names of each three or more machines of `members` that may be in one rack.
+    pub fn racks_among(members: &[&Member]) -> BTreeSet<BTreeSet<String>> {
+        let names = possible_racks(members, Outlook::Now).map(|rack| {
+            let inside = members.iter().filter(|it| rack.contains(it));
+            BTreeSet::from_iter(inside.map(|it| it.machine.clone()))
+        });
+        names.filter(|it| it.len() > 2).collect()
+    }
+
+    /// Whether labels count now, and will not once `node` has left.
+    pub fn has_the_third_label(&self, node: NodeId) -> bool {
+        let others = self.members.iter().filter(|it| it.id != node);
+        let labels = BTreeSet::from_iter(others.flat_map(|it| it.location.rack));
+        self.member(node).location.rack.is_some() && labels.len() < MIN_RACKS as usize
     }
 
     /// Whether the machine of `node` has none of `voters`, and its rack fewer than `per_rack`.
@@ -66,33 +123,50 @@ impl Ledger {
             let allowed = free.iter().filter(|&&new| self.may_vote_beside(new, &rest, per_rack));
             Vec::from_iter(allowed.map(|&new| [&rest[..], &[new]].concat()))
         });
+        let changes = changes.filter(|it| !self.is_lopsided(it));
         changes.min_by_key(|it| self.crowding(it)).filter(|it| self.crowding(it).0 < excess)
     }
 
     /// By how much half of the voters, and any three, are too close. The last number is least when
     /// they are evenly spaced, which leaves the most room for the cluster to grow.
     fn crowding(&self, voters: &[NodeId]) -> ([u64; 2], u64) {
-        let mut locations = Vec::from_iter(voters.iter().map(|&it| self.member(it).location));
-        locations.sort_by_key(|it| it.place);
-        let span = |group: &[Location]| u64::from(group[group.len() - 1].place - group[0].place);
-        let is_guessed = |group: &&[Location]| group.iter().any(|it| it.rack.is_none());
+        let mut members = Vec::from_iter(voters.iter().map(|&it| self.member(it)));
+        members.sort_by_key(|it| it.standing.rank);
+        let span = |group: &[&Member]| {
+            let (first, last) = (&group[0].standing, &group[group.len() - 1].standing);
+            let distance = last.rank - first.rank - first.left_between(last, Outlook::Soon);
+            u64::from(first.places(distance))
+        };
+        let is_guessed = |group: &&[&Member]| group.iter().any(|it| it.location.rack.is_none());
         let excess = |count: usize, width: u64| {
-            let groups = locations.windows(count).filter(is_guessed);
+            let groups = members.windows(count).filter(is_guessed);
             groups.map(|group| width.saturating_sub(span(group)).pow(2)).sum()
         };
         let (half, width) = (voters.len().div_ceil(2).max(2), u64::from(Location::RACK_WIDTH));
-        let closeness = locations.windows(2).map(|pair| width * width / (1 + span(pair))).sum();
+        let closeness = members.windows(2).map(|pair| width * width / (1 + span(pair))).sum();
         ([excess(half, width), excess(3, width * 3 / 4)], closeness)
     }
 
     /// Whether the ready voters are where `leader` will leave them, as far as racks decide that.
     pub fn are_votes_spread(&self, leader: Option<NodeId>) -> bool {
         let voters = Vec::from_iter(self.ready_voters().map(|it| it.id));
-        let working = self.members.iter().filter(|it| it.is_schedulable()).map(|it| it.id);
         let has_choice = self.voters_for(Member::is_staying) >= self.min_voters(|_| true);
         let per_rack = if has_choice { self.votes_per_rack() } else { MAX_VOTERS };
         (1..voters.len()).all(|at| self.may_vote_beside(voters[at], &voters[..at], per_rack))
-            && self.spread_votes(&voters, &Vec::from_iter(working), leader).is_none()
+            && !self.can_spread_votes(&voters, leader)
+    }
+
+    /// Whether one rack would come to have most of the ready voters in `outlook`, and some can move.
+    pub(super) fn must_votes_move(&self, outlook: Outlook) -> bool {
+        let voters = Vec::from_iter(self.ready_voters().map(|it| it.id));
+        self.is_lopsided_in(&voters, outlook)
+            && !self.is_lopsided(&voters)
+            && self.can_spread_votes(&voters, None)
+    }
+
+    fn can_spread_votes(&self, voters: &[NodeId], leader: Option<NodeId>) -> bool {
+        let working = self.members.iter().filter(|it| it.is_schedulable()).map(|it| it.id);
+        self.spread_votes(voters, &Vec::from_iter(working), leader).is_some()
     }
 
     pub(super) fn ready_voters(&self) -> impl Iterator<Item = &Member> {

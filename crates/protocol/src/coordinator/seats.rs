@@ -5,6 +5,8 @@
 //! enrolled, and keeps its seat until a live one can take it. The consensus layer meanwhile demotes
 //! a silent voter to a learner, and promotes it when it returns.
 
+use std::collections::BTreeSet;
+
 use crate::ledger::Member;
 use crate::{Ledger, NodeId};
 
@@ -16,24 +18,52 @@ pub(super) struct Seats {
     pub min_voters: usize,
 }
 
-/// Fills the seats from `ranked`, the best first. The voters in `leaving` have handed over all else,
-/// and stay only while too few would remain.
-pub(super) fn choose(ledger: &Ledger, ranked: &[&Member], leaving: &[&Member]) -> Seats {
-    let min_voters = ledger.min_voters(|it| !is_leaving(ledger, it));
-    let mut voters = Vec::new();
-    // While other racks are down, a rack may pass its limit so that enough disks have the log.
-    for (members, seats, per_rack) in [
-        (ranked, ledger.voters_for(|_| true), ledger.votes_per_rack()),
-        (ranked, min_voters, usize::MAX),
-        (leaving, min_voters, usize::MAX),
-    ] {
-        for member in members {
-            if voters.len() < seats && ledger.may_vote_beside(member.id, &voters, per_rack) {
-                voters.push(member.id);
-            }
+/// Fills the seats from `ranked`, the best first. The voter that is `leaving` has handed over all
+/// else, and stays only while too few would remain. It does not wait for the `unready` unless it must.
+pub(super) fn choose(
+    ledger: &Ledger,
+    ranked: &[&Member],
+    unready: &[&Member],
+    leaving: Option<&Member>,
+) -> Seats {
+    let floor = ledger.min_voters(|it| leaving.is_none_or(|leaving| leaving.id != it.id));
+    let mut voters = ledger.fill_seats(ranked, ledger.votes_per_rack());
+    let ends_racks = leaving.is_some_and(|it| ledger.has_the_third_label(it.id));
+    // A rack passes its limit so that enough disks have the log, but not to let a voter leave while
+    // the loss of a rack is still to be survived.
+    let first = leaving.filter(|_| !ends_racks);
+    for member in unready.iter().chain(&first).chain(ranked).chain(&leaving) {
+        if voters.len() < floor && !ledger.shares_machine(member.id, &voters) {
+            voters.push(member.id);
         }
     }
-    Seats { voters, min_voters }
+    let running =
+        |voters: &[NodeId]| voters.iter().filter(|&&it| ledger.member(it).is_alive()).count();
+    for member in ranked.iter().filter(|it| ends_racks && it.is_staying()) {
+        if 2 * running(&voters) <= floor && !ledger.shares_machine(member.id, &voters) {
+            voters.push(member.id);
+        }
+    }
+    // The floor falls before the fifth machine has left only if it could not leave otherwise.
+    let enrolled = ledger.min_voters(|_| true);
+    let can_hold = voters.len() >= enrolled && 2 * running(&voters) > enrolled;
+    Seats { voters, min_voters: if can_hold { enrolled } else { floor } }
+}
+
+/// The sets of machines that must not get most of the votes on the way to the `chosen` voters, or
+/// while some of those are silent. `present` are the machines of today's voters and learners.
+pub(super) fn racks(
+    ledger: &Ledger,
+    chosen: &[NodeId],
+    present: &[Option<String>],
+) -> BTreeSet<BTreeSet<String>> {
+    if ledger.is_lopsided(chosen) {
+        return BTreeSet::new();
+    }
+    let is_concerned = |it: &&Member| {
+        chosen.contains(&it.id) || present.iter().flatten().any(|machine| *machine == it.machine)
+    };
+    Ledger::racks_among(&Vec::from_iter(ledger.members.iter().filter(is_concerned)))
 }
 
 /// Whether `member` has handed over all its work and data.

@@ -10,10 +10,9 @@ use super::{Batches, Promise, Seen, reference};
 use crate::{World, model};
 
 /// How many machines must hold data that cannot be recomputed: three if more than three machines
-/// are neither drained nor removed, and otherwise two.
+/// have neither left nor been removed, and otherwise two.
 fn machines_owed(members: &[Member]) -> usize {
-    let staying = members.iter().filter(|it| it.health != NodeHealth::Gone && !it.draining);
-    let machines: BTreeSet<_> = staying.map(|member| &member.machine).collect();
+    let machines: BTreeSet<_> = members.iter().map(|member| &member.machine).collect();
     if machines.len() > 3 { 3 } else { 2 }
 }
 

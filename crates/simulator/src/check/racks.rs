@@ -61,8 +61,7 @@ fn is_excused(ledger: &Ledger, name: Name) -> bool {
     match (rack, name) {
         // Without labels, a takeover may put both copies of a commit on neighbours.
         (None, Name::Block(_)) => true,
-        (None, _) => 3 * members.filter(|it| !it.is_staying()).count() > ledger.members.len(),
         (_, Name::Block(_)) => members.all(|it| it.rack == *rack || !it.is_schedulable()),
-        _ => members.all(|it| it.rack == *rack || !it.is_staying()),
+        _ => false,
     }
 }

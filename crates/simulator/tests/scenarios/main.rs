@@ -10,6 +10,7 @@ mod broken_chains;
 mod chains;
 mod cones;
 mod copies;
+mod departures;
 mod differences;
 mod failures;
 mod faults;

@@ -5,10 +5,12 @@ use std::collections::BTreeSet;
 use stratus_protocol::Request;
 use stratus_protocol::ledger::NodeHealth;
 use stratus_simulator::{HostId, Racks, Slowness, World};
+use stratus_store::Failure;
 
 use crate::scene::{SECOND, Scene, each_seed};
+use crate::voters::switch_off;
 
-fn scene_on(seed: u64, machines: usize, racks: Racks) -> Scene {
+pub fn scene_on(seed: u64, machines: usize, racks: Racks) -> Scene {
     let mut world = World::new(seed);
     world.set_budgets(1 << 30, 1 << 30);
     world.racks = racks;
@@ -20,10 +22,10 @@ fn scene_on(seed: u64, machines: usize, racks: Racks) -> Scene {
     scene
 }
 
-fn await_safety(scene: &mut Scene) {
+pub fn await_safety(scene: &mut Scene) {
     scene.world.until("a rack can be lost", |world| {
         world.pass(SECOND / 10);
-        world.has_all_its_voters() && world.ledger().rack_risk().is_none()
+        world.has_all_its_voters() && world.rack_risk().is_none()
     });
 }
 
@@ -53,6 +55,27 @@ fn a_lost_rack_keeps_the_fourth_vote_until_it_is_removed_if_no_other_rack_may_ta
         assert_eq!((scene.world.configured_voters(), votes_of(&scene.world, &large)), (4, 2));
         scene.world.call(Request::Remove { node }).unwrap();
         scene.world.until("all five vote", |it| it.ledger().voters.len() == 5);
+    });
+}
+
+#[test]
+fn a_racks_machines_drain_in_turn_while_another_rack_is_down() {
+    each_seed(|seed| {
+        for sizes in [[4, 2, 2], [4, 2, 1], [4, 1, 2], [4, 1, 1]] {
+            let mut scene = scene_on(seed, sizes.iter().sum(), Racks::of(&sizes));
+            scene.world.until("all vote", |it| it.has_all_its_voters());
+            let [large, leaving, down] = [0, 1, 2].map(|rack| scene.world.in_rack(rack));
+            down.into_iter().for_each(|host| switch_off(&mut scene, host));
+            for (until, &host) in (3..).zip(&leaving) {
+                let voters = scene.world.voting_hosts();
+                assert_eq!(voters.iter().filter(|it| large.contains(it)).count(), 2);
+                scene.world.drain(host);
+                scene.world.until("it has left", |world| !world.hosts().contains(&host));
+                assert!(scene.world.voting_hosts().len() >= 4);
+                scene.world.run(scene.sim, until).unwrap();
+            }
+            scene.world.recover_unaided();
+        }
     });
 }
 
@@ -170,7 +193,7 @@ fn a_drain_hands_its_copies_to_another_rack_than_the_other_holders() {
 fn slow_nodes_that_are_alone_outside_a_rack_still_take_the_copies_of_anchors() {
     each_seed(|seed| {
         let mut scene = scene_on(seed, 7, Racks::of(&[5, 1, 1]));
-        let risk = scene.world.ledger().rack_risk().unwrap();
+        let risk = scene.world.rack_risk().unwrap();
         assert_eq!(risk, "fewer than 3 machines are outside rack r0");
         for host in scene.world.hosts().split_off(5) {
             scene.world.set_slowness(host, Slowness { processor: 30, ..Slowness::NONE });
@@ -235,7 +258,7 @@ fn fewer_than_three_racks_keep_every_vote_and_are_reported() {
         let mut scene = scene_on(0, 8, Racks::of(sizes));
         scene.world.run(scene.sim, 3).unwrap();
         assert_eq!(scene.world.configured_voters(), 7);
-        assert!(scene.world.ledger().rack_risk().unwrap().contains("from three racks on"));
+        assert!(scene.world.rack_risk().unwrap().contains("from three racks on"));
     }
 }
 
@@ -246,4 +269,45 @@ fn two_racks_of_one_machine_limit_the_votes_of_the_third() {
         scene.world.run(scene.sim, 3).unwrap();
         assert_eq!(scene.world.configured_voters(), voters);
     }
+}
+
+#[test]
+fn no_third_of_the_names_gets_most_of_the_votes_while_the_others_stop_in_turn() {
+    each_seed(|seed| {
+        let third = 3 + seed as usize % 3;
+        let mut scene = scene_on(seed, 3 * third, Racks::default());
+        await_safety(&mut scene);
+        for host in (third..3 * third).filter(|it| it % third > 0) {
+            switch_off(&mut scene, HostId(host));
+            let voters = scene.world.voting_hosts();
+            assert!(
+                2 * voters.iter().filter(|it| it.0 < third).count() <= voters.len(),
+                "{voters:?}"
+            );
+        }
+        scene.observe("late");
+        scene.world.run(scene.sim, 3).unwrap();
+    });
+}
+
+#[test]
+fn the_status_counts_the_vote_of_a_silent_machine_until_it_is_given_up() {
+    each_seed(|seed| {
+        let mut scene = scene_on(seed, 6, Racks::of(&[2, 2, 2]));
+        await_safety(&mut scene);
+        scene.world.kill(scene.follower());
+        scene.world.until("it is missed", |it| it.ledger().voters.len() == 5);
+        assert!(scene.world.rack_risk().unwrap().starts_with("only 3 of 6 votes"));
+        scene.world.pass(30 * SECOND);
+        assert_eq!(scene.world.rack_risk(), None);
+    });
+}
+
+#[test]
+fn the_status_counts_on_no_machine_that_cannot_write() {
+    let mut scene = scene_on(0, 3, Racks::of(&[1, 1, 1]));
+    await_safety(&mut scene);
+    scene.world.fail_disk(scene.follower(), Some(Failure::Writes));
+    scene.observe("late");
+    assert!(scene.world.rack_risk().unwrap().starts_with("fewer than 2 machines work"));
 }

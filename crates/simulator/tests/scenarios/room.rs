@@ -387,6 +387,8 @@ fn a_machine_that_replaces_a_lost_one_takes_over_the_copies_that_filled_the_othe
             )
         });
         batches.find(|&is_refused| is_refused);
+        // Repair fills only disks that have less room than their nodes report.
+        scene.world.set_budgets(1 << 30, 6 * DISK_BYTES);
         scene.world.destroy(lost);
         scene.world.pass(30 * SECOND);
         assert_eq!(scene.world.ledger().full_disks(), 3);

@@ -57,7 +57,7 @@ impl Evidence<'_> {
     /// second rack: without new anchors the old ones never expire, and the disks fill. Partitioned
     /// nodes work only if no commit could be made without them.
     fn working(&self) -> BTreeSet<NodeId> {
-        let copies = if self.ledger.has_machines(4, Member::counts_toward_size) { 3 } else { 2 };
+        let copies = if self.ledger.has_enrolled(4) { 3 } else { 2 };
         let healthy = self.extend(BTreeSet::new(), &[Up]);
         let has_racks = !is_one_rack(self.holders(&healthy))
             || is_one_rack(self.ledger.members.iter().filter(|it| it.is_staying()));

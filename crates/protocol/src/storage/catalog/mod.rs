@@ -156,7 +156,7 @@ impl Catalog {
         let sound = self.names().filter(|&it| self.can_claim(ledger, it) && !is_unrecorded(it));
         sound.chain(self.withdrawn.keys().copied()).filter(|&name| ledger.keeps(name)).any(|name| {
             let is_passing = matches!(name, Name::Block(id) if !ledger.is_durable(id.state()));
-            let wanted = if is_passing { 1 } else { ledger.copies_wanted() };
+            let wanted = if is_passing { 1 } else { ledger.copies_wanted_after_drains() };
             ledger.non_draining(&ledger.holders(name)).len() < wanted
         })
     }

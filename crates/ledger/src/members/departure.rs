@@ -1,0 +1,94 @@
+//! When a node may leave, or be removed.
+//!
+//! A machine counts until the entry that takes it out. So a node leaves only if the data then has the
+//! copies that the remaining machines promise, whether or not their own drains ever end.
+
+use std::cmp::Reverse;
+
+use stratus_planner::NodeId;
+
+use super::possible_racks::Outlook;
+use crate::{Cause, Error, Format, Holders, Ledger, Member, NodeHealth, Run};
+
+impl Ledger {
+    /// Whether `node` has no part in an open iteration, and all the data has enough copies without it.
+    pub fn is_dispensable(&self, node: NodeId) -> bool {
+        let is_absent = |run: &Run| run.open.iter().all(|it| it.absent.contains(&node));
+        self.runs.values().all(is_absent)
+            && self.values_that_need(node).next().is_none()
+            && !self.keeps_others_apart(node)
+    }
+
+    /// The holders of each value that `node` has yet to hand over. Only holders that respond count: a
+    /// silent holder may have lost its disk, and a copy cannot be made from a node that has left.
+    pub fn values_that_need(&self, node: NodeId) -> impl Iterator<Item = Holders> {
+        let start = |run: &Run| self.checkpoints.get(&self.simulations[&run.sim].state(run.done));
+        let starts = self.runs.values().filter_map(start).flat_map(|it| it.all_holders());
+        let kept = self.kept_among(self.simulations.values()).map(|it| (it.holders, it.wanted));
+        let loose_pages = self.files.values().flat_map(move |file| {
+            let pages = file.partial_holders.get(&node).into_iter().flatten().cloned().flatten();
+            pages.map(|page| (file.holders_of(page), usize::MAX))
+        });
+        let (at_once, at_last) =
+            (self.copies_wanted_among(|it| it.id != node), self.copies_wanted_after_drains());
+        let values = starts.map(|holders| (holders, 2)).chain(kept).chain(loose_pages);
+        values.filter(move |it| it.0.contains(&node)).filter_map(move |(mut holders, wanted)| {
+            holders.retain(|&mut other| other != node && self.member(other).is_reachable());
+            let staying = self.non_draining(&holders);
+            let is_covered = self.suffice(&staying, wanted.min(at_last), Member::is_staying)
+                && (self.format() < Format::V10 || {
+                    let is_other = |it: &Member| it.id != node && it.is_alive();
+                    self.suffice(&self.one_per_machine(&holders), wanted.min(at_once), is_other)
+                });
+            (!is_covered).then_some(holders)
+        })
+    }
+
+    /// The draining nodes that take a copy if those that stay are too few, or all in one rack. Every
+    /// value goes to the same one, so that all the others can leave. A voter leaves last in any case.
+    pub(super) fn stand_ins(&self) -> Vec<NodeId> {
+        let can_write =
+            |it: &&Member| it.is_reachable() && it.health != NodeHealth::Degraded(Cause::Disk);
+        let mut able =
+            Vec::from_iter(self.members.iter().filter(|it| it.draining).filter(can_write));
+        able.sort_by_key(|it| (it.health, !self.voters.contains(&it.address), Reverse(it.id)));
+        able.into_iter().map(|it| it.id).collect()
+    }
+
+    /// Whether the departure of `node` would put all the copies of a value, or most of the votes, in
+    /// one third of the names, and they are still being moved.
+    fn keeps_others_apart(&self, node: NodeId) -> bool {
+        let Some(member) = self.members.get(node) else { return false };
+        let is_beside = |it: &Member| it.machine_id == member.machine_id && it.id != node;
+        if self.format() < Format::V10
+            || self.members.iter().any(is_beside)
+            || self.members.iter().all(|it| it.location.rack.is_some())
+        {
+            return false;
+        }
+        let after = Outlook::Without(member.standing.rank);
+        let is_exposed = |mut holders: Holders| {
+            holders.retain(|&mut other| other != node && self.member(other).is_reachable());
+            !self.spans_racks(&holders, after)
+                && self.spans_racks(&holders, Outlook::Now)
+                && self.can_spread(&self.non_draining(&holders))
+        };
+        let mut kept = self.kept_among(self.simulations.values());
+        self.must_votes_move(after) || kept.any(|it| it.wanted > 1 && is_exposed(it.holders))
+    }
+
+    /// Refuses to remove `node` while it keeps others apart. It is then down at once, since copies and
+    /// votes move only for a machine that is down or draining.
+    pub(crate) fn prepare_removal(&mut self, node: NodeId) -> Result<(), Error> {
+        if self.format() >= Format::V10 && self.member(node).is_alive() {
+            self.set_health(node, NodeHealth::Down);
+        }
+        if self.keeps_others_apart(node) {
+            return Err(Error::Unavailable(format!(
+                "without {node}, its neighbours by name may be one rack, so their copies and \
+                 votes are being moved first; try again"
+            )));
+        }
+        Ok(())
+    }
+}
