@@ -38,11 +38,7 @@ class ClusterFolder:
         except OSError as error:
             raise LaunchError(f"Cannot make the folder {self.path}: {error.strerror}.") from error
         with self.locked():
-            command: list[StrPath] = [binary.path(), "init", self.path]
-            command += [f"--domain={domain}" for domain in domains]
-            made = subprocess.run(command, capture_output=True, text=True)
-        if made.returncode:
-            raise LaunchError(made.stderr.strip())
+            _run_node("init", self.path, *(f"--domain={domain}" for domain in domains))
 
     def token(self) -> str:
         """The administrator's token."""
@@ -95,9 +91,14 @@ def state_folder() -> Path:
 
 
 def permit_founding(node_dir: Path) -> None:
-    """Does what `stratus-node found` does. A folder that has a cluster founds no other."""
-    (node_dir / "may-found").touch(0o600)
-    durable.flush(node_dir)
+    """Runs `stratus-node found` for a launcher. A folder that has a cluster founds no other."""
+    _run_node("found", "--unformed", node_dir)
+
+
+def _run_node(*words: StrPath) -> None:
+    done = subprocess.run([binary.path(), *words], capture_output=True, text=True)
+    if done.returncode:
+        raise LaunchError(done.stderr.strip())
 
 
 def permit_leading_alone(node_dir: Path) -> None:

@@ -23,6 +23,7 @@ from cluster.voting import (
     voting,
     wait_for_one_declaration,
 )
+from stratus.folder import ClusterFolder
 
 
 def test_a_declaration_works_for_one_process_and_one_cluster():
@@ -172,6 +173,36 @@ def test_a_script_declares_nothing_while_a_machine_that_the_log_knows_is_silent(
         assert declaration(survivor, gone) == declared
         assert not declare_lost(cluster, survivor, *declared, "--yes")
         survivor.wait()
+
+
+def test_a_script_declares_nothing_while_a_machine_that_an_old_log_lacks_is_silent(tmp_path):
+    with stratus.LocalCluster(2, threads=1) as cluster:
+        old, emptied = cluster.nodes
+        copy_folder(old, tmp_path / "old")
+        newer = cluster.add_node()
+        roster = cluster.dir / "members/list.json"
+        eventually(lambda: roster.exists() and newer.url in roster.read_text())
+        cut_power(cluster.nodes)
+        put_back(old, tmp_path / "old")
+        emptied.wipe()
+        start((old, emptied))
+        # Nodes that are started by hand have no launcher to list them.
+        folder = ClusterFolder(cluster.dir)
+        folder.write(folder.read() | {"nodes": [{"url": old.url}]})
+        refusal = declare_lost(cluster, old, *declaration(old, emptied))
+        assert f"{newer.machine} did not answer" in refusal
+
+
+def test_another_machines_node_does_not_answer_for_one_that_is_off():
+    with stratus.LocalCluster(3, machines=["a", "b", "a"], threads=1) as cluster:
+        survivor, gone, off = cluster.nodes
+        cut_power(cluster.nodes)
+        gone.wipe()
+        survivor.start()
+        declared = declaration(survivor, gone)
+        gone.http_port = off.http_port
+        gone.start()
+        assert "a did not answer" in declare_lost(cluster, survivor, *declared)
 
 
 def test_an_operator_sees_the_machines_and_must_confirm_that_all_others_run():

@@ -23,7 +23,7 @@ from cluster.voting import (
     wait_for_one_declaration,
 )
 from stratus import binary
-from stratus.folder import ClusterFolder
+from stratus.folder import ClusterFolder, permit_founding
 from stratus.launch.deployment import Deployment
 
 
@@ -212,7 +212,8 @@ def test_an_old_disk_and_swapped_addresses_lose_no_commit(nodes, tmp_path):
 
 
 @pytest.mark.filterwarnings("ignore:One machine cannot keep two copies")
-def test_the_founders_first_copy_and_an_empty_folder_make_no_second_cluster(tmp_path):
+@pytest.mark.parametrize("founds_again", [False, True])
+def test_the_founders_first_copy_and_an_empty_folder_make_no_second_cluster(founds_again, tmp_path):
     with stratus.LocalCluster(1, threads=1) as cluster:
         (founder,) = cluster.nodes
         copy_folder(founder, tmp_path / "alone")
@@ -221,8 +222,11 @@ def test_the_founders_first_copy_and_an_empty_folder_make_no_second_cluster(tmp_
         simulation, before = commit_and_cut_power(cluster)
         put_back(founder, tmp_path / "alone")
         emptied.wipe()
+        if founds_again:
+            subprocess.run([binary.path(), "found", founder.dir], check=True)
         start((founder, emptied))
-        eventually(lambda: "run `stratus found`" in complaint(founder))
+        advice = "that would know do not answer" if founds_again else "run `stratus found`"
+        eventually(lambda: advice in complaint(founder))
         for node in founder, emptied:
             assert_unavailable(cluster, node)
         assert founder.health() == emptied.health() == 503
@@ -241,7 +245,7 @@ def test_founding_again_on_the_founders_first_copy_erases_nothing_and_it_is_refi
         simulation, before = commit_and_cut_power(cluster)
         founder.wipe()
         shutil.copytree(tmp_path / "alone", founder.dir)
-        subprocess.run([binary.path(), "found", founder.dir], check=True)
+        permit_founding(founder.dir)
         founder.start()
         eventually(lambda: "may be an old copy" in complaint(founder))
         with (
@@ -270,3 +274,16 @@ def test_a_founder_that_restarts_alone_answers_nothing_until_a_second_machine_jo
         cluster.add_node()
         cluster.wait()
         cluster.simulation("cycle", nudging(), CASE.initial).run(1)
+
+
+def test_a_copy_from_before_the_founders_first_start_founds_no_cluster(tmp_path):
+    subprocess.run([binary.path(), "found", tmp_path / "image"], check=True)
+    with stratus.LocalCluster(4, threads=1) as cluster:
+        founder, *others = cluster.nodes
+        simulation, before = commit_and_cut_power(cluster)
+        put_back(founder, tmp_path / "image")
+        founder.start()
+        eventually(lambda: "this folder has been copied" in founder.log.read_text())
+        start(others)
+        cluster.wait()
+        assert_same_bits(simulation.read(3), before)

@@ -67,6 +67,11 @@ impl Consensus {
         }))
     }
 
+    /// See [`Config::machine`].
+    pub fn machine(&self) -> &str {
+        &self.0.config.machine
+    }
+
     /// This voter's snapshot, and the commands after it. The last few may not be committed.
     pub fn log(&self) -> Option<(Option<Bytes>, Vec<Bytes>)> {
         let Role::Voting(voter) = self.0.role() else { return None };

@@ -24,6 +24,8 @@ async fn tick(voter: &Voter) -> io::Error {
         if let Err(fatal) = &voter.raft.metrics().borrow_watched().running_state {
             return io::Error::other(fatal.to_string());
         }
+        let flush = voter.me.log.writer.flush_under_way();
+        lock(&voter.me.election).note_flush(flush);
         let led = lock(&voter.me.election).is_led();
         voter.event_sender.leader_is(voter.leader().filter(|_| led)).await;
         if voter.snapshot_due.swap(false, Ordering::Relaxed) {

@@ -18,6 +18,18 @@ use crate::voter::Voter;
 /// the next step again.
 pub(crate) type Change<'a> = BoxFuture<'a, ()>;
 
+/// The voter ids that a leader has given out.
+#[derive(Default)]
+pub(crate) struct Recruits {
+    count: u64,
+    /// The latest ids that have never been members, each with the process that it was sent to. A slow
+    /// disk takes its id after the call has timed out, and a new id would begin that work again.
+    pub offered: BTreeMap<VoterId, u64>,
+}
+
+/// The most ids in [`Recruits::offered`].
+const MAX_OFFERED: usize = 1024;
+
 /// Makes one change to a committed membership, which must still be the latest.
 pub(crate) struct MembershipChange<'a> {
     pub voter: &'a Voter,
@@ -68,7 +80,7 @@ impl<'a> MembershipChange<'a> {
         self,
         vacant: BTreeMap<Location, u64>,
         quorum_check: &QuorumCheck,
-        recruits: &mut u64,
+        recruits: &mut Recruits,
         since: Option<LogId>,
     ) -> Option<Change<'a>> {
         let (peers, mut nodes) = (&self.voter.me.peers, self.nodes());
@@ -78,9 +90,19 @@ impl<'a> MembershipChange<'a> {
             let Some(report) = quorum_check.confirmed(address, self.from.membership()) else {
                 continue;
             };
-            if report.voter_in(peers.cluster).is_none_or(|id| !nodes.contains_key(&id)) {
-                *recruits += 1;
-                let id = VoterId { term: self.term, serial: *recruits };
+            let held = report.voter_in(peers.cluster);
+            if let Some(id) = held.filter(|id| recruits.offered.get(id) == Some(&process)) {
+                nodes.insert(id, location);
+                let sets = vec![self.voters()];
+                return Some(self.append(sets, nodes).boxed());
+            }
+            if held.is_none_or(|id| !nodes.contains_key(&id)) {
+                recruits.count += 1;
+                let id = VoterId { term: self.term, serial: recruits.count };
+                recruits.offered.insert(id, process);
+                if recruits.offered.len() > MAX_OFFERED {
+                    recruits.offered.pop_first();
+                }
                 let identity = VoterIdentity { cluster: peers.cluster, voter: Some(id), since };
                 ids.insert(address, (id, location));
                 calls.insert(

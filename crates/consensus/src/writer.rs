@@ -19,6 +19,7 @@ const QUEUED_BYTES: usize = 256 << 20;
 pub(crate) struct Writer {
     queue: Mutex<Queue>,
     wake: Notify,
+    flush_under_way: Mutex<Option<u64>>,
 }
 
 #[derive(Default)]
@@ -55,6 +56,11 @@ impl Writer {
         }
     }
 
+    /// The number of the flush that the disk is busy with, if any.
+    pub fn flush_under_way(&self) -> Option<u64> {
+        *lock(&self.flush_under_way)
+    }
+
     /// Closes the writer, and fails every queued change.
     pub fn close(&self) {
         let queue = Queue { closed: true, ..Queue::default() };
@@ -66,7 +72,7 @@ impl Writer {
     /// Runs until closed or the first failure, which is never retried.
     pub async fn run(&self, disk: &Arc<dyn Disk>, database: Database) -> io::Result<()> {
         let database = Arc::new(database);
-        let (mut result, mut lost) = (Ok(()), disk.lost());
+        let (mut result, mut lost, mut flushes) = (Ok(()), disk.lost(), 0..);
         while result.is_ok() {
             let queue = tokio::select! {
                 biased;
@@ -78,7 +84,9 @@ impl Writer {
             };
             let Some(Queue { changes, waiters, .. }) = queue else { break };
             let database = Arc::clone(&database);
+            *lock(&self.flush_under_way) = flushes.next();
             result = on_disk(disk, move |_| file::change(&database, changes)).await;
+            *lock(&self.flush_under_way) = None;
             complete(waiters, &result);
         }
         self.close();

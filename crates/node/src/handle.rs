@@ -149,14 +149,24 @@ impl Handle {
         declared.map_err(|why| Error::Conflict(format!("{why}; read this node's /v1/health again")))
     }
 
-    /// The members in the newest ledger that this node has. It needs no leader.
-    pub async fn known_members(&self) -> Result<Vec<Member>, Error> {
-        Ok(self.salvage().await?.ledger.members.iter().cloned().collect())
+    /// The newest ledger that this node has, in its memory or its voter's log.
+    pub async fn newest_ledger(&self) -> Result<Ledger, Error> {
+        Ok(self.salvage().await?.ledger)
     }
 
     /// A message for the operator, if a node of another cluster has responded recently.
     pub fn conflict(&self) -> Option<String> {
         self.0.rescuer.identity.conflict()
+    }
+
+    /// The label of the node's machine.
+    pub fn machine(&self) -> &str {
+        self.0.rescuer.consensus.machine()
+    }
+
+    /// Whether the node is a voter whose vote counts.
+    pub fn votes(&self) -> bool {
+        matches!(self.voting(), Status::Following | Status::Leading)
     }
 
     /// Whether the node is a voter whose vote does not count yet, as just after a restart.

@@ -31,6 +31,7 @@ fn config(dir: &Path, name: &str, authority: &Authority) -> Config {
         rack: None,
         join: Vec::new(),
         found: false,
+        is_unformed: false,
         threads: Some(NonZeroUsize::MIN),
         memory_bytes: None,
         disk_bytes: None,

@@ -1,7 +1,7 @@
 //! Where and how a node listens for clients.
 
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use stratus_http::Tls;
@@ -49,7 +49,7 @@ impl Options {
         &self,
         authority: &Authority,
         admin_token: String,
-        folder: String,
+        (folder_path, folder): (&Path, String),
         advertise: Option<&str>,
     ) -> Result<HttpListener> {
         let listener =
@@ -70,7 +70,14 @@ impl Options {
         Ok(HttpListener {
             listener,
             url,
-            config: stratus_http::Config { admin_token, tls, decoder, folder, log_backlog_bytes },
+            config: stratus_http::Config {
+                admin_token,
+                tls,
+                decoder,
+                folder,
+                folder_path: folder_path.into(),
+                log_backlog_bytes,
+            },
         })
     }
 

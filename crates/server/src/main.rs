@@ -35,6 +35,9 @@ enum Command {
     Found {
         /// The node's own folder, as given to --dir.
         dir: PathBuf,
+        /// For launchers, whose cluster folder shows that there has been no second voter.
+        #[arg(long, hide = true)]
+        unformed: bool,
     },
     /// Run a node. SIGTERM drains it first; SIGINT stops it at once.
     Run(Box<run::Options>),
@@ -73,9 +76,9 @@ fn main() -> ExitCode {
     allocator::keep_large_runs();
     let outcome = match Command::parse() {
         Command::Init { dir, domains } => cluster_folder::init(&dir, &domains),
-        Command::Found { dir } => {
+        Command::Found { dir, unformed } => {
             private::create_only_private_files();
-            founding::permit(&dir)
+            founding::permit(&dir, unformed)
         }
         Command::Run(options) => run::run(*options),
         Command::Restore { name, from, dir } => {

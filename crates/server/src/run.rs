@@ -110,8 +110,10 @@ async fn serve(options: Options) -> Result<()> {
     let token = cluster_folder::token(&options.cluster)?;
     let (_open_folder, folder) = cluster_folder::open(&options.cluster)?;
     let advertise = options.advertise.as_deref();
-    let http_listener = options.clients.open(&authority, token, folder, advertise)?;
+    let http_listener =
+        options.clients.open(&authority, token, (&options.cluster, folder), advertise)?;
     let drained = options.dir.join(DRAINED_FILE);
+    let permit = founding::permit_in(&options.dir);
     let (driver, handle) = stratus_node::start(stratus_node::Config {
         dir: options.dir.clone(),
         data_dirs: options.data_dir,
@@ -122,7 +124,8 @@ async fn serve(options: Options) -> Result<()> {
         machine: options.machine,
         rack: options.rack,
         join: options.join,
-        found: options.found || founding::is_permitted(&options.dir),
+        found: options.found || permit.is_some(),
+        is_unformed: permit.is_some_and(|it| it.is_unformed),
         threads: options.threads,
         memory_bytes: options.memory,
         disk_bytes: options.disk,

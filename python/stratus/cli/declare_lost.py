@@ -47,6 +47,11 @@ class Wait:
     #: The address of each missing voter, by its name.
     missing: dict[str, str]
     members: list[Member]
+    machine: str
+    #: The last entry of its log.
+    index: int
+    #: The members that its cluster folder lists, each with the entry at which it last joined.
+    roster: dict[Member, int]
 
 
 @click.command("declare-lost")
@@ -81,9 +86,7 @@ def declare_lost(
         names = ", ".join(first.missing)
         raise ConflictError(f"The node does not wait for {unknown[0]}, but for {names}.")
     lost = {first.missing[voter] for voter in voters}
-    members = sorted(_with_folder(where, first.members))
-    with ThreadPoolExecutor(MAX_THREADS) as pool:
-        waits = dict(zip(members, pool.map(partial(_ask, connect), members), strict=True))
+    waits = _survey(connect, first, where)
     click.echo(_describe(waits, lost))
     if not yes:
         _confirm([it for it, wait in waits.items() if wait is None and it.address not in lost])
@@ -100,17 +103,40 @@ def _wait_of(transport: Transport) -> Wait:
     answer = transport.json("GET", "/v1/lost-voters")
     code = re.search(r"declare-lost URL (\w+)", answer["voting"])
     missing = dict(re.findall(r"voter (\S+) at (\S+:\d+)", answer["voting"]))
-    members = [Member(it["machine"], it["url"], it["address"]) for it in answer["nodes"]]
-    return Wait(code[1] if code else None, missing, members)
+
+    def member(node: dict[str, str]) -> Member:
+        return Member(node["machine"], node["url"], node["address"])
+
+    members = [member(node) for node in answer["nodes"]]
+    roster = {member(node): node["since"] for node in answer["roster"]}
+    return Wait(
+        code[1] if code else None, missing, members, answer["machine"], answer["index"], roster
+    )
+
+
+def _survey(connect: Connect, first: Wait, where: str) -> dict[Member, Wait | None]:
+    """Asks the members that the log knows, and any that their cluster folders say joined later."""
+    waits: dict[Member, Wait | None] = {}
+    members = sorted(_with_folder(where, first.members))
+    with ThreadPoolExecutor(MAX_THREADS) as pool:
+        while members:
+            waits |= zip(members, pool.map(partial(_ask, connect), members), strict=True)
+            known = {member.machine for member in waits}
+            rosters = (wait.roster for wait in (first, *waits.values()) if wait)
+            later = {it for roster in rosters for it in roster if roster[it] > first.index}
+            members = sorted(it for it in later if it.machine not in known)
+    return waits
 
 
 def _ask(connect: Connect, member: Member) -> Wait | None:
+    """What `member` waits for. Another machine's node at its URL is no answer."""
     try:
         transport = connect(member.url)
         transport.timeout_s = ASK_TIMEOUT_S
-        return _wait_of(transport)
+        wait = _wait_of(transport)
     except Error:
         return None
+    return wait if wait.machine == member.machine else None
 
 
 def _with_folder(where: str, members: list[Member]) -> list[Member]:

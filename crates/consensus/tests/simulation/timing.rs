@@ -1,9 +1,10 @@
 //! When elections happen, and when they do not. All times are simulated.
 
 use rand::Rng;
+use stratus_consensus::Status;
 
 use crate::checker;
-use crate::world::{NODES, World};
+use crate::world::{DEMOTION_MS, NODES, World};
 
 /// The longest wait for a commit by a new leader, with flushes that take up to `flush_ms`.
 fn worst_failover_ms(flush_ms: u64, fault: impl Fn(&mut World, usize)) -> u64 {
@@ -125,4 +126,44 @@ fn a_follower_that_returns_from_isolation_causes_no_election() {
     world.run_for(20_000);
     world.heal();
     assert_eq!(checker::elections(), 1);
+}
+
+#[test]
+fn a_leader_is_elected_although_the_last_vote_is_on_a_slow_disk() {
+    for (seed, delay_ms) in (0..).zip([1600, 1600, 2400, 2400, 5000, 5000]) {
+        let mut world = World::new(seed, 3);
+        world.nodes[1 + seed as usize / 2 % 2].disk.drive().delay_ms = delay_ms;
+        if seed % 2 == 0 {
+            world.kill(0);
+        } else {
+            world.cut_all_power();
+            world.start_all();
+        }
+        world.until("a successor", |it| it.leader().is_some());
+        world.commit();
+    }
+}
+
+#[test]
+fn a_recruit_keeps_an_id_that_its_slow_disk_took_too_late() {
+    let mut world = World::new(0, 3);
+    world.proposing = false;
+    world.nodes[3].disk.drive().delay_ms = 5000;
+    world.wanted.push(3);
+    world.until("its promotion", |it| it.status(3) == Some(Status::Following));
+}
+
+#[test]
+fn a_voter_whose_disk_hangs_gives_up_its_vote_so_that_the_others_can_restart() {
+    for hung in [0, 2] {
+        let mut world = World::new(0, 3);
+        world.nodes[hung].disk.drive().delay_ms = 1 << 30;
+        world.run_for(DEMOTION_MS + 10_000);
+        assert!(matches!(world.status(hung), Some(Status::Failing(_))));
+        for other in (0..3).filter(|&it| it != hung) {
+            world.kill(other);
+            world.start(other);
+        }
+        world.commit();
+    }
 }

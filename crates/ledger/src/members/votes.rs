@@ -123,7 +123,7 @@ impl Ledger {
             let allowed = free.iter().filter(|&&new| self.may_vote_beside(new, &rest, per_rack));
             Vec::from_iter(allowed.map(|&new| [&rest[..], &[new]].concat()))
         });
-        let changes = changes.filter(|it| !self.is_lopsided(it));
+        let changes = changes.filter(|it| !self.is_lopsided(it) || self.is_lopsided(voters));
         changes.min_by_key(|it| self.crowding(it)).filter(|it| self.crowding(it).0 < excess)
     }
 

@@ -1,0 +1,108 @@
+//! A list of the members, which voters keep in their cluster folders.
+//!
+//! A log from an old disk does not know the machines that joined later, and those may hold newer
+//! commits. The cluster folder is not rolled back with that disk, so `stratus declare-lost` learns of
+//! them here.
+
+use std::convert::Infallible;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stratus_node::Handle;
+use stratus_protocol::ledger::Member;
+use stratus_protocol::{Index, NodeId};
+use tokio::task::spawn_blocking;
+
+const FILE: &str = "list.json";
+const POLL_PERIOD: Duration = Duration::from_millis(500);
+
+/// A member, and the entry at which it last joined.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Enrolled {
+    machine: String,
+    url: String,
+    address: SocketAddr,
+    since: Index,
+}
+
+impl From<&Member> for Enrolled {
+    fn from(it: &Member) -> Self {
+        Self {
+            machine: it.machine.clone(),
+            url: it.url.clone(),
+            address: it.address,
+            since: it.since,
+        }
+    }
+}
+
+/// The folder that has the list. It is the only part of the cluster folder that a node writes.
+#[derive(Clone)]
+pub(crate) struct Roster(PathBuf);
+
+impl Roster {
+    pub fn inside(cluster_folder: &Path) -> Self {
+        Self(cluster_folder.join("members"))
+    }
+
+    pub async fn read(&self) -> io::Result<Vec<Enrolled>> {
+        let path = self.0.join(FILE);
+        match spawn_blocking(|| fs::read(path)).await? {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+            bytes => Ok(serde_json::from_slice(&bytes?)?),
+        }
+    }
+
+    /// Saves the members whenever they change, while this node votes and has a leader.
+    pub async fn keep(&self, node: &Handle) -> Infallible {
+        let (mut version, mut saved, mut has_warned) = (None, Vec::new(), false);
+        loop {
+            tokio::time::sleep(POLL_PERIOD).await;
+            if !node.votes() || !node.ready() {
+                continue;
+            }
+            let look = node.inspect(move |view| {
+                let now = Some(view.ledger.members_changed_at);
+                // A sole voter may run on an old copy.
+                (view.has_leader && view.ledger.voters.len() > 1 && now != version).then_some(())?;
+                Some((
+                    now,
+                    view.id?,
+                    Vec::from_iter(view.ledger.members.iter().map(Enrolled::from)),
+                ))
+            });
+            let Ok(Some((now, me, members))) = look.await else { continue };
+            let outcome = if members == saved { Ok(()) } else { self.save(me, &members).await };
+            match outcome {
+                Ok(()) => (version, saved) = (now, members),
+                Err(_) if std::mem::replace(&mut has_warned, true) => {}
+                Err(error) => tracing::warn!(
+                    "cannot write in {}, so `stratus declare-lost` may not list every machine: {error}",
+                    self.0.display()
+                ),
+            }
+        }
+    }
+
+    async fn save(&self, me: NodeId, members: &[Enrolled]) -> io::Result<()> {
+        let (dir, text) = (self.0.clone(), serde_json::to_vec(members)?);
+        let write = move || {
+            match fs::create_dir(&dir) {
+                Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
+                _ => File::open(dir.join(".."))?.sync_all()?,
+            }
+            // Several voters may share the folder.
+            let draft = dir.join(format!("{}.new", me.0));
+            let mut file = File::create(&draft)?;
+            file.write_all(&text)?;
+            file.sync_all()?;
+            fs::rename(draft, dir.join(FILE))?;
+            File::open(dir)?.sync_all()
+        };
+        spawn_blocking(write).await?
+    }
+}

@@ -1,0 +1,13 @@
+# 3115. Uneven racks have too few voters for some recoveries
+
+Status: open
+
+**Who found it.** An outside test of membership, on real nodes.
+
+**How it showed.** Racks of 4, 1 and 1 lose a small rack, and then a voter of the large one: nothing commits. After a power cut, racks of 2, 1 and 1 need `declare-lost` if one machine stays away, and 3, 2 and 1 if two do (P25).
+
+**Cause.** The limits on a rack's votes (P50) leave four voters of which one is dead, or three, or five.
+
+**Fix.** None that keeps the other promises with majorities. A third vote for the large rack lets an entry commit there alone, so that its loss takes commits although the small rack was only off (P79). Demoting the dead voter leaves entries on two disks (P44). A fourth or sixth voter gives one rack half of the votes, so that its loss stops commits (P79). `stratus remove` or one `declare-lost` ends each wait, and nothing is lost. Not tried: voters that count for elections after a power cut and not for commits, which needs quorums that the Raft library does not have.
+
+**Tests.** `known_issues/test_members.py`, expected to fail.

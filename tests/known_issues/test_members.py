@@ -1,0 +1,85 @@
+"""Open bugs in who votes, and in founding."""
+
+import subprocess
+
+import pytest
+
+import stratus
+from cluster.cases import eventually, nudging
+from cluster.voting import (
+    CASE,
+    commit_and_cut_power,
+    complaint,
+    copy_folder,
+    cut_power,
+    put_back,
+    start,
+    voting,
+)
+from known_issues.marks import defect, open_bug
+from stratus import binary
+
+
+def goes_on_unaided(cluster, node):
+    """Whether `node` confirms a change before it asks for `stratus declare-lost`."""
+
+    def outcome():
+        with stratus.connect(node.url, cluster.token, discover=False, timeout_s=3) as client:
+            try:
+                client.open("cycle").cancel()
+            except stratus.UnavailableError:
+                return "declare-lost" in complaint(node) and "waits"
+        return "goes on"
+
+    return eventually(outcome) == "goes on"
+
+
+@open_bug("crash or hang", "P25, P28")
+def test_racks_of_4_1_and_1_survive_a_failure_after_a_small_rack_was_lost():
+    """Racks of 4, 1 and 1 never replace a small rack's voter, so one more failure stops commits."""
+    with stratus.LocalCluster(6, racks=list("AAAABC"), threads=1) as cluster:
+        *_, lost, other = cluster.nodes
+        cluster.simulation("cycle", nudging(), CASE.initial)
+        lost.kill()
+        eventually(lambda: any(it["status"] == "down" for it in cluster.status()["nodes"]))
+        eventually(lambda: cluster.status()["lacking_copies"] == 0)
+        voting(cluster)[0].kill()
+        has_gone_on = goes_on_unaided(cluster, other)
+        with defect():
+            assert has_gone_on
+
+
+@open_bug("crash or hang", "P25, P42")
+def test_racks_of_2_1_and_1_come_back_from_a_power_cut_without_one_machine():
+    """After a power cut, racks of 2, 1 and 1 need `declare-lost` if one machine stays away."""
+    with stratus.LocalCluster(4, racks=list("AABC"), threads=1) as cluster:
+        cluster.simulation("cycle", nudging(), CASE.initial)
+        cut_power(cluster.nodes)
+        start(cluster.nodes[:3])
+        has_gone_on = goes_on_unaided(cluster, cluster.nodes[2])
+        with defect():
+            assert has_gone_on
+
+
+@open_bug("lost data", "P48, P54")
+@pytest.mark.filterwarnings("ignore:One machine cannot keep two copies")
+def test_founding_again_with_one_seed_makes_no_second_cluster(tmp_path):
+    """A second `stratus found` on the founder's first copy makes a second cluster, if its `--join`
+    names only a machine that has lost its disk."""
+    with stratus.LocalCluster(1, threads=1) as cluster:
+        (founder,) = cluster.nodes
+        copy_folder(founder, tmp_path / "alone")
+        emptied, *_ = [cluster.add_node() for _ in range(4)]
+        cluster.wait()
+        commit_and_cut_power(cluster)
+        put_back(founder, tmp_path / "alone")
+        emptied.wipe()
+        subprocess.run([binary.path(), "found", founder.dir], check=True)
+        founder.arguments += ["--join", emptied.address]
+        start((founder, emptied))
+        with (
+            stratus.connect(founder.url, cluster.token, discover=False, timeout_s=120) as client,
+            defect(stratus.NotFoundError),
+            pytest.raises(stratus.UnavailableError),
+        ):
+            client.open("cycle")
