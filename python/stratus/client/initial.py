@@ -22,7 +22,7 @@ from stratus.client.spool import Spool, corner, spooled
 from stratus.decoding import is_in_memory, is_labelled
 from stratus.errors import ConflictError, InvalidError
 from stratus.folder import StrPath
-from stratus.grid import Grid, heights_digest
+from stratus.grid import Grid, grid_of, heights_digest
 from stratus.member_files import MemberFiles, as_member_files
 from stratus.member_files.spooled import TILE_BYTES, spooled_digest
 from stratus.model import vectors
@@ -35,8 +35,6 @@ if TYPE_CHECKING:
 InitialLike = (
     Mapping[Any, Any] | Callable[..., Mapping[str, Any]] | StrPath | Sequence[StrPath] | MemberFiles
 )
-#: A function may be slow. Once a larger state is loaded, only a sample of it is compared.
-MAX_HASHED_FUNCTION_BYTES = 64 << 20
 SLAB_BYTES = 16 << 20
 SAMPLES, SAMPLE_SIDE = 32, 4
 MAX_THREADS = 16
@@ -88,8 +86,9 @@ class Initial:
         #: Whether a box was found to have other cells alone than in the slabs.
         self.has_cut_boxes = False
         if files := as_member_files(source):
-            files.check(Grid.of_simulation(existing) if existing and is_assigned else grid)
+            files.check(grid_of(existing) if existing and is_assigned else grid)
         opened = fields.opened(source, self._model)
+        _check_opened(source)
         self._heights = opened.get("height") if hasattr(opened, "data_vars") else None
         #: Member files have been copied, so they cannot change, and are read as whole vectors.
         self._is_copied = files is not None
@@ -138,7 +137,7 @@ class Initial:
         self._check_shapes(given, self.shape)
         self._crs = grid_mappings.projection(opened, given.split)
         if grid is None and existing and tuple(existing["shape"]) == self.shape:
-            grid = Grid.of_simulation(existing) if existing["metadata"].get("coordinates") else None
+            grid = grid_of(existing) if existing["metadata"].get("coordinates") else None
         #: The grid, if the caller or the source's coordinates give one.
         self.grid = grid
         if grid is None and not is_assigned:
@@ -160,7 +159,7 @@ class Initial:
         """New values for some fields of the simulation that has this description."""
         model, shape = Declaration.of(description), description["shape"]
         if member is not None and (files := as_member_files(source)):
-            files.check(Grid.of_simulation(description))
+            files.check(grid_of(description))
             source = files.fields_of_member(model.state, model.missing_state)
         return cls(
             source, model, None, shape, description, is_shared, is_assigned=True, member=member
@@ -189,10 +188,8 @@ class Initial:
         if self._function:
             self.cells(tuple(slice(0, 1) for _ in self.shape))
 
-    def fingerprint(self, *, in_full: bool = False) -> str:
-        """Hashes of the state, as "SAMPLE-ALL". A large function gives ALL only `in_full`."""
-        if self._function and self.size_bytes > MAX_HASHED_FUNCTION_BYTES and not in_full:
-            return self._sample()
+    def fingerprint(self) -> str:
+        """Hashes of the state, as "SAMPLE-ALL". 0.2.0 kept only SAMPLE of a large function."""
         if self._is_copied:
             return f"files-{_combined(map(spooled_digest, self._given.whole.values()))}"
         slabs = self._slabs()
@@ -274,6 +271,7 @@ class Initial:
     def _prepared(self, source: Any, shape: Sequence[int] | None, *, may_copy: bool) -> _Given:
         whole, split = fields.plain(source, self._model), dict[str, Any]()
         fills = {name: fields.zarr_fill(field) for name, field in whole.items()}
+        self.labels.learn(whole, self._model.state)
         for name, declared in self._model.state.items():
             field = unchunked(whole[name]) if may_copy else whole[name]
             if size := vectors.size_of(declared):
@@ -361,6 +359,16 @@ class Initial:
             for slab, digest in self._slabs_of(box):
                 cells[within(slab, box)] = self._hashed_cells((slab, digest))[within(box, slab)]
         return cells
+
+
+def _check_opened(source: Any) -> None:
+    """Raises if the user has opened a Dataset from an export that is damaged."""
+    if "stratus_digest" in getattr(source, "attrs", ()) and "source" in getattr(
+        source, "encoding", ()
+    ):
+        from stratus.client import export_store
+
+        export_store.check_source_of(source)
 
 
 def _is_computed(field: Any) -> bool:
