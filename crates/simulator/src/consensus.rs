@@ -152,11 +152,11 @@ fn count_machines(ledger: &Ledger, counts: impl Fn(&Member) -> bool) -> usize {
     machines.collect::<BTreeSet<_>>().len().min(seats_in_racks(ledger, &counts))
 }
 
-/// How many of the members that `count` may vote. Only labels lower that, and `scenarios/racks.rs`
-/// checks by how much.
+/// How many of the members that `count` may vote. Only labels lower that, or thirds of three machines
+/// or more, and `scenarios/racks.rs` checks by how much.
 pub(crate) fn seats_in_racks(ledger: &Ledger, counts: impl Fn(&Member) -> bool) -> usize {
     let has_labels = ledger.members.iter().any(|it| it.rack.is_some());
-    if has_labels { ledger.voters_for(counts) } else { MAX_VOTERS }
+    if has_labels || ledger.has_enrolled(9) { ledger.voters_for(counts) } else { MAX_VOTERS }
 }
 
 impl World {

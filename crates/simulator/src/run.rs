@@ -283,11 +283,13 @@ impl World {
         }
     }
 
-    /// Detects runs that paused for lack of disk space, which only their status shows.
+    /// Detects runs and third copies that wait for disk space, which only the status shows.
     fn notice_paused_runs(&mut self) {
         let ledger = self.ledger();
         let mut due = ledger.simulations.values().filter(|sim| sim.committed < Some(sim.until));
-        if due.any(|sim| ledger.check_space_to_run(sim).is_err()) {
+        if due.any(|sim| ledger.check_space_to_run(sim).is_err())
+            || !ledger.copies_without_room().is_empty()
+        {
             self.lacks_space();
         }
     }
