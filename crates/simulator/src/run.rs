@@ -150,9 +150,7 @@ impl World {
         });
         self.until("the last requests have ended", |world| world.clients.are_idle());
         // Two machines cannot make a third copy, which batches and drains wait for.
-        // A voter's drain also waits while five machines are enrolled and under four are left to vote.
-        let is_draining = self.hosts().into_iter().any(|host| self[host].leaving);
-        self.remove_destroyed_machines(if is_draining { 4 } else { 3 }, operator);
+        self.remove_destroyed_machines(3, operator);
         self.until("every drain has ended", |world| {
             world.hosts().into_iter().all(|host| world.is_ready(host) && !world.is_draining(host))
         });
@@ -286,11 +284,13 @@ impl World {
         }
     }
 
-    /// Detects runs that paused for lack of disk space, which only their status shows.
+    /// Detects runs and third copies that wait for disk space, which only the status shows.
     fn notice_paused_runs(&mut self) {
         let ledger = self.ledger();
         let mut due = ledger.simulations.values().filter(|sim| sim.committed < Some(sim.until));
-        if due.any(|sim| ledger.check_space_to_run(sim).is_err()) {
+        if due.any(|sim| ledger.check_space_to_run(sim).is_err())
+            || !ledger.copies_without_room().is_empty()
+        {
             self.lacks_space();
         }
     }
