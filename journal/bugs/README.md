@@ -513,3 +513,189 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [1660](1660-attacks-on-twins-folds-ingest-and-founders.md) Attacks on twins, folds, ingest, disks and founders
 - [1670](1670-a-rack-that-moved-with-a-disk.md) A rack that moved with a disk, and three checks that were wrong
 - [1693](1693-the-audit-took-a-returned-node-for-silent.md) The audit took a node that had returned for a silent one
+
+## 1fa55793: the client, the compiler and the decoder
+
+- [3000](3000-decoding-a-table-took-three-times-what-it-reserved.md) Decoding a table took three times what it reserved
+- [3001](3001-a-moved-certificate-cost-the-cluster-its-key.md) A moved certificate cost the cluster its key
+- [3002](3002-a-default-argument-was-replaced-by-the-state.md) A default argument was replaced by the state
+- [3003](3003-a-cells-vector-was-copied-where-python-shares-it.md) A cell's vector was copied where Python shares it
+- [3004](3004-a-default-id-left-out-partitions-and-indexes.md) A default id left out partitions and indexes
+- [3005](3005-two-files-took-one-stored-batch-for-their-own.md) Two files took one stored batch for their own
+- [3006](3006-ingest-went-on-sending-after-it-had-raised.md) Ingest went on sending after it had raised
+- [3007](3007-a-pass-of-the-cross-check-said-more-than-was-compared.md) A pass of the cross-check said more than was compared
+- [3008](3008-the-cross-check-refused-or-held-up-valid-models.md) The cross-check refused or held up valid models
+- [3009](3009-reads-that-failed-though-the-commit-was-there.md) Reads that failed though the commit was there
+- [3010](3010-o-a-was-the-next-iterations-o-b.md) O-A was the next iteration's O-B
+- [3011](3011-a-statistic-that-overflowed-became-the-largest-float.md) A statistic that overflowed became the largest float
+- [3012](3012-stop-rules-gave-other-commits-and-ended-other-runs.md) Stop rules gave other commits, and ended other runs
+- [3013](3013-a-script-that-ran-again-changed-the-result-or-stopped.md) A script that ran again changed the result, or stopped
+- [3014](3014-an-export-that-xarray-had-opened-was-not-checked.md) An export that xarray had opened was not checked
+- [3015](3015-a-miscompiled-model-ran-on-in-silence.md) A miscompiled model ran on in silence
+
+## 1fa55793: members and racks
+
+- [3101](3101-two-copies-while-two-drain.md) Five machines confirmed a batch on two while two drained
+- [3102](3102-a-drain-left-three-voters.md) An interrupted drain left five machines with three voters
+- [3103](3103-confirmed-in-one-rack.md) Batches were confirmed in one rack while the others were down or drained
+- [3104](3104-a-third-got-most-votes.md) An unlabelled third got most of the votes
+- [3105](3105-no-label-was-a-second-rack.md) A machine with no label counted as a second rack
+- [3106](3106-a-third-just-after-a-removal.md) A removal put all the copies of a batch in one third
+- [3107](3107-status-and-the-loss-of-a-rack.md) The status said that a rack could be lost when it could not
+- [3108](3108-repair-and-drains-filled-the-disks.md) Repair and drains filled every disk
+- [3109](3109-a-drain-beside-a-rack-that-is-down.md) A drain waited for ever for a voter that could not come
+- [3110](3110-an-image-founded-a-cluster.md) An image of the founder's disk founded a second cluster
+- [3111](3111-a-second-found-on-the-first-copy.md) A second `stratus found` on the first copy made a second cluster
+- [3112](3112-declare-lost-missed-machines.md) `stratus declare-lost` missed machines that were off
+- [3113](3113-a-slow-disk-prevented-elections.md) One slow disk of three prevented every election
+- [3114](3114-a-hung-disk-kept-its-vote.md) A voter whose disk hung kept its vote
+- [3115](3115-uneven-racks-have-too-few-voters.md) Uneven racks have too few voters for some recoveries
+
+## 1fa55793: setting batches aside, and forks
+
+- [3201](3201-probe-after-set-aside.md) Reading a probe after `set_aside` crashed nodes, or gave other iterations
+- [3202](3202-commits-before-set-aside-seemed-expired.md) Commits from before a `set_aside` seemed to have expired
+- [3203](3203-fork-depended-on-set-aside.md) A fork depended on whether it was made before or after `set_aside`
+- [3204](3204-set-aside-counted-twice.md) After `set_aside` a simulation counted twice against disks and quotas
+- [3205](3205-node-that-missed-set-aside.md) A node that missed a `set_aside` answered from the old simulation
+- [3206](3206-archive-forgot-commits-before-set-aside.md) The archive forgot the commits from before a `set_aside`
+- [3207](3207-probe-paused-a-run-on-full-disks.md) One probe paused a run for good once batches had filled the disks
+- [3208](3208-status-named-a-batch-by-its-sequence.md) The status named a failed batch by its sequence
+- [3209](3209-fork-ignored-a-removed-reader.md) A fork ignored that a reader had been removed
+
+## 1fa55793: the archive
+
+- [3301](3301-prune-gave-up-the-retention-after-a-restore.md) Prune gave up the retention after a restore
+- [3302](3302-prune-went-by-tags-that-a-restore-would-not-have.md) Prune went by tags that a restore would not have
+- [3303](3303-unset-gave-up-kept-commits.md) `unset` gave up kept commits
+- [3304](3304-prune-deleted-the-only-state-after-a-restore-at-a-tag.md) Prune deleted the only state after a restore at a tag
+- [3305](3305-a-restore-at-an-early-tag-left-the-simulation-out.md) A restore at an early tag left the simulation out
+- [3306](3306-the-rescues-report-omitted-kept-commits.md) The rescue's report omitted kept commits
+- [3307](3307-a-refusal-was-taken-for-damage.md) A refusal was taken for damage
+- [3308](3308-a-commit-was-reported-before-its-catalog.md) A commit was reported before its catalog
+- [3309](3309-prune-deleted-an-undeleted-simulation.md) Prune deleted an undeleted simulation
+- [3310](3310-a-late-write-replaced-a-deletions-record.md) A late write replaced a deletion's record
+- [3311](3311-undelete-did-not-see-the-last-deletion.md) `undelete` did not see the last deletion
+- [3312](3312-one-slow-clock-made-files-old.md) One slow clock made files old
+- [3313](3313-an-earlier-commit-brought-back-old-readers.md) An earlier commit brought back old readers
+- [3314](3314-a-corrected-undelete-joined-the-first.md) A corrected `undelete --at` joined the first
+- [3315](3315-a-rescued-cluster-continued-a-pruned-archive.md) A rescued cluster continued a pruned archive
+- [3316](3316-take-over-seized-an-unrelated-archive.md) `--take-over` seized an unrelated archive
+- [3317](3317-set-took-a-location-that-was-not-empty.md) `archive set` took a location that was not empty
+- [3318](3318-a-conditional-writes-reply-was-believed.md) A conditional write's reply was believed
+- [3319](3319-an-id-named-two-simulations.md) An id named two simulations
+- [3320](3320-lazy-reads-mixed-two-histories.md) Lazy reads mixed two histories
+- [3321](3321-copies-outlived-the-right-to-read.md) Copies outlived the right to read
+- [3322](3322-manifests-lacked-the-origin-and-the-stop.md) Manifests lacked a fork's options and the last stop
+- [3323](3323-a-restore-ended-before-it-had-its-history.md) A restore ended before it had its history
+- [3324](3324-a-restore-waited-for-a-lost-batch.md) A restore waited for a lost batch
+- [3325](3325-nothing-mended-a-damaged-file.md) Nothing mended a damaged file
+- [3326](3326-prune-misread-a-bucket.md) Prune misread a bucket
+- [3327](3327-a-folder-was-used-like-a-bucket.md) A shared folder was used like a bucket
+- [3328](3328-a-revoked-token-took-the-archive.md) A revoked token took the archive
+- [3329](3329-unfinished-writes-looked-like-damage.md) Unfinished and late writes looked like damage
+
+## 1fa55793: the cycling service
+
+- [3400](3400-python-did-not-flush-its-folders.md) Python did not flush the folders that it made
+- [3401](3401-another-simulation-was-fed.md) The service fed another cluster's simulation
+- [3402](3402-cycles-had-the-wrong-files-or-dates.md) Cycles had the wrong files or dates
+- [3403](3403-good-files-were-set-aside.md) Good files were set aside for a spoilt state
+- [3404](3404-repeated-cycles-had-the-wrong-forecast.md) Repeated cycles had the wrong forecast
+- [3405](3405-repeated-cycles-lost-files.md) Repeated cycles lost files
+- [3406](3406-part-of-a-file-counted.md) Part of a file counted
+- [3407](3407-an-input-without-room-stopped-all-cycles.md) An input without room stopped all cycles
+- [3408](3408-good-files-were-rejected-or-counted-twice.md) Good files were rejected, left or counted twice
+- [3409](3409-analyses-and-metrics-were-wrong.md) Analyses were stale or lacked a field, and metrics were open
+
+## 1fa55793: files and the filter
+
+- [3500](3500-packed-member-files-wrapped-round.md) An analysis wrapped round in packed member files
+- [3501](3501-the-ground-and-the-lid-moved.md) Writing an analysis moved the ground and the lid
+- [3502](3502-thm-was-left-behind.md) An analysis of T left THM as it was
+- [3503](3503-staggered-changes-were-added-again.md) A second write changed winds that no analysis had updated
+- [3504](3504-places-were-checked-on-one-path.md) Files and filters of another place were taken
+- [3505](3505-netcdf-cut-short-or-in-threads.md) NetCDF gave zeros when cut short, and crashed in threads
+- [3506](3506-unmeasured-gates-became-clear-air.md) Gates that were never measured became clear air
+- [3507](3507-velocities-were-taken-on-trust.md) Radial velocities were taken on trust
+- [3508](3508-lost-codes-and-cut-volumes.md) Lost codes of ODIM were measurements, and cut UF and CfRadial were whole
+- [3509](3509-kinds-and-directions-missed-the-readers.md) Kinds and directions missed the readers' rules
+- [3510](3510-csv-options-and-layouts.md) CSV options that matched nothing were passed over, and ordinary files refused
+- [3511](3511-silent-defaults-of-tables.md) Comments, totals and -999 were data, and tables were left out
+- [3512](3512-rows-did-not-line-up.md) A radar table's diagnostics did not line up with its rows
+- [3513](3513-ioda-lost-values-and-mirrored-beams.md) IODA lost heights and values, and mirrored beams
+- [3514](3514-sequences-that-dart-could-not-use.md) Written sequences lost pressures and beams, or stopped DART
+- [3515](3515-the-filter-miscounted-and-stopped.md) The filter counted rows twice, misreported them, or stopped
+- [3516](3516-accurate-observations-failed-the-cross-check.md) Accurate observations had the stock filter refused as miscompiled
+
+## Further finds of outside tests, and checks of the fixes
+
+- [3700](3700-parquet-durations-over-http.md) Durations in a Parquet file that is posted over HTTP count as ticks, not seconds
+- [3701](3701-dict-of-labelled-columns-by-position.md) A batch that is a dict of Series or DataArrays is paired by position, against its labels
+- [3702](3702-index-is-ignored-by-a-model-with-kinds.md) With `kinds`, a field or `kind` in a DataFrame's index is silently replaced
+- [3703](3703-series-of-members-before-the-labels.md) Members in a Series are taken by position if a later field brings the labels
+- [3704](3704-units-of-axes-are-lost-without-a-projection.md) A grid from a Dataset with no projection forgets the units of its axes
+- [3705](3705-export-changes-the-vertical-axis.md) A simulation that starts from an export has another vertical axis
+- [3706](3706-places-on-the-edge-are-off-the-grid.md) The centres of a grid's own edge cells count as off the grid
+- [3707](3707-assigning-height-ends-all-observing.md) `assign` and `initial` may overwrite the heights over terrain, after which no client can observe
+- [3708](3708-default-id-depends-on-types.md) The default id depends on the types of decimals and of CSV columns, so one table counts again
+- [3709](3709-column-of-only-nulls-is-refused.md) A column with only nulls is refused for a field that may be missing
+- [3710](3710-step-of-a-third-books-late.md) With a step such as 10/3 s, `at=time` books one iteration late
+- [3711](3711-radar-parquet-cannot-be-ingested-again.md) A large Parquet file of radar gates is a conflict when it is ingested again
+- [3712](3712-share-of-another-member-is-acknowledged.md) Shares of an assignment to another member or field get the first one's Ack, and are never applied
+- [3713](3713-refused-assignment-drops-other-clients-shares.md) An `assign` that gets a conflict deletes the confirmed shares of other clients
+- [3714](3714-shares-of-17-members-vanish.md) With over 16 members sent in shares, every assignment can vanish with no error
+- [3715](3715-fork-of-the-newest-gives-an-older-fork.md) `fork(name)` returns a fork that was made with another `iteration`
+- [3716](3716-killed-compilers-fail-a-sound-simulation.md) Compilers that are killed for a moment mark a sound simulation as failed, for good
+- [3717](3717-an-open-ended-forecast-shuts-out-all-users.md) An exempt run with a far `until` takes the users' whole pool on empty disks, also after it has failed
+- [3718](3718-interrupted-rescue-cannot-begin-again.md) A rescue whose founder dies while it recruits the second voter is refused from then on
+- [3719](3719-rescue-refused-for-an-old-log.md) A former voter's log makes `stratus rescue` refuse, and say that nothing need be lost
+- [3720](3720-second-rescue-forgets-the-first-cluster.md) After a rescue that was begun again, the old voters are never stopped
+- [3721](3721-rescue-report-trusts-an-old-ledger.md) The rescue's report marks nothing as lost, though no survivor holds the commit
+- [3722](3722-two-folders-with-one-file-name.md) `ingest` of two folders silently drops a file whose name and readings equal another's
+- [3723](3723-file-counts-twice-through-another-folder.md) A file counts twice through a link to its folder, or through a parent that has a file of its name
+- [3724](3724-a-lease-uses-up-the-owners-quota.md) A reader's lease keeps expired batches charged to the owner, if they had their own lifetime
+- [3725](3725-lost-large-nodes-fail-a-sound-simulation.md) While the large nodes of a mixed cluster are down, a sound simulation is marked as failed
+- [3726](3726-failed-rescue-order-destroys-the-last-ledger.md) A survivor that cannot store the rescue's order restarts anyway, and the last ledger is gone
+- [3727](3727-killed-assignments-keep-the-quota-for-ever.md) A script that is killed in `assign` leaves pieces that are charged for ever, and cannot be found
+- [3728](3728-repeated-rescue-calls-surviving-data-lost.md) A rescue that is begun again marks as LOST what the survivors hold
+- [3729](3729-auxiliary-coordinates-are-ignored.md) A field whose altitudes or latitudes are auxiliary coordinates is taken upside down
+- [3730](3730-labelled-heights-of-a-batch-are-misread.md) A batch's labelled `height` is taken as above sea level, or ignored
+- [3731](3731-run-exports-an-older-commit.md) `stratus run` replaces its output with an older commit if the newest file is refused
+- [3732](3732-times-in-multiples-of-a-unit.md) Times of the type `datetime64[30s]` or `[100ms]` are divided by 30 or 100
+- [3733](3733-edited-integer-state-is-a-damaged-export.md) A state of integers that the user edited and saved with xarray is refused as a damaged export
+- [3734](3734-null-vector-refuses-the-batch.md) One null in a column of vectors refuses the batch, also with `invalid="drop"`
+- [3735](3735-copied-attributes-make-a-grid-periodic.md) `attributes=state.attrs` keeps another simulation's digest and periodic axes
+- [3736](3736-global-dataset-has-a-gap.md) A global Dataset gives a grid with a gap at its last meridian
+- [3737](3737-second-rescue-forgets-the-first-cluster.md) After a rescue that was begun again, the old voters are not stopped, and go on as a second cluster
+- [3738](3738-history-by-time-blames-the-cluster.md) `history` or `statistics` with a time waits for the timeout, and blames the cluster
+- [3739](3739-refused-assign-discards-confirmed-shares.md) An `assign` that is refused discards the shares that other clients had confirmed
+- [3740](3740-rival-assignments-both-get-not-found.md) Two clients that assign other values under one id both get `NotFoundError`
+- [3741](3741-shares-of-many-members-are-dropped.md) Assigning over 16 members with `part=` silently loses shares
+- [3742](3742-forked-worker-hangs-on-a-lock.md) A forked worker hangs for ever if another thread was beginning to read a Dataset
+- [3743](3743-fork-keeps-the-units-of-the-old-model.md) A fork with another model keeps the old model's units
+- [3744](3744-drop-still-refuses-the-batch.md) With `invalid="drop"`, one bad row still refuses the whole batch in five ways
+- [3745](3745-column-z-on-a-flat-grid.md) On a grid of y and x, a column `z` has every row refused or dropped
+- [3746](3746-time-or-member-dimension-becomes-z.md) A dimension named `time` or `member` is taken for z if it has no coordinate
+- [3747](3747-http-takes-any-number-for-a-kind.md) Over HTTP, a row whose `kind` is no kind of the model is acknowledged and applied
+- [3748](3748-set-aside-drops-confirmed-shares.md) `set_aside` silently drops the confirmed shares of an assignment
+- [3749](3749-rescue-report-calls-surviving-data-lost.md) The rescue's report calls a simulation, its batches and its model LOST, though a survivor holds them all
+- [3750](3750-rescue-counts-a-former-voter.md) `stratus rescue` refuses, and says that nothing need be lost, when three of four voters are gone
+- [3751](3751-lost-run-blocks-drains-after-rescue.md) After a rescue, a LOST simulation that was running keeps a survivor's drain from ending
+- [3752](3752-data-disk-one-flush-old-is-accepted.md) A data disk from before an acknowledged batch is accepted in silence
+- [3753](3753-up-hides-declare-lost.md) `stratus up` on three nodes with one lost folder is silent for 300 s, stops them all, and never names `declare-lost`
+- [3754](3754-rescue-interrupted-twice-is-refused.md) A rescue that is interrupted twice cannot be begun again
+- [3755](3755-rescue-after-reinstall-exits-the-survivors.md) If the program was installed again under running nodes, a rescue's survivor exits, and the command hangs
+- [3756](3756-init-url-breaks-a-local-folder.md) `stratus init DIR --url URL` on a local cluster's folder makes every later `stratus up` crash
+- [3757](3757-lease-ends-before-a-minute.md) A Dataset expires less than 60 s after its last read
+- [3758](3758-lost-forecast-throttles-all-runs.md) After a rescue, a LOST forecast stays "running", and holds every ordinary run to two iterations a second
+- [3759](3759-duplicate-batch-rewinds-a-stop-rule.md) A batch that is sent again makes a run with a stop rule return an old commit, and run nothing
+- [3760](3760-booked-cycles-all-get-the-first-stop.md) With batches booked in advance, every cycle gets the first cycle's stop
+- [3761](3761-stop-rule-scripts-still-differ-when-run-again.md) Scripts with stop rules still get other commits when they run again
+- [3762](3762-fork-cannot-assign-what-its-parent-did.md) A new fork is refused an assignment of values that its parent once assigned
+- [3763](3763-old-overflow-cannot-be-restored.md) Commits that 1fa55793 archived with a clamped statistic cannot be restored
+- [3764](3764-tables-count-twice-after-upgrade.md) A table with a column `level`, `QC` or `East` counts twice after the upgrade
+- [3765](3765-member-write-repeated-after-upgrade-counts-twice.md) A write of member files that is repeated after the upgrade changes the winds again
+- [3766](3766-upgrade-stops-a-cycling-filter.md) After the upgrade `stratus cycle` with the stock filter does not start
+- [3767](3767-csv-longitude-is-taken-for-a-code.md) A station at longitude -99.9 is refused as a missing code
+- [3768](3768-verify-calls-pruned-files-damage.md) `verify` calls a sound, pruned archive damaged once the retention reaches behind the pruning
