@@ -15,11 +15,16 @@ use crate::{Format, Iteration, Ledger, Member, ParcelId, SimId, Simulation};
 
 /// Disjoint ranges of expired commits. Each leads from a durable commit to the last that needs it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct LeasedSpans(BTreeMap<Iteration, Iteration>);
+pub(crate) struct LeasedSpans {
+    ends: BTreeMap<Iteration, Iteration>,
+    /// False before format 10, which charged the owner for leased batches with their own lifetimes.
+    #[serde(with = "crate::since_format_10")]
+    has_all_lifetimes: bool,
+}
 
 impl LeasedSpans {
     pub fn starts(&self) -> impl Iterator<Item = Iteration> {
-        self.0.keys().copied()
+        self.ends.keys().copied()
     }
 
     /// The start of the span that contains `commit`.
@@ -29,12 +34,13 @@ impl LeasedSpans {
 
     /// The start of the last span that needs an input of the iterations from `first` to `last`.
     pub fn needing(&self, first: Iteration, last: Iteration) -> Option<Iteration> {
-        let (&start, &end) = self.0.range(..last).next_back()?;
+        let (&start, &end) = self.ends.range(..last).next_back()?;
         (first <= end).then_some(start)
     }
 
-    fn extend(&mut self, start: Iteration, commit: Iteration) {
-        let end = self.0.entry(start).or_default();
+    fn extend(&mut self, start: Iteration, commit: Iteration, format: Format) {
+        self.has_all_lifetimes = format >= Format::V10;
+        let end = self.ends.entry(start).or_default();
         *end = commit.max(*end);
     }
 }
@@ -47,9 +53,12 @@ impl Simulation {
 
     /// The parcels that only leases keep, each with the start of a span that needs it.
     pub(crate) fn leased_parcels(&self) -> BTreeMap<ParcelId, Iteration> {
-        let Some((_, &end)) = self.leased_spans.0.last_key_value() else { return BTreeMap::new() };
+        let Some((_, &end)) = self.leased_spans.ends.last_key_value() else {
+            return BTreeMap::new();
+        };
         let (is_retained, mut parcels) = (self.retained_cohorts(), BTreeMap::new());
-        for (&cohort, refs) in self.cohorts.iter().take_while(|(it, _)| it.first <= end) {
+        let is_all = self.leased_spans.has_all_lifetimes;
+        for (&cohort, refs) in self.cohorts.iter().take_while(|(it, _)| is_all || it.first <= end) {
             let last = self.definition.last_iteration(cohort);
             let start = self.leased_spans.needing(cohort.first, last);
             if let Some(start) = start.filter(|_| !is_retained(cohort)) {
@@ -79,7 +88,11 @@ impl Ledger {
         let copied = BTreeSet::from_iter(earlier.filter(is_copied));
         let mut spans = sim.leased_spans.clone();
         for k in leased {
-            spans.extend(copied.range(..=k).next_back().copied().unwrap_or(sim.oldest()), k);
+            spans.extend(
+                copied.range(..=k).next_back().copied().unwrap_or(sim.oldest()),
+                k,
+                self.format(),
+            );
         }
         self.simulations.get_mut(&id).expect("it was just found").leased_spans = spans;
     }
@@ -94,7 +107,7 @@ impl Ledger {
         for k in leased.chain(replayed.filter(|&k| k < sim.oldest())) {
             let itself = self.checkpoints.contains_key(&sim.state(k)).then_some(k);
             if let Some(start) = sim.leased_spans.start_of(k).or(itself) {
-                spans.extend(start, k);
+                spans.extend(start, k, self.format());
             }
         }
         if spans != sim.leased_spans && self.format() >= Format::V9 {
@@ -103,10 +116,10 @@ impl Ledger {
         }
     }
 
-    /// The leases that must end, because the disks have no room for their spans. Exempt readers
-    /// keep theirs longest, and then those who have read most recently.
-    pub fn leases_without_room(&self, sim: &Simulation) -> Vec<Iteration> {
-        if sim.leased_spans.0.is_empty() {
+    /// The leases that must end, because disks of `usable_bytes` have no room for their spans. Exempt
+    /// readers keep theirs longest, and then those who have read most recently.
+    pub fn leases_without_room(&self, sim: &Simulation, usable_bytes: u64) -> Vec<Iteration> {
+        if sim.leased_spans.ends.is_empty() {
             return Vec::new();
         }
         let own_bytes = |start| if sim.is_pinned(start) { 0 } else { sim.commit_bytes() };
@@ -114,23 +127,21 @@ impl Ledger {
         for (parcel, start) in sim.leased_parcels() {
             *bytes.entry(start).or_default() += self.parcels.get(&parcel).map_or(0, |it| it.bytes);
         }
-        let mut spans = Vec::from_iter(sim.leased_spans.0.iter().map(|(&start, &end)| start..=end));
+        let mut spans =
+            Vec::from_iter(sim.leased_spans.ends.iter().map(|(&start, &end)| start..=end));
         spans.sort_by_cached_key(|span| {
             let leases = sim.leases.range(span.clone());
             Reverse(leases.map(|(_, lease)| (!lease.is_ordinary(), lease.renewed)).max())
         });
-        let mut room = self.room_for_spans(sim) / MAX_COPIES;
+        let mut room = self.room_for_spans(sim, usable_bytes) / MAX_COPIES;
         spans.retain(|span| room.checked_sub(bytes[span.start()]).map(|it| room = it).is_none());
         spans.into_iter().flat_map(|span| sim.leases.range(span).map(|(&k, _)| k)).collect()
     }
 
     /// The disk that a simulation's spans may take. It is a part of what is unreserved, so leases
-    /// end before they could cause a batch to be refused. A disk that fails takes none of it, and
-    /// one that others fill reports its new size. A machine that is down still counts, since that is
-    /// when a span is needed.
-    fn room_for_spans(&self, sim: &Simulation) -> u64 {
-        let usable = self.usable_bytes_of(Member::counts_toward_size);
-        let free = usable.saturating_sub(self.reserved_bytes(0));
+    /// end before they could cause a batch to be refused.
+    fn room_for_spans(&self, sim: &Simulation, usable_bytes: u64) -> u64 {
+        let free = usable_bytes.saturating_sub(self.reserved_bytes(0));
         let states = self.simulations.footprint().state_bytes.max(sim.commit_bytes());
         let share = u128::from(free) * u128::from(sim.commit_bytes()) / u128::from(states);
         (share as u64 / SPANS_DIVISOR).max(free / OWN_SPANS_DIVISOR)

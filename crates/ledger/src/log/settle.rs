@@ -56,7 +56,8 @@ impl Ledger {
     /// The commits that a simulation keeps on disk.
     fn kept_states(&self, id: SimId) -> BTreeSet<StateId> {
         let Some(sim) = self.simulations.get(&id) else { return BTreeSet::new() };
-        let passing = sim.leases.keys().copied().chain(self.runs_of(id).map(|(_, run)| run.done));
+        let leased = sim.leases.iter().filter(|(_, it)| it.keeps_copies()).map(|(&k, _)| k);
+        let passing = leased.chain(self.runs_of(id).map(|(_, run)| run.done));
         sim.durable_commits().chain(sim.committed).chain(passing).map(|k| sim.state(k)).collect()
     }
 

@@ -139,6 +139,20 @@ impl Simulation {
         sum([anchors, self.multiples_through(until)])
     }
 
+    /// The charge for disk without the far part of a run: the records of coming commits, the anchors
+    /// beyond a usual retention from now, and the multiples of `keep_every` after the next.
+    pub(super) fn near_disk_bytes(&self) -> u64 {
+        let (newest, definition) = (self.committed.unwrap_or(0), &self.definition);
+        let ahead = |commits| newest.saturating_add(commits).min(self.until);
+        let retained = self.retained_commits(ahead(MAX_RESERVED_RETENTION), definition.retention);
+        let multiples = self.multiples_through(ahead(definition.keep_every.unwrap_or(0)));
+        let bytes = |checkpoints| self.checkpoint_usage(checkpoints)[1].1;
+        let all = bytes(self.added_checkpoints(self.until, definition.retention));
+        let others =
+            self.holds(Resource::DiskBytes).saturating_sub(sum([all, self.reserved_bytes()]));
+        sum([others, bytes(retained / ANCHOR_INTERVAL + multiples)])
+    }
+
     /// What the ledger keeps for each retained commit.
     fn ledger_bytes_per_commit(&self) -> u64 {
         let words = self.definition.model.statistic_words() as u64;

@@ -30,7 +30,8 @@ pub(super) fn check_settled(ledger: &Ledger) {
         let counted = ledger.simulations.values().filter(is_counted).count() as u64;
         let is_right = ledger.usage(&sim.definition.owner, Resource::Simulations) == counted;
         Promise::Bounds.require(is_right, format_args!("the owner of {} is miscounted", sim.name));
-        let passing = sim.leases.keys().copied().chain(runs.map(|run| run.done));
+        let leased = sim.leases.iter().filter(|(_, it)| it.keeps_copies()).map(|(&k, _)| k);
+        let passing = leased.chain(runs.map(|run| run.done));
         kept.extend(
             sim.durable_commits().chain(sim.committed).chain(passing).map(|k| sim.state(k)),
         );
