@@ -2,12 +2,12 @@
 
 import hashlib
 from collections.abc import Mapping, Sequence
-from functools import cached_property
 from typing import TYPE_CHECKING, Any, Self
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from stratus.cached import cached_property
 from stratus.errors import InvalidError
 from stratus.levels import level_of
 from stratus.units import in_units, split_units

@@ -3,12 +3,14 @@
 import os
 import pickle
 import queue
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import pytest
 
 from stratus import errors
-from stratus.client.lease import Lease
+from stratus.client.lease import DeferredLease, Lease
 from stratus.client.state import State
 
 DESCRIPTION = {
@@ -77,3 +79,24 @@ def test_a_commit_that_is_not_stored_is_asked_for_again_in_the_way_that_recomput
     transport = Recorder(is_stored=False)
     assert Lease(transport, "/a", "2").cells((slice(0, 1),), "field=t", 4) == bytes(4)
     assert "if_stored" not in transport.seen.reads[-1]
+
+
+def test_a_first_read_holds_no_lock_that_a_forked_process_could_inherit():
+    has_asked, may_answer = threading.Event(), threading.Event()
+
+    class Waiting(Recorder):
+        def send(self, *arguments):
+            has_asked.set()
+            may_answer.wait()
+            return super().send(*arguments)
+
+    def read(transport):
+        return DeferredLease(transport, "/a", 3, None).cells((slice(0, 4),), "", 16)
+
+    with ThreadPoolExecutor(2) as pool:
+        pool.submit(read, Waiting())
+        has_asked.wait()
+        try:
+            assert pool.submit(read, Recorder()).result(timeout=60) == bytes(16)
+        finally:
+            may_answer.set()

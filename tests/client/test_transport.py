@@ -3,7 +3,9 @@
 import gc
 import json
 import socket
+import sys
 import threading
+import time
 import weakref
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -13,7 +15,7 @@ import pytest
 
 import stratus
 from cluster.cases import eventually
-from stratus.client.connections import Attempt
+from stratus.client.connections import Answer, Attempt
 from stratus.client.credential import Credential
 from stratus.client.endpoints import REGULARS, Endpoints, LatencyTracker
 from stratus.client.transport import MIN_LARGE_BODY_BYTES, Request, Transport
@@ -105,6 +107,38 @@ def test_of_many_late_bulk_requests_only_one_is_hedged(stack, monkeypatch):
         eventually(lambda: urls[1] in sent)
         calls += [pool.submit(transport.send, request, 2) for _ in range(3)]
     assert sent.count(urls[1]) == 1
+
+
+def test_uploads_that_share_a_slow_link_are_cut_down_to_one(stack, monkeypatch):
+    size, began = 1 << 40, time.monotonic()
+    started, abandoned = [], []
+
+    def send(attempt, *_, **__):
+        """Ends only when it has had the link to itself."""
+        started.append(attempt)
+        eventually(lambda: attempt in abandoned or len(started) - 1 == len(abandoned) > 0)
+        if attempt in abandoned:
+            raise ConnectionAbortedError
+        return Answer(200, b"whole")
+
+    monkeypatch.setattr("stratus.client.endpoints.MIN_BYTES_PER_S", 10 * size)
+    monkeypatch.setattr(Attempt, "send", send)
+    monkeypatch.setattr(Attempt, "abandon", lambda attempt: abandoned.append(attempt))
+    monkeypatch.setattr(Attempt, "moved_bytes", lambda _: int((time.monotonic() - began) * 1e6))
+    urls = [silent(stack, listening=True) for _ in range(3)]
+    post(urls, timeout_s=60, answer_bytes=size)
+    assert len(started) == 2
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux counts a connection's bytes")
+def test_an_attempt_counts_the_bytes_that_have_reached_its_node(stack):
+    url, size = silent(stack, listening=True), 64 << 20
+    attempt = Attempt(Transport([url], Credential.of("token")).pool, url)
+    with ThreadPoolExecutor(1) as pool, ExitStack() as ending:
+        ending.callback(attempt.abandon)
+        pool.submit(attempt.send, "POST", "/", {}, bytes(size), reuse=False)
+        eventually(lambda: attempt.moved_bytes() > 10_000)
+        assert attempt.moved_bytes() < size
 
 
 def test_more_paused_nodes_than_may_be_asked_at_once_do_not_block_a_call(stack):

@@ -184,6 +184,26 @@ def first_compiler(node) -> int:
                         return int(child)
 
 
+def test_compilers_that_are_killed_neither_fail_nor_stop_a_simulation():
+    with stratus.LocalCluster(nodes=3, threads=1) as own, ThreadPoolExecutor() as pool:
+        sim = own.simulation("forecast", spinning, spinning_state(1))
+        for node in own.nodes:
+            node.stop()
+            node.start()
+            node.wait()
+        running, killed = pool.submit(sim.run, 3, timeout_s=200), set()
+        # After a moment only one machine goes on losing its compilers.
+        while not running.done():
+            for node in own.nodes[: 1 if len(killed) >= 6 else None]:
+                with contextlib.suppress(OSError):
+                    for children in Path(f"/proc/{node.pid}/task").glob("*/children"):
+                        for child in map(int, children.read_text().split()):
+                            os.kill(child, signal.SIGKILL)
+                            killed.add(child)
+        running.result()
+        assert sim.committed == 3
+
+
 def test_a_revocation_ends_a_compiler_that_has_not_read_its_module(cluster, name):
     node, body = cluster.nodes[0], {"shape": [9, 9], "model": costly_models.time_to_compile()}
     for user in (f"{name}-{attempt}" for attempt in range(10)):

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Command, ExitCode};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use stratus_node::{Handle, Quit};
@@ -68,6 +69,8 @@ fn bytes(text: &str) -> Result<u64, parse_size::Error> {
 
 /// A node that has drained leaves this file in its folder, so that a supervisor need not start it.
 const DRAINED_FILE: &str = "drained";
+/// How long it waits for that file to be flushed. The cluster no longer needs its disk.
+const DRAINED_FILE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The exit status of a node that could not drain. It lets a supervisor tell this from a crash.
 const NOT_DRAINED: u8 = 3;
@@ -134,7 +137,9 @@ async fn serve(options: Options) -> Result<()> {
     tokio::select! {
         outcome = driver.run() => {
             outcome?;
-            std::fs::File::create(&drained)?.sync_all()?;
+            if let Err(error) = mark_drained(options.dir).await {
+                tracing::warn!(%error, "drained, but its disk does not say so: do not start it again");
+            }
         }
         never = stratus_http::serve(http_listener.listener, handle.clone(), http_listener.config) => match never {},
         () = handle.must_restart() => {
@@ -145,6 +150,15 @@ async fn serve(options: Options) -> Result<()> {
     }
     tracing::info!("stopped");
     Ok(())
+}
+
+/// Leaves the [`DRAINED_FILE`], on a disk that may be failing or may hang.
+async fn mark_drained(dir: PathBuf) -> Result<()> {
+    let writing = tokio::task::spawn_blocking(move || {
+        std::fs::File::create(dir.join(DRAINED_FILE))?.sync_all()?;
+        std::fs::File::open(dir)?.sync_all()
+    });
+    Ok(tokio::time::timeout(DRAINED_FILE_TIMEOUT, writing).await???)
 }
 
 struct Signals {

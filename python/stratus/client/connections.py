@@ -11,6 +11,7 @@ import os
 import select
 import socket
 import ssl
+import struct
 import sys
 import threading
 from collections import deque
@@ -28,6 +29,8 @@ MAX_IDLE = 64
 AVOID_HEADER = "Stratus-Avoid"
 #: The statuses of a node that may succeed later, or whose request another node may serve.
 RETRIED = {408, 429, 500, 502, 503, 504}
+#: `tcpi_bytes_acked` and `tcpi_bytes_received`, in Linux's `struct tcp_info`.
+_TCP_BYTES = struct.Struct("120x2Q")
 
 #: Bytes, or several runs of bytes that are sent one after another.
 Body = bytes | memoryview | tuple[memoryview, ...]
@@ -136,6 +139,14 @@ def _has_ended(idle: http.client.HTTPConnection) -> bool:
     return bool(poll.poll(0))
 
 
+def _transferred_bytes(sock: socket.socket) -> int:
+    """What a connection has delivered and received. Only Linux tells."""
+    if sys.platform != "linux":
+        return 0
+    info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_BYTES.size)
+    return sum(_TCP_BYTES.unpack(info.ljust(_TCP_BYTES.size, b"\0")))
+
+
 def _read_cells(response: http.client.HTTPResponse, sock: socket.socket) -> Any:
     """A body, as a `memoryview`. `response.read` would take the GIL for each TLS record."""
     from stratus import buffers
@@ -165,6 +176,7 @@ class Attempt:
         self.has_lost_copy = False
         self._pool = pool
         self._socket: socket.socket | None = None
+        self._earlier_bytes = 0
         self._abandoned = False
         self._lock = threading.Lock()
 
@@ -187,11 +199,18 @@ class Attempt:
             if self._socket is not None:
                 self._socket.shutdown(socket.SHUT_RDWR)
 
+    def moved_bytes(self) -> int:
+        """How much of the request has reached the node, plus how much of its answer has come."""
+        with self._lock, contextlib.suppress(OSError):
+            if self._socket is not None:
+                return _transferred_bytes(self._socket) - self._earlier_bytes
+        return 0
+
     def _use(self, connection: http.client.HTTPConnection) -> None:
         with self._lock:
             if self._abandoned:
                 raise ConnectionAbortedError("abandoned")
-            self._socket = connection.sock
+            self._socket, self._earlier_bytes = connection.sock, _transferred_bytes(connection.sock)
 
     def _exchange(
         self,

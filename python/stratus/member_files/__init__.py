@@ -5,12 +5,12 @@ import math
 import os
 from collections import deque
 from collections.abc import Collection, Generator, Iterable, Mapping
-from functools import cached_property
 from typing import Any
 
 import numpy as np
 
 from stratus.bounded_map import bounded_map
+from stratus.cached import cached_property
 from stratus.durable import replacing
 from stratus.errors import InvalidError
 from stratus.folder import StrPath, local_path

@@ -1,10 +1,10 @@
 """A model's declaration, resolved for a grid of a given number of dimensions."""
 
 from dataclasses import dataclass, field
-from functools import cached_property
 
 import numpy as np
 
+from stratus.cached import cached_property
 from stratus.model.folds import Fold, Ordered, Sum
 from stratus.model.vectors import flattened, numpy_type, vector_type
 

@@ -105,7 +105,7 @@ fn commit_and_seal(it: &mut Forecast) -> bool {
     true
 }
 
-/// Runs without an end until the run is refused or cancelled, and returns the most disk it held.
+/// Runs without an end until the run is refused or waits, and returns the most disk it held.
 fn run_to_the_limit(it: &mut Forecast) -> u64 {
     let _ = it.cluster.command(Command::Run { sim: it.sim, until: u64::MAX });
     let mut most = used(it, Resource::DiskBytes);
@@ -130,6 +130,7 @@ fn the_records_of_a_run_never_pass_the_quota() {
         limit_disk(&mut it, limit);
         assert!(run_to_the_limit(&mut it) <= limit);
         assert!(it.simulation().committed.unwrap() - 50 >= room.saturating_sub(50_000) / 400);
+        it.cluster.command(Command::Cancel(it.sim)).unwrap();
         // Short runs take what is left, and no more.
         while let until = it.simulation().until + 7
             && it.cluster.command(Command::Run { sim: it.sim, until }).is_ok()
@@ -156,6 +157,18 @@ fn an_endless_run_over_a_fallen_limit_adds_nothing_and_goes_on_when_there_is_roo
     it.cluster.command(Command::Run { sim: it.sim, until: u64::MAX }).unwrap();
     run_over_a_fallen_limit(&mut it);
     assert_eq!(it.simulation().until, u64::MAX);
+    assert!(it.cluster.ledger().check_quota_to_go_on(it.simulation()).is_err());
+    limit_disk(&mut it, 1 << 30);
+    assert!((0..100).all(|_| commit_and_seal(&mut it)));
+}
+
+#[test]
+fn a_waiting_run_outlasts_a_limit_that_leaves_too_little_for_its_next_records() {
+    let mut it = adas_without_retention();
+    it.cluster.command(Command::Run { sim: it.sim, until: u64::MAX }).unwrap();
+    run_over_a_fallen_limit(&mut it);
+    let held = used(&it, Resource::DiskBytes);
+    limit_disk(&mut it, held + 1);
     assert!(it.cluster.ledger().check_quota_to_go_on(it.simulation()).is_err());
     limit_disk(&mut it, 1 << 30);
     assert!((0..100).all(|_| commit_and_seal(&mut it)));

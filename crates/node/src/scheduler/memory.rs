@@ -101,12 +101,13 @@ impl Workspace {
         }
         let (bytes, memory) = (bytes.max(held), self.memory.clone());
         if bytes > memory.pool.capacity_bytes() {
-            return Err(Failure::uncertain(format!(
+            let message = format!(
                 "the model ran out of memory (a step needs {} MiB, and a node has {} MiB for all \
                  its work). Reduce its reach, its fields or the transitions that it orders",
                 bytes >> 20,
                 memory.pool.capacity_bytes() >> 20
-            )));
+            );
+            return Err(Failure { needed_bytes: Some(bytes), ..Failure::uncertain(message) });
         }
         let mut steps = memory.steps.lock();
         self.leave(&mut steps);

@@ -113,7 +113,8 @@ fn leases_fit_a_budget_and_lapse_and_what_they_lose_is_recomputed_or_expired() {
                 .unwrap();
         }
         scene.world.pass(SECOND);
-        assert!(scene.simulation().leases.keys().eq(&[7, 8]));
+        assert!(scene.world.ledger().checkpoints.keys().map(|it| it.iteration).eq([0, 7, 8]));
+        assert_eq!(scene.simulation().leases.len(), 8);
         scene.world.read(scene.sim, 3).unwrap();
         let sim = scene.sim;
         scene.world.until("leases lapse", |it| it.ledger().simulations[&sim].leases.is_empty());
@@ -401,5 +402,29 @@ fn readers_of_older_commits_do_not_keep_a_tag_waiting() {
             }
             assert!(served < 2 * READERS, "the tag waits for more than two rounds");
         }
+    });
+}
+
+#[test]
+fn a_lease_lasts_a_minute_after_a_read_that_did_not_renew_it() {
+    each_seed(|seed| {
+        let (mut scene, _) = with_an_expired_lease(Scene::new(seed, 3, |_| {}));
+        let (sim, region) = (scene.sim, scene.simulation().definition.grid.whole());
+        let read = Request::Read { sim, iteration: 48, region, field: None, if_stored: false };
+        let host = scene.follower();
+        for pause in [6 * SECOND, 4 * SECOND, 59 * SECOND] {
+            scene.world.pass(pause);
+            scene.world.call_once(host, read.clone(), 30 * SECOND).unwrap().unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_drain_that_a_pair_refuses_ends_no_lease() {
+    each_seed(|seed| {
+        let (mut scene, _) = with_an_expired_lease(Scene::new(seed, 2, |_| {}));
+        scene.world.drain(scene.follower());
+        scene.world.pass(5 * SECOND);
+        assert!(scene.simulation().leases.contains_key(&48));
     });
 }

@@ -11,6 +11,7 @@ mod chains;
 mod cones;
 mod copies;
 mod differences;
+mod eviction;
 mod failures;
 mod faults;
 mod forks;

@@ -1,0 +1,51 @@
+"""A cluster whose nodes differ in memory."""
+
+import numpy as np
+
+import stratus
+from cluster.cases import eventually
+
+ROWS = 150_000
+
+ordering = stratus.Model(
+    state={"seen": "f8", "profile": ("f8", 100)},
+    observation={"t": "f8"},
+    transition={"profile": stratus.Ordered(size=100)},
+    reach=0,
+    lifetime=1,
+)
+
+
+@ordering.trigger
+def _(obs, state, emit):
+    for i in stratus.nearby(obs):
+        emit(i, profile=state[i].profile + obs.t)
+
+
+@ordering.aggregate
+def _(cell, total):
+    for transition in total:
+        cell.seen += transition.profile[0]
+
+
+def test_a_step_that_only_absent_nodes_could_hold_pauses_its_run_until_they_return():
+    def configure(node):
+        node.arguments += ["--memory", "1GiB" if node.index >= 3 else "128MiB"]
+
+    def is_stopped():
+        status = sim.status()
+        return status["failure"] or status["status"] == "paused"
+
+    with stratus.LocalCluster(5, threads=1, configure=configure) as cluster:
+        eventually(lambda: sum(node["voter"] for node in cluster.status()["nodes"]) == 5)
+        sim = cluster.simulation("large", ordering, {"seen": 0, "profile": 0}, shape=(1,))
+        sim.observe({"x": np.zeros(ROWS), "t": np.ones(ROWS)})
+        for node in cluster.nodes[3:]:
+            node.kill()
+        sim.run(1, wait=False)
+        eventually(is_stopped, 60)
+        assert not sim.status()["failure"]
+        for node in cluster.nodes[3:]:
+            node.start()
+        eventually(lambda: sim.committed == 1, 60)
+        assert sim.read(1).seen[0] == ROWS

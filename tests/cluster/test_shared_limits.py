@@ -1,0 +1,40 @@
+"""What others do with a cluster does not use up a user's room."""
+
+import pytest
+
+import stratus
+from cluster.cases import counting, eventually
+
+MODEL, ROW = counting(reach=0, lifetime=1), {"z": [0], "y": [1], "x": [1], "t": [1.0]}
+
+
+def create(client, name, **options):
+    return client.simulation(name, MODEL, {"count": 0}, shape=(2, 4, 4), **options)
+
+
+@pytest.mark.parametrize("keeping", [{"keep_every": 100}, {"retention": None}])
+def test_an_endless_run_of_an_administrator_leaves_the_users_their_pool(cluster, name, keeping):
+    ada = stratus.connect(cluster.url, cluster.create_token(name, "write"))
+    forecast = create(cluster, name, **keeping)
+    try:
+        forecast.run(10**15, wait=False)
+        experiment = create(ada, f"{name}-hers")
+        experiment.observe(ROW)
+        assert experiment.run(2)["count"].sum() == 1
+    finally:
+        forecast.delete()
+
+
+def test_a_batch_with_its_own_lifetime_that_only_a_lease_keeps_is_not_charged(cluster, name):
+    ada = stratus.connect(cluster.url, cluster.create_token(name, "write"))
+    sim = create(ada, name, retention=0)
+    sim.observe({column: values * 100_000 for column, values in ROW.items()}, lifetime=1)
+    with_batch = cluster.limits(name)["disk_bytes"]["used"]
+    sim.run(5)
+    state = cluster.open(name).read(5)
+    sim.run(50)
+    sim.observe(ROW)
+    eventually(lambda: sim.status()["oldest"] == 50)
+    sim.tag("counted again", 50)
+    assert cluster.limits(name)["disk_bytes"]["used"] < with_batch / 2
+    assert state["count"].sum() == 100_000
