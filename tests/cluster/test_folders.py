@@ -71,3 +71,12 @@ def test_a_local_cluster_is_founded_in_the_folder_that_its_arguments_give(tmp_pa
     with stratus.LocalCluster(2, threads=1, configure=move) as cluster:
         assert len(cluster.status()["nodes"]) == 2
     assert (tmp_path / "disks" / "0" / "raft.redb").exists()
+
+
+def test_a_node_that_cannot_write_that_it_has_drained_still_exits_with_0():
+    with stratus.LocalCluster(4, threads=1) as cluster:
+        node = cluster.nodes[3]
+        (node.dir / "drained").mkdir()
+        node.stop(drain=True)
+        assert node.returncode == 0
+        assert "do not start it again" in node.log.read_text()

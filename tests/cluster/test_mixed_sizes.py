@@ -33,8 +33,8 @@ def test_a_step_that_only_absent_nodes_could_hold_pauses_its_run_until_they_retu
         node.arguments += ["--memory", "1GiB" if node.index >= 3 else "128MiB"]
 
     def is_stopped():
-        status = sim.status()
-        return status["failure"] or status["status"] == "paused"
+        waiting_for = cluster.status()["simulations"][0]["waiting_for"]
+        return sim.status()["failure"] or "memory" in str(waiting_for)
 
     with stratus.LocalCluster(5, threads=1, configure=configure) as cluster:
         eventually(lambda: sum(node["voter"] for node in cluster.status()["nodes"]) == 5)

@@ -149,3 +149,12 @@ def test_many_power_cuts_lose_nothing(tmp_path: Path, nodes: int, lost_disks: in
     """`STRATUS_SEED` repeats the random choices. It cannot repeat the processes' timing."""
     seed = int(os.environ.get("STRATUS_SEED", secrets.randbits(32)))
     cut_power_repeatedly(tmp_path.resolve(), seed, nodes, cuts=30, lost_disks=lost_disks)
+
+
+def test_a_node_that_has_drained_still_says_so_after_a_cut(tmp_path: Path) -> None:
+    supply = PowerSupply(tmp_path, Random(0))
+    with stratus.LocalCluster(4, tmp_path / "cluster", threads=1, configure=supply.connect) as cluster:
+        node = cluster.nodes[3]
+        node.stop(drain=True)
+        supply.cut(cluster.nodes, loses_all=True)
+        assert (node.dir / "drained").exists()

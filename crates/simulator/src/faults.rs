@@ -161,6 +161,13 @@ impl World {
         }
     }
 
+    /// Tells the node on `host` that other programs leave it this much disk.
+    pub fn report_disk_bytes(&mut self, host: HostId, bytes: u64) {
+        if let Some(id) = self[host].process.as_ref().map(|process| process.id) {
+            self.tell(id, Event::DiskCapacity(bytes));
+        }
+    }
+
     /// Slows parts of `host`.
     pub fn set_slowness(&mut self, host: HostId, slowness: Slowness) {
         self[host].slowness = slowness;

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::disk_space::MAX_COPIES;
 use super::settings::{OWN_SPANS_DIVISOR, SPANS_DIVISOR};
-use crate::{Format, Iteration, Ledger, Member, ParcelId, SimId, Simulation};
+use crate::{Format, Iteration, Ledger, ParcelId, SimId, Simulation};
 
 /// Disjoint ranges of expired commits. Each leads from a durable commit to the last that needs it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

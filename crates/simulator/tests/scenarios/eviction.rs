@@ -81,3 +81,19 @@ fn a_fork_is_made_beside_busy_readers_while_one_disk_is_full() {
         assert!(scene.world.ledger().named("fork").is_some());
     });
 }
+
+#[test]
+fn a_lease_outlasts_disks_that_shrink_for_a_moment() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 2, |_| {});
+        expire_under_leases(&mut scene, &[10]);
+        let host = scene.follower();
+        let usual_bytes = scene.member(host).disk_bytes;
+        for bytes in [1, usual_bytes] {
+            scene.world.report_disk_bytes(host, bytes);
+            scene.world.pass(5 * SECOND);
+            assert_eq!(scene.member(host).disk_bytes, bytes);
+        }
+        scene.world.read(scene.sim, 10).unwrap();
+    });
+}
