@@ -35,6 +35,6 @@ def test_a_batch_with_its_own_lifetime_that_only_a_lease_keeps_is_not_charged(cl
     sim.run(50)
     sim.observe(ROW)
     eventually(lambda: sim.status()["oldest"] == 50)
-    sim.tag("counted again", 50)
+    sim.tag("later", 50)
     assert cluster.limits(name)["disk_bytes"]["used"] < with_batch / 2
     assert state["count"].sum() == 100_000

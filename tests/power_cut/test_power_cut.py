@@ -153,7 +153,9 @@ def test_many_power_cuts_lose_nothing(tmp_path: Path, nodes: int, lost_disks: in
 
 def test_a_node_that_has_drained_still_says_so_after_a_cut(tmp_path: Path) -> None:
     supply = PowerSupply(tmp_path, Random(0))
-    with stratus.LocalCluster(4, tmp_path / "cluster", threads=1, configure=supply.connect) as cluster:
+    with stratus.LocalCluster(
+        4, tmp_path / "cluster", threads=1, configure=supply.connect
+    ) as cluster:
         node = cluster.nodes[3]
         node.stop(drain=True)
         supply.cut(cluster.nodes, loses_all=True)

@@ -128,13 +128,8 @@ fn compile(
     Ok(Cached { module: module.clone(), compiled, bytes: module.len() + code.len() })
 }
 
-/// The fault is the machine's, so the model is compiled again later.
 fn failed(error: io::Error) -> Failure {
-    tracing::warn!(%error, "a compiler could not run");
-    Failure {
-        message: format!("the model's compiler could not run: {error}"),
-        ..Failure::postponed()
-    }
+    Failure::of_machine(format!("the model's compiler could not run: {error}"))
 }
 
 fn request(limits: Limits, module: &[u8]) -> io::Result<Vec<u8>> {
