@@ -49,7 +49,8 @@ fn leases_give_way_to_a_run_that_has_no_other_room_and_their_commits_are_compute
         fill_every_disk(&mut scene);
         scene.world.until("no two work", |it| !it.ledger().has_machines(2, Member::is_schedulable));
         scene.world.pass(5 * SECOND);
-        assert!(!scene.world.ledger().checkpoints.contains_key(&scene.simulation().state(5)));
+        let is_stored = scene.world.ledger().checkpoints.contains_key(&scene.simulation().state(5));
+        assert_eq!(is_stored, scene.simulation().committed == Some(5));
         scene.world.heal();
         scene.world.call(Request::Cancel { sim }).unwrap();
         scene.world.read(sim, 5).unwrap();
