@@ -96,3 +96,13 @@ def test_every_listing_names_a_failed_batch_by_its_id(cluster, name):
     assert failure["batch"] == "2"
     assert failure in [it["failure"] for it in cluster.simulations()]
     eventually(lambda: failure in [it["failure"] for it in cluster.status()["simulations"]])
+
+
+def test_the_instance_and_the_shares_of_an_assignment_stay(cluster, name):
+    sim = cluster.simulation(name, adding, {"t": 0}, shape=(1024, 512))
+    assert sim.assign({"t": 7}, id="halves", at=20, part=(0, 2)) is None
+    sim.observe({"y": [1], "x": [1], "t": [-999]}, id="bad")
+    with pytest.raises(stratus.ModelError):
+        sim.run(1)
+    sim.set_aside("bad")
+    assert sim._fenced().assign({"t": 7}, id="halves", at=20, part=(1, 2)).first_iteration == 20

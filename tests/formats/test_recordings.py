@@ -15,6 +15,7 @@ import pytest
 import xarray as xr
 
 import stratus
+from cluster.cases import eventually
 from formats import contents, recording, since_format_9
 
 RECORDED = sorted(it for it in contents.FOLDER.glob("*.tar.xz") if it.name != "0.2.0.tar.xz")
@@ -91,6 +92,26 @@ def test_a_simulation_that_format_9_made_its_own_fork_goes_on(tmp_path):
         late = cluster.open(since_format_9.LATE_PROBES).probes["afterwards"]
         assert late.iteration[0] > 4
         assert late.t.values.ravel().tolist() == late.iteration.values.tolist()
+
+
+@pytest.mark.parametrize("until", [10, 130])
+def test_a_new_archive_has_the_commits_from_before_a_set_aside_of_format_9(until, tmp_path):
+    commits = unpack(FORMAT_9, tmp_path)["before"]["set-aside"]["commits"]
+    (folder := tmp_path / "new").mkdir()
+    with contents.local_cluster(tmp_path / "cluster") as cluster:
+        for name in {it["name"] for it in cluster.simulations()} - {"set-aside"}:
+            cluster.open(name).delete()
+        (sim := cluster.open("set-aside")).tag("last-good", 8)
+        sim.run(until)
+        eventually(lambda: until == 10 or sim.status()["oldest"] == 100)
+        cluster.archive.set(folder)
+        cluster.archive.wait()
+    with stratus.LocalCluster(2, threads=1) as cluster:
+        assert cluster.archive.restore(folder) == {"set-aside": until}
+        sim = cluster.open("set-aside")
+        for tag, iteration in ("before-1", 2), ("before-2", 7), ("last-good", 8):
+            assert sim.read(tag).stratus_digest == commits[iteration][1]
+        assert cluster.archive.verify().problems == []
 
 
 def set_a_third_aside(sim, recorded):

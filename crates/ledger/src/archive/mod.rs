@@ -275,8 +275,11 @@ impl Simulation {
             needed.unwrap_or(self.next_sequence) <= sequences.end
         };
         let commits = first..(first..end).find(|k| !is_covered(k)).unwrap_or(end);
+        // A predecessor's last commit may be pinned in its successor.
+        let handed_over = self.committed.filter(|_| self.succession.is_superseded);
         let anchors = self.anchors.iter().filter(|&&k| k == start || k % state_every == 0);
-        let states = anchors.copied().chain(self.pinned().filter(|&k| k < start));
+        let states =
+            anchors.copied().chain(self.pinned().chain(handed_over).filter(|&k| k < start));
         let states = BTreeSet::from_iter(states.filter(|k| commits.contains(k)));
         let parcels = self.parcels_with(&sequences);
         let batch_bytes: u64 = parcels.map(|it| self.definition.parcel_bytes(it.rows)).sum();
@@ -425,19 +428,24 @@ impl Ledger {
         let mode = self.archive.config.as_ref().map(|config| config.mode);
         let is_active = mode.is_some_and(|mode| mode != ArchiveMode::ReadOnly);
         let epoch = self.epochs.latest().unwrap_or_default();
+        let oldest =
+            (self.format() >= Format::V10).then(|| self.oldest_kept(&self.simulations[&id]));
         let sim = self.simulations.get_mut(&id).expect("the simulation exists");
         sim.watermark.take_if(|_| mode.is_none());
-        if is_active
+        let begins = is_active
             && sim.watermark.is_none()
             && sim.copy_of.is_none()
-            && !sim.succession.is_superseded
-        {
+            && !sim.succession.is_superseded;
+        if begins {
             let folder = format!("{:.100}-{:016x}-{}", sim.name, epoch.0, id.0);
-            let (id, start) = (sim.public_id(), sim.oldest());
+            let (id, start) = (sim.public_id(), oldest.unwrap_or(sim.oldest()));
             let lineage = Lineage { id, birth: sim.birth, folder, start, ..Lineage::default() };
             sim.watermark = Some(Watermark::new(lineage, sim.first_commit));
         }
         sim.watermark.iter_mut().for_each(|watermark| watermark.is_active = is_active);
+        if begins && oldest.is_some() {
+            self.archive_predecessors_first(id);
+        }
     }
 
     pub(crate) fn note_catalog_change(&mut self) {

@@ -11,6 +11,11 @@ use crate::{
     Ack, Applied, Diagnosed, Error, Fork, Iteration, Ledger, SimId, Simulation, Watermark,
 };
 
+/// A simulation's predecessors, oldest first, and then itself.
+fn chain(sim: &Simulation) -> Vec<SimId> {
+    [&sim.succession.predecessors[..], &[sim.id]].concat()
+}
+
 impl Simulation {
     fn leave_out(&mut self, ack: &Ack, from: Iteration) {
         self.succession.set_aside.0.insert(ack.sequence, from);
@@ -94,7 +99,6 @@ impl Ledger {
     /// Gives each successor the batches that were set aside after its first commit, as they were
     /// acknowledged. A fork of that commit takes them.
     pub(super) fn recover_acknowledged(&mut self) {
-        let chain = |sim: &Simulation| [&sim.succession.predecessors[..], &[sim.id]].concat();
         for chain in Vec::from_iter(self.simulations.values().map(chain)) {
             for (position, id) in chain.iter().enumerate() {
                 let sim = &self.simulations[id];
@@ -141,12 +145,12 @@ impl Ledger {
     /// The predecessor of `sim` that still has this commit, if any.
     pub fn predecessor_with(&self, sim: SimId, iteration: Iteration) -> Option<&Simulation> {
         let sim = self.simulations.get(&sim).filter(|it| it.has_expired(iteration))?;
-        let mut all = sim.succession.predecessors.iter().map(|id| &self.simulations[id]);
+        let mut all = self.predecessors(sim);
         all.rfind(|it| it.committed >= Some(iteration) && !it.has_expired(iteration))
     }
 
     pub(crate) fn is_pinned_by_predecessor(&self, sim: &Simulation, iteration: Iteration) -> bool {
-        let mut all = sim.succession.predecessors.iter().map(|id| &self.simulations[id]);
+        let mut all = self.predecessors(sim);
         all.any(|it| it.committed >= Some(iteration) && it.is_pinned(iteration))
     }
 
@@ -159,10 +163,20 @@ impl Ledger {
         }
     }
 
+    /// Gives the new watermark of `id` to its oldest predecessor, for which the others then wait.
+    pub(crate) fn archive_predecessors_first(&mut self, id: SimId) {
+        let sim = &self.simulations[&id];
+        let (chain, watermark) = (chain(sim), sim.watermark.clone());
+        for (position, id) in chain.iter().enumerate() {
+            let sim = self.simulations.get_mut(id).expect("it is deleted with its listing");
+            sim.watermark =
+                watermark.clone().map(|it| Watermark { awaits_predecessor: position > 0, ..it });
+        }
+    }
+
     /// Passes the watermark on from each predecessor of `id` that has nothing left to archive.
     pub(crate) fn hand_over_archive(&mut self, id: SimId) {
-        let chain = [&self.simulations[&id].succession.predecessors[..], &[id]].concat();
-        for pair in chain.windows(2) {
+        for pair in chain(&self.simulations[&id]).windows(2) {
             let old = &self.simulations[&pair[0]];
             if old.watermark.is_some() && !old.has_unarchived() {
                 let watermark =

@@ -22,6 +22,12 @@ struct PendingFork {
     owner: String,
     has_priority: bool,
     holdings: [(Resource, u64); 2],
+    #[serde(with = "crate::since_format_10")]
+    names_commit: bool,
+}
+
+fn names_commit(fork: &Simulation) -> bool {
+    fork.origin.is_some_and(|it| it.names_commit)
 }
 
 impl PendingForks {
@@ -29,12 +35,13 @@ impl PendingForks {
     pub fn add(&mut self, parent: SimId, child: Simulation) {
         let (owner, has_priority) = (child.definition.owner.clone(), child.definition.priority > 0);
         let holdings = [Resource::LedgerBytes, Resource::DiskBytes].map(|it| (it, child.holds(it)));
-        let pending = PendingFork { owner, has_priority, holdings };
+        let pending =
+            PendingFork { owner, has_priority, holdings, names_commit: names_commit(&child) };
         self.0.insert(((parent, child.base.iteration), child.name), pending);
     }
 
     pub fn holdings(&self, resource: Resource) -> impl Iterator<Item = Holding<'_>> {
-        self.0.values().flat_map(move |PendingFork { owner, has_priority, holdings }| {
+        self.0.values().flat_map(move |PendingFork { owner, has_priority, holdings, .. }| {
             let held = holdings.iter().filter(move |it| it.0 == resource);
             held.map(|&(_, amount)| Holding { owner, has_priority: *has_priority, amount })
         })
@@ -51,9 +58,16 @@ impl Ledger {
     /// Replaces [`Fork::NEWEST`] by a commit, which is the same for every attempt.
     pub(crate) fn choose_commit(&self, fork: &mut Fork) {
         if fork.iteration == Fork::NEWEST && self.format() >= Format::V7 {
-            let made = self.named(&fork.name).map(|it| it.base.iteration);
+            let first = |it: &Simulation| match self.format() >= Format::V10 {
+                true => it.first_commit,
+                false => it.base.iteration,
+            };
+            let made = self.named(&fork.name).filter(|it| !names_commit(it)).map(first);
+            let awaited = self.awaited_by_fork(fork.parent, &fork.name).filter(|&k| {
+                !self.pending_forks.0[&((fork.parent, k), fork.name.clone())].names_commit
+            });
             let newest = || self.simulations.get(&fork.parent)?.committed;
-            let chosen = made.or(self.awaited_by_fork(fork.parent, &fork.name)).or_else(newest);
+            let chosen = made.or(awaited).or_else(newest);
             fork.iteration = chosen.unwrap_or(0);
         }
     }

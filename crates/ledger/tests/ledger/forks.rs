@@ -165,3 +165,13 @@ fn a_reader_who_was_removed_while_a_fork_waited_gets_nothing_of_it() {
     fork(&mut forecast, &[], |it| it.definition.readers = vec!["removed".into()]).unwrap();
     assert!(made(&forecast).definition.readers.is_empty());
 }
+
+#[test]
+fn a_fork_of_the_newest_commit_is_not_one_that_named_an_older_commit() {
+    let (mut forecast, _) = forecast();
+    fork(&mut forecast, &[], |_| {}).unwrap();
+    fork(&mut forecast, &[], |it| it.iteration = Fork::NEWEST).unwrap();
+    forecast.cycle(0);
+    let again = fork(&mut forecast, &[], |it| it.iteration = Fork::NEWEST);
+    assert!(matches!(again, Err(Error::Conflict(_))), "{again:?}");
+}

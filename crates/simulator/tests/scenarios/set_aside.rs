@@ -1,7 +1,5 @@
 //! A failed simulation goes on without some of its batches.
 
-use std::time::Duration;
-
 use stratus_protocol::ledger::{Booking, Fork, ParcelRef};
 use stratus_protocol::{Iteration, Name, Request, Response, SimId};
 use stratus_simulator::HostId;
@@ -47,34 +45,49 @@ impl Scene {
     }
 }
 
-/// The holders of a parcel sleep while one of its batches is set aside. They wake to the requests of
-/// the next run, with the blocks and the ledger of the failed one.
-fn go_on_while_holders_are_paused(seed: u64, pause: Duration) {
-    let mut scene = Scene::new(seed, 7, |_| {});
-    let (sim, (shared, id)) = (scene.sim, scene.share_a_parcel());
-    scene.fail();
-    let leader = scene.world.leader().unwrap();
-    let holders = scene.world.ledger().holders(Name::Parcel(shared.parcel));
-    let mut paused = Vec::from_iter(holders.into_iter().map(|it| scene.host_of(it)));
-    paused.retain(|&host| host != leader);
-    let third = paused.split_off(2);
-    paused.iter().for_each(|&host| scene.world.set_paused(host, true));
-    scene.world.call_once(leader, scene.setting_aside(&id), 30 * SECOND).unwrap().unwrap();
-    third.into_iter().for_each(|host| scene.world.kill(host));
-    scene.world.call_once(leader, Request::Run { sim, until: 8 }, 30 * SECOND).unwrap().unwrap();
-    scene.world.pass(pause);
-    paused.iter().for_each(|&host| scene.world.set_paused(host, false));
-    scene.world.run(sim, 8).unwrap();
-}
-
+/// Each node in turn sleeps through the failure, and wakes to the requests of the next run.
 #[test]
 fn a_node_that_lags_serves_no_block_of_the_failed_iteration() {
-    each_seed(|seed| go_on_while_holders_are_paused(seed, SECOND / 20));
+    each_seed(|seed| {
+        for sleeper in (1..4).map(HostId) {
+            let mut scene = Scene::new(seed, 4, |_| {});
+            let (sim, rows) = (scene.sim, Vec::from_iter((0..9).flat_map(|_| scene.rows(30))));
+            scene.world.observe(sim, "wide", rows).unwrap();
+            scene.fail();
+            scene.world.set_paused(sleeper, true);
+            for request in [scene.setting_aside("wide"), Request::Run { sim, until: 8 }] {
+                scene.world.call_once(HostId(0), request, 30 * SECOND).unwrap().unwrap();
+            }
+            scene.world.pass(SECOND / 20);
+            scene.world.set_paused(sleeper, false);
+            scene.world.run(sim, 8).unwrap();
+        }
+    });
 }
 
 #[test]
 fn a_holder_that_lags_serves_no_row_of_a_batch_that_was_set_aside() {
-    each_seed(|seed| go_on_while_holders_are_paused(seed, 3 * SECOND));
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 7, |_| {});
+        let (sim, (shared, id)) = (scene.sim, scene.share_a_parcel());
+        scene.fail();
+        let leader = scene.world.leader().unwrap();
+        let holders = scene.world.ledger().holders(Name::Parcel(shared.parcel));
+        let mut paused = Vec::from_iter(holders.into_iter().map(|it| scene.host_of(it)));
+        paused.retain(|&host| host != leader);
+        let third = paused.split_off(2);
+        paused.iter().for_each(|&host| scene.world.set_paused(host, true));
+        scene.world.call_once(leader, scene.setting_aside(&id), 30 * SECOND).unwrap().unwrap();
+        third.into_iter().for_each(|host| scene.world.kill(host));
+        scene
+            .world
+            .call_once(leader, Request::Run { sim, until: 8 }, 30 * SECOND)
+            .unwrap()
+            .unwrap();
+        scene.world.pass(3 * SECOND);
+        paused.iter().for_each(|&host| scene.world.set_paused(host, false));
+        scene.world.run(sim, 8).unwrap();
+    });
 }
 
 #[test]
