@@ -33,4 +33,3 @@ The first catalog marks the archive, and an earlier release then refuses it.
   Waiting for an operator would stop the archiving of every cluster that was rescued with an older ledger.
 - A request to delete that a store delays for long could still remove a file that `--at` and the same inputs have written again under the same name.
 - The files of a history that `--at` or a take-over gave up stay until their simulation is pruned.
-- If an earlier release set batches aside, and the archive is set only later, the commits from before that are not archived. `set` is refused for a tag among them.

@@ -15,7 +15,7 @@ def upgraded(tmp_path):
         yield cluster
 
 
-@open_bug("other promise", "P97")
+@open_bug("other", "P97")
 def test_a_commit_before_an_old_set_aside_is_forked_with_its_later_batches(upgraded):
     """`later_batches=True` is refused for a commit before a `set_aside` of storage format 9."""
     sim = upgraded.open("set-aside")
@@ -23,7 +23,7 @@ def test_a_commit_before_an_old_set_aside_is_forked_with_its_later_batches(upgra
         sim.fork("again", 2, later_batches=True)
 
 
-@open_bug("other promise", "P94")
+@open_bug("other", "P94")
 def test_an_old_set_aside_takes_nothing_from_the_quota(upgraded):
     """Each `set_aside` of storage format 9 counts as a simulation until earlier commits expire."""
     own = [it for it in upgraded.simulations() if it["owner"] == "admin"]

@@ -393,17 +393,6 @@ impl Ledger {
             )));
         }
         let is_format_10 = self.format() >= Format::V10;
-        let shown = self.simulations.values().filter(|sim| !sim.succession.is_superseded);
-        let mut tags = shown.flat_map(|sim| sim.earlier_tags.keys().map(|tag| (tag, &sim.name)));
-        // With no archive, only a predecessor can have the commit of such a tag.
-        if let Some((tag, name)) =
-            tags.next().filter(|_| is_format_10 && self.archive.config.is_none())
-        {
-            return Err(Error::Conflict(format!(
-                "the tag {tag:?} of {name:?} cannot be archived, because an earlier release has set \
-                 batches aside after it; fork it, and then untag it"
-            )));
-        }
         let has_gap = |sim: &&Simulation| {
             let watermark = sim.watermark.as_ref();
             let watermark = watermark.filter(|it| !(it.awaits_predecessor && is_format_10));
