@@ -41,13 +41,29 @@ def explaining_conflict(existing: dict[str, Any] | None) -> Iterator[None]:
     except ConflictError as conflict:
         from stratus.model.compiler.abi import VERSION
 
-        if existing and 0 < existing["model"]["interface"] < VERSION:
+        is_other = (
+            existing and is_from_earlier_release(existing) and "another model" in str(conflict)
+        )
+        if existing and (is_other or 0 < existing["model"]["interface"] < VERSION):
             raise ConflictError(
                 f"{conflict}\nAn earlier release compiled its model. If the models differ though "
-                "yours is unchanged, the compiler has been corrected since, and the stored model's "
-                "results may be wrong. " + WAYS_ON.format(existing["name"])
+                "yours is unchanged, the compiler has been corrected since, or the stock filter, "
+                "and the stored model's results may be wrong. " + WAYS_ON.format(existing["name"])
             ) from None
         raise
+
+
+def check_units(model: "Model", description: dict[str, Any]) -> None:
+    """Raises if a model declares other units for a field than the simulation's cells have."""
+    from stratus.units import conversion
+
+    for name, attributes in description["metadata"].get("fields", {}).items():
+        stored, own = attributes.get("units"), model.attributes.get(name, {}).get("units")
+        if stored and own and conversion(stored, own) != 1:
+            raise ConflictError(
+                f"The cells of {description['name']} have `{name}` in {stored}, but this model "
+                f"declares {own}. Convert a commit, and start a new simulation from it."
+            )
 
 
 def is_from_earlier_release(description: dict[str, Any]) -> bool:
