@@ -24,11 +24,11 @@ def goes_on_unaided(cluster, node):
     """Whether `node` confirms a change before it asks for `stratus declare-lost`."""
 
     def outcome():
-        with stratus.connect(node.url, cluster.token, discover=False, timeout_s=3) as client:
-            try:
+        try:
+            with stratus.connect(node.url, cluster.token, discover=False, timeout_s=3) as client:
                 client.open("cycle").cancel()
-            except stratus.UnavailableError:
-                return "declare-lost" in complaint(node) and "waits"
+        except stratus.UnavailableError:
+            return "declare-lost" in complaint(node) and "waits"
         return "goes on"
 
     return eventually(outcome) == "goes on"
@@ -77,9 +77,5 @@ def test_founding_again_with_one_seed_makes_no_second_cluster(tmp_path):
         subprocess.run([binary.path(), "found", founder.dir], check=True)
         founder.arguments += ["--join", emptied.address]
         start((founder, emptied))
-        with (
-            stratus.connect(founder.url, cluster.token, discover=False, timeout_s=120) as client,
-            defect(stratus.NotFoundError),
-            pytest.raises(stratus.UnavailableError),
-        ):
-            client.open("cycle")
+        with defect(stratus.NotFoundError):
+            assert not goes_on_unaided(cluster, founder)
