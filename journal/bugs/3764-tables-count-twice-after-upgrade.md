@@ -1,6 +1,6 @@
 # 3764. A table with a column `level`, `QC` or `East` counts twice after the upgrade
 
-Status: open
+Status: current
 
 - **Who found it:** An outside check of a fix.
 **Class.** wrong answer
@@ -12,3 +12,5 @@ Status: open
 **Cause.** Fix 3509 changes default ids with no FormerId (client/sending.py `_with_default_id`). column_types.py:23 leaves `level` as text, which hashes differently. kinds.py:45 adds the column under the model's spelling, which changes the hashed columns.
 
 **Does 1fa55793 have it?** No.
+- **Fix:** The table is also read as storage format 9 read it, and a batch under that id is its own.
+- **Test:** `tests/cluster/test_table_columns.py`.

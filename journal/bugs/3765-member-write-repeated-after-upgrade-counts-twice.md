@@ -1,6 +1,6 @@
 # 3765. A write of member files that is repeated after the upgrade changes the winds again
 
-Status: open
+Status: current
 
 - **Who found it:** An outside check of a fix.
 **Class.** wrong answer
@@ -12,3 +12,5 @@ Status: open
 **Cause.** Fix 3503. python/stratus/member_files/wrf.py:104 knows only `U_ANALYSIS`, and nothing reads the attribute `stratus_analysis` with which 1fa55793 marked a write (its writing.py:121).
 
 **Does 1fa55793 have it?** No: its own repeat changes nothing.
+- **Fix:** The earlier mark is recognised, and replaced by the record of the analysis.
+- **Test:** `test_an_analysis_that_an_earlier_release_marked_is_not_added_again`.

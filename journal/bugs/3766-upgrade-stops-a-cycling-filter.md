@@ -12,3 +12,4 @@ Status: open
 **Cause.** Fix 3515 changes the module in python/stratus/models/letkf.py, and python/stratus/cli/cycle.py:126 always resumes by compiling.
 
 **Does 1fa55793 have it?** No.
+- **So far:** The message and `docs/upgrades.md` give the way on: a fork, or for a service a new start from an export. Going on with the stored filter was rejected, since a corrected filter cannot be told from one whose arguments were changed, short of keeping the old code.

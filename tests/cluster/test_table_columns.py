@@ -81,6 +81,12 @@ def test_a_file_is_found_under_the_id_that_an_earlier_release_gave_it(sim, tmp_p
     assert sim.observe(path, "rows-6fd519bb9a3a46f38b28163e9dd0baa7") == sim.observe(path)
 
 
+def test_a_table_that_an_earlier_release_placed_otherwise_counts_once(sim, monkeypatch):
+    monkeypatch.setattr("stratus.client.sending.is_from_earlier_release", lambda _: True)
+    own_id = sim.fork(f"{sim.name}-other").observe(TABLE).id
+    assert sim.observe(TABLE.assign(height=TABLE.level), own_id) == sim.observe(TABLE)
+
+
 @pytest.fixture
 def plain(cluster, name):
     model = stratus.Model({"t": "f4"}, {"n": "i8", "pair": ("f4?", 2)}, diagnostics={"n": "i8"})

@@ -318,6 +318,12 @@ class Sender:
             if isinstance(refusal, errors.UnavailableError):
                 raise
             raise batches.explained(refusal, self._grid) from None
+        except errors.ConflictError:
+            # An earlier release gave this table the same id, but may have read it otherwise.
+            was_ours = FormerId(batch.id, is_ambiguous=False) in batch.former_ids
+            if was_ours and (known := self.find(batch.id)) and self._booking.fits(known.ack):
+                return known.ack
+            raise
         return Ack.from_json(json.loads(answer))
 
     def _sent_by_old_release(self, batch: Batch) -> Ack | None:
