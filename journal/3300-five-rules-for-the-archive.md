@@ -3,7 +3,7 @@
 Status: current
 
 Outside tests showed 45 ways to break the archive, and many lost data in plain use. Most came from answering one question in several places.
-Journal 3301 to 3329 have the single bugs.
+Journal 3301 to 3330 have the single bugs.
 
 | rule | its one place |
 |---|---|
@@ -26,6 +26,12 @@ Journal 3301 to 3329 have the single bugs.
 
 The archive's format is now 4. It adds only fields with defaults, and longer names for the records of deletions, so format 3 is read as it is.
 The first catalog marks the archive, and an earlier release then refuses it.
+
+## Tests
+
+`tests/archive/test_random_histories.py` runs real nodes on an S3 server in memory that refuses, loses and repeats requests. It draws runs, tags, prunes, deletes, undeletes, restarts,
+restores and returns to a backup, and restores a copy of the store after each step. It draws no rescue. A seed of 20 steps takes about a minute, so thousands of seeds are out of reach.
+That would need the crate to run on the simulator's clock. Each rule has a planted bug, `archive-*`, which a test of its own catches.
 
 ## What is left
 

@@ -163,7 +163,7 @@ def test_nothing_expires_while_the_archive_is_unreachable_until_the_disks_are_sh
         away = folder.rename(folder.with_name("away"))
         folder.mkdir()
         impatient = stratus.connect(cluster.dir, timeout_s=3).open("forecast")
-        with pytest.raises(stratus.UnavailableError, match="disks are full"):  # noqa: PT012
+        with pytest.raises(stratus.UnavailableError, match=r"disks are full.*archive"):  # noqa: PT012
             for until in range(100, 5000, 50):
                 impatient.run(until - 1)
                 impatient.run(until)

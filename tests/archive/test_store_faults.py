@@ -101,7 +101,7 @@ def test_a_commit_is_not_reported_before_a_catalog_leads_to_its_manifest(bucket,
         sim.run(5)
         eventually(lambda: cluster.archive.status()["error"])
     with local_cluster(2, dir=tmp_path / "old") as cluster:
-        cluster.archive.deleted()
+        eventually(lambda: b'"catalog":[1,' in gateway.files(bucket)["stratus-archive.json"])
         refused = []
         gateway.rule = lambda it: (
             it.is_a("PUT", "/catalogs/") and (refused.append(it) or error(403))

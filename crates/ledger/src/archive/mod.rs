@@ -439,6 +439,15 @@ impl Ledger {
         sim.watermark.iter_mut().for_each(|watermark| watermark.is_active = is_active);
     }
 
+    /// Whether a refusal for lack of space is to blame the archive, which holds back an anchor.
+    pub(crate) fn is_waiting_for_archive(&self) -> bool {
+        let is_waiting = |sim: &Simulation| {
+            let past = sim.committed.unwrap_or(0).saturating_sub(sim.definition.retention);
+            sim.anchors.range(..=past).next_back() > Some(&sim.oldest_due())
+        };
+        self.format() >= Format::V10 && self.simulations.values().any(is_waiting)
+    }
+
     pub(crate) fn note_catalog_change(&mut self) {
         if self.archive.config.is_some() {
             self.archive.changed_at = self.index;
