@@ -3,7 +3,7 @@
 Status: current
 
 Outside tests showed 45 ways to break the archive, and many lost data in plain use. Most came from answering one question in several places.
-Journal 3301 to 3330 have the single bugs.
+Journal 3301 to 3331 have the single bugs.
 
 | rule | its one place |
 |---|---|

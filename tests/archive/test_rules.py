@@ -131,7 +131,10 @@ def test_pruning_spares_the_tags_and_the_last_two_states(original, copy):
     with local_cluster(2) as cluster:
         cluster.archive.restore(copy)
         cluster.archive.prune(0)
-        assert not cluster.archive.verify().problems
+        for retention in None, 0:
+            cluster.open("forecast").set_retention(retention)
+            assert not cluster.archive.verify().problems
+        cluster.archive.wait()
     states = sorted(copy.glob("*/forecast-*/states/*"))
     assert [int(it.name[:10]) for it in states] == [0, 150, 200]
     assert len(list(copy.glob("*/*/batches/*"))) < batches

@@ -241,12 +241,14 @@ impl Pruner {
         Ok(*self.sources.entry(commit).or_insert(source))
     }
 
-    /// The source of the first kept commit from `iteration` on, or else of `horizon`.
+    /// The source of the first pinned commit from `iteration` on, or else of `horizon`. The retention
+    /// only sets the horizon: one that has grown since brings nothing back.
     async fn next_source(&mut self, iteration: Iteration, horizon: Iteration) -> Result<Iteration> {
-        self.source(self.of.promised.next(iteration).min(horizon)).await
+        self.source(self.of.promised.next_pinned(iteration).map_or(horizon, |it| it.min(horizon)))
+            .await
     }
 
-    /// Takes out of `manifest` the files that no promised commit needs, nor one from `horizon` on.
+    /// Takes out of `manifest` the files that no pinned commit needs, nor one from `horizon` on.
     pub async fn take_unneeded(
         &mut self,
         manifest: &mut Manifest,

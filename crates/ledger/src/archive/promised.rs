@@ -35,7 +35,7 @@ impl Promised {
     }
 
     /// The first of them from `iteration` on.
-    pub fn next(&self, iteration: Iteration) -> Iteration {
+    fn next(&self, iteration: Iteration) -> Iteration {
         self.next_pinned(iteration).unwrap_or(Iteration::MAX).min(self.from.max(iteration))
     }
 
