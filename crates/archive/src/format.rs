@@ -30,7 +30,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratus_grid::Digest;
 use stratus_protocol::ledger::{
-    Ack, CommitRecord, Fields, Limits, Lineage, Origin, Probe, SetAside, Settings, StopRule, Token,
+    Ack, CommitRecord, Fields, Limits, Lineage, Origin, Probe, SetAside, Settings, Stop, Token,
 };
 use stratus_protocol::{Error, Iteration, SimId};
 use twox_hash::XxHash3_64;
@@ -121,25 +121,6 @@ pub(crate) struct Manifest {
     pub states: Vec<State>,
     pub commits: Vec<Commit>,
     pub batches: Vec<Batch>,
-}
-
-/// Where the last stop rule was met.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Stop {
-    iteration: Iteration,
-    /// The statistic and the bits of the threshold, unless new input has followed.
-    rule: Option<(usize, u64)>,
-}
-
-impl Stop {
-    pub fn encode((iteration, rule): (Iteration, Option<StopRule>)) -> Stop {
-        Stop { iteration, rule: rule.map(|it| (it.statistic, it.below.to_bits())) }
-    }
-
-    pub fn decode(self) -> (Iteration, Option<StopRule>) {
-        let rule = |(statistic, bits)| StopRule { statistic, below: f64::from_bits(bits) };
-        (self.iteration, self.rule.map(rule))
-    }
 }
 
 /// A commit whose cells are archived.

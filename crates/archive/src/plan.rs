@@ -8,7 +8,7 @@ use stratus_protocol::{Error, Iteration};
 
 use crate::fault::unless_damaged;
 use crate::folder::Folder;
-use crate::format::{Manifest, ProbeFile, State, Stop};
+use crate::format::{Manifest, ProbeFile, State};
 use crate::index::indexable;
 use crate::{Fault, Result};
 
@@ -137,7 +137,7 @@ impl Folder {
         (restore.sequences_end, restore.probes) = (head.sequences.end, probes);
         restore.set_aside = head.set_aside;
         restore.origin = head.origin;
-        restore.stop = head.stop.map(Stop::decode).filter(|it| it.0 <= last);
+        restore.stop = head.stop.filter(|it| it.iteration <= last);
         // Later stretches may have batches for the commits that follow.
         restore.lineage.stretches = self.lineage.stretches;
         self.add_history(&mut restore, index).await?;

@@ -7,7 +7,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::Value;
 use stratus_grid::Digest;
 use stratus_protocol::ledger::{
-    Ack, ArchiveStep, Definition, Fields, Lineage, Origin, READING_BYTES, Recorder, SetAside,
+    Ack, ArchiveStep, Definition, Fields, Lineage, Origin, READING_BYTES, Recorder, SetAside, Stop,
     Stretch,
 };
 use stratus_protocol::{ArchiveRequest, Index, Iteration, Ledger, Request, Response, SimId};
@@ -16,7 +16,7 @@ use crate::cells::Zarr;
 use crate::copy::{Copier, Source};
 use crate::folder::Folder;
 use crate::format::{
-    Batch, Commit, DEFINITION_FILE, Manifest, ProbeFile, State, Stop, batch_file, now_s, state_file,
+    Batch, Commit, DEFINITION_FILE, Manifest, ProbeFile, State, batch_file, now_s, state_file,
 };
 use crate::node::offload;
 use crate::parts::Layout;
@@ -67,7 +67,7 @@ impl Snapshot {
             tags: sim.all_tags(),
             set_aside: sim.succession.set_aside.below(stretch.sequences.end),
             origin: sim.origin,
-            stop: sim.last_stop().map(Stop::encode),
+            stop: sim.last_stop(),
             recorders: sim.recorders[..stretch.probes.end].to_vec(),
             stretch,
         };

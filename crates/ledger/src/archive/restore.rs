@@ -53,9 +53,19 @@ pub struct Restore {
     /// The options that the simulation was forked with.
     #[serde(with = "crate::since_format_10")]
     pub origin: Option<Origin>,
-    /// The commit that met the last stop rule, and that rule unless new input has followed.
+    /// Where the last stop rule was met.
     #[serde(with = "crate::since_format_10")]
-    pub stop: Option<(Iteration, Option<StopRule>)>,
+    pub stop: Option<Stop>,
+}
+
+/// Where a simulation's last stop rule was met.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Stop {
+    /// The commit that met it.
+    pub iteration: Iteration,
+    /// The statistic and the threshold, unless new input has followed. JSON could round a float.
+    rule_bits: Option<(usize, u64)>,
+    batches_before: Option<u64>,
 }
 
 /// What a restored simulation is.
@@ -168,8 +178,13 @@ impl Simulation {
     }
 
     /// What [`Restore::stop`] is to be.
-    pub fn last_stop(&self) -> Option<(Iteration, Option<StopRule>)> {
-        self.stopped_at.map(|k| (k, self.met_rule))
+    pub fn last_stop(&self) -> Option<Stop> {
+        let rule_bits = self.met_rule.map(|it| (it.statistic, it.below.to_bits()));
+        Some(Stop {
+            iteration: self.stopped_at?,
+            rule_bits,
+            batches_before: self.batches_before_rule,
+        })
     }
 
     /// Makes a new simulation wait for `restore`.
@@ -374,8 +389,11 @@ impl Ledger {
             }
             RestoreStep::Finish if sim.committed == Some(last) => {
                 (restoring.is_verified, sim.failure) = (true, None);
-                if let Some((k, rule)) = stop {
-                    (sim.stopped_at, sim.met_rule) = (Some(k), rule);
+                if let Some(Stop { iteration, rule_bits, batches_before }) = stop {
+                    let rule =
+                        |(statistic, bits)| StopRule { statistic, below: f64::from_bits(bits) };
+                    (sim.stopped_at, sim.met_rule) = (Some(iteration), rule_bits.map(rule));
+                    sim.batches_before_rule = batches_before.filter(|&it| it <= sequences_end);
                 }
                 if is_alone && sim.restoring.take().is_some() && sim.copy_of.is_none() {
                     if let Some((watermark, index)) = sim.watermark.as_mut().zip(listed_at) {
