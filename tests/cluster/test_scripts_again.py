@@ -48,6 +48,40 @@ def test_each_cycle_with_a_stop_rule_gives_its_own_commit_again(cluster, name, s
     assert list(script(4)) == [8, 16, 24, 32]
 
 
+def test_cycles_with_two_rules_and_a_booking_give_their_commits_again(cluster, name):
+    def script():
+        sim = halving(cluster, name)
+        sim.observe({"x": [3]}, at=500)
+        for cycle in range(3):
+            sim.observe({"x": [cycle]})
+            for rule in stratus.Below("miss", 0.2), SETTLED:
+                sim.run(1000, stop=rule, wait=False)
+                yield int(sim.run(1000, stop=rule).iteration)
+
+    assert list(script()) == list(script()) == [4, 8, 12, 16, 20, 24]
+
+
+@pytest.mark.parametrize("is_reopened", [False, True])
+def test_a_batch_that_is_sent_in_every_cycle_hides_nobodys_new_one(cluster, name, is_reopened):
+    driver = halving(cluster, name)
+    for cycle in range(3):
+        driver = cluster.open(name) if is_reopened else driver
+        driver.observe({"x": [3]}, id="climate")
+        cluster.open(name).observe({"x": [cycle]})
+        assert driver.run(1000, stop=SETTLED).iteration == 9 + 8 * cycle
+
+
+def test_a_rule_is_met_anew_once_a_booking_has_entered(cluster, name):
+    def script():
+        sim = halving(cluster, name)
+        acks = [sim.observe({"x": [cycle]}, at=20 * cycle + 1) for cycle in range(3)]
+        for ack in acks:
+            sim.run(ack.first_iteration)
+            yield int(sim.run(100, stop=SETTLED).iteration)
+
+    assert list(script()) == list(script()) == [8, 28, 48]
+
+
 def test_old_batches_that_are_sent_with_a_new_one_do_not_hide_it_from_a_rule(cluster, name):
     for count in 1, 2:
         sim = halving(cluster, name)
@@ -111,10 +145,12 @@ def test_an_assignment_with_no_id_does_not_count_again_in_a_second_run(cluster, 
             again.assign({"t": 1})
     assert again.assign({"t": 1}, id=acks[0].id) == acks[0]
     assert again.assign({"t": 2}).sequence == 2
+    sim.run(1)
+    assert sim.fork(f"{name}-fork").assign({"t": 1}).first_iteration == 2
 
 
-def still(state):
-    model = stratus.Model(state)
+def still(state, **options):
+    model = stratus.Model(state, **options)
     model.aggregate(lambda cell, total: None)
     return model
 
@@ -199,3 +235,25 @@ def test_a_model_of_an_earlier_release_does_not_run_on_in_silence(cluster, name,
 def test_a_history_from_a_time_is_refused_at_once(cluster, name):
     with pytest.raises(stratus.InvalidError, match="whole number"):
         halving(cluster, name).statistics(start=pd.Timestamp("2026-05-01"))
+
+
+def test_attributes_that_are_copied_from_a_commit_say_nothing_of_another(cluster, name):
+    ring = cluster.simulation(f"{name}-ring", still({"t": "f8"}), {"t": [0, 1]}, periodic=True)
+    attributes = ring.read().attrs | {"title": "a line"}
+    for _ in range(2):
+        line = cluster.simulation(name, still({"t": "f8"}), {"t": [1, 2]}, attributes=attributes)
+    assert line.read().title == "a line"
+    assert "stratus_periodic" not in line.read().attrs
+    assert "stratus_digest" not in line.read([0]).attrs
+
+
+def test_a_model_with_other_units_neither_resumes_nor_forks_a_simulation(cluster, name):
+    def model(units):
+        return still({"t": "f8"}, attributes={"t": {"units": units}})
+
+    sim = cluster.simulation(name, model("K"), {"t": [280, 290]})
+    with pytest.raises(stratus.ConflictError, match="in K, but this model declares degC"):
+        sim.fork(f"{name}-fork", model=model("degC"))
+    with pytest.raises(stratus.ConflictError, match="in K, but this model declares degC"):
+        cluster.simulation(name, model("degC"))
+    assert sim.fork(f"{name}-fork", model=model("kelvin")).committed == 0
