@@ -10,4 +10,4 @@ Status: current
 
 **Fix.** From format 10 it waits in both cases, and the status says why.
 
-**Tests.** `a_waiting_run_outlasts_a_limit_that_leaves_too_little_for_its_next_records`. `the_records_of_a_run_never_pass_the_quota` now cancels its run itself.
+**Tests.** `a_waiting_run_outlasts_a_limit_that_leaves_too_little_for_its_next_records`. `the_records_of_a_run_never_pass_the_quota` now cancels its run itself, and two tests of `test_quotas.py` check the same bounds until the run waits.

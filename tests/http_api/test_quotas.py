@@ -202,7 +202,7 @@ def test_old_batch_ids_count_against_the_disk(user):
     assert used(ada, "disk_bytes") > empty + 3 * 200 * 1000
 
 
-def test_batch_ids_and_expired_commits_cannot_take_a_user_past_the_limit(cluster, user):
+def test_batch_ids_and_expired_commits_cannot_take_a_user_past_the_limit(cluster, admin, user):
     limit = 3_000_000
     ada = user(disk_bytes=limit)
     path, rows = ada.simulation("stream", retention=0, shape=[2, 2]), arrow(table(0))
@@ -214,7 +214,7 @@ def test_batch_ids_and_expired_commits_cannot_take_a_user_past_the_limit(cluster
                 return
 
     with ThreadPoolExecutor(16) as pool:
-        while ada.ok("GET", path)["status"] == "running":
+        while not waits_for_room(admin, path):
             list(pool.map(send_until_refused, itertools.islice(_numbers, 16)))
             assert used(ada, "disk_bytes") <= limit
     for node in cluster.nodes:
@@ -222,15 +222,15 @@ def test_batch_ids_and_expired_commits_cannot_take_a_user_past_the_limit(cluster
 
 
 @pytest.mark.parametrize("room", [0, 100_000])
-def test_the_records_of_a_run_cannot_take_a_user_past_the_limit(cluster, user, room):
+def test_the_records_of_a_run_cannot_take_a_user_past_the_limit(cluster, admin, user, room):
     ada = user()
     path = ada.simulation("full", retention=0, shape=[2, 2])
     cluster.set_limits(name_of(ada), disk_bytes=(limit := used(ada, "disk_bytes") + room))
     answer = ada.send("POST", f"{path}/run", {"until": 10**9})
     assert answer.status == (200 if room else 507)
-    while (sim := ada.ok("GET", path))["status"] == "running":
+    while room and not waits_for_room(admin, path):
         assert used(ada, "disk_bytes") <= limit
-    assert sim["committed"] >= room // 300
+    assert ada.ok("GET", path)["committed"] >= room // 300
     for node in cluster.nodes:
         assert used(replace(ada, url=node.url), "disk_bytes") <= limit
 
