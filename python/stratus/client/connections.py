@@ -140,11 +140,12 @@ def _has_ended(idle: http.client.HTTPConnection) -> bool:
 
 
 def _transferred_bytes(sock: socket.socket) -> int:
-    """What a connection has delivered and received. Only Linux tells."""
-    if sys.platform != "linux":
-        return 0
-    info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_BYTES.size)
-    return sum(_TCP_BYTES.unpack(info.ljust(_TCP_BYTES.size, b"\0")))
+    """What a connection has delivered and received, or 0 if the system does not tell."""
+    if sys.platform == "linux":
+        with contextlib.suppress(OSError):
+            info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_BYTES.size)
+            return sum(_TCP_BYTES.unpack(info.ljust(_TCP_BYTES.size, b"\0")))
+    return 0
 
 
 def _read_cells(response: http.client.HTTPResponse, sock: socket.socket) -> Any:
@@ -201,7 +202,7 @@ class Attempt:
 
     def moved_bytes(self) -> int:
         """How much of the request has reached the node, plus how much of its answer has come."""
-        with self._lock, contextlib.suppress(OSError):
+        with self._lock:
             if self._socket is not None:
                 return _transferred_bytes(self._socket) - self._earlier_bytes
         return 0
