@@ -50,7 +50,7 @@ def test_a_node_loses_its_power_and_the_command_is_killed(role, operations, tmp_
             rescue(cluster)
         cluster.wait()
         assert_continues(cluster)
-        assert all(ask(cluster, it, "GET", "/v1/rescue")["former_cluster"] for it in cluster.nodes)
+        assert all(ask(cluster, it, "GET", "/v1/rescue")["former_clusters"] for it in cluster.nodes)
 
 
 def test_a_founder_that_was_given_up_by_the_next_attempt_serves_no_client():
@@ -63,7 +63,7 @@ def test_a_founder_that_was_given_up_by_the_next_attempt_serves_no_client():
 
         def leads():
             survey = ask(cluster, founder, "GET", "/v1/rescue")
-            return survey["former_cluster"] and survey["has_leader"]
+            return survey["former_clusters"] and survey["has_leader"]
 
         code = surveys[founder.index]["code"]
         order = {"code": code, "survivors": [survey["disk"] for survey in surveys]}

@@ -15,6 +15,9 @@ const COPIES_IN_A_RESPONSE: usize = 3;
 /// Longer labels of members are not parsed, since a response reserves no memory for them.
 const MAX_LABELS_BYTES: usize = 32 << 10;
 
+/// The longest name that file systems give a folder, as exports and the archive do a coordinate.
+const MAX_NAME_BYTES: usize = 255;
+
 /// Free-form attributes, such as those of the CF conventions.
 pub(crate) type Attributes = Map<String, Value>;
 
@@ -172,6 +175,12 @@ impl Metadata {
             return Err(format!("'{name}' has attributes, but is not a field of the state"));
         }
         for (name, coordinate) in &self.coordinates {
+            if name.len() > MAX_NAME_BYTES || name.contains(char::is_control) {
+                return Err(format!(
+                    "'{name:.40}' cannot name a coordinate: use at most {MAX_NAME_BYTES} bytes, \
+                     and no control character"
+                ));
+            }
             if is_field(name) || name.is_empty() || name.contains(['/', '.']) {
                 return Err(format!("'{name}' cannot name a coordinate"));
             }

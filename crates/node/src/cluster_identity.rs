@@ -16,10 +16,12 @@
 //! founder that has gone on alone, and then meets an epoch that it does not know, was started from
 //! an old copy. Its log has forked, so it exchanges no more messages.
 //!
-//! A rescue gives its nodes a new cluster id, and their headers also name the id that they had. A
-//! node that receives its own id as a former one is *superseded*. It records that in its folder, and
-//! then sends and accepts nothing, so voters that were thought lost cannot continue the old cluster.
+//! A rescue gives its nodes a new cluster id, and their headers also name every id that the cluster
+//! has had, which its nodes learn from each other. A node that receives its own id as a former one is
+//! *superseded*. It records that in its folder, and then sends and accepts nothing, so voters that
+//! were thought lost cannot continue the old cluster.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::net::SocketAddr;
@@ -48,8 +50,8 @@ const CONFLICT_PERIOD: Duration = Duration::from_secs(30);
 #[derive(Serialize, Deserialize)]
 struct Header {
     cluster: Option<NonZeroU64>,
-    /// The cluster that the sender was rescued from.
-    former: Option<NonZeroU64>,
+    /// The ids that the sender's cluster had before its rescues.
+    formers: BTreeSet<NonZeroU64>,
     /// The sender's latest epoch.
     epoch: Option<EpochId>,
     /// In a request, an earlier epoch of the sender that the receiver last reported as its latest.
@@ -65,7 +67,7 @@ pub(crate) struct ClusterIdentity(Arc<Shared>);
 struct Shared {
     dir: PathBuf,
     id: OnceLock<NonZeroU64>,
-    former: Option<NonZeroU64>,
+    formers: Mutex<BTreeSet<NonZeroU64>>,
     is_superseded: AtomicBool,
     epochs: Arc<EpochFile>,
     /// Held while the id is being saved.
@@ -84,14 +86,14 @@ impl ClusterIdentity {
             return Err(io::Error::other(why + ": give the node one folder's files, or none"));
         }
         let (saving, conflict, has_gone_on_alone, is_old_founder) = Default::default();
-        let former = ids_named(dir, FORMER_PREFIX)?.pop();
+        let formers = Mutex::new(BTreeSet::from_iter(ids_named(dir, FORMER_PREFIX)?));
         let superseded = ids_named(dir, SUPERSEDED_PREFIX)?;
         let is_superseded = id.get().is_some_and(|id| superseded.contains(id)).into();
         let dir = dir.to_owned();
         Ok(Self(Arc::new(Shared {
             dir,
             id,
-            former,
+            formers,
             is_superseded,
             epochs,
             saving,
@@ -114,8 +116,17 @@ impl ClusterIdentity {
         self.0.id.get().copied()
     }
 
-    pub fn former(&self) -> Option<NonZeroU64> {
-        self.0.former
+    pub fn formers(&self) -> BTreeSet<NonZeroU64> {
+        self.0.formers.lock().clone()
+    }
+
+    /// Adds former ids that another node of this cluster knows. A new one blocks for a flush.
+    fn learn_formers(&self, formers: &BTreeSet<NonZeroU64>) {
+        for &former in formers.iter().filter(|&&it| self.0.formers.lock().insert(it)) {
+            if let Err(error) = create_flushed(&self.0.dir, FORMER_PREFIX, former) {
+                tracing::error!(%error, "cannot save an id that the cluster had before a rescue");
+            }
+        }
     }
 
     pub fn latest_epoch(&self) -> Option<EpochId> {
@@ -146,9 +157,6 @@ impl ClusterIdentity {
     pub fn replace_id(&self, new: NonZeroU64) -> io::Result<()> {
         let Some(old) = self.id() else { return self.bind(new) };
         let dir = &self.0.dir;
-        for earlier in ids_named(dir, FORMER_PREFIX)? {
-            fs::remove_file(file_named(dir, FORMER_PREFIX, earlier))?;
-        }
         create_flushed(dir, FORMER_PREFIX, old)?;
         fs::rename(file_named(dir, FILE_PREFIX, old), file_named(dir, FILE_PREFIX, new))
     }
@@ -177,14 +185,15 @@ impl ClusterIdentity {
 
     fn header(&self) -> Header {
         let (cluster, epoch) = (self.0.id.get().copied(), self.0.epochs.latest());
-        Header { cluster, former: self.0.former, epoch, ancestor: None, is_refusal: false }
+        Header { cluster, formers: self.formers(), epoch, ancestor: None, is_refusal: false }
     }
 
     /// The header and the rest of a message, unless it comes from another cluster.
     fn unwrap(&self, message: &Bytes) -> Result<(Header, Bytes), LinkError> {
         let (header, rest) =
             postcard::take_from_bytes::<Header>(message).map_err(|_| LinkError::Gone)?;
-        if let Some(id) = self.id().filter(|&id| header.former == Some(id)) {
+        let is_replaced = |id: &_| header.cluster != Some(*id) && header.formers.contains(id);
+        if let Some(id) = self.id().filter(is_replaced) {
             self.supersede(id);
         }
         if self.is_superseded() {
@@ -200,6 +209,7 @@ impl ClusterIdentity {
             if self.0.id.get() != Some(&id) {
                 return Err(LinkError::Gone);
             }
+            self.learn_formers(&header.formers);
         }
         let is_later = !self.0.epochs.includes(header.epoch) && self.0.epochs.latest().is_some();
         if is_later && self.0.has_gone_on_alone.get().is_some_and(|test| test()) {

@@ -57,6 +57,7 @@ pub(crate) struct Disk {
     /// flushed.
     writer: mpsc::Sender<(Vec<Change>, Duration)>,
     held: Vec<Change>,
+    has_begun_verifying: bool,
     readers: Pool<Reading>,
     /// Held while a thread scrubs or scans.
     background: Arc<Mutex<()>>,
@@ -84,6 +85,7 @@ impl Disk {
             budget_bytes,
             writer: sender,
             held,
+            has_begun_verifying: false,
             readers,
             background,
             stalled,
@@ -125,8 +127,11 @@ impl Disk {
         })]);
     }
 
-    /// Verifies the records that were left unread at the start.
-    pub fn verify_deferred(&self) {
+    /// Verifies the records that were left unread at the start. Later calls do nothing.
+    pub fn verify_deferred(&mut self) {
+        if std::mem::replace(&mut self.has_begun_verifying, true) {
+            return;
+        }
         let (store, inbox) = (self.store.clone(), self.inbox.clone());
         let background = self.background.clone();
         self.readers.run([task(Reading::Deferred, move || {

@@ -106,6 +106,10 @@ impl Handle {
         self.0.rescuer.identity.is_superseded()
     }
 
+    pub(crate) fn inbox(&self) -> &Inbox {
+        &self.0.inbox
+    }
+
     pub(crate) fn rescuer(&self) -> &Rescuer {
         &self.0.rescuer
     }
@@ -205,6 +209,6 @@ fn is_on_machine_without_voter(ledger: &Ledger, address: SocketAddr) -> bool {
         .any(|it| it.address == address && !it.draining && !ledger.shares_machine(it.id, &voters))
 }
 
-fn stopping() -> Error {
+pub(crate) fn stopping() -> Error {
     Error::Unavailable("this node is stopping: try another".into())
 }

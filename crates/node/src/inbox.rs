@@ -1,7 +1,7 @@
 //! How other threads and tasks reach the driver.
 
 use stratus_protocol::{
-    Counters, Error, Event, Ledger, NodeId, Request, Requester, Response, Ticket,
+    Counters, Error, Event, Ledger, NodeId, Request, Requester, Response, StoredRecords, Ticket,
 };
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
@@ -27,6 +27,7 @@ pub(crate) enum DriverMessage {
     Event(Event),
     Request(Ticket, Requester, Request, Client),
     Inspect(Box<dyn FnOnce(&View<'_>) + Send>),
+    ListRecords(oneshot::Sender<StoredRecords>),
     /// The store's file has been deleted, replaced or truncated.
     FolderLost,
 }

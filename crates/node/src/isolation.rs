@@ -53,13 +53,17 @@ impl std::fmt::Display for Limits {
     }
 }
 
+/// A path that executes the running program, even after an upgrade has replaced its file.
+pub fn running_program() -> io::Result<std::path::PathBuf> {
+    match cfg!(target_os = "linux") {
+        true => Ok("/proc/self/exe".into()),
+        false => std::env::current_exe(),
+    }
+}
+
 /// The command that runs this program again with `subcommand`, and none of its environment.
 pub fn command(subcommand: &str) -> io::Result<Command> {
-    // `/proc/self/exe` is the running binary, even after an upgrade has replaced its file.
-    let mut command = Command::new(match cfg!(target_os = "linux") {
-        true => "/proc/self/exe".into(),
-        false => std::env::current_exe()?,
-    });
+    let mut command = Command::new(running_program()?);
     command.arg(subcommand).env_clear();
     // On clusters with environment modules, the child may need this variable to find the C library.
     command.envs(std::env::vars_os().filter(|(name, _)| name == "LD_LIBRARY_PATH"));

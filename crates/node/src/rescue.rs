@@ -7,8 +7,11 @@
 //! A node obeys an order by storing it atomically and starting a new process. That process changes
 //! the folder and removes the order before it sends any message. So after a crash, a node has
 //! either its old log and cluster id, or its new ones.
+//!
+//! A ledger's lists of holders may be out of date in both directions. So the report of what is lost
+//! compares the records that the founder's ledger needs with those that each survivor has stored.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::net::SocketAddr;
@@ -21,10 +24,12 @@ use bytes::Bytes;
 use serde::Serialize;
 use stratus_consensus::{Config, Consensus, Folder, Status};
 use stratus_protocol::ledger::{EpochId, Remains, Salvage};
-use stratus_protocol::{DiskId, Error, Index, Log, Request, Requester};
-use tokio::sync::Notify;
+use stratus_protocol::{DiskId, Error, Index, Log, Name, Request, Requester};
+use tokio::sync::{Notify, oneshot};
 
 use crate::cluster_identity::{ClusterIdentity, file_named, ids_named};
+use crate::handle::stopping;
+use crate::inbox::DriverMessage;
 use crate::{Handle, seeds};
 
 /// How long a node tries to log an entry before it says that it has no leader.
@@ -53,7 +58,7 @@ pub struct Survey {
     address: SocketAddr,
     disk: DiskId,
     cluster: Option<NonZeroU64>,
-    former_cluster: Option<NonZeroU64>,
+    former_clusters: BTreeSet<NonZeroU64>,
     epoch: Option<EpochId>,
     has_leader: bool,
     has_log: bool,
@@ -66,6 +71,7 @@ pub struct Survey {
 
 #[derive(Serialize)]
 struct Listed {
+    address: SocketAddr,
     url: String,
     machine: String,
     disk: DiskId,
@@ -79,6 +85,23 @@ pub struct Report {
     simulations: Vec<Remains>,
     /// The number of files (models, and tables of old batches and commits) that lack a page.
     lost_files: usize,
+    /// The key of each record that the ledger keeps, and the index from which a copy of it counts.
+    needed: Vec<(String, Index)>,
+}
+
+/// The records on one node's disk.
+#[derive(Serialize)]
+pub struct Inventory {
+    /// Each key that a record satisfies, and the index at which the record was stored.
+    records: BTreeMap<String, Index>,
+    /// Whether the pages that a start leaves unread have been verified, and so are listed.
+    is_complete: bool,
+}
+
+/// Identifies a record with this digest, or else with the value that was first computed.
+fn record_key(name: Name, digest: Option<u64>) -> String {
+    let bytes = postcard::to_stdvec(&(name, digest)).expect("a name is plain data");
+    format!("{:x}", Bytes::from(bytes))
 }
 
 impl Handle {
@@ -88,6 +111,7 @@ impl Handle {
         let salvage = self.salvage().await?;
         let ledger = &salvage.ledger;
         let members = ledger.members.iter().map(|member| Listed {
+            address: member.address,
             url: member.url.clone(),
             machine: member.machine.clone(),
             disk: member.disk,
@@ -97,7 +121,7 @@ impl Handle {
             address: rescuer.address,
             disk: rescuer.disk,
             cluster: rescuer.identity.id(),
-            former_cluster: rescuer.identity.former(),
+            former_clusters: rescuer.identity.formers(),
             epoch: rescuer.identity.latest_epoch(),
             has_leader,
             has_log: rescuer.consensus.log().is_some(),
@@ -110,12 +134,26 @@ impl Handle {
         })
     }
 
+    /// Lists the records that this node could bring to a rescued cluster.
+    pub async fn inventory(&self) -> Result<Inventory, Error> {
+        let (reply, listed) = oneshot::channel();
+        self.inbox().send(DriverMessage::ListRecords(reply));
+        let stored = listed.await.map_err(|_| stopping())?;
+        let keyed = stored
+            .records
+            .into_iter()
+            .map(|(name, digest, stored_at)| (record_key(name, digest.map(|it| it.0)), stored_at));
+        Ok(Inventory { records: keyed.collect(), is_complete: stored.is_complete })
+    }
+
     /// Founds a cluster of `survivors` from this node's newest ledger. Without a `code`, it only
-    /// reports what would be left.
+    /// reports what would be left. `held` says which of an earlier report's needed records a
+    /// survivor has. Without it, the report relies on the ledger's lists of holders.
     pub async fn found_rescue(
         &self,
         code: Option<String>,
         survivors: BTreeSet<DiskId>,
+        held: Option<Vec<bool>>,
     ) -> Result<Report, Error> {
         if code.is_some() && self.has_leader().await {
             return Err(Error::Conflict("this node has a leader, so it needs no rescue".into()));
@@ -125,12 +163,28 @@ impl Handle {
             return Err(Error::Conflict("this node has no ledger".into()));
         }
         ledger.rescue(&survivors);
-        let files = ledger.files.values();
-        let lost = files.filter(|file| (0..file.pages).any(|it| file.holders_of(it).is_empty()));
+        let names = Vec::from_iter(ledger.kept_records());
+        let listed = || names.iter().map(|&name| !ledger.holders(name).is_empty()).collect();
+        let held = held.unwrap_or_else(listed);
+        if held.len() != names.len() {
+            return Err(Error::Conflict("this node's ledger has changed; begin again".into()));
+        }
+        let lost = BTreeSet::from_iter(names.iter().zip(held).filter(|it| !it.1).map(|it| *it.0));
+        let is_lost = |name| lost.contains(&name);
+        let lacks_page = |&&id: &&_| ledger.records_of(Name::Page(id, 0)).any(is_lost);
+        let need = |&name: &Name| {
+            let digest = if let Name::Block(id) = name { ledger.digest_of(id) } else { None };
+            (record_key(name, digest.map(|it| it.0)), ledger.abandoned_before(name))
+        };
         let mut report = Report {
             cluster: None,
-            simulations: ledger.simulations.values().map(|sim| ledger.remains(sim)).collect(),
-            lost_files: lost.count(),
+            simulations: ledger
+                .simulations
+                .values()
+                .map(|it| ledger.remains_without(it, is_lost))
+                .collect(),
+            lost_files: ledger.files.keys().filter(lacks_page).count(),
+            needed: names.iter().map(need).collect(),
         };
         if let Some(code) = code {
             let random = getrandom::u64().map_err(|error| Error::Unavailable(error.to_string()))?;
@@ -189,11 +243,16 @@ impl Handle {
         // Use a separate task, so that the change completes even if the caller is cancelled.
         let change = tokio::spawn(async move {
             let rescuer = this.rescuer();
+            if let Err(error) = rescuer.store_order(cluster, seed, &state) {
+                // This process may have the last ledger, so it stays as it is for another attempt.
+                remove_orders(&rescuer.dir).ok();
+                rescuer.has_order.store(false, SeqCst);
+                return Err(error);
+            }
             rescuer.identity.isolate();
             rescuer.consensus.stop().await;
-            let changed = rescuer.store_order(cluster, seed, &state);
             rescuer.must_restart.notify_one();
-            changed
+            Ok(())
         });
         let changed = change.await.expect("a panic stops the node");
         changed.map_err(|error| Error::Conflict(format!("the folder cannot be changed: {error}")))
@@ -206,6 +265,7 @@ impl Rescuer {
     }
 
     fn store_order(&self, cluster: NonZeroU64, seed: SocketAddr, state: &[u8]) -> io::Result<()> {
+        remove_orders(&self.dir)?;
         seeds::add(&self.dir, seed)?;
         let draft = self.dir.join("rescue-order.new");
         let mut file = File::create(&draft)?;
@@ -214,6 +274,11 @@ impl Rescuer {
         fs::rename(draft, file_named(&self.dir, ORDER_PREFIX, cluster))?;
         File::open(&self.dir)?.sync_all()
     }
+}
+
+fn remove_orders(dir: &Path) -> io::Result<()> {
+    let mut ids = ids_named(dir, ORDER_PREFIX)?.into_iter();
+    ids.try_for_each(|id| fs::remove_file(file_named(dir, ORDER_PREFIX, id)))
 }
 
 /// Changes the folder as its stored order says, if it has one. Every step can be repeated. Returns

@@ -6,8 +6,10 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use tracing::{Level, Metadata};
+use tracing_subscriber::field::RecordFields;
 use tracing_subscriber::filter::Targets;
-use tracing_subscriber::fmt::MakeWriter;
+use tracing_subscriber::fmt::format::{DefaultFields, Writer};
+use tracing_subscriber::fmt::{FormatFields, MakeWriter};
 use tracing_subscriber::prelude::*;
 
 use crate::log_queue::{LineWriter, LogQueue};
@@ -41,6 +43,21 @@ impl MakeWriter<'_> for Writers {
     }
 }
 
+/// Escapes the line breaks and other control characters in an event, which may hold a user's text.
+struct OneLine;
+
+impl<'a> FormatFields<'a> for OneLine {
+    fn format_fields<R: RecordFields>(&self, mut line: Writer<'a>, fields: R) -> std::fmt::Result {
+        let mut text = String::new();
+        DefaultFields::new().format_fields(Writer::new(&mut text), fields)?;
+        let is_special = |it: char| it.is_control() || matches!(it, '\u{2028}' | '\u{2029}');
+        text.chars().try_for_each(|letter| match is_special(letter) {
+            true => write!(line, "{}", letter.escape_default()),
+            false => line.write_char(letter),
+        })
+    }
+}
+
 /// Starts the log, at the levels in `STRATUS_LOG`, such as `info,stratus_rpc=debug`.
 pub fn init(format: Format) -> io::Result<()> {
     let queue = start_writer()?;
@@ -54,7 +71,7 @@ pub fn init(format: Format) -> io::Result<()> {
     let lines =
         tracing_subscriber::fmt::layer().with_writer(Writers(queue)).log_internal_errors(false);
     let lines = match format {
-        Format::Text => lines.with_ansi(stderr().is_terminal()).boxed(),
+        Format::Text => lines.fmt_fields(OneLine).with_ansi(stderr().is_terminal()).boxed(),
         Format::Json => lines.json().flatten_event(true).boxed(),
     };
     tracing_subscriber::registry().with(lines).with(levels).init();

@@ -1,5 +1,6 @@
 //! `stratus-node run`.
 
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
@@ -84,6 +85,9 @@ pub fn exit_code(error: &anyhow::Error) -> ExitCode {
 
 /// Runs a node until it is drained, is interrupted, or cannot go on.
 pub fn run(options: Options) -> Result<()> {
+    // After `restart`, tools such as `ps` would show the name `exe`.
+    #[cfg(target_os = "linux")]
+    rustix::thread::set_name(c"stratus-node")?;
     logs::init(options.log_format)?;
     ensure!(
         !options.found || options.clients.has_opted_out(),
@@ -137,14 +141,18 @@ async fn serve(options: Options) -> Result<()> {
             std::fs::File::create(&drained)?.sync_all()?;
         }
         never = stratus_http::serve(http_listener.listener, handle.clone(), http_listener.config) => match never {},
-        () = handle.must_restart() => {
-            let program = std::env::current_exe()?;
-            return Err(Command::new(program).args(std::env::args_os().skip(1)).exec().into());
-        }
+        () = handle.must_restart() => match restart()? {},
         outcome = signals.obey(&handle) => outcome?,
     }
     tracing::info!("stopped");
     Ok(())
+}
+
+/// Replaces this process by a new one of the same program, with the same command line.
+fn restart() -> std::io::Result<Infallible> {
+    let mut words = std::env::args_os();
+    let mut command = Command::new(stratus_node::isolation::running_program()?);
+    Err(command.arg0(words.next().unwrap_or_default()).args(words).exec())
 }
 
 struct Signals {

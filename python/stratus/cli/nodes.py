@@ -19,6 +19,9 @@ from stratus.status import render
 
 #: A commit needs two machines, so a smaller cluster would refuse every job.
 TWO_OR_MORE = click.IntRange(min=2)
+_by = click.option(
+    "--by", type=click.Choice(["id", "machine"]), help="Needed if a machine's label is a node's id."
+)
 
 
 @click.command()
@@ -108,6 +111,8 @@ def init(folder: str, urls: tuple[str, ...], domains: tuple[str, ...]) -> None:
     with made.locked():
         if new := [url for url in urls if url not in made.urls()]:
             record = made.read()
+            if "founded" in record:
+                raise InvalidError(f"{made.path} is a local cluster's, which lists its own URLs.")
             made.write(record | {"nodes": record["nodes"] + [{"url": url} for url in new]})
     click.echo(f"{made.path} is ready. Copy it to each host, and keep it secret.")
 
@@ -135,20 +140,22 @@ def dashboard(cluster: Cluster, port: int) -> None:
 
 @click.command()
 @click.argument("which", metavar="NODE_OR_MACHINE")
+@_by
 @login.connected()
-def drain(cluster: Cluster, which: str) -> None:
+def drain(cluster: Cluster, which: str, by: str | None) -> None:
     """Move a node's or a machine's work and data to the others."""
-    for node_id in _named(cluster, which):
+    for node_id in _named(cluster, which, by):
         cluster.drain(node_id)
         click.echo(f"Node {node_id} is draining.")
 
 
 @click.command()
 @click.argument("which", metavar="NODE_OR_MACHINE")
+@_by
 @login.connected()
-def remove(cluster: Cluster, which: str) -> None:
+def remove(cluster: Cluster, which: str, by: str | None) -> None:
     """Stop expecting a node, or a machine's nodes, to come back."""
-    for node_id in _named(cluster, which):
+    for node_id in _named(cluster, which, by):
         cluster.remove(node_id)
         click.echo(f"Node {node_id} is removed.")
 
@@ -162,11 +169,18 @@ def _host_name(url: str) -> str | None:
     return None
 
 
-def _named(cluster: Cluster, which: str) -> list[int]:
+def _named(cluster: Cluster, which: str, by: str | None) -> list[int]:
     nodes = cluster.status()["nodes"]
-    for key in "id", "machine":
-        if found := [node["id"] for node in nodes if str(node[key]) == which]:
-            return found
+    by_id, by_machine = (
+        [node["id"] for node in nodes if str(node[key]) == which and by in (None, key)]
+        for key in ("id", "machine")
+    )
+    if by_id and by_machine and by_id != by_machine:
+        raise InvalidError(
+            f"{which!r} is a node's id and also a machine's label. Add `--by id` or `--by machine`."
+        )
+    if by_id or by_machine:
+        return by_id or by_machine
     raise NotFoundError(f"There is no node or machine {which!r}. See `stratus status --all`.")
 
 

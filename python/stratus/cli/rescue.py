@@ -20,6 +20,7 @@ from stratus.folder import ClusterFolder
 #: A node spends up to 4 s of this on looking for a leader.
 SURVEY_TIMEOUT_S = 10.0
 START_TIMEOUT_S = 600.0
+VERIFY_TIMEOUT_S = 60.0
 MAX_THREADS = 256
 MAX_NAMED = 20
 
@@ -51,7 +52,9 @@ def rescue(
         click.echo(f"The rescued cluster can take in {_names(node['url'] for node in others)}.")
     else:
         survivors = {"survivors": [node["disk"] for node in (founder, *others)]}
-        report = connect(founder["url"]).json("POST", "/v1/rescue/found", survivors)
+        rehearse = partial(connect(founder["url"]).json, "POST", "/v1/rescue/found")
+        held = _held(connect, [founder, *others], rehearse(survivors)["needed"])
+        report = rehearse(survivors | {"held": held})
         click.echo("\n".join(_describe(founder, others, report)))
     code = _code(founder, others)
     if confirm is None:
@@ -93,6 +96,24 @@ def _survey(connect: Connect, urls: list[str]) -> list[Survey]:
     return sorted(by_code.values(), key=lambda node: node["url"])
 
 
+def _held(connect: Connect, nodes: list[Survey], needed: list[tuple[str, int]]) -> str:
+    """A `1` for each needed record that one of the nodes has on its disk, and else a `0`."""
+
+    def ask(node: Survey) -> set[str]:
+        transport, deadline = connect(node["url"]), time.monotonic() + VERIFY_TIMEOUT_S
+        while not (inventory := transport.json("GET", "/v1/rescue/records"))["is_complete"]:
+            if time.monotonic() > deadline:
+                click.echo(f"{node['url']} has not read all its disk yet, and may hold more.")
+                break
+            time.sleep(0.5)
+        stored = inventory["records"].items()
+        return {key for key, index in stored if key in counts_from and index >= counts_from[key]}
+
+    counts_from = dict(needed)
+    held = set().union(*_in_parallel(ask, nodes))
+    return "".join("01"[key in held] for key, _ in needed)
+
+
 def _choose(nodes: list[Survey]) -> tuple[Survey, list[Survey]]:
     """The node with the newest ledger, and the nodes that are to be moved to its cluster."""
     sources = [node for node in nodes if node["members"]]
@@ -101,33 +122,52 @@ def _choose(nodes: list[Survey]) -> tuple[Survey, list[Survey]]:
             f"{len(nodes)} nodes respond, and none has a ledger. Only a voter keeps one on disk. "
             "Start any former voter that has its folder, or give a running node's URL."
         )
-    replaced = {node["former_cluster"] for node in sources}
+    replaced = _formers(sources)
     sources = [node for node in sources if node["cluster"] not in replaced]
     if len({node["cluster"] for node in sources}) != 1:
         raise ConflictError("These nodes belong to several clusters. Stop all but one cluster.")
     founder = max(sources, key=lambda node: (node["has_leader"], node["rank"]))
-    formers = {node["former_cluster"] for node in sources} - {None}
+    formers = _formers(sources)
     wanted = formers if founder["has_leader"] else {*formers, founder["cluster"]}
     others = [node for node in nodes if node["cluster"] in wanted and node is not founder]
     # An interrupted rescue can leave a node with a new cluster id and no ledger.
     strays = [node for node in nodes if node["cluster"] not in {*wanted, founder["cluster"]}]
-    others += [node for node in strays if node["former_cluster"] in wanted and not node["members"]]
+    others += [node for node in strays if _formers([node]) & wanted and not node["members"]]
     for node in [node for node in others if node["epoch"] not in (None, *founder["epochs"])]:
         click.echo(f"{node['url']} is left out: its folder is from an epoch that the ledger lacks.")
         others.remove(node)
     if founder["has_leader"] and not others:
         raise ConflictError(f"{founder['url']} has a leader, so the cluster needs no rescue.")
     own = [node for node in nodes if node["cluster"] == founder["cluster"]]
-    logs = sum(node["has_log"] for node in own)
+    if not founder["has_leader"]:
+        _check_most_logs_are_lost(founder, own)
+    return founder, others
+
+
+def _formers(nodes: list[Survey]) -> set[int]:
+    return {it for node in nodes for it in node["former_clusters"] if it != node["cluster"]}
+
+
+def _check_most_logs_are_lost(founder: Survey, nodes: list[Survey]) -> None:
+    # A node may have come back at another address than the voters know.
+    known_at = {member["disk"]: member["address"] for member in founder["members"]}
+
+    def with_logs(voters: list[str]) -> list[Survey]:
+        """A former voter and a recruit have logs too, but no vote."""
+        named = (it for it in nodes if {it["address"], known_at.get(it["disk"])} & set(voters))
+        return [node for node in named if node["has_log"]]
+
+    # A voter's log names all voters, and a ledger only those that were ready.
+    voters = max(with_logs(founder["voters"]), key=lambda it: it["rank"], default=founder)["voters"]
+    logs = len(with_logs(voters))
     # A rescue's founder that restarts before it has a second voter never leads again.
-    is_alone = founder["former_cluster"] and logs == 1 and len(founder["voters"]) <= 1
-    is_stuck = is_alone or any(node["is_refusing"] for node in own)
-    if not (founder["has_leader"] or is_stuck) and 2 * logs >= max(len(founder["voters"]), 1):
+    is_alone = founder["former_clusters"] and len(voters) <= 1
+    is_stuck = is_alone or any(node["is_refusing"] for node in nodes)
+    if not is_stuck and 2 * logs >= max(len(voters), 1):
         raise ConflictError(
             f"{logs} voters have their logs, so the cluster may go on with no loss. Follow the "
             "advice in each voter's /v1/health, which may be `stratus declare-lost`."
         )
-    return founder, others
 
 
 def _code(founder: Survey, others: list[Survey]) -> str:

@@ -15,6 +15,7 @@ import threading
 import time
 from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
+from string import Template
 
 import psutil
 
@@ -95,13 +96,14 @@ def serve(
     finally:
         # Also after a failure: the nodes that did join may hold data and votes.
         try:
-            _leave(deployment, ips, job, step, say)
+            with deployment.turn_to_leave():
+                has_left = _leave(deployment, ips, job, step, say)
         finally:
             for process in step, work:
                 if process is not None and process.poll() is None:
                     process.terminate()
     status = work.wait() if work else 0
-    return status if status >= 0 else 128 - status
+    return (status if status >= 0 else 128 - status) or (0 if has_left else binary.NOT_DRAINED)
 
 
 def _leave(
@@ -110,7 +112,8 @@ def _leave(
     job: str,
     step: subprocess.Popen[bytes],
     say: Callable[[str], None],
-) -> None:
+) -> bool:
+    """Ends the nodes. Returns false if they were to hand over, and the cluster still needs them."""
     drain = step.poll() is None and deployment.has_others(machines)
     say("Handing over to the other nodes." if drain else "Stopping. The data stays on disk.")
     # A step that is still starting misses a signal.
@@ -119,21 +122,40 @@ def _leave(
         with contextlib.suppress(subprocess.TimeoutExpired):
             step.wait(SIGNAL_EVERY_S)
     deployment.leave(machines)
+    # The step has the highest status of its tasks, which may be that of a machine lost long ago.
+    status = step.poll()
+    if drain and status and (status == binary.NOT_DRAINED or not deployment.has_leader()):
+        say(
+            "The nodes could not hand over: that needs two other machines with room for the data. "
+            f"The cluster still needs the scratch folders of {', '.join(sorted(machines))}. Keep "
+            "them, and submit a job on those machines."
+        )
+        return False
+    return True
 
 
 def supervise(deployment: Deployment, scratch: str, founder: str) -> int:
     """Runs this machine's node, as one task of the job step."""
     machine = os.environ["SLURMD_NODENAME"]
+    scratch = _expanded(scratch, machine)
     if machine != founder:
         deployment.await_serving()
-    arguments = deployment.arguments(machine, os.path.expandvars(scratch), _rack(machine))
+    arguments = deployment.arguments(machine, scratch, _rack(machine))
     arguments += ["--cluster", str(deployment.folder.path)]
     supervisor = Supervisor(arguments, found=machine == founder, is_forming=deployment.is_forming)
     signal.signal(signal.SIGTERM, lambda *_: supervisor.stop(drain=True))
     signal.signal(signal.SIGINT, lambda *_: supervisor.stop(drain=False))
-    status = supervisor.run()
-    # Cancelling a job sends SIGTERM to every node, so none can drain. That is not a failure.
-    return 0 if status == binary.NOT_DRAINED else status
+    return supervisor.run()
+
+
+def _expanded(scratch: str, machine: str) -> str:
+    """The path with this machine's variables. A missing one could lead to a shared disk."""
+    try:
+        return Template(scratch).substitute({k: v for k, v in os.environ.items() if v})
+    except KeyError as error:
+        raise LaunchError(f"--scratch needs ${error.args[0]}, which {machine} lacks.") from None
+    except ValueError:
+        raise LaunchError("In --scratch, write a variable as $NAME or ${NAME}.") from None
 
 
 def _rack(machine: str) -> str:

@@ -21,6 +21,8 @@ use crate::extract::JsonBody;
 pub(super) struct Founding {
     code: Option<String>,
     survivors: BTreeSet<DiskId>,
+    /// A `1` or a `0` for each needed record. A list could exceed the values that a body may have.
+    held: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -35,14 +37,19 @@ pub(super) async fn survey(State(server): State<Shared>) -> HttpResult {
     brief(json!(server.cluster.node.survey().await?))
 }
 
+pub(super) async fn records(State(server): State<Shared>) -> HttpResult {
+    brief(json!(server.cluster.node.inventory().await?))
+}
+
 pub(super) async fn found(
     State(server): State<Shared>,
     Extension(caller): Extension<Caller>,
-    JsonBody(Founding { code, survivors }): JsonBody<Founding>,
+    JsonBody(Founding { code, survivors, held }): JsonBody<Founding>,
 ) -> HttpResult {
     check_again(&server, &caller).await?;
     caller.submission.mark()?;
-    brief(json!(server.cluster.node.found_rescue(code, survivors).await?))
+    let held = held.map(|digits| digits.chars().map(|digit| digit == '1').collect());
+    brief(json!(server.cluster.node.found_rescue(code, survivors, held).await?))
 }
 
 pub(super) async fn join(

@@ -157,14 +157,36 @@ impl Ledger {
         })
     }
 
+    /// The least index at which a record can have been stored without being abandoned.
+    pub fn abandoned_before(&self, name: Name) -> Index {
+        let later = self.abandoned_blocks.iter().map(|it| it.at);
+        let is_sound = |at: &Index| !self.is_abandoned(name, *at);
+        Some(Index(0)).filter(is_sound).or_else(|| later.filter(is_sound).min()).unwrap_or_default()
+    }
+
+    /// Every record that the ledger [keeps](Ledger::keeps).
+    pub fn kept_records(&self) -> impl Iterator<Item = Name> {
+        let blocks = self.checkpoints.iter().flat_map(|(state, checkpoint)| {
+            checkpoint.plan().blocks().map(|block| Name::Block(state.block(block)))
+        });
+        let pages = self.files.keys().flat_map(|&id| self.records_of(Name::Page(id, 0)));
+        blocks.chain(self.parcels.keys().map(|&id| Name::Parcel(id))).chain(pages)
+    }
+
     /// What the listed holders have of `sim`.
     pub fn remains(&self, sim: &Simulation) -> Remains {
+        self.remains_without(sim, |name| self.holders(name).is_empty())
+    }
+
+    /// What is left of `sim` without the records that are missing.
+    pub fn remains_without(&self, sim: &Simulation, is_missing: impl Fn(Name) -> bool) -> Remains {
         let lost_blocks = |iteration| {
-            let checkpoint = self.checkpoints.get(&sim.state(iteration))?;
-            Some(checkpoint.all_holders().filter(|holders| holders.is_empty()).count())
+            let state = sim.state(iteration);
+            let blocks = self.checkpoints.get(&state)?.plan().blocks();
+            Some(blocks.filter(|&block| is_missing(Name::Block(state.block(block)))).count())
         };
         let is_whole = |iteration: &Iteration| lost_blocks(*iteration) == Some(0);
-        let is_lost = |id: ParcelId| self.holders(Name::Parcel(id)).is_empty();
+        let is_lost = |id: ParcelId| is_missing(Name::Parcel(id));
         let parcels = sim.cohorts.values().flatten().filter(|it| is_lost(it.parcel));
         let mut lost = BTreeSet::from_iter(parcels.flat_map(|it| it.sequences.iter().flatten()));
         for ((_, sequence), assignment) in &sim.assignments {
@@ -182,7 +204,6 @@ impl Ledger {
         let mut lost_commits = Vec::from_iter(pinned.filter(|k| !is_whole(k)).map(|k| [k, k]));
         let retained = sim.committed.into_iter().flat_map(|newest| oldest..=newest);
         lost_commits.extend(retained.take_while(|k| !is_whole(k)).last().map(|k| [oldest, k]));
-        let module = &self.files[&sim.module_file];
         Remains {
             name: sim.name.clone(),
             committed: sim.committed,
@@ -192,7 +213,7 @@ impl Ledger {
             damaged_tags: damaged_tags.map(|(tag, _)| tag.clone()).collect(),
             lost_commits,
             lost_batches: lost.into_iter().map(batch_name).collect(),
-            is_model_lost: (0..module.pages).any(|page| module.holders_of(page).is_empty()),
+            is_model_lost: self.records_of(Name::Page(sim.module_file, 0)).any(&is_missing),
         }
     }
 }

@@ -70,7 +70,13 @@ fn appoint(view: &RunView, iteration: Iteration, mismatch: Mismatch) -> Decision
         return stop(view, iteration, &mismatch);
     };
     let (sim, message) = (&view.sim().name, describe(view.ledger, &mismatch));
-    tracing::warn!(sim, iteration, message, arbiter = arbiter.machine, "a third machine decides");
+    tracing::warn!(
+        sim,
+        iteration,
+        reason = message,
+        arbiter = arbiter.machine,
+        "a third machine decides"
+    );
     let (Mismatch { block, results }, arbiter) = (mismatch, arbiter.id);
     Decision::Dispute(view.id, Box::new(Dispute { iteration, block, results, arbiter }))
 }
@@ -84,7 +90,7 @@ fn best_arbiter<'a>(ledger: &'a Ledger, mismatch: &Mismatch) -> Option<&'a Membe
 
 fn stop(view: &RunView, iteration: Iteration, mismatch: &Mismatch) -> Decision {
     let message = describe(view.ledger, mismatch);
-    tracing::error!(sim = view.sim().name, iteration, message, "simulation failed");
+    tracing::error!(sim = view.sim().name, iteration, reason = message, "simulation failed");
     Decision::Mismatch(view.id, message)
 }
 

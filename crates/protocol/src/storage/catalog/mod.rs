@@ -5,6 +5,7 @@
 mod chains;
 mod damage;
 mod entry;
+mod inventory;
 mod recover;
 mod release;
 mod states;
@@ -20,6 +21,7 @@ use chains::{Chains, later, successor};
 pub(super) use damage::{drop_all_wrong_blocks, lose, suspect_stopped_runs};
 pub(crate) use damage::{drop_wrong_blocks, on_corruption};
 pub(super) use entry::Entry;
+pub use inventory::StoredRecords;
 pub(crate) use recover::{recover, recover_deferred};
 pub(super) use release::release_suspects;
 pub(crate) use release::{release_abandoned, release_leftovers, release_surplus, release_unwanted};
