@@ -67,10 +67,10 @@ class ClusterFolder:
         write_json(self._nodes, record)
 
     @contextlib.contextmanager
-    def locked(self) -> Iterator[None]:
+    def locked(self, lock: str = "nodes.lock") -> Iterator[None]:
         """Keeps other processes from changing the folder, where the file system has locks."""
         # NFS locks only a file that is open for writing.
-        with open(self.path / "nodes.lock", "a", opener=open_private) as file:
+        with open(self.path / lock, "a", opener=open_private) as file:
             try:
                 fcntl.flock(file, fcntl.LOCK_EX)
             except OSError as error:

@@ -12,6 +12,7 @@ import stratus
 from cluster import voting
 from cluster.cases import Case, assert_same_bits, eventually, nudging
 from cluster.voting import complaint
+from stratus import binary
 from stratus.client.credential import Credential
 from stratus.client.transport import Transport
 
@@ -196,3 +197,82 @@ def test_a_founder_that_restarts_alone_is_rescued_again():
         rescue(cluster)
         voting.start(rest)
         assert_continues(cluster)
+
+
+def test_a_replacement_stops_the_voters_from_before_two_rescues():
+    with stratus.LocalCluster(3, threads=1) as cluster:
+        start(cluster)
+        founder, *old = cluster.nodes
+        voting.cut_power(old)
+        rescue(cluster)
+        founder.kill()
+        founder.start()
+        rescue(cluster)
+        replacement = cluster.add_node()
+        founder.kill()
+        replacement.kill()
+        voting.start([replacement, *old])
+        for node in old:
+            eventually(lambda node=node: "a rescue has replaced" in complaint(node))
+
+
+def test_a_node_that_was_down_counts_as_a_holder_and_not_as_a_voter():
+    with stratus.LocalCluster(3, threads=1) as cluster:
+        start(cluster)
+        eventually(lambda: cluster.status()["lacking_copies"] == 0)
+        *lost, absent = cluster.nodes
+        absent.kill()
+        founder = cluster.add_node()
+        lost.append(cluster.add_node())
+        eventually(lambda: "down" in {node["status"] for node in cluster.status()["nodes"]})
+        eventually(lambda: ask(cluster, founder, "GET", "/v1/rescue")["has_log"])
+        eventually(
+            lambda: absent.address not in ask(cluster, founder, "GET", "/v1/rescue")["voters"]
+        )
+        voting.cut_power(lost)
+        absent.start()
+        report, _ = rescue(cluster)
+        assert "2 nodes survive" in report
+        assert "no surviving holder" not in report
+        assert "LOST" not in report
+        assert_continues(cluster)
+
+
+def test_the_report_does_not_count_a_copy_that_only_the_ledger_lists(tmp_path):
+    with stratus.LocalCluster(3, threads=1) as cluster:
+        survivor = cluster.nodes[0]
+        voting.copy_folder(survivor, tmp_path / "empty")
+        start(cluster)
+        eventually(lambda: cluster.status()["lacking_copies"] == 0)
+        with stratus.connect(survivor.url, cluster.token, discover=False) as client:
+            cluster.nodes[1].kill()
+            # This entry needs the survivor's log, which then has all the earlier ones.
+            client.open("cycle").tag("kept", 3)
+        voting.cut_power(cluster.nodes)
+        shutil.copy(tmp_path / "empty" / "records", survivor.dir)
+        survivor.start()
+        report = command(cluster, "rescue").stdout
+        assert "no commit is whole, so it is LOST" in report
+        assert "LOST: its compiled model" in report
+
+
+def test_the_last_ledger_outlasts_a_failed_order_and_a_new_installation(tmp_path, monkeypatch):
+    built, program = binary.path(), tmp_path / "stratus-node"
+    shutil.copy(built, program)
+    monkeypatch.setattr(binary, "path", lambda: program)
+    with stratus.LocalCluster(3, threads=1) as cluster:
+        start(cluster)
+        founder, *rest = cluster.nodes
+        voting.cut_power(rest)
+        survey = ask(cluster, founder, "GET", "/v1/rescue")
+        order = {"code": survey["code"], "survivors": [survey["disk"]]}
+        (founder.dir / "rescue-order.new").mkdir()
+        with pytest.raises(stratus.errors.ConflictError, match="cannot be changed"):
+            ask(cluster, founder, "POST", "/v1/rescue/found", order)
+        after = ask(cluster, founder, "GET", "/v1/rescue")
+        assert (after["code"], after["has_log"]) == (survey["code"], True)
+        (founder.dir / "rescue-order.new").rmdir()
+        program.unlink()
+        program.symlink_to(built)
+        rescued = ask(cluster, founder, "POST", "/v1/rescue/found", order)["cluster"]
+        eventually(lambda: ask(cluster, founder, "GET", "/v1/rescue")["cluster"] == rescued)

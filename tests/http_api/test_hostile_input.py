@@ -86,6 +86,8 @@ def test_uploads_are_refused_before_they_are_read_when_too_large_or_too_many(adm
         {"readers": ["ada:laptop"]},
         {"metadata": {"dimensions": ["x", "x"]}},
         {"metadata": {"coordinates": {"x": {"dimensions": ["x"], "values": [1]}}}},
+        {"metadata": {"coordinates": {"é" * 128: {"dimensions": [], "values": [1]}}}},
+        {"metadata": {"coordinates": {"a\0": {"dimensions": [], "values": [1]}}}},
         {"model": {}},
     ],
 )

@@ -3,6 +3,7 @@
 import socket
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import pytest
@@ -193,6 +194,57 @@ def test_a_job_drains_if_for_lack_of_a_leader_nobody_knows_which_nodes_are_up(su
     first.stop()
     eventually(lambda: all(node["status"] != "up" for node in cluster.status()["nodes"]))
     assert second.deployment.has_others(second.ips)
+
+
+def leave_under_slurm(job, say=print):
+    """Ends a running job as the Slurm launcher does. Returns whether that succeeded."""
+
+    def status(*_):
+        statuses = [node._process.poll() for node, _ in job.nodes]
+        return None if None in statuses else max(statuses)
+
+    step = SimpleNamespace(poll=status, wait=status)
+    return slurm._leave(job.deployment, job.ips, job, step, say)
+
+
+@pytest.fixture
+def direct_signals(monkeypatch):
+    monkeypatch.setattr(slurm, "_signal_step", lambda job, name: job.stop(drain=name == "TERM"))
+
+
+def running(submit, *numbers):
+    job = submit(*numbers)
+    job.start()
+    job.join()
+    return job
+
+
+@pytest.mark.usefixtures("direct_signals")
+def test_of_two_jobs_that_end_together_one_gets_the_whole_cluster(submit):
+    machines, said = [(1, 2), (3, 4)], [[], []]
+    jobs = [running(submit, *numbers) for numbers in machines]
+    jobs[0].join().simulation("kept", nudging(), Case().initial).run(2)
+    with ThreadPoolExecutor() as pool:
+        assert all(pool.map(leave_under_slurm, jobs, [lines.append for lines in said]))
+    (last,) = (it for it, lines in zip(machines, said, strict=True) if "Stopping" in lines[0])
+    assert running(submit, *last).join().open("kept").committed == 2
+
+
+@pytest.mark.usefixtures("direct_signals")
+def test_a_job_that_cannot_hand_over_fails_and_names_its_machines(submit):
+    first, _ = running(submit, 1, 2, 3), running(submit, 4)
+    first.join().simulation("kept", nudging(), Case().initial).run(2)
+    said = []
+    assert not leave_under_slurm(first, said.append)
+    assert "m1, m2, m3" in said[-1]
+
+
+@pytest.mark.parametrize("scratch", ["$UNSET_DISK", "${EMPTY_DISK}/stratus"])
+def test_scratch_needs_each_of_its_variables(scratch, tmp_path, monkeypatch):
+    monkeypatch.setenv("SLURMD_NODENAME", "m1")
+    monkeypatch.setenv("EMPTY_DISK", "")
+    with pytest.raises(stratus.LaunchError, match="_DISK, which m1 lacks"):
+        slurm.supervise(Deployment(tmp_path), scratch, "m1")
 
 
 def test_host_names_become_addresses_that_every_machine_can_reach(monkeypatch):

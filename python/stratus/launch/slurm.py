@@ -96,8 +96,7 @@ def serve(
     finally:
         # Also after a failure: the nodes that did join may hold data and votes.
         try:
-            with deployment.turn_to_leave():
-                has_left = _leave(deployment, ips, job, step, say)
+            has_left = _leave(deployment, ips, job, step, say)
         finally:
             for process in step, work:
                 if process is not None and process.poll() is None:
@@ -114,13 +113,14 @@ def _leave(
     say: Callable[[str], None],
 ) -> bool:
     """Ends the nodes. Returns false if they were to hand over, and the cluster still needs them."""
-    drain = step.poll() is None and deployment.has_others(machines)
-    say("Handing over to the other nodes." if drain else "Stopping. The data stays on disk.")
-    # A step that is still starting misses a signal.
-    while step.poll() is None:
-        _signal_step(job, "TERM" if drain else "INT")
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            step.wait(SIGNAL_EVERY_S)
+    with deployment.turn_to_leave():
+        drain = step.poll() is None and deployment.has_others(machines)
+        say("Handing over to the other nodes." if drain else "Stopping. The data stays on disk.")
+        # A step that is still starting misses a signal.
+        while step.poll() is None:
+            _signal_step(job, "TERM" if drain else "INT")
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                step.wait(SIGNAL_EVERY_S)
     deployment.leave(machines)
     # The step has the highest status of its tasks, which may be that of a machine lost long ago.
     status = step.poll()

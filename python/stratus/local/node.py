@@ -1,8 +1,11 @@
 """One node process of a local cluster, and the faults that it can be given."""
 
 import argparse
+import contextlib
 import http.client
 import ipaddress
+import json
+import logging
 import os
 import shutil
 import signal
@@ -27,7 +30,11 @@ from stratus.folder import (
 )
 
 JOIN_TIMEOUT_S = 300.0
+#: After this long, a wait for a node prints what the node is waiting for.
+SILENT_WAIT_S = 20.0
 LOG_TAIL_BYTES = 2000
+
+_log = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -135,7 +142,23 @@ class LocalNode:
 
     def wait(self, timeout_s: float | None = None) -> None:
         """Returns once the node has joined and caught up."""
-        self._await("join and catch up", lambda: self.health() == 200, timeout_s)
+        complaint, has_warned = "", False
+
+        def is_healthy() -> bool:
+            nonlocal complaint, has_warned
+            status, complaint = self._ask_health()
+            if complaint and not has_warned and time.monotonic() > warn_at:
+                has_warned = True
+                _log.warning("Node %d at %s is waiting: %s", self.index, self.url, complaint)
+            return status == 200
+
+        warn_at = time.monotonic() + SILENT_WAIT_S
+        try:
+            self._await("join and catch up", is_healthy, timeout_s)
+        except LaunchError as error:
+            if not complaint:
+                raise
+            raise LaunchError(f"{error}\nIts health check says: {complaint}") from None
 
     def kill(self) -> None:
         """Simulates a crash, with SIGKILL."""
@@ -184,12 +207,18 @@ class LocalNode:
 
     def health(self) -> int | None:
         """The HTTP status of the node's health check, or `None` if there is no response."""
+        return self._ask_health()[0]
+
+    def _ask_health(self) -> tuple[int | None, str]:
         connection = connection_to(self.url, self._home.trust, timeout_s=2)
         try:
             connection.request("GET", "/v1/health")
-            return connection.getresponse().status
+            response, complaint = connection.getresponse(), ""
+            with contextlib.suppress(ValueError, LookupError, TypeError):
+                complaint = json.load(response)["error"]["message"]
+            return response.status, complaint
         except (OSError, http.client.HTTPException):
-            return None
+            return None, ""
         finally:
             connection.close()
 
