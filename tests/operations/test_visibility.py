@@ -53,3 +53,11 @@ def test_readers_can_be_changed_and_refusals_are_logged(cluster):
     for words in ("/v1/tokens", "status=403"), ("method=GET", "status=403"), ("status=401",):
         assert any(all(word in line for word in words) for line in lines), words
     assert not any("stratus_guessed" in line for line in lines)
+
+
+def test_a_script_runs_again_and_leaves_changed_readers_alone(cluster):
+    cluster.open("forecast").set_readers("ada")
+    again = cluster.simulation("forecast", nudging(), Case().initial, priority=1, readers=["*"])
+    assert again.status()["readers"] == ["ada"]
+    with pytest.raises(stratus.ConflictError, match="set_readers"):
+        cluster.simulation("forecast", nudging(), Case().initial, readers=["bo"])

@@ -47,7 +47,7 @@ export function showBlocks(sim, blocks, { level, culprit, part, onPick }) {
   }
   const perCell = (seconds) => `${Number((seconds * 1e9).toPrecision(2)).toLocaleString("en")} ns`;
   if (least) legend($("map-legend"), RAMPS.load, perCell(least), `${perCell(most)} a cell`);
-  else $("map-legend").replaceChildren("Nothing has been timed yet.");
+  else $("map-legend").replaceChildren("The leader has no times for these blocks.");
   const marked = held.length ? ` · those of node ${culprit} are outlined` : "";
   $("map-note").textContent = count(blocks.length, "block") + marked;
   const cellAt = ({ offsetX, offsetY }) => [

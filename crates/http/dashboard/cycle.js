@@ -1,5 +1,6 @@
 // A simulation's cycle: how far it is, whether it will make its deadline, and if not, why.
 
+import { json } from "./node.js";
 import { $, count, duration, html, median, percent, svg } from "./page.js";
 
 const RECENT_ITERATIONS = 10;
@@ -8,50 +9,99 @@ const SLOW_FACTOR = 3;
 const SLOW_S = 1;
 const TALLEST_FACTOR = 8;
 
+/** Follows one simulation's cycles, with what a single status does not say. */
+export class Cycles {
+  #origin;
+  #askedAt;
+  #isAsking = false;
+  #last;
+
+  current(sim, deadlineS) {
+    this.#findOrigin(sim);
+    const [last, atS] = [this.#last, performance.now() / 1000];
+    const { from } = cycleOf(sim, { origin: this.#origin });
+    // No leader times an outage, so the page also uses its own clock.
+    const goesOn = last?.from === from && last.until === sim.until;
+    const isRunning = sim.status === "running";
+    const watchedS = goesOn ? last.elapsedS + (isRunning && last.isRunning) * (atS - last.atS) : 0;
+    const cycle = cycleOf(sim, { origin: this.#origin, deadlineS, watchedS });
+    this.#last = { from, until: sim.until, isRunning, atS, elapsedS: cycle.knownS };
+    return cycle;
+  }
+
+  /** Cycles count from the start of the oldest batch that takes part in the newest commit. */
+  async #findOrigin({ id, committed, batch_count: batches, status }) {
+    const at = `${committed} ${batches} ${status}`;
+    if (!batches || committed === null || this.#isAsking || this.#askedAt === at) return;
+    this.#isAsking = true;
+    const history = (query) => json(`simulations/~${id}/history?${query}`);
+    try {
+      const [commit] = (await history(`from_iteration=${committed}&commits=1&batches=0`)).commits;
+      const sequence = Math.min(commit?.sequences[0] ?? 0, batches - 1);
+      const [batch] = (await history(`from_sequence=${sequence}&commits=0&batches=1`)).batches;
+      const hasBegun = batch?.first_iteration <= committed + (status === "running");
+      if (hasBegun) this.#origin = batch.first_iteration - 1;
+      this.#askedAt = at;
+    } catch {
+      // The history needs a leader. The next status asks again.
+    } finally {
+      this.#isAsking = false;
+    }
+  }
+}
+
 /** A cycle is one lifetime of a batch, and is timed while it has an iteration due. */
-export function cycleOf(sim, deadlineS) {
+export function cycleOf(sim, { origin = sim.first, deadlineS, watchedS = 0 } = {}) {
   const committed = sim.committed ?? 0;
   const length = sim.model.lifetime > 1 ? sim.model.lifetime : Infinity;
-  const inside = Math.max(committed < sim.until ? committed : committed - 1, 0);
-  const from = inside - (inside % length);
-  const to = Math.min(from + length, sim.until);
+  const inside = Math.max(committed < sim.until ? committed : committed - 1, origin);
+  const start = length < Infinity ? inside - ((inside - origin) % length) : 0;
+  const [from, to] = [Math.max(start, sim.first), Math.min(start + length, sim.until)];
   const seconds = (iterations) => iterations.map((each) => each.duration_s);
   const paceS = median(seconds(sim.iterations.slice(-RECENT_ITERATIONS)));
   const timed = seconds(sim.iterations.filter((each) => each.iteration > from));
   const holdup = sim.status === "running" ? sim.waiting_for[0] : undefined;
   const waitedS = holdup?.waited_s ?? 0;
   // A new leader has no durations for earlier iterations, so estimate them.
-  const untimedS = Math.max(committed - from - timed.length, 0) * (paceS ?? 0);
-  const elapsedS = timed.reduce((a, b) => a + b, untimedS + waitedS);
+  const untimed = Math.max(committed - from - timed.length, 0);
+  const timedS = timed.reduce((a, b) => a + b, waitedS);
+  const knownS = Math.max(timedS, watchedS);
+  const elapsedS = Math.max(timedS + untimed * (paceS ?? 0), knownS);
   const expectedS = paceS && elapsedS + (to - committed) * paceS - Math.min(waitedS, paceS);
   const slowS = Math.max(SLOW_S, SLOW_FACTOR * (paceS ?? 0));
   return {
-    ...{ from, to, committed, paceS, slowS, waitedS, elapsedS, expectedS, deadlineS },
+    ...{ from, to, committed, paceS, slowS, waitedS, knownS, elapsedS, expectedS, deadlineS },
+    isFullyTimed: untimed === 0,
     holdup: waitedS > slowS ? holdup : undefined,
     overdue: expectedS > deadlineS,
   };
 }
 
-export function showCycle(sim, cycle, nodes) {
+export function showCycle(sim, cycle, status) {
   $("name").textContent = sim.name;
   Object.assign($("status"), { textContent: sim.status, className: `pill ${sim.status}` });
   const facts = [`${sim.shape.join(" × ")} cells`, sim.owner];
   if (sim.priority) facts.push(`priority ${sim.priority}`);
   if (sim.digest) facts.push(`digest ${sim.digest}`);
   $("facts").textContent = facts.join(" · ");
-  [$("verdict").className, $("verdict").textContent] = verdict(sim, cycle, nodes);
+  [$("verdict").className, $("verdict").textContent] = verdict(sim, cycle, status);
   showFigures(sim, cycle);
   showGauges(cycle);
   showTimes(sim, cycle);
 }
 
-function verdict(sim, { committed, holdup, overdue, expectedS, deadlineS }, nodes) {
+function verdict(sim, cycle, { nodes, leader }) {
+  const { committed, holdup, overdue, expectedS, deadlineS, isFullyTimed } = cycle;
   if (sim.failure) {
     return ["failed", `Iteration ${sim.failure.iteration} failed: ${sim.failure.message}`];
   }
   if (sim.status === "loading") return ["idle", "Its initial state is being loaded."];
+  if (sim.status === "restoring") return ["idle", "It is being restored from the archive."];
   if (sim.status === "idle") {
     return ["idle", `Iteration ${committed} is committed, and no more are due.${absent(nodes)}`];
+  }
+  if (leader === null) {
+    return ["failed", `Stalled after iteration ${committed}, since no leader is in reach.`];
   }
   if (holdup) {
     const machine = nodes.find((node) => node.id === holdup.node)?.machine;
@@ -61,6 +111,9 @@ function verdict(sim, { committed, holdup, overdue, expectedS, deadlineS }, node
   }
   const margin = duration(Math.abs(deadlineS - expectedS));
   if (overdue) return ["late", `At this pace it misses its deadline by ${margin}.${absent(nodes)}`];
+  if (deadlineS && !isFullyTimed) {
+    return ["idle", `Committing. It may be late: part of the cycle has no times.${absent(nodes)}`];
+  }
   const outlook = deadlineS && expectedS ? `On time, with ${margin} to spare.` : "Committing.";
   return ["good", outlook + absent(nodes)];
 }

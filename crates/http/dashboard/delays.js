@@ -3,6 +3,11 @@
 import { $, duration, html, percent } from "./page.js";
 
 const PARTS = ["computing", "link", "disk", "silent", "waiting"];
+const MAX_EVENTS = 50;
+// Two nodes note one event at slightly different times.
+const SAME_EVENT_S = 3;
+
+let events = [];
 
 export function showSlowest({ slowest }, nodes) {
   $("slowest-note").textContent = slowest
@@ -26,7 +31,11 @@ export function showSlowest({ slowest }, nodes) {
   $("slowest").replaceChildren(...(slowest?.nodes ?? []).flatMap(row));
 }
 
-export function showEvents({ events }) {
+/** Each node knows only what it has seen since it started, and a relay asks several nodes. */
+export function showEvents({ events: reported }) {
+  const isSame = (a, b) => a.text === b.text && Math.abs(a.time_s - b.time_s) < SAME_EVENT_S;
+  const added = reported.filter((event) => !events.some((known) => isSame(event, known)));
+  events = [...added, ...events].sort((a, b) => b.time_s - a.time_s).slice(0, MAX_EVENTS);
   const item = ({ time_s: timeS, text }) => {
     const time = new Date(1000 * timeS).toISOString().slice(0, 19).replace("T", " ");
     return html("div", {}, html("small", {}, `${time} UTC`), " ", text);

@@ -1,24 +1,29 @@
 // Signs in, asks for the cluster's status once a second, and shows it.
 
-import { cycleOf, showCycle } from "./cycle.js";
+import { Cycles, cycleOf, showCycle } from "./cycle.js";
 import { showEvents, showSlowest } from "./delays.js";
 import { Maps } from "./maps.js";
 import { Refusal, isRelayed, json, token } from "./node.js";
 import { showNodes } from "./nodes.js";
 import { $, html, percent } from "./page.js";
 import { save } from "./snapshot.js";
-import { showStatistics } from "./statistics.js";
+import { forgetStatistics, showStatistics } from "./statistics.js";
 
 const STATUS_EVERY_MS = 1000;
 const STATUS_TIMEOUT_MS = 6000;
 
 let maps;
+let cycles;
+let shownIdentity;
 let latest;
 let isWatching = isRelayed || Boolean(token.get());
 
 function signIn(refusal = "") {
   isWatching = false;
   token.forget();
+  latest = undefined;
+  forgetSimulation();
+  $("simulations").replaceChildren();
   $("board").hidden = $("leave").hidden = $("save").hidden = true;
   $("login").hidden = false;
   $("refusal").textContent = refusal;
@@ -50,7 +55,7 @@ function complain(error) {
   if (error instanceof Refusal) return void ($("trouble").textContent = error.message);
   if (isRelayed) {
     // Once the relay has ended, anybody can listen at its port.
-    isWatching = error.name === "TimeoutError";
+    isWatching = error.name === "TimeoutError" || !navigator.onLine;
     $("trouble").textContent = isWatching
       ? "The cluster does not answer."
       : "This link has ended. Run `stratus dashboard` for a new one.";
@@ -66,28 +71,47 @@ function show() {
   // By default, show the simulation with the highest priority, and then the oldest running one.
   const rank = (sim) => 2 * sim.priority + (sim.status === "running");
   const listed = latest.simulations.toSorted((a, b) => b.priority - a.priority || a.id - b.id);
-  const sim =
-    listed.find(({ id }) => location.hash === `#${id}`) ??
-    listed.toSorted((a, b) => rank(b) - rank(a))[0];
-  $("simulations").replaceChildren(...listed.map((each) => link(each, each === sim)));
+  const sim = location.hash
+    ? listed.find(({ id }) => location.hash === `#${id}`)
+    : listed.toSorted((a, b) => rank(b) - rank(a))[0];
+  const focused = $("simulations").querySelector(":focus")?.hash;
+  const links = listed.map((each) => link(each, each === sim));
+  $("simulations").replaceChildren(...links);
+  links.find(({ hash }) => hash === focused)?.focus({ preventScroll: true });
   $("empty").hidden = Boolean(sim);
+  $("empty").textContent = location.hash
+    ? "The simulation of this link is gone, or this token may not read it."
+    : "There is no simulation that this token may read.";
   document.querySelectorAll(".of-simulation").forEach((card) => (card.hidden = !sim));
   showEvents(latest);
+  if (sim?.identity !== shownIdentity) forgetSimulation();
+  shownIdentity = sim?.identity;
   if (!sim) return showNodes(latest);
-  if (maps?.id !== sim.id) select(sim);
-  const cycle = cycleOf(sim, maps.metadata?.deadline_s ?? undefined);
+  if (!maps) select(sim);
+  const cycle = cycles.current(sim, maps.metadata?.deadline_s ?? undefined);
   const culprit = cycle.holdup?.node ?? undefined;
   document.title = `${sim.name}: ${sim.committed ?? 0} of ${sim.until} · Stratus`;
-  showCycle(sim, cycle, latest.nodes);
+  showCycle(sim, cycle, latest);
   showNodes(latest, culprit);
   showSlowest(sim, latest.nodes);
   showStatistics(sim);
   maps.update?.(sim, culprit);
 }
 
+/** Removes all that the page has of the simulation that it has been showing. */
+function forgetSimulation() {
+  maps?.close?.();
+  [maps, cycles, document.title] = [undefined, new Cycles(), "Stratus"];
+  forgetStatistics();
+  const filled = "h2, p, dl, select, output, .pill, .legend, .list, #gauges, #times";
+  for (const card of document.querySelectorAll(".of-simulation")) {
+    card.querySelectorAll(filled).forEach((element) => element.replaceChildren());
+    card.querySelectorAll("canvas").forEach((it) => it.replaceWith(html("canvas", { id: it.id })));
+  }
+}
+
 /** A description needs a leader. The rest of the page does not wait for it. */
 async function select({ id }) {
-  maps?.close?.();
   const pending = (maps = { id });
   const description = await json(`simulations/~${id}`).catch(() => undefined);
   if (maps !== pending) return;

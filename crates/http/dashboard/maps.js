@@ -17,6 +17,7 @@ export class Maps {
   #due = { blocks: 0, slice: 0 };
   #centre;
   #culprit;
+  #field;
   #shown;
   #sim;
 
@@ -31,11 +32,16 @@ export class Maps {
     $("levels").hidden = levels === 1;
     $("field").onchange = $("level").oninput = () => this.#changed();
     fit($("slice"), rows, columns);
-    ["slice-legend", "slice-note"].forEach((id) => $(id).replaceChildren());
+    const [, up, across] = onThreeAxes(sim.metadata.dimensions).map((dimension) => {
+      const values = sim.metadata.coordinates[dimension]?.values ?? [];
+      return values[0] > values.at(-1) ? -1 : 1;
+    });
+    ["slice", "map"].forEach((id) => ($(id).style.scale = `${across} ${up}`));
   }
 
   close() {
     this.#closed = true;
+    $("field").onchange = $("level").oninput = null;
   }
 
   update(sim, culprit) {
@@ -91,9 +97,14 @@ export class Maps {
 
   async #fetchSlice() {
     const [wanted, field] = [this.#wanted(), $("field").value];
+    if (field !== this.#field) {
+      $("slice").getContext("2d").reset();
+      $("slice-legend").replaceChildren();
+      [this.#field, this.#shown] = [field, undefined];
+    }
     const slice = await readSlice(this.#sim, field, this.#part());
     if (this.#closed) return;
-    showSlice(slice, this.metadata.fields[field]?.units);
+    showSlice(slice, this.metadata.fields[slice.field]?.units);
     this.#shown = wanted;
   }
 

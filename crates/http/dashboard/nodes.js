@@ -64,5 +64,6 @@ const role = (node) => (node.leader ? "leader" : node.voter ? "voter" : "");
 function doing({ status, cause, activity, silent_s: silentS, waits_for: awaited }) {
   if (status !== "up" && silentS > 2) return `silent for ${duration(silentS)}`;
   if (activity !== "waiting" || cause) return cause ?? activity ?? "no report";
+  if (awaited.length === 0) return "waiting";
   return `waiting for ${awaited.length === 1 ? `node ${awaited[0]}` : `${awaited.length} nodes`}`;
 }

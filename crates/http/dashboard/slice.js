@@ -6,6 +6,7 @@ import { $ } from "./page.js";
 
 // Reading takes the cluster's time, so of a larger grid only a part is shown.
 const MAX_CELLS = 1 << 19;
+const MISSING = [128, 128, 128, 255];
 const ARRAYS = { f4: Float32Array, f8: Float64Array, i4: Int32Array, i8: BigInt64Array };
 
 /** The cells to show: a whole level if it is small enough, or else those round `[y, x]`. */
@@ -23,26 +24,29 @@ export function partOf(sim, level, [y, x]) {
   return { low: [level, y0, x0], high: [level + 1, y1, x1] };
 }
 
-export async function readSlice(sim, field, part) {
+export async function readSlice(sim, element, part) {
+  const [, field, member] = element.match(/^(.*?)(?:\[(\d+)\])?$/);
+  const members = member && { members: [member, Number(member) + 1] };
   const commits = `simulations/~${sim.id}/iterations`;
   const { iteration } = await json(`${commits}/newest/pin`, { method: "POST" });
   const [low, high] = [part.low, part.high].map((corner) => corner.slice(-sim.shape.length));
   const answer = await ask(
-    `${commits}/${iteration}/cells?${new URLSearchParams({ low, high, field })}`,
+    `${commits}/${iteration}/cells?${new URLSearchParams({ low, high, field, ...members })}`,
   );
-  const { dtype } = sim.model.state.find(({ name }) => name === field);
+  const { dtype } = sim.model.state.find(({ name }) => name === element);
   const values = Float64Array.from(new ARRAYS[dtype](await answer.arrayBuffer()), Number);
-  return { iteration, part, values };
+  return { iteration, field, part, values };
 }
 
 export function showSlice({ iteration, part, values }, units = "") {
   const [rows, columns] = [1, 2].map((axis) => part.high[axis] - part.low[axis]);
-  const [ramp, low, high] = scale(values);
+  const finite = values.filter(Number.isFinite);
+  const [ramp, low, high] = scale(finite.length ? finite : [0]);
   const palette = Array.from({ length: 256 }, (_, step) => [...colour(ramp, step / 255), 255]);
   const image = new ImageData(columns, rows);
   values.forEach((value, index) => {
     const step = Math.round((255 * (value - low)) / (high - low)) || 0;
-    image.data.set(palette[step], 4 * index);
+    image.data.set(Number.isFinite(value) ? palette[step] : MISSING, 4 * index);
   });
   const cells = new OffscreenCanvas(columns, rows);
   cells.getContext("2d").putImageData(image, 0, 0);
@@ -50,9 +54,14 @@ export function showSlice({ iteration, part, values }, units = "") {
   context.imageSmoothingEnabled = canvas.width < 4 * columns;
   context.scale(1, -1);
   context.drawImage(cells, 0, -canvas.height, canvas.width, canvas.height);
-  const short = (value) => `${Number(value.toPrecision(3))}`;
-  legend($("slice-legend"), ramp, short(low), `${short(high)} ${units}`);
-  $("slice-note").textContent = `iteration ${iteration}`;
+  // The legend has three digits, or as many as show two digits of the range.
+  const extra = Math.ceil(Math.log10(Math.max(-low, high) / (high - low)));
+  const digits = high > low ? Math.min(Math.max(extra + 2, 3), 17) : 7;
+  const short = (value) => `${Number(value.toPrecision(digits))}`;
+  if (finite.length) legend($("slice-legend"), ramp, short(low), `${short(high)} ${units}`);
+  else $("slice-legend").replaceChildren();
+  const missing = finite.length < values.length ? " · grey cells have no value" : "";
+  $("slice-note").textContent = `iteration ${iteration}${missing}`;
 }
 
 /** A field that swings well to both sides of zero is centred on it. */

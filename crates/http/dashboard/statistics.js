@@ -26,6 +26,11 @@ export async function showStatistics({ id, committed, model }) {
   draw();
 }
 
+export function forgetStatistics() {
+  [shown, commits] = [{}, []];
+  draw();
+}
+
 function draw() {
   const points = commits
     .map(({ iteration, statistics }) => [iteration, statistics[$("statistic").value]])

@@ -2,7 +2,7 @@
 //!
 //! The child is this same program, started with a hidden subcommand. It talks to the node through
 //! its standard input and output, in frames: a 32-bit length and then that many bytes. This limits
-//! resources. It is not a sandbox, since the child has the node's user id.
+//! resources. The child has the node's user id, so only `confinement` makes it a sandbox.
 
 use std::fs::File;
 use std::io::{self, BufWriter, Read, Write};

@@ -185,6 +185,7 @@ class Cluster:
             fingerprinted,
             is_fully_hashed,
             retained,
+            shared,
             stated_shape,
         )
         from stratus.client.iterations import positive
@@ -217,7 +218,7 @@ class Cluster:
             notes["time"] = asdict(TimeAxis.of(start, step))
         options["keep_every"] = None if keep_every is None else positive("keep_every", keep_every)
         definition = define(model, source, existing, grid, shape, periodic, options, notes)
-        definition = retained(definition, existing, retention)
+        definition = shared(retained(definition, existing, retention), existing, readers)
         definition = fingerprinted(definition, existing, source, is_shared)
         with explaining_conflict(existing):
             description = self._transport.change("PUT", path, definition, kind="create")

@@ -1,0 +1,31 @@
+"""The process that parses users' tables runs under a seccomp filter."""
+
+import contextlib
+from pathlib import Path
+
+import psutil
+
+import stratus
+from cluster.cases import Case, eventually, nudging
+
+
+def restrictions(pid):
+    lines = Path(f"/proc/{pid}/status").read_text().splitlines()
+    return [line for line in lines if line.startswith("Seccomp")]
+
+
+def test_a_decoder_has_a_filter_that_its_node_lacks():
+    with stratus.LocalCluster(2, threads=1) as cluster:
+        sim = cluster.simulation("fed", nudging(), Case().initial)
+
+        def has_confined_decoder():
+            sim.observe(Case().batch(0), id=str(sim.status()["batch_count"]))
+            with contextlib.suppress(psutil.Error, OSError):
+                return any(
+                    "decode" in child.cmdline() and restrictions(child.pid) != restrictions(it.pid)
+                    for it in cluster.nodes
+                    for child in psutil.Process(it.pid).children()
+                )
+            return False
+
+        eventually(has_confined_decoder)
