@@ -8,6 +8,10 @@ use crate::{Ack, Index, Iteration, SimId};
 /// It leaves room for a simulation's failure, and for the advice that follows it.
 const MAX_MESSAGE_BYTES: usize = FAILURE_BYTES as usize + 1024;
 
+/// The words by which [`Error::lacks_room`] knows a refusal. Logs keep errors as a kind and a text.
+pub(crate) const DISKS_ARE_FULL: &str = "the disks are full";
+pub(crate) const POOL_IS_FULL: &str = "over their shared limit";
+
 /// A command's result, or the reason why it was refused.
 pub type CommandResult = Result<Applied, Error>;
 
@@ -67,6 +71,9 @@ pub enum Error {
          batches"
     )]
     CrowdedOut,
+    /// The user has lost the right to do this since it was checked.
+    #[error("{0}")]
+    Forbidden(String),
 }
 
 impl Error {
@@ -82,6 +89,7 @@ impl Error {
             | Failed(message)
             | TooLarge(message)
             | BatchTooLarge(message)
+            | Forbidden(message)
             | Busy(message)
             | Unavailable(message) => {
                 message.truncate(message.floor_char_boundary(MAX_MESSAGE_BYTES));
@@ -90,6 +98,12 @@ impl Error {
             StaleCall(_) | Revoked | CrowdedOut => {}
         }
         self
+    }
+
+    /// Whether nothing was done for lack of room, which may come with an expiry or a machine.
+    pub fn lacks_room(&self) -> bool {
+        let Error::Unavailable(message) = self else { return false };
+        [DISKS_ARE_FULL, POOL_IS_FULL].iter().any(|words| message.contains(words))
     }
 
     /// Whether the client is to try again.
