@@ -67,12 +67,12 @@ def test_a_wait_for_a_node_says_what_the_cluster_needs(monkeypatch, caplog):
         emptied.wipe()
         voting.start(cluster.nodes)
         voting.declaration(other, emptied)
-        eventually(lambda: "declare-lost" in voting.complaint(emptied))
         monkeypatch.setattr(local_node, "SILENT_WAIT_S", 0)
+        monkeypatch.setattr(local_node, "JOIN_TIMEOUT_S", 0.5)
 
         def is_advised():
             with pytest.raises(stratus.LaunchError) as failure:
-                emptied.wait(0.1)
-            return "says: " in str(failure.value) and "declare-lost" in caplog.text
+                cluster.wait()
+            return "declare-lost" in str(failure.value) and "declare-lost" in caplog.text
 
         eventually(is_advised)

@@ -10,9 +10,10 @@ import os
 import shutil
 import signal
 import subprocess
+import threading
 import time
 import warnings
-from collections.abc import Callable
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
@@ -30,11 +31,9 @@ from stratus.folder import (
 )
 
 JOIN_TIMEOUT_S = 300.0
-#: After this long, a wait for a node prints what the node is waiting for.
+#: After this long, a wait prints what the nodes are waiting for.
 SILENT_WAIT_S = 20.0
 LOG_TAIL_BYTES = 2000
-
-_log = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -142,23 +141,7 @@ class LocalNode:
 
     def wait(self, timeout_s: float | None = None) -> None:
         """Returns once the node has joined and caught up."""
-        complaint, has_warned = "", False
-
-        def is_healthy() -> bool:
-            nonlocal complaint, has_warned
-            status, complaint = self._ask_health()
-            if complaint and not has_warned and time.monotonic() > warn_at:
-                has_warned = True
-                _log.warning("Node %d at %s is waiting: %s", self.index, self.url, complaint)
-            return status == 200
-
-        warn_at = time.monotonic() + SILENT_WAIT_S
-        try:
-            self._await("join and catch up", is_healthy, timeout_s)
-        except LaunchError as error:
-            if not complaint:
-                raise
-            raise LaunchError(f"{error}\nIts health check says: {complaint}") from None
+        self._await("join and catch up", lambda: self.health() == 200, timeout_s)
 
     def kill(self) -> None:
         """Simulates a crash, with SIGKILL."""
@@ -274,3 +257,27 @@ class LocalNode:
         return LaunchError(
             f"Node {self.index} {what}. {self.log} ends:\n{tail.decode(errors='replace')}"
         )
+
+
+@contextlib.contextmanager
+def explaining_wait(nodes: Sequence[LocalNode]) -> Iterator[None]:
+    """Shows what the nodes are waiting for, if the wait inside is long or fails."""
+
+    def reason() -> str:
+        said = [f"{it.url} says: {why}" for it in nodes if (why := it._ask_health()[1])]
+        # Only a voter knows which command ends the wait.
+        return max(said, key=lambda it: "`stratus " in it, default="")
+
+    def warn() -> None:
+        if why := reason():
+            logging.getLogger(__name__).warning("The nodes are not ready yet. %s", why)
+
+    timer = threading.Timer(SILENT_WAIT_S, warn)
+    timer.daemon = True
+    timer.start()
+    try:
+        yield
+    except LaunchError as error:
+        raise LaunchError(f"{error}\n{reason()}".rstrip()) from None
+    finally:
+        timer.cancel()
