@@ -1,6 +1,6 @@
 # 3737. After a rescue that was begun again, the old voters are not stopped, and go on as a second cluster
 
-Status: open
+Status: current
 
 - **Who found it:** An outside test of the operator's tools.
 - **Class:** wrong answer, and lost data (what they acknowledge is lost when they are emptied).
@@ -10,3 +10,6 @@ Status: open
 - **Cause:** a node remembers one former cluster. `crates/node/src/cluster_identity.rs:149-151` (`replace_id`) deletes the earlier `rescued-from-*`, and `Header.former` (line 52, checked at 187) has one id. After the second attempt it names the id of the first attempt, which nobody else ever had. `python/stratus/cli/rescue.py:104-107` follows only one step too.
 - **Also, from reading:** a replacement that joins with an empty folder has no former id (`bind`, line 161), so it supersedes nobody, and the guard is gone once the survivors have been drained. A rescue that is interrupted twice before the others have moved should end in "several clusters".
 - **Showed:** 2 of 2; the control passed. The script takes about 100 s.
+- **Fix:** A folder keeps every id that its cluster has had, each message names them all, and the nodes of one cluster learn them from each other. The command follows all of them.
+- **Test:** `test_a_replacement_stops_the_voters_from_before_two_rescues`
+- **Cost:** Up to 10 bytes in each message for each rescue. An id that an earlier release has already deleted stays unknown.

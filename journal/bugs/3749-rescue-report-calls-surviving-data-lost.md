@@ -1,6 +1,6 @@
 # 3749. The rescue's report calls a simulation, its batches and its model LOST, though a survivor holds them all
 
-Status: open
+Status: current
 
 - **Who found it:** An outside test of the operator's tools.
 - **Class:** wrong answer. An operator who believes it deletes the simulation, or restores an older archive instead, as step 3 advises.
@@ -10,3 +10,6 @@ Status: open
 - **Cause:** the report counts only the holders that the ledger lists (`crates/ledger/src/log/rescue.rs:159-186`, `crates/node/src/rescue.rs:127-134`). A node is struck from those lists when it is marked down (`crates/ledger/src/members/member.rs:416-417`), and offers its disk again only when it joins, after the rescue. The survey does not ask the survivors what they hold.
 - **Also, from reading:** the second report of an interrupted rescue has the same fault, if the founder has led for 10 s and marked the others down. The opposite error follows too: a listed holder whose disk is old counts as having the data.
 - **Showed:** 2 of 2; the control passed.
+- **Fix:** The founder lists the records that its ledger needs, each survivor lists those on its disk, and the report compares them, with the digests and abandoned blocks that a join would check. Sending the lists to the founder instead could have exceeded the limit on a request, so the command compares them.
+- **Test:** `test_a_node_that_was_down_counts_as_a_holder_and_not_as_a_voter`, `test_the_report_does_not_count_a_copy_that_only_the_ledger_lists`
+- **Cost:** The report waits up to a minute for restarted survivors to verify their tables.

@@ -13,6 +13,7 @@ from cluster import voting
 from cluster.cases import Case, assert_same_bits, eventually, nudging
 from cluster.voting import complaint
 from stratus import binary
+from stratus.cli.rescue import _choose
 from stratus.client.credential import Credential
 from stratus.client.transport import Transport
 
@@ -276,3 +277,17 @@ def test_the_last_ledger_outlasts_a_failed_order_and_a_new_installation(tmp_path
         program.symlink_to(built)
         rescued = ask(cluster, founder, "POST", "/v1/rescue/found", order)["cluster"]
         eventually(lambda: ask(cluster, founder, "GET", "/v1/rescue")["cluster"] == rescued)
+
+
+@pytest.mark.parametrize(
+    ("voters", "formers"), [("abcd", []), ("a", [7])], ids=["former", "recruit"]
+)
+def test_only_the_logs_of_voters_count_against_a_rescue(voters, formers):
+    def survey(name):
+        members = [{"disk": it, "address": it} for it in "abcde"]
+        own = {"url": name, "address": name, "disk": name, "rank": [name == "a"], "epoch": None}
+        state = {"has_leader": False, "has_log": True, "is_refusing": False, "epochs": []}
+        known = {"cluster": 1, "former_clusters": formers, "voters": [*voters], "members": members}
+        return own | state | known
+
+    assert _choose([survey("a"), survey("e")]) == (survey("a"), [survey("e")])

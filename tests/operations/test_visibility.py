@@ -61,3 +61,20 @@ def test_a_script_runs_again_and_leaves_changed_readers_alone(cluster):
     assert again.status()["readers"] == ["ada"]
     with pytest.raises(stratus.ConflictError, match="set_readers"):
         cluster.simulation("forecast", nudging(), Case().initial, readers=["bo"])
+
+
+def test_a_run_behind_the_forecast_blames_no_healthy_node(cluster):
+    initial = dict.fromkeys(Case().initial, 1)
+    behind = cluster.simulation("behind", nudging(), initial, shape=(16, 256, 256))
+    for sim in cluster.open("forecast"), behind:
+        sim.run(10**6, wait=False)
+
+    holdups = []
+
+    def has_committed_twice():
+        status = next(it for it in cluster.status()["simulations"] if it["name"] == "behind")
+        holdups.extend(status["waiting_for"])
+        return holdups and status["committed"] >= 2
+
+    eventually(has_committed_twice)
+    assert not [it for it in holdups if it["node"] is not None and "reported" not in it["reason"]]
