@@ -141,7 +141,7 @@ def test_north_is_up_and_a_narrow_range_has_enough_digits(cluster, page, expect)
 def test_members_and_fields_with_missing_values_are_drawn(cluster, page, expect):
     gappy = np.arange(64, dtype="f4").reshape(8, 8)
     gappy[3, 3] = np.nan
-    model, initial = counter(u="f4[3]", gappy="f4?"), {"t": 0, "u": 7, "gappy": gappy}
+    model, initial = counter(u=("f4", 3), gappy="f4?"), {"t": 0, "u": 7, "gappy": gappy}
     visit(page, cluster, cluster.simulation("members", model, initial, shape=(8, 8)))
     page.select_option("#field", "u[1]")
     expect(page.locator("#slice-legend")).to_have_text("77")
