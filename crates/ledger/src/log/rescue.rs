@@ -13,7 +13,7 @@ use stratus_grid::Block;
 
 use crate::{
     DiskId, Format, Incarnation, Index, Iteration, Ledger, Log, Member, Name, NodeHealth, ParcelId,
-    SimId, Simulation, formats,
+    Run, SimId, Simulation, formats,
 };
 
 /// More entries, joins or simulations than any abandoned tail has.
@@ -170,6 +170,24 @@ impl Ledger {
             let is_loaded = id.iteration == it.from && it.loaded.contains(&id.block);
             it.sim == id.sim && it.from <= id.iteration && stored_at < it.at && !is_loaded
         })
+    }
+
+    /// Whether a run has not committed since its blocks were abandoned, as by a rescue, and cannot
+    /// until a node brings back its model, a batch or a whole commit. Nothing should wait for it.
+    pub fn is_stranded(&self, run: &Run) -> bool {
+        let Some(last) = self.abandoned_since(run.sim, Index(0)).last() else { return false };
+        let sim = &self.simulations[&run.sim];
+        if self.format() < Format::V10 || Some(last.from) <= sim.committed {
+            return false;
+        }
+        let is_whole = |iteration: &Iteration| {
+            let checkpoint = self.checkpoints.get(&sim.state(*iteration));
+            checkpoint.is_some_and(|it| it.all_holders().all(|holders| !holders.is_empty()))
+        };
+        let observed = sim.live(run.done + 1).flat_map(|(_, refs)| refs).map(|it| it.parcel);
+        let model = self.records_of(Name::Page(sim.module_file, 0));
+        !(is_whole(&run.done) || sim.anchors.range(..=run.done).rev().any(is_whole))
+            || model.chain(observed.map(Name::Parcel)).any(|name| self.holders(name).is_empty())
     }
 
     /// The least index at which a record can have been stored without being abandoned.
