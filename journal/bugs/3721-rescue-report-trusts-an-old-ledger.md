@@ -9,5 +9,5 @@ Status: current
 - **Cause** (1fa55793): `crates/ledger/src/log/rescue.rs:109,159` take the ledger's holders for the truth. The survey (`crates/node/src/rescue.rs`) asks no survivor what it has, nor how new its records are.
 - **Showed:** 2 of 2; the control passes
 - **Fix:** The founder lists the records that its ledger needs, each survivor lists those on its disk, and the report compares them, with the digests and abandoned blocks that a join would check. Sending the lists to the founder instead could have exceeded the limit on a request, so the command compares them.
-- **Test:** `test_a_node_that_was_down_counts_as_a_holder_and_not_as_a_voter`, `test_the_report_does_not_count_a_copy_that_only_the_ledger_lists`
+- **Test:** `test_the_report_follows_the_disks_and_not_the_ledgers_holders`
 - **Cost:** The report waits up to a minute for restarted survivors to verify their tables.

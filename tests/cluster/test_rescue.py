@@ -217,44 +217,33 @@ def test_a_replacement_stops_the_voters_from_before_two_rescues():
             eventually(lambda node=node: "a rescue has replaced" in complaint(node))
 
 
-def test_a_node_that_was_down_counts_as_a_holder_and_not_as_a_voter():
+def test_the_report_follows_the_disks_and_not_the_ledgers_holders(tmp_path):
     with stratus.LocalCluster(3, threads=1) as cluster:
+        founder, second, absent = cluster.nodes
+        voting.copy_folder(founder, tmp_path / "empty")
         start(cluster)
-        eventually(lambda: cluster.status()["lacking_copies"] == 0)
-        *lost, absent = cluster.nodes
+        ask(cluster, founder, "GET", "/v1/simulations")
+        eventually(lambda: ask(cluster, founder, "GET", "/v1/status")["lacking_copies"] == 0)
         absent.kill()
-        founder = cluster.add_node()
-        lost.append(cluster.add_node())
-        eventually(lambda: "down" in {node["status"] for node in cluster.status()["nodes"]})
-        eventually(lambda: ask(cluster, founder, "GET", "/v1/rescue")["has_log"])
-        eventually(
-            lambda: absent.address not in ask(cluster, founder, "GET", "/v1/rescue")["voters"]
-        )
-        voting.cut_power(lost)
-        absent.start()
-        report, _ = rescue(cluster)
-        assert "2 nodes survive" in report
-        assert "no surviving holder" not in report
-        assert "LOST" not in report
-        assert_continues(cluster)
+        added = cluster.add_node(), cluster.add_node()
 
+        def is_replaced():
+            nodes = ask(cluster, founder, "GET", "/v1/nodes")["nodes"]
+            voters = ask(cluster, founder, "GET", "/v1/rescue")["voters"]
+            is_down = any(node["status"] == "down" for node in nodes)
+            return is_down and len(voters) > 2 and absent.address not in voters
 
-def test_the_report_does_not_count_a_copy_that_only_the_ledger_lists(tmp_path):
-    with stratus.LocalCluster(3, threads=1) as cluster:
-        survivor = cluster.nodes[0]
-        voting.copy_folder(survivor, tmp_path / "empty")
-        start(cluster)
-        eventually(lambda: cluster.status()["lacking_copies"] == 0)
-        with stratus.connect(survivor.url, cluster.token, discover=False) as client:
-            cluster.nodes[1].kill()
-            # This entry needs the survivor's log, which then has all the earlier ones.
-            client.open("cycle").tag("kept", 3)
-        voting.cut_power(cluster.nodes)
-        shutil.copy(tmp_path / "empty" / "records", survivor.dir)
-        survivor.start()
+        eventually(is_replaced)
+        voting.cut_power([founder, second, *added])
+        # The ledger lists the founder as a holder of everything, and the absent node of nothing.
+        shutil.copy(tmp_path / "empty" / "records", founder.dir)
+        founder.start()
         report = command(cluster, "rescue").stdout
         assert "no commit is whole, so it is LOST" in report
         assert "LOST: its compiled model" in report
+        absent.start()
+        assert "LOST" not in rescue(cluster)[0]
+        assert_continues(cluster)
 
 
 def test_the_last_ledger_outlasts_a_failed_order_and_a_new_installation(tmp_path, monkeypatch):
@@ -291,3 +280,30 @@ def test_only_the_logs_of_voters_count_against_a_rescue(voters, formers):
         return own | state | known
 
     assert _choose([survey("a"), survey("e")]) == (survey("a"), [survey("e")])
+
+
+def test_a_lost_forecast_holds_up_neither_other_runs_nor_a_drain():
+    with stratus.LocalCluster(5, threads=1) as cluster:
+        initial, options = dict.fromkeys(CASE.initial, 1), {"priority": 1, "retention": 0}
+        sim = cluster.simulation("forecast", nudging(), initial, shape=(4, 600, 600), **options)
+        sim.run(3)
+        sim.run(10**6, wait=False)
+        survivor, *lost = cluster.nodes
+        # This brings the survivor's ledger up to date.
+        ask(cluster, survivor, "GET", "/v1/simulations")
+        voting.cut_power(lost)
+        for node in lost:
+            node.wipe()
+        assert "LOST" in rescue(cluster)[0]
+        voting.start(lost)
+        cluster.wait()
+        cluster.simulation("small", nudging(), CASE.initial).run(10**6, wait=False)
+
+        def holdups():
+            listed = {it["name"]: it["waiting_for"] for it in cluster.status()["simulations"]}
+            return listed.get("small")
+
+        assert not any("making way" in eventually(holdups)[0]["reason"] for _ in range(10))
+        cluster.open("small").cancel()
+        cluster.drain(survivor.id)
+        eventually(lambda: survivor.returncode == 0)

@@ -106,8 +106,10 @@ impl Handle {
         self.0.rescuer.identity.is_superseded()
     }
 
-    pub(crate) fn inbox(&self) -> &Inbox {
-        &self.0.inbox
+    pub(crate) async fn stored_records(&self) -> Result<stratus_protocol::StoredRecords, Error> {
+        let (reply, listed) = oneshot::channel();
+        self.0.inbox.send(DriverMessage::ListRecords(reply));
+        listed.await.map_err(|_| stopping())
     }
 
     pub(crate) fn rescuer(&self) -> &Rescuer {
@@ -219,6 +221,6 @@ fn is_on_machine_without_voter(ledger: &Ledger, address: SocketAddr) -> bool {
         .any(|it| it.address == address && !it.draining && !ledger.shares_machine(it.id, &voters))
 }
 
-pub(crate) fn stopping() -> Error {
+fn stopping() -> Error {
     Error::Unavailable("this node is stopping: try another".into())
 }

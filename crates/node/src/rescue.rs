@@ -25,11 +25,9 @@ use serde::Serialize;
 use stratus_consensus::{Config, Consensus, Folder, Status};
 use stratus_protocol::ledger::{EpochId, Remains, Salvage};
 use stratus_protocol::{DiskId, Error, Index, Log, Name, Request, Requester};
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::Notify;
 
 use crate::cluster_identity::{ClusterIdentity, file_named, ids_named};
-use crate::handle::stopping;
-use crate::inbox::DriverMessage;
 use crate::{Handle, seeds};
 
 /// How long a node tries to log an entry before it says that it has no leader.
@@ -136,9 +134,7 @@ impl Handle {
 
     /// Lists the records that this node could bring to a rescued cluster.
     pub async fn inventory(&self) -> Result<Inventory, Error> {
-        let (reply, listed) = oneshot::channel();
-        self.inbox().send(DriverMessage::ListRecords(reply));
-        let stored = listed.await.map_err(|_| stopping())?;
+        let stored = self.stored_records().await?;
         let keyed = stored
             .records
             .into_iter()

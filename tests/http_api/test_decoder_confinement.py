@@ -1,12 +1,14 @@
 """The process that parses users' tables runs under a seccomp filter."""
 
 import contextlib
+import itertools
 from pathlib import Path
 
 import psutil
 
 import stratus
-from cluster.cases import Case, eventually, nudging
+from cluster.cases import eventually
+from http_api.client import Client, parquet, table
 
 
 def restrictions(pid):
@@ -16,10 +18,11 @@ def restrictions(pid):
 
 def test_a_decoder_has_a_filter_that_its_node_lacks():
     with stratus.LocalCluster(2, threads=1) as cluster:
-        sim = cluster.simulation("fed", nudging(), Case().initial)
+        admin = Client(cluster.nodes[0].url, cluster.token)
+        sim, numbers = admin.simulation("fed"), itertools.count()
 
         def has_confined_decoder():
-            sim.observe(Case().batch(0), id=str(sim.status()["batch_count"]))
+            admin.ok("POST", f"{sim}/batches/{next(numbers)}", parquet(table()))
             with contextlib.suppress(psutil.Error, OSError):
                 return any(
                     "decode" in child.cmdline() and restrictions(child.pid) != restrictions(it.pid)
