@@ -25,7 +25,8 @@ def test_a_decoder_has_a_filter_that_its_node_lacks():
             admin.ok("POST", f"{sim}/batches/{next(numbers)}", parquet(table()))
             with contextlib.suppress(psutil.Error, OSError):
                 return any(
-                    "decode" in child.cmdline() and restrictions(child.pid) != restrictions(it.pid)
+                    "decode-batch" in child.cmdline()
+                    and restrictions(child.pid) != restrictions(it.pid)
                     for it in cluster.nodes
                     for child in psutil.Process(it.pid).children()
                 )

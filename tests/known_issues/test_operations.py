@@ -76,3 +76,19 @@ def test_a_data_disk_that_is_one_flush_old_is_refused(tmp_path):
             node.start()
         with defect():
             assert not node.running
+
+
+@open_bug("other", "P51")
+def test_an_ordered_drain_outlasts_a_restart():
+    """A node that restarts after `stratus drain` was acknowledged stays, until it is told again."""
+    with stratus.LocalCluster(3, threads=1) as cluster:
+        first, _, leaving = cluster.nodes
+        admin, id = stratus.connect(first.url, cluster.token, discover=False), leaving.id
+        leaving.kill()
+        admin.drain(id)
+        leaving.start()
+        eventually(lambda: leaving.health() == 200 or not leaving.running)
+        admin.simulations()
+        statuses = [node["status"] for node in admin.status()["nodes"] if node["id"] == id]
+        with defect():
+            assert statuses in ([], ["draining"])
