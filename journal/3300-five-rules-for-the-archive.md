@@ -3,7 +3,7 @@
 Status: current
 
 Outside tests showed 45 ways to break the archive, and many lost data in plain use. Most came from answering one question in several places.
-Journal 3301 to 3329 have the single bugs.
+Journal 3301 to 3331 have the single bugs.
 
 | rule | its one place |
 |---|---|
@@ -27,10 +27,15 @@ Journal 3301 to 3329 have the single bugs.
 The archive's format is now 4. It adds only fields with defaults, and longer names for the records of deletions, so format 3 is read as it is.
 The first catalog marks the archive, and an earlier release then refuses it.
 
+## Tests
+
+`tests/archive/test_random_histories.py` runs real nodes on an S3 server in memory that refuses, loses and repeats requests. It draws runs, tags, prunes, deletes, undeletes, restarts,
+restores and returns to a backup, and restores a copy of the store after each step. It draws no rescue. A seed of 20 steps takes about a minute, so thousands of seeds are out of reach.
+That would need the crate to run on the simulator's clock. Each rule has a planted bug, `archive-*`, which a test of its own catches.
+
 ## What is left
 
 - A rescued cluster whose archive was not pruned replaces the catalog at once. What was archived after its ledger can then not be restored.
   Waiting for an operator would stop the archiving of every cluster that was rescued with an older ledger.
 - A request to delete that a store delays for long could still remove a file that `--at` and the same inputs have written again under the same name.
 - The files of a history that `--at` or a take-over gave up stay until their simulation is pruned.
-- If an earlier release set batches aside, and the archive is set only later, the commits from before that are not archived. `set` is refused for a tag among them.

@@ -15,7 +15,7 @@ from stratus import binary, errors
 from stratus.bounded_map import bounded_map
 from stratus.client import batches, kinds
 from stratus.client.batch_ids import default_id, spelt_values
-from stratus.client.column_types import DIRECTION, usable_types
+from stratus.client.column_types import usable_types
 from stratus.client.columns import with_ranges_applied
 from stratus.client.connections import body_bytes
 from stratus.client.division import Division, Known, Parts, Sizes, division
@@ -145,22 +145,11 @@ class Sender:
         if file:
             columns = file.partition_columns(max(map(len, columns.values()))) | columns
         former = []
-        if self._may_have_shorter_ids and columns.keys() != kept.keys():
-            former.append(FormerId(default_id(kept) + suffix, is_ambiguous=True))
-        if (
-            file
-            and file.csv
-            and self._kinds
-            and (texts := kept.keys() & DIRECTION - self._fields.keys())
-        ):
-            # Storage format 9 has ids for which a file's directions were text.
-            old = Rows(
-                file, usable_types(self._fields, self._grid) | {"kind": (*self._kinds,)}
-            ).table()
-            old_columns = kept | {it: old[it] for it in texts & {*old.column_names}}
-            former.append(
-                FormerId(default_id(old_columns) + suffix, is_ambiguous=bool(file.partitions()))
-            )
+        if self._may_have_shorter_ids:
+            is_shorter = columns.keys() != kept.keys()
+            with contextlib.suppress(errors.InvalidError):
+                before = batches.all_columns(self._as_in_format_9(file, whole), body, *model)
+                former.append(FormerId(default_id(before) + suffix, is_ambiguous=is_shorter))
         if not suffix:
             own_id, old_body = batches.content_id(body), batches.undecoded(adapted, *model)
             old_id = batches.content_id(old_body) if old_body else own_id
@@ -169,6 +158,18 @@ class Sender:
         if spelt := spelt_values(columns):
             former.insert(0, FormerId(default_id(columns) + suffix, is_ambiguous=False))
         return Batch(default_id(columns | spelt) + suffix, body, tuple(former))
+
+    def _as_in_format_9(self, file: InputFile | None, table: Any) -> Any:
+        """The table from which the ids of storage format 9 were made. Raises if it gave none."""
+        if file and file.csv:
+            types = usable_types(self._fields, self._grid)
+            types = {**({"level": "f8"} if self._grid.levels else {}), **types}
+            table = Rows(
+                file, {k: v for k, v in types.items() if k != "kind" or not self._kinds}
+            ).table()
+        if self._kinds and hasattr(table, "iloc"):
+            table = dict(table.items())
+        return kinds.adapted(table, self._kinds, self._schema, self._grid, any_case=False)
 
     def _rows(self, file: InputFile) -> Rows:
         types = usable_types(self._fields, self._grid, self._kinds)
@@ -191,7 +192,7 @@ class Sender:
         """Sends the table of a file, which may have been sent through another folder."""
         stored = self._stored_names(file, file.aliases)
         sent = (name for name in stored if self._has_rows(self.find(name), table))
-        return self.send_again(next(filter(file.claim, sent), file.name), table)
+        return self.send_again(next(filter(file.claim, sent), None) or file.unclaimed_name(), table)
 
     def find(self, id: str) -> Known | None:
         """The batch with this id, if the simulation has it."""
@@ -232,17 +233,18 @@ class Sender:
         """
         sizes = Sizes(batch_rows, self.small_rows, small)
         divide = partial(self._divisions, sizes=sizes, parts=parts)
-        for own, sent in bounded_map(divide, files, threads):
+        for listed, under, sent in bounded_map(divide, files, threads):
             # Files claim in the order of their listing, so that all clients agree.
-            file = next((it for it in sent if it.rows.file.claim(it.name)), None) or own()
+            file = next((it for it in sent if listed.claim(it.name)), None)
+            file = file or under(listed.unclaimed_name())
             if file.is_half_sent:
                 self._compare_stored(file)
             yield from self._jobs_of_file(file)
 
     def _divisions(
         self, file: InputFile, sizes: Sizes, parts: Parts
-    ) -> tuple[Callable[[], Division], list[Division]]:
-        """The file's division under its own name, and those in which it may have been sent."""
+    ) -> tuple[InputFile, Callable[[str], Division], list[Division]]:
+        """The file, its division under any name, and those in which it may have been sent."""
         rows, sent = self._rows(file), []
         parts.update(self._batches_from)
         for name in self._stored_names(file, parts.possible_aliases(file)):
@@ -251,10 +253,12 @@ class Sender:
                 found = division(rows, name, sizes, self.find, parts)
                 if self._has_rows(found.known, next(found.batches())[1]):
                     sent.append(found)
-        own = cache(partial(division, rows, file.name, sizes, self.find, parts))
+        under = cache(lambda name: division(rows, name, sizes, self.find, parts))
         if not sent:
-            own()
-        return own, sent
+            # Its requests are made on this thread. A conflict comes again if the name is used.
+            with contextlib.suppress(errors.ConflictError):
+                under(file.name)
+        return file, under, sent
 
     def _stored_names(self, file: InputFile, aliases: Iterable[str]) -> list[str]:
         """The names to compare a file with, the longest first, if a batch has one of `aliases`."""
@@ -314,6 +318,12 @@ class Sender:
             if isinstance(refusal, errors.UnavailableError):
                 raise
             raise batches.explained(refusal, self._grid) from None
+        except errors.ConflictError:
+            # An earlier release gave this table the same id, but may have read it otherwise.
+            was_ours = FormerId(batch.id, is_ambiguous=False) in batch.former_ids
+            if was_ours and (known := self.find(batch.id)) and self._booking.fits(known.ack):
+                return known.ack
+            raise
         return Ack.from_json(json.loads(answer))
 
     def _sent_by_old_release(self, batch: Batch) -> Ack | None:
