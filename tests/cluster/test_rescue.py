@@ -12,6 +12,8 @@ import stratus
 from cluster import voting
 from cluster.cases import Case, assert_same_bits, eventually, nudging
 from cluster.voting import complaint
+from stratus import binary
+from stratus.cli.rescue import _choose
 from stratus.client.credential import Credential
 from stratus.client.transport import Transport
 
@@ -196,3 +198,112 @@ def test_a_founder_that_restarts_alone_is_rescued_again():
         rescue(cluster)
         voting.start(rest)
         assert_continues(cluster)
+
+
+def test_a_replacement_stops_the_voters_from_before_two_rescues():
+    with stratus.LocalCluster(3, threads=1) as cluster:
+        start(cluster)
+        founder, *old = cluster.nodes
+        voting.cut_power(old)
+        rescue(cluster)
+        founder.kill()
+        founder.start()
+        rescue(cluster)
+        replacement = cluster.add_node()
+        founder.kill()
+        replacement.kill()
+        voting.start([replacement, *old])
+        for node in old:
+            eventually(lambda node=node: "a rescue has replaced" in complaint(node))
+
+
+def test_the_report_follows_the_disks_and_not_the_ledgers_holders(tmp_path):
+    with stratus.LocalCluster(3, threads=1) as cluster:
+        founder, second, absent = cluster.nodes
+        voting.copy_folder(founder, tmp_path / "empty")
+        start(cluster)
+        ask(cluster, founder, "GET", "/v1/simulations")
+        eventually(lambda: ask(cluster, founder, "GET", "/v1/status")["lacking_copies"] == 0)
+        absent.kill()
+        added = cluster.add_node(), cluster.add_node()
+
+        def is_replaced():
+            nodes = ask(cluster, founder, "GET", "/v1/nodes")["nodes"]
+            voters = ask(cluster, founder, "GET", "/v1/rescue")["voters"]
+            is_down = any(node["status"] == "down" for node in nodes)
+            return is_down and len(voters) > 2 and absent.address not in voters
+
+        eventually(is_replaced)
+        voting.cut_power([founder, second, *added])
+        # The ledger lists the founder as a holder of everything, and the absent node of nothing.
+        shutil.copy(tmp_path / "empty" / "records", founder.dir)
+        founder.start()
+        report = command(cluster, "rescue").stdout
+        assert "no commit is whole, so it is LOST" in report
+        assert "LOST: its compiled model" in report
+        absent.start()
+        assert "LOST" not in rescue(cluster)[0]
+        assert_continues(cluster)
+
+
+def test_the_last_ledger_outlasts_a_failed_order_and_a_new_installation(tmp_path, monkeypatch):
+    built, program = binary.path(), tmp_path / "stratus-node"
+    shutil.copy(built, program)
+    monkeypatch.setattr(binary, "path", lambda: program)
+    with stratus.LocalCluster(3, threads=1) as cluster:
+        start(cluster)
+        founder, *rest = cluster.nodes
+        voting.cut_power(rest)
+        survey = ask(cluster, founder, "GET", "/v1/rescue")
+        order = {"code": survey["code"], "survivors": [survey["disk"]]}
+        (founder.dir / "rescue-order.new").mkdir()
+        with pytest.raises(stratus.errors.ConflictError, match="cannot be changed"):
+            ask(cluster, founder, "POST", "/v1/rescue/found", order)
+        after = ask(cluster, founder, "GET", "/v1/rescue")
+        assert (after["code"], after["has_log"]) == (survey["code"], True)
+        (founder.dir / "rescue-order.new").rmdir()
+        program.unlink()
+        program.symlink_to(built)
+        rescued = ask(cluster, founder, "POST", "/v1/rescue/found", order)["cluster"]
+        eventually(lambda: ask(cluster, founder, "GET", "/v1/rescue")["cluster"] == rescued)
+
+
+@pytest.mark.parametrize(
+    ("voters", "formers"), [("abcd", []), ("a", [7])], ids=["former", "recruit"]
+)
+def test_only_the_logs_of_voters_count_against_a_rescue(voters, formers):
+    def survey(name):
+        members = [{"disk": it, "address": it} for it in "abcde"]
+        own = {"url": name, "address": name, "disk": name, "rank": [name == "a"], "epoch": None}
+        state = {"has_leader": False, "has_log": True, "is_refusing": False, "epochs": []}
+        known = {"cluster": 1, "former_clusters": formers, "voters": [*voters], "members": members}
+        return own | state | known
+
+    assert _choose([survey("a"), survey("e")]) == (survey("a"), [survey("e")])
+
+
+def test_a_lost_forecast_holds_up_neither_other_runs_nor_a_drain():
+    with stratus.LocalCluster(5, threads=1) as cluster:
+        initial, options = dict.fromkeys(CASE.initial, 1), {"priority": 1, "retention": 0}
+        sim = cluster.simulation("forecast", nudging(), initial, shape=(4, 600, 600), **options)
+        sim.run(3)
+        sim.run(10**6, wait=False)
+        survivor, *lost = cluster.nodes
+        # This brings the survivor's ledger up to date.
+        ask(cluster, survivor, "GET", "/v1/simulations")
+        voting.cut_power(lost)
+        for node in lost:
+            node.wipe()
+        assert "LOST" in rescue(cluster)[0]
+        voting.start(lost)
+        cluster.wait()
+        cluster.simulation("small", nudging(), CASE.initial).run(10**6, wait=False)
+
+        def holdups():
+            listed = {it["name"]: it["waiting_for"] for it in cluster.status()["simulations"]}
+            return listed.get("small")
+
+        assert not any("making way" in eventually(holdups)[0]["reason"] for _ in range(10))
+        cluster.open("small").cancel()
+        cluster.drain(survivor.id)
+        eventually(lambda: survivor.returncode == 0)

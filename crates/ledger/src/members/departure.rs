@@ -14,7 +14,7 @@ impl Ledger {
     /// Whether `node` has no part in an open iteration, and all the data has enough copies without it.
     pub fn is_dispensable(&self, node: NodeId) -> bool {
         let is_absent = |run: &Run| run.open.iter().all(|it| it.absent.contains(&node));
-        self.runs.values().all(is_absent)
+        self.runs.values().all(|run| is_absent(run) || self.is_stranded(run))
             && self.values_that_need(node).next().is_none()
             && !self.keeps_others_apart(node)
     }
