@@ -37,11 +37,14 @@ the archive got later, so a file that was taken back returned. The difference is
 | option | why not, or what it costs |
 |---|---|
 | Believe the failure (as before) | A spoilt state has every later file set aside |
-| Stop after two cycles that lose their files | The first cycle's good files are lost. Kept for when no trial can tell |
+| Stop after two cycles that lose their files | The first cycle's good files are lost. It also stopped for a feed that really sent bad files. Kept only for when no fork fits |
 | Go on from an earlier state | It drops good observations that published analyses list |
-| **Try the file on the oldest retained state, and stop if it passes** | Chosen. A bad file costs one or two forks more. A file that fails only on the present state stops the service, though it may be the bad one. A state that was spoilt before the oldest retained commit is not noticed |
+| **Try the file on the oldest retained state, and stop if it passes** | Chosen. A bad file costs one or two forks more. A file that fails only on the present state stops the service, though it may be the bad one. A state that was spoilt before the oldest retained commit is noticed only through `--export` |
 
 ## The random test
 
 It was to run on a fake cluster, for speed. Drafts and quotas are half of what it should test, so it runs on real nodes,
 and a seed takes seconds. Its power cuts follow Python's flushes, since the preloaded library follows one flat folder.
+
+Its first 70 fresh seeds found one bug. If the journal's write failed just after a divided file was acknowledged, only the
+part that made the model fail was set aside.

@@ -6,14 +6,14 @@ from cluster.cases import eventually
 from known_issues.marks import defect, open_bug
 from service.office import Office
 from service.running import Service
-from stratus import connect
+from stratus import ModelError, connect
 from stratus.client.transport import Request
 
 
 @open_bug("lost data", "P168")
 def test_no_good_file_is_blamed_for_a_state_that_was_spoilt_long_ago(cluster, name, tmp_path):
-    """The service sets a good file aside if the state was spoilt before the oldest kept commit."""
-    office = Office(cluster, name, tmp_path)
+    """Without `--export`, good files are set aside for a state spoilt before the retention."""
+    office = Office(cluster, name, tmp_path, export=None)
     office.sim.set_retention(1)
     office.deliver("bad.parquet", [-9999], 1)
     office.deliver("good.parquet", [1], 4)
@@ -47,6 +47,17 @@ def test_files_whose_sum_overflows_are_found_with_no_room_for_a_fork(cluster, na
     office.run_until(1, lambda: office.totals() or (log.exists() and "trying" in log.read_text()))
     with defect():
         assert office.sim.committed == 1
+
+
+@open_bug("crash or hang", "P168")
+def test_bad_files_of_two_cycles_are_set_aside_with_no_room_for_a_fork(cluster, name, tmp_path):
+    """If the files of two cycles in a row fail and no fork fits in the quota, the service exits."""
+    office = Office(cluster, name, tmp_path, token=cluster.create_token(name))
+    cluster.set_limits(name, simulations=1)
+    for hour, value in enumerate([1, 1e30, 1e30], 1):
+        office.deliver(f"{hour}.parquet", [value], hour)
+    with defect(ModelError, "does not fit"):
+        office.run(3)
 
 
 @open_bug("security", "P72")

@@ -167,16 +167,36 @@ def test_no_file_is_blamed_for_a_failure_that_does_not_repeat(office, monkeypatc
     status = office.sim.status() | crashed
     monkeypatch.setattr(office.sim, "status", lambda: status)
     with contextlib.closing(Journal(office.journal)) as journal:
-        assert Inquiry(office.cluster, office.sim, journal).culprit() is None
+        assert Inquiry(office.cluster, office.sim, journal, None).culprit() is None
 
 
-def test_files_are_not_set_aside_for_ever_if_the_sound_states_have_expired(office):
+def test_a_file_is_tried_on_a_published_analysis_if_the_sound_states_have_expired(office):
     office.sim.set_retention(1)
-    for hour, value in (1, -9999), (4, 1), (5, 1):
+    for hour, value in (2, -9999), (5, 1):
         office.deliver(f"{hour}.parquet", [value], hour)
-    with pytest.raises(stratus.ModelError, match="So did the file before it"):
+    with pytest.raises(stratus.ModelError, match="passes on commit 1,"):
         office.run(5, iterations=50, until=201)
     assert not office.sim.batch("5.parquet").is_set_aside
+
+
+def test_bad_files_are_set_aside_in_one_cycle_after_another(office):
+    for hour, value in enumerate([1, 1e30, 1e30, 1e30, 2], 1):
+        office.deliver(f"{hour}.parquet", [value], hour)
+    office.run(5, iterations=50, until=201)
+    assert office.totals() == [1, 1, 1, 1, 3]
+
+
+def test_a_batch_that_fails_by_itself_in_its_second_cycle_is_set_aside(office):
+    office.sim.observe({"x": [0.0], "v": [-1.0]}, "lasting", lifetime=2)
+    office.sim.observe({"x": [5.0], "v": [1.0]}, "good")
+    office.run(2)
+    assert [ack.is_set_aside for ack in office.sim.batches()] == [True, False]
+
+
+def test_a_divided_file_is_set_aside_whole_though_the_journal_missed_its_parts(office):
+    office.sim.ingest(office.deliver("a.parquet", [1, 1, 1e30], 1, office.root), batch_rows=2)
+    office.run(1)
+    assert office.totals() == [0]
 
 
 def test_a_file_that_counted_but_did_not_move_is_moved_even_if_no_cycle_is_left(office):

@@ -51,3 +51,10 @@ def test_a_draft_is_charged_until_it_is_discarded(cluster, name, sim):
 def test_a_malformed_part_is_refused(sim, part):
     with pytest.raises(stratus.InvalidError, match="`part`"):
         send(sim, "a", 1.0, part)
+
+
+def test_parts_with_other_bookings_or_values_are_not_joined(sim):
+    send(sim, "a", 1.0, "d,1,0,2&at=5")
+    with pytest.raises(stratus.ConflictError):
+        send(sim, "a", 2.0, "d,1,0,2&at=5")
+    assert (send(sim, "b", 2.0, "d,1,1,2"), list(sim.batches())) == ({}, [])

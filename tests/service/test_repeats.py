@@ -177,3 +177,13 @@ def test_repeated_cycles_wait_for_a_slow_publisher(office):
     office.sim.set_retention(2)
     office.run(8, notify="sleep 0.3")
     assert office.totals() == [0] * 8
+
+
+def test_parts_that_alternated_before_drafts_existed_keep_their_order(office):
+    (taken := office.inbox / "taken").mkdir()
+    for row, ending in enumerate(["", "#1"]):
+        for name in "a.parquet", "b.parquet":
+            table = pq.read_table(office.deliver(name, [1, 10], 1, taken))
+            office.sim.observe(table.slice(row, 1), name + ending)
+    office.run(1)
+    assert_repeats_alike(office, 1)

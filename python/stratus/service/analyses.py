@@ -41,7 +41,7 @@ class Analyses:
             labelled.export(path, cycle.until, overwrite=True, progress=False)
         # The last service may have been killed just after it had renamed the store.
         durable.flush(path.parent)
-        durable.symlink(self._link(cycle), dated)
+        durable.symlink(self.link(cycle), dated)
         if self._latest()[1] <= cycle.date_s:
             durable.symlink(self._folder / "latest", dated)
         return path
@@ -49,14 +49,15 @@ class Analyses:
     def withdraw(self, cycle: Cycle) -> None:
         """Removes the version that `add` has superseded, and has then failed to replace."""
         if (path := self._folder / self._dated(cycle)).exists():
-            durable.remove(self._link(cycle))
+            durable.remove(self.link(cycle))
             durable.move(path, hidden := path.with_name(f".{path.name}.{time.time_ns()}"))
             durable.remove(hidden)
 
     def _dated(self, cycle: Cycle) -> Path:
         return Path(cycle.date("%Y-%m-%d"), f"{self._name}-{cycle.date(_ENDING)}")
 
-    def _link(self, cycle: Cycle) -> Path:
+    def link(self, cycle: Cycle) -> Path:
+        """The link to a cycle's analysis."""
         return self._folder / f"{self._name}-{cycle.until:09d}.zarr"
 
     def _latest(self) -> tuple[str, int]:

@@ -80,7 +80,7 @@ def _mend(cluster: Cluster, simulation: Simulation, site: Site, retried: set[int
         return False
     if simulation.wait((failed := failure["iteration"]) - 1) >= failed:
         return True
-    if culprit := Inquiry(cluster, simulation, site.journal).culprit():
+    if culprit := Inquiry(cluster, simulation, site.journal, site.publisher.analyses).culprit():
         ids = [ack.id for ack in culprit]
         if ids[0] not in site.journal.set_aside_from(failed):
             site.inbox.explain(ids[0], f"It made iteration {failed} fail: {failure['message']}")

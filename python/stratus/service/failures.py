@@ -7,18 +7,22 @@ earlier states too. Otherwise the state is at fault, which setting batches aside
 import bisect
 import contextlib
 from collections.abc import Sequence
+from pathlib import Path
 from typing import Any
 
 from stratus import errors
 from stratus.client.cluster import Cluster
 from stratus.client.history import Ack
 from stratus.client.simulation import Simulation
+from stratus.service.analyses import Analyses
 from stratus.service.journal import Journal
 
 #: It leaves room for the trial's ending, within the 128 bytes of a name.
 MAX_STEM = 90
 #: A message names at most this many inputs.
 MAX_NAMED = 20
+#: How many batches are searched for the last that counted.
+MAX_SEARCHED = 1000
 
 #: An assignment, or all the batches of one file.
 Input = list[Ack]
@@ -27,19 +31,19 @@ Input = list[Ack]
 class Inquiry:
     """One failure, of a simulation that has committed all the iterations before it."""
 
-    def __init__(self, cluster: Cluster, simulation: Simulation, journal: Journal) -> None:
+    def __init__(
+        self, cluster: Cluster, simulation: Simulation, journal: Journal, analyses: Analyses | None
+    ) -> None:
+        self._analyses = analyses
         self._cluster, self._simulation, self._journal = cluster, simulation, journal
         status = simulation.status()
         self._failure: dict[str, Any] = status["failure"]
         self._failed, self._oldest = self._failure["iteration"], status["oldest"]
-        cycle = next(iter(journal.cycles_after(self._failed - 1)), None)
-        #: The commit from which the failed cycle began.
-        self._start = max(
-            min(cycle.first if cycle else self._failed, self._failed) - 1, self._oldest
-        )
         self._lifetime = status["model"]["lifetime"]
-        acks = simulation.history(self._start).batches
+        acks = simulation.history(self._oldest).batches
         self._acks = [it for it in acks if it.first_iteration <= self._failed]
+        # The journal tells which batches are one file's, and may not have heard of them all.
+        journal.add_batches(self._acks)
         inputs: dict[tuple[str, int], Input] = {}
         for ack in (it for it in self._acks if self._failed < it.end(self._lifetime)):
             name, _ = journal.file_of(ack.id, ack.first_iteration)
@@ -62,15 +66,12 @@ class Inquiry:
         except errors.CapacityError:
             if not named:
                 raise
-        return self._unproven(named, "a fork to try it does not fit")
-
-    def _unproven(self, suspect: Input, why: str) -> Input:
-        """Where no trial can tell, the failure is believed, but not for one cycle after another."""
-        began = suspect[0].first_iteration
+        # With no room for a trial, the failure is believed, but not for one cycle after another.
+        began = named[0].first_iteration
         first = min(it.sequence for it in self._acks if it.first_iteration == began)
         if any(it.is_set_aside for it in self._simulation.batches(max(first - 1, 0), first)):
-            raise self._stop(suspect, f"So did the file before it, and {why}.")
-        return suspect
+            raise self._stop(named, "So did the file before it, and a fork to try it does not fit.")
+        return named
 
     def _culprit_by_trials(self, named: Input | None) -> Input | None:
         assignments, files = self._assignments, self._files
@@ -89,35 +90,50 @@ class Inquiry:
             if not self._fails([*assignments, suspect := files[count - 1]]):
                 # It is one file too many, as when a sum overflows.
                 return suspect
-        for commit in dict.fromkeys([self._start, self._oldest]):
-            if (commit < self._failed - 1 or assignments) and self._passes_on(commit, suspect):
-                raise self._stop(suspect, self._suspicion(commit, suspect))
-        counted = (
-            it for it in self._simulation.history(self._oldest).batches if not it.is_set_aside
-        )
-        if self._oldest and not any(
-            self._oldest < it.first_iteration <= self._start for it in counted
-        ):
-            return self._unproven(
-                suspect, "no commit is left from before the last input that counted"
-            )
+        self._check_states(suspect)
         return suspect
+
+    def _check_states(self, suspect: Input) -> None:
+        """Raises if the suspect passes alone, on a state from before some other input."""
+        if (start := suspect[0].first_iteration - 1) < self._oldest:
+            return
+        acks = self._simulation.batches(max(suspect[0].sequence - MAX_SEARCHED, 0))
+        begun = (it for it in acks if it.first_iteration <= self._failed and it not in suspect)
+        others = [
+            it
+            for it in begun
+            if it.lifetime != 0 and (it.is_assignment or it.first_iteration < self._failed)
+        ]
+        newest = max((it.first_iteration for it in others), default=0)
+        states: dict[int, Path | None] = dict.fromkeys([start, self._oldest])
+        if self._analyses and newest <= self._oldest:
+            cycle = self._journal.last_through(newest - 1)
+            states |= {cycle.until: self._analyses.link(cycle)} if cycle else {}
+        for commit, export in states.items():
+            if commit < newest and self._passes(suspect, start, commit, export):
+                ids = [it.id for it in others if it.first_iteration > commit][-MAX_NAMED:]
+                raise self._stop(
+                    suspect,
+                    f"But it passes on commit {commit}, so the state has been spoilt since. The "
+                    f"latest inputs were {ids}. Restore a commit from before the bad one.",
+                )
 
     def _fails(self, inputs: Sequence[Input]) -> bool:
         """Whether the iteration fails with only these inputs."""
-        return self._trial(inputs, self._failed - 1, self._failed - 1)
+        return self._trial(inputs, self._failed - 1, None)
 
-    def _passes_on(self, commit: int, suspect: Input) -> bool:
-        """Whether the cycle so far passes with this input alone, from an earlier state."""
+    def _passes(self, suspect: Input, start: int, commit: int, export: Path | None) -> bool:
+        """Whether an input's iterations so far pass with it alone, from the cells of `commit`."""
         try:
-            return not self._trial([suspect], self._start, commit)
+            state = export or (None if commit == start else self._simulation.read(commit))
+            return not self._trial([suspect], start, state)
         except (errors.InvalidError, errors.ExpiredError):
             # This raises if it is the handle that has expired.
             self._simulation.status()
             return False
 
-    def _trial(self, inputs: Sequence[Input], start: int, state: int) -> bool:
-        """Whether a fork of commit `start` fails, with these inputs and the cells of `state`."""
+    def _trial(self, inputs: Sequence[Input], start: int, state: Any) -> bool:
+        """Whether a fork of commit `start` fails, with these inputs and any other `state`."""
         simulation, kept = self._simulation, {ack.id for it in inputs for ack in it}
         name = f"{simulation.name[:MAX_STEM]}:trial-{simulation.id}"
         # A service that was killed may have left its trial.
@@ -129,23 +145,14 @@ class Inquiry:
         without = [it.id for it in live if it.id not in kept]
         trial = simulation.fork(name, start, without=without, later_batches=True)
         try:
-            if state != start:
-                trial.assign(simulation.read(state), f"{name}/state", at=start + 1, progress=False)
+            if state is not None:
+                trial.assign(state, f"{name}/state", at=start + 1, progress=False)
             trial.run(self._failed, progress=False)
         except errors.ModelError:
             return True
         finally:
             trial.delete()
         return False
-
-    def _suspicion(self, commit: int, suspect: Input) -> str:
-        acks = self._simulation.history(commit).batches
-        since = [it for it in acks if commit < it.first_iteration <= self._failed]
-        ids = [it.id for it in since if it not in suspect][-MAX_NAMED:]
-        return (
-            f"But it passes on commit {commit}, so the state has been spoilt since. The latest "
-            f"inputs were {ids}. Restore a commit from before the bad one, without it."
-        )
 
     def _stop(self, suspect: Input | None, why: str) -> errors.ModelError:
         lines = [f"{self._simulation.name} failed: {self._failure['message']}"]

@@ -82,6 +82,12 @@ class Files:
         if not (source := self._source(name, sent)):
             self._inbox.explain(name, "The cluster has lost this batch, and taken/ lacks its file.")
             return self._journal.forget_batches([part_id(name, it) for it in spans])
+        if not sent:
+            # In the first journals, the parts of two files may alternate. They keep that order.
+            ids = {start: part_id(name, start) for start in spans}
+            spans = {
+                it: spans[it] for it in spans if ids[it] == id or self._simulation.batch(ids[it])
+            }
         copy, acks = self._copies.make(source), []
         try:
             acks = self._send_spans(copy, sent, spans, first)

@@ -27,9 +27,9 @@ class Publisher:
 
     def __init__(self, settings: Settings, journal: Journal) -> None:
         self._settings, self._journal = settings, journal
-        self._analyses = Analyses(settings.export, settings.name) if settings.export else None
+        self.analyses = Analyses(settings.export, settings.name) if settings.export else None
         #: The date of the newest analysis that was there when the service started, or 0.
-        self.found_date_s = self._analyses.newest_date_s() if self._analyses else 0
+        self.found_date_s = self.analyses.newest_date_s() if self.analyses else 0
         self._published_s = max(self.found_date_s, journal.published_date_s())
         metrics.published_date.set(self._published_s)
         #: The cycles whose last attempt has failed, with the one that has waited longest first.
@@ -148,14 +148,14 @@ class Publisher:
         wanted = digest, hashlib.sha256(inputs.encode()).hexdigest()
         if (earlier := self._journal.published(cycle)) != wanted:
             try:
-                path = self._analyses and self._analyses.add(simulation, cycle, digest, inputs)
+                path = self.analyses and self.analyses.add(simulation, cycle, digest, inputs)
             except errors.ExpiredError:
                 # This raises if it is the handle that has expired.
                 simulation.status()
                 log.error("the analysis of %s expired before it could be exported", cycle.date())
                 metrics.failed_exports.inc()
-                if self._analyses:
-                    self._analyses.withdraw(cycle)
+                if self.analyses:
+                    self.analyses.withdraw(cycle)
                 return None, None
             if earlier[0]:
                 log.warning("the analysis of %s has changed since it was published", cycle.date())

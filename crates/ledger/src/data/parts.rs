@@ -4,9 +4,10 @@
 //! discarded in the same way. The entry that brings the last part acknowledges them all.
 
 use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
 
 use super::assignment::Draft;
-use crate::{Error, Fields, Ledger, NewBatch, ParcelId, SimId, Simulation};
+use crate::{Booking, Error, Fields, Ledger, NewBatch, ParcelId, SimId, Simulation};
 
 /// A batch's place among those that count together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -22,6 +23,12 @@ pub struct BatchPart {
 }
 
 impl BatchPart {
+    /// The same part, with a source that only parts of the same iterations and reach share.
+    pub(super) fn booked(self, Booking { at, lifetime, reach, .. }: Booking) -> BatchPart {
+        let encoded = postcard::to_stdvec(&(at, lifetime, reach)).expect("numbers can be encoded");
+        BatchPart { source: XxHash3_64::oneshot_with_seed(self.source, &encoded), ..self }
+    }
+
     fn draft_id(self) -> String {
         format!("{:016x}", self.draft)
     }
