@@ -31,4 +31,4 @@ their last commit, so a restored fork with `later_batches` would have lost its l
 
 **Costs.** The rows of a batch that was set aside stay on the disks, and in the quota, for one retention. A holder that lags answers a request for a block only once it has caught up.
 
-**Tests.** Two in seven of the simulator's seeds have a client that sends bad batches and sets them aside. `scenarios/set_aside.rs` stages both kinds of lag, and each has a planted bug.
+**Tests.** Two in seven of the simulator's seeds have a client that sends bad batches and sets them aside. `scenarios/set_aside.rs` stages both kinds of lag, and each has a planted bug. The random client caught no planted holder in 150 seeds, until it paused a holder itself and made its batches share a parcel. It then did in 5 of 76.

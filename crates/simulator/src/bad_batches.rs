@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use stratus_protocol::ledger::{Ack, CallerId, Simulation};
-use stratus_protocol::{Request, SimId};
+use stratus_protocol::{Iteration, Name, Request, SimId};
 
-use crate::World;
 use crate::model::{ENDLESS, POISON, with_last_value};
+use crate::{HostId, World};
 
 /// The most batches that one simulation sets aside, which bounds the reference's work.
 const MAX_SET_ASIDE: usize = 12;
@@ -38,15 +38,17 @@ impl World {
         Request::Run { sim: sim.id, until: self.random_goal(sim) }
     }
 
-    /// Batches that reach one node together share a parcel.
+    /// Batches that reach one node together, with one booking, share a parcel.
     fn send_a_bad_batch_among_good_ones(&mut self, sim: &Simulation) {
-        let (host, bad) = (self.pick(self.hosts()).expect("some host is left"), self.rng.u32(..3));
-        for number in 0..3 {
+        let (host, bad) = (self.pick(self.hosts()).expect("some host is left"), self.rng.u32(..4));
+        let mut shared = None;
+        for number in 0..4 {
             let mut batch = self.new_batch(sim, 8);
-            if let Request::Observe { rows, .. } = &mut batch
-                && number == bad
-            {
-                *rows = with_last_value(rows.to_vec(), POISON).into();
+            if let Request::Observe { rows, booking, .. } = &mut batch {
+                *booking = *shared.get_or_insert(*booking);
+                if number == bad {
+                    *rows = with_last_value(rows.to_vec(), POISON).into();
+                }
             }
             self.call_and_forget(host, batch, Duration::from_secs(5));
         }
@@ -59,7 +61,27 @@ impl World {
         let live = self.oracle.batches(sim.id).iter().filter(takes_part);
         let mut ids = Vec::from_iter(live.map(|(id, _)| id.clone()));
         ids.retain(|id| self.is_bad(id) != self.one_in(5));
+        if self.rng.bool() {
+            self.pause_a_holder(sim, next);
+        }
         Request::SetAside { sim: sim.id, ids }
+    }
+
+    /// Pauses a holder of a shared parcel, so that the next run finds its ledger behind.
+    fn pause_a_holder(&mut self, sim: &Simulation, iteration: Iteration) {
+        let shared = sim.live(iteration).flat_map(|it| it.1).filter(|it| it.sequences.len() > 1);
+        let holders = shared.flat_map(|it| self.ledger().holders(Name::Parcel(it.parcel)));
+        let hosts = Vec::from_iter(holders.map(|node| HostId::of(self.ledger().member(node))));
+        if let Some(host) = self.pick(hosts) {
+            self.set_paused(host, true);
+            let pause = self.between(160..2560);
+            // Once the clients have stopped, healing resumes it, and a later pause is another fault.
+            self.after(pause, move |world| {
+                if world.clients.active {
+                    world.set_paused(host, false);
+                }
+            });
+        }
     }
 
     fn is_bad(&self, id: &String) -> bool {
