@@ -18,6 +18,7 @@ pub(crate) struct Circumstances {
     tags: Vec<(String, Iteration)>,
     /// The batches that had been set aside, by the log and by the ledger of the node that was asked.
     marks: [Marks; 2],
+    failed: Option<Iteration>,
     /// The next sequence and the next commit, by the ledger of the node that was asked.
     known_ends: (u64, Iteration),
 }
@@ -133,6 +134,7 @@ impl World {
             marks: [marks(self.ledger()), known_marks].map(Option::unwrap_or_default),
             known_ends: known_ends.unwrap_or_default(),
             index: self.ledger().index,
+            failed: sim.and_then(|sim| Some(sim.failure.as_ref()?.iteration)),
             committed: sim.and_then(|sim| sim.committed),
             next_sequence: sim.map_or(0, |sim| sim.next_sequence),
             tags: sim.map_or(Vec::new(), |sim| sim.tags.clone().into_iter().collect()),
@@ -175,7 +177,7 @@ impl World {
             Err(error) if now.is_some_and(|it| is_due_to_set_aside(error, request, it, then)) => {
                 return;
             }
-            Err(Error::Conflict(_)) if matches!(request, Request::SetAside { .. }) => return,
+            Err(Error::Conflict(_)) if self.may_refuse_set_aside(request, then) => return,
             // A tag keeps a commit, but not the batches that follow it.
             Err(Error::Expired(_))
                 if retained_for_diagnosis(request)
@@ -316,6 +318,17 @@ impl World {
             }
             _ => false,
         }
+    }
+
+    /// Batches must be set aside if they take part in an iteration that stayed failed throughout.
+    fn may_refuse_set_aside(&self, request: &Request, then: &Circumstances) -> bool {
+        let Request::SetAside { sim, ids } = request else { return false };
+        let Some(sim) = self.ledger().simulations.get(sim) else { return true };
+        let (next, batches) = (then.committed.unwrap_or(0) + 1, self.oracle.batches(sim.id));
+        [then.failed, sim.failure.as_ref().map(|it| it.iteration)] != [Some(next); 2]
+            || then.marks[0] != sim.succession.set_aside.0
+            || ids.is_empty()
+            || ids.iter().any(|id| !self.oracle.takes_part(sim, &batches[id], next))
     }
 
     fn made_a_deleted_fork(&self, request: &Request) -> bool {
