@@ -4,18 +4,17 @@ import os
 import subprocess
 import sys
 
-import numpy as np
 import pytest
 
 import stratus
 from audit.isolation import PATH, UNSHARE
-from cluster.cases import counting, eventually
-from http_api.client import Client
+from cluster.cases import eventually
+from http_api.client import Client, arrow, table
 from known_issues.marks import defect, open_bug
 
 #: Only large packets between nodes are slow, so every node stays up.
 QUEUES = (
-    "ip link set lo up mtu 1500 && tc qdisc add dev lo root handle 1: htb && "
+    "ip link set lo up mtu 1500 gso_max_segs 1 && tc qdisc add dev lo root handle 1: htb && "
     "tc class add dev lo parent 1: classid 1:1 htb rate 100kbit quantum 1500"
 )
 FILTER = (
@@ -28,14 +27,13 @@ def send_over_slow_links() -> None:
     """Prints the answer to a batch whose copy needs over half a minute."""
     with stratus.LocalCluster(2, threads=1) as cluster:
         eventually(lambda: sum(node["voter"] for node in cluster.status()["nodes"]) == 2)
-        cluster.simulation("forecast", counting(), {"count": 0}, shape=(2, 2, 2))
+        client = Client(cluster.nodes[0].url, cluster.token)
+        path = client.simulation("forecast")
         for node in cluster.nodes:
             for end in "sport", "dport":
                 port = node.address.rpartition(":")[2]
                 subprocess.run(FILTER.format(end, port).split(), check=True)
-        rows = np.random.default_rng(0).random((40_000, 4), "f4").tobytes()
-        client = Client(cluster.nodes[0].url, cluster.token)
-        print(client.send("PUT", "/v1/simulations/forecast/batches/scan", rows).status)
+        print(client.send("POST", f"{path}/batches/scan", arrow(table(40_000))).status)
 
 
 @open_bug("other", "P25, P28")
