@@ -184,6 +184,25 @@ def first_compiler(node) -> int:
                         return int(child)
 
 
+def test_compilers_that_are_killed_for_a_moment_do_not_fail_a_simulation():
+    with stratus.LocalCluster(nodes=3, threads=1) as own, ThreadPoolExecutor() as pool:
+        sim = own.simulation("forecast", spinning, spinning_state(1))
+        for node in own.nodes:
+            node.stop()
+            node.start()
+            node.wait()
+        running, killed = pool.submit(sim.run, 3, timeout_s=200), set()
+        while not running.done() and len(killed) < 6:
+            for node in own.nodes:
+                with contextlib.suppress(OSError):
+                    for children in Path(f"/proc/{node.pid}/task").glob("*/children"):
+                        for child in map(int, children.read_text().split()):
+                            os.kill(child, signal.SIGKILL)
+                            killed.add(child)
+        running.result()
+        assert sim.committed == 3
+
+
 def test_a_revocation_ends_a_compiler_that_has_not_read_its_module(cluster, name):
     node, body = cluster.nodes[0], {"shape": [9, 9], "model": costly_models.time_to_compile()}
     for user in (f"{name}-{attempt}" for attempt in range(10)):

@@ -129,7 +129,7 @@ fn compile(
 }
 
 fn failed(error: io::Error) -> Failure {
-    Failure::uncertain(format!("the model's compiler could not run: {error}"))
+    Failure::of_machine(format!("the model's compiler could not run: {error}"))
 }
 
 fn request(limits: Limits, module: &[u8]) -> io::Result<Vec<u8>> {

@@ -1,15 +1,19 @@
 """One node process of a local cluster, and the faults that it can be given."""
 
 import argparse
+import contextlib
 import http.client
 import ipaddress
+import json
+import logging
 import os
 import shutil
 import signal
 import subprocess
+import threading
 import time
 import warnings
-from collections.abc import Callable
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
@@ -27,6 +31,8 @@ from stratus.folder import (
 )
 
 JOIN_TIMEOUT_S = 300.0
+#: After this long, a wait prints what the nodes are waiting for.
+SILENT_WAIT_S = 20.0
 LOG_TAIL_BYTES = 2000
 
 
@@ -184,12 +190,18 @@ class LocalNode:
 
     def health(self) -> int | None:
         """The HTTP status of the node's health check, or `None` if there is no response."""
+        return self._ask_health()[0]
+
+    def _ask_health(self) -> tuple[int | None, str]:
         connection = connection_to(self.url, self._home.trust, timeout_s=2)
         try:
             connection.request("GET", "/v1/health")
-            return connection.getresponse().status
+            response, complaint = connection.getresponse(), ""
+            with contextlib.suppress(ValueError, LookupError, TypeError):
+                complaint = json.load(response)["error"]["message"]
+            return response.status, complaint
         except (OSError, http.client.HTTPException):
-            return None
+            return None, ""
         finally:
             connection.close()
 
@@ -245,3 +257,27 @@ class LocalNode:
         return LaunchError(
             f"Node {self.index} {what}. {self.log} ends:\n{tail.decode(errors='replace')}"
         )
+
+
+@contextlib.contextmanager
+def explaining_wait(nodes: Sequence[LocalNode]) -> Iterator[None]:
+    """Shows what the nodes are waiting for, if the wait inside is long or fails."""
+
+    def reason() -> str:
+        said = [f"{it.url} says: {why}" for it in nodes if (why := it._ask_health()[1])]
+        # Only a voter knows which command ends the wait.
+        return max(said, key=lambda it: "`stratus " in it, default="")
+
+    def warn() -> None:
+        if why := reason():
+            logging.getLogger(__name__).warning("The nodes are not ready yet. %s", why)
+
+    timer = threading.Timer(SILENT_WAIT_S, warn)
+    timer.daemon = True
+    timer.start()
+    try:
+        yield
+    except LaunchError as error:
+        raise LaunchError(f"{error}\n{reason()}".rstrip()) from None
+    finally:
+        timer.cancel()
