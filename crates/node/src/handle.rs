@@ -106,6 +106,12 @@ impl Handle {
         self.0.rescuer.identity.is_superseded()
     }
 
+    pub(crate) async fn stored_records(&self) -> Result<stratus_protocol::StoredRecords, Error> {
+        let (reply, listed) = oneshot::channel();
+        self.0.inbox.send(DriverMessage::ListRecords(reply));
+        listed.await.map_err(|_| stopping())
+    }
+
     pub(crate) fn rescuer(&self) -> &Rescuer {
         &self.0.rescuer
     }

@@ -1,9 +1,11 @@
 //! `stratus-node run`.
 
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Command, ExitCode};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use stratus_node::{Handle, Quit};
@@ -68,6 +70,8 @@ fn bytes(text: &str) -> Result<u64, parse_size::Error> {
 
 /// A node that has drained leaves this file in its folder, so that a supervisor need not start it.
 const DRAINED_FILE: &str = "drained";
+/// How long it waits for that file to be flushed. The cluster no longer needs its disk.
+const DRAINED_FILE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The exit status of a node that could not drain. It lets a supervisor tell this from a crash.
 const NOT_DRAINED: u8 = 3;
@@ -87,6 +91,9 @@ pub fn exit_code(error: &anyhow::Error) -> ExitCode {
 
 /// Runs a node until it is drained, is interrupted, or cannot go on.
 pub fn run(options: Options) -> Result<()> {
+    // After `restart`, tools such as `ps` would show the name `exe`.
+    #[cfg(target_os = "linux")]
+    rustix::thread::set_name(c"stratus-node")?;
     logs::init(options.log_format)?;
     ensure!(
         !options.found || options.clients.has_opted_out(),
@@ -140,17 +147,32 @@ async fn serve(options: Options) -> Result<()> {
     tokio::select! {
         outcome = driver.run() => {
             outcome?;
-            std::fs::File::create(&drained)?.sync_all()?;
+            if let Err(error) = mark_drained(options.dir).await {
+                tracing::warn!(%error, "drained, but its disk does not say so: do not start it again");
+            }
         }
         never = stratus_http::serve(http_listener.listener, handle.clone(), http_listener.config) => match never {},
-        () = handle.must_restart() => {
-            let program = std::env::current_exe()?;
-            return Err(Command::new(program).args(std::env::args_os().skip(1)).exec().into());
-        }
+        () = handle.must_restart() => match restart()? {},
         outcome = signals.obey(&handle) => outcome?,
     }
     tracing::info!("stopped");
     Ok(())
+}
+
+/// Leaves the [`DRAINED_FILE`], on a disk that may be failing or may hang.
+async fn mark_drained(dir: PathBuf) -> Result<()> {
+    let writing = tokio::task::spawn_blocking(move || {
+        std::fs::File::create(dir.join(DRAINED_FILE))?.sync_all()?;
+        std::fs::File::open(dir)?.sync_all()
+    });
+    Ok(tokio::time::timeout(DRAINED_FILE_TIMEOUT, writing).await???)
+}
+
+/// Replaces this process by a new one of the same program, with the same command line.
+fn restart() -> std::io::Result<Infallible> {
+    let mut words = std::env::args_os();
+    let mut command = Command::new(stratus_node::isolation::running_program()?);
+    Err(command.arg0(words.next().unwrap_or_default()).args(words).exec())
 }
 
 struct Signals {

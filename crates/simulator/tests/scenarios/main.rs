@@ -12,6 +12,7 @@ mod cones;
 mod copies;
 mod departures;
 mod differences;
+mod eviction;
 mod failures;
 mod faults;
 mod forks;
