@@ -64,11 +64,14 @@ def test_cycles_with_two_rules_and_a_booking_give_their_commits_again(cluster, n
 @pytest.mark.parametrize("is_reopened", [False, True])
 def test_a_batch_that_is_sent_in_every_cycle_hides_nobodys_new_one(cluster, name, is_reopened):
     driver = halving(cluster, name)
+    driver.observe({"x": [3]}, id="climate")
+    driver.run(1000, stop=SETTLED)
     for cycle in range(3):
         driver = cluster.open(name) if is_reopened else driver
         driver.observe({"x": [3]}, id="climate")
         cluster.open(name).observe({"x": [cycle]})
-        assert driver.run(1000, stop=SETTLED).iteration == 9 + 8 * cycle
+        cluster.open(name).observe({"x": [cycle]}, at=500)
+        assert driver.run(1000, stop=SETTLED).iteration == 16 + 8 * cycle
 
 
 def test_a_rule_is_met_anew_once_a_booking_has_entered(cluster, name):
@@ -80,6 +83,14 @@ def test_a_rule_is_met_anew_once_a_booking_has_entered(cluster, name):
             yield int(sim.run(100, stop=SETTLED).iteration)
 
     assert list(script()) == list(script()) == [8, 28, 48]
+
+
+def test_a_rule_that_is_repeated_after_a_plain_run_gives_its_commit_in_both_runs(cluster, name):
+    for _ in range(2):
+        sim = halving(cluster, name)
+        sim.observe({"x": [0]})
+        commits = sim.run(1000, stop=SETTLED), sim.run(9), sim.run(1000, stop=SETTLED)
+        assert [it.iteration for it in commits] == [8, 9, 8]
 
 
 def test_old_batches_that_are_sent_with_a_new_one_do_not_hide_it_from_a_rule(cluster, name):

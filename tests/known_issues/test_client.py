@@ -62,8 +62,8 @@ def test_a_small_periodic_model_with_many_substeps_is_taken():
 
 @open_bug("wrong answer", "P99")
 def test_a_script_that_ended_before_a_run_gets_its_earlier_commits_again(cluster, name):
-    """If a script with stop rules was killed between a batch and its `run`, then in its second run
-    each earlier rule gives the newest commit."""
+    """A script that runs again gets the newest commit from an earlier stop rule, if its first run
+    ended between a batch and a `run`, or if the rule comes before its first batch."""
     sim = halving(cluster, name)
     sim.observe({"x": [0]})
     sim.run(1000, stop=SETTLED)

@@ -25,8 +25,8 @@ class ScriptPlace:
         self._first_commit = self._commit = description["first"]
         #: The first iteration of each batch that was sent again, by its sequence.
         self._resent: dict[int, int] = {}
-        #: The rule that `_commit` met, unless anything was sent since.
-        self._met: Below | None = None
+        #: The last rule that was met and its commit, unless any input has come since.
+        self._met: tuple[Below, int] | None = None
 
     def note_input(self, ack: Ack, *, is_booked: bool) -> None:
         """A batch or an assignment was sent, for the first time or again."""
@@ -39,7 +39,8 @@ class ScriptPlace:
         """The cluster was asked for a run, and answered with this status."""
         self._is_repeating &= committed(status) >= min(until, status["until"])
         if not stop and until > self._commit:
-            self._commit, self._met = until, None
+            has_input = any(self._commit < it <= until for it in self._resent.copy().values())
+            self._commit, self._met = until, None if has_input else self._met
 
     def finished_run(self, get: Get, until: int, stop: Below) -> dict[str, Any] | None:
         """The answer to a run with a rule from this place, if the history has its last commit."""
@@ -58,13 +59,17 @@ class ScriptPlace:
         if len(resent) < end - first or (first and entry_of(first - 1) > self._first_commit):
             return None
         is_last_cycle = end == count
-        if until < newest if is_last_cycle else entry_of(count - 1) == newest + 1:
+        is_waiting = (it["first_iteration"] == newest + 1 for it in history("batches", end, count))
+        if (is_last_cycle and until < newest) or any(is_waiting):
             return None
+        if self._met and self._met[0] == stop and self._met[1] <= until:
+            return status | {"stop_from": self._met[1]}
         has_input = self._commit == self._first_commit or self._commit + 1 in resent.values()
-        start = self._commit + (has_input and stop != self._met)
+        start = self._commit + has_input
         last = min(until, newest, newest if is_last_cycle else entry_of(end) - 1)
         for commit in history("commits", start, last + 1):
             if (is_met := stop.is_met(commit["statistics"])) or commit["iteration"] == until:
-                self._commit, self._met = commit["iteration"], stop if is_met else None
+                self._commit = commit["iteration"]
+                self._met = (stop, self._commit) if is_met else None
                 return status | {"stop_from": self._commit}
         return None

@@ -165,7 +165,8 @@ impl World {
             Err(Error::Conflict(why))
                 if why.contains("is running with a stop rule")
                     && matches!(request, Request::Run { sim, until }
-                        if self.oracle.ruled_until.get(sim) > Some(until)) =>
+                        if self.oracle.ruled_until.get(sim) > Some(until)
+                            && then.committed < Some(*until)) =>
             {
                 return;
             }
