@@ -13,7 +13,9 @@ Entries 1870 to 1960 describe that tree, and not the present one. The commits an
 | A small node decodes a chain in passes, and gets smaller blocks | [1900](1900-a-chain-is-decoded-in-passes.md) | taken |
 | A lazy read outlives several restarts; the cross-check uses a batch's reach | 1960, 1871 | taken |
 | Mended checks: random models, fuzzing, the wheel, a Slurm test; launchers in a private network | 1920, 1930 | taken |
-| OTHERS | | |
+| A vote passes to a silent learner; hedged uploads avoid a draining node | 1910 | taken |
+| A revoked token's requests; simulations with predecessors of an older format; the recording of format 9 | 1912 | taken |
+| Its fix for leases on full disks | 1901 | left: [3600](3600-a-lack-of-room-evicts-a-leased-commit.md) replaces it |
 | Relief within a cycle, hedged rows, coded chains, reused threads, a faster export and archive | 1870, 1940, 1950, 1951 | left: speed |
 | The error code `needs_second_machine`, the compiler's new layout, the version number | 1920 | left |
 | New faults and drills of the audit; the faster runner of planted bugs, and their mended tests | 1960, 1930 | left, and worth taking |

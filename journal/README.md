@@ -393,9 +393,13 @@ These decisions explain today's design.
 
 ## The bugs of 1fa55793
 
+- [3000](3000-what-the-refused-candidate-holds.md) What the refused candidate for 0.3.0 holds
+- [3001](3001-what-the-fixes-cost.md) What the fixes of 1fa55793's bugs cost the forecast
 - [3100](3100-who-counts-and-what-a-rack-is.md) Who counts, and what a rack is
 - [3200](3200-set-aside-keeps-the-simulation.md) Setting a batch aside keeps the simulation
 - [3300](3300-five-rules-for-the-archive.md) Five rules for the archive
 - [3410](3410-the-service-keeps-a-record.md) The service keeps a record, and the ledger confirms a file's parts together
 - [3520](3520-a-member-file-records-its-analysis.md) A member file records its analysis
 - [3521](3521-defaults-that-stay.md) Defaults of the readers that stay
+- [3600](3600-a-lack-of-room-evicts-a-leased-commit.md) A lack of room evicts a leased commit, and its lease goes on
+- [3670](3670-limits-of-access-that-stay.md) Limits of access that stay

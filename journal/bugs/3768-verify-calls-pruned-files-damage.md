@@ -1,6 +1,6 @@
 # 3768. `verify` calls a sound, pruned archive damaged once the retention reaches behind the pruning
 
-Status: open
+Status: current
 
 - **Who found it:** An outside check of a fix.
 **Class.** false alarm
@@ -12,3 +12,5 @@ Status: open
 **Cause.** Fixes 3301 and 3325. crates/archive/src/prune.rs:54 gives `verify` a `Promised` whose `from` is newest minus retention, with no regard to `lineage.pruned.before`. `first_only_archived` in ledger/src/archive/promised.rs has that clamp, and `take_unneeded` lacks it.
 
 **Does 1fa55793 have it?** No.
+- **Fix:** `verify` passes over what pruning has deleted.
+- **Test:** `tests/archive`

@@ -1,6 +1,6 @@
 # 3769. Bad files end `stratus cycle` at every start, where they used to be set aside
 
-Status: open
+Status: current
 
 - **Who found it:** An outside check of a fix.
 **Class.** crash or hang (the forecast stops until an operator calls `set_aside`)
@@ -14,3 +14,5 @@ Status: open
 **Cause.** Fix 3403, python/stratus/service/failures.py. 1: `_passes_on` (line 113) runs the suspect only from the failed cycle's start, not for as many iterations as it has had, and `_stop` is raised even if no other input came since that commit. 2: `_unproven` (line 72) stops although the trials ran and the file failed on every state.
 
 **Does 1fa55793 have it?** No: it sets the files aside and takes the good one, in both cases.
+- **Fix:** A file is tried from its own first iteration, and one that fails on every state is set aside.
+- **Test:** `test_bad_files_are_set_aside_in_one_cycle_after_another`, `test_a_batch_that_fails_by_itself_in_its_second_cycle_is_set_aside`

@@ -1,6 +1,6 @@
 # 3770. Batches that count together all get the last part's `at` and `lifetime`
 
-Status: open
+Status: current
 
 - **Who found it:** An outside check of a fix.
 **Class.** wrong answer (minor: HTTP's new `part=` only; the service gives all parts one booking)
@@ -12,3 +12,5 @@ Status: open
 **Cause.** crates/ledger/src/data/parcel.rs, `record`: a draft keeps no booking, and about line 176 admits every part to the last one's cohort (so `reach` too, by reading). About line 137 accepts a repeated position without comparing its id or fingerprint.
 
 **Does 1fa55793 have it?** No: it has no `part=`.
+- **Fix:** Parts with other bookings, or a repeated part with other values, are refused.
+- **Test:** `test_parts_with_other_bookings_or_values_are_not_joined`

@@ -550,6 +550,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [3113](3113-a-slow-disk-prevented-elections.md) One slow disk of three prevented every election
 - [3114](3114-a-hung-disk-kept-its-vote.md) A voter whose disk hung kept its vote
 - [3115](3115-uneven-racks-have-too-few-voters.md) Uneven racks have too few voters for some recoveries
+- [3116](3116-hedges-fed-a-draining-node.md) Hedged uploads kept a drain from ending
 
 ## 1fa55793: setting batches aside, and forks
 
@@ -594,6 +595,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [3327](3327-a-folder-was-used-like-a-bucket.md) A shared folder was used like a bucket
 - [3328](3328-a-revoked-token-took-the-archive.md) A revoked token took the archive
 - [3329](3329-unfinished-writes-looked-like-damage.md) Unfinished and late writes looked like damage
+- [3330](3330-full-disks-did-not-name-the-archive.md) Full disks did not name the archive
+- [3331](3331-verify-missed-pruned-files.md) `verify` called pruned files damage
 
 ## 1fa55793: the cycling service
 
@@ -627,6 +630,36 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [3514](3514-sequences-that-dart-could-not-use.md) Written sequences lost pressures and beams, or stopped DART
 - [3515](3515-the-filter-miscounted-and-stopped.md) The filter counted rows twice, misreported them, or stopped
 - [3516](3516-accurate-observations-failed-the-cross-check.md) Accurate observations had the stock filter refused as miscompiled
+
+## 1fa55793: leases, quotas and slow disks
+
+- [3601](3601-leases-ended-on-empty-disks.md) Leases ended on nearly empty disks
+- [3602](3602-a-fork-starved-beside-readers.md) A fork starved beside readers while one disk was full
+- [3603](3603-a-passing-figure-ended-leases.md) Room that fell for a moment ended leases
+- [3604](3604-a-waiting-run-was-cancelled.md) A run that waited for room was cancelled when its owner freed some
+- [3605](3605-a-drain-needed-its-failing-disk.md) A drain of a node with a failing disk ended as a crash
+- [3606](3606-a-power-cut-took-the-file-drained.md) A power cut took the file `drained`
+- [3607](3607-hedges-shared-a-slow-link.md) A client on a slow link sent a batch three times, and none arrived
+- [3608](3608-copies-on-slow-links-are-given-up.md) A batch's copies on slow links are given up while they move
+- [3609](3609-a-lease-ends-on-tight-disks.md) On tight disks a lease ends with its retention
+
+## 1fa55793: the operator's tools
+
+- [3650](3650-two-slurm-jobs-handed-over-to-each-other.md) Two Slurm jobs handed over to each other
+- [3651](3651-a-slurm-job-that-could-not-hand-over-exited-with-0.md) A Slurm job that could not hand over exited with 0
+- [3652](3652-an-unset-variable-in-scratch-put-all-copies-in-one-folder.md) An unset variable in --scratch put all copies in one folder
+- [3653](3653-drain-took-a-machines-label-for-a-nodes-id.md) drain took a machine's label for a node's id
+- [3654](3654-a-models-message-wrote-false-lines-into-the-log.md) A model's message wrote false lines into the log
+- [3655](3655-a-long-name-of-a-coordinate-filled-all-disks.md) A long name of a coordinate filled all disks
+- [3656](3656-a-script-was-refused-once-its-readers-had-been-changed.md) A script was refused once its readers had been changed
+- [3657](3657-the-table-decoder-could-read-the-clusters-secrets.md) The table decoder could read the cluster's secrets
+- [3658](3658-an-ordered-drain-is-forgotten-when-its-node-restarts.md) An ordered drain is forgotten when its node restarts
+- [3660](3660-the-dashboard-called-a-stalled-or-late-cycle-good.md) The dashboard called a stalled or late cycle good
+- [3661](3661-the-dashboard-kept-another-simulations-pictures.md) The dashboard kept another simulation's pictures
+- [3662](3662-the-dashboard-drew-some-fields-wrongly.md) The dashboard drew some fields wrongly
+- [3663](3663-the-dashboard-misread-three-failures-of-its-own-requests.md) The dashboard misread three failures of its own requests
+- [3664](3664-the-status-blamed-a-healthy-node-for-a-run-that-makes-way.md) The status blamed a healthy node for a run that makes way
+- [3665](3665-a-new-leader-has-no-timings.md) A new leader has no timings
 
 ## Further finds of outside tests, and checks of the fixes
 
@@ -699,3 +732,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [3766](3766-upgrade-stops-a-cycling-filter.md) After the upgrade `stratus cycle` with the stock filter does not start
 - [3767](3767-csv-longitude-is-taken-for-a-code.md) A station at longitude -99.9 is refused as a missing code
 - [3768](3768-verify-calls-pruned-files-damage.md) `verify` calls a sound, pruned archive damaged once the retention reaches behind the pruning
+- [3769](3769-a-bad-file-ends-the-service.md) Bad files end `stratus cycle` at every start, where they used to be set aside
+- [3770](3770-parts-lose-their-booking.md) Batches that count together all get the last part's `at` and `lifetime`
+- [3771](3771-new-handle-still-rewinds-a-stop-rule.md) A job that sends its first batch again still gets an old commit from a stop rule, and runs nothing
+- [3772](3772-old-parts-are-published-twice.md) After an upgrade and a restore, an analysis with two divided files is published twice

@@ -45,6 +45,6 @@ def cycle_files(url, token, small, large):
 def test_a_client_holds_at_most_two_members_of_an_ensemble_in_files(tmp_path):
     small = stratus.TwinExperiment(tmp_path / "small", MEMBERS, (4, 8, 8)).paths
     large = stratus.TwinExperiment(tmp_path / "large", MEMBERS, SHAPE).paths
-    with stratus.LocalCluster(nodes=3) as cluster:
+    with stratus.LocalCluster(nodes=3, disk="20GB") as cluster:
         grown = in_new_process(cycle_files, cluster.nodes[0].url, cluster.token, small, large)
     assert grown < 2 * np.prod(SHAPE) * 4 * len(FIELDS)

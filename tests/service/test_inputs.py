@@ -201,7 +201,8 @@ def test_a_divided_file_is_set_aside_whole_though_the_journal_missed_its_parts(o
 
 def test_a_file_that_counted_but_did_not_move_is_moved_even_if_no_cycle_is_left(office):
     office.deliver("a.parquet", [1], 1)
-    (office.inbox / "taken").touch()
+    # A regular file would be rejected, and so be out of the way.
+    os.mkfifo(office.inbox / "taken")
     office.settings["period_s"] = 10**10
     office.run_until(1, lambda: office.sim.batch("a.parquet"))
     (office.inbox / "taken").unlink()

@@ -1,0 +1,15 @@
+# 3001. What the fixes of 1fa55793's bugs cost the forecast
+
+Status: current
+
+**Method.** `make bench ARGS="--nodes 16 --size stand-in --scenario forecast-day"`, on one otherwise idle machine. Each commit ran four times, in turn. Every answer was right.
+
+| commit | a cycle in each run, s | median |
+|---|---|---|
+| 1fa55793 | 3.97, 4.50, 4.57, 4.56 | 4.53 |
+| ecd58a04 | 4.17, 4.20, 4.35, 4.54 | 4.27 |
+
+**Result.** The ranges overlap, so no cost shows. The CPU time was 1.005 times that of 1fa55793.
+
+**Limits.** ecd58a04 has the first fixes of the decoder, of members, of `set_aside`, of the service and of the archive. They were timed together, and not singly.
+The later ones, such as those of leases, of quotas and of the operator's tools, were not timed. Nor was a cycle that loses a rack.
