@@ -95,12 +95,14 @@ audit: setup
 planted: setup
 	PYTHONPATH=tests $(BIN)/python -m planted $(ARGS)
 
+# Ray calls the clouds' metadata services when it starts, even with its usage statistics off.
+OFFLINE = unshare --net sh -c 'ip link set lo up && ip address add 192.0.2.1/24 dev lo && "$$@"' -
+
 ## A cycle under a real Slurm and a real Ray, on this machine. As root, on Debian or Ubuntu.
 launchers: setup
 	which slurmd slurmctld sbatch munged ip || $(APT_INSTALL) slurmctld slurmd slurm-client munge iproute2
-	$(BIN)/pytest -m launchers $(ARGS)
-	STRATUS_TEST_NETWORK=192.0.2 unshare --net sh -c \
-		'ip link set lo up && ip address add 192.0.2.1/24 dev lo && "$$@"' - pytest -m launchers $(ARGS)
+	$(OFFLINE) $(BIN)/pytest -m launchers $(ARGS)
+	STRATUS_TEST_NETWORK=192.0.2 $(OFFLINE) $(BIN)/pytest -m launchers $(ARGS)
 
 ## Fire each alert in a real Prometheus, and verify the systemd units. It installs Debian's.
 alerts: setup
@@ -142,7 +144,7 @@ wheel: dependencies
 	$(BIN)/maturin build --release --locked --zig --compatibility manylinux_2_28 \
 		--target-dir target/wheel --out dist
 
-## Check the wheel's symbols, install it where there is no compiler, and run the tutorial.
+## Check the wheel's symbols, install it where there is no compiler, and run the README and the tutorial.
 test-wheel: wheel
 	$(BIN)/pytest -m wheel tests/release $(ARGS)
 

@@ -1,6 +1,6 @@
 # 1503. A drain beside a rack that is down has to wait
 
-Status: current
+Status: replaced by [1910](1910-a-draining-voter-passes-its-vote.md)
 
 **The problem.** Racks a, b and c have 4, 2 and 2 machines, and c is down. The voters are two of a and two of b. A voter of b drains, and waits until a machine of c starts or is removed.
 That breaks the promise that a drain ends whenever two other machines stay.

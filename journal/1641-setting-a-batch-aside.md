@@ -20,7 +20,12 @@ predecessor finishes its own archiving and then hands over its watermark, so an 
 
 An acknowledgment never changes. A small map of sequences gives the history, and a restore, the lifetime that the batch really had.
 
-**Costs.** The forecast counts twice against the disks for one retention. Diagnostics of earlier iterations are gone. A `url()` of an earlier commit must be asked for again.
+**Costs.** The forecast counts twice against the disks for one retention. A `url()` of an earlier commit must be asked for again.
 
 **What the tests found.** A tag on a predecessor's commit waited for copies under the wrong id. A predecessor outlived its last lease if its successor was idle. And in 200 cycles, 7 batches that were set aside
 were named by no analysis: each was the last of its cycle, so it lay outside its commits' range of sequences.
+
+A later audit found that a slice of commits silently began at the set-aside, and that series and diagnostics called retained commits expired. They used the successor's oldest anchor.
+The status now gives the oldest commit of the whole succession, and diagnostics go to the simulation that committed their iteration.
+Forks of a predecessor's commits now look up ids and probes in the newest simulation, and name their parent by its public id, so that a script can repeat them.
+With `later_batches` they are refused. The fork would need the cohorts of the whole succession, with those that were set aside cut short, in its archive too.

@@ -2,6 +2,8 @@
 
 Status: current
 
+[1940](1940-a-client-on-a-starved-machine.md) replaces the choice of holders and the handling of late hops, and divides parcels among connections.
+
 ## The question for separate machines
 
 At full size a client gets six batches a second acknowledged, with eight in flight. In which stages does a batch spend that second,

@@ -61,5 +61,6 @@ Each had two or three shared cores, on a machine with a load of 60 to 200, which
 The same seed then passed on the engines before and after it. A seed does not repeat the timing, and nothing was changed to fix it, so those runs do not close this.
 On 049bf3bd it broke in three runs of four, with peaks of 135, 138 and 151 MiB. Every other promise that was checked held.
 So it is probably a regression since eb704a4e, which was tried only once. The allocator's settings and the shared flushes changed meanwhile.
+[1900](1900-a-chain-is-decoded-in-passes.md) has since found the cause, which was neither.
 
-Not audited: more than 34 nodes, the scenarios `disk` and `shared`, and an upgrade from 0.2.0.
+Not audited then: more than 34 nodes, the scenarios `disk` and `shared`, and an upgrade from 0.2.0. [1960](1960-the-audit-of-release-0-3.md) has those.

@@ -17,7 +17,7 @@ Status: open
 | 1347e022 | the same | cycles of 16 and 21 s, where calm ones took 15 to 18 in other runs | none failed, and the slowest took 4 s |
 
 The slow run of 97951027 adopted five times as many plans in three cycles as the quick one did in two. Our guess is a feedback: the disk's budget ends leases, their readers start a replay,
-and a second run halves that budget. With 24 nodes, two shares and 10 GB it did not show, so the guess is untested.
+and a second run halves that budget. With 24 nodes, two shares and 10 GB it did not show, so the guess was untested until [1901](1901-one-lease-ended-the-others.md).
 
 ## Seeds
 

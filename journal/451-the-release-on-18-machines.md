@@ -7,7 +7,7 @@ Status: current
 
 18 one-core AMD EPYC VMs with AVX-512, `python -m bench --hosts ... --size real-load --limit skip`, with seeds 4501 to 4503. These machines were
 a fifth faster than those of 342, so compare only ratios. Every run passed the checks of single iterations and of a window through
-the whole first cycle. The lines that the plots use are in [`bench/results`](../bench/results/README.md).
+the whole first cycle. The lines that the plots use are in `bench/results` of 1fa55793.
 
 | calm, in turn | 0f04562 | b4b03d70 |
 |---|---|---|

@@ -18,7 +18,7 @@ These decisions explain today's design.
 | [22](022-simulating-the-protocol.md) | A seeded simulator runs that protocol, and checks the promises |  |
 | [8](008-gather-or-scatter.md) | Observations are copied at a border, so transitions never travel | [11](011-the-cost-of-gathering.md) |
 | [133](133-when-an-iteration-starts.md) | An iteration's batches are fixed only when a block is ready for it | [340](340-slack.md) |
-| [30](030-two-layers.md) | Plans have two layers, and start from the last plan | [1540](1540-twins-by-cost.md) |
+| [30](030-two-layers.md) | Plans have two layers, and start from the last plan | [1540](1540-twins-by-cost.md), [1870](1870-relief-within-a-cycle.md) |
 | [1540](1540-twins-by-cost.md) | The planner chooses whether a second holder computes its block | [1541](1541-when-twins-disagree.md) |
 | [152](152-one-measure-of-slowness.md) | One measure says which nodes are slow | [1502](1502-a-full-link-is-no-fault.md) |
 | [1450](1450-one-fault-model-for-the-voters.md) | Only a voter's own log answers for it. This replaces [15](015-disks-that-forget.md) | [1451](1451-a-silent-voter-gives-up-its-vote.md), [1500](1500-a-sole-voter-needs-a-word.md) |
@@ -286,6 +286,7 @@ These decisions explain today's design.
 - [92](092-a-second-walk.md) A second walk: reading the newest code for bugs
 - [192](192-restructuring-and-renaming.md) Order the modules, and rename by rule
 - [240](240-the-wheel.md) One wheel for glibc 2.28, linked by zig, under the name stratus-sim
+- [1920](1920-checking-release-0-3.md) Checking release 0.3: its golden folder, the wheel, and the compiler's cycle
 - [241](241-golden-folders.md) A golden cluster folder for each release
 - [242](242-the-site.md) The site is built from the repository's Markdown files where they lie
 - [327](327-what-an-operator-can-see.md) Metrics that tell the truth without a leader, and alerts that are fired in a test
@@ -375,3 +376,17 @@ These decisions explain today's design.
 - [1861](1861-fifty-machines-again.md) Fifty machines again
 - [1862](1862-racks-at-48-nodes-and-fresh-seeds.md) Racks at 48 nodes, and what fresh seeds found
 - [1863](1863-the-figures-of-0-2-0.md) The figures of 0.2.0
+- [1870](1870-relief-within-a-cycle.md) Relief within a cycle
+- [1871](1871-the-figures-of-0-3-0.md) The figures of 0.3.0
+- [1900](1900-a-chain-is-decoded-in-passes.md) A small node decodes a chain in passes
+- [1901](1901-one-lease-ended-the-others.md) One lease that did not fit ended the others
+- [1910](1910-a-draining-voter-passes-its-vote.md) A draining voter passes its vote to a silent learner
+- [1911](1911-what-the-rules-deleted.md) What the rules deleted: 2,475 lines, against a target of 2,500
+- [1912](1912-a-test-for-each-gap-and-loss.md) A test for each gap of the merge, each former loss and each wait
+- [1913](1913-a-third-of-the-names-after-a-removal.md) A third of the names, just after a removal
+- [1920](1920-checking-release-0-3.md) Checking release 0.3
+- [1930](1930-tests-that-had-stopped-catching-their-bugs.md) Tests that had stopped catching their planted bugs
+- [1940](1940-a-client-on-a-starved-machine.md) A client on a starved machine
+- [1950](1950-an-export-near-the-disks-rate.md) An export goes before the third copy, and mostly without the GIL
+- [1951](1951-a-cheaper-archive.md) The archive uses LZ4, and takes batches from memory
+- [1960](1960-the-audit-of-release-0-3.md) The audit of release 0.3

@@ -12,12 +12,18 @@ from cluster.cases import eventually
 
 #: A batch adds its value to its cell in each iteration, until the cell overflows.
 adding = stratus.Model(
-    state={"t": "f4"}, observation={"t": "f4"}, transition={"t": stratus.Sum()}, reach=0, lifetime=9
+    state={"t": "f4"},
+    observation={"t": "f4"},
+    transition={"t": stratus.Sum()},
+    reach=0,
+    lifetime=9,
+    diagnostics={"seen": "f4"},
 )
 
 
 @adding.trigger
 def trigger(obs, state, emit):
+    emit.diagnostics(seen=state.interpolate(obs).t)
     for cell in stratus.nearby(obs):
         emit(*cell, t=obs.t)
 
@@ -68,6 +74,49 @@ def test_earlier_commits_stay_for_their_retention_or_their_tag():
         sim.untag("later")
         gc.collect()
         eventually(lambda: cluster.limits()["simulations"]["used"] == 1)
+
+
+def test_series_and_diagnostics_reach_the_commits_from_before_batches_were_set_aside():
+    with local_cluster(2) as cluster:
+        sim = cluster.simulation("sums", adding, {"t": 0}, shape=(64, 64))
+        sim.observe(ones := {"y": [2], "x": [2], "t": [1]}, id="ones")
+        for x in 5, 7:
+            sim.observe({"y": [1], "x": [x], "t": [1e38]}, id=f"large-{x}")
+            with pytest.raises(stratus.ModelError):
+                sim.run(9)
+            sim.set_aside(f"large-{x}")
+        sim.run(9)
+        assert sim.status()["oldest"] == 0
+        assert sim.read(slice(None)).t[:, 2, 2].values.tolist() == list(range(10))
+        assert sim.read([2, 5, 8]).t.values[:, 2, 2].tolist() == [2, 5, 8]
+        for k in range(1, 10):
+            assert sim.diagnostics("ones", k)["seen"].to_pylist() == [k - 1]
+            assert sim.diagnostics(ones, k, on="analysis")["seen"].to_pylist() == [k]
+        assert sim.diagnostics("large-7") == sim.diagnostics("large-7", 6)
+        with pytest.raises(stratus.InvalidError, match="from iteration 4 to 6, and not in 7"):
+            sim.diagnostics("large-7", 7)
+
+
+def test_a_fork_of_a_commit_from_before_a_batch_was_set_aside_is_the_same_whenever_it_is_made():
+    with local_cluster(2) as cluster:
+        forecast = Forecast(cluster)
+        forecast.cycles([0])
+        sim, commits = forecast.sim, [forecast.sim.committed - 1, forecast.sim.committed]
+
+        def forks():
+            options = [(k, later) for k in commits for later in (False, True)]
+            return [sim.fork(f"{k}-{later}", k, later_batches=later).id for k, later in options]
+
+        before = forks()
+        poison(forecast, "bad")
+        sim.observe(rows(5), id="after")
+        sim.probe("gauges", GAUGES)
+        assert forks() == before
+        fork = sim.fork("late", commits[0], without=["after"])
+        forecast.check(fork.run(commits[1]), commits[1])
+        assert list(fork.probes) == ["gauges"]
+        with pytest.raises(stratus.InvalidError, match=r"set aside since.*send them again"):
+            sim.fork("whole", commits[0], later_batches=True)
 
 
 def test_a_batch_that_fails_late_keeps_its_earlier_iterations_through_a_restore(folder):

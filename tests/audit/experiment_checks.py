@@ -53,15 +53,20 @@ class Lineage:
         return results
 
 
-def check(judge: Judge) -> None:
-    calls: dict[str, list[Event]] = defaultdict(list)
+def calls_succeed(judge: Judge, events: list[Event]) -> None:
     shrunk = [fault for fault in judge.of("fault") if fault.sent["name"] == "fill_all_disks"]
-    for event in judge.of("experiment"):
-        calls[event.sent["name"]].append(event)
+    for event in events:
         if error := event.sent.get("error"):
             is_full = any(span.start_s < event.end_s < span.end_s for span in shrunk)
             earned = is_full and error.startswith("CapacityError")
             judge.require(Promise.RESUMES, earned, event, "a call failed")
+
+
+def check(judge: Judge) -> None:
+    calls_succeed(judge, judge.of("experiment"))
+    calls: dict[str, list[Event]] = defaultdict(list)
+    for event in judge.of("experiment"):
+        calls[event.sent["name"]].append(event)
     forks: dict[str, Lineage] = {}
     for name, events in calls.items():
         if (made := events[0].sent)["what"] == "create":
@@ -133,6 +138,11 @@ class Repetition:
 
     def _undelete(self, event: Event, call: dict[str, Any]) -> None:
         self._require(call["restored"] == call["newest"], event, "an archived commit is lost")
+
+    def _set_aside(self, event: Event, call: dict[str, Any]) -> None:
+        require, is_stopped = self._judge.require, call["stopped_at"] == call["newest"]
+        require(Promise.REPEATABLE, is_stopped, event, "it ran on with a bad batch", "P34")
+        require(Promise.REPEATABLE, call["is_recorded"], event, "not listed as set aside", "P22")
 
     def _fork(self, event: Event, call: dict[str, Any]) -> None:
         parent, base = self._lineage, call["iteration"]

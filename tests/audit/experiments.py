@@ -9,6 +9,7 @@ import math
 import random
 import threading
 import time
+from contextlib import suppress
 from functools import cache
 from typing import Any
 
@@ -65,9 +66,19 @@ def model(substeps: int) -> stratus.Model:
         cell.u = 0.5 * cell.u + cell.t
         emit.statistics(noise=noise * math.sqrt(12 / cells), mean=cell.t / cells)
 
+    return compiled(declared)
+
+
+def compiled(declared: stratus.Model) -> stratus.Model:
     with _compiling:
         declared.compile(2)
     return declared
+
+
+def patient_cluster(client: Client) -> stratus.Cluster:
+    """The longest faults leave no majority for a while, and this client outlasts them."""
+    timeout_s = 3 * PROGRESS_TIMEOUT_S
+    return stratus.connect(list(client.urls), client.token, ca=client.ca, timeout_s=timeout_s)
 
 
 def fields(shape: tuple[int, ...], content: int, is_whole: bool = False) -> dict[str, np.ndarray]:
@@ -116,22 +127,21 @@ class Experiment:
         client: Client = workflows.client
         self._name, self._stop, self._rng = workflows.name, stop, rng
         self._recorder = client.recorder
-        # The longest faults leave no majority for a while, and the client must outlast them.
-        self._cluster = stratus.connect(
-            list(client.urls), client.token, ca=client.ca, timeout_s=3 * PROGRESS_TIMEOUT_S
-        )
+        self._cluster = patient_cluster(client)
         shape, periodic = rng.choice(SHAPES), [rng.random() < 0.5 for _ in "yx"]
         self._grid = stratus.Grid(shape, periodic=periodic)
         self._made = {"shape": shape, "periodic": periodic, "substeps": rng.choice([1, 1, 3])}
         self._base = self._newest = 0
         # A restored simulation's earlier commits are only in the archive.
         self._restored_at = 0
+        # docs/reference.md: a fork of a commit before this one cannot take the later batches.
+        self._set_aside_at = 0
 
     def live(self, calls: int = CALLS, archived: bool = False) -> None:
         """Makes random calls, continues in forks, and deletes each simulation when it leaves it."""
         name, content, seed = self._name("experiment"), self._content(), self._content()
         turns = [self._observe, self._run, self._read, self._diagnose] * 3
-        turns += [self._assign, self._run_with_stop] * 2 + [self._probe, self._fork]
+        turns += [self._assign, self._run_with_stop] * 2 + [self._probe, self._fork, self._spoil]
         turns += [self._undelete] * archived
         try:
             self._sim = self._cluster.simulation(
@@ -190,6 +200,24 @@ class Experiment:
     def _run_with_stop(self) -> None:
         self._run(below=self._rng.uniform(-2, 0))
 
+    def _spoil(self) -> None:
+        """Makes a statistic overflow, sets that batch aside, and goes on."""
+        id = f"spoiled{(content := self._content())}"
+        where = positions(self._grid, content)
+        self._sim.observe(where | {"t": np.full_like(where["x"], 1e30)}, id)
+        with suppress(stratus.ModelError):
+            self._sim.run(self._newest + 3)
+        stopped_at = self._sim.committed
+        self._sim.set_aside(id)
+        self._set_aside_at = self._newest
+        listed = self._sim.batch(id)
+        is_recorded = bool(listed and listed.is_set_aside and listed.lifetime == 0)
+        self._note("set_aside", stopped_at=stopped_at, newest=self._newest, is_recorded=is_recorded)
+        self._run()
+
+    def _ids(self) -> list[str]:
+        return [ack.id for ack in self._sim.batches() if not ack.is_set_aside]
+
     def _retained(self) -> int:
         back = self._rng.choice([0, 1, self._rng.randrange(RETENTION)])
         return max(self._base, self._restored_at, self._newest - back)
@@ -223,8 +251,9 @@ class Experiment:
                 self._note("diagnostics", iteration=iteration, id=id, bits=found)
 
     def _fork(self) -> None:
-        ids, later_batches = [ack.id for ack in self._sim.batches()], self._rng.random() < 0.5
+        ids, later_batches = self._ids(), self._rng.random() < 0.5
         base = self._retained() if later_batches or self._rng.random() < 0.5 else self._kept()
+        later_batches &= base >= self._set_aside_at
         options: dict[str, Any] = {
             "without": self._rng.sample(ids, min(len(ids), self._rng.randrange(3))),
             "later_batches": later_batches,
@@ -235,7 +264,8 @@ class Experiment:
         fork = self._sim.fork(self._name("experiment"), base, model=other, **options)
         self._note("fork", child=fork.name, iteration=base, substeps=substeps, **options)
         self._leave()
-        self._sim, self._base, self._newest, self._restored_at = fork, base, base, 0
+        self._sim, self._base, self._newest = fork, base, base
+        self._restored_at = self._set_aside_at = 0
 
     def _undelete(self) -> None:
         """Deletes the simulation once all of it is archived, and goes on with its restored self."""
@@ -256,6 +286,5 @@ class Experiment:
         history = self._sim.history()
         commits = [[c.digest, c.statistics, c.inputs] for c in history.commits[1:]]
         probes = {name: bits(readings) for name, readings in self._sim.probes.items()}
-        ids = [ack.id for ack in self._sim.batches()]
-        self._note("history", commits=commits, probes=probes, ids=ids)
+        self._note("history", commits=commits, probes=probes, ids=self._ids())
         self._sim.delete()

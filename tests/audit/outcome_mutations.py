@@ -1,9 +1,9 @@
-"""Mutations that the checks in `outcomes.py` must report."""
+"""Mutations that the checks of whole outcomes must report."""
 
 from typing import Any
 
-from . import arithmetic, outcomes, workload
-from .mutations import Events, breaks, last, note
+from . import arithmetic, outcomes, rivals, workload
+from .mutations import Events, breaks, last, last_call, note
 from .verdict import Promise
 
 SHAPE = (2, 4, 4)
@@ -63,3 +63,38 @@ def commit_the_wrong_twin(events: Events) -> None:
 @breaks(Promise.UPGRADED, "other batches")
 def lose_a_batch_in_an_upgrade(events: Events) -> None:
     note(events, "drill", promise="UPGRADED", **sound_drill() | {"acknowledged": {"8": 3}})
+
+
+def race(events: Events, second_outcome: str, cells_of: int) -> None:
+    answers = [{"content": 1, "outcome": "acknowledged"}, {"content": 2, "outcome": second_outcome}]
+    note(events, "rivals", answers=answers, bits=rivals.expected_bits(cells_of))
+
+
+@breaks(Promise.UNMIXED, "not one winner")
+def accept_a_share_of_the_loser(events: Events) -> None:
+    race(events, "accepted", cells_of=1)
+
+
+@breaks(Promise.UNMIXED, "not the winner's cells")
+def commit_the_losers_cells(events: Events) -> None:
+    race(events, "conflict", cells_of=2)
+
+
+@breaks(Promise.EXPORTED, "other cells")
+def export_other_cells(events: Events) -> None:
+    note(events, "exported", committed="a", copies=["a", "b"])
+
+
+def set_aside(events: Events, stopped_at: int, is_recorded: bool) -> None:
+    call = {"what": "set_aside", "name": last_call(events, "create")["name"], "newest": 3}
+    note(events, "experiment", stopped_at=stopped_at, is_recorded=is_recorded, **call)
+
+
+@breaks(Promise.REPEATABLE, "it ran on")
+def commit_a_spoiled_batch(events: Events) -> None:
+    set_aside(events, stopped_at=4, is_recorded=True)
+
+
+@breaks(Promise.REPEATABLE, "not listed as set aside")
+def leave_a_batch_out_silently(events: Events) -> None:
+    set_aside(events, stopped_at=3, is_recorded=False)

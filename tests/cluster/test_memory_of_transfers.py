@@ -22,6 +22,7 @@ from cluster.test_memory import (
     as_arrow,
     batch,
     counted,
+    highest_mib,
     noise,
     nudging,
     peak_rss_mib,
@@ -310,3 +311,17 @@ def test_a_small_holder_answers_many_reads_at_a_large_node_a_few_at_a_time():
         assert all(it.result() for it in reads)
         print(f"the peak was {peak_rss_mib(holder)} MiB")
         assert peak_rss_mib(holder) <= 128
+
+
+def test_a_small_node_decodes_a_long_chain_in_passes():
+    # Large nodes write blocks of 4 MiB. Decoding one's chain in one pass takes a node to 65 MiB.
+    with sized([2048] * 3) as cluster:
+        sim = cluster.simulation("forecast", turbulent, noise(12, 1024, 1024))
+        expected = sim.run(13).t[:1, :1, :8].to_numpy()
+        for node in cluster.nodes:
+            node.kill()
+        for node in cluster.nodes:
+            node.arguments[-1] = "128MiB"
+            node.start()
+        assert np.array_equal(sim.read(13).t[:1, :1, :8], expected)
+        assert max(map(highest_mib, cluster.nodes)) < 52

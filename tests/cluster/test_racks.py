@@ -73,18 +73,23 @@ def test_what_a_release_stored_in_one_rack_moves_to_new_ones(archive, tmp_path):
         assert [key for key in before if before[key].tobytes() != after[key].tobytes()] == []
 
 
-def test_a_voters_drain_waits_while_another_rack_is_down_and_ends_when_that_returns():
+def test_a_voter_drains_while_another_rack_is_down_and_the_large_rack_may_then_be_lost():
+    case = Case()
     with stratus.LocalCluster(8, racks=list("aaaabbcc"), **SMALL) as cluster:
-        sim = cluster.simulation("s", nudging(), Case().initial)
+        sim = cluster.simulation("s", nudging(), case.initial)
         sim.run(3)
         leaving, down = cluster.nodes[4], cluster.nodes[6:]
         for node in down:
             node.kill()
         eventually(lambda: sum(it["status"] == "down" for it in cluster.status()["nodes"]) == 2)
         leaving.signal(signal.SIGTERM)
-        eventually(lambda: any(it["status"] == "draining" for it in cluster.status()["nodes"]))
-        sim.run(60)
-        assert leaving.running
-        down[0].start()
         eventually(lambda: not leaving.running)
-        sim.run(63)
+        assert (leaving.dir / "drained").exists()
+        leaving.wipe()
+        sent = [observe(sim, case.batch(0), "after the drain")]
+        sim.run(6)
+        for node in down:
+            node.start()
+        await_safety(cluster)
+        destroy(cluster.nodes[:4])
+        assert_same_bits(sim.run(9), case.expected(nudging(), sent, 9))

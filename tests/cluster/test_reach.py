@@ -184,3 +184,24 @@ def test_dense_lists_fit_small_nodes_and_survive_a_lost_one():
         state = sim.run(1)
         np.testing.assert_equal({name: state[name].values for name in wanted}, wanted)
         assert (sim.statistics().rows, sim.statistics().cells) == (count, math.prod(shape))
+
+
+def test_the_cross_check_gives_a_batch_its_own_reach(cluster, name):
+    model = stratus.Model(
+        state={"t": "f8"}, observation={"t": "f8"}, transition={"pull": Sum()}, reach=3, read=2
+    )
+
+    @model.trigger
+    def trigger(obs, state, emit):
+        for j, i in nearby(obs):
+            if j == obs.y and i >= obs.x and obs.x > 16:
+                emit(j, i, pull=obs.t - state[j, i].t)
+
+    @model.aggregate
+    def aggregate(cell, total):
+        cell.t += total.pull
+
+    grid = stratus.Grid((22, 18), periodic=(False, True))
+    sim = cluster.simulation(name, model, {"t": np.zeros(grid.shape)}, grid=grid)
+    sim.observe({"y": [5.0], "x": [17.0], "t": [1.0]}, reach=2)
+    assert np.flatnonzero(sim.run(until=1).t.values[5]).tolist() == [0, 1, 17]

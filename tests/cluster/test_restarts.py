@@ -13,6 +13,7 @@ import stratus
 from cluster.cases import Case, assert_same_bits, eventually, nudging, observe
 from fuzz import extremes
 from stratus import binary
+from stratus.client import lease
 
 CASE = Case((10, 90, 110))
 
@@ -247,3 +248,25 @@ def test_the_most_statistics_with_the_largest_sums_are_stored_and_recovered(tmp_
         sums = cluster.open("wide").statistics().to_array()
     assert sums.shape == (extremes.MAX_FIELDS, 2)
     assert np.allclose(sums, batch["o000"].to_numpy().sum())
+
+
+def test_a_lazy_dataset_outlives_repeated_restarts_of_the_cluster_within_one_read(monkeypatch):
+    case, pin, restarts = Case(), lease.pin, iter(range(3))
+
+    def restart():
+        if next(restarts, None) is not None:
+            for node in cluster.nodes:
+                node.kill()
+            for node in cluster.nodes:
+                node.start()
+
+    def pin_and_restart(*arguments):
+        pinned = pin(*arguments)
+        restart()
+        return pinned
+
+    with stratus.LocalCluster(3, threads=1) as cluster:
+        sim = cluster.simulation("s", nudging(), case.initial)
+        expected = sim.run(3).load()
+        monkeypatch.setattr(lease, "pin", pin_and_restart)
+        assert_same_bits(sim.read(3), expected)

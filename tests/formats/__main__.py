@@ -3,15 +3,19 @@
 The key and the tokens in it belong to this test cluster alone.
 """
 
+import json
+import shutil
 import sys
+import tarfile
 import tempfile
 from pathlib import Path
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
 import stratus
-from formats import contents, recording
+from formats import contents, recording, since_format_9
 
 #: Each cycle adds 10 batches and 30 commits. Six cycles move the oldest batch ids, commit records
 #: and readings out of the ledger and into the tables, whose files have formats too.
@@ -91,11 +95,45 @@ def force_snapshot(cluster: stratus.Cluster) -> None:
         ).delete()
 
 
+def pack(root: Path, target: Path, tokens: dict[str, str]) -> None:
+    """Records a copy of the stopped cluster in `root`, and writes all of `root` to `target`."""
+    shutil.rmtree(root / "cluster/logs")
+    # The processes and paths in nodes.json mean nothing on another machine.
+    record = json.loads((root / "cluster/nodes.json").read_text())
+    for node in record["nodes"]:
+        node.update(pid=None, dir=None)
+    (root / "cluster/nodes.json").write_text(json.dumps(record))
+    expected: dict = {"tokens": tokens}
+    with contents.local_cluster(shutil.copytree(root / "cluster", root / "copy")) as cluster:
+        expected["before"], cells = recording.survey(cluster)
+        np.savez(root / "before.npz", **cells)
+        added = expected["since_format_9"] = {"before": since_format_9.survey(cluster)}
+        assert since_format_9.assign_half(cluster, 1)
+        recording.go_on(cluster)
+        added["after"] = since_format_9.survey(cluster)
+        expected["after"], cells = recording.survey(cluster)
+        np.savez(root / "after.npz", **cells)
+    shutil.rmtree(root / "copy")
+    (root / "expected.json").write_text(json.dumps(expected))
+    with tarfile.open(target, "x:xz") as archive:
+        for path in sorted(root.iterdir()):
+            archive.add(path, path.name)
+
+
 def write(target: Path) -> None:
     with tempfile.TemporaryDirectory() as scratch:
-        with contents.local_cluster(Path(scratch, "cluster")) as cluster:
-            tokens = fill(cluster, Path(scratch))
-        recording.pack(Path(scratch), target, tokens)
+        root = Path(scratch)
+        (root / "archive").mkdir()
+        with contents.local_cluster(root / "cluster", since_format_9.RACKS) as cluster:
+            # These come before the snapshot, so that it has their parts of the ledger.
+            cluster.archive.set(root / "archive")
+            since_format_9.fill(cluster)
+            assert since_format_9.assign_half(cluster, 0) is None
+            tokens = fill(cluster, root)
+            cluster.archive.wait()
+            # The folder is opened at another path, where nothing would ever be archived or expire.
+            cluster.archive.unset()
+        pack(root, target, tokens)
     print(f"Wrote {target}: {target.stat().st_size:,} bytes.")
 
 

@@ -97,7 +97,7 @@ def facts(sim: stratus.Simulation) -> dict:
 
 
 @contextlib.contextmanager
-def local_cluster(folder: Path) -> Iterator[stratus.LocalCluster]:
+def local_cluster(folder: Path, racks: list[str] | None = None) -> Iterator[stratus.LocalCluster]:
     """Starts a cluster at its fixed addresses, once no other process is using them."""
     with contextlib.ExitStack() as stack:
         # Not $TMPDIR, which may differ between the processes that share these addresses.
@@ -116,5 +116,5 @@ def local_cluster(folder: Path) -> Iterator[stratus.LocalCluster]:
 
         limits = {"threads": 1, "memory": "1GiB", "disk": "1GiB"}
         yield stack.enter_context(
-            stratus.LocalCluster(NODES, folder, configure=configure, **limits)
+            stratus.LocalCluster(NODES, folder, racks=racks, configure=configure, **limits)
         )

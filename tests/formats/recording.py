@@ -4,9 +4,6 @@ A later version is compared with those cells, so the test depends on neither a l
 later `stratus.reference`. Published recordings were made by these functions, so do not change them.
 """
 
-import json
-import shutil
-import tarfile
 from pathlib import Path
 
 import numpy as np
@@ -58,25 +55,3 @@ def survey(cluster: stratus.Cluster) -> tuple[dict, dict[str, np.ndarray]]:
             for field, values in sim.read(iteration).data_vars.items():
                 cells[f"{name}.{iteration}.{field}"] = values.values
     return facts, cells
-
-
-def pack(root: Path, target: Path, tokens: dict[str, str]) -> None:
-    """Records a copy of the stopped cluster in `root`, and writes all of `root` to `target`."""
-    shutil.rmtree(root / "cluster/logs")
-    # The processes and paths in nodes.json mean nothing on another machine.
-    record = json.loads((root / "cluster/nodes.json").read_text())
-    for node in record["nodes"]:
-        node.update(pid=None, dir=None)
-    (root / "cluster/nodes.json").write_text(json.dumps(record))
-    expected: dict = {"tokens": tokens}
-    with contents.local_cluster(shutil.copytree(root / "cluster", root / "copy")) as cluster:
-        expected["before"], cells = survey(cluster)
-        np.savez(root / "before.npz", **cells)
-        go_on(cluster)
-        expected["after"], cells = survey(cluster)
-        np.savez(root / "after.npz", **cells)
-    shutil.rmtree(root / "copy")
-    (root / "expected.json").write_text(json.dumps(expected))
-    with tarfile.open(target, "x:xz") as archive:
-        for path in sorted(root.iterdir()):
-            archive.add(path, path.name)

@@ -15,9 +15,16 @@ import pytest
 import xarray as xr
 
 import stratus
-from formats import contents, recording
+from formats import contents, recording, since_format_9
 
 RECORDED = sorted(it for it in contents.FOLDER.glob("*.tar.xz") if it.name != "0.2.0.tar.xz")
+WITH_AN_ARCHIVE = [it for it in RECORDED if not it.name.startswith("format-")]
+
+
+def unpack(archive, folder):
+    with tarfile.open(archive) as file:
+        file.extractall(folder, filter="tar")
+    return json.loads((folder / "expected.json").read_text())
 
 
 def bits(array):
@@ -26,13 +33,14 @@ def bits(array):
 
 @pytest.mark.parametrize("archive", RECORDED, ids=lambda path: path.name)
 def test_a_recorded_folder_is_read_and_continued(archive, tmp_path):
-    with tarfile.open(archive) as file:
-        file.extractall(tmp_path, filter="tar")
-    expected = json.loads((tmp_path / "expected.json").read_text())
+    expected = unpack(archive, tmp_path)
+    added = expected.get("since_format_9")
 
     def compare(cluster, stage):
         facts, cells = recording.survey(cluster)
         assert facts == expected[stage]
+        if added:
+            assert since_format_9.survey(cluster) == added[stage]
         with np.load(tmp_path / f"{stage}.npz") as recorded:
             assert [key for key in recorded if bits(cells[key]) != bits(recorded[key])] == []
         # The release logged checksums of its ledger, which the replay of its log must match.
@@ -45,10 +53,26 @@ def test_a_recorded_folder_is_read_and_continued(archive, tmp_path):
         recording.send_unnamed(cluster.open("main"), tmp_path)
         check_old_ids(cluster.open("main"))
         cluster.open("main").export(tmp_path / "export.zarr", 184)
+        if added:
+            assert since_format_9.assign_half(cluster, 1)
         recording.go_on(cluster)
     with contents.local_cluster(tmp_path / "cluster") as cluster:
         compare(cluster, "after")
         check_export(cluster, tmp_path)
+
+
+@pytest.mark.parametrize("archive", WITH_AN_ARCHIVE, ids=lambda path: path.name)
+def test_a_recorded_archive_is_restored(archive, tmp_path):
+    expected = unpack(archive, tmp_path)
+    with stratus.LocalCluster(3, threads=1) as cluster:
+        cluster.archive.restore(tmp_path / "archive")
+        found, recorded = since_format_9.survey(cluster), expected["since_format_9"]["before"]
+        # An archive has commits, but not the runs that made them.
+        del found["stopped_at"], recorded["stopped_at"]
+        assert found == recorded
+        check_tokens(cluster, expected["tokens"])
+        check_old_ids(cluster.open("main"))
+        assert cluster.archive.verify().problems == []
 
 
 def check_tokens(cluster, tokens):

@@ -6,6 +6,7 @@ Each must either be refused as too large, or run and give the same data after a 
 
 import math
 import random
+import re
 import time
 from collections import Counter
 
@@ -36,7 +37,7 @@ def run(client, rng, form, name):
         cells = math.prod(high - low for low, high in zip(piece["low"], piece["high"], strict=True))
         client.ok("PUT", f"{path}/pieces/{piece['index']}", bytes(cells * cell_bytes))
     batch = form.draw_batch(rng, shape)
-    client.ok("POST", f"{path}/batches/{'b' * 256}", arrow(batch))
+    keep(client, "POST", f"{path}/batches/{'b' * 256}", arrow(batch))
     client.run(path, UNTIL)
 
     model = form.model()
@@ -45,15 +46,15 @@ def run(client, rng, form, name):
     commits = client.ok("GET", f"{path}/history")["commits"][1:]
     assert [commit["digest"] for commit in commits] == wanted.attrs["digests"]
     assert commits[-1]["statistics"] == {k: v[-1] for k, v in wanted.attrs["statistics"].items()}
-    tag(client, path)
+    keep(client, "PUT", f"{path}/tags/{TAG}", {"iteration": 2})
     return path
 
 
-def tag(client, path):
-    """Tags a commit. Three of the largest simulations with their tags pass the users' shared limit,
-    and then removing the other tags, as the refusal advises, must be enough.
+def keep(client, *request):
+    """Adds a batch or a tag. Three of the largest simulations with theirs pass the users' shared
+    limit, and then removing the other tags, as the refusal advises, must be enough.
     """
-    if (answer := client.send("PUT", f"{path}/tags/{TAG}", {"iteration": 2})).status == 200:
+    if (answer := client.send(*request)).status == 200:
         return
     assert answer.status == 507, answer.body
     assert b"over their shared limit" in answer.body, answer.body
@@ -62,7 +63,7 @@ def tag(client, path):
     assert sum(is_largest(client.ok("GET", it)) for it in paths) >= 3, answer.body
     for other in paths:
         client.ok("DELETE", f"{other}/tags/{TAG}")
-    client.ok("PUT", f"{path}/tags/{TAG}", {"iteration": 2})
+    client.ok(*request)
 
 
 def is_largest(simulation):
@@ -79,7 +80,10 @@ def read_back(client, path):
         assert client.send("GET", listing).status == 200
     answers = [client.send("GET", where) for where in [path, *(f"{path}/{r}" for r in routes)]]
     assert all(answer.status == 200 for answer in answers), [it.body[:200] for it in answers]
-    return [answer.body for answer in answers]
+    description, *others = (answer.body for answer in answers)
+    # A restart of the whole cluster must change the instance, and nothing else.
+    (instance,) = re.findall(rb'"instance":"[0-9a-f]+-\d+"', description)
+    return instance, [description.replace(instance, b""), *others]
 
 
 def test_no_definition_that_is_accepted_stops_a_node():
@@ -100,7 +104,10 @@ def test_no_definition_that_is_accepted_stops_a_node():
             for node in cluster.nodes:
                 node.spawn(found=False)
             cluster.wait()
-            assert [read_back(rng.choice(clients), path) for path in paths] == before
+            for path, (old_instance, old_bodies) in zip(paths, before, strict=True):
+                instance, bodies = read_back(rng.choice(clients), path)
+                assert bodies == old_bodies
+                assert instance != old_instance
             for path in paths:
                 # Just after a restart this may get 503, which this client retries, as it should.
                 cluster.open(path.rsplit("/", 1)[1]).run(UNTIL + 1, progress=False)

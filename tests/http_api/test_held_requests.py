@@ -52,6 +52,17 @@ def test_a_declaration_of_lost_voters_that_is_held_back_is_refused_for_its_token
         send_after_revocation(admin, admin.grant(name, "admin"), "POST", "/v1/lost-voters", body)
 
 
+@pytest.mark.parametrize("step", ["found", "join"])
+def test_a_step_of_a_rescue_that_is_held_back_is_refused_for_its_token(cluster, admin, step):
+    before = admin.ok("GET", "/v1/rescue")
+    orders = {"found": {"survivors": []}, "join": {"cluster": 1, "seed": cluster.nodes[1].address}}
+    body = json.dumps({"code": before["code"], **orders[step]}).encode()
+    for name in (f"{step}{attempt}" for attempt in range(3)):
+        send_after_revocation(admin, admin.grant(name, "admin"), "POST", f"/v1/rescue/{step}", body)
+    after = admin.ok("GET", "/v1/rescue")
+    assert (after["cluster"], after["code"]) == (before["cluster"], before["code"])
+
+
 def test_a_location_that_is_held_back_does_not_become_the_archive(admin, tmp_path):
     body = json.dumps({"location": str(tmp_path)}).encode()
     for name in (f"archivist{attempt}" for attempt in range(3)):

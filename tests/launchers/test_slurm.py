@@ -217,6 +217,8 @@ def test_a_first_job_that_lacks_a_machine_leaves_its_commits_to_the_next(slurm, 
         assert slurm.await_end(first) == "FAILED"
     eventually(lambda: not cycle.nodes_in(folder))
     slurm.submit(folder, MACHINES[:5])
+    # The cluster has formed, so `connect` would not wait for Slurm to start this job.
+    eventually(lambda: cycle.nodes_in(folder))
     simulation = connect(folder).open("storm")
     assert simulation.committed == 10
     cycle.finish(simulation)

@@ -3,6 +3,7 @@
 import re
 import subprocess
 import sys
+import time
 from random import Random
 
 import pytest
@@ -51,6 +52,22 @@ def test_a_node_loses_its_power_and_the_command_is_killed(role, operations, tmp_
         cluster.wait()
         assert_continues(cluster)
         assert all(ask(cluster, it, "GET", "/v1/rescue")["former_cluster"] for it in cluster.nodes)
+
+
+def test_a_founder_serves_no_client_until_a_survivor_has_joined():
+    with stratus.LocalCluster(3, threads=1) as cluster:
+        _, (founder, *lost), _ = start(cluster)
+        surveys = [ask(cluster, node, "GET", "/v1/rescue") for node in cluster.nodes]
+        lose_logs(lost)
+        code = surveys[founder.index]["code"]
+        order = {"code": code, "survivors": [survey["disk"] for survey in surveys]}
+        eventually(lambda: not ask(cluster, founder, "GET", "/v1/rescue")["has_leader"])
+        ask(cluster, founder, "POST", "/v1/rescue/found", order)
+        eventually(lambda: ask(cluster, founder, "GET", "/v1/rescue")["has_leader"])
+        # Nothing shows that it has joined its own cluster, so it is watched for a while.
+        for _ in range(50):
+            assert founder.health() != 200
+            time.sleep(0.1)
 
 
 def test_a_founder_that_was_given_up_by_the_next_attempt_serves_no_client():

@@ -1,5 +1,6 @@
 """Dependencies point one way: down the tables of ARCHITECTURE.md, and never round a cycle."""
 
+import ast
 import re
 import tomllib
 from graphlib import TopologicalSorter
@@ -42,6 +43,30 @@ def rust_modules(crate: Path) -> Graph:
             used |= set(re.findall(r"(?<![:\w])\w+", group))
         graph[module] |= (used & graph.keys()) - {module}
     return graph
+
+
+def python_modules() -> Graph:
+    """Each module of the package, and those that it imports, late or for annotations too."""
+    source = ROOT / "python"
+    graph: Graph = {}
+    for path in source.glob("stratus/**/*.py"):
+        module = ".".join(path.relative_to(source).with_suffix("").parts).removesuffix(".__init__")
+        used = graph[module] = set()
+        for node in ast.walk(ast.parse(path.read_text())):
+            if isinstance(node, ast.ImportFrom):
+                used |= {f"{node.module}.{it.name}" for it in node.names}
+    return {
+        module: {name if name in graph else name.rpartition(".")[0] for name in used}
+        for module, used in graph.items()
+        # The package itself only names what is public.
+        if module != "stratus"
+    }
+
+
+def test_the_python_modules_form_no_cycle() -> None:
+    graph = python_modules()
+    assert "stratus.model.compiler.merging" in graph["stratus.model.compiler.flow"]
+    TopologicalSorter(graph).prepare()
 
 
 @pytest.mark.parametrize("crate", LAYERED_CRATES, ids=lambda crate: crate.name)

@@ -1,17 +1,22 @@
 """Compares random models in plain Python, in the reference and on a local cluster."""
 
 import argparse
+import contextlib
 import os
 import secrets
 import subprocess
 import sys
 import tempfile
 from pathlib import Path
+from unittest import mock
 
 import stratus
 from random_models import interpreters, sweep
 from random_models.verdict import judge
 from stratus import binary
+
+#: A fast model runs on one cluster for each. Nodes use the sandbox if the processor lacks theirs.
+INSTRUCTION_SETS = ("avx512", "avx2", "portable")
 
 
 def _arguments() -> argparse.Namespace:
@@ -32,10 +37,18 @@ def _arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
+def _write_metadata() -> Path:
+    """A folder from which `stratus.__version__` can be read where the package is not installed."""
+    folder = interpreters.ROOT / "target" / "pythons" / "stratus_sim.dist-info"
+    folder.mkdir(parents=True, exist_ok=True)
+    (folder / "METADATA").write_text(f"Name: stratus-sim\nVersion: {stratus.__version__}\n")
+    return folder.parent
+
+
 def _run_under_every_python(arguments: argparse.Namespace) -> bool:
     found = {version: interpreters.find(version) for version in interpreters.SUPPORTED}
     pythons = [python for python in found.values() if python]
-    folders = [Path(stratus.__file__).parents[1], Path(__file__).parents[1]]
+    folders = [Path(stratus.__file__).parents[1], Path(__file__).parents[1], _write_metadata()]
     environment = os.environ | {
         "PYTHONPATH": os.pathsep.join(map(str, folders)),
         "STRATUS_NODE": str(binary.path()),
@@ -52,6 +65,11 @@ def _run_under_every_python(arguments: argparse.Namespace) -> bool:
     return passed
 
 
+def _start_cluster(environment: dict[str, str]) -> stratus.LocalCluster:
+    with mock.patch.dict(os.environ, environment):
+        return stratus.LocalCluster(4, threads=1)
+
+
 def main() -> bool:
     arguments = _arguments()
     if arguments.print:
@@ -59,13 +77,15 @@ def main() -> bool:
         return True
     if arguments.every_python:
         return _run_under_every_python(arguments)
-    # The cross-check's records of thousands of models do not belong in the user's cache.
-    with tempfile.TemporaryDirectory() as cache, stratus.LocalCluster(4, threads=1) as cluster:
-        os.environ["STRATUS_CACHE"] = cache
+    environments = [{"STRATUS_VECTORS": it} for it in INSTRUCTION_SETS] if arguments.fast else [{}]
+    with contextlib.ExitStack() as stack:
+        clusters = [stack.enter_context(_start_cluster(it)) for it in environments]
+        # The cross-check's records of thousands of models do not belong in the user's cache.
+        os.environ["STRATUS_CACHE"] = stack.enter_context(tempfile.TemporaryDirectory())
         if arguments.script:
-            print(*(verdict := judge(arguments.script.read_text(), cluster)))
+            print(*(verdict := judge(arguments.script.read_text(), *clusters)))
             return not verdict.is_defect
-        return sweep.report(sweep.run_seeds(cluster, arguments), arguments.first)
+        return sweep.report(sweep.run_seeds(clusters, arguments), arguments.first)
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""Judges a range of seeds, in several processes that share one cluster."""
+"""Judges a range of seeds, in several processes that share the clusters."""
 
 import argparse
 import functools
@@ -24,9 +24,9 @@ MAX_REFUSED_SHARE, MIN_MODELS_FOR_SHARE = 0.17, 600
 _connect = functools.cache(stratus.connect)
 
 
-def _judge(script: str, cluster: stratus.Cluster) -> Verdict:
+def _judge(script: str, clusters: list[stratus.Cluster]) -> Verdict:
     try:
-        return judge(script, cluster)
+        return judge(script, *clusters)
     except Exception as error:
         return Verdict("a crash", f"{error!r}\n{traceback.format_exc()}")
 
@@ -35,9 +35,9 @@ def script_of(seed: int, arguments: argparse.Namespace) -> str:
     return write_fast(seed) if arguments.fast else write(seed, arguments.doubtful)
 
 
-def _try_seed(seed: int, folder: Path, arguments: argparse.Namespace) -> Verdict:
-    cluster, script = _connect(folder), script_of(seed, arguments)
-    verdict = _judge(script, cluster)
+def _try_seed(seed: int, folders: list[Path], arguments: argparse.Namespace) -> Verdict:
+    clusters, script = [_connect(folder) for folder in folders], script_of(seed, arguments)
+    verdict = _judge(script, clusters)
     if verdict.is_defect:
         path = arguments.out / f"seed_{seed}.py"
         path.parent.mkdir(parents=True, exist_ok=True)
@@ -45,7 +45,7 @@ def _try_seed(seed: int, folder: Path, arguments: argparse.Namespace) -> Verdict
         print(f"seed {seed} at {verdict.outcome}: {verdict.detail}\n  see {path}", flush=True)
 
         def still_fails(smaller: str) -> bool:
-            return _kind(_judge(smaller, cluster)) == _kind(verdict)
+            return _kind(_judge(smaller, clusters)) == _kind(verdict)
 
         path.write_text(shrink(script, still_fails, arguments.shrink_s))
     return verdict
@@ -57,13 +57,14 @@ def _kind(verdict: Verdict) -> tuple[str, str]:
     return verdict.outcome, "" if is_difference else re.sub(r"\d+", "", verdict.detail)[:60]
 
 
-def run_seeds(cluster: stratus.LocalCluster, arguments: argparse.Namespace) -> list[Verdict]:
+def run_seeds(clusters: list[stratus.LocalCluster], arguments: argparse.Namespace) -> list[Verdict]:
     """Prints each defect, and leaves its script in `arguments.out`."""
     verdicts: list[Verdict] = []
     end = time.monotonic() + arguments.limit_s
     with ProcessPoolExecutor(arguments.jobs, multiprocessing.get_context("spawn")) as pool:
         seeds = range(arguments.first, arguments.first + arguments.models)
-        futures = [pool.submit(_try_seed, seed, cluster.dir, arguments) for seed in seeds]
+        folders = [cluster.dir for cluster in clusters]
+        futures = [pool.submit(_try_seed, seed, folders, arguments) for seed in seeds]
         for future in futures:
             if not future.cancelled():
                 verdicts.append(future.result())

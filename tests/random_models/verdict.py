@@ -8,7 +8,7 @@ import secrets
 import tempfile
 import traceback
 import warnings
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 from unittest import mock
@@ -42,21 +42,21 @@ class _Answer(NamedTuple):
     diagnostics: dict[str, list[Any]] | None
 
 
-def judge(script: str, cluster: stratus.Cluster) -> Verdict:
-    """Runs a script in plain Python, in the reference and on `cluster`, and compares them.
+def judge(script: str, *clusters: stratus.Cluster) -> Verdict:
+    """Runs a script in plain Python, in the reference and on `clusters`, and compares them.
 
     An error is allowed only if it cites a doubtful statement (see `statements`). The script is then
     judged again without that statement, so that every script has its answers compared.
     """
-    verdict = _judge_once(script, cluster)
+    verdict = _judge_once(script, clusters)
     if verdict.outcome in (BOTH_FAILED, REFUSED):
         rest = "".join(line for line in script.splitlines(True) if MAY_FAIL not in line)
-        again = _judge_once(rest, cluster)
+        again = _judge_once(rest, clusters)
         return again if again.is_defect else verdict
     return verdict
 
 
-def _judge_once(script: str, cluster: stratus.Cluster) -> Verdict:
+def _judge_once(script: str, clusters: Sequence[stratus.Cluster]) -> Verdict:
     with tempfile.TemporaryDirectory() as folder, warnings.catch_warnings(action="ignore"):
         path = Path(folder) / f"model_{secrets.token_hex(4)}.py"
         path.write_text(script)
@@ -75,7 +75,7 @@ def _judge_once(script: str, cluster: stratus.Cluster) -> Verdict:
         if isinstance(reference, Exception):
             if not (construct := _doubtful_line(reference, path)):
                 return Verdict("an ordinary line", str(reference))
-            if not isinstance(attempt(_by_cluster, cluster), Exception):
+            if not isinstance(attempt(_by_cluster, clusters[0]), Exception):
                 return Verdict("the cluster", f"only the reference fails: {reference}")
             return Verdict(BOTH_FAILED if isinstance(plain, Exception) else REFUSED, construct)
         if isinstance(plain, Exception):
@@ -89,11 +89,13 @@ def _judge_once(script: str, cluster: stratus.Cluster) -> Verdict:
                 return Verdict("other limits of unrolling", str(shaken))
         elif difference := _difference(shaken, reference, same_zeros=False):
             return Verdict("other limits of unrolling", f"{difference} with the usual limits")
-        clustered = attempt(_by_cluster, cluster)
-        if isinstance(clustered, Exception):
-            return Verdict("the cluster", f"only the cluster fails: {clustered}")
-        if difference := _difference(clustered, reference, same_zeros=True):
-            return Verdict("the cluster", f"{difference} in the reference")
+        for number, cluster in enumerate(clusters, 1):
+            place = f"cluster {number}" if len(clusters) > 1 else "the cluster"
+            clustered = attempt(_by_cluster, cluster)
+            if isinstance(clustered, Exception):
+                return Verdict(place, f"only the cluster fails: {clustered}")
+            if difference := _difference(clustered, reference, same_zeros=True):
+                return Verdict(place, f"{difference} in the reference")
         return Verdict(AGREED)
 
 

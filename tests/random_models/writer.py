@@ -204,6 +204,9 @@ class Writer:
             2: [draw.randint(14, 22), draw.randint(14, 22)],
             3: [draw.randint(2, 5), draw.randint(9, 12), draw.randint(9, 12)],
         }[self.ndim]
+        # The planner keeps a grid whole if the sweeps of each half would cover nearly all of it.
+        if self.ndim == 3 and self.substeps + self.stage_count > 1:
+            shape[-1] *= 2
         periodic = tuple(draw.random() < 0.25 for _ in shape)
         rows = 12 if self.ndim == 3 else 30
         assigned = [name for name in self.state if draw.random() < 0.2]

@@ -116,7 +116,7 @@ def notices(crates: list[dict]) -> str:
         for text in texts or [f"Licence: {crate['license']}. Source: {crate['repository']}"]:
             users.setdefault(text, []).append(f"{crate['name']} {crate['version']}")
     sections = [f"{', '.join(names)}\n\n{text}\n" for text, names in users.items()]
-    return f"\n{'=' * 80}\n".join(["stratus-node contains these Rust crates.\n", *sections])
+    return f"\n{'=' * 80}\n".join(["The wheel contains these Rust crates.\n", *sections])
 
 
 def main() -> None:

@@ -28,11 +28,12 @@ def wheel():
     return path
 
 
-def test_the_node_needs_only_glibc_and_no_symbol_newer_than_2_28(wheel):
+@pytest.mark.parametrize("file", ["stratus-node", "native.abi3.so"])
+def test_compiled_code_needs_only_glibc_and_no_symbol_newer_than_2_28(wheel, file):
     from elftools.elf.elffile import ELFFile
 
     with zipfile.ZipFile(wheel) as archive:
-        (name,) = [name for name in archive.namelist() if name.endswith("/stratus-node")]
+        (name,) = [name for name in archive.namelist() if name.endswith(f"/{file}")]
         program = ELFFile(io.BytesIO(archive.read(name)))
     libraries = [
         tag.needed for tag in program.get_section_by_name(".dynamic").iter_tags("DT_NEEDED")
@@ -47,7 +48,9 @@ def test_the_node_needs_only_glibc_and_no_symbol_newer_than_2_28(wheel):
 
 def test_the_wheel_carries_the_licences_of_the_crates(wheel):
     with zipfile.ZipFile(wheel) as archive:
-        assert b"wasmtime" in archive.read("stratus/THIRD_PARTY_LICENCES.txt")
+        notices = archive.read("stratus/THIRD_PARTY_LICENCES.txt")
+    assert b"wasmtime" in notices
+    assert b"pyo3" in notices
 
 
 def test_every_dependency_has_a_wheel_for_glibc_2_28(wheel, tmp_path):
@@ -56,7 +59,7 @@ def test_every_dependency_has_a_wheel_for_glibc_2_28(wheel, tmp_path):
     subprocess.run([UV, "pip", "install", *options, f"{wheel}[netcdf,radar]"], check=True)
 
 
-def test_the_wheel_installs_and_runs_the_tutorial_with_no_compiler(wheel, tmp_path):
+def test_the_wheel_installs_and_runs_the_readme_and_the_tutorial_with_no_compiler(wheel, tmp_path):
     subprocess.run([UV, "venv", "--python", sys.executable, tmp_path / "venv"], check=True)
     programs = tmp_path / "venv" / "bin"
     install = [UV, "pip", "install", "--python", programs / "python", "--only-binary=:all:", wheel]
@@ -66,9 +69,11 @@ def test_the_wheel_installs_and_runs_the_tutorial_with_no_compiler(wheel, tmp_pa
     (programs / "bash").symlink_to(shutil.which("bash"))
     (tmp_path / "home").mkdir()
     environment = {"PATH": os.fspath(programs), "HOME": os.fspath(tmp_path / "home")}
-    (tmp_path / "tutorial.py").write_text(as_script(DOCS / "tutorial.md"))
-    subprocess.run([programs / "python", "tutorial.py"], cwd=tmp_path, env=environment, check=True)
-    assert (tmp_path / "noon.png").exists()
+    for document, picture in (ROOT / "README.md", "readme.png"), (DOCS / "tutorial.md", "noon.png"):
+        (folder := tmp_path / document.stem).mkdir()
+        (folder / "script.py").write_text(as_script(document))
+        subprocess.run([programs / "python", "script.py"], cwd=folder, env=environment, check=True)
+        assert (folder / picture).exists()
 
     version = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]["version"]
     for program in "stratus", "stratus-node":

@@ -137,25 +137,24 @@ impl Zarr {
 
     /// Writes one chunk of each array, given the chunk's packed `records`.
     pub async fn write_chunk(self: &Arc<Self>, chunk: Region, records: Bytes) -> Result<()> {
-        let this = self.clone();
-        let encode = move || {
-            Ok(Vec::from_iter(this.arrays.iter().map(|it| this.encode(it, chunk, &records))))
-        };
+        let (this, cells) = (self.clone(), Cells::new(chunk, records));
+        let encode =
+            move || Ok(Vec::from_iter(this.arrays.iter().map(|it| this.encode(it, &cells))));
         let files = self.arrays.iter().zip(offload(encode).await?);
         let put =
             |(array, values)| async move { self.store.put(&self.file(array, chunk), values).await };
         try_join_all(Vec::from_iter(files.map(put))).await.map(drop)
     }
 
-    fn encode(&self, array: &Array, chunk: Region, records: &[u8]) -> Vec<u8> {
-        let (padded, size, stride) = (self.padded(chunk), array.span.len(), self.cell_bytes());
-        let mut values = vec![0; padded.volume() * size];
-        let runs = records.chunks_exact(chunk.extent()[2] as usize * stride);
-        for (first, run) in chunk.rows().zip(runs) {
-            let to = &mut values[padded.index_of(first) * size..];
-            copy_strided((&run[array.span.start..], stride), (to, size), size);
+    fn encode(&self, array: &Array, chunk: &Cells) -> Vec<u8> {
+        let padded = self.padded(chunk.region());
+        let mut values = chunk.cut(chunk.region(), Some(array.span.clone().into()));
+        if padded != chunk.region() {
+            let mut bytes = vec![0; padded.volume() * array.span.len()];
+            values.copy_into(padded, &mut bytes);
+            values = Cells::new(padded, bytes);
         }
-        let mut file = blosc::compress(&values, array.value_bytes);
+        let mut file = blosc::compress(values.bytes(), array.value_bytes);
         file.extend(crc32c(&file));
         file
     }

@@ -10,7 +10,7 @@
 
 use serde::{Deserialize, Serialize};
 use stratus_protocol::ledger::{ArchiveConfig, ArchiveMode, ArchiveStep, EpochId};
-use stratus_protocol::{Error, Iteration};
+use stratus_protocol::{Error, Iteration, Request, Requester};
 
 use crate::store::Store;
 use crate::{Archiver, Result};
@@ -90,10 +90,20 @@ impl Archiver {
         Ok(store.claim(Owner { term: owner.term + 1, epoch, ..owner }).await?.term)
     }
 
+    /// Claims the archive on a client's order. No entry of the log is made that would check its token.
+    async fn claim_for(&self, requester: &Requester, store: &Store, owner: Owner) -> Result<Owner> {
+        self.node.ask(Request::Sync).await?;
+        let token = requester.token;
+        if self.node.look(move |ledger| Ok(ledger.is_revoked(token))).await? {
+            return Err(Error::Revoked);
+        }
+        store.claim(owner).await
+    }
+
     /// Takes the archive from its cluster for good, for a restore. Returns the new term.
-    pub(crate) async fn replace_owner(&self, store: &Store) -> Result<u64> {
+    pub(crate) async fn replace_owner(&self, requester: &Requester, store: &Store) -> Result<u64> {
         let (term, epoch) = (store.term().await? + 1, self.epoch().await?);
-        Ok(store.claim(Owner { term, epoch, first_term: term }).await?.term)
+        Ok(self.claim_for(requester, store, Owner { term, epoch, first_term: term }).await?.term)
     }
 
     /// Makes this cluster the owner of `location`, and returns the configuration to set.
@@ -102,6 +112,7 @@ impl Archiver {
     /// takes its archive from the history that it abandoned.
     pub async fn prepare(
         &self,
+        requester: &Requester,
         location: String,
         state_every: Iteration,
         take_over: bool,
@@ -115,13 +126,12 @@ impl Archiver {
         let (present, store) = (look.await?, self.open(&config.location).await?);
         config.first_term = match present {
             Some(present) if take_over && present.mode != ArchiveMode::ReadOnly => {
-                self.take_over(&store, present.first_term).await?
+                self.take_over(requester, &store, present.first_term).await?
             }
             Some(_) => self.check_owner(&store).await?,
             None if store.catalogs(None).await?.is_empty() => {
-                let owner =
-                    store.claim(Owner { term: 0, epoch: self.epoch().await?, first_term: 0 });
-                let owner = owner.await?;
+                let owner = Owner { term: 0, epoch: self.epoch().await?, first_term: 0 };
+                let owner = self.claim_for(requester, &store, owner).await?;
                 store.mark(None).await.map(|()| owner)?
             }
             None => return Err(store.taken()),
@@ -130,7 +140,12 @@ impl Archiver {
         Ok(config)
     }
 
-    async fn take_over(&self, store: &Store, first_term: u64) -> Result<Owner> {
+    async fn take_over(
+        &self,
+        requester: &Requester,
+        store: &Store,
+        first_term: u64,
+    ) -> Result<Owner> {
         let (owner, epoch) = (store.owner().await?, self.epoch().await?);
         if owner.first_term != first_term {
             return Err(store.taken());
@@ -143,6 +158,6 @@ impl Archiver {
                 store.location()
             )));
         }
-        store.claim(Owner { term: owner.term + 1, epoch, first_term }).await
+        self.claim_for(requester, store, Owner { term: owner.term + 1, epoch, first_term }).await
     }
 }

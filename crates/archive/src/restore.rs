@@ -71,7 +71,7 @@ impl Archiver {
         if self.node.look(move |ledger| ledger.awaits_restore(&place, mode)).await? {
             let first_term = match mode {
                 ArchiveMode::ReadOnly => store.term().await? + 1,
-                _ => self.replace_owner(&store).await?,
+                _ => self.replace_owner(requester, &store).await?,
             };
             // Each owner since that catalog may have given out ids.
             let [term, _] = store.newest_catalog_name().await?.unwrap_or_default();

@@ -4,6 +4,7 @@
 //! checked before a parser sees the file. A JSON document cannot be recomputed, so it is stored twice.
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -87,7 +88,12 @@ impl Store {
     pub async fn put(&self, file: &str, contents: impl Into<Bytes>) -> Result<()> {
         let (file, contents) = (path(file), contents.into());
         let outcome = self.within(contents.len(), self.objects.put(&file, contents.into())).await?;
-        outcome.map(drop).map_err(|error| self.failure(error))
+        outcome.map_err(|error| self.failure(error))?;
+        if self.location.starts_with('/') {
+            let written = format!("{}/{file}", self.location);
+            tokio::task::spawn_blocking(move || evict(&File::open(written)?));
+        }
+        Ok(())
     }
 
     /// `None` if the file is missing. A simulation's file does not count as missing while the whole
@@ -263,6 +269,15 @@ fn checksum(contents: &[u8]) -> Option<(usize, String)> {
     let place = contents.windows(label.len()).rposition(|it| it == label)? + label.len();
     let after = XxHash3_64::oneshot(contents.get(place + CHECKSUM_DIGITS..)?);
     Some((place, format!("{:016x}", XxHash3_64::oneshot_with_seed(after, &contents[..place]))))
+}
+
+/// Drops a flushed file from the page cache. The next file reuses those pages, and on a virtual
+/// machine new ones cost more than compressing does.
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+fn evict(file: &File) -> std::io::Result<()> {
+    #[cfg(target_os = "linux")]
+    rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?;
+    Ok(())
 }
 
 fn path(file: &str) -> Path {

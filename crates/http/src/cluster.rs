@@ -8,7 +8,7 @@ use tokio::sync::Mutex;
 use tokio::time::timeout;
 
 use crate::caller::Caller;
-use crate::error::{Error, Kind, Result};
+use crate::error::{Code, Error, Kind, Result};
 
 /// The timeout for ledger requests. It allows for an election; after that, try another node.
 const LEDGER_TIMEOUT: Duration = Duration::from_secs(15);
@@ -41,7 +41,8 @@ impl Cluster {
         let why = "two copies cannot be made, and this node's disk may be an old copy, because it \
                    has restarted as the only voter; start a node on another machine";
         if self.node.has_gone_on_alone() {
-            Err(Kind::Unavailable.with_message(format!("{why}{}", self.conflict())))
+            let error = Kind::Unavailable.with_message(format!("{why}{}", self.conflict()));
+            Err(error.with_code(Code::NeedsSecondMachine))
         } else {
             Ok(())
         }

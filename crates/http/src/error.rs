@@ -40,6 +40,8 @@ pub(crate) enum Kind {
 pub(crate) enum Code {
     /// The same data may be accepted in smaller requests.
     SendSmaller,
+    /// The node has restarted as the only voter, and serves nothing until another machine joins.
+    NeedsSecondMachine,
 }
 
 #[derive(Debug, Serialize)]

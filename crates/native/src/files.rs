@@ -54,7 +54,7 @@ pub fn read_runs(
     Ok(py.detach(|| runs.try_for_each(|(run, offset)| file.read_exact_at(run, offset)))?)
 }
 
-fn borrowed(file: RawFd) -> ManuallyDrop<File> {
+pub fn borrowed(file: RawFd) -> ManuallyDrop<File> {
     // SAFETY: Python keeps the file open during the call, and this never closes it.
     ManuallyDrop::new(unsafe { File::from_raw_fd(file) })
 }

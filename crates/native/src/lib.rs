@@ -5,6 +5,7 @@
 
 mod buffers;
 mod cells;
+mod chunks;
 mod files;
 mod tls;
 mod trust;
@@ -13,6 +14,8 @@ mod trust;
 mod native {
     #[pymodule_export]
     use crate::cells::{pack, weighted_sums};
+    #[pymodule_export]
+    use crate::chunks::write_compressed;
     #[pymodule_export]
     use crate::files::{read_runs, write_arrays};
     #[pymodule_export]

@@ -323,8 +323,12 @@ async fn voters_added_after_a_backup_get_no_vote_from_the_restored_cluster() {
     // Start the newer voters first, so that they call while the restored cluster has no leader.
     let newer = restart_all(&newer).await;
     let restored = restart_all(&restored).await;
-    assert_ignored(&newer).await;
-    assert_three_members(&restored).await;
+    let apart = async {
+        assert_ignored(&newer).await;
+        assert_three_members(&restored).await;
+    };
+    let limit = Duration::from_secs(90);
+    tokio::time::timeout(limit, apart).await.expect("the two histories were not told apart");
 }
 
 #[tokio::test]

@@ -22,8 +22,9 @@ use serde::{Deserialize, Serialize};
 use crate::ledger::{WRITE_MEMORY_DIVISOR, large_step_room_bytes, pool_bytes, small_step_bytes};
 use crate::settings::{
     EVICTION_STEP_DIVISOR, HALO_MEMORY_DIVISOR, HTTP_MEMORY_DIVISOR, LOAD_MEMORY_DIVISOR,
-    MIN_EVICTION_STEP_BYTES, MIN_LOAD_BYTES, REQUEST_MEMORY_DIVISOR, RESPONSE_MEMORY_DIVISOR,
-    SMALL_NODE_BYTES, UNCHARGED_DIVISOR, UNCHARGED_HEADROOM_DIVISOR,
+    MIN_EVICTION_STEP_BYTES, MIN_LOAD_BYTES, PASS_MEMORY_DIVISOR, PROCESS_BYTES,
+    REQUEST_MEMORY_DIVISOR, RESPONSE_MEMORY_DIVISOR, SMALL_NODE_BYTES, UNCHARGED_DIVISOR,
+    UNCHARGED_HEADROOM_DIVISOR,
 };
 
 /// What memory is used for.
@@ -187,6 +188,13 @@ impl MemoryPool {
             }
             _ => self.capacity_bytes(),
         }
+    }
+
+    /// What one pass over a block's chain may take. It can pass the share of the loads, as far as
+    /// the process itself leaves a headroom for that.
+    pub fn max_pass_bytes(&self) -> u64 {
+        let spare = self.limit_bytes.saturating_sub(PROCESS_BYTES) / PASS_MEMORY_DIVISOR;
+        spare.max(self.max_bytes(MemoryUse::Loads))
     }
 
     /// What one use has reserved.

@@ -37,6 +37,12 @@ pub const HALO_MEMORY_DIVISOR: u64 = 12;
 pub const LOAD_MEMORY_DIVISOR: u64 = 16;
 /// The least memory for them, so that small blocks are never read one at a time.
 pub const MIN_LOAD_BYTES: u64 = 8 << 20;
+/// What a busy node's process takes beside its runs: its code, threads, connections and ledger. A
+/// leader with 20,000 records has been seen at 88 MiB (journal 1148).
+pub const PROCESS_BYTES: u64 = 96 << 20;
+/// One pass over a chain may take the rest of the memory divided by this. From 256 MiB on, that is
+/// the longest chain of the largest usual block.
+pub const PASS_MEMORY_DIVISOR: u64 = 4;
 /// Resident memory without a reservation is charged to the pool only beyond the node's memory, less
 /// the first figure, divided by the second. A large node's headroom covers that much.
 pub const SMALL_NODE_BYTES: u64 = 1 << 30;

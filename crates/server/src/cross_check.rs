@@ -8,7 +8,7 @@ use std::io::{self, BufRead, Write};
 
 use serde::Deserialize;
 use stratus_grid::{Cells, Grid, Region};
-use stratus_kernel::{Input, Model, Observations};
+use stratus_kernel::{BatchReach, Input, Model, Observations};
 
 use crate::reference::take;
 
@@ -28,6 +28,7 @@ struct Trial {
     /// Boxes that cover the region and its halo.
     state: Vec<Region>,
     rows: usize,
+    reach: Option<BatchReach>,
 }
 
 pub fn run() -> anyhow::Result<()> {
@@ -37,13 +38,13 @@ pub fn run() -> anyhow::Result<()> {
     let Job { model, grid, statistics, trials } = serde_json::from_str(&line)?;
     let format = model.row_format(grid);
     let kernel = stratus_kernel::load(&model);
-    for Trial { iteration, region, state, rows } in trials {
+    for Trial { iteration, region, state, rows, reach } in trials {
         let state = state.into_iter().map(|part| {
             Ok(Cells::new(part, take(&mut input, part.volume() * model.state.bytes())?))
         });
         let state = &state.collect::<anyhow::Result<Vec<_>>>()?;
         let rows = take(&mut input, rows * format.row_bytes())?;
-        let observations = &[Observations::sort(format, &[rows])];
+        let observations = &[Observations::sort(format, &[rows]).with_reach(reach)];
         let step = Input {
             grid: &grid,
             region,

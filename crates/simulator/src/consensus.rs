@@ -184,6 +184,12 @@ impl World {
         self.consensus.voters.len()
     }
 
+    /// The hosts that have a vote, including those that do not respond.
+    pub fn voting_hosts(&self) -> Vec<HostId> {
+        let voters = self.consensus.voters.iter().filter(|(_, it)| !it.is_demoted);
+        voters.map(|(&host, _)| host).collect()
+    }
+
     /// Makes the voter's log on `host` unwritable, while its store works. Its voter stops.
     pub fn block_log(&mut self, host: HostId) {
         self[host].is_log_unwritable = true;
@@ -421,7 +427,8 @@ impl World {
         };
         let recruits = Vec::from_iter(wanted.iter().filter_map(answering));
         let filled = Vec::from_iter(wanted.iter().filter_map(holder));
-        let is_leader_unwanted = filled.len() == wanted.len() && !filled.contains(&leader.host);
+        let is_filled = filled.len() == wanted.len();
+        let is_leader_unwanted = is_filled && !filled.contains(&leader.host);
         let replaces = |new: HostId, old: HostId| {
             !self.consensus.counts(new)
                 && !filled.contains(&old)
@@ -457,8 +464,27 @@ impl World {
                 .for_each(|host| self.consensus.add_voter(host, self.hosts[host.0].address));
             if is_leader_unwanted {
                 self.hand_over(leader, &[]);
+            } else if is_filled {
+                self.pass_a_vote_to_a_learner(leader.host, &filled);
             }
         }
+    }
+
+    /// Gives the vote of a host that is not `wanted` to a demoted one, if the rest are a majority.
+    fn pass_a_vote_to_a_learner(&mut self, leader: HostId, wanted: &[HostId]) -> Option<()> {
+        let (mut rest, voters) = (self.voting_hosts(), &self.consensus.voters);
+        let is_ready = |host: HostId| voters[&host].has_disk && self.linked(leader, host);
+        let unwanted = rest.iter().copied().filter(|it| !wanted.contains(it));
+        let old = unwanted.min_by_key(|&it| is_ready(it))?;
+        rest.retain(|&it| it != old);
+        (2 * rest.iter().filter(|&&it| is_ready(it)).count() > rest.len() + 1).then_some(())?;
+        let (&heir, _) = voters.iter().find(|&(&new, it)| {
+            let has_own_machine = rest.iter().all(|&it| self[it].machine != self[new].machine);
+            it.is_demoted && wanted.contains(&new) && !self.linked(leader, new) && has_own_machine
+        })?;
+        self.consensus.voters.remove(&old);
+        self.consensus.voters.get_mut(&heir)?.is_demoted = false;
+        Some(())
     }
 
     /// Requires that no new voter of `target` joins a machine on which another one has its disk.

@@ -41,6 +41,14 @@ impl World {
         }
     }
 
+    /// Delivers a copy of the change before the newest.
+    pub fn duplicate_previous_change(&mut self) {
+        let sent = &self.clients.late.sent;
+        let previous = sent.iter().find(|(call, _)| call.sequence != sent[0].0.sequence);
+        let (call, request) = previous.cloned().expect("two changes were made");
+        self.deliver_duplicate(call, request);
+    }
+
     /// Delivers a duplicate. Its response is ignored, so only the log checker judges its effect.
     fn deliver_duplicate(&mut self, call: Call, request: Request) {
         let host = self.pick(self.hosts()).expect("some host is left");

@@ -149,9 +149,7 @@ impl World {
         });
         self.until("the last requests have ended", |world| world.clients.are_idle());
         // Two machines cannot make a third copy, which batches and drains wait for.
-        // A voter's drain also waits while five machines are enrolled and under four are left to vote.
-        let is_draining = self.hosts().into_iter().any(|host| self[host].leaving);
-        self.remove_destroyed_machines(if is_draining { 4 } else { 3 }, operator);
+        self.remove_destroyed_machines(3, operator);
         self.until("every drain has ended", |world| {
             world.hosts().into_iter().all(|host| world.is_ready(host) && !world.is_draining(host))
         });

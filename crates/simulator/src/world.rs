@@ -179,7 +179,8 @@ impl World {
         sim_event(self);
     }
 
-    pub(crate) fn after(&mut self, delay: Duration, sim_event: impl FnOnce(&mut World) + 'static) {
+    /// Schedules `sim_event`.
+    pub fn after(&mut self, delay: Duration, sim_event: impl FnOnce(&mut World) + 'static) {
         self.scheduled += 1;
         Promise::Bounds.require(self.scheduled < MAX_EVENTS, format_args!("a node spins"));
         self.agenda.insert((self.now + delay, self.scheduled), Box::new(sim_event));

@@ -14,6 +14,7 @@ from stratus import errors
 from stratus.client.archive import Archive
 from stratus.client.credential import Authorization, Credential
 from stratus.client.dashboard import Relay
+from stratus.client.refusals import unavailable
 from stratus.client.stored_model import explaining_conflict
 from stratus.client.transport import DEFAULT_TIMEOUT_S, Request, Transport, segment
 from stratus.client.trust import trusting
@@ -68,9 +69,10 @@ def connect(
     try:
         transport.discover(min(timeout_s, CONNECT_TIMEOUT_S))
     except errors.UnavailableError as error:
-        raise errors.UnavailableError(
+        raise unavailable(
+            error.code,
             f"Cannot connect to {where}: {error.__cause__}. Are its nodes running? "
-            "`stratus up` starts a local cluster's."
+            "`stratus up` starts a local cluster's.",
         ) from None
     return Cluster(transport)
 

@@ -166,6 +166,7 @@ def _run_compiled(
                 "region": _region(trial.region),
                 "state": [_region(box) for box, _ in trial.cells.parts],
                 "rows": len(trial.rows),
+                "reach": trial.batch_reach,
             }
             for trial in trials
         ],

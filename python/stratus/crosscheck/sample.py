@@ -38,8 +38,11 @@ class Sample:
         committed: int,
         read: Reader,
         batches: Batches,
+        batch_reach: tuple[int, ...] | None,
     ) -> None:
         self.model, self.grid, self.compiled, self._read = model, grid, compiled, read
+        #: The batches' own reach along z, y and x, if they have one.
+        self.batch_reach = batch_reach
         #: The real grid's cell at which this one begins, if it is cropped.
         self.corner: Index | None = None
         #: Whether the aggregate adds to the statistics, which then need every cell of a region.
@@ -86,7 +89,9 @@ class Sample:
 
         grid = Grid(shape.tolist(), periodic=((shape == whole) & self.grid.periodic).tolist())
         batches = [(self.iteration, rows)] if len(rows) else []
-        part = Sample(self.model, grid, self.compiled, self.iteration - 1, read, batches)
+        part = Sample(
+            self.model, grid, self.compiled, self.iteration - 1, read, batches, self.batch_reach
+        )
         part.corner = tuple(corner)
         return part
 
@@ -162,6 +167,7 @@ class Sample:
             region=region,
             rows=self.rows[np.array(rows, np.int64)],
             chosen=chosen,
+            batch_reach=self.batch_reach,
         )
 
     def window(self, region: Box) -> Window:

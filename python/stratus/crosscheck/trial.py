@@ -82,9 +82,11 @@ class Trial(plain.Step):
         region: Box,
         rows: np.ndarray,
         chosen: list[Index],
+        batch_reach: tuple[int, ...] | None,
     ) -> None:
         super().__init__(model, grid, window, plain.Moment(iteration, made_up_statistics(model)))
         self.region, self.rows, self.chosen = region, rows, chosen
+        self.batch_reach = batch_reach
         #: Whether the observation was moved from its real position to a corner of the grid.
         self.moved = False
         self._ranges = [range(side.start, side.stop) for side in region]
@@ -108,7 +110,7 @@ class Trial(plain.Step):
         try:
             with np.errstate(all="ignore"):
                 for row in self.rows:
-                    self.trigger(row)
+                    self.trigger(row, self.batch_reach)
                 for index in self.chosen:
                     self._try(index)
         except ModelError as failure:

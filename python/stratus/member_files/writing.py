@@ -51,7 +51,7 @@ def write(
     step = min(max((held - COPIES) // FETCHES, 1), MAX_FETCHED_MEMBERS)
     numbers = range(len(drafts))
     parts = [(numbers[first : first + step], name) for first in numbers[::step] for name in fields]
-    may_fetch_ahead = held >= FETCHES and all(map(_avoids_netcdf, fields.values()))
+    may_fetch_ahead = held >= FETCHES + COPIES and all(map(_avoids_netcdf, fields.values()))
     members: dict[int, wrf.Member] = {}
 
     def copy(source: Path, draft: Path, label: str) -> None:

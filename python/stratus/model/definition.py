@@ -158,8 +158,25 @@ class Model:
         return self._sweep is None and bool(self.stages or self.scratch or self.substeps > 1)
 
     def sweeps(self) -> list["Model"]:
-        """A model for each sweep of a substep: the stages, and then the trigger and aggregate."""
-        return stages.sweeps(self) if self.is_staged else [self]
+        """A model for each sweep of a substep: the stages, and then the trigger and aggregate.
+
+        Their states include the scratch fields.
+        """
+        if not self.is_staged:
+            return [self]
+        last = copy.copy(self)
+        last.state, last.scratch, last.stages, last._sweep = self.state | self.scratch, {}, (), 0
+        found = []
+        for number, (function, neighbours) in enumerate(self.stages, 1):
+            sweep = copy.copy(last)
+            sweep.transition, sweep.diagnostics, sweep.reach, sweep.read = {}, {}, 0, 0
+            sweep.kinds = {}
+            sweep.trigger_function, sweep.aggregate_function, sweep._sweep = None, function, number
+            sweep.neighbours = self.neighbours if neighbours is None else neighbours
+            found.append(sweep)
+        if last.aggregate_function is None:
+            last.aggregate_function = stages.leave_unchanged
+        return [*found, last]
 
     def with_parameters(self, **values: Any) -> "Model":
         """A copy of this model in which some parameters have other values.

@@ -3,13 +3,12 @@
 `crates/kernel/src/stages.rs` is the other half.
 """
 
-import copy
 import dataclasses
 import hashlib
 import warnings
 from collections.abc import Callable
 from numbers import Integral
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -17,9 +16,6 @@ from stratus.errors import ModelError
 from stratus.model.compiled import CompiledModel
 from stratus.model.resolved import MAX_REACH, ResolvedModel
 from stratus.model.vectors import flattened
-
-if TYPE_CHECKING:
-    from stratus.model.definition import Model
 
 #: Nodes have the same limits.
 MAX_STAGES, MAX_SUBSTEPS = 16, 1 << 16
@@ -46,24 +42,7 @@ def warn_if_redefined(stage: Stage, earlier: tuple[Stage, ...]) -> None:
         warnings.warn(f"{message} To replace a stage, make the model again.", stacklevel=3)
 
 
-def sweeps(model: "Model") -> list["Model"]:
-    """A model for each sweep, whose state includes the scratch fields."""
-    last = copy.copy(model)
-    last.state, last.scratch, last.stages, last._sweep = model.state | model.scratch, {}, (), 0
-    found = []
-    for number, (function, neighbours) in enumerate(model.stages, 1):
-        sweep = copy.copy(last)
-        sweep.transition, sweep.diagnostics, sweep.reach, sweep.read = {}, {}, 0, 0
-        sweep.kinds = {}
-        sweep.trigger_function, sweep.aggregate_function, sweep._sweep = None, function, number
-        sweep.neighbours = model.neighbours if neighbours is None else neighbours
-        found.append(sweep)
-    if last.aggregate_function is None:
-        last.aggregate_function = _leave_unchanged
-    return [*found, last]
-
-
-def _leave_unchanged(cell: Any, total: Any) -> None:
+def leave_unchanged(cell: Any, total: Any) -> None:
     """The aggregate of a model that has only stages."""
 
 

@@ -100,7 +100,7 @@ def reference(
     if start < until and (check := CrossCheck.pending(model, problem.grid)):
         for sequence, (ack, rows) in enumerate(problem.batches):
             if ack.first_iteration <= until:
-                check.keep(sequence, ack.first_iteration, rows)
+                check.keep(sequence, ack.first_iteration, rows, ack.reach)
         check.run(int(start), problem.cells.__getitem__)
     cells, steps, diagnoses = _run(problem, span, seed, watch, progress)
     dataset = problem.dataset(

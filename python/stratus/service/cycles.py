@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import importlib
 import logging
 import time
 from collections.abc import Callable, Iterator
@@ -12,6 +13,7 @@ import xarray as xr
 from stratus import errors
 from stratus.client.cluster import Cluster
 from stratus.client.simulation import Simulation
+from stratus.progress import bar
 from stratus.service import reading
 from stratus.service.inbox import Inbox
 from stratus.service.journal import Journal
@@ -61,8 +63,13 @@ def serve(connect: Callable[[], Cluster], define: Define, settings: Settings) ->
 
 
 def _import_lazy_modules() -> None:
-    """xarray imports Dask at its first write, which fails if two threads do so at once."""
+    """xarray imports Dask at its first write, which fails if two threads do so at once.
+
+    The first analysis should wait for no import either.
+    """
     xr.Dataset({"cells": ("x", [0.0])}).to_zarr({}, consolidated=False)
+    importlib.import_module("stratus.client.exports")
+    bar(False, "", 0, "").close()
 
 
 def _open(cluster: Cluster, define: Define, settings: Settings, journal: Journal) -> Simulation:

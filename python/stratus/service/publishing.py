@@ -8,10 +8,11 @@ import threading
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from dataclasses import asdict
 from pathlib import Path
-from typing import Self
+from typing import NamedTuple, Self
 
 from stratus import errors
 from stratus.client.simulation import Simulation
+from stratus.client.state import export_memory
 from stratus.folder import flush
 from stratus.service import commands, metrics
 from stratus.service.journal import Cycle, Journal
@@ -19,6 +20,18 @@ from stratus.service.settings import Settings
 from stratus.time_axis import TimeAxis
 
 log = logging.getLogger(__name__)
+
+
+class Listing(NamedTuple):
+    """An analysis's digest, and its batches as JSON."""
+
+    digest: str
+    inputs: str
+
+    @property
+    def identity(self) -> tuple[str, str]:
+        """What the journal keeps of it."""
+        return self.digest, hashlib.sha256(self.inputs.encode()).hexdigest()
 
 
 class Publisher:
@@ -29,6 +42,7 @@ class Publisher:
         self._thread, self._stop = ThreadPoolExecutor(1), threading.Event()
         self._passes: list[Future[None]] = []
         self._committed = 0
+        self._memory = settings.export and export_memory(simulation._description)
         #: The cycles whose last attempt has failed, with the one that has waited longest first.
         self._failed: dict[Cycle, None] = {}
 
@@ -95,6 +109,27 @@ class Publisher:
         return False
 
     def _publish(self, cycle: Cycle) -> None:
+        # The listing takes several flushes, and a new analysis is exported meanwhile.
+        with ThreadPoolExecutor(1) as thread:
+            listing = thread.submit(self._list, cycle)
+            earlier = self._journal.published(cycle)
+            if not earlier[0] or earlier != listing.result().identity:
+                folder = self._settings.export
+                path = folder and self._export(folder.absolute(), cycle, listing)
+                digest = listing.result().digest
+                if earlier[0]:
+                    log.warning(
+                        "the analysis of %s has changed since it was published", cycle.date()
+                    )
+                if command := self._settings.notify:
+                    commands.run(command, self._settings, cycle, analysis=path or "", digest=digest)
+                log.info("published the analysis of %s", cycle.date())
+        self._journal.mark_published(cycle, *listing.result().identity)
+        if cycle.until == self._committed:
+            metrics.published_date.set(cycle.date_s)
+
+    def _list(self, cycle: Cycle) -> Listing:
+        """Finds what an analysis is made of, and adds its new batches to the journal."""
         history = self._simulation.history(cycle.first - 1, cycle.until + 1)
         acks = [ack for ack in history.batches if ack.first_iteration <= cycle.until]
         new = [ack for ack in acks if ack.first_iteration >= cycle.first]
@@ -102,33 +137,23 @@ class Publisher:
         lifetime = self._simulation._description["model"]["lifetime"]
         # A batch that was set aside is also listed with the first iteration that lacks it.
         acks = [it for it in acks if it.end(lifetime) + it.is_set_aside > cycle.first]
-        inputs = json.dumps([*map(asdict, acks)])
-        digest, inputs_hash = (
-            history.commits[-1].digest,
-            hashlib.sha256(inputs.encode()).hexdigest(),
-        )
-        if (earlier := self._journal.published(cycle)) != (digest, inputs_hash):
-            folder = self._settings.export
-            path = folder and self._export(folder.absolute(), cycle, digest, inputs)
-            if earlier[0]:
-                log.warning("the analysis of %s has changed since it was published", cycle.date())
-            if command := self._settings.notify:
-                commands.run(command, self._settings, cycle, analysis=path or "", digest=digest)
-            log.info("published the analysis of %s", cycle.date())
-        self._journal.mark_published(cycle, digest, inputs_hash)
-        if cycle.until == self._committed:
-            metrics.published_date.set(cycle.date_s)
+        return Listing(history.commits[-1].digest, json.dumps([*map(asdict, acks)]))
 
-    def _export(self, folder: Path, cycle: Cycle, digest: str, inputs: str) -> Path:
+    def _export(self, folder: Path, cycle: Cycle, listing: Future[Listing]) -> Path:
+        def notes() -> dict[str, str]:
+            return {"stratus_inputs": listing.result().inputs}
+
         name = self._settings.name
         dated = Path(cycle.date("%Y-%m-%d"), f"{name}-{cycle.date('%Y%m%dT%H%M%SZ')}.zarr")
         held = _attributes(path := folder / dated)
-        if (held.get("stratus_digest"), held.get("stratus_inputs")) != (digest, inputs):
-            if old := held.get("stratus_digest"):
+        old = held.get("stratus_digest")
+        if not old or (old, held.get("stratus_inputs")) != listing.result():
+            if old:
                 shutil.copytree(
                     path, folder / "superseded" / f"{path.stem}-{old}.zarr", dirs_exist_ok=True
                 )
-            self._dated(cycle, inputs).export(path, cycle.until, overwrite=True, progress=False)
+            state = self._dated(cycle)._state(cycle.until)
+            state.export(path, overwrite=True, progress=False, notes=notes)
         # The last service may have been killed just after it had renamed the store.
         flush(path.parent)
         _link(folder / f"{name}-{cycle.until:09d}.zarr", dated)
@@ -137,14 +162,11 @@ class Publisher:
         flush(folder)
         return path
 
-    def _dated(self, cycle: Cycle, inputs: str) -> Simulation:
-        """A handle in whose Datasets the cycle's last commit has its date and its inputs."""
+    def _dated(self, cycle: Cycle) -> Simulation:
+        """A handle in whose Datasets the cycle's last commit has its date."""
         metadata = self._simulation._description["metadata"]
         axis = TimeAxis(start_ns=cycle.date_s * 10**9 - cycle.until, step_ns=1)
-        attributes = metadata.get("attributes", {}) | {"stratus_inputs": inputs}
-        return self._simulation._altered(
-            metadata=metadata | {"time": asdict(axis), "attributes": attributes}
-        )
+        return self._simulation._altered(metadata=metadata | {"time": asdict(axis)})
 
 
 def _attributes(store: Path) -> dict[str, str]:

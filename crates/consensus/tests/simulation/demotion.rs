@@ -267,3 +267,69 @@ fn a_commit_is_on_two_disks_at_every_moment_of_a_promotion() {
         assert_eq!(world.heal_with_operator(), !is_old);
     }
 }
+
+#[test]
+fn a_learner_that_remembers_a_lost_leader_does_not_end_its_declaration() {
+    let [leader, survivor, learner] = [0, 1, 2];
+    for seed in 0..8 {
+        let mut world = without_the_third(seed);
+        // The learner hears the leader, which does not hear it and so never admits it.
+        world.cut_one_way(&[learner], &[leader]);
+        world.start(learner);
+        world.run_for(2000);
+        world.cut_power(leader);
+        world.assert_stalls();
+        world.declare_lost_to([survivor], world.missing_voters(survivor));
+        world.commit();
+        world.run_for(LONG_MS);
+        world.commit();
+    }
+}
+
+/// Nodes 1, 2 and 3 have the log. Node 0 has left, and its vote has gone to 4 or 5, which are off.
+fn after_a_drain_beside_silent_learners(seed: u64) -> World {
+    let mut world = World::new(seed, 6);
+    (4..6).for_each(|node| world.cut_power(node));
+    world.run_for(DEMOTION_MS);
+    world.wanted.remove(0);
+    let address = world.nodes[0].address;
+    world.until("a membership without node 0", |world| {
+        let members = world.leadership().map(|it| &it.configured_voters);
+        members.is_some_and(|it| it.len() == 5 && !it.contains(&address))
+    });
+    world.swap_disk(0, None);
+    world.commit();
+    world
+}
+
+#[test]
+fn the_rest_may_restart_on_an_old_disk_after_a_silent_learner_has_taken_a_vote() {
+    for seed in 0..3 {
+        let (mut world, old) = (after_a_drain_beside_silent_learners(seed), 1 + seed as usize);
+        let image = world.copy_disk(old);
+        world.commit();
+        world.swap_disk(old, image);
+        restart(&mut world, &[1, 2, 3]);
+        world.commit();
+        world.heal();
+    }
+}
+
+#[test]
+fn a_learner_that_took_a_vote_while_it_was_silent_stands_in_for_a_lost_disk() {
+    for lost in 1..4 {
+        let mut world = after_a_drain_beside_silent_learners(0);
+        world.cut_all_power();
+        world.swap_disk(lost, None);
+        world.heal();
+    }
+}
+
+#[test]
+fn every_commit_outlasts_two_lost_disks_after_a_silent_learner_has_taken_a_vote() {
+    for lost in [[1, 2], [1, 3], [2, 3]] {
+        let mut world = after_a_drain_beside_silent_learners(0);
+        lost.into_iter().for_each(|node| world.swap_disk(node, None));
+        world.heal_after_one_declaration();
+    }
+}

@@ -51,7 +51,11 @@ impl World {
 
     /// Declares `voters` lost to every node whose status offers a code.
     pub fn declare_lost(&mut self, voters: Vec<String>) {
-        for number in 0..NODES {
+        self.declare_lost_to(0..NODES, voters);
+    }
+
+    pub fn declare_lost_to(&mut self, nodes: impl IntoIterator<Item = usize>, voters: Vec<String>) {
+        for number in nodes {
             let Some(Status::Waiting(why)) = self.status(number) else { continue };
             let Some(code) = why.split(' ').skip_while(|word| *word != "URL").nth(1) else {
                 continue;

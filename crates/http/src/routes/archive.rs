@@ -10,6 +10,7 @@ use stratus_protocol::{Iteration, Request, SimId};
 
 use super::{HttpResult, brief, changed};
 use crate::Shared;
+use crate::access::check_again;
 use crate::caller::Caller;
 use crate::error::{Kind, Result};
 use crate::extract::{JsonBody, Path, check_length, check_name};
@@ -133,11 +134,14 @@ pub(super) async fn set(
     Extension(caller): Extension<Caller>,
     JsonBody(Setting { location, state_every, take_over }): JsonBody<Setting>,
 ) -> HttpResult {
-    check_still_allowed(&server, &caller).await?;
+    server.cluster.sync(caller.arrived).await?;
+    check_again(&server, &caller).await?;
     let present = server.cluster.look(|it| Ok(it.archive.config.as_ref().map(|it| it.state_every)));
     let state_every = state_every.or(present.await?).unwrap_or(ANCHOR_INTERVAL);
     // A location that cannot be reached now is more likely a mistake than an outage.
-    let prepared = server.archiver.prepare(checked_location(&location)?, state_every, take_over);
+    let requester = caller.requester();
+    let prepared =
+        server.archiver.prepare(&requester, checked_location(&location)?, state_every, take_over);
     let prepared: Result<_> = prepared.await.map_err(Into::into);
     let config = prepared.map_err(|error| error.recast(Kind::Unavailable, Kind::Invalid))?;
     changed(&server, &caller, Request::SetArchive(Some(config))).await
@@ -155,7 +159,8 @@ pub(super) async fn begin_restore(
     Extension(caller): Extension<Caller>,
     JsonBody(Restoring { location, read_only, names }): JsonBody<Restoring>,
 ) -> HttpResult {
-    check_still_allowed(&server, &caller).await?;
+    server.cluster.sync(caller.arrived).await?;
+    check_again(&server, &caller).await?;
     let location = checked_location(&location)?;
     let read: Result<_> = server.archiver.check_location(&location).await.map_err(Into::into);
     read.map_err(|error| error.recast(Kind::Unavailable, Kind::Invalid))?;
@@ -219,7 +224,8 @@ pub(super) async fn prune(
     Extension(caller): Extension<Caller>,
     JsonBody(Pruning { before_s, from }): JsonBody<Pruning>,
 ) -> HttpResult {
-    check_still_allowed(&server, &caller).await?;
+    server.cluster.sync(caller.arrived).await?;
+    check_again(&server, &caller).await?;
     brief(json!({"next": server.archiver.prune(before_s, from.unwrap_or_default()).await?}))
 }
 
@@ -233,15 +239,4 @@ pub(super) async fn verify(
         Some(name) => server.archiver.verify(name, since_s, from).await?,
         None => server.archiver.verify_catalog().await?,
     }))
-}
-
-/// The archive's files are not changed through the log, which would check the token again. A
-/// client can hold back its request's body, so the token may have been revoked since it arrived.
-async fn check_still_allowed(server: &Shared, caller: &Caller) -> Result<()> {
-    server.cluster.sync(std::time::Instant::now()).await?;
-    let token = caller.requester().token;
-    match server.cluster.look(move |ledger| Ok(ledger.is_revoked(token))).await? {
-        true => Err(stratus_protocol::Error::Revoked.into()),
-        false => Ok(()),
-    }
 }

@@ -71,10 +71,13 @@ async fn respond(
     of: Diagnosed,
     Selection { iteration, on }: Selection,
 ) -> HttpResult {
-    let (sim, definition, asked) = (found.id, found.definition.clone(), of.clone());
-    let chosen =
-        server.cluster.look(move |it| Ok(it.simulation(sim)?.diagnosed(&asked, iteration, on)?));
-    let (iteration, _) = chosen.await?;
+    let asked = of.clone();
+    let chosen = server.cluster.look(move |ledger| {
+        let sim = ledger.diagnoser(ledger.newest_of(found.id)?, &asked, iteration);
+        Ok((PathSimulation::of(sim), sim.diagnosed(&asked, iteration, on)?.0))
+    });
+    let (found, iteration) = chosen.await?;
+    let (sim, definition) = (found.id, found.definition.clone());
     let bytes = of.rows(&definition) * definition.model.diagnosis_bytes();
     let share = commits::admit_read(&server, &caller, &found, on.commit(iteration), bytes).await?;
     let request = Request::Diagnose { sim, of, iteration, on };

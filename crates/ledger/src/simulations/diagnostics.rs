@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use serde::Deserialize;
 
-use crate::{Ack, Definition, Error, Iteration, ParcelId, Simulation};
+use crate::{Ack, Definition, Error, Iteration, Ledger, ParcelId, Simulation};
 
 /// The observations whose diagnostics are wanted.
 #[derive(Clone, Debug)]
@@ -45,7 +45,28 @@ impl Side {
     }
 }
 
+impl Ledger {
+    /// Whichever of `sim` and its predecessors committed the iteration that is to be diagnosed.
+    pub fn diagnoser<'a>(
+        &'a self,
+        sim: &'a Simulation,
+        of: &Diagnosed,
+        wanted: Option<Iteration>,
+    ) -> &'a Simulation {
+        let iteration = wanted.unwrap_or(match of {
+            Diagnosed::Batch(ack) => sim.last_iteration_with(*ack).max(ack.first_iteration),
+            Diagnosed::Table(_) => Iteration::MAX,
+        });
+        let mut earlier = sim.succession.predecessors.iter().map(|id| &self.simulations[id]);
+        earlier.find(|it| it.committed >= Some(iteration)).unwrap_or(sim)
+    }
+}
+
 impl Simulation {
+    fn last_iteration_with(&self, ack: Ack) -> Iteration {
+        self.definition.last_iteration(self.succession.set_aside.apply(ack).cohort())
+    }
+
     /// Checks that there are diagnostics for the `wanted` iteration, by default the newest that has
     /// them. Returns that iteration, and the parcel if they are a batch's.
     pub fn diagnosed(
@@ -63,7 +84,7 @@ impl Simulation {
             )));
         }
         let (first, last) = match ack {
-            Some(ack) => (ack.first_iteration, self.definition.last_iteration(ack.cohort())),
+            Some(ack) => (ack.first_iteration, self.last_iteration_with(*ack)),
             None => (u64::from(on == Side::Background), Iteration::MAX),
         };
         let iteration = wanted.unwrap_or(newest.min(last).max(first));

@@ -153,6 +153,15 @@ impl Ledger {
         Ok(later.find(|it| it.succession.predecessors.contains(&id)).unwrap_or(sim))
     }
 
+    /// The oldest commit from which every later one is kept, by `sim` or by its predecessors.
+    pub fn oldest_kept(&self, sim: &Simulation) -> Iteration {
+        let all = sim.succession.predecessors.iter().map(|id| &self.simulations[id]);
+        all.rfold(sim.oldest(), |oldest, it| match it.committed == Some(oldest) {
+            true => it.oldest(),
+            false => oldest,
+        })
+    }
+
     /// The predecessor of `sim` that still has this commit, if any.
     pub fn predecessor_with(&self, sim: SimId, iteration: Iteration) -> Option<&Simulation> {
         let sim = self.simulations.get(&sim).filter(|it| it.has_expired(iteration))?;

@@ -46,6 +46,7 @@ fn only_nodes_with_much_memory_get_larger_blocks() {
         (cells * problem.cell_bytes).next_power_of_two() >> 20
     };
     assert_eq!([512 << 20, 1 << 30, 32 << 30].map(most_mebibytes), [4, 8, 16]);
+    assert_eq!([64 << 20, 128 << 20, 256 << 20].map(most_mebibytes), [1, 1, 2]);
 }
 
 #[test]

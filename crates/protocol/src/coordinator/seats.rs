@@ -33,6 +33,13 @@ pub(super) fn choose(ledger: &Ledger, ranked: &[&Member], leaving: &[&Member]) -
             }
         }
     }
+    // It may also pass its limit so that most of those voters run.
+    for member in ranked.iter().filter(|it| it.is_staying()) {
+        let running = voters.iter().filter(|&&it| ledger.member(it).is_alive()).count();
+        if 2 * running <= min_voters && ledger.may_vote_beside(member.id, &voters, usize::MAX) {
+            voters.push(member.id);
+        }
+    }
     Seats { voters, min_voters }
 }
 

@@ -60,6 +60,9 @@ fn check_memory_for(cx: &Gateway, parcel: Name) -> Result<(), Error> {
 }
 
 async fn read_parcel(cx: &Rc<Gateway>, parcel: ParcelId) -> Bytes {
+    if let Some(payload) = cx.transfer.store.memory.borrow().payload(parcel) {
+        return payload;
+    }
     let name = Name::Parcel(parcel);
     let sources = |ledger: &Ledger| {
         let mut holders = ledger.holders(name);

@@ -258,6 +258,34 @@ fn a_leased_commit_with_no_sound_record_is_recomputed_long_after_its_retention()
     });
 }
 
+#[test]
+fn a_fourth_copy_replaces_three_that_are_damaged_and_in_no_memory() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 5, |_| {});
+        scene.world.await_repair();
+        let name = Name::Block(blocks_of(&scene, 0..1)[0]);
+        let fourth = scene.world.ledger().holders(name)[0];
+        let away = scene.host_of(fourth);
+        scene.world.kill(away);
+        scene.world.until("three others have it", |it| {
+            it.ledger().holders(name).iter().filter(|&&node| node != fourth).count() == 3
+        });
+        let holders = scene.world.ledger().holders(name);
+        let holders = Vec::from_iter(holders.into_iter().map(|node| scene.host_of(node)));
+        for &host in &holders {
+            scene.world.kill(host);
+            scene.world.start(host);
+            scene.world.until("it is back", |it| it.is_ready(host));
+        }
+        holders.iter().for_each(|&host| scene.world.flip_bit_of(host, name));
+        scene.world.start(away);
+        // Scrubbing finds the damage in this time.
+        scene.world.pass(60 * SECOND);
+        assert_eq!(scene.world.ledger().holders(name).len(), 3);
+        scene.world.run(scene.sim, 2).unwrap();
+    });
+}
+
 /// One holder of a value stays away until three others have it, and returns just after bits have
 /// flipped in some of their copies.
 #[test]

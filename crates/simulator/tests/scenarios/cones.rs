@@ -309,7 +309,7 @@ fn the_records_of_an_edge_are_read_together() {
         // A chain that is read for a copy ends at the commit, and an edge ends before it.
         let is_edge = |reads: &[String]| {
             let has = |k| reads.iter().any(|it| it.contains(&format!("iteration: {k} ")));
-            has(10) && has(11) && !has(12)
+            (4..12).all(has) && !has(12)
         };
         assert!(reads.into_iter().any(is_edge));
     });

@@ -4,7 +4,7 @@ use crate::scene::{SECOND, Scene, each_seed};
 use std::time::Duration;
 
 use stratus_grid::Grid;
-use stratus_protocol::{Error, Iteration, Ledger, Reader, Request};
+use stratus_protocol::{Error, Iteration, Ledger, Name, Reader, Request};
 use stratus_simulator::HostId;
 
 fn pin(scene: &mut Scene, reader: Option<u64>) {
@@ -120,6 +120,23 @@ fn leases_fit_a_budget_and_lapse_and_what_they_lose_is_recomputed_or_expired() {
         scene.world.run(sim, 51).unwrap();
         scene.world.until("0 expires", |it| it.ledger().simulations[&sim].oldest() == 50);
         assert!(matches!(scene.world.read(sim, 3), Err(Error::Expired(_))));
+    });
+}
+
+#[test]
+fn reading_an_old_commit_on_tight_disks_ends_no_lease_in_the_newest_chain() {
+    each_seed(|seed| {
+        // Leases get less space than one chain takes.
+        let disk_bytes = 16 * Scene::new(seed, 3, |_| {}).simulation().commit_bytes();
+        let mut scene = Scene::with_disk(seed, 3, disk_bytes, |it| it.retention = 100);
+        scene.world.set_times(SECOND / 1000, Duration::from_nanos(100));
+        for iteration in 70..=74 {
+            scene.world.run(scene.sim, iteration).unwrap();
+            pin(&mut scene, None);
+        }
+        scene.world.read(scene.sim, 20).unwrap();
+        scene.world.pass(SECOND);
+        (70..=74).for_each(|iteration| read_if_stored(&mut scene, iteration).unwrap());
     });
 }
 
@@ -328,6 +345,32 @@ fn a_commit_that_only_a_lease_keeps_is_read_while_its_holders_are_paused() {
         let (sim, region) = (scene.sim, scene.simulation().definition.grid.whole());
         let read = Request::Read { sim, iteration: 48, region, field: None, if_stored: false };
         scene.world.call_once(scene.world.leader().unwrap(), read, 30 * SECOND).unwrap().unwrap();
+    });
+}
+
+#[test]
+fn a_reader_is_told_when_a_leased_commit_and_its_anchor_are_both_lost() {
+    each_seed(|seed| {
+        let (mut scene, _) = with_an_expired_lease(Scene::new(seed, 4, |_| {}));
+        scene.world.await_repair();
+        let (sim, region) = (scene.sim, scene.simulation().definition.grid.whole());
+        let hosts = scene.world.hosts();
+        for state in [0, 48].map(|iteration| scene.simulation().state(iteration)) {
+            for block in Vec::from_iter(scene.world.ledger().checkpoints[&state].plan().blocks()) {
+                let name = Name::Block(state.block(block));
+                for node in scene.world.ledger().holders(name) {
+                    scene.world.flip_bit_of(scene.host_of(node), name);
+                }
+            }
+        }
+        hosts.iter().for_each(|&host| scene.world.kill(host));
+        hosts.iter().for_each(|&host| scene.world.start(host));
+        scene.world.until("all are back", |world| hosts.iter().all(|&it| world.is_ready(it)));
+        scene.world.pass(SECOND);
+        let read = Request::Read { sim, iteration: 48, region, field: None, if_stored: false };
+        let reply = scene.world.call_once(scene.follower(), read, 5 * SECOND);
+        let is_told = matches!(&reply, Some(Err(why)) if why.to_string().contains("retention"));
+        assert!(is_told, "{reply:?}");
     });
 }
 

@@ -339,6 +339,8 @@ fn where_memory_is_short_steps_wait_for_the_disk() {
             |it: &World| it.hosts().into_iter().map(|host| it.counters(host).steps).sum::<u64>();
         let before = steps(&scene.world);
         scene.start_running(2);
+        // The iteration starts only after a flush of the log.
+        scene.world.until("a step is taken", |world| steps(world) > before);
         scene.world.pass(SECOND / 4);
         let before_any_flush = steps(&scene.world) - before;
         scene.world.call(Request::Wait { sim: scene.sim, iteration: 2 }).unwrap();

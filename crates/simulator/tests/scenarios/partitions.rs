@@ -318,14 +318,20 @@ fn holders_that_cannot_be_called_are_awaited_no_longer_than_dead_ones() {
 fn a_cut_after_a_calm_is_not_delayed_by_the_handovers_for_earlier_cuts() {
     each_seed(|seed| {
         let mut scene = scene(seed, 8, 0);
-        for _ in 0..14 {
+        let mut led_s = [0; 14];
+        for seconds in &mut led_s {
             let (leader, worker) = (scene.world.leader().unwrap(), workers(&scene)[0]);
             separate(&mut scene, &[leader], &[worker]);
-            scene.world.pass(60 * SECOND);
+            for _ in 0..60 {
+                scene.world.pass(SECOND);
+                *seconds += u32::from(scene.world.leader() == Some(leader));
+            }
             assert!(scene.member(worker).is_reachable());
             scene.world.heal();
             scene.world.pass(90 * SECOND);
         }
+        // A voter that remembered one handover would wait 3 s longer.
+        assert!(led_s.iter().all(|&it| it < led_s[0] + 3), "leaders stayed for {led_s:?} s");
     });
 }
 

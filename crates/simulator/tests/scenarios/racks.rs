@@ -7,6 +7,7 @@ use stratus_protocol::ledger::NodeHealth;
 use stratus_simulator::{HostId, Racks, Slowness, World};
 
 use crate::scene::{SECOND, Scene, each_seed};
+use crate::voters::switch_off;
 
 fn scene_on(seed: u64, machines: usize, racks: Racks) -> Scene {
     let mut world = World::new(seed);
@@ -53,6 +54,27 @@ fn a_lost_rack_keeps_the_fourth_vote_until_it_is_removed_if_no_other_rack_may_ta
         assert_eq!((scene.world.configured_voters(), votes_of(&scene.world, &large)), (4, 2));
         scene.world.call(Request::Remove { node }).unwrap();
         scene.world.until("all five vote", |it| it.ledger().voters.len() == 5);
+    });
+}
+
+#[test]
+fn a_racks_machines_drain_in_turn_while_another_rack_is_down() {
+    each_seed(|seed| {
+        for sizes in [[4, 2, 2], [4, 2, 1], [4, 1, 2], [4, 1, 1]] {
+            let mut scene = scene_on(seed, sizes.iter().sum(), Racks::of(&sizes));
+            scene.world.until("all vote", |it| it.has_all_its_voters());
+            let [large, leaving, down] = [0, 1, 2].map(|rack| scene.world.in_rack(rack));
+            down.into_iter().for_each(|host| switch_off(&mut scene, host));
+            for (until, &host) in (3..).zip(&leaving) {
+                let voters = scene.world.voting_hosts();
+                assert_eq!(voters.iter().filter(|it| large.contains(it)).count(), 2);
+                scene.world.drain(host);
+                scene.world.until("it has left", |world| !world.hosts().contains(&host));
+                assert!(scene.world.voting_hosts().len() >= 4);
+                scene.world.run(scene.sim, until).unwrap();
+            }
+            scene.world.recover_unaided();
+        }
     });
 }
 

@@ -1,7 +1,7 @@
 //! Every request acts in the name of its requester: with that token, that call and that user's limits.
 
 use stratus_grid::{Grid, Region};
-use stratus_protocol::ledger::{Call, CallerId, Role, Token};
+use stratus_protocol::ledger::{Call, CallerId, Role, Simulation, Token};
 use stratus_protocol::ledger::{Diagnosed, Side};
 use stratus_protocol::{Request, Requester, Response};
 
@@ -48,6 +48,31 @@ fn a_late_copy_of_a_discard_spares_the_next_attempts_pieces() {
         }
         let confirmed = scene.world.call(assigned.confirm(sim, &assigned.blocks));
         assert!(matches!(confirmed, Ok(Response::Ack(_))));
+    });
+}
+
+#[test]
+fn a_late_copy_of_a_change_does_not_undo_the_next_change() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        let sim = scene.sim;
+        let tag = Request::Tag { sim, tag: "kept".into(), iteration: 0 };
+        let opposites = [
+            [tag, Request::Untag { sim, tag: "kept".into() }],
+            [5, 60].map(|retention| Request::SetRetention { sim, retention }),
+            [Request::Run { sim, until: 100_000 }, Request::Cancel { sim }],
+        ];
+        let settings = |it: &Simulation| (it.tags.clone(), it.definition.retention, it.until);
+        for [change, opposite] in opposites {
+            scene.world.call(change.clone()).unwrap();
+            for next in [opposite, change] {
+                scene.world.call(next).unwrap();
+                let before = settings(scene.simulation());
+                scene.world.duplicate_previous_change();
+                scene.world.pass(2 * SECOND);
+                assert_eq!(settings(scene.simulation()), before);
+            }
+        }
     });
 }
 

@@ -2,7 +2,7 @@
 
 use stratus_grid::Grid;
 use stratus_protocol::ledger::{Cause, FOR_EVER, Member, NodeHealth};
-use stratus_protocol::{Error, Request};
+use stratus_protocol::{Error, Request, Response};
 use stratus_simulator::{HostId, Slowness, World};
 use stratus_store::Failure;
 
@@ -259,8 +259,7 @@ fn a_commit_that_has_no_disk_space_for_its_replay_is_computed_in_memory() {
     });
 }
 
-#[test]
-fn a_read_that_waits_for_full_disks_says_so() {
+fn read_an_old_commit_on_full_disks() -> Option<Result<Response, Error>> {
     let mut scene = Scene::new(0, 3, |definition| definition.retention = 100);
     let sim = scene.sim;
     // This is too little to compute the commit in memory.
@@ -272,8 +271,20 @@ fn a_read_that_waits_for_full_disks_says_so() {
     }
     let region = scene.simulation().definition.grid.whole();
     let read = Request::Read { sim, iteration: 10, region, field: None, if_stored: false };
-    let reply = scene.world.call_once(scene.follower(), read, 120 * SECOND);
+    scene.world.call_once(scene.follower(), read, 120 * SECOND)
+}
+
+#[test]
+fn a_read_that_waits_for_full_disks_says_so() {
+    let reply = read_an_old_commit_on_full_disks();
     assert!(matches!(&reply, Some(Err(it)) if it.to_string().contains("disks")), "{reply:?}");
+}
+
+#[test]
+#[should_panic(expected = "P3")]
+fn an_old_commit_whose_cone_does_not_fit_in_memory_is_read_on_full_disks() {
+    let reply = read_an_old_commit_on_full_disks();
+    assert!(matches!(reply, Some(Ok(Response::Cells(_)))), "P3: {reply:?}");
 }
 
 #[test]

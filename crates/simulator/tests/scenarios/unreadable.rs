@@ -417,18 +417,31 @@ fn on_two_machines_a_commit_that_only_a_lease_keeps_needs_no_earlier_record() {
 
 #[test]
 fn a_released_record_that_scrubbing_finds_beside_its_replacement_is_released_again() {
+    restart_with_a_bad_page_after_a_tag(|_| 3);
+    restart_with_a_bad_page_after_a_tag(|differences| *differences.iter().max().unwrap());
+}
+
+/// `choose` gets the pages of the differences that the tag has replaced by whole blocks.
+fn restart_with_a_bad_page_after_a_tag(choose: fn(&[u64]) -> u64) {
     let mut scene = Scene::new(0, 3, |it| it.retention = 100);
     let (sim, host) = (scene.sim, scene.follower());
     scene.world.set_times(SECOND / 1000, SECOND / 1_000_000);
     scene.world.run(sim, 20).unwrap();
+    let plan = scene.world.ledger().checkpoints[&scene.simulation().state(20)].plan();
+    let blocks = plan.assignments.iter().map(|it| BlockId { sim, block: it.block, iteration: 20 });
+    let pages = blocks.flat_map(|id| scene.world.pages_of(host, Name::Block(id)));
+    let page = choose(&Vec::from_iter(pages));
     scene.world.call(Request::Tag { sim, tag: "kept".into(), iteration: 20 }).unwrap();
     scene.world.pass(10 * SECOND);
+    let before = scene.world.stored_bytes(host);
     scene.world.kill(host);
-    scene.world.fail_disk(host, Some(Failure::BadPages(3, 4)));
+    scene.world.fail_disk(host, Some(Failure::BadPages(page, page + 1)));
     scene.world.start(host);
     scene.world.until("it is back", |world| world.is_ready(host));
     scene.world.pass(5 * SECOND);
     scene.world.heal();
     scene.world.pass(120 * SECOND);
+    let after = scene.world.stored_bytes(host);
+    assert!(after <= before, "with page {page} bad, {before} bytes grew to {after}");
     scene.world.recover();
 }

@@ -6,7 +6,7 @@ use stratus_protocol::ledger::NodeHealth;
 use stratus_simulator::HostId;
 
 /// Cuts the power of a host, and waits until long after it is marked down.
-fn switch_off(scene: &mut Scene, host: HostId) {
+pub fn switch_off(scene: &mut Scene, host: HostId) {
     let node = scene.member(host).id;
     scene.world.cut_power(host);
     scene.world.until("it is down", |it| it.ledger().member(node).health == NodeHealth::Down);
@@ -101,17 +101,46 @@ fn a_voter_drains_while_the_only_machine_that_could_take_its_seat_is_down() {
 }
 
 #[test]
-fn a_drain_waits_while_it_would_leave_five_machines_with_three_voters() {
+fn a_drain_beside_two_machines_that_are_down_leaves_four_voters_that_outlast_two_lost_disks() {
     each_seed(|seed| {
-        let (mut scene, leaving) = (Scene::new(seed, 6, |_| {}), HostId(3));
+        let (mut scene, leaving) = (Scene::new(seed, 6, |_| {}), HostId(seed as usize % 4));
+        scene.observe("batch");
         [4, 5].into_iter().for_each(|host| switch_off(&mut scene, HostId(host)));
-        let (before, node) = (voters(&scene), scene.member(leaving).id);
         scene.world.drain(leaving);
-        scene.world.pass(30 * SECOND);
-        assert_eq!(voters(&scene), before);
-        scene.world.start(HostId(4));
-        scene.world.until("it has left", |it| it.ledger().member(node).health == NodeHealth::Gone);
-        assert_eq!(voters(&scene).len(), 4);
+        scene.world.until("it has left", |world| !world.hosts().contains(&leaving));
+        assert_eq!((voters(&scene).len(), scene.world.voting_hosts().len()), (3, 4));
+        scene.world.run(scene.sim, 3).unwrap();
+        voters(&scene).into_iter().take(2).for_each(|host| scene.world.destroy(host));
+        scene.world.recover();
+    });
+}
+
+/// Host 2 has drained for a minute, beside two machines that run and two or more that are down.
+fn drain_beside_two_running_machines(seed: u64) -> Scene {
+    let machines = 5 + seed as usize % 3;
+    let mut scene = Scene::new(seed, machines, |_| {});
+    scene.observe("batch");
+    (3..machines).for_each(|host| switch_off(&mut scene, HostId(host)));
+    scene.world.drain(HostId(2));
+    scene.world.pass(60 * SECOND);
+    scene
+}
+
+#[test]
+#[should_panic(expected = "P51")]
+fn a_drain_ends_although_only_two_other_machines_of_five_run() {
+    let scene = drain_beside_two_running_machines(0);
+    assert!(!scene.world.hosts().contains(&HostId(2)), "P51: the drain has not ended");
+}
+
+#[test]
+fn a_drain_that_waits_for_a_third_machine_ends_when_one_returns() {
+    each_seed(|seed| {
+        let mut scene = drain_beside_two_running_machines(seed);
+        assert!(scene.world.hosts().contains(&HostId(2)));
+        scene.world.run(scene.sim, 3).unwrap();
+        scene.world.start(HostId(3 + seed as usize % 2));
+        scene.world.until("it has left", |world| !world.hosts().contains(&HostId(2)));
     });
 }
 

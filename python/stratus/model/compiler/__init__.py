@@ -4,6 +4,7 @@ The front end is an abstract interpreter. It runs the functions' bytecode on sym
 inlines every call, computes whatever is constant, and generates instructions for the rest.
 
     translate                  the entry point; `entries` has the loops that a node calls (`abi`)
+    model_flow, frames         what is known of the model so far, and of each inlined call
     bytecode, interpreter      decode one function, and run it
     flow, merging, values      variables, branches and loops; the types of values where paths meet
     aliases                    which numbers may be arrays of no dimensions, and their other names

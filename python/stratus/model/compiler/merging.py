@@ -7,7 +7,7 @@ A type says what is known about a value at compile time. The rest of the value i
 import functools
 from collections.abc import Iterator
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING, Any
+from typing import Any, NoReturn, Protocol
 
 import numpy as np
 
@@ -30,8 +30,16 @@ from stratus.model.compiler.values import (
     typed,
 )
 
-if TYPE_CHECKING:
-    from stratus.model.compiler.flow import Flow
+
+class MergeContext(Protocol):
+    """What merging needs of `flow.Flow`."""
+
+    def stand_in(self, value: Any, /) -> Any: ...
+
+    def move_to_heap(self, *lists: VirtualList) -> NoReturn: ...
+
+    def select(self, condition: Any, then: Any, otherwise: Any, /) -> Any: ...
+
 
 #: Each use of a `Choice` is compiled once for each option.
 MAX_OPTIONS = 64
@@ -89,7 +97,7 @@ def parts_of(value: Any) -> tuple[Any, ...]:
     return tuple(tuple.__iter__(split[1])) if split else ()
 
 
-def type_of(flow: "Flow", value: Any) -> Type:
+def type_of(flow: MergeContext, value: Any) -> Type:
     if isinstance(value, Value | Scalar):
         return number_type(value)  # type: ignore[return-value]
     if isinstance(value, Choice):
@@ -133,7 +141,7 @@ def _options(type: Type) -> tuple[Type, ...]:
     return type.options if isinstance(type, Union) else (type,)
 
 
-def join(flow: "Flow", a: Type, b: Type) -> Type:
+def join(flow: MergeContext, a: Type, b: Type) -> Type:
     """The least type that includes both."""
     if a == b:
         return a
@@ -150,13 +158,13 @@ def join(flow: "Flow", a: Type, b: Type) -> Type:
     return options[0] if len(options) == 1 else Union(options)
 
 
-def join_all(flow: "Flow", values: Any) -> Type:
+def join_all(flow: MergeContext, values: Any) -> Type:
     """The least type that includes some values."""
     types = dict.fromkeys(type_of(flow, value) for value in values)
     return functools.reduce(functools.partial(join, flow), types)
 
 
-def _join_family(flow: "Flow", a: Any, b: Any) -> Type:
+def _join_family(flow: MergeContext, a: Any, b: Any) -> Type:
     if isinstance(a, Parts):
         pairs = zip(a.parts, b.parts, strict=True)
         return Parts(a.cls, a.fixed, tuple(join(flow, x, y) for x, y in pairs))
@@ -175,7 +183,7 @@ def _join_family(flow: "Flow", a: Any, b: Any) -> Type:
     )
 
 
-def _merge_item_types(flow: "Flow", a: ItemType, b: ItemType) -> ItemType:
+def _merge_item_types(flow: MergeContext, a: ItemType, b: ItemType) -> ItemType:
     if a is not b:
         b.merged_into, a.since = a, min(a.since, b.since)
         if b.type is not None:
@@ -186,7 +194,7 @@ def _merge_item_types(flow: "Flow", a: ItemType, b: ItemType) -> ItemType:
     return a
 
 
-def widen_items(flow: "Flow", items: ItemType, type: Type) -> None:
+def widen_items(flow: MergeContext, items: ItemType, type: Type) -> None:
     """Lets some heap lists hold values of another type too."""
     before = items.type
     items.type = type if before is None else join(flow, before, type)
@@ -213,7 +221,7 @@ def stateful_parts(type: Type) -> Iterator[Stateful]:
         yield from stateful_parts(inner)
 
 
-def require_lasting(flow: "Flow", type: Type, since: int = 0) -> None:
+def require_lasting(flow: MergeContext, type: Type, since: int = 0) -> None:
     """Makes sure that a value can outlast the code that has run since the clock read `since`."""
     recent = [value for value in stateful_parts(type) if value.since >= since]
     for value in recent:
@@ -234,7 +242,7 @@ def leaf_types(type: Type) -> list[str]:
     return [leaf for part in getattr(type, "parts", ()) for leaf in leaf_types(part)]
 
 
-def flatten(flow: "Flow", value: Any, type: Type) -> list[Any]:
+def flatten(flow: MergeContext, value: Any, type: Type) -> list[Any]:
     """The leaves of a value, converted to a type that includes it. Constants stay Python's."""
     if isinstance(type, Known):
         return []

@@ -1,7 +1,7 @@
 """The objects that a model's functions are given: `obs`, `state`, `emit`, `cell` and `total`."""
 
 import math
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import numpy as np
 
@@ -12,6 +12,7 @@ from stratus.model.compiler.arithmetic import as_float, as_index, as_integer, ca
 from stratus.model.compiler.errors import UserCodeError
 from stratus.model.compiler.ir import F64, I64, Value
 from stratus.model.compiler.loop_analysis import LoopAnalysis
+from stratus.model.compiler.model_flow import ModelFlow
 from stratus.model.compiler.nearby_loops import Nearby
 from stratus.model.compiler.objects import StateCell, View, widened_copy
 from stratus.model.compiler.records import STORED, vector_at, widened
@@ -29,9 +30,6 @@ from stratus.model.nearby import nearby
 from stratus.model.resolved import Margin, ResolvedModel, record_dtype
 from stratus.model.vectors import flattened, item_of, member_names, size_of
 
-if TYPE_CHECKING:
-    from stratus.model.compiler.translate import ModelFlow
-
 KEYWORDS = "write each value as a keyword, as in `emit(k, j, i, t=1)`, and not in a dict."
 DISTRIBUTIONS: dict[str, Any] = {"random": random_numbers.uniform, "normal": random_numbers.normal}
 
@@ -45,7 +43,7 @@ class Fields(View):
     def names(self) -> list[str]:
         return list(self._types)
 
-    def get(self, flow: "ModelFlow", name: str) -> Any:
+    def get(self, flow: ModelFlow, name: str) -> Any:
         held, dtype = flow.scope[f"{self.label}.{name}"], self._types[name]
         if not size_of(dtype):
             return held
@@ -64,7 +62,7 @@ class Drawer(Fields):
     def names(self) -> list[str]:
         return list(self._types | DISTRIBUTIONS)
 
-    def get(self, flow: "ModelFlow", name: str) -> Any:
+    def get(self, flow: ModelFlow, name: str) -> Any:
         if name in self._types:
             return super().get(flow, name)
         return Intrinsic(lambda flow: DISTRIBUTIONS[name](flow, self._place))
@@ -84,7 +82,7 @@ class Cell(Drawer):
         types = model.state | dict.fromkeys([*AXES, "iteration"], "i8")
         super().__init__("cell", types, random_numbers.of_cell)
 
-    def get(self, flow: "ModelFlow", name: str) -> Any:
+    def get(self, flow: ModelFlow, name: str) -> Any:
         if name == "iteration":
             return flow.scope.frame(Slot.ITERATION)
         if name in AXES:
@@ -94,7 +92,7 @@ class Cell(Drawer):
             flow.assigned_at.setdefault(name, {})[flow.site().detail] = None
         return super().get(flow, name)
 
-    def set(self, flow: "ModelFlow", name: str, value: Any) -> None:
+    def set(self, flow: ModelFlow, name: str, value: Any) -> None:
         if name not in flow.model.state:
             if name not in self.names():
                 raise UserCodeError(f"`cell` has no `{name}`. It has: {', '.join(self.names())}.")
@@ -110,7 +108,7 @@ class Cell(Drawer):
         flow.assigned_at.setdefault(name, {})[flow.site().detail] = None
 
 
-def _broadcast(flow: "ModelFlow", name: str, value: Any, dtype: np.dtype) -> Array:
+def _broadcast(flow: ModelFlow, name: str, value: Any, dtype: np.dtype) -> Array:
     """A value for the vector `name`, as an array of its length. One number fills every member."""
     if value is None:
         flow.refuse(f"`{name}` must be an array or a number, not None.", value)
@@ -124,14 +122,14 @@ def _broadcast(flow: "ModelFlow", name: str, value: Any, dtype: np.dtype) -> Arr
     return arrays.broadcast_to(flow, given, (size,))
 
 
-def _as_vector(flow: "ModelFlow", name: str, value: Any, dtype: np.dtype) -> Array:
+def _as_vector(flow: ModelFlow, name: str, value: Any, dtype: np.dtype) -> Array:
     """A new array of `dtype` that holds the value."""
     if isinstance(value, Choice):
         return flow.cases(value, lambda option: _as_vector(flow, name, option, dtype))
     return arrays.array(flow, _broadcast(flow, name, value, dtype), dtype.base)
 
 
-def _members(flow: "ModelFlow", name: str, value: Any, size: int) -> tuple[Value, ...]:
+def _members(flow: ModelFlow, name: str, value: Any, size: int) -> tuple[Value, ...]:
     if isinstance(value, Choice):
         return flow.cases(value, lambda option: _members(flow, name, option, size))
     if number_type(value):
@@ -140,7 +138,7 @@ def _members(flow: "ModelFlow", name: str, value: Any, size: int) -> tuple[Value
     return tuple(as_float(flow, arrays.load(flow, arrays.row(given, n))) for n in range(size))
 
 
-def _place(flow: "ModelFlow", what: str, given: Any, whole: bool) -> list[Value]:
+def _place(flow: ModelFlow, what: str, given: Any, whole: bool) -> list[Value]:
     """One number for each axis, from separate arguments or from one sequence."""
     ndim = flow.model.ndim
     if len(given) == 1 and isinstance(given[0], Choice):
@@ -170,7 +168,7 @@ class State(View):
     def names(self) -> list[str]:
         return ["interpolate", "iteration", "shape", "parameters", "statistics", "substep"]
 
-    def get(self, flow: "ModelFlow", name: str) -> Any:
+    def get(self, flow: ModelFlow, name: str) -> Any:
         if name == "shape":
             return tuple(flow.scope.frame(Slot.SHAPE + axis) for axis in flow.model.axes)
         if name == "iteration":
@@ -184,7 +182,7 @@ class State(View):
     def _note_read(self, reach: Any) -> None:
         self.read = tuple(map(max, self.read, reach))
 
-    def item(self, flow: "ModelFlow", index: Any) -> Any:
+    def item(self, flow: ModelFlow, index: Any) -> Any:
         if isinstance(index, str):
             raise UserCodeError("a field is an attribute of a cell, as in `state[k, j, i].t`.")
         self._note_read(self.reach)
@@ -195,7 +193,7 @@ class State(View):
         place = _place(flow, "state[...]", [index], whole=True)
         return _state_cell(flow, flow.scope.read(place, self.reach, flow.site()))
 
-    def interpolate(self, flow: "ModelFlow", *given: Any) -> Any:
+    def interpolate(self, flow: ModelFlow, *given: Any) -> Any:
         if len(given) == 1 and _is_observation(given[0]):
             self._note_read([int(axis in flow.model.axes) for axis in range(3)])
             return _state_cell(flow, flow.scope.interpolate_at_observation())
@@ -211,12 +209,12 @@ class Statistics(Fields):
     def __init__(self, model: ResolvedModel) -> None:
         super().__init__("state.statistics", dict.fromkeys(model.statistics, "f8"))
 
-    def get(self, flow: "ModelFlow", name: str) -> Any:
+    def get(self, flow: ModelFlow, name: str) -> Any:
         flow.reads_statistics = True
         return flow.scope["frame"].load(F64, 8 * (Slot.STATISTICS + self.names().index(name)))
 
 
-def _state_cell(flow: "ModelFlow", values: list[Value]) -> Instance:
+def _state_cell(flow: ModelFlow, values: list[Value]) -> Instance:
     return Instance(StateCell, tuple(flow.model.state), tuple(values))
 
 
@@ -226,7 +224,7 @@ def _require_declared(what: str, name: str, declared: Any) -> None:
         raise UserCodeError(f"`{name}` is not a field of the model's {what}, which has: {known}.")
 
 
-def _values(flow: "ModelFlow", what: str, given: dict[str, Any], declared: Any) -> dict[str, Value]:
+def _values(flow: ModelFlow, what: str, given: dict[str, Any], declared: Any) -> dict[str, Value]:
     """The emitted numbers, with an entry for each member of a vector."""
     values: dict[str, Value] = {}
     for name, value in given.items():
@@ -249,13 +247,13 @@ class CellEmitter(View):
     def names(self) -> list[str]:
         return ["statistics"]
 
-    def get(self, flow: "ModelFlow", name: str) -> Any:
+    def get(self, flow: ModelFlow, name: str) -> Any:
         return Intrinsic(getattr(self, name))
 
-    def call(self, flow: "ModelFlow", /, *index: Any, **given: Any) -> None:
+    def call(self, flow: ModelFlow, /, *index: Any, **given: Any) -> None:
         raise UserCodeError("only a trigger emits transitions. An aggregate has `emit.statistics`.")
 
-    def statistics(self, flow: "ModelFlow", /, **given: Any) -> None:
+    def statistics(self, flow: ModelFlow, /, **given: Any) -> None:
         flow.scope.count(_values(flow, "statistics", given, flow.model.statistics), flow.site())
 
     statistics.takes_choices = True  # type: ignore[attr-defined]
@@ -267,11 +265,11 @@ class Emitter(CellEmitter):
     def names(self) -> list[str]:
         return ["spread", "statistics", "diagnostics"]
 
-    def call(self, flow: "ModelFlow", /, *index: Any, **given: Any) -> None:
+    def call(self, flow: ModelFlow, /, *index: Any, **given: Any) -> None:
         place = _place(flow, "emit", index, whole=True)
         flow.emit(place, _values(flow, "transition", given, flow.model.transition))
 
-    def spread(self, flow: "ModelFlow", obs: Any, /, *windows: Any, **given: Any) -> None:
+    def spread(self, flow: ModelFlow, obs: Any, /, *windows: Any, **given: Any) -> None:
         model, scope = flow.model, flow.scope
         if not _is_observation(obs) or len(windows) not in (1, model.ndim):
             raise UserCodeError("emit.spread takes `obs`, then one function or one for each axis.")
@@ -285,7 +283,7 @@ class Emitter(CellEmitter):
                 scope.weight_address(axis, offset).store(weight)
         scope.finish_spread(flow.site())
 
-    def diagnostics(self, flow: "ModelFlow", /, **given: Any) -> None:
+    def diagnostics(self, flow: ModelFlow, /, **given: Any) -> None:
         _diagnostics(flow, given)
 
     call.takes_choices = diagnostics.takes_choices = True  # type: ignore[attr-defined]
@@ -294,22 +292,22 @@ class Emitter(CellEmitter):
 class Diagnoser(Emitter):
     """The `emit` of the trigger's copy that writes diagnostics. Its other methods do nothing."""
 
-    def __init__(self, flow: "ModelFlow") -> None:
+    def __init__(self, flow: ModelFlow) -> None:
         """Clears the record of the present item."""
         self._fields = flattened(flow.model.diagnostics)
         self._layout = record_dtype(self._fields)
         self._bytes = self._layout.itemsize + len(self._fields)
         flow.clear(self._record(flow), self._bytes)
 
-    def _record(self, flow: "ModelFlow") -> Value:
+    def _record(self, flow: ModelFlow) -> Value:
         return flow.scope.frame(Slot.OUTPUT).offset(flow.scope["item"] * self._bytes)
 
-    def call(self, flow: "ModelFlow", /, *arguments: Any, **given: Any) -> None:
+    def call(self, flow: ModelFlow, /, *arguments: Any, **given: Any) -> None:
         pass
 
     spread = statistics = call
 
-    def diagnostics(self, flow: "ModelFlow", /, **given: Any) -> None:
+    def diagnostics(self, flow: ModelFlow, /, **given: Any) -> None:
         values, record = _diagnostics(flow, given), self._record(flow)
         for number, (name, dtype) in enumerate(self._fields.items()):
             if name in values:
@@ -319,7 +317,7 @@ class Diagnoser(Emitter):
     call.takes_choices = diagnostics.takes_choices = True  # type: ignore[attr-defined]
 
 
-def _diagnostics(flow: "ModelFlow", given: dict[str, Any]) -> dict[str, Value]:
+def _diagnostics(flow: ModelFlow, given: dict[str, Any]) -> dict[str, Value]:
     """The values, with an entry for each member of a vector. Every NaN gets the same bits."""
     declared, values = flow.model.diagnostics, {}
     for name, value in given.items():
@@ -337,7 +335,7 @@ def _diagnostics(flow: "ModelFlow", given: dict[str, Any]) -> dict[str, Value]:
     return values
 
 
-def _weigh_in_a_loop(flow: "ModelFlow", axis: int, window: Any) -> None:
+def _weigh_in_a_loop(flow: ModelFlow, axis: int, window: Any) -> None:
     scope, reach = flow.scope, flow.model.emit[axis]
 
     def visit(loop: Any) -> None:
@@ -349,7 +347,7 @@ def _weigh_in_a_loop(flow: "ModelFlow", axis: int, window: Any) -> None:
     flow.repeat(flow.place("window", axis), lambda loop: loop.counter <= 2 * reach, visit)
 
 
-def _weigh(flow: "ModelFlow", window: Any, distance: Value) -> Value:
+def _weigh(flow: ModelFlow, window: Any, distance: Value) -> Value:
     """Python calls a window once for each cell, so a window must have no effects."""
     older, assigned = set(flow.variables), len(flow.assignments)
     flow.start_block(flow.block)
@@ -364,7 +362,7 @@ def _weigh(flow: "ModelFlow", window: Any, distance: Value) -> Value:
 
 
 @intrinsic(nearby, fold=False)
-def cells_near(flow: "ModelFlow", obs: Any) -> Nearby:
+def cells_near(flow: ModelFlow, obs: Any) -> Nearby:
     if not _is_observation(obs):
         raise UserCodeError("nearby takes the observation, as in `nearby(obs)`.")
     return NEARBY

@@ -8,7 +8,8 @@ use std::array::from_fn;
 use std::f64::consts::{FRAC_PI_2, PI};
 use std::sync::LazyLock;
 
-use super::{Matrix, WIDTH, normalise, reflect, tridiagonalise};
+use super::eigen::{normalise, reflect, tridiagonalise};
+use super::{Matrix, WIDTH};
 
 type Lanes = [f64; WIDTH];
 

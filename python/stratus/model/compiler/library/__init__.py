@@ -12,6 +12,15 @@ from stratus.model.compiler.library import (
     maths,
     rearranging,
     reductions,
+    sorting,
 )
 
-__all__ = ["builtins", "containers", "linear_algebra", "maths", "rearranging", "reductions"]
+__all__ = [
+    "builtins",
+    "containers",
+    "linear_algebra",
+    "maths",
+    "rearranging",
+    "reductions",
+    "sorting",
+]
