@@ -13,4 +13,4 @@ Status: current
 
 **Does 1fa55793 have it?** No.
 - **Fix:** `verify` passes over what pruning has deleted.
-- **Test:** `tests/archive`
+- **Test:** `test_pruning_spares_the_tags_and_the_last_two_states`
