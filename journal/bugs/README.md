@@ -532,6 +532,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [3013](3013-a-script-that-ran-again-changed-the-result-or-stopped.md) A script that ran again changed the result, or stopped
 - [3014](3014-an-export-that-xarray-had-opened-was-not-checked.md) An export that xarray had opened was not checked
 - [3015](3015-a-miscompiled-model-ran-on-in-silence.md) A miscompiled model ran on in silence
+- [3098](3098-a-test-counted-the-program-as-data-on-a-tmpfs.md) A test counted the program as data on a tmpfs
+- [3099](3099-a-tests-obstacle-was-itself-an-arrival.md) A test's obstacle was itself an arrival
 
 ## 1fa55793: members and racks
 

@@ -74,8 +74,10 @@ def read(path: Path) -> str:
 def highest_mib(node) -> int:
     """The highest `resident_mib` so far, by the kernel's count, which misses no short peak."""
     status = Path(f"/proc/{node.pid}/status").read_text()
-    highest, files = (int(re.search(rf"{it}:\s+(\d+)", status)[1]) for it in ("VmHWM", "RssFile"))
-    return (highest - files) >> 10
+    # The program's own pages count as shared memory if it is installed on a tmpfs.
+    names = "VmHWM", "RssFile", "RssShmem"
+    highest, *files = (int(re.search(rf"{it}:\s+(\d+)", status)[1]) for it in names)
+    return (highest - sum(files)) >> 10
 
 
 @pytest.fixture
