@@ -48,6 +48,43 @@ def test_each_cycle_with_a_stop_rule_gives_its_own_commit_again(cluster, name, s
     assert list(script(4)) == [8, 16, 24, 32]
 
 
+@pytest.mark.parametrize("send", ["observe", "assign"])
+def test_a_script_that_ended_before_a_run_gets_its_earlier_commits_again(cluster, name, send):
+    def script():
+        sim = halving(cluster, name)
+        sim.observe({"x": [0]})
+        assert sim.run(1000, stop=SETTLED).iteration == 8
+        getattr(sim, send)({"x": [1]} if send == "observe" else {"t": 0}, id="second")
+        return sim
+
+    script()
+    assert script().run(1000, stop=SETTLED).iteration == (16 if send == "observe" else 9)
+
+
+@pytest.mark.parametrize("is_fork", [False, True])
+def test_a_rule_before_the_first_batch_gives_its_commit_again(cluster, name, is_fork):
+    def script():
+        sim, base = halving(cluster, name), 0
+        if is_fork:
+            sim.observe({"x": [3]})
+            sim = sim.fork(f"{name}-fork", base := int(sim.run(10).iteration))
+        yield int(sim.run(base + 5, stop=SETTLED).iteration) - base
+        sim.observe({"x": [0]})
+        yield int(sim.run(1000, stop=SETTLED).iteration) - base
+
+    assert list(script()) == list(script()) == [1, 9]
+    opened = cluster.open(f"{name}-fork" if is_fork else name)
+    assert opened.run(1000, stop=SETTLED).iteration == 9 + 10 * is_fork
+
+
+def test_a_program_that_only_runs_takes_in_what_another_sends(cluster, name):
+    assert halving(cluster, name).run(1000, stop=SETTLED).iteration == 1
+    for cycle in range(2):
+        halving(cluster, name).observe({"x": [cycle]})
+        for _ in range(2):
+            assert halving(cluster, name).run(1000, stop=SETTLED).iteration == 9 + 8 * cycle
+
+
 def test_cycles_with_two_rules_and_a_booking_give_their_commits_again(cluster, name):
     def script():
         sim = halving(cluster, name)

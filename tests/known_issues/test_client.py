@@ -5,7 +5,7 @@ import pytest
 import xarray as xr
 
 import stratus
-from cluster.test_scripts_again import SETTLED, halving, mixed_export, still
+from cluster.test_scripts_again import mixed_export, still
 from known_issues.marks import defect, open_bug
 
 
@@ -58,18 +58,3 @@ def test_a_small_periodic_model_with_many_substeps_is_taken():
 
     with stratus.LocalCluster(2, memory="1GiB") as small, defect(stratus.CapacityError, "MiB"):
         small.simulation("box", model, {"t": 0}, shape=(16, 16, 16), periodic=True)
-
-
-@open_bug("wrong answer", "P99")
-def test_a_script_that_ended_before_a_run_gets_its_earlier_commits_again(cluster, name):
-    """A script that runs again gets the newest commit from an earlier stop rule, if its first run
-    ended between a batch and a `run`, or if the rule comes before its first batch."""
-    sim = halving(cluster, name)
-    sim.observe({"x": [0]})
-    sim.run(1000, stop=SETTLED)
-    sim.observe({"x": [1]})
-    again = halving(cluster, name)
-    again.observe({"x": [0]})
-    commit = again.run(1000, stop=SETTLED)
-    with defect():
-        assert commit.iteration == 8

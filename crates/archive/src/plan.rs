@@ -88,6 +88,7 @@ impl Folder {
             kind,
             origin: None,
             stop: None,
+            has_cycles: false,
         })
     }
 
@@ -138,6 +139,7 @@ impl Folder {
         restore.set_aside = head.set_aside;
         restore.origin = head.origin;
         restore.stop = head.stop.filter(|it| it.iteration <= last);
+        restore.has_cycles = head.has_cycles;
         // Later stretches may have batches for the commits that follow.
         restore.lineage.stretches = self.lineage.stretches;
         self.add_history(&mut restore, index).await?;

@@ -37,6 +37,7 @@ struct Snapshot {
     set_aside: SetAside,
     origin: Option<Origin>,
     stop: Option<Stop>,
+    has_cycles: bool,
     recorders: Vec<Recorder>,
 }
 
@@ -68,6 +69,7 @@ impl Snapshot {
             set_aside: sim.succession.set_aside.below(stretch.sequences.end),
             origin: sim.origin,
             stop: sim.last_stop(),
+            has_cycles: sim.has_cycles,
             recorders: sim.recorders[..stretch.probes.end].to_vec(),
             stretch,
         };
@@ -158,6 +160,7 @@ impl<'a> Writer<'a> {
             set_aside: self.of.set_aside.clone(),
             origin: self.of.origin,
             stop: self.of.stop,
+            has_cycles: self.of.has_cycles,
             probes: self.write_probes().await?,
             commits: self.commits().await?,
             states: states.iter().map(state).collect(),

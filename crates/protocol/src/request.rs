@@ -75,6 +75,8 @@ pub enum Request {
     Cancel { sim: SimId },
     /// Let a simulation that failed try again.
     ClearFailure { sim: SimId },
+    /// Set [`has_cycles`](stratus_ledger::Simulation::has_cycles).
+    DeclareCycles { sim: SimId },
     /// Change how many iterations before the newest stay readable.
     SetRetention { sim: SimId, retention: u64 },
     /// Replace the users who may read a simulation, besides its owner.
@@ -188,7 +190,7 @@ impl Request {
             SetRetention { .. } | SetReaders { .. } | Tag { .. } | Untag { .. } => true,
             Drain { .. } | Remove { .. } | Grant { .. } | Revoke { .. } | SetLimits { .. } => true,
             DiscardDraft { .. } | AddProbe { .. } | SetArchive(_) | Restore { .. } => true,
-            RestoreCluster(_) | SetAside { .. } => true,
+            RestoreCluster(_) | SetAside { .. } | DeclareCycles { .. } => true,
             Load { .. } | Observe { .. } | TakeLease { .. } | Release { .. } => false,
             Sync | Wait { .. } | Read { .. } | Commits { .. } | Batches { .. } => false,
             TryRead { .. } | Replay { .. } | ReadInMemory { .. } | ReadSeries { .. } => false,

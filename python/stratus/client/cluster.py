@@ -153,8 +153,7 @@ class Cluster:
         """Creates a simulation, or resumes the one of that name.
 
         Running a script again changes nothing. Resuming with another model, grid or initial state
-        is a `ConflictError`. Once it is loaded, only a sample of `initial` is compared if that is a
-        function that gives over 64 MiB.
+        is a `ConflictError`.
 
         Args:
             initial: An array or a number for each field; an xarray Dataset; the path of a Zarr or
@@ -222,7 +221,7 @@ class Cluster:
         definition = fingerprinted(definition, existing, source, is_shared)
         with explaining_conflict(existing):
             description = self._transport.change("PUT", path, definition, kind="create")
-        simulation = Simulation(self._transport, description)
+        simulation = Simulation(self._transport, description, is_at_start=initial is not None)
         if source is not None and description["committed"] is None:
             simulation._load(source, part, is_fully_hashed(definition), progress)
         simulation._check_before_running(model)

@@ -3,9 +3,13 @@
 A run with a stop rule names no commit, so what it means depends on where the script has got to.
 A handle is taken for such a script only while all that it has done was done before: it has sent the
 simulation's first batches again, with none left out, and has asked for no new iteration.
+
+Input that the handle has not sent is either the script's own, from later on, or another client's,
+which the rule must take in. The history cannot tell them apart, so a script that sends new input
+after a rule first tells the cluster that the simulation `has_cycles`.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from stratus.client.history import Ack, listed
@@ -17,16 +21,28 @@ Get = Callable[[str], dict[str, Any]]
 
 
 class ScriptPlace:
-    """The place of one handle's calls in the history of the simulation that it describes."""
+    """The place of one handle's calls in the history of the simulation that it describes.
 
-    def __init__(self, description: dict[str, Any]) -> None:
+    Args:
+        is_at_start: Whether the handle is from a call that makes the simulation if there is none.
+    """
+
+    def __init__(self, description: dict[str, Any], *, is_at_start: bool) -> None:
         self._old_batches: int = description["batch_count"]
-        self._is_repeating = self._old_batches > 0
         self._first_commit = self._commit = description["first"]
+        self._is_at_start = is_at_start and committed(description) > self._first_commit
+        self._is_repeating = self._old_batches > 0 or self._is_at_start
         #: The first iteration of each batch that was sent again, by its sequence.
         self._resent: dict[int, int] = {}
         #: The last rule that was met and its commit, unless any input has come since.
         self._met: tuple[Below, int] | None = None
+        self._has_had_rule = False
+        self.has_cycles: bool = description["has_cycles"]
+
+    @property
+    def would_begin_cycles(self) -> bool:
+        """Whether the cluster must be told before this handle sends new input."""
+        return self._has_had_rule and not self.has_cycles
 
     def note_input(self, ack: Ack, *, is_booked: bool) -> None:
         """A batch or an assignment was sent, for the first time or again."""
@@ -44,32 +60,46 @@ class ScriptPlace:
 
     def finished_run(self, get: Get, until: int, stop: Below) -> dict[str, Any] | None:
         """The answer to a run with a rule from this place, if the history has its last commit."""
-        if not (self._is_repeating and (resent := self._resent.copy())):
+        self._has_had_rule, resent = True, self._resent.copy()
+        if not (self._is_repeating and (resent or self._is_at_start)):
             return None
-
-        def history(what: str, start: int, end: int) -> Any:
-            return listed(lambda query: get(f"/history?{query}"), what, start, end)
-
-        def entry_of(sequence: int) -> int:
-            return next(history("batches", sequence, sequence + 1))["first_iteration"]
-
-        status, (first, end) = get(""), (min(resent), max(resent) + 1)
-        newest, count = committed(status), status["batch_count"]
-        # A fork's first batches are those that it has not inherited.
-        if len(resent) < end - first or (first and entry_of(first - 1) > self._first_commit):
-            return None
-        is_last_cycle = end == count
-        is_waiting = (it["first_iteration"] == newest + 1 for it in history("batches", end, count))
-        if (is_last_cycle and until < newest) or any(is_waiting):
+        status = get("")
+        if (last := self._end_of_cycle(get, status, resent, until)) is None:
             return None
         if self._met and self._met[0] == stop and self._met[1] <= until:
             return status | {"stop_from": self._met[1]}
         has_input = self._commit == self._first_commit or self._commit + 1 in resent.values()
-        start = self._commit + has_input
-        last = min(until, newest, newest if is_last_cycle else entry_of(end) - 1)
-        for commit in history("commits", start, last + 1):
+        for commit in _history(get, "commits", self._commit + has_input, min(until, last) + 1):
             if (is_met := stop.is_met(commit["statistics"])) or commit["iteration"] == until:
                 self._commit = commit["iteration"]
                 self._met = (stop, self._commit) if is_met else None
                 return status | {"stop_from": self._commit}
         return None
+
+    def _end_of_cycle(
+        self, get: Get, status: dict[str, Any], resent: dict[int, int], until: int
+    ) -> int | None:
+        """The last commit before the script's next input. `None` if this is no such script."""
+
+        def entry_of(sequence: int) -> int:
+            return next(_history(get, "batches", sequence, sequence + 1))["first_iteration"]
+
+        newest, count, base = committed(status), status["batch_count"], self._first_commit
+        if resent:
+            first, end = min(resent), max(resent) + 1
+            # A fork's first batches are those that it has not inherited.
+            if len(resent) < end - first or (first and entry_of(first - 1) > base):
+                return None
+        else:
+            end = next(_history(get, "commits", base, base + 1))["sequences"][1]
+        if end == count:
+            return None if until < newest else newest
+        if not status["has_cycles"]:
+            others = _history(get, "batches", end, count)
+            if not resent or any(it["first_iteration"] == newest + 1 for it in others):
+                return None
+        return min(newest, entry_of(end) - 1)
+
+
+def _history(get: Get, what: str, start: int, end: int) -> Iterator[dict[str, Any]]:
+    return listed(lambda query: get(f"/history?{query}"), what, start, end)

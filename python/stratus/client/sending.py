@@ -89,20 +89,28 @@ class Batch:
         return replace(self, body=(memoryview(b"".join(self.body)),))
 
 
+@dataclass(frozen=True)
+class Handle:
+    """What a sender tells and asks the handle that it works for."""
+
+    #: Is given a batch's id before its upload.
+    sending: Callable[[str], None]
+    sent: Callable[[Ack, batches.Pieces], None]
+    batches_from: Callable[[int], Iterable[Ack]]
+
+
 class Sender:
-    """Sends batches to one simulation. `sent` is told of each that is acknowledged."""
+    """Sends batches to one simulation."""
 
     def __init__(
         self,
         transport: Transport,
         description: dict[str, Any],
         grid: Grid,
-        sent: Callable[[Ack, batches.Pieces], None],
-        batches_from: Callable[[int], Iterable[Ack]],
+        handle: Handle,
         booking: Booking,
     ) -> None:
-        self._transport, self._grid, self._sent = transport, grid, sent
-        self._batches_from, self._booking = batches_from, booking
+        self._transport, self._grid, self._handle, self._booking = transport, grid, handle, booking
         self._path = f"/v1/simulations/~{description['identity']}"
         self._schema = description["model"]["observation"]
         self._fields = {field["name"]: field["dtype"] for field in self._schema}
@@ -181,7 +189,7 @@ class Sender:
             ack = known.ack
         else:
             ack = self._sent_by_old_release(batch) or self._upload(batch)
-        self._sent(ack, batch.body)
+        self._handle.sent(ack, batch.body)
         return ack
 
     def send_again(self, id: str, table: Any) -> Ack:
@@ -246,7 +254,7 @@ class Sender:
     ) -> tuple[InputFile, Callable[[str], Division], list[Division]]:
         """The file, its division under any name, and those in which it may have been sent."""
         rows, sent = self._rows(file), []
-        parts.update(self._batches_from)
+        parts.update(self._handle.batches_from)
         for name in self._stored_names(file, parts.possible_aliases(file)):
             # Another file may have that name.
             with contextlib.suppress(errors.ConflictError):
@@ -304,6 +312,7 @@ class Sender:
         return _naming(id, partial(self._send_table, id, table))
 
     def _upload(self, batch: Batch) -> Ack:
+        self._handle.sending(batch.id)
         path = f"{self._path}/batches/{segment(batch.id)}?{self._booking.query()}"
         is_large = body_bytes(batch.body) >= MIN_LARGE_BODY_BYTES
         nearby = self._transport.nearby() if is_large else ()

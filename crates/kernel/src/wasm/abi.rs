@@ -34,7 +34,7 @@ use crate::model::MAX_REACH;
 pub(super) type Word = [u8; 8];
 
 /// Must be raised at every change to this contract. Stored modules must keep running.
-pub(super) const VERSION: u32 = 3;
+pub(super) const VERSION: u32 = 4;
 /// The oldest version that runs. Its aggregate works in the grid's own indices: `EXTENT` holds the
 /// end of its cells, and `PLANES` is as for a trigger.
 pub(super) const ABSOLUTE_VERSION: u32 = 2;

@@ -56,6 +56,9 @@ pub struct Restore {
     /// Where the last stop rule was met.
     #[serde(with = "crate::since_format_10")]
     pub stop: Option<Stop>,
+    /// What [`Simulation::has_cycles`] is to be.
+    #[serde(with = "crate::since_format_10")]
+    pub has_cycles: bool,
 }
 
 /// Where a simulation's last stop rule was met.
@@ -194,6 +197,7 @@ impl Simulation {
         }
         (self.first_commit, self.lsm.commits_end) = (restore.first_commit, restore.first_commit);
         self.base_statistics = std::mem::take(&mut restore.statistics);
+        self.has_cycles = restore.has_cycles;
         match &restore.kind {
             Restored::Original(watermark, tags) => {
                 self.earlier_tags = tags.clone();

@@ -99,6 +99,7 @@ async fn attempt(cx: &Rc<Gateway>, call: &Requester, request: Request) -> Client
         Request::Untag { sim, tag } => Command::Untag { sim, tag },
         Request::Delete { sim } => Command::Delete(sim),
         Request::ClearFailure { sim } => Command::ClearFailure(sim),
+        Request::DeclareCycles { sim } => Command::DeclareCycles(sim),
         Request::Drain { node } => Command::Drain(node),
         Request::Remove { node } => Command::Remove(node),
         Request::Grant { name, token } => Command::Grant { name, token },
