@@ -273,11 +273,14 @@ def test_the_command_keeps_its_output_if_the_newest_file_is_gone(cluster, name, 
 
 
 def test_a_model_of_an_earlier_release_does_not_run_on_in_silence(cluster, name, monkeypatch):
-    monkeypatch.setattr("stratus.client.stored_model.is_from_earlier_release", lambda _: True)
+    with monkeypatch.context() as earlier:
+        earlier.setitem(stratus.Model.compile.__kwdefaults__, "interface", 3)
+        halving(cluster, name)
     with warnings.catch_warnings(action="error", category=stratus.CrossCheckWarning):
         halving(cluster, name).run(1)
-    with pytest.warns(stratus.CrossCheckWarning, match="An earlier release compiled"):
-        cluster.open(name).run(2)
+    for handle in cluster.open(name), cluster.open(name).fork(f"{name}-fork"):
+        with pytest.warns(stratus.CrossCheckWarning, match="An earlier release compiled"):
+            handle.run(2)
 
 
 def test_a_history_from_a_time_is_refused_at_once(cluster, name):

@@ -29,24 +29,6 @@ def test_an_edited_state_of_integers_starts_a_simulation(cluster, name, tmp_path
         stratus.reference(model, tmp_path / "seed")
 
 
-@open_bug("other", "P126")
-def test_a_window_is_called_only_within_its_rows_reach():
-    """`emit.spread` calls its window beyond a row's own reach, and fails if that raises."""
-    model = stratus.Model({"n": "f8"}, {}, {"n": stratus.Sum()}, reach=3, kinds={"near": 1})
-    weights = np.array([1.0, 0.5])
-
-    @model.trigger
-    def trigger(obs, state, emit):
-        emit.spread(obs, lambda distance: weights[int(distance)], n=1)
-
-    @model.aggregate
-    def aggregate(cell, total):
-        cell.n = total.n
-
-    with defect(stratus.ModelError, "IndexError"):
-        stratus.reference(model, {"n": np.zeros(9)}, [(1, {"x": [4.0]})])
-
-
 @open_bug("other", "P106, P120")
 def test_a_small_periodic_model_with_many_substeps_is_taken():
     """A small periodic grid with many substeps is refused for memory that it would never use."""

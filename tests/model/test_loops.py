@@ -275,6 +275,30 @@ def test_a_value_that_only_leaves_the_grid_is_not_judged():
     assert not run_at_origin(trigger)["t"].values.any()
 
 
+@pytest.mark.parametrize(
+    ("options", "batch_reach", "cells", "x"),
+    [
+        ({"reach": 3, "kinds": {"near": 1}}, None, 9, 4),
+        ({"reach": 40, "kinds": {"near": 1}}, None, 9, 4),
+        ({"reach": 3, "outside": True}, 1, 9, 4),
+        ({"reach": 3}, None, 3, 1),
+    ],
+)
+def test_a_window_is_called_only_for_the_cells_that_its_row_reaches(options, batch_reach, cells, x):
+    model, weights = Model({"n": "f8"}, {}, {"n": Sum()}, **options), np.array([1.0, 0.5])
+
+    @model.trigger
+    def trigger(obs, state, emit):
+        emit.spread(obs, lambda distance: weights[int(distance)], n=1)
+
+    @model.aggregate
+    def aggregate(cell, total):
+        cell.n = total.n
+
+    got = stratus.reference(model, {"n": np.zeros(cells)}, [(1, {"x": [x]}, None, batch_reach)])
+    assert got.n.values.tolist() == np.pad([0.5, 1, 0.5], x - 1).tolist()
+
+
 def test_an_iteration_that_a_spread_would_skip_still_raises():
     def divide(emit, k, j, i):
         _ = 1 / (k + j + i - 4)

@@ -41,10 +41,8 @@ def explaining_conflict(existing: dict[str, Any] | None) -> Iterator[None]:
     except ConflictError as conflict:
         from stratus.model.compiler.abi import VERSION
 
-        is_other = (
-            existing and is_from_earlier_release(existing) and "another model" in str(conflict)
-        )
-        if existing and (is_other or 0 < existing["model"]["interface"] < VERSION):
+        is_other = "another model" in str(conflict)
+        if existing and is_other and 0 < existing["model"]["interface"] < VERSION:
             raise ConflictError(
                 f"{conflict}\nAn earlier release compiled its model. If the models differ though "
                 "yours is unchanged, the compiler has been corrected since, or the stock filter, "
@@ -75,7 +73,7 @@ def warn_if_doubtful(description: dict[str, Any]) -> None:
     """Warns before a run of a module that this compiler has not reproduced, and may not."""
     from stratus.model.compiler.abi import VERSION
 
-    if description["model"]["interface"] < VERSION or is_from_earlier_release(description):
+    if description["model"]["interface"] < VERSION:
         warnings.warn(
             f"An earlier release compiled the model of {description['name']}, and compiled some "
             "models wrongly. `cluster.simulation(name, model)` resumes only the sound ones.",

@@ -33,7 +33,8 @@ use crate::model::MAX_REACH;
 /// Eight bytes of a module's memory.
 pub(super) type Word = [u8; 8];
 
-/// Must be raised at every change to this contract. Stored modules must keep running.
+/// Must be raised at every change to this contract, and when the compiler's output is corrected.
+/// Stored modules must keep running.
 pub(super) const VERSION: u32 = 4;
 /// The oldest version that runs. Its aggregate works in the grid's own indices: `EXTENT` holds the
 /// end of its cells, and `PLANES` is as for a trigger.

@@ -3,7 +3,9 @@
 from enum import IntEnum
 
 #: A module says in a custom section which version of this contract it was compiled for.
-VERSION = 3
+VERSION = 4
+#: The last version in which a spread calls its windows for every cell within the model's reach.
+WHOLE_WINDOW_VERSION = 3
 #: The oldest version that nodes run. Its aggregate works in the grid's own indices, with the end of
 #: its cells in `EXTENT`, and its parameters and its reach are constants.
 ABSOLUTE_VERSION = 2

@@ -96,6 +96,13 @@ class Scope:
         """The first and last index along an axis. On a periodic axis they are out of reach."""
         return self.frame(Slot.FIRST_INDEX + axis), self.frame(Slot.LAST_INDEX + axis)
 
+    def reached_index(self, axis: int, offset: Any) -> Value:
+        """The index at an offset from the centre, or the nearest one that the observation reaches."""
+        first, last = self.edges(axis)
+        if not self._has_one_reach:
+            offset = self.word(offset).at_least(-self.reach(axis)).at_most(self.reach(axis))
+        return (self[f"centre.{axis}"] + offset).at_least(first).at_most(last)
+
     def _require_within(
         self, offsets: list[Value], reach: Sequence[Any], fault: Fault, site: Value
     ) -> None:

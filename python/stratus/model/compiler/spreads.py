@@ -66,17 +66,11 @@ def along_each_axis(
     """
     scope, reach, sites, loops = flow.scope, flow.model.emit, [], []
 
-    def index_at(axis: int, offset: Any) -> Value:
-        first, last = scope.edges(axis)
-        if not flow.is_absolute:
-            offset = flow.value(offset, I64).at_least(-scope.reach(axis)).at_most(scope.reach(axis))
-        return (scope[f"centre.{axis}"] + offset).at_least(first).at_most(last)
-
     def along(moving: int) -> Loop:
         def visit(loop: Loop) -> None:
             offset = loop.counter - reach[moving]
             indices = {
-                index_at(a, offset if a == moving else -reach[a]): a for a in flow.model.axes
+                scope.reached_index(a, offset if a == moving else -reach[a]): a for a in flow.model.axes
             }
             flow.start_block(flow.block)
             start, emits = len(flow.function.blocks) - 1, []

@@ -16,7 +16,7 @@ from stratus.model.compiler.nearby_loops import Nearby
 from stratus.model.compiler.objects import StateCell, View, widened_copy
 from stratus.model.compiler.records import STORED, vector_at, widened
 from stratus.model.compiler.registry import Intrinsic, intrinsic
-from stratus.model.compiler.spreads import MAX_UNROLLED_WEIGHTS, count_weights
+from stratus.model.compiler.windows import write_weights
 from stratus.model.compiler.stored_vectors import Owned
 from stratus.model.compiler.values import (
     Array,
@@ -303,12 +303,7 @@ class Emitter(CellEmitter):
             raise UserCodeError("emit.spread takes `obs`, then one function or one for each axis.")
         scope.write_values(_values(flow, "transition", given, model.transition))
         for axis, window in zip(model.axes, windows * model.ndim, strict=False):
-            if count_weights(flow) > MAX_UNROLLED_WEIGHTS or model.outside:
-                _weigh_in_a_loop(flow, axis, window)
-                continue
-            for offset, distance in enumerate(scope.distances(axis), -model.emit[axis]):
-                weight = _weigh(flow, window, distance)
-                scope.weight_address(axis, offset).store(weight)
+            write_weights(flow, axis, window)
         scope.finish_spread(flow.site())
 
     def diagnostics(self, flow: "ModelFlow", /, **given: Any) -> None:
@@ -361,32 +356,6 @@ def _diagnostics(flow: "ModelFlow", given: dict[str, Any]) -> dict[str, Value]:
             else:
                 values[member] = cast(flow, as_integer(flow, item), dtype)
     return values
-
-
-def _weigh_in_a_loop(flow: "ModelFlow", axis: int, window: Any) -> None:
-    scope, reach = flow.scope, flow.model.emit[axis]
-
-    def visit(loop: Any) -> None:
-        offset = loop.counter - reach
-        distance = ((scope[f"centre.{axis}"] + offset).to(F64) - scope.position(axis)).abs()
-        weight = _weigh(flow, window, distance)
-        scope.weight_address(axis, offset).store(weight)
-
-    flow.repeat(flow.place("window", axis), lambda loop: loop.counter <= 2 * reach, visit)
-
-
-def _weigh(flow: "ModelFlow", window: Any, distance: Value) -> Value:
-    """Python calls a window once for each cell, so a window must have no effects."""
-    older, assigned = set(flow.variables), len(flow.assignments)
-    flow.start_block(flow.block)
-    start = len(flow.function.blocks) - 1
-    weight = as_float(flow, flow.invoke(window, distance))
-    blocks = flow.function.blocks[start:]
-    if older & set(flow.assignments[assigned:]) or LoopAnalysis(blocks, {}).changes_older_memory():
-        raise UserCodeError(
-            "a window must only compute a number. It cannot emit or change anything."
-        )
-    return weight
 
 
 @intrinsic(nearby, fold=False)
