@@ -23,7 +23,7 @@ from zarr.core.sync import sync
 from zarr.storage import FsspecStore, LocalStore, WrapperStore
 
 from stratus.bounded_map import bounded_map
-from stratus.decoding import is_in_memory
+from stratus.client.fields import LOST_INTEGER
 from stratus.errors import InvalidError
 from stratus.folder import StrPath, local_path
 
@@ -48,7 +48,7 @@ class ExportStore(WrapperStore[Store]):
         file = await self._store.get(key, prototype)
         found = None if file is None else await asyncio.to_thread(zlib.crc32, file.to_bytes())
         if self._checksums.setdefault(key, found) != found:
-            raise self.damaged(f"it lacks {key}" if file is None else f"{key} has changed")
+            raise damaged(self._store, f"it lacks {key}" if file is None else f"{key} has changed")
         return file
 
     def check_all(self) -> None:
@@ -56,13 +56,14 @@ class ExportStore(WrapperStore[Store]):
         for _ in bounded_map(lambda key: _read(self, key), sorted(self._checksums), THREADS):
             pass
 
-    def damaged(self, damage: str) -> InvalidError:
-        """The refusal of this export."""
-        return InvalidError(
-            f"The export {self._store} is incomplete or damaged, or was replaced while it was "
-            f"read: {damage}. Copy or export it again. To take it as it is, give "
-            "`xarray.open_zarr(path).drop_encoding()` instead."
-        )
+
+def damaged(store: Store, damage: str) -> InvalidError:
+    """The refusal of the export in a store."""
+    return InvalidError(
+        f"The export {store} is incomplete or damaged, or was replaced while it was "
+        f"read: {damage}. Copy or export it again. To take it as it is, give "
+        "`xarray.open_zarr(path).drop_encoding()` instead."
+    )
 
 
 def zarr_store(where: StrPath) -> Store:
@@ -91,26 +92,21 @@ def open_export(store: Store, fields: Sequence[str]) -> ExportStore | None:
             if _digest(order) == root["attributes"]["stratus_digest"]:
                 return checked
     except (OSError, ValueError, RuntimeError) as error:
-        raise checked.damaged(f"it cannot be read ({error})") from error
+        raise damaged(store, f"it cannot be read ({error})") from error
     doubt = "" if can_try_all else ", unless it is of a model with other fields or another order"
-    raise checked.damaged(f"its cells do not match its digest{doubt}")
+    raise damaged(store, f"it has no manifest, and its cells do not match its digest{doubt}. If you edited them, " "delete the attribute `stratus_digest` before you save them")
 
 
-def check_source_of(dataset: Any) -> None:
-    """Checks all of the export that xarray says a Dataset is from, if that is in a folder."""
-    if not (path := Path(dataset.encoding["source"])).is_dir():
-        return
-    if listed := manifest(store := zarr_store(path)):
-        export = ExportStore(store, listed["files"])
-        if listed["commit"].get("digest") == dataset.attrs["stratus_digest"]:
-            export.check_all()
-        elif not all(map(is_in_memory, dataset.values())):
-            raise export.damaged("its manifest is of another commit than the Dataset")
+def check_group(store: Store, group: str) -> None:
+    """Reads every file that the manifest of a store's group lists, if it has one."""
+    prefix = f"{group}/" if group else ""
+    if listed := manifest(store, prefix):
+        ExportStore(store, {prefix + name: it for name, it in listed["files"].items()}).check_all()
 
 
-def manifest(store: Store) -> dict[str, Any] | None:
+def manifest(store: Store, prefix: str = "") -> dict[str, Any] | None:
     """An export's `commit` and `files`, if it has a manifest that can be read."""
-    found = document(store, MANIFEST)
+    found = document(store, prefix + MANIFEST)
     return found if all(isinstance(found.get(key), dict) for key in ("commit", "files")) else None
 
 
@@ -136,13 +132,22 @@ def unlisted_arrays(root: Mapping[str, Any]) -> dict[str, Any]:
 def unlisted_fields(root: Mapping[str, Any]) -> set[str]:
     """The fields of an export that has no manifest. There are none if xarray wrote the store."""
     fields = {
-        name: array.get("attributes", {})
+        name: array
         for name, array in unlisted_arrays(root).items()
         if list(array.get("dimension_names") or ()) not in ([], [name])
     }
-    # xarray copies a Dataset's attributes, and gives each array of floats a `_FillValue` as text.
-    is_xarrays = any(isinstance(it.get("_FillValue"), str) for it in fields.values())
-    return set() if is_xarrays else set(fields)
+    return set() if any(map(_is_xarrays, fields.values())) else set(fields)
+
+
+def _is_xarrays(array: Mapping[str, Any]) -> bool:
+    """Whether no export has an array with this Zarr document.
+
+    xarray gives floats a `_FillValue` as text. It saves a commit's integers with the fill value of
+    their encoding, which an export has only together with checksums.
+    """
+    has_checksums = any(it.get("configuration", {}).get("checksum") for it in array.get("codecs", ()))
+    is_commits = array.get("fill_value") == LOST_INTEGER and not has_checksums
+    return is_commits or isinstance(array.get("attributes", {}).get("_FillValue"), str)
 
 
 def _read(store: Store, name: str) -> bytes:

@@ -17,12 +17,16 @@ from stratus.errors import InvalidError
 from stratus.folder import StrPath, local_path
 from stratus.grid import AXES
 from stratus.member_files import as_member_files, wrf
+from stratus.member_files.writing import FROM_CLUSTER
 from stratus.model import vectors
 from stratus.netcdf import LOCK, require_whole, require_whole_source
 from stratus.units import conversion, split_units
 
 if TYPE_CHECKING:
     from stratus.model import Model
+
+#: What a reader gets for a lost chunk of integers. It fits 32 bits, and is no usual marker.
+LOST_INTEGER = -2_147_461_723
 
 
 @dataclass(frozen=True)
@@ -133,7 +137,7 @@ def zarr_fill(field: Any) -> Any:
 
     NaN and the fill values of CF are left out, since they are decoded as missing in any case.
     """
-    if is_labelled(field):
+    if is_labelled(field) and FROM_CLUSTER not in field.encoding:
         fill, coding = field.encoding.get("fill_value"), field.encoding | coding_of(field)
     elif hasattr(type(field), "nchunks_initialized") and _lacks_chunks(field):
         fill, coding = field.fill_value, coding_of(field)

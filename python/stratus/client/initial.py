@@ -17,6 +17,7 @@ from stratus.boxes import Box, extent, hull, in_c_order, overlap, within
 from stratus.client import altitudes, coordinates, fields, grid_mappings, members
 from stratus.client.box_sums import BoxSums
 from stratus.client.fields import Declaration
+from stratus.client.opened_exports import OpenedExports
 from stratus.client.rechunk import unchunked
 from stratus.client.spool import Spool, corner, spooled
 from stratus.decoding import is_in_memory, is_labelled
@@ -88,7 +89,8 @@ class Initial:
         if files := as_member_files(source):
             files.check(grid_of(existing) if existing and is_assigned else grid)
         opened = fields.opened(source, self._model)
-        _check_opened(source)
+        #: A path is read through its manifest instead.
+        self._exports = None if isinstance(source, str | os.PathLike) else OpenedExports()
         self._heights = opened.get("height") if hasattr(opened, "data_vars") else None
         #: Member files have been copied, so they cannot change, and are read as whole vectors.
         self._is_copied = files is not None
@@ -287,6 +289,8 @@ class Initial:
 
     def _prepared(self, source: Any, shape: Sequence[int] | None, *, may_copy: bool) -> _Given:
         whole, split = fields.plain(source, self._model), dict[str, Any]()
+        if self._exports:
+            self._exports.check(source, whole)
         fills = {name: fields.zarr_fill(field) for name, field in whole.items()}
         self.labels.learn(whole, self._model.state)
         for name, declared in self._model.state.items():
@@ -376,16 +380,6 @@ class Initial:
             for slab, digest in self._slabs_of(box):
                 cells[within(slab, box)] = self._hashed_cells((slab, digest))[within(box, slab)]
         return cells
-
-
-def _check_opened(source: Any) -> None:
-    """Raises if the user has opened a Dataset from an export that is damaged."""
-    if "stratus_digest" in getattr(source, "attrs", ()) and "source" in getattr(
-        source, "encoding", ()
-    ):
-        from stratus.client import export_store
-
-        export_store.check_source_of(source)
 
 
 def _is_computed(field: Any) -> bool:

@@ -1,0 +1,68 @@
+"""Checks the exports behind a Dataset or arrays that the user has opened."""
+
+import gc
+import sys
+import threading
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+from typing import Any
+
+from stratus.decoding import is_labelled
+
+#: The packages whose objects lead from a lazy array to its store.
+WRAPPERS = ("xarray", "dask")
+
+
+class OpenedExports:
+    """The exports that one source reads. Each is compared with its manifest once."""
+
+    def __init__(self) -> None:
+        self._checked: set[tuple[str, str]] = set()
+        self._lock = threading.Lock()
+
+    def check(self, source: Any, fields: Mapping[str, Any]) -> None:
+        """Raises if these fields of a source are from an export that is damaged or was replaced.
+
+        `drop_encoding()` is how a user vouches for labelled values.
+        """
+        if "zarr" not in sys.modules:
+            return
+        from stratus.client import export_store
+
+        stated = getattr(source, "attrs", {}).get("stratus_digest")
+        name = getattr(source, "encoding", {}).get("source")
+        lazy = list(_zarr_arrays([it for it in fields.values() if not is_labelled(it) or it.encoding]))
+        for array in lazy:
+            self._check_once(array.store, array.path.rpartition("/")[0])
+        # Values that are in memory lead nowhere, but their Dataset may name its folder.
+        if stated and name and Path(name).is_dir():
+            store = export_store.zarr_store(name)
+            if (listed := export_store.manifest(store)) is None:
+                return
+            if listed["commit"].get("digest") == stated:
+                self._check_once(store, "")
+            elif lazy:
+                raise export_store.damaged(store, "its manifest is of another commit than the Dataset")
+
+    def _check_once(self, store: Any, group: str) -> None:
+        from stratus.client import export_store
+
+        with self._lock:
+            if (key := (str(store), group)) not in self._checked:
+                export_store.check_group(store, group)
+                self._checked.add(key)
+
+
+def _zarr_arrays(fields: list[Any]) -> Iterator[Any]:
+    """The Zarr arrays that these fields refer to."""
+    import zarr
+
+    seen, waiting = set[int](), [fields]
+    while waiting:
+        if id(held := waiting.pop()) in seen:
+            continue
+        seen.add(id(held))
+        if isinstance(held, zarr.Array):
+            yield held
+        elif type(held) in (dict, list, tuple) or type(held).__module__.partition(".")[0] in WRAPPERS:
+            waiting += gc.get_referents(held)
