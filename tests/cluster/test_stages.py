@@ -1,5 +1,6 @@
 """Stages, substeps and random numbers keep their bits across blocks, kills, replays and forks."""
 
+import numpy as np
 import pytest
 
 import stratus
@@ -52,3 +53,16 @@ def test_kills_replays_and_seeded_forks_keep_the_bits():
         assert cluster.simulation("staged", model).id == sim.id
         with pytest.raises(stratus.ConflictError, match="another seed"):
             cluster.simulation("staged", model, seed=1)
+
+
+def test_a_small_periodic_model_with_many_substeps_runs():
+    model = stratus.Model({"t": ("f8", 40)}, neighbours=1, substeps=100)
+    initial = np.random.default_rng(0).normal(size=(16, 16, 16, 40))
+
+    @model.aggregate
+    def aggregate(cell, total, state):
+        cell.t = state[cell.z - 1, cell.y - 1, cell.x - 1].t
+
+    with stratus.LocalCluster(2, memory="1GiB") as small:
+        moved = small.simulation("box", model, {"t": initial}, periodic=True).run(1).t.values
+    assert (moved == np.roll(initial, 100, (0, 1, 2))).all()

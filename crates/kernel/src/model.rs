@@ -60,13 +60,15 @@ impl Model {
     }
 
     /// The least memory that the sandbox needs for a step of `region`: a ring of planes of the old
-    /// state, and another of totals. Any step may need the sandbox.
-    pub fn min_workspace_bytes(&self, grid: &Grid, region: &Region) -> u64 {
+    /// state, and another of totals. Any step may need the sandbox. A sweep computes each cell of a
+    /// periodic axis at most once, and has the reach `sweep` beyond those.
+    pub fn min_workspace_bytes(&self, grid: &Grid, region: &Region, sweep: Reach) -> u64 {
         let (Reach { emit, read, neighbours }, halo) = (self.reach, self.reach.halo());
         let [planes, rows, columns] = from_fn(|axis| {
             let (low, high) = (region.low[axis], region.high[axis]);
+            let rest = grid.shape()[axis] - (high - low);
             let margins = match grid.periodic()[axis] {
-                true => 2 * halo[axis],
+                true => (2 * halo[axis]).min(rest + 2 * sweep.halo()[axis]),
                 false => halo[axis].min(low) + halo[axis].min(grid.shape()[axis] - high),
             };
             u64::from(high - low) + u64::from(margins)
