@@ -94,7 +94,21 @@ def open_export(store: Store, fields: Sequence[str]) -> ExportStore | None:
     except (OSError, ValueError, RuntimeError) as error:
         raise damaged(store, f"it cannot be read ({error})") from error
     doubt = "" if can_try_all else ", unless it is of a model with other fields or another order"
-    raise damaged(store, f"it has no manifest, and its cells do not match its digest{doubt}. If you edited them, " "delete the attribute `stratus_digest` before you save them")
+    raise damaged(
+        store,
+        f"it has no manifest, and its cells do not match its digest{doubt}. If you edited them, "
+        "delete the attribute `stratus_digest` before you save them",
+    )
+
+
+def group_of(array: Any) -> tuple[Store, str]:
+    """The store and the path of the group that has a Zarr array, which may be its store's root."""
+    store = array.store
+    if not array.path and isinstance(store, LocalStore):
+        store = LocalStore(store.root.absolute().parent, read_only=True)
+    elif not array.path and isinstance(store, FsspecStore):
+        store = FsspecStore(store.fs, read_only=True, path=store.path.rpartition("/")[0])
+    return store, array.path.rpartition("/")[0]
 
 
 def check_group(store: Store, group: str) -> None:
@@ -145,7 +159,9 @@ def _is_xarrays(array: Mapping[str, Any]) -> bool:
     xarray gives floats a `_FillValue` as text. It saves a commit's integers with the fill value of
     their encoding, which an export has only together with checksums.
     """
-    has_checksums = any(it.get("configuration", {}).get("checksum") for it in array.get("codecs", ()))
+    has_checksums = any(
+        it.get("configuration", {}).get("checksum") for it in array.get("codecs", ())
+    )
     is_commits = array.get("fill_value") == LOST_INTEGER and not has_checksums
     return is_commits or isinstance(array.get("attributes", {}).get("_FillValue"), str)
 

@@ -31,9 +31,11 @@ class OpenedExports:
 
         stated = getattr(source, "attrs", {}).get("stratus_digest")
         name = getattr(source, "encoding", {}).get("source")
-        lazy = list(_zarr_arrays([it for it in fields.values() if not is_labelled(it) or it.encoding]))
+        lazy = list(
+            _zarr_arrays([it for it in fields.values() if not is_labelled(it) or it.encoding])
+        )
         for array in lazy:
-            self._check_once(array.store, array.path.rpartition("/")[0])
+            self._check_once(*export_store.group_of(array))
         # Values that are in memory lead nowhere, but their Dataset may name its folder.
         if stated and name and Path(name).is_dir():
             store = export_store.zarr_store(name)
@@ -42,7 +44,9 @@ class OpenedExports:
             if listed["commit"].get("digest") == stated:
                 self._check_once(store, "")
             elif lazy:
-                raise export_store.damaged(store, "its manifest is of another commit than the Dataset")
+                raise export_store.damaged(
+                    store, "its manifest is of another commit than the Dataset"
+                )
 
     def _check_once(self, store: Any, group: str) -> None:
         from stratus.client import export_store
@@ -64,5 +68,7 @@ def _zarr_arrays(fields: list[Any]) -> Iterator[Any]:
         seen.add(id(held))
         if isinstance(held, zarr.Array):
             yield held
-        elif type(held) in (dict, list, tuple) or type(held).__module__.partition(".")[0] in WRAPPERS:
+        elif (
+            type(held) in (dict, list, tuple) or type(held).__module__.partition(".")[0] in WRAPPERS
+        ):
             waiting += gc.get_referents(held)

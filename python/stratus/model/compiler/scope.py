@@ -97,7 +97,7 @@ class Scope:
         return self.frame(Slot.FIRST_INDEX + axis), self.frame(Slot.LAST_INDEX + axis)
 
     def reached_index(self, axis: int, offset: Any) -> Value:
-        """The index at an offset from the centre, or the nearest one that the observation reaches."""
+        """The index at an offset from the centre, or the nearest that the observation reaches."""
         first, last = self.edges(axis)
         if not self._has_one_reach:
             offset = self.word(offset).at_least(-self.reach(axis)).at_most(self.reach(axis))

@@ -70,7 +70,8 @@ def along_each_axis(
         def visit(loop: Loop) -> None:
             offset = loop.counter - reach[moving]
             indices = {
-                scope.reached_index(a, offset if a == moving else -reach[a]): a for a in flow.model.axes
+                scope.reached_index(a, offset if a == moving else -reach[a]): a
+                for a in flow.model.axes
             }
             flow.start_block(flow.block)
             start, emits = len(flow.function.blocks) - 1, []

@@ -11,12 +11,10 @@ from stratus.model.compiler.abi import Slot
 from stratus.model.compiler.arithmetic import as_float, as_index, as_integer, cast
 from stratus.model.compiler.errors import UserCodeError
 from stratus.model.compiler.ir import F64, I64, Value
-from stratus.model.compiler.loop_analysis import LoopAnalysis
 from stratus.model.compiler.nearby_loops import Nearby
 from stratus.model.compiler.objects import StateCell, View, widened_copy
 from stratus.model.compiler.records import STORED, vector_at, widened
 from stratus.model.compiler.registry import Intrinsic, intrinsic
-from stratus.model.compiler.windows import write_weights
 from stratus.model.compiler.stored_vectors import Owned
 from stratus.model.compiler.values import (
     Array,
@@ -26,6 +24,7 @@ from stratus.model.compiler.values import (
     number_type,
     python_type,
 )
+from stratus.model.compiler.windows import write_weights
 from stratus.model.nearby import nearby
 from stratus.model.resolved import Margin, ResolvedModel, record_dtype
 from stratus.model.vectors import flattened, item_of, member_names, size_of

@@ -3,12 +3,12 @@
 from typing import TYPE_CHECKING, Any
 
 from stratus.model.compiler.abi import WHOLE_WINDOW_VERSION
+from stratus.model.compiler.arithmetic import as_float
 from stratus.model.compiler.errors import UserCodeError
 from stratus.model.compiler.flow import Loop
 from stratus.model.compiler.ir import F64, Value, instructions
 from stratus.model.compiler.loop_analysis import LoopAnalysis
 from stratus.model.compiler.spreads import MAX_UNROLLED_WEIGHTS, count_weights
-from stratus.model.compiler.arithmetic import as_float
 
 if TYPE_CHECKING:
     from stratus.model.compiler.translate import ModelFlow
@@ -31,7 +31,9 @@ def write_weights(flow: "ModelFlow", axis: int, window: Any) -> None:
 
     def visit(loop: Loop) -> None:
         offset = loop.counter - reach
-        index = scope.reached_index(axis, offset) if is_clipped else scope[f"centre.{axis}"] + offset
+        index = (
+            scope.reached_index(axis, offset) if is_clipped else scope[f"centre.{axis}"] + offset
+        )
         weight = _weigh(flow, window, (index.to(F64) - scope.position(axis)).abs())
         scope.weight_address(axis, offset).store(weight)
 
@@ -46,7 +48,9 @@ def _may_fail(flow: "ModelFlow", axis: int, window: Any) -> bool:
     _weigh(flow, window, flow.scope.position(axis).abs())
     blocks = flow.function.blocks[point.blocks :]
     order = {block: number for number, block in enumerate(blocks)}
-    has_loop = any(order.get(it, -1) >= order[block] for block in blocks for it in block.predecessors)
+    has_loop = any(
+        order.get(it, -1) >= order[block] for block in blocks for it in block.predecessors
+    )
     has_check = any(it.op in ("check", "allocate", "recurse") for it in instructions(blocks))
     raises = any(block.ending is not None for block in blocks)
     flow.roll_back(point)
