@@ -1,0 +1,15 @@
+# 4714. IODA of winds with a station's place cannot be read once Stratus has written it
+
+Status: open
+
+**Who found it.** An outside test of the clients.
+
+**Harm:** other
+
+**Promise:** P147
+
+**How it showed:** A file of drifting sondes has `windEastward`, `windNorthward`, `stationLatitude` and `stationLongitude`. `read` takes it, and `write` saves that table. Reading the saved file raises "its beams do not point away from its stationLatitude and stationLongitude".
+
+**Cause:** `read` gives winds `east` and `north`; ioda.py `write` stores those as a beam's; python/stratus/observations/beams.py:30 then judges the winds' rows as radar gates.
+
+**Control:** the table has no station's place.
