@@ -1,13 +1,17 @@
-# 3608. A batch's copies on slow links are given up while they move
+# 3608. A batch's copies on slow links were given up while they moved
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of power cuts, failing disks and slow links, on real nodes.
 
-**How it showed.** With links of 1 Mbit/s between nodes, a batch of 4 MB is never acknowledged (P25, P28). Nothing is lost.
+**How it showed.** With links of 1 Mbit/s between nodes, a batch of 4 MB was never acknowledged (P25, P28). Nothing was lost.
 
-**Cause.** `transfer/upload.rs` hedges over the same link, and gives up after 40 fixed delays.
+**Cause.** `transfer/upload.rs` gave up after 40 fixed delays.
 
-**Fix.** None has been tried. The limit should count from the last progress, but the network layer does not tell the protocol how much of a call has been delivered. A longer fixed limit would only move the threshold.
+**Fix.** The 40 delays count from the last sign of progress, for every upload: batches, pieces and files. A link does not say how much of a call it has delivered, but it fails a call whose bytes have stopped.
+So the gateway asks the holder every 2 s whether the body has arrived, and "not yet" beside an open call is progress (`transfer/progress.rs`).
+An open call alone would not do: a node whose main thread hangs keeps its connections alive, and with no leader nothing would end the upload.
 
-**Tests.** `test_a_batch_is_acknowledged_however_slowly_its_copies_move`, which is expected to fail.
+**Cost.** An upload on a slow link keeps its memory for as long as it moves.
+
+**Tests.** `test_slow_links.py`, and `slow_links.rs`, which also requires that an upload to hung nodes ends.

@@ -82,6 +82,11 @@ impl World {
         self.set_fault(host, &[(state.sim, state.iteration)], Some((state.iteration, region)));
     }
 
+    /// Whether some kernel has given a wrong result for `sim`.
+    pub fn has_computed_wrongly(&self, sim: SimId) -> bool {
+        self.oracle.wrong_bits.affected.lock().expect("unpoisoned").contains(&sim)
+    }
+
     fn set_fault(
         &mut self,
         host: HostId,

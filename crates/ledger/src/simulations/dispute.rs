@@ -30,11 +30,15 @@ impl Ledger {
         sim.expect("a run has a simulation").dispute = dispute;
     }
 
-    /// Ends the dispute of `run` against the node `faulty`.
-    pub(crate) fn overrule(&mut self, run: RunId, faulty: NodeId) {
+    pub(crate) fn abandon_open_iterations(&mut self, run: RunId) {
         self.set_dispute(run, None);
         self.abandon_blocks(self.runs[&run].sim, self.runs[&run].done + 1);
         self.restart_runs(vec![run]);
+    }
+
+    /// Ends the dispute of `run` against the node `faulty`.
+    pub(crate) fn overrule(&mut self, run: RunId, faulty: NodeId) {
+        self.abandon_open_iterations(run);
         self.times_overruled += 1;
         if let Some(member) = self.members.remembered_mut(faulty) {
             member.is_faulty = true;

@@ -227,7 +227,7 @@ pub(crate) async fn serve_pass(
     let mut memory = cx.pool.reservation(MemoryUse::Writes);
     memory.resize(held_bytes);
     let outcome = match body {
-        Some(coded) => store_coded_on(cx, to, parcel, coded).await,
+        Some(coded) => store_coded_on(cx, to, parcel, coded, &Cell::default()).await,
         None => {
             let payload = storage::payload(&cx.store, name).await?;
             (row_bytes > 0 && payload.len().is_multiple_of(row_bytes)).then_some(())?;

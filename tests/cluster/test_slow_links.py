@@ -1,4 +1,4 @@
-"""Open bugs beside disks and links that work, but slowly."""
+"""Links between nodes that work, but slowly."""
 
 import os
 import subprocess
@@ -10,7 +10,6 @@ import stratus
 from audit.isolation import PATH, UNSHARE
 from cluster.cases import eventually
 from http_api.client import Client, arrow, table
-from known_issues.marks import defect, open_bug
 
 #: Only large packets between nodes are slow, so every node stays up.
 QUEUES = (
@@ -36,19 +35,14 @@ def send_over_slow_links() -> None:
         print(client.send("POST", f"{path}/batches/scan", arrow(table(40_000))).status)
 
 
-@open_bug("other", "P25, P28")
 def test_a_batch_is_acknowledged_however_slowly_its_copies_move():
-    """With links of about 1 Mbit/s between nodes, a large batch gets 503 at every attempt."""
     environment = os.environ | {"PATH": PATH, "PYTHONPATH": os.pathsep.join(sys.path)}
     setup = f"{QUEUES} && {FILTER.format('dport', 1)}"
     slowed = ["env", *UNSHARE, "sh", "-c", f'{setup} && exec "$@"', "-"]
     if subprocess.run([*slowed, "true"], env=environment).returncode:
         pytest.skip("needs unshare, ip and tc")
     command = [*slowed, sys.executable, __file__]
-    status = int(subprocess.check_output(command, env=environment, timeout=300))
-    assert status in (200, 503)
-    with defect():
-        assert status == 200
+    assert int(subprocess.check_output(command, env=environment, timeout=300)) == 200
 
 
 if __name__ == "__main__":
