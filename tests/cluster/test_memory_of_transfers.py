@@ -224,8 +224,9 @@ def test_a_small_gateway_holds_a_large_window_once(field):
 def test_a_window_larger_than_the_headroom_waits_until_a_run_leaves_room():
     values, path = noise(1880, 4400), "/v1/simulations/idle/iterations/0/cells"
     with ThreadPoolExecutor(2) as threads, sized([128] * 2) as cluster:
-        cluster.simulation("idle", turbulent, values)
-        sim = cluster.simulation("large", turbulent, noise(3200, 3200), retention=0)
+        # An ordinary run would yield after some seconds, and a forecast slows ordinary reads.
+        cluster.simulation("idle", turbulent, values, priority=1)
+        sim = cluster.simulation("large", turbulent, noise(3200, 3200), retention=0, priority=1)
         sim.run(10**6, wait=False)
         sim.wait(2)
         # However the blocks are divided, one of the two nodes has half of them.
@@ -257,8 +258,9 @@ def test_windows_that_together_outgrow_the_headroom_take_turns_beside_a_run():
         return connection
 
     with ThreadPoolExecutor(2) as threads, sized([128] * 2) as cluster:
-        cluster.simulation("idle", turbulent, values)
-        sim = cluster.simulation("large", turbulent, noise(3200, 3200), retention=0)
+        # An ordinary run would yield after some seconds, and a forecast slows ordinary reads.
+        cluster.simulation("idle", turbulent, values, priority=1)
+        sim = cluster.simulation("large", turbulent, noise(3200, 3200), retention=0, priority=1)
         sim.run(10**6, wait=False)
         sim.wait(2)
         # A node holds an answer until it has been read. One of the two has half of the blocks.

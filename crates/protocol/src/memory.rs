@@ -11,6 +11,7 @@
 //! - Steps and copies wait for the disk when writes pass their share (`worker/step.rs`, `worker/copy.rs`).
 //! - A run's states and observations cannot wait on one node, because its neighbours would wait
 //!   too. The leader admits only the runs that fit the pools (`coordinator/admission.rs`).
+//!   A run waits only for the requests that have borrowed its memory (`loans.rs`).
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -20,6 +21,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::{WRITE_MEMORY_DIVISOR, large_step_room_bytes, pool_bytes, small_step_bytes};
+use crate::loans::Loans;
 use crate::settings::{
     EVICTION_STEP_DIVISOR, HALO_MEMORY_DIVISOR, HTTP_MEMORY_DIVISOR, LOAD_MEMORY_DIVISOR,
     MIN_EVICTION_STEP_BYTES, MIN_LOAD_BYTES, PASS_MEMORY_DIVISOR, PROCESS_BYTES,
@@ -101,6 +103,8 @@ pub struct MemoryPool {
     resident_bytes: AtomicU64,
     /// What all uses had reserved after the last eviction.
     evicted_to_bytes: AtomicU64,
+    /// The part of that which was the cache.
+    cache_left_bytes: AtomicU64,
     /// How many evictions have ended.
     evictions: AtomicU64,
     /// The part of the cache that the next records are coded against.
@@ -111,6 +115,7 @@ pub struct MemoryPool {
     has_refused_batch: AtomicBool,
     /// The highest priority of such a request since the last report.
     room_wanted: Mutex<Option<i32>>,
+    pub(crate) loans: Loans,
     wake_node: OnceLock<Callback<()>>,
     unfinished_gauge: OnceLock<Callback<u64>>,
     page_releaser: OnceLock<Callback<()>>,
@@ -152,11 +157,13 @@ impl MemoryPool {
             used,
             resident_bytes,
             evicted_to_bytes,
+            cache_left_bytes: AtomicU64::new(0),
             evictions: AtomicU64::new(0),
             history_bytes: AtomicU64::new(0),
             is_eviction_due,
             has_refused_batch: AtomicBool::new(false),
             room_wanted: Mutex::new(None),
+            loans: Loans::default(),
             wake_node,
             unfinished_gauge: OnceLock::new(),
             page_releaser: OnceLock::new(),
@@ -231,15 +238,12 @@ impl MemoryPool {
     /// Beside as little as the headroom covers, a step may take the whole pool.
     pub fn crowded_bytes(&self) -> Option<u64> {
         let bytes = self.run_bytes() + self.used_bytes(MemoryUse::Steps);
-        (self.holds_runs() && bytes > large_step_room_bytes(self.limit_bytes)).then_some(bytes)
+        let has_runs = self.run_bytes() > small_step_bytes(self.limit_bytes);
+        (has_runs && bytes > large_step_room_bytes(self.limit_bytes)).then_some(bytes)
     }
 
-    /// Whether runs hold more than the headroom covers.
-    pub fn holds_runs(&self) -> bool {
-        self.run_bytes() > small_step_bytes(self.limit_bytes)
-    }
-
-    fn run_bytes(&self) -> u64 {
+    /// What the runs have reserved, apart from their steps and writes.
+    pub(crate) fn run_bytes(&self) -> u64 {
         use MemoryUse::{Kernels, Observations, States, Totals};
         [States, Observations, Totals, Kernels].map(|it| self.used_bytes(it)).iter().sum()
     }
@@ -250,7 +254,9 @@ impl MemoryPool {
 
     /// Whether the pool has grown past its capacity by enough that the caches must shrink now.
     pub fn needs_eviction(&self) -> bool {
-        let floor = self.capacity_bytes().max(self.evicted_to_bytes.load(Relaxed));
+        // Memory that other uses have given up since the last eviction is not the cache's to take.
+        let kept_bytes = self.needed_bytes() + self.cache_left_bytes.load(Relaxed);
+        let floor = self.capacity_bytes().max(self.evicted_to_bytes.load(Relaxed).min(kept_bytes));
         self.is_eviction_due.load(Relaxed)
             || self.total_bytes() > floor + self.eviction_step_bytes()
     }
@@ -291,6 +297,7 @@ impl MemoryPool {
     /// Records that the caches have shrunk as far as they can.
     pub fn note_eviction(&self) {
         self.evicted_to_bytes.store(self.total_bytes(), Relaxed);
+        self.cache_left_bytes.store(self.used_bytes(MemoryUse::Cache), Relaxed);
         self.is_eviction_due.store(false, Relaxed);
         self.evictions.fetch_add(1, Relaxed);
     }
@@ -467,6 +474,18 @@ mod tests {
         pool.set_resident(600, None);
         pool.set_resident(600, Some(400));
         assert_eq!(pool.used_bytes(MemoryUse::Other), 200);
+    }
+
+    #[test]
+    fn the_cache_does_not_grow_into_what_an_overfull_pool_has_given_up() {
+        let pool = MemoryPool::new(128 << 20);
+        let (mut cache, mut states) = (pool.reservation(Cache), pool.reservation(States));
+        states.resize(120 << 20);
+        pool.note_eviction();
+        assert!(!pool.needs_eviction());
+        states.resize(90 << 20);
+        cache.resize(20 << 20);
+        assert!(pool.needs_eviction());
     }
 
     #[test]

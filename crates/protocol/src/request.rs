@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
+use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -108,9 +109,10 @@ pub enum Request {
     ReadInMemory { sim: SimId, iteration: Iteration, region: Region, field: Option<Span> },
     /// Find the batch with this id, if this node's ledger has it: [`Response::Ack`].
     FindBatch { sim: SimId, id: String },
-    /// Compute some observations' diagnostics in an iteration: [`Response::Cells`], with each row's
-    /// diagnosis in turn, less its origin.
-    Diagnose { sim: SimId, of: Diagnosed, iteration: Iteration, on: Side },
+    /// Compute some observations' diagnostics in an iteration: [`Response::Cells`], with the
+    /// diagnosis of each of `rows` in turn, less its origin. If those are the first, every row is
+    /// triggered, so a model that fails does so before any part of an answer has been sent.
+    Diagnose { sim: SimId, of: Diagnosed, rows: Range<usize>, iteration: Iteration, on: Side },
     /// Read a part of several commits, in ascending order, from one dependency cone:
     /// [`Response::Cells`]. It is a conflict if a replay would be cheaper.
     ReadSeries { sim: SimId, iterations: Vec<Iteration>, region: Region, field: Option<Span> },

@@ -229,7 +229,7 @@ impl World {
             None => Diagnosed::Batch(batch),
         };
         let on = if iteration.is_multiple_of(2) { Side::Analysis } else { Side::Background };
-        Request::Diagnose { sim: sim.id, of, iteration, on }
+        Request::Diagnose { sim: sim.id, of, rows: 0..usize::MAX, iteration, on }
     }
 
     pub(crate) fn random_goal(&mut self, sim: &Simulation) -> Iteration {

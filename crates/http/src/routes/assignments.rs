@@ -11,7 +11,7 @@ use stratus_protocol::{Iteration, Request, Response};
 
 use super::history::Acknowledgment;
 use super::holders::url_of;
-use super::inputs::{await_turn, check_batch_id, checked_piece};
+use super::inputs::{await_turn, check_batch_id, checked_piece, receive_input};
 use super::{HttpResult, brief, changed};
 use crate::Shared;
 use crate::caller::Caller;
@@ -134,7 +134,7 @@ pub(super) async fn store(
     body: Body,
 ) -> HttpResult {
     let caller = caller.sending_to(sim.definition.priority);
-    let upload = server.uploads.receive(&caller, body, MAX_PIECE_BYTES).await?;
+    let upload = receive_input(&server, &caller, &sim, body, MAX_PIECE_BYTES).await?;
     await_turn(&server, &caller, &sim, &upload.parts).await?;
     let checking = offload(move || {
         let (layout, (cells, share)) = (Layout::of(&sim, id, &selection)?, upload.join());

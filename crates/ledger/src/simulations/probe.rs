@@ -242,6 +242,7 @@ impl Ledger {
         probed.recount();
         let more = probed.holdings().map(|(it, then)| (it, then.saturating_sub(sim.holds(it))));
         self.check_quota(&sim.definition, more)?;
+        self.check_memory_for_metadata(Some(sim), &probed)?;
         *self.simulation_mut(id)? = probed;
         Ok(())
     }

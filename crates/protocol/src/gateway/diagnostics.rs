@@ -2,23 +2,24 @@
 //!
 //! They are a pure function of the rows and of one state. This node fetches the batch, reads the
 //! cells that its triggers can read as any reader would, and runs the trigger once for each row.
+//!
+//! A request reserves all its memory once, so it never waits for memory that it holds itself.
 
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::future::try_join_all;
-use futures_util::{StreamExt, stream};
-use stratus_grid::{Cell, Cells, Origin, Region, RowFormat};
-use stratus_kernel::{BatchReach, Failure, Input, Observations, PhaseTimes};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use stratus_grid::{Cells, Origin};
+use stratus_kernel::{Failure, Input, PhaseTimes};
 
+use super::diagnosed_rows::{Sizes, Source, Tile};
 use super::read::Effort;
-use super::settings::{
-    DIAGNOSED_TILES_AT_ONCE, MAX_CELLS_PER_DIAGNOSED_ROW, MAX_DIAGNOSED_TILE_BYTES,
-    PROGRESS_TIMEOUT,
-};
+use super::settings::PROGRESS_TIMEOUT;
 use super::{Gateway, lookup_or_sync, read};
-use crate::ledger::{Assignment, Definition, Diagnosed, ParcelRef, Side};
+use crate::ledger::{Assignment, Definition, Diagnosed, ParcelRef, Side, lone_run_bytes};
 use crate::request::ClientResult;
 use crate::runtime::cancel_on;
 use crate::transfer::Overlays;
@@ -39,14 +40,11 @@ struct Work {
     overlays: Overlays,
 }
 
-/// Some observations, and the least box that holds their nearest cells.
-type Tile = (Region, Observations);
-
 pub(super) async fn diagnose(
     cx: &Rc<Gateway>,
     requester: &Requester,
     sim: SimId,
-    of: Diagnosed,
+    (of, rows): (Diagnosed, Range<usize>),
     (iteration, on): (Iteration, Side),
 ) -> ClientResult {
     let plan = |ledger: &Ledger| {
@@ -76,72 +74,69 @@ pub(super) async fn diagnose(
     let has_expired = |ledger: &Ledger| {
         ledger.simulations.get(&sim).is_none_or(|it| needs_inputs && it.oldest() >= iteration)
     };
-    match cancel_on(cx.when(has_expired), Box::pin(work.table(cx, &of))).await {
+    match cancel_on(cx.when(has_expired), Box::pin(work.table(cx, &of, rows))).await {
         Some(table) => table.map(Response::Cells),
         None => Err(plan(&cx.ledger()).err().unwrap_or_else(read::unreachable)),
     }
 }
 
 impl Work {
-    async fn tiles(&self, cx: &Rc<Gateway>, of: &Diagnosed) -> Result<Vec<Tile>, Error> {
-        let format = self.definition.row_format();
-        let max_cells = MAX_DIAGNOSED_TILE_BYTES / self.definition.cell_bytes();
-        let (ack, parcel) = match (of.clone(), self.parcel.clone()) {
-            (Diagnosed::Batch(ack), parcel) => (ack, parcel.expect("a batch has a parcel")),
-            (Diagnosed::Table(fields), _) => {
-                let divide = move || {
-                    let mut rows = Vec::new();
-                    for (number, fields) in (0..).zip(fields.chunks_exact(format.field_bytes())) {
-                        rows.extend(Origin::new(0, number).to_bytes().iter().chain(fields));
-                    }
-                    tiles(format, rows.chunks(format.row_bytes()), None, max_cells)
-                };
-                return Ok(cx.compute(self.priority, divide).await);
+    /// For each of `rows`, its diagnosis without the origin. A dropped row has zeros.
+    async fn table(
+        &self,
+        cx: &Rc<Gateway>,
+        of: &Diagnosed,
+        rows: Range<usize>,
+    ) -> Result<Bytes, Error> {
+        let mut source = match (of, &self.parcel) {
+            (Diagnosed::Table(fields), _) => Source::of_table(&self.definition, fields.clone()),
+            (&Diagnosed::Batch(batch), parcel) => {
+                let parcel = parcel.as_ref().expect("a batch has a parcel");
+                Source::of_batch(&self.definition, batch, parcel)
             }
         };
-        let (sim, parcel) = ((self.sim, &*self.definition), (ack.cohort(), parcel));
-        let fetch = recompute::fetch_parcel(&cx.recomputer, sim, parcel, self.priority);
-        let parcel = cx.rt.timeout(PROGRESS_TIMEOUT, fetch).await.ok_or_else(read::unreachable)?;
-        let no_room = || Error::Busy("no memory is free for this batch's rows; try again".into());
-        let parcel = parcel.ok_or_else(no_room)?;
-        let divide = move || {
-            let own = parcel.rows().filter(|row| Origin::of(row).sequence() == ack.sequence);
-            tiles(format, own, ack.reach, max_cells)
-        };
-        Ok(cx.compute(self.priority, divide).await)
+        let sizes = self.sizes(cx, &source)?;
+        let _admission = cx.admit(sizes.bytes, None)?;
+        let (first, end) = (rows.start, rows.end.min(of.rows(&self.definition)));
+        let diagnosis_bytes = self.definition.model.diagnosis_bytes();
+        let width = diagnosis_bytes - Origin::BYTES;
+        let mut table = vec![0; (first..end).len() * width];
+        while let Some(part) = source.next(cx, sizes.part_rows).await? {
+            let definition = self.definition.clone();
+            let is_triggered = move |row| first == 0 || (first..end).contains(&row);
+            let divide = move || part.tiles(&definition, sizes, is_triggered);
+            let tiles = stream::iter(cx.compute(self.priority, divide).await);
+            let tiles = tiles.map(|tile| self.diagnose(cx, tile)).buffered(sizes.tiles_at_once);
+            let made: Vec<Vec<u8>> = tiles.try_collect().await?;
+            let place = move || {
+                for diagnosis in made.iter().flat_map(|it| it.chunks_exact(diagnosis_bytes)) {
+                    let row = Origin::of(diagnosis).row() as usize;
+                    if (first..end).contains(&row) {
+                        let place = &mut table[(row - first) * width..][..width];
+                        place.copy_from_slice(&diagnosis[Origin::BYTES..]);
+                    }
+                }
+                table
+            };
+            table = cx.compute(self.priority, place).await;
+        }
+        Ok(table.into())
     }
 
-    /// For each row, its diagnosis without the origin. A dropped row has zeros.
-    async fn table(&self, cx: &Rc<Gateway>, of: &Diagnosed) -> Result<Bytes, Error> {
-        let (format, diagnosis_bytes) =
-            (self.definition.row_format(), self.definition.model.diagnosis_bytes());
-        let rows = of.rows(&self.definition);
-        let (fetched, width) = (
-            self.parcel.as_ref().map_or(rows, |it| it.rows as usize),
-            diagnosis_bytes - Origin::BYTES,
-        );
-        // The rows are held as they were fetched, sorted and tiled, and diagnoses as made and placed.
-        let bytes = 3 * fetched * format.row_bytes() + 2 * rows * diagnosis_bytes;
-        if bytes as u64 > cx.pool.max_bytes(MemoryUse::Requests) {
-            let message =
-                "this batch's diagnostics do not fit in a node's memory; send smaller batches";
-            return Err(Error::TooLarge(message.into()));
+    /// Sizes that leave half of the share for requests to others, or an error if none could fit.
+    fn sizes(&self, cx: &Gateway, source: &Source) -> Result<Sizes, Error> {
+        let room_bytes = cx.pool.max_bytes(MemoryUse::Requests) as usize / 2;
+        let sizes = Sizes::within(room_bytes, &self.definition, source);
+        let most = lone_run_bytes(cx.pool.limit_bytes());
+        if sizes.bytes as u64 <= most {
+            return Ok(sizes);
         }
-        let _admission = cx.admit(bytes, None)?;
-        let tiles = stream::iter(self.tiles(cx, of).await?).map(|tile| self.diagnose(cx, tile));
-        let (mut tiles, mut parts) = (tiles.buffered(DIAGNOSED_TILES_AT_ONCE), Vec::new());
-        while let Some(part) = tiles.next().await {
-            parts.push(part?);
-        }
-        let place = move || {
-            let mut table = vec![0; rows * width];
-            for diagnosis in parts.iter().flat_map(|part| part.chunks_exact(diagnosis_bytes)) {
-                let row = Origin::of(diagnosis).row() as usize;
-                table[row * width..][..width].copy_from_slice(&diagnosis[Origin::BYTES..]);
-            }
-            table.into()
-        };
-        Ok(cx.compute(self.priority, place).await)
+        Err(Error::TooLarge(format!(
+            "the cells that this model's trigger can read take {} MiB, and this node has {} MiB for \
+             all its work; ask a node with more memory",
+            sizes.bytes >> 20,
+            most >> 20
+        )))
     }
 
     async fn diagnose(&self, cx: &Rc<Gateway>, (region, rows): Tile) -> Result<Vec<u8>, Error> {
@@ -155,7 +150,7 @@ impl Work {
                 (sim, on.commit(iteration)),
                 part,
                 None,
-                Effort::Replay,
+                Effort::Reserved,
             );
             let Response::Cells(bytes) = reading.await? else {
                 unreachable!("a replay gives cells")
@@ -194,28 +189,4 @@ fn failed(failure: Failure) -> Error {
         true => Error::Failed(format!("the diagnostics cannot be computed: {failure}")),
         false => Error::Busy(failure.message),
     }
-}
-
-/// Divides rows into tiles, none of which is large or mostly empty.
-fn tiles<'a>(
-    format: RowFormat,
-    rows: impl Iterator<Item = &'a [u8]>,
-    reach: Option<BatchReach>,
-    max_cells: usize,
-) -> Vec<Tile> {
-    let placed = rows.filter_map(|row| Some((format.nearest(&row[Origin::BYTES..])?, row)));
-    let (mut groups, mut tiles) = (vec![Vec::from_iter(placed)], Vec::new());
-    while let Some(group) = groups.pop() {
-        let cell = |&(low, _): &(Cell, _)| Region { low, high: low.map(|index| index + 1) };
-        let Some(hull) = group.iter().map(cell).reduce(|a, b| a.hull(&b)) else { continue };
-        if hull.volume() <= max_cells.min(group.len() * MAX_CELLS_PER_DIAGNOSED_ROW).max(1) {
-            let rows = Vec::from_iter(group.iter().flat_map(|&(_, row)| row).copied());
-            tiles.push((hull, Observations::sort(format, &[rows.into()]).with_reach(reach)));
-            continue;
-        }
-        let axis = (0..3).max_by_key(|&axis| hull.extent()[axis]).expect("there are axes");
-        let middle = hull.low[axis] + hull.extent()[axis] / 2;
-        groups.extend(<[_; 2]>::from(group.into_iter().partition(|(cell, _)| cell[axis] < middle)));
-    }
-    tiles
 }

@@ -51,9 +51,16 @@ pub const LEASE_RENEWAL_PERIOD: Duration = Duration::from_secs(5);
 /// Smaller pieces would have cones of about the same size.
 pub const MIN_PIECE_CELLS: usize = 1024;
 
-// Used by `diagnostics.rs`.
+// Used by `diagnosed_rows.rs`.
 
-/// A tile of observations lies within a box of at most this much state.
+/// A request may take this much, however small the node is.
+pub const MIN_DIAGNOSING_BYTES: usize = 1 << 20;
+/// A row's entries in the lists that divide and sort a tile.
+pub const TILING_BYTES_PER_ROW: usize = 96;
+/// A tile may always read this many times the cells that one row reads. Otherwise each row of a model
+/// with a wide reach would read its own copy of them.
+pub const MIN_HALOS_PER_TILE: usize = 2;
+/// Apart from that, a tile reads at most this much state.
 pub const MAX_DIAGNOSED_TILE_BYTES: usize = 4 << 20;
 /// A tile with more cells than this for each observation is divided, because reading the cells
 /// between sparse observations costs more than another request.

@@ -2,6 +2,11 @@
 
 use std::time::Duration;
 
+// Used by `claim.rs`.
+
+/// How often an iteration looks whether the requests that hold its memory have ended.
+pub const LOAN_POLL_PERIOD: Duration = Duration::from_millis(10);
+
 // Used by `copy.rs`.
 
 /// The pause before a copy is requested or sent again after a failed write.

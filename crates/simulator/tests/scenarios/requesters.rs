@@ -71,6 +71,7 @@ fn a_series_and_diagnostics_have_their_readers_priority() {
                     false => Request::Diagnose {
                         sim,
                         of: Diagnosed::Batch(batch),
+                        rows: 0..usize::MAX,
                         iteration: 6,
                         on: Side::Background,
                     },

@@ -121,6 +121,7 @@ fn diagnostics_are_those_of_their_iteration_while_a_node_is_down() {
                 .call(Request::Diagnose {
                     sim,
                     of: Diagnosed::Batch(batch),
+                    rows: 0..usize::MAX,
                     iteration,
                     on: Side::Background,
                 })
