@@ -1,0 +1,15 @@
+# 4732. A classic NetCDF file that is cut short starts a simulation with zeros, if its variables are given in a dict
+
+Status: open
+
+**Who found it.** An outside test of the clients.
+
+**Harm:** wrong answer (narrow)
+
+**Promise:** P69; CHANGELOG: "Classic NetCDF that is cut short is refused"
+
+**How it showed:** `initial=ds.rename(T2='t')` is refused as cut short. `initial={'t': ds.T2}`, the other usual way to rename, is loaded with wrong cells and no error.
+
+**Cause:** python/stratus/netcdf.py, `require_whole_source`, checks only a Dataset, although each DataArray has `encoding['source']` too.
+
+**Control:** the Dataset is renamed, and is refused.
