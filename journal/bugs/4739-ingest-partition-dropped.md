@@ -1,0 +1,15 @@
+# 4739. A new file in a partition is silently dropped, if an earlier file had its name and readings
+
+Status: open
+
+**Who found it.** An outside test of the clients.
+
+**Harm:** lost data
+
+**Promise:** P134 (a partition "is always a part of the id"), P22; what is left of 3722
+
+**How it showed:** `gauges/rain.parquet` is ingested. Later `ingest('gauges/day=2')` is given `rain.parquet` with the same readings (another dry day) and another `date` column. It gets the first file's Ack, with no warning, and never counts, although its id is `day=2/rain.parquet`. `ingest('gauges')` does the same once the first file has been moved away.
+
+**Cause:** python/stratus/client/listing.py, `_with_aliases`, makes every ending of the path an alias, also those that cut off a partition, which that file can never have had. `claims` lasts only for one call.
+
+**Control:** the second file has another name.
