@@ -1,6 +1,6 @@
 # 4702. A fork whose model lacks the last kind keeps that kind's rows, and gives them the widest reach
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the clients.
 
@@ -13,3 +13,9 @@ Status: open
 **Cause:** crates/ledger/src/simulations/simulation.rs:687 compares kinds with `zip`, which stops at the shorter list.
 
 **Control:** the fork's model has both kinds.
+
+**Fix.** A fork that inherits a batch with iterations left is refused if its model has fewer kinds.
+
+**Test.** `test_a_fork_takes_no_rows_of_a_kind_that_its_model_lacks`.
+
+**Cost.** It is refused also if those batches have no such row, which the ledger cannot see.

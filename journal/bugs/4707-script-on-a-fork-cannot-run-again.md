@@ -1,6 +1,6 @@
 # 4707. A script with stop rules on a fork raises StopIteration, or gets other commits, when it runs again
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the core.
 
@@ -15,3 +15,7 @@ Neither of the known issue's two conditions holds: the first run ended well, and
 
 **Cause.** python/stratus/client/script_place.py:54: `entry_of` calls `next()` on the listing of one sequence, which is empty if the fork has left that sequence out (callers: lines 59 and 69).
 Line 59 also takes an inherited later batch for one that the script has skipped, and falls back to the newest stop.
+
+**Fix.** A fork records the sequence of its first own batch, and the handle looks at the batches that are listed, whatever gaps they have.
+
+**Test.** `test_cycles_on_a_fork_give_their_commits_again`.

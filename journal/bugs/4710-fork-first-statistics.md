@@ -1,6 +1,6 @@
 # 4710. A fork's first commit has no statistics, so a stop rule that it meets does not stop the fork
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the clients.
 
@@ -13,3 +13,7 @@ Status: open
 **Cause:** crates/ledger/src/simulations/simulation.rs:638 clears the first commit's statistics. They are kept in `base_statistics`, which neither the history nor the rule looks at.
 
 **Control:** the parent is run.
+
+**Fix.** A fork with the same model, seed and batches keeps the statistics of its first commit. Any other must not: its rule would end it before the change had any effect.
+
+**Test.** `test_a_fork_that_changes_nothing_has_the_statistics_of_its_first_commit`.

@@ -205,3 +205,13 @@ def test_the_cross_check_gives_a_batch_its_own_reach(cluster, name):
     sim = cluster.simulation(name, model, {"t": np.zeros(grid.shape)}, grid=grid)
     sim.observe({"y": [5.0], "x": [17.0], "t": [1.0]}, reach=2)
     assert np.flatnonzero(sim.run(until=1).t.values[5]).tolist() == [0, 1, 17]
+
+
+def test_a_fork_takes_no_rows_of_a_kind_that_its_model_lacks(cluster, name):
+    both, one = (model_of(by_spread, Sum(), 3, kinds=it) for it in ({"a": 3, "b": 1}, {"a": 3}))
+    sim = cluster.simulation(name, both, {"t": np.zeros((9, 9))})
+    sim.observe({"y": [4], "x": [4], "t": [1], "kind": ["b"]}, id="rows")
+    sim.run(1)
+    with pytest.raises(stratus.InvalidError, match='the kind "b", which its model lacks'):
+        sim.fork(f"{name}-fork", model=one)
+    assert sim.fork(f"{name}-fork", model=one, without=["rows"]).committed == 1

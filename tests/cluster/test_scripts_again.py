@@ -77,6 +77,36 @@ def test_a_rule_before_the_first_batch_gives_its_commit_again(cluster, name, is_
     assert opened.run(1000, stop=SETTLED).iteration == 9 + 10 * is_fork
 
 
+@pytest.mark.parametrize(
+    "options", [{"iteration": 8}, {"iteration": 8, "later_batches": True}, {"without": ["b"]}]
+)
+def test_cycles_on_a_fork_give_their_commits_again(cluster, name, options):
+    parent = halving(cluster, name)
+    for x, id in enumerate("ab"):
+        parent.observe({"x": [x]}, id=id)
+        parent.run(1000, stop=SETTLED)
+
+    def script():
+        fork = parent.fork(f"{name}-fork", **options)
+        yield int(fork.run(1000, stop=SETTLED).iteration)
+        for x in 2, 3:
+            fork.observe({"x": [x]})
+            yield int(fork.run(1000, stop=SETTLED).iteration)
+
+    first = list(script())
+    assert np.diff(first).tolist() == [8, 8]
+    assert list(script()) == first
+
+
+def test_a_fork_that_changes_nothing_has_the_statistics_of_its_first_commit(cluster, name):
+    parent = halving(cluster, name)
+    parent.observe({"x": [0]})
+    parent.run(8)
+    fork = parent.fork(f"{name}-fork")
+    assert fork.statistics().miss.values.tolist() == [2**-7]
+    assert fork.run(1000, stop=SETTLED).iteration == 8
+
+
 def test_a_program_that_only_runs_takes_in_what_another_sends(cluster, name):
     assert halving(cluster, name).run(1000, stop=SETTLED).iteration == 1
     for cycle in range(2):

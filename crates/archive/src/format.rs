@@ -118,6 +118,8 @@ pub(crate) struct Manifest {
     pub stop: Option<Stop>,
     #[serde(default)]
     pub has_cycles: bool,
+    #[serde(default)]
+    pub first_sequence: u64,
     /// The files of all the probes so far.
     pub probes: Vec<String>,
     pub states: Vec<State>,

@@ -89,6 +89,7 @@ impl Folder {
             origin: None,
             stop: None,
             has_cycles: false,
+            first_sequence: 0,
         })
     }
 
@@ -139,7 +140,7 @@ impl Folder {
         restore.set_aside = head.set_aside;
         restore.origin = head.origin;
         restore.stop = head.stop.filter(|it| it.iteration <= last);
-        restore.has_cycles = head.has_cycles;
+        (restore.has_cycles, restore.first_sequence) = (head.has_cycles, head.first_sequence);
         // Later stretches may have batches for the commits that follow.
         restore.lineage.stretches = self.lineage.stretches;
         self.add_history(&mut restore, index).await?;

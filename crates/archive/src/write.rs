@@ -38,6 +38,7 @@ struct Snapshot {
     origin: Option<Origin>,
     stop: Option<Stop>,
     has_cycles: bool,
+    first_sequence: u64,
     recorders: Vec<Recorder>,
 }
 
@@ -70,6 +71,7 @@ impl Snapshot {
             origin: sim.origin,
             stop: sim.last_stop(),
             has_cycles: sim.has_cycles,
+            first_sequence: sim.first_sequence,
             recorders: sim.recorders[..stretch.probes.end].to_vec(),
             stretch,
         };
@@ -161,6 +163,7 @@ impl<'a> Writer<'a> {
             origin: self.of.origin,
             stop: self.of.stop,
             has_cycles: self.of.has_cycles,
+            first_sequence: self.of.first_sequence,
             probes: self.write_probes().await?,
             commits: self.commits().await?,
             states: states.iter().map(state).collect(),

@@ -68,9 +68,10 @@ class ScriptPlace:
             return None
         if self._met and self._met[0] == stop and self._met[1] <= until:
             return status | {"stop_from": self._met[1]}
-        has_input = self._commit == self._first_commit or self._commit + 1 in resent.values()
+        has_input = self._commit + 1 in resent.values()
         for commit in _history(get, "commits", self._commit + has_input, min(until, last) + 1):
-            if (is_met := stop.is_met(commit["statistics"])) or commit["iteration"] == until:
+            is_met = self._counts(get, commit, stop, status["first_sequence"])
+            if is_met or commit["iteration"] == until:
                 self._commit = commit["iteration"]
                 self._met = (stop, self._commit) if is_met else None
                 return status | {"stop_from": self._commit}
@@ -80,25 +81,27 @@ class ScriptPlace:
         self, get: Get, status: dict[str, Any], resent: dict[int, int], until: int
     ) -> int | None:
         """The last commit before the script's next input. `None` if this is no such script."""
-
-        def entry_of(sequence: int) -> int:
-            return next(_history(get, "batches", sequence, sequence + 1))["first_iteration"]
-
-        newest, count, base = committed(status), status["batch_count"], self._first_commit
-        if resent:
-            first, end = min(resent), max(resent) + 1
-            # A fork's first batches are those that it has not inherited.
-            if len(resent) < end - first or (first and entry_of(first - 1) > base):
-                return None
-        else:
-            end = next(_history(get, "commits", base, base + 1))["sequences"][1]
-        if end == count:
+        newest, count, own = committed(status), status["batch_count"], status["first_sequence"]
+        first, end = min(resent, default=own), max(resent, default=own - 1) + 1
+        # A fork of storage format 9 does not say which batches it has inherited.
+        skipped = (it["first_iteration"] for it in _history(get, "batches", own, first))
+        if len(resent) < end - first or any(it > self._first_commit for it in skipped):
+            return None
+        later = (it["first_iteration"] for it in _history(get, "batches", end, count))
+        if (entry := next(later, None)) is None:
             return None if until < newest else newest
-        if not status["has_cycles"]:
-            others = _history(get, "batches", end, count)
-            if not resent or any(it["first_iteration"] == newest + 1 for it in others):
-                return None
-        return min(newest, entry_of(end) - 1)
+        if not status["has_cycles"] and (not resent or newest + 1 in (entry, *later)):
+            return None
+        return min(newest, entry - 1)
+
+    def _counts(self, get: Get, commit: dict[str, Any], stop: Below, inherited: int) -> bool:
+        """Whether a commit meets a rule. The script's own does not if inherited input follows."""
+        if not (commit["statistics"] and stop.is_met(commit["statistics"])):
+            return False
+        if commit["iteration"] > self._commit:
+            return True
+        batches = _history(get, "batches", commit["sequences"][0], inherited)
+        return all(it["first_iteration"] != self._commit + 1 for it in batches)
 
 
 def _history(get: Get, what: str, start: int, end: int) -> Iterator[dict[str, Any]]:

@@ -59,6 +59,9 @@ pub struct Restore {
     /// What [`Simulation::has_cycles`] is to be.
     #[serde(with = "crate::since_format_10")]
     pub has_cycles: bool,
+    /// What [`Simulation::first_sequence`] is to be.
+    #[serde(with = "crate::since_format_10")]
+    pub first_sequence: u64,
 }
 
 /// Where a simulation's last stop rule was met.
@@ -197,7 +200,7 @@ impl Simulation {
         }
         (self.first_commit, self.lsm.commits_end) = (restore.first_commit, restore.first_commit);
         self.base_statistics = std::mem::take(&mut restore.statistics);
-        self.has_cycles = restore.has_cycles;
+        (self.has_cycles, self.first_sequence) = (restore.has_cycles, restore.first_sequence);
         match &restore.kind {
             Restored::Original(watermark, tags) => {
                 self.earlier_tags = tags.clone();

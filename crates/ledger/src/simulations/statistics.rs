@@ -123,7 +123,7 @@ impl Ledger {
             return Err(Error::Invalid("a stop rule needs a statistic and a threshold".into()));
         }
         let newest = sim.committed.unwrap_or(0);
-        // The first commit has statistics only if it was restored.
+        // The first commit has statistics only if it was restored, or forked with no change.
         let record = sim.history.get(&newest).filter(|it| !it.summary.statistics.is_empty());
         let newest_counts = record.is_some() && !sim.has_new_input(newest);
         let is_repeated =
