@@ -1,6 +1,6 @@
 # 4709. A script that moves a tag, or changes the retention, destroys its own results when it runs again
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the clients.
 
@@ -13,3 +13,9 @@ Status: open
 **Cause:** python/stratus/client/simulation.py, `untag`, `tag` and `set_retention` (lines 543-578) ignore `ScriptPlace` and `_reached`, which show that the handle is repeating an earlier part of the history.
 
 **Control:** each script runs once.
+
+**Fix.** A handle that began at the first commit, has repeated a batch or a run, and has not reached the newest commit, is behind. Its `untag` leaves a tag of a later commit, and its `set_retention` does not go below the retention that it found. Both say so.
+
+A call that comes before any batch or run shows no repeat, and is just what an owner writes to free space. It takes effect, as P5 requires. `retention=` is the way to state a first retention.
+
+**Test.** `test_a_script_that_runs_again_frees_nothing_that_it_kept_later`.

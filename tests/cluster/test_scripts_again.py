@@ -187,6 +187,30 @@ def test_a_run_that_anothers_rule_could_end_is_refused(cluster, name):
         sim.cancel()
 
 
+@pytest.mark.parametrize("keeper", ["tag", "retention"])
+def test_a_script_that_runs_again_frees_nothing_that_it_kept_later(cluster, name, keeper):
+    def script():
+        sim = halving(cluster, name, retention=1)
+        sim.observe({"x": [0]})
+        for until in 60, 120:
+            sim.run(until)
+            if keeper == "tag":
+                sim.untag("analysis")
+                assert sim.tag("analysis") == until
+            else:
+                sim.set_retention(2 if until == 60 else None)
+        sim.run(300)
+        return sim.status()
+
+    first = script()
+    with pytest.warns(UserWarning, match="repeating an earlier part"):
+        again = script()
+    assert (again["tags"], again["retention"]) == (first["tags"], first["retention"])
+    (opened := cluster.open(name)).read(120).load()
+    opened.untag("analysis")
+    assert not opened.status()["tags"]
+
+
 def test_a_threshold_of_32_bits_means_the_same_to_the_client_and_the_node():
     assert stratus.Below("miss", np.float32(0.1)).is_met({"miss": 0.1})
 

@@ -9,6 +9,7 @@ which the rule must take in. The history cannot tell them apart, so a script tha
 after a rule first tells the cluster that the simulation `has_cycles`.
 """
 
+import warnings
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -29,7 +30,9 @@ class ScriptPlace:
 
     def __init__(self, description: dict[str, Any], *, is_at_start: bool) -> None:
         self._old_batches: int = description["batch_count"]
-        self._first_commit = self._commit = description["first"]
+        self._first_commit: int = description["first"]
+        #: The commit that the script has got to.
+        self.commit = self._first_commit
         self._is_at_start = is_at_start and committed(description) > self._first_commit
         self._is_repeating = self._old_batches > 0 or self._is_at_start
         #: The first iteration of each batch that was sent again, by its sequence.
@@ -37,6 +40,9 @@ class ScriptPlace:
         #: The last rule that was met and its commit, unless any input has come since.
         self._met: tuple[Below, int] | None = None
         self._has_had_rule = False
+        self._old_commit = committed(description)
+        #: The tags that the script has moved since this place.
+        self.moved_tags: set[str] = set()
         self.has_cycles: bool = description["has_cycles"]
 
     @property
@@ -44,19 +50,26 @@ class ScriptPlace:
         """Whether the cluster must be told before this handle sends new input."""
         return self._has_had_rule and not self.has_cycles
 
+    @property
+    def is_behind(self) -> bool:
+        """Whether the script has shown that it runs again, and has later commits yet to pass."""
+        has_begun = bool(self._resent) or self.commit > self._first_commit
+        is_again = self._is_at_start and self._is_repeating and has_begun
+        return is_again and self.commit < self._old_commit
+
     def note_input(self, ack: Ack, *, is_booked: bool) -> None:
         """A batch or an assignment was sent, for the first time or again."""
         self._is_repeating &= ack.sequence < self._old_batches
         if self._is_repeating and ack.sequence not in self._resent:
             self._resent[ack.sequence], self._met = ack.first_iteration, None
-            self._commit = max(self._commit, 0 if is_booked else ack.first_iteration - 1)
+            self.commit = max(self.commit, 0 if is_booked else ack.first_iteration - 1)
 
     def note_run(self, status: dict[str, Any], until: int, stop: Below | None) -> None:
         """The cluster was asked for a run, and answered with this status."""
         self._is_repeating &= committed(status) >= min(until, status["until"])
-        if not stop and until > self._commit:
-            has_input = any(self._commit < it <= until for it in self._resent.copy().values())
-            self._commit, self._met = until, None if has_input else self._met
+        if not stop and until > self.commit:
+            has_input = any(self.commit < it <= until for it in self._resent.copy().values())
+            self.commit, self._met = until, None if has_input else self._met
 
     def finished_run(self, get: Get, until: int, stop: Below) -> dict[str, Any] | None:
         """The answer to a run with a rule from this place, if the history has its last commit."""
@@ -68,13 +81,13 @@ class ScriptPlace:
             return None
         if self._met and self._met[0] == stop and self._met[1] <= until:
             return status | {"stop_from": self._met[1]}
-        has_input = self._commit + 1 in resent.values()
-        for commit in _history(get, "commits", self._commit + has_input, min(until, last) + 1):
+        has_input = self.commit + 1 in resent.values()
+        for commit in _history(get, "commits", self.commit + has_input, min(until, last) + 1):
             is_met = self._counts(get, commit, stop, status["first_sequence"])
             if is_met or commit["iteration"] == until:
-                self._commit = commit["iteration"]
-                self._met = (stop, self._commit) if is_met else None
-                return status | {"stop_from": self._commit}
+                self.commit = commit["iteration"]
+                self._met = (stop, self.commit) if is_met else None
+                return status | {"stop_from": self.commit}
         return None
 
     def _end_of_cycle(
@@ -98,10 +111,19 @@ class ScriptPlace:
         """Whether a commit meets a rule. The script's own does not if inherited input follows."""
         if not (commit["statistics"] and stop.is_met(commit["statistics"])):
             return False
-        if commit["iteration"] > self._commit:
+        if commit["iteration"] > self.commit:
             return True
         batches = _history(get, "batches", commit["sequences"][0], inherited)
-        return all(it["first_iteration"] != self._commit + 1 for it in batches)
+        return all(it["first_iteration"] != self.commit + 1 for it in batches)
+
+
+def warn_of_repeat(name: str, kept: str) -> None:
+    """Says that a script which runs again does not free what a later part of it has kept."""
+    warnings.warn(
+        f"This script is repeating an earlier part of {name}, which keeps {kept}. To change that "
+        f"now, use `cluster.open({name!r})`.",
+        stacklevel=3,
+    )
 
 
 def _history(get: Get, what: str, start: int, end: int) -> Iterator[dict[str, Any]]:
