@@ -1,6 +1,6 @@
 # 4704. `history(start)` leaves out the batches that have yet to take part, if `start` is the next iteration
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the clients.
 
@@ -13,3 +13,7 @@ Status: open
 **Cause:** python/stratus/client/simulation.py:447: `acks = [] if first is None`, where `first` comes from the listed commits.
 
 **Control:** it asks from the newest commit.
+
+**Fix.** With no commit to list, the batches are listed from those of the commit before.
+
+**Test.** `test_a_history_from_the_next_iteration_has_the_batches_that_wait`.

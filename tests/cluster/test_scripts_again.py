@@ -337,6 +337,13 @@ def test_a_model_of_an_earlier_release_does_not_run_on_in_silence(cluster, name,
             handle.run(2)
 
 
+def test_a_history_from_the_next_iteration_has_the_batches_that_wait(cluster, name):
+    sim = halving(cluster, name, lifetime=1)
+    acks = [sim.observe({"x": [0]}, at=at) for at in (2, 50)]
+    sim.run(2)
+    assert sim.history(3).batches == acks[1:]
+
+
 def test_a_history_from_a_time_is_refused_at_once(cluster, name):
     with pytest.raises(stratus.InvalidError, match="whole number"):
         halving(cluster, name).statistics(start=pd.Timestamp("2026-05-01"))
