@@ -1,6 +1,6 @@
 # 4703. A forked worker hangs for ever on a series that another thread was reading
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the clients.
 
@@ -13,3 +13,7 @@ Status: open
 **Cause:** python/stratus/client/series.py:95: `Series.read` holds `self._lock` during all its requests, and the child inherits it locked. Nothing resets it at a fork.
 
 **Control:** the thread ends before the worker is forked.
+
+**Fix.** A series, the cross-check and the naming of assignments have a lock that is free in a forked child. A fork waits for a compilation, since LLVM's own state would be torn.
+
+**Test.** `test_a_forked_process_reads_a_series_that_another_thread_was_reading`.

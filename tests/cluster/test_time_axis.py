@@ -1,14 +1,20 @@
 """Times, kept commits, and several commits as one Dataset."""
 
+import multiprocessing
 import pickle
+import sys
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
 import xarray as xr
 
 import stratus
+from cluster.test_scripts_again import still
 from stratus import Sum
+from stratus.client.series import Series
 
 START = np.datetime64("2026-05-01", "ns")
 model = stratus.Model(
@@ -140,3 +146,29 @@ def test_a_series_costs_at_most_one_replay():
         assert whole.isel(y=100, x=90).equals(wanted.isel(iteration=slice(2, None, 3)))
         picked = sim.read([60, 3, 60]).m.isel(y=slice(100, 90, -5), x=[90, 3], member=1)
         assert picked.equals(whole.m.sel(iteration=[60, 3, 60])[:, 100:90:-5, [90, 3], 1])
+
+
+def test_a_forked_process_reads_a_series_that_another_thread_was_reading(
+    cluster, name, monkeypatch
+):
+    series = cluster.simulation(name, still({"t": "f8"}), {"t": [7, 8]}).read([0])
+    fill, has_begun, may_end = Series._fill, threading.Event(), threading.Event()
+
+    def held(*arguments):
+        if not has_begun.is_set():
+            has_begun.set()
+            may_end.wait()
+        fill(*arguments)
+
+    monkeypatch.setattr(Series, "_fill", held)
+    child = multiprocessing.get_context("fork").Process(
+        target=lambda: sys.exit(int(series.t[0, 0]))
+    )
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(series.t[0, 1].load)
+        has_begun.wait()
+        child.start()
+        may_end.set()
+    child.join(60)
+    child.kill()
+    assert child.exitcode == 7

@@ -4,7 +4,6 @@ import contextlib
 import hashlib
 import json
 import random
-import threading
 import time
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -15,6 +14,7 @@ from stratus.client.history import Ack
 from stratus.client.initial import Initial
 from stratus.client.pieces import prepared, send_pieces, share_of
 from stratus.client.transport import Request, Transport
+from stratus.locks import ProcessLock
 from stratus.progress import bar
 
 #: How often the pieces are sent. The cluster drops pieces only if another client has interfered.
@@ -23,7 +23,7 @@ MAX_ATTEMPTS = 6
 BACKOFF_ATTEMPTS = 4
 DISCARD_TIMEOUT_S = 2.0
 
-_NAMING = threading.Lock()
+_NAMING = ProcessLock()
 
 
 def source_of(cells: Initial, at: int | None) -> str:

@@ -7,7 +7,6 @@ cone. Otherwise they are leased first, and the replay of the last leaves them al
 import contextlib
 import itertools
 import math
-import threading
 from collections.abc import Iterator, Sequence
 from typing import Any
 
@@ -22,6 +21,7 @@ from stratus.client.history import listed
 from stratus.client.lease import Lease, box_query
 from stratus.client.state import THREADS, FieldArray, State, as_dataset
 from stratus.client.transport import Request, Transport
+from stratus.locks import ProcessLock
 from stratus.model import vectors
 from stratus.model.resolved import record_dtype
 
@@ -80,7 +80,7 @@ class Series:
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         vars(self).update(state)
-        self._lock = threading.Lock()
+        self._lock = ProcessLock()
         #: The iterations and the window of the last read, and its fields that were not asked for.
         self._spare: tuple[Any, dict[str, np.ndarray]] = (None, {})
         #: The last commit that was read, from which a later replay can go on.

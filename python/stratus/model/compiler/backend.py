@@ -4,6 +4,7 @@ This runs in the user's process, which may be using LLVM too, so it sets none of
 """
 
 import functools
+import os
 import re
 import threading
 from collections.abc import Iterator
@@ -19,6 +20,9 @@ TRIPLE = "wasm32-unknown-unknown"
 FEATURES = "+simd128,+nontrapping-fptoint,+bulk-memory,+sign-ext,+mutable-globals"
 
 _LOCK = threading.Lock()
+os.register_at_fork(
+    before=_LOCK.acquire, after_in_parent=_LOCK.release, after_in_child=_LOCK.release
+)
 
 
 def to_webassembly(text: str, interface: int) -> bytes:
