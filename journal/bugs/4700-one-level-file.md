@@ -1,6 +1,6 @@
 # 4700. A file with one level or one latitude is spread over the whole grid, against its coordinates
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the clients.
 
@@ -13,3 +13,7 @@ Status: open
 **Cause:** python/stratus/client/fields.py:336 (`_open`) squeezes every dimension of length 1 that is not literally named z, y or x. So `height`, `level`, `lat` and `lon` become scalar coordinates, which `coordinates.fitted` never compares, and the field broadcasts.
 
 **Control:** the same files are opened with xarray first, and are refused.
+
+**Fix.** A file keeps a labelled dimension of one value if that is an axis of the stated grid which its fields otherwise lack.
+
+**Test.** `test_a_file_with_one_level_of_an_axis_does_not_fill_the_grid`.

@@ -13,6 +13,7 @@ import xarray as xr
 
 import stratus
 from cluster.cases import Case, assert_same_bits, eventually, nudging
+from cluster.test_scripts_again import still
 from stratus.client.initial import Initial, _samples
 from stratus.client.rechunk import unchunked
 
@@ -421,3 +422,22 @@ def test_pieces_that_0_2_0_read_alone_are_not_mixed_with_those_of_slabs(
     with pytest.raises(stratus.ConflictError, match="first sent with other values"):
         cluster.simulation(name, nudging(), seeded_by_its_box, part=part)
     assert cluster.open(name).committed == -1
+
+
+@pytest.mark.parametrize("axis", ["height", "lat"])
+def test_a_file_with_one_level_of_an_axis_does_not_fill_the_grid(cluster, name, tmp_path, axis):
+    places = {"height": [0.0, 1000], "lat": [10.0, 11], "lon": [0.0, 1]}
+    whole = xr.DataArray(np.zeros((2, 2, 2)), places, name="t").to_dataset()
+    whole.isel({axis: [1]}).to_netcdf(path := tmp_path / "one.nc")
+    sim = cluster.simulation(name, model := still({"t": "f8"}), whole)
+    with pytest.raises(stratus.InvalidError, match="does not fit"):
+        sim.assign(path)
+    with pytest.raises(stratus.InvalidError, match="does not fit"):
+        stratus.reference(model, path, grid=sim.grid)
+
+
+def test_a_commit_may_hold_the_default_fill_value_of_netcdf(cluster, name, tmp_path):
+    cells = np.array([9.969209968386869e36, 1], "f4")
+    sim = cluster.simulation(name, model := still({"t": "f4"}), {"t": cells})
+    for source in sim.read(), sim.export(tmp_path / "backup"):
+        assert (stratus.reference(model, source).t == cells).all()

@@ -12,6 +12,7 @@ import numpy as np
 
 from stratus.boxes import Box
 from stratus.client import members
+from stratus.client.coordinates import axis_of
 from stratus.decoding import FILLS, PACKING, coding_of, decoded, is_labelled, without_stale_range
 from stratus.errors import InvalidError
 from stratus.folder import StrPath, local_path
@@ -78,12 +79,15 @@ class Declaration:
         return replace(self, state={k: vectors.item_of(v) for k, v in self.state.items()})
 
 
-def opened(source: Any, model: Declaration) -> Any:
-    """The source, opened if it is files. A state that Stratus gave is taken bit for bit."""
+def opened(source: Any, model: Declaration, axes: Sequence[str] = ()) -> Any:
+    """The source, opened if it is files. A state that Stratus gave is taken bit for bit.
+
+    `axes` are those of the grid, unless the source is to show them.
+    """
     if files := as_member_files(source):
         return files.fields(model.state, model.missing_state)
     is_path = isinstance(source, str | os.PathLike)
-    found, is_export = _open(source, model.state) if is_path else (source, False)
+    found, is_export = _open(source, model.state, axes) if is_path else (source, False)
     require_whole_source(found)
     if not is_commit(found):
         return wrf.unstaggered(found, model.state) if hasattr(found, "data_vars") else found
@@ -101,6 +105,9 @@ def opened(source: Any, model: Declaration) -> Any:
             is_declared = key in declared and np.array_equal(coding[key], declared[key])
             if is_export or (is_declared and is_unchanged):
                 del field.attrs[key]
+        if field.dtype.kind == "f" and (is_export or FROM_CLUSTER in field.encoding):
+            # NetCDF's default fill value is then a number like any other.
+            field.encoding["_FillValue"] = np.nan
     return found
 
 
@@ -314,7 +321,7 @@ def _check_values(name: str, values: np.ndarray, dtype: np.dtype) -> None:
         raise InvalidError(f"Field `{name}` has fractions, but the model declares it {dtype}.")
 
 
-def _open(path: StrPath, fields: Mapping[str, str]) -> tuple[Any, bool]:
+def _open(path: StrPath, fields: Mapping[str, str], axes: Sequence[str]) -> tuple[Any, bool]:
     """The fields at a path or a URL, and whether that is an export's."""
     import xarray as xr
 
@@ -337,6 +344,10 @@ def _open(path: StrPath, fields: Mapping[str, str]) -> tuple[Any, bool]:
         raise InvalidError(f"Cannot open {path}: {error}{advice}") from error
     if isinstance(dataset, dict):
         return dataset, False
+    # One level of an axis that the grid has says where the values lie, so it must be compared.
+    used = {d: n for name in dataset.keys() & {*fields} for d, n in dataset[name].sizes.items()}
+    lacking = {*axes} - {axis_of(dataset, d) for d, n in used.items() if n > 1}
+    kept |= {d for d in used if d in dataset.coords and axis_of(dataset, d) in lacking}
     return dataset.squeeze(
         [d for d, n in dataset.sizes.items() if n == 1 and d not in kept]
     ), is_export

@@ -88,7 +88,8 @@ class Initial:
         self.has_cut_boxes = False
         if files := as_member_files(source):
             files.check(grid_of(existing) if existing and is_assigned else grid)
-        opened = fields.opened(source, self._model)
+        stated = grid or (Grid(shape) if shape and is_assigned else None)
+        opened = fields.opened(source, self._model, stated.axes if stated else ())
         #: A path is read through its manifest instead.
         self._exports = None if isinstance(source, str | os.PathLike) else OpenedExports()
         self._heights = opened.get("height") if hasattr(opened, "data_vars") else None
