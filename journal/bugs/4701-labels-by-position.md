@@ -1,6 +1,6 @@
 # 4701. Labelled columns are still paired by position: members first, or an index with another name
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the clients.
 
@@ -13,3 +13,7 @@ Status: open
 **Cause:** python/stratus/client/columns.py:184 and 189, `_paired_by_label`: it looks only at `column.dims[0]`, which is the members' dimension, and groups columns by `(*index.names, len(index))`, so equal labels under another name are never compared.
 
 **Control:** the DataArray is transposed, and both indexes have the same name.
+
+**Fix.** A vector's rows are its dimension that is not the members'. Indexes with the same labels are paired under any names, unless one is only pandas' row numbers.
+
+**Test.** `test_columns_are_paired_by_label_with_members_first_or_an_index_of_another_name`.

@@ -60,6 +60,23 @@ def test_columns_with_different_labels_are_not_paired(sim):
         sim.observe({**one, "value": other.value})
 
 
+def test_columns_are_paired_by_label_with_members_first_or_an_index_of_another_name():
+    model = stratus.Model({"t": "f8"}, {"a": "f8", "hx": ("f8", 2)}, {"t": stratus.Sum()})
+    model.trigger(lambda obs, state, emit: emit(int(obs.x), t=obs.a + obs.hx[1]))
+
+    @model.aggregate
+    def aggregate(cell, total):
+        cell.t = total.t
+
+    table = {
+        "x": pd.Series([0, 1, 2], pd.Index([*"abc"], name="station")),
+        "a": pd.Series([3, 2, 1], [*"cba"]),
+        "hx": xr.DataArray([[0, 0, 0], [20, 30, 10]], {"station": [*"bca"]}, ("member", "station")),
+    }
+    got = stratus.reference(model, {"t": np.zeros(3)}, [(1, table)])
+    assert got.t.values.tolist() == [11, 22, 33]
+
+
 def test_a_column_may_have_only_nulls(sim):
     for nulls in [None, None], [pd.NA, 1.0]:
         assert sim.observe(TABLE.assign(ex=nulls)).rows == 2

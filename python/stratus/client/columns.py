@@ -169,24 +169,26 @@ def named_columns(observations: Any, fields: Collection[str], grid: Grid) -> dic
         if count > 1 and name in (*fields, *PLACE, *VERTICAL):
             raise InvalidError(f"The batch has two columns named `{name}`.")
     if isinstance(observations, Mapping):
-        return _paired_by_label(dict(pairs))
+        return _paired_by_label(dict(pairs), fields)
     index: Any = getattr(observations, "index", None)
     # A level such as `x` may have a grid's coordinates, and not cells.
     levels = {*getattr(index, "names", ())} & {*fields, *PLACE, *VERTICAL} - {*AXES}
     return {name: index.get_level_values(name) for name in levels} | dict(pairs)
 
 
-def _paired_by_label(columns: dict[str, Any]) -> dict[str, Any]:
+def _paired_by_label(columns: dict[str, Any], fields: Collection[str]) -> dict[str, Any]:
     """Puts columns that have the same labels, as Series and DataArrays do, in the first's order."""
     first: dict[Any, tuple[str, Any]] = {}
     for name, column in columns.items():
         if hasattr(column, "indexes") and column.ndim:
-            rows, index = column, column.indexes.get(column.dims[0])
+            rows = members.with_rows_first(name, column, fields)
+            index = rows.indexes.get(rows.dims[0])
         else:
             rows, index = getattr(column, "iloc", None), getattr(column, "index", None)
         if rows is None or index is None:
             continue
-        other, wanted = first.setdefault((*index.names, len(index)), (name, index))
+        alike = (it for it in first.values() if _has_same_labels(it[1], index))
+        other, wanted = first.setdefault((*index.names, len(index)), next(alike, (name, index)))
         if index.equals(wanted):
             continue
         if index.is_unique and wanted.is_unique and (order := index.get_indexer(wanted)).min() >= 0:
@@ -197,6 +199,13 @@ def _paired_by_label(columns: dict[str, Any]) -> dict[str, Any]:
                 "table, or give their `.values` to pair them by position."
             )
     return columns
+
+
+def _has_same_labels(one: Any, other: Any) -> bool:
+    """Whether two indexes label the same rows, whatever they are named. Row numbers label none."""
+    if any(not any(it.names) and hasattr(it, "step") for it in (one, other)):
+        return False
+    return len(one) == len(other) and one.is_unique and set(one) == set(other)
 
 
 def column_pairs(observations: Any) -> list[tuple[str, Any]]:

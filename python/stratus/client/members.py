@@ -174,6 +174,14 @@ def columns(name: str, column: Any, size: int) -> dict[str, Any]:
     return dict(zip(names, rows.reshape(-1, size).T, strict=True))
 
 
+def with_rows_first(name: str, column: Any, fields: Collection[str]) -> Any:
+    """A table's DataArray, with its members last. `fields` are the names that nodes store."""
+    size = sum(it.startswith(f"{name}[") for it in fields)
+    if not size or column.ndim != 2:
+        return column
+    return column.transpose(..., _member_dimension(name, column, size))
+
+
 def _member_dimension(name: str, field: Any, size: int) -> Any:
     others = [dim for dim in field.dims if axis_of(field, dim) is None]
     named = [dim for dim in others if _names_members(field, dim)]
