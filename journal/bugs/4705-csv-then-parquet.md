@@ -1,6 +1,6 @@
 # 4705. A CSV file that is converted to Parquet in its folder counts twice when the folder is ingested again
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the clients.
 
@@ -13,3 +13,7 @@ Status: open
 **Cause:** python/stratus/client/listing.py:65 drops the CSV file without making its name an alias of the Parquet file, so `Sender._divisions` never compares the two.
 
 **Control:** both files are there from the start.
+
+**Fix.** A Parquet file knows the CSV file beside it, and that is sent again in its place if the simulation has it. Comparing rows would not do: a conversion may change last bits.
+
+**Test.** `test_a_csv_file_that_is_converted_after_it_was_sent_counts_once`.

@@ -60,6 +60,33 @@ def test_a_file_counts_once_through_whichever_folder_it_is_found(simulation, tmp
     assert outcome(simulation) == (4, RESULT)
 
 
+def test_a_partition_counts_above_a_plain_folder_too(simulation, tmp_path):
+    for day in 1, 2:
+        (folder := tmp_path / f"day={day}/radar").mkdir(parents=True)
+        TABLE.drop(columns="day").to_parquet(folder / "part.parquet")
+        assert simulation.ingest(folder)[0].id == f"day={day}/radar/part.parquet"
+    simulation.ingest(tmp_path)
+    assert outcome(simulation) == (8, [2.5] * 4)
+
+
+def test_a_csv_file_that_is_converted_after_it_was_sent_counts_once(simulation, tmp_path):
+    TABLE.to_csv(tmp_path / "a.csv", index=False)
+    acks = simulation.ingest(tmp_path)
+    TABLE.to_parquet(tmp_path / "a.parquet")
+    with pytest.warns(stratus.SkippedFilesWarning):
+        assert simulation.ingest(tmp_path) == acks
+    assert outcome(simulation) == (4, RESULT)
+
+
+@pytest.mark.parametrize("kept", [1, 3])
+def test_a_file_that_has_lost_its_last_batches_is_a_conflict(simulation, tmp_path, kept):
+    TABLE.to_parquet(path := tmp_path / "a.parquet")
+    simulation.ingest(path, batch_rows=1)
+    TABLE[:kept].to_parquet(path)
+    with pytest.raises(stratus.ConflictError, match="fewer rows than were sent"):
+        simulation.ingest(path, batch_rows=1)
+
+
 def test_each_file_of_a_folder_is_taken_or_named(simulation, tmp_path):
     (deep := tmp_path / "2026" / "05").mkdir(parents=True)
     TABLE[:1].to_parquet(tmp_path / "a.PARQUET")

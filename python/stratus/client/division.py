@@ -134,7 +134,8 @@ def division(source: Rows, name: str, sizes: Sizes, find: Find, parts: Parts) ->
     is_small = total <= span_rows and source.file.path.stat().st_size <= max_bytes
     starts, gaps = ([], set()) if is_small else _spans(total, span_rows, stored, sizes)
     is_half_sent = bool(stored and {*starts[1:]} - stored.keys())
-    if is_half_sent and stored.keys() - {*starts}:
+    has_lost_its_end = bool(known) and total in stored
+    if has_lost_its_end or (is_half_sent and stored.keys() - {*starts}):
         raise _sent_otherwise(name)
     return Division(source, name, name, known, starts, is_half_sent, gaps)
 

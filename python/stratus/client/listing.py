@@ -51,7 +51,8 @@ class Listing:
             return [InputFile.of(source)]
         found = [InputFile.of(source, path.relative_to(folder)) for path in self._walk(folder)]
         converted = {PARQUET_ENDING.sub("", it.name) for it in found if it.is_table and not it.csv}
-        stems = converted | {CSV_ENDING.sub("", it.name) for it in found if it.csv}
+        originals = {CSV_ENDING.sub("", it.name): it for it in found if it.csv}
+        stems = converted | originals.keys()
         taken = []
         for file in found:
             stem, is_other = _OTHER_TABLE.subn("", file.name)
@@ -64,6 +65,10 @@ class Listing:
                 self._leave_out(file.path, "its name does not end in .parquet or .csv")
             elif file.csv and CSV_ENDING.sub("", file.name) in converted:
                 self._leave_out(file.path, "the Parquet file of the same name is taken")
+            elif file.is_table and not file.csv:
+                taken.append(
+                    replace(file, original=originals.get(PARQUET_ENDING.sub("", file.name)))
+                )
             else:
                 taken.append(file)
         if not taken:
@@ -129,4 +134,6 @@ def _check_names(files: Iterable[InputFile]) -> None:
 def _with_aliases(file: InputFile, claims: dict[str, Path]) -> InputFile:
     ways = absolute(file.path).parts, _in_real_folder(file.path).parts
     endings = {"/".join(parts[start:]): None for parts in ways for start in range(1, len(parts))}
-    return replace(file, aliases=tuple(it for it in endings if it != file.name), claims=claims)
+    aliases = tuple(it for it in endings if it != file.name)
+    original = file.original and _with_aliases(file.original, claims)
+    return replace(file, aliases=aliases, claims=claims, original=original)

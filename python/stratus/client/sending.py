@@ -202,6 +202,12 @@ class Sender:
         sent = (name for name in stored if self._has_rows(self.find(name), table))
         return self.send_again(next(filter(file.claim, sent), None) or file.unclaimed_name(), table)
 
+    def form_to_send(self, file: InputFile) -> InputFile:
+        """The file, or its original if that was sent before it was converted."""
+        if file.original and self.find(file.original.name) and not self.find(file.name):
+            return file.original
+        return file
+
     def find(self, id: str) -> Known | None:
         """The batch with this id, if the simulation has it."""
         path = f"{self._path}/acknowledgments/{segment(id)}"
@@ -241,7 +247,7 @@ class Sender:
         """
         sizes = Sizes(batch_rows, self.small_rows, small)
         divide = partial(self._divisions, sizes=sizes, parts=parts)
-        for listed, under, sent in bounded_map(divide, files, threads):
+        for listed, under, sent in bounded_map(divide, map(self.form_to_send, files), threads):
             # Files claim in the order of their listing, so that all clients agree.
             file = next((it for it in sent if listed.claim(it.name)), None)
             file = file or under(listed.unclaimed_name())

@@ -35,6 +35,8 @@ class InputFile:
     csv: Csv | None = None
     #: The names that it has if it is found through other folders.
     aliases: tuple[str, ...] = ()
+    #: The CSV file beside it, if it is a Parquet file. They are one table.
+    original: "InputFile | None" = None
     #: Which file has taken each stored batch for its own. The files of one listing share it.
     claims: dict[str, Path] = field(default_factory=dict, compare=False, repr=False)
 
@@ -46,13 +48,13 @@ class InputFile:
         path = Path(given) / (inside or "")
         own = inside.parts if inside else (path.name,)
         above = absolute(path).parts[: -len(own)]
-        partitions = list(itertools.takewhile(lambda folder: "=" in folder, reversed(above)))
+        partitioned = itertools.dropwhile(lambda folder: "=" not in folder, above)
         options = given if isinstance(given, Csv) else Csv(path)
         is_stated = not inside and (options is given or path.suffix.lower() == ".txt")
         is_csv = CSV_ENDING.search(path.name) or (
             is_stated and not PARQUET_ENDING.search(path.name)
         )
-        name = "/".join([*reversed(partitions), *own])
+        name = "/".join([*partitioned, *own])
         return cls(path, name, replace(options, path=path) if is_csv else None)
 
     def __fspath__(self) -> str:
