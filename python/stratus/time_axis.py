@@ -36,8 +36,15 @@ class TimeAxis:
     step_ns: int
 
     @classmethod
-    def of(cls, start: Any, step: Any) -> Self:
-        """From a date such as "2026-05-01" or `None`, and a duration such as "2s" or in seconds."""
+    def of(cls, start: Any, step: Any, stored: "TimeAxis | None" = None) -> Self:
+        """From a date such as "2026-05-01" or `None`, and a duration such as "2s" or in seconds.
+
+        One that is `None` keeps its `stored` value.
+        """
+        if stored and step is None:
+            step = np.timedelta64(stored.step_ns, "ns")
+        if stored and start is None and stored.start_ns is not None:
+            start = np.datetime64(stored.start_ns, "ns")
         if step is None:
             raise InvalidError('A time axis needs `step`, such as step="2s".')
         if (step_ns := _duration_ns("step", scalar(step))) <= 0:

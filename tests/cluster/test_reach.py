@@ -215,3 +215,13 @@ def test_a_fork_takes_no_rows_of_a_kind_that_its_model_lacks(cluster, name):
     with pytest.raises(stratus.InvalidError, match='the kind "b", which its model lacks'):
         sim.fork(f"{name}-fork", model=one)
     assert sim.fork(f"{name}-fork", model=one, without=["rows"]).committed == 1
+
+
+def test_the_batches_of_a_fork_with_a_shorter_reach_reproduce_it(cluster, name):
+    far, near = (model_of(by_spread, Sum(), reach, cross_check=False) for reach in (3, 1))
+    sim = cluster.simulation(name, far, {"t": np.zeros((9, 9))})
+    sim.observe(table := {"y": [4.5], "x": [4], "t": [1]}, reach=2)
+    first = sim.run(1)
+    fork = sim.fork(f"{name}-fork", model=near)
+    wanted = stratus.reference(near, first, [(ack, table) for ack in fork.batches()], 2, start=1)
+    assert np.array_equal(fork.run(2).t, wanted.t)

@@ -172,3 +172,16 @@ def test_a_forked_process_reads_a_series_that_another_thread_was_reading(
     child.join(60)
     child.kill()
     assert child.exitcode == 7
+
+
+def test_a_commit_of_a_series_starts_a_simulation_with_its_periodic_axes(cluster, name):
+    ring = cluster.simulation(name, model := still({"t": "f8"}), {"t": [0, 1]}, periodic=True)
+    again = cluster.simulation(f"{name}-again", model, ring.read([0]).isel(iteration=0))
+    assert again.grid.periodic == (True,)
+
+
+@pytest.mark.parametrize("given", ["start", "step"])
+def test_a_start_or_a_step_that_is_left_out_keeps_its_value(cluster, name, given):
+    options = {"start": "2026-05-01", "step": "2s"}
+    first = cluster.simulation(name, model := still({"t": "f8"}), {"t": [0, 1]}, **options)
+    assert cluster.simulation(name, model, **{given: options[given]}).time_axis == first.time_axis

@@ -214,7 +214,8 @@ class Cluster:
         }
         notes: dict[str, Any] = {"attributes": attributes, "deadline_s": deadline_s}
         if start is not None or step is not None:
-            notes["time"] = asdict(TimeAxis.of(start, step))
+            stored = TimeAxis.from_metadata(existing["metadata"]) if existing else None
+            notes["time"] = asdict(TimeAxis.of(start, step, stored))
         options["keep_every"] = None if keep_every is None else positive("keep_every", keep_every)
         definition = define(model, source, existing, grid, shape, periodic, options, notes)
         definition = shared(retained(definition, existing, retention), existing, readers)

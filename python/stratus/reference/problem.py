@@ -77,7 +77,9 @@ class Problem:
             rows = packed(model, grid, ack.sequence, table, on_invalid)
             problem.sizes.append((ack.sequence, table.num_rows))
             if (reach := ack.reach) is not None:
-                reach = tables.checked_reach(reach, model.resolve(cells.ndim).emit[-cells.ndim :])
+                most = model.resolve(cells.ndim).emit[-cells.ndim :]
+                # A fork's model may reach less far than a batch that its parent acknowledged.
+                reach = tables.checked_reach(np.minimum(reach, most) if ack.id else reach, most)
             problem.batches.append((replace(ack, reach=reach), rows))
         for ack, values, member in sorted(assigned, key=lambda it: it[0].sequence):
             new = Initial.assigned(values, _description(model, source, grid), member)
