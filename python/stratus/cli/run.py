@@ -218,7 +218,12 @@ def _files(sources: Sequence[Path], csv: dict[str, Any]) -> list["InputFile"]:
     listing = Listing(sources, only_tables=False)
     for sentence in listing.left_out:
         click.echo(sentence, err=True)
-    return [replace(file, csv=file.csv and replace(file.csv, **csv)) for file in listing.files]
+    return [_with_options(file, csv) for file in listing.files]
+
+
+def _with_options(file: "InputFile", csv: dict[str, Any]) -> "InputFile":
+    original = file.original and _with_options(file.original, csv)
+    return replace(file, csv=file.csv and replace(file.csv, **csv), original=original)
 
 
 def _send_scan(simulation: "Simulation", file: "InputFile", dropped: Counter[str]) -> "Ack":

@@ -347,7 +347,7 @@ def _open(path: StrPath, fields: Mapping[str, str], axes: Sequence[str]) -> tupl
     # One level of an axis that the grid has says where the values lie, so it must be compared.
     used = {d: n for name in dataset.keys() & {*fields} for d, n in dataset[name].sizes.items()}
     lacking = {*axes} - {axis_of(dataset, d) for d, n in used.items() if n > 1}
-    kept |= {d for d in used if d in dataset.coords and axis_of(dataset, d) in lacking}
+    kept |= {str(d) for d in used if d in dataset.coords and axis_of(dataset, d) in lacking}
     return dataset.squeeze(
         [d for d, n in dataset.sizes.items() if n == 1 and d not in kept]
     ), is_export
