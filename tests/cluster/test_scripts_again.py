@@ -67,7 +67,7 @@ def test_a_rule_before_the_first_batch_gives_its_commit_again(cluster, name, is_
         sim, base = halving(cluster, name), 0
         if is_fork:
             sim.observe({"x": [3]})
-            sim = sim.fork(f"{name}-fork", base := int(sim.run(10).iteration))
+            sim = sim.fork(f"{name}-fork", base := int(sim.run(10).iteration), seed=1)
         yield int(sim.run(base + 5, stop=SETTLED).iteration) - base
         sim.observe({"x": [0]})
         yield int(sim.run(1000, stop=SETTLED).iteration) - base
