@@ -6,9 +6,11 @@ import netCDF4
 import numpy as np
 import pandas as pd
 import pytest
+import xarray as xr
 from pydartdiags.obs_sequence.obs_sequence import ObsSequence
 
 import stratus
+from stratus import observations
 from stratus.observations import read, write
 
 #: Three observations, of which the second has been deleted.
@@ -236,3 +238,34 @@ def test_a_failed_write_leaves_the_old_file(table, tmp_path):
     with pytest.raises(stratus.InvalidError, match="'two words' is not a word"):
         write(table.assign(kind="two words"), tmp_path / "obs_seq.out")
     assert [path.read_text() for path in tmp_path.iterdir()] == [SEQUENCE]
+
+
+PLAIN = {"kind": ["windEastward"] * 2, "latitude": 35.0, "longitude": -97.0, "value": 1.0}
+PLAIN |= {"variance": 1.0, "time": "2026-05-01"}
+
+
+@pytest.mark.parametrize(
+    ("name", "column", "stored", "wanted"),
+    [
+        ("height", xr.DataArray([3, 4], attrs={"units": "km"}), "height", [3000, 4000]),
+        ("pressure", xr.DataArray([3, 4], attrs={"scale_factor": 10}), "pressure", [30, 40]),
+        ("time", [1_780_000_000, 7], "dateTime", [1_780_000_000, 7]),
+        ("station", [72357001, np.nan], "station", [72357001, None]),
+    ],
+)
+def test_a_written_file_has_what_the_columns_mean(tmp_path, name, column, stored, wanted):
+    observations.write(PLAIN | {name: column}, tmp_path / "out.nc")
+    with netCDF4.Dataset(tmp_path / "out.nc") as file:
+        assert file[f"MetaData/{stored}"][:].tolist() == wanted
+
+
+def test_the_order_of_day_and_month_is_not_guessed(tmp_path):
+    with pytest.raises(stratus.InvalidError, match="01/05/2026 is not ISO8601"):
+        observations.write(PLAIN | {"time": "01/05/2026"}, tmp_path / "out.nc")
+
+
+def test_the_winds_of_a_sonde_that_has_drifted_are_no_beams(tmp_path):
+    launched = {"stationLatitude": 35.2, "stationLongitude": -96.8}
+    along = {"east": 1.0, "north": 0.0, "up": 0.0}
+    observations.write(PLAIN | launched | along, tmp_path / "out.nc")
+    assert observations.read(tmp_path / "out.nc").east.tolist() == [1, 1]

@@ -11,7 +11,7 @@ import xarray as xr
 import stratus
 from bench.radar_letkf import Independent, radar_filter
 from stratus import MemberFiles, observations
-from stratus.models import letkf
+from stratus.models import Kind, letkf
 
 SHAPE = (6, 20, 22)
 
@@ -181,3 +181,17 @@ def test_a_height_is_found_in_its_own_column():
     heights[2, 1, 0] = 0
     with pytest.raises(stratus.InvalidError, match=r"cell \(2, 1, 0\) is 0"):
         grid.replace(levels=heights)
+
+
+def test_departures_go_by_a_tables_units_and_packing(cluster, name):
+    grid = stratus.Grid.around(35, -97, shape=(6, 5, 5), spacing=1000)
+    u = xr.DataArray(np.arange(6.0)[:, None] * 10 + [-1, 0, 1], dims=("z", "member"))
+    model = letkf(3, kinds={"u": Kind("u", 3000)}, grid=grid)
+    (sim := cluster.simulation(name, model, {"u": u}, grid=grid)).run(1)
+    columns = {"kind": "u", "latitude": 35.0, "longitude": -97.0, "variance": 1.0}
+    table = xr.Dataset({column: ("row", [it]) for column, it in columns.items()})
+    table["height"] = "row", [3.0], {"units": "km"}
+    table["value"] = "row", np.array([310], "i2"), {"scale_factor": 0.1}
+    for form in table, dict(table) | columns:
+        found = observations.departures(sim, form)
+        np.testing.assert_allclose(found[["omb", "height", "value"]], [[1, 3000, 31]], rtol=1e-5)

@@ -169,14 +169,14 @@ def named_columns(observations: Any, fields: Collection[str], grid: Grid) -> dic
         if count > 1 and name in (*fields, *PLACE, *VERTICAL):
             raise InvalidError(f"The batch has two columns named `{name}`.")
     if isinstance(observations, Mapping):
-        return _paired_by_label(dict(pairs), fields)
+        return paired_by_label(dict(pairs), fields)
     index: Any = getattr(observations, "index", None)
     # A level such as `x` may have a grid's coordinates, and not cells.
     levels = {*getattr(index, "names", ())} & {*fields, *PLACE, *VERTICAL} - {*AXES}
     return {name: index.get_level_values(name) for name in levels} | dict(pairs)
 
 
-def _paired_by_label(columns: dict[str, Any], fields: Collection[str]) -> dict[str, Any]:
+def paired_by_label(columns: dict[str, Any], fields: Collection[str]) -> dict[str, Any]:
     """Puts columns that have the same labels, as Series and DataArrays do, in the first's order."""
     first: dict[Any, tuple[str, Any]] = {}
     for name, column in columns.items():

@@ -16,7 +16,7 @@ from stratus.model import vectors
 
 #: The attribute of a simulation that has its members' labels.
 LABELS = "stratus_members"
-_MEMBER_NAME = re.compile(r"(?i).*(member|ensemble|reali[sz]ation).*|n?_?(ens|mem)(_.*)?|number")
+MEMBER_NAME = re.compile(r"(?i).*(member|ensemble|reali[sz]ation).*|n?_?(ens|mem)(_.*)?|number")
 
 
 class Labels:
@@ -196,7 +196,7 @@ def _member_dimension(name: str, field: Any, size: int) -> Any:
 
 def _names_members(field: Any, dim: Any) -> bool:
     names = dim, field[dim].attrs.get("standard_name", "")
-    return any(_MEMBER_NAME.fullmatch(str(name)) for name in names)
+    return any(MEMBER_NAME.fullmatch(str(name)) for name in names)
 
 
 def _text(label: Any) -> str:

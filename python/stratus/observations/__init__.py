@@ -18,7 +18,7 @@ from stratus.errors import InvalidError
 from stratus.folder import StrPath, local_path
 from stratus.observations import ioda, obs_seq
 from stratus.observations.departures import departures
-from stratus.observations.tables import as_frame, with_wind_directions
+from stratus.observations.tables import as_frame, dates, with_wind_directions
 
 __all__ = ["departures", "read", "write"]
 
@@ -54,7 +54,7 @@ def write(table: Any, path: StrPath, format: Literal["ioda", "obs_seq"] | None =
         if name not in ("value", "variance") and (is_missing := frame[name].isna()).any():
             raise InvalidError(f"In row {is_missing.argmax()}, `{name}` is missing.")
     try:
-        frame = frame.assign(time=pd.to_datetime(frame["time"], utc=True).dt.tz_localize(None))
+        frame = frame.assign(time=dates(frame))
         with replacing([file]) as (draft,):
             (ioda if format == "ioda" else obs_seq).write(frame, draft)
     except (OSError, RuntimeError, ValueError) as error:

@@ -3,7 +3,7 @@
 import numpy as np
 import pandas as pd
 
-from stratus.observations.tables import floats
+from stratus.observations.tables import floats, is_wind
 
 #: The names that converters have for the radar's place.
 _SITES = (
@@ -27,7 +27,7 @@ def with_beams(rows: pd.DataFrame) -> pd.DataFrame:
         east, north = np.cos(tilt) * [np.sin(azimuth), np.cos(azimuth)]
         rows = rows.assign(east=east, north=north, up=np.sin(tilt))
     site = next((names for names in _SITES if {*names, "east", "north"} <= {*rows}), None)
-    if site and _counts_from_east(rows, *site):
+    if site and _counts_from_east(rows[~is_wind(rows["kind"])], *site):
         return rows.assign(east=rows["north"], north=rows["east"])
     return rows
 

@@ -1,5 +1,6 @@
 """O-B and O-A of a table, from the diagnostics of an ensemble filter."""
 
+from collections.abc import Mapping
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -26,9 +27,13 @@ def departures(simulation: "Simulation", table: Any, iteration: Any = None) -> p
     """
     added: dict[str, Any] = {"iteration": simulation.committed if iteration is None else iteration}
     frame = as_frame(table)
+    if isinstance(table, dict):
+        table = {name: it if np.ndim(it) else frame[name].to_numpy() for name, it in table.items()}
     sides: Any = {"background": "omb", "analysis": "oma"}
     for on, name in sides.items():
-        found = simulation.diagnostics(frame, added["iteration"], on=on)
+        found = simulation.diagnostics(
+            table if isinstance(table, Mapping) else frame, added["iteration"], on=on
+        )
         if lacking := {"miss", "spread", "qc", "hx"} - {*found.column_names}:
             raise InvalidError(
                 f"The model of {simulation.name} lacks the diagnostics {sorted(lacking)}."

@@ -161,6 +161,8 @@ def write(frame: pd.DataFrame, path: Path) -> None:
         for column in map(str, others):
             name, units = _METADATA.get(column, (column, None))
             dtype = {"f": "f4", "i": "i8", "u": "i8", "b": "i4"}.get(others[column].dtype.kind)
+            if dtype == "f4" and not units and _has_long_integers(others[column].dropna()):
+                dtype = "i8"
             _put(file, f"MetaData/{name}", others[column].to_numpy(), dtype, units)
         for kind in frame["kind"].unique():
             if not re.fullmatch(r"\w+", str(kind)):
@@ -171,12 +173,19 @@ def write(frame: pd.DataFrame, path: Path) -> None:
                 _put(file, f"{group}/{kind}", own, "i4" if group.endswith("QC") else "f4")
 
 
+def _has_long_integers(values: pd.Series) -> bool:
+    """Whether these floats are whole numbers that 32 bits would round, as stations' can be."""
+    is_whole = ((values % 1 == 0) & (abs(values) < 2**63)).all()
+    return bool(is_whole and (values.astype("f4") != values).any())
+
+
 def _put(
     file: Any, name: str, values: np.ndarray, dtype: str | None, units: str | None = None
 ) -> None:
     """Adds a variable of numbers, or of text if it has no `dtype`."""
-    fill = _FILLS.get(dtype or "")
+    fill: Any = _FILLS.get(dtype or "")
     variable = file.createVariable(name, dtype or str, ("Location",), fill_value=fill)
-    variable[:] = pd.Series(values).fillna(fill or "").to_numpy(dtype or str)
+    filled = np.where(pd.isna(values), fill or "", values.astype(object))
+    variable[:] = filled.astype(dtype or str)
     if units:
         variable.units = units

@@ -1,14 +1,20 @@
 """What the readers and writers share about a table of observations."""
 
 import os
+from collections.abc import Collection, Mapping
 from typing import Any
 
 import numpy as np
 import pandas as pd
 
 from stratus.client.column_types import DIRECTION
+from stratus.client.columns import paired_by_label
+from stratus.client.members import MEMBER_NAME
+from stratus.decoding import decoded, is_labelled, without_stale_range
 from stratus.errors import InvalidError
+from stratus.units import in_seconds, in_units, split_units
 
+_UNITS = {"latitude": "degrees", "longitude": "degrees", "height": "m", "pressure": "Pa"}
 #: The kinds, in DART's and JEDI's names, that are the wind towards the east or the north.
 _WINDS = {
     towards: rf"(?i)(.*_)?{letter}_?(10_METER_)?WIND(_COMPONENT|(_AT)?_\d+M)?"
@@ -18,12 +24,50 @@ _WINDS = {
 
 
 def as_frame(table: Any) -> pd.DataFrame:
-    """A DataFrame, from that or an Arrow table or a dict of columns."""
+    """A DataFrame, from that or an Arrow table, a Dataset or a dict of columns.
+
+    Labelled columns are paired and decoded as a batch's are, and places get their usual units.
+    """
     if isinstance(table, str | os.PathLike):
         raise InvalidError(f"{table!r} is not a table. Use `stratus.observations.read` for a file.")
-    if isinstance(table, dict):
-        return pd.DataFrame({k: list(v) if np.ndim(v) == 2 else v for k, v in table.items()})
-    return table.to_pandas() if hasattr(table, "to_pandas") else pd.DataFrame(table)
+    if not isinstance(table, Mapping):
+        return table.to_pandas() if hasattr(table, "to_pandas") else pd.DataFrame(table)
+    given = {name: table[name] for name in getattr(table, "variables", table)}
+    rows = {it.dims[0] for it in given.values() if is_labelled(it) and it.ndim == 1}
+    rows = {dim for dim in rows if not MEMBER_NAME.fullmatch(str(dim))}
+    if hasattr(table, "variables"):
+        given = {name: it for name, it in given.items() if not it.ndim or rows & {*it.dims}}
+    paired = paired_by_label({name: _with_rows_first(it, rows) for name, it in given.items()}, ())
+    index = next((it.index for it in paired.values() if isinstance(it, pd.Series)), None)
+    return pd.DataFrame({name: _plain(name, it) for name, it in paired.items()}, index)
+
+
+def _with_rows_first(column: Any, rows: Collection[Any]) -> Any:
+    def rank(dim: Any) -> tuple[bool, bool]:
+        return bool(MEMBER_NAME.fullmatch(str(dim))), dim not in rows
+
+    return column.transpose(*sorted(column.dims, key=rank)) if is_labelled(column) else column
+
+
+def _plain(name: str, column: Any) -> Any:
+    """A column's values, with no labels."""
+    bare, units = split_units(column)
+    if units and name in _UNITS:
+        bare = in_units(name, column, _UNITS[name])
+    elif is_labelled(bare):
+        bare = decoded(name, without_stale_range(name, bare))
+        bare = np.ma.filled(bare.astype("f8"), np.nan) if np.ma.is_masked(bare) else bare
+        bare = in_seconds(bare, units) if name == "time" and units else bare
+    elif isinstance(bare, pd.Series):
+        bare = bare.array
+    return list(np.asarray(bare)) if np.ndim(bare) == 2 else bare
+
+
+def dates(frame: pd.DataFrame) -> pd.Series:
+    """The column `time` as dates in UTC. Its numbers are seconds since 1970."""
+    if frame["time"].dtype.kind in "iuf":
+        return pd.to_datetime(frame["time"], unit="s")
+    return pd.to_datetime(frame["time"], utc=True, format="ISO8601").dt.tz_localize(None)
 
 
 def floats(frame: pd.DataFrame, name: str) -> np.ndarray:
