@@ -1,6 +1,6 @@
 # 4712. `departures` drops a table's units, packing and member labels, and gives wrong O-B and O-A
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the clients.
 
@@ -13,3 +13,7 @@ Status: open
 **Cause:** python/stratus/observations/departures.py:28 passes `as_frame(table)` to `diagnostics`, and not the table. `as_frame` (tables.py:20-26) makes a plain DataFrame, with no decoding.
 
 **Control:** plain columns, in metres.
+
+**Fix.** The diagnostics get the table itself. The returned DataFrame has its columns paired, decoded and in the usual units.
+
+**Test.** `test_departures_go_by_a_tables_units_and_packing`.

@@ -1,6 +1,6 @@
 # 4713. `observations.write` writes wrong heights, times and station numbers
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the clients.
 
@@ -13,3 +13,7 @@ Status: open
 **Cause:** python/stratus/observations/tables.py:20 (`as_frame` drops units); observations/__init__.py:57 (`pd.to_datetime` takes numbers as nanoseconds); ioda.py:163 (every float column is `f4`).
 
 **Control:** metres, dates and whole station numbers.
+
+**Fix.** Labelled columns are decoded as for 4712. A time is a date, seconds since 1970, or text of ISO 8601. Whole numbers that 32 bits would round are written as integers.
+
+**Test.** `test_a_written_file_has_what_the_columns_mean` and the test after it.

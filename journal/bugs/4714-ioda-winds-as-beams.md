@@ -1,6 +1,6 @@
 # 4714. IODA of winds with a station's place cannot be read once Stratus has written it
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the clients.
 
@@ -13,3 +13,7 @@ Status: open
 **Cause:** `read` gives winds `east` and `north`; ioda.py `write` stores those as a beam's; python/stratus/observations/beams.py:30 then judges the winds' rows as radar gates.
 
 **Control:** the table has no station's place.
+
+**Fix.** A wind's row says nothing of how beams are counted.
+
+**Test.** `test_the_winds_of_a_sonde_that_has_drifted_are_no_beams`.
