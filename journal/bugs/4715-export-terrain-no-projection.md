@@ -1,6 +1,6 @@
 # 4715. A simulation that starts from an export over terrain loses its heights, if the grid has no projection
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the clients.
 
@@ -13,3 +13,7 @@ Status: open
 **Cause:** python/stratus/grid.py:113-114 drops `vertical` unless there is a projection or `levels`. That drops the heights' hash, so `Initial.grid_over_terrain` (client/initial.py) returns None.
 
 **Control:** the grid has a projection.
+
+**Fix.** A grid keeps the hash of its heights with no projection too.
+
+**Test.** `test_every_dataset_of_a_state_starts_a_simulation_on_its_grid`.

@@ -1,6 +1,6 @@
 # 4716. A commit that is picked from a series starts a simulation with the wrong periodic axes
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the clients.
 
@@ -13,3 +13,7 @@ Status: open
 **Cause:** python/stratus/client/series.py:179 does not add `stratus_periodic`, as state.py:197 does, and `fields.is_commit` needs `stratus_digest`.
 
 **Control:** the commit is read alone.
+
+**Fix.** See 4507. The grid of a series and of the reference's Dataset is also taken as it is labelled, as a commit's is.
+
+**Test.** `test_every_dataset_of_a_state_starts_a_simulation_on_its_grid`.

@@ -110,7 +110,8 @@ class Grid:
         if projection is not None and len(shape) == 1:
             raise InvalidError("A projection needs a grid with both y and x.")
         self.crs: pyproj.CRS | None = None if projection is None else _crs(projection)
-        has_vertical = (self.crs or self.levels) and len(shape) == 3
+        is_placed = self.crs or self.levels or _HEIGHTS_DIGEST in (vertical or ())
+        has_vertical = is_placed and len(shape) == 3
         self.vertical = dict(vertical) if vertical and has_vertical else None
         #: Each axis's units, if they are known.
         self.units = {axis: self._meaning(axis).get("units") for axis in self.axes}

@@ -441,3 +441,18 @@ def test_a_commit_may_hold_the_default_fill_value_of_netcdf(cluster, name, tmp_p
     sim = cluster.simulation(name, model := still({"t": "f4"}), {"t": cells})
     for source in sim.read(), sim.export(tmp_path / "backup"):
         assert (stratus.reference(model, source).t == cells).all()
+
+
+@pytest.mark.parametrize(
+    "grid",
+    [
+        stratus.Grid((3, 4, 5), spacing=1000, levels=100 * np.arange(60.0).reshape(3, 4, 5)),
+        stratus.Grid((3, 4, 5), levels=[0, 10, 20], periodic=(False, False, True)),
+        stratus.Grid((2, 4), spacing=(1, 90), projection="EPSG:4326"),
+    ],
+)
+def test_every_dataset_of_a_state_starts_a_simulation_on_its_grid(cluster, name, tmp_path, grid):
+    sim = cluster.simulation(name, model := still({"t": "f4"}), {"t": 1}, grid=grid)
+    sources = sim.export(tmp_path / "backup"), sim.read([0]).isel(iteration=0)
+    for number, source in enumerate([*sources, stratus.reference(model, {"t": 1}, grid=grid)]):
+        assert cluster.simulation(f"{name}-{number}", model, source).grid == grid

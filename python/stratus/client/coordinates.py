@@ -37,7 +37,7 @@ def with_grid_axes(fields: Mapping[str, Any]) -> dict[str, Any]:
 
 
 def described_grid(
-    fields: Mapping[str, Any], shape: Sequence[int], crs: Any, is_commit: bool
+    fields: Mapping[str, Any], shape: Sequence[int], crs: Any, is_own: bool
 ) -> Grid | None:
     """The grid that the fields' coordinates describe. An axis with none counts in cells."""
     axes = AXES[-len(shape) :]
@@ -49,7 +49,7 @@ def described_grid(
         crs = None
     elif crs is None and _are_geographic(found["y"], found["x"]):
         crs = "EPSG:4326"
-    is_own_z = is_commit and "z" in found and found["z"].attrs.get("axis") == "Z"
+    is_own_z = is_own and "z" in found and found["z"].attrs.get("axis") == "Z"
     vertical = _vertical(found.get("z"), is_own_z) if len(shape) == 3 else None
     units = Grid(shape, projection=crs, vertical=vertical).units
     centres = [_centres(found[a], units[a]) if a in found else np.arange(2.0) for a in axes]
@@ -145,6 +145,12 @@ def periodic_label(shape: Sequence[int], periodic: Sequence[bool]) -> dict[str, 
     axes = zip(AXES[-len(shape) :], shape, periodic, strict=True)
     label = " ".join(f"{axis}={length}" for axis, length, wraps in axes if wraps)
     return {"stratus_periodic": label} if label else {}
+
+
+def has_own_grid(source: Any) -> bool:
+    """Whether Stratus has labelled a Dataset, so that nothing of its grid need be inferred."""
+    labels = {"stratus_digest", "stratus_simulation", "stratus_periodic"}
+    return not labels.isdisjoint(getattr(source, "attrs", ()))
 
 
 def periodic_axes(source: Any, shape: Sequence[int]) -> list[bool]:

@@ -138,20 +138,20 @@ class Initial:
         self.threads = max(2, min(self.member_bytes // (2 * SLAB_BYTES), cores(), MAX_THREADS))
         self.box_cells = (TILE_BYTES if self._is_copied else SLAB_BYTES) // self._dtype.itemsize
         self._check_shapes(given, self.shape)
-        is_commit = fields.is_commit(opened)
+        is_own = coordinates.has_own_grid(opened)
         self._crs = grid_mappings.projection(opened, given.split)
         if grid is None and existing and tuple(existing["shape"]) == self.shape:
             grid = grid_of(existing) if existing["metadata"].get("coordinates") else None
         #: The grid, if the caller or the source's coordinates give one.
         self.grid = grid
         if grid is None and not is_assigned:
-            self.grid = coordinates.described_grid(given.split, self.shape, self._crs, is_commit)
+            self.grid = coordinates.described_grid(given.split, self.shape, self._crs, is_own)
         self._given = self._fitted(given, self.whole)
         #: The axes that wrap round, by the caller's grid or else by the source's label.
         self.periodic = tuple(
             grid.periodic if grid else coordinates.periodic_axes(opened, self.shape)
         )
-        if not (grid or is_commit) and self.grid and self.grid.crs and self.grid.crs.is_geographic:
+        if not (grid or is_own) and self.grid and self.grid.crs and self.grid.crs.is_geographic:
             wraps = circles_the_earth(self.shape[-1], self.grid.mean_spacing[-1])
             self.periodic = (*self.periodic[:-1], self.periodic[-1] or wraps)
         if grid and "height" in given.split and "height" in opened:

@@ -12,6 +12,7 @@ import xarray as xr
 
 from stratus.client import batches as tables
 from stratus.client import diagnostics, kinds
+from stratus.client.coordinates import periodic_label
 from stratus.client.definition import field_attributes
 from stratus.client.history import Ack
 from stratus.client.initial import Initial, InitialLike
@@ -115,7 +116,8 @@ class Problem:
         coordinates = as_coordinates(self.grid.to_metadata(), sizes) if self.placed else {}
         coordinates["iteration"] = iteration
         coordinates |= self.labels.coordinates(model.state)
-        attributes = {"iteration": iteration, "statistics": totals}
+        attributes = {"iteration": iteration, "statistics": totals, "stratus_periodic": ""}
+        attributes |= periodic_label(self.grid.shape, self.grid.periodic)
         if model.diagnostics:
             attributes["diagnostics"] = [
                 diagnostics.of_batch(model.diagnostics, diagnoses, *size) for size in self.sizes
