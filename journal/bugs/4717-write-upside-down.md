@@ -1,6 +1,6 @@
 # 4717. `files.write` ignores the state's z, so a Dataset with its levels reversed is written upside down
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the clients.
 
@@ -13,3 +13,7 @@ Status: open
 **Cause:** python/stratus/member_files/__init__.py:93 checks only `_horizontal_grid(state)`, and writing.py `fetch` takes levels by position.
 
 **Control:** the levels are in their own order.
+
+**Fix.** `write` refuses levels that are not in their grid's order, with every file untouched.
+
+**Test.** `test_a_state_whose_levels_are_reversed_is_not_written`.

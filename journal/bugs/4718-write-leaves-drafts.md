@@ -1,6 +1,6 @@
 # 4718. A killed `files.write` leaves a hidden copy of every member, which no later call removes
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the clients.
 
@@ -13,3 +13,7 @@ Status: open
 **Cause:** python/stratus/durable.py, `_drafts` and `_draft_of`: the names are random, and only a `finally` deletes them.
 
 **Control:** the first call is not killed.
+
+**Fix.** `write` first deletes earlier drafts of its own targets.
+
+**Test.** `test_a_write_removes_the_drafts_of_one_that_was_killed`.

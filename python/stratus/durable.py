@@ -6,6 +6,7 @@ its work done flushes all the same, since the call that did the work may have fa
 
 import contextlib
 import errno
+import glob
 import os
 import secrets
 import shutil
@@ -65,6 +66,14 @@ def replacing(paths: Sequence[Path]) -> Iterator[list[Path]]:
     """
     with _drafts([path.resolve() for path in paths]) as drafts:
         yield drafts
+
+
+def discard_drafts(paths: Sequence[Path]) -> None:
+    """Deletes what killed calls of `replacing` have left. No other may be writing these paths."""
+    for path in paths:
+        draft = _draft_of(path.resolve())
+        for left in draft.parent.glob(f"{glob.escape(draft.stem)}.{'[0-9a-f]' * 8}"):
+            _delete(left)
 
 
 def write(path: Path, content: bytes, mode: int = 0o666) -> None:

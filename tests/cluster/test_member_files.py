@@ -1,6 +1,7 @@
 """An ensemble goes from files like WRF's into a simulation and back, with heights by column."""
 
 import shutil
+import sys
 
 import matplotlib.pyplot as plt
 import netCDF4
@@ -10,7 +11,7 @@ import xarray as xr
 
 import stratus
 from bench.radar_letkf import Independent, radar_filter
-from stratus import MemberFiles, observations
+from stratus import MemberFiles, durable, observations
 from stratus.models import Kind, letkf
 
 SHAPE = (6, 20, 22)
@@ -195,3 +196,24 @@ def test_departures_go_by_a_tables_units_and_packing(cluster, name):
     for form in table, dict(table) | columns:
         found = observations.departures(sim, form)
         np.testing.assert_allclose(found[["omb", "height", "value"]], [[1, 3000, 31]], rtol=1e-5)
+
+
+def test_a_state_whose_levels_are_reversed_is_not_written(experiment):
+    files, before = MemberFiles(experiment.paths), contents(experiment.paths)
+    state = stratus.reference(letkf(5, 1, experiment.fields), files, until=0)
+    with pytest.raises(stratus.InvalidError, match="not in the order of the files"):
+        files.write(state.sortby("z", ascending=False))
+    assert contents(files.paths).identical(before)
+
+
+def test_a_write_removes_the_drafts_of_one_that_was_killed(experiment, tmp_path, monkeypatch):
+    files = MemberFiles(experiment.paths)
+    state = stratus.reference(letkf(5, 1, experiment.fields), files, until=0)
+    with monkeypatch.context() as killed:
+        killed.setattr(durable, "_delete", lambda _: None)
+        killed.setattr(durable, "flush_tree", sys.exit)
+        with pytest.raises(SystemExit):
+            files.write(state)
+    assert len([*tmp_path.rglob(".*")]) == 5
+    files.write(state)
+    assert not [*tmp_path.rglob(".*")]

@@ -11,7 +11,7 @@ import numpy as np
 
 from stratus.bounded_map import bounded_map
 from stratus.cached import cached_property
-from stratus.durable import replacing
+from stratus.durable import discard_drafts, replacing
 from stratus.errors import InvalidError
 from stratus.folder import StrPath, local_path
 from stratus.grid import Grid
@@ -20,7 +20,7 @@ from stratus.member_files import wrf, writing
 from stratus.member_files.places import Domain
 from stratus.member_files.spooled import SpooledField, Tiling
 from stratus.model import vectors
-from stratus.units import in_units
+from stratus.units import conversion, in_units
 
 
 class MemberFiles:
@@ -90,6 +90,8 @@ class MemberFiles:
                 f"There are {len(targets)} files, but the state has {dict(state.sizes)}."
             )
         self.check(_horizontal_grid(state))
+        _check_levels(state)
+        discard_drafts(targets)
         labels = [f"Member {number}, {target}" for number, target in enumerate(targets)]
         with replacing(targets) as drafts:
             writing.write({it: state[it].variable for it in names}, self.paths, drafts, labels)
@@ -178,6 +180,21 @@ def _horizontal_grid(state: Any) -> Grid:
         if name in state.variables
     }
     return Grid.from_metadata([state.sizes[it] for it in "yx"], [False, False], coordinates)
+
+
+def _check_levels(state: Any) -> None:
+    """Raises unless a state's levels are in its grid's order, which in the files is upwards."""
+    from stratus.client.coordinates import points_down
+
+    if "z" not in state.indexes:
+        return
+    z = state["z"]
+    falls = points_down(z) or conversion(z.attrs.get("units", "m"), "Pa")
+    if (np.diff(z) * z.attrs.get("spacing", -1 if falls else 1) <= 0).any():
+        raise InvalidError(
+            "The state's levels are not in the order of the files, from the ground up. Sort them "
+            'back, or give `state.drop_vars("z")` to write them as they come.'
+        )
 
 
 def _checked(name: str, values: np.ndarray, may_be_missing: bool) -> np.ndarray:
