@@ -1,6 +1,6 @@
 # 4720. After a `cancel`, up to six cycles of `observe` and `run(stop=)` return commits that lack their batch
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the core.
 
@@ -13,3 +13,7 @@ Without the cancel each cycle has its scan. That the *first* batch joins after t
 
 **Cause.** crates/ledger/src/simulations/statistics.rs: `has_new_input` (line 89) sees input that waits as far ahead as `started + 1`, but `run_with_stop` then begins the search at `newest + 1`, and `apply_stop_rule`
 (line 68) ends the run at a commit below `started`. `has_only_rules_input` then makes the repeat a no-op, although an unbooked batch has never been computed.
+
+**Fix.** A rule counts only from the iteration in which the last waiting input enters. The simulator's check of stops begins there too.
+
+**Test.** `test_a_rule_after_a_cancel_ends_no_run_before_its_batch_has_entered`.

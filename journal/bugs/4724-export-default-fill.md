@@ -1,6 +1,6 @@
 # 4724. An export whose cells hold 9.96921e36 is refused, or silently changed, when it starts a simulation
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the clients.
 
@@ -13,3 +13,7 @@ Status: open
 **Cause:** python/stratus/decoding.py, `_missing` (`may_default`), applies `_DEFAULT_FILLS` to every labelled float. client/fields.py `opened` ("taken bit for bit") strips an export's coding, but not this default.
 
 **Control:** land is 1e36.
+
+**Fix.** See 4504.
+
+**Test.** `test_a_commit_may_hold_the_default_fill_value_of_netcdf`.

@@ -177,6 +177,19 @@ def test_a_booking_from_before_a_rule_is_no_new_input(cluster, name):
     assert sim.run(30, stop=SETTLED).iteration == 10
 
 
+def test_a_rule_after_a_cancel_ends_no_run_before_its_batch_has_entered(cluster, name):
+    def batch_behind_started_iterations():
+        sim.run(10**6, wait=False)
+        sim.wait(sim.committed + 20)
+        sim.cancel()
+        ack = sim.assign({"t": 0})
+        return ack.first_iteration > sim.committed + 1 and sim.observe({"x": [0]})
+
+    sim = halving(cluster, name)
+    ack = next(filter(None, (batch_behind_started_iterations() for _ in range(100))))
+    assert sim.run(10**6, stop=SETTLED).iteration == ack.first_iteration + 7
+
+
 def test_a_run_that_anothers_rule_could_end_is_refused(cluster, name):
     sim = halving(cluster, name)
     sim.run(10**7, stop=stratus.Below("miss", -1), wait=False)

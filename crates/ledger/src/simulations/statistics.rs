@@ -68,7 +68,7 @@ impl Simulation {
     /// Ends the run at the newest commit if that commit meets the stop rule.
     pub(crate) fn apply_stop_rule(&mut self, newest: Iteration) {
         self.met_rule = self.met_rule.filter(|_| !self.has_input(newest));
-        if self.stops_at(&self.history[&newest].summary) {
+        if newest >= self.stop_from && self.stops_at(&self.history[&newest].summary) {
             (self.until, self.stopped_at, self.met_rule) = (newest, Some(newest), self.stop_rule);
             self.release_unwanted_records();
         }
@@ -85,9 +85,10 @@ impl Simulation {
         self.batches_before_rule == Some(self.next_sequence)
     }
 
-    /// Whether any input enters in the iterations that follow `commit` directly.
-    fn has_new_input(&self, commit: Iteration) -> bool {
-        (commit + 1..=self.started + 1).any(|iteration| self.has_input(iteration))
+    /// The last iteration in which input enters, of those after `commit` that have started or are
+    /// next. There are several after a cancel.
+    fn last_new_input(&self, commit: Iteration) -> Option<Iteration> {
+        (commit + 1..=self.started + 1).rfind(|&iteration| self.has_input(iteration))
     }
 }
 
@@ -125,7 +126,13 @@ impl Ledger {
         let newest = sim.committed.unwrap_or(0);
         // The first commit has statistics only if it was restored, or forked with no change.
         let record = sim.history.get(&newest).filter(|it| !it.summary.statistics.is_empty());
-        let newest_counts = record.is_some() && !sim.has_new_input(newest);
+        let new_input = sim.last_new_input(newest);
+        let newest_counts = record.is_some() && new_input.is_none();
+        // The repeat of a run that is under way must not depend on how far that has got.
+        let stop_from = match sim.stop_rule == Some(rule) {
+            true => sim.stop_from,
+            false => new_input.filter(|_| self.format() >= Format::V10).unwrap_or(0),
+        };
         let is_repeated =
             (newest_counts || sim.has_only_rules_input()) && sim.met_rule == Some(rule);
         if let Some(stop) = sim.stopped_at.filter(|&stop| is_repeated && stop <= until) {
@@ -157,9 +164,9 @@ impl Ledger {
         if newest == until {
             return Ok(until);
         }
-        sim.stop_rule = Some(rule);
+        (sim.stop_rule, sim.stop_from) = (Some(rule), stop_from);
         if !newest_counts {
-            return Ok(newest + 1);
+            return Ok(stop_from.clamp(newest + 1, until));
         }
         sim.apply_stop_rule(newest);
         Ok(newest)

@@ -31,6 +31,7 @@ struct SimulationSettings {
     readers: Vec<String>,
     until: Iteration,
     stop_rule: Option<StopRule>,
+    stop_from: Iteration,
     committed: Option<Iteration>,
     newest_statistic: Option<f64>,
     tags: BTreeMap<String, Iteration>,
@@ -56,6 +57,7 @@ impl Settings {
                     readers: sim.definition.readers.clone(),
                     until,
                     stop_rule,
+                    stop_from: sim.stop_from,
                     committed,
                     newest_statistic,
                     tags,
@@ -140,7 +142,8 @@ impl OpenCalls {
         }
         let meets = |rule: StopRule| new.newest_statistic.is_some_and(|value| value < rule.below);
         // A new commit that meets the stop rule lowers the goal, before the entry's commands apply.
-        let has_stopped = new.committed > old.committed && old.stop_rule.is_some_and(meets);
+        let counts = new.committed > old.committed && new.committed >= Some(old.stop_from);
+        let has_stopped = counts && old.stop_rule.is_some_and(meets);
         let goal = new.committed.filter(|_| has_stopped).unwrap_or(old.until);
         if goal != new.until {
             let is_raised_to = |until| until == new.until && until > goal;

@@ -61,6 +61,7 @@ impl World {
                     batches,
                     next_sequence,
                     stop_rule: sim.stop_rule,
+                    stop_from: sim.stop_from,
                     ..seen
                 },
             );
@@ -192,7 +193,8 @@ impl World {
     /// have raised the goal again, but no later iteration can have been opened.
     fn check_stop(&mut self, sim: &Simulation, seen: &Seen, iteration: Iteration) {
         let statistic = self.oracle.statistics[&sim.state(iteration)] as f64;
-        if seen.stop_rule.is_some_and(|rule| statistic < rule.below) {
+        if iteration >= seen.stop_from && seen.stop_rule.is_some_and(|rule| statistic < rule.below)
+        {
             self.marks.insert("a rule stopped a run");
             let has_stopped =
                 sim.committed == Some(iteration) && sim.started <= seen.started.max(iteration);

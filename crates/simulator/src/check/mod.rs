@@ -131,6 +131,7 @@ struct Seen {
     batches: Batches,
     next_sequence: u64,
     stop_rule: Option<StopRule>,
+    stop_from: Iteration,
 }
 
 /// All of a simulation's batches, by id.
