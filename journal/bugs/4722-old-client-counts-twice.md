@@ -1,6 +1,6 @@
 # 4722. The client of 1fa55793 is still served after the upgrade, and counts again a table that the new client has sent
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the operator's tools.
 
@@ -13,3 +13,7 @@ Status: open
   (client/connections.py:27; crates/http/src/client_version.rs:12, `MIN_VERSION`).
 - **Also:** the reverse slip (new client, nodes not yet upgraded, as in `stratus export` of step 2 after installing) ends in a bare `KeyError: 'identity'` (client/simulation.py:65; P67).
   Both releases call themselves 0.2.0, so `stratus status` and `build_info` cannot show who is not upgraded.
+
+**Fix.** The client states version 4. Version 3 is refused where its ids differ: for a table with no id. A client that meets nodes of 1fa55793 says so. The release's number is set when it is released.
+
+**Test.** `test_version_3_cannot_count_a_table_again_under_its_own_default_id`.

@@ -10,6 +10,8 @@ use crate::error::{Kind, Result};
 const HEADER: &str = "stratus-client";
 /// The oldest version that a node serves.
 const MIN_VERSION: u32 = 3;
+/// The oldest version whose ids for tables, which have this prefix, are today's.
+const TABLE_IDS: (u32, &str) = (4, "rows-");
 /// Version 2 states itself by this agent. Version 1, of Stratus 0.2.0, states nothing.
 const AGENT_OF_VERSION_2: &str = "stratus-python";
 const HASH_DIGITS: usize = 32;
@@ -25,17 +27,27 @@ pub(crate) fn check(headers: &HeaderMap) -> Result<()> {
 }
 
 /// Refuses a batch with no version, if its path is one that version 1 makes: the simulation's id,
-/// and a hash or `file#row`.
+/// and a hash or `file#row`. Also refuses the id that an older version makes for a table.
 pub(crate) fn check_batch(headers: &HeaderMap, simulation: &str, id: &str) -> Result<()> {
-    let is_hash = id.len() == HASH_DIGITS && id.bytes().all(|it| it.is_ascii_hexdigit());
+    let hash = id.strip_prefix(TABLE_IDS.1).and_then(|rest| rest.split('-').next());
+    if hash.is_some_and(is_hash) && stated(headers)?.is_some_and(|it| it < TABLE_IDS.0) {
+        return Err(Kind::Conflict.with_message(
+            "this client gives tables other ids than the cluster's release, and could count rows \
+             twice; upgrade the client, or give the batch an id",
+        ));
+    }
     let is_part = id.rsplit_once('#').is_some_and(|(_, row)| row.parse::<u64>().is_ok());
-    if simulation.starts_with('~') && (is_hash || is_part) && stated(headers)?.is_none() {
+    if simulation.starts_with('~') && (is_hash(id) || is_part) && stated(headers)?.is_none() {
         return Err(Kind::Conflict.with_message(format!(
             "the client of Stratus 0.2.0 makes ids such as {id:?}, and could count rows twice; \
              upgrade the client. Any other program can send 'Stratus-Client: {MIN_VERSION}'"
         )));
     }
     Ok(())
+}
+
+fn is_hash(text: &str) -> bool {
+    text.len() == HASH_DIGITS && text.bytes().all(|it| it.is_ascii_hexdigit())
 }
 
 fn stated(headers: &HeaderMap) -> Result<Option<u32>> {
