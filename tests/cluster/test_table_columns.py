@@ -174,3 +174,10 @@ def test_the_centres_of_the_edge_cells_are_on_the_grid(sim):
     latitude, longitude = (it.ravel() for it in GRID.latitude_longitude())
     table = pd.DataFrame({"latitude": latitude, "longitude": longitude})
     assert sim.observe(table.assign(kind="T", height=0.0, value=1.0)).rows == 25
+
+
+def test_a_table_with_times_in_steps_is_found_under_its_id_of_format_9(sim, monkeypatch):
+    seen = np.array([1, 2], "M8[30s]")
+    ack = sim.observe({**TABLE, "seen": seen.view("M8[s]")})
+    monkeypatch.setattr("stratus.client.sending.is_from_earlier_release", bool)
+    assert sim.observe({**TABLE, "seen": seen}) == ack

@@ -4,8 +4,9 @@ import contextlib
 import hashlib
 import json
 import random
+import re
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 from urllib.parse import urlencode
 
@@ -22,6 +23,8 @@ MAX_ATTEMPTS = 6
 #: The longest wait after such an attempt, in times its own length.
 BACKOFF_ATTEMPTS = 4
 DISCARD_TIMEOUT_S = 2.0
+#: The smallest share that is never empty.
+LAST_PIECE = (2**32 - 1, 2**32)
 
 _NAMING = ProcessLock()
 
@@ -55,11 +58,7 @@ class DefaultIds:
             count = self._counts[name] = self._counts.get(name, 0) + (id is None)
         try:
             if id is None and exists(new := f"{name}-{count}"):
-                raise errors.ConflictError(
-                    "The simulation has an assignment of these values from another handle. If this "
-                    f"repeats it, as in a script that runs again, give id={new!r}. If it is a new "
-                    "one, give it an id of its own."
-                )
+                raise _may_be_repeat(new)
         except BaseException:
             with _NAMING:
                 self._counts[name] -= self._counts[name] == count
@@ -69,6 +68,40 @@ class DefaultIds:
         except BaseException:
             self._unsettled.setdefault(name, []).append(id or new)
             raise
+
+
+def check_random_ids(
+    transport: Transport,
+    path: str,
+    cells: Initial,
+    source: str,
+    at: int | None,
+    stored: Iterable[Ack],
+) -> None:
+    """Raises if one of `stored` has these values under a random id, as earlier releases gave."""
+    for ack in stored:
+        if ack.is_assignment and re.fullmatch("[0-9a-f]{32}", ack.id):
+            try:
+                # The repeat of a share is compared by its source alone, and changes nothing.
+                send(
+                    transport, f"{path}/assignments/{ack.id}", cells, source, at, LAST_PIECE, False
+                )
+            except errors.ConflictError:
+                continue
+            raise _may_be_repeat(ack.id)
+
+
+def _may_be_repeat(id: str) -> errors.ConflictError:
+    return errors.ConflictError(
+        "The simulation has an assignment of these values from another handle. If this "
+        f"repeats it, as in a script that runs again, give id={id!r}. If it is a new "
+        "one, give it an id of its own."
+    )
+
+
+def _query(cells: Initial, source: str) -> str:
+    member = {} if cells.member is None else {"member": cells.member}
+    return "?" + urlencode({"fields": ",".join(cells.names), "source": source, **member})
 
 
 def send(
@@ -86,8 +119,7 @@ def send(
     The cluster joins only pieces that have the same `source`, so
     clients that disagree cannot commit a mixture.
     """
-    query = "?" + urlencode({"fields": ",".join(cells.names), "source": source})
-    query += "" if cells.member is None else f"&member={cells.member}"
+    query = _query(cells, source)
     listed = transport.json("GET", f"{path}/pieces{query}", kind="pieces")["pieces"]
     if not (pieces := share_of(listed, part)):
         return None

@@ -36,6 +36,16 @@ def default_id(columns: Mapping[str, Any]) -> str:
     return PREFIX + whole.hexdigest()[:32]
 
 
+def id_in_format_9(columns: Mapping[str, Any]) -> str:
+    """The id that storage format 9 has for them. It ignored the 30 in a unit such as 30 s."""
+    misread = {}
+    for name, column in columns.items():
+        is_time = isinstance(column, np.ndarray) and column.dtype.kind in "mM"
+        if is_time and (unit := np.datetime_data(column.dtype)[0]) in _PER_SECOND:
+            misread[name] = column.view(f"{column.dtype.str[:3]}[{unit}]")
+    return default_id({**columns, **misread})
+
+
 def spelt_values(columns: Mapping[str, Any]) -> dict[str, Any]:
     """The values of those columns that only spell numbers or dates, as text or as decimals."""
     found = {name: _spelt(column) for name, column in columns.items()}

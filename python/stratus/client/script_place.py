@@ -71,6 +71,16 @@ class ScriptPlace:
             has_input = any(self.commit < it <= until for it in self._resent.copy().values())
             self.commit, self._met = until, None if has_input else self._met
 
+    def next_inputs(self, get: Get, at: int | None) -> Iterator[Ack]:
+        """What the first run sent from this place on, up to iteration `at` or else the next."""
+
+        def end(commit: int) -> int:
+            found = (it["sequences"][1] for it in _history(get, "commits", commit, commit + 1))
+            return next(found, self._old_batches)
+
+        sent = _history(get, "batches", end(self.commit), end(at or self.commit + 1))
+        return map(Ack.from_json, sent)
+
     def finished_run(self, get: Get, until: int, stop: Below) -> dict[str, Any] | None:
         """The answer to a run with a rule from this place, if the history has its last commit."""
         self._has_had_rule, resent = True, self._resent.copy()

@@ -14,7 +14,7 @@ from urllib.parse import urlencode
 from stratus import binary, errors
 from stratus.bounded_map import bounded_map
 from stratus.client import batches, kinds
-from stratus.client.batch_ids import default_id, spelt_values
+from stratus.client.batch_ids import default_id, id_in_format_9, spelt_values
 from stratus.client.column_types import usable_types
 from stratus.client.columns import with_ranges_applied
 from stratus.client.connections import body_bytes
@@ -157,7 +157,7 @@ class Sender:
             is_shorter = columns.keys() != kept.keys()
             with contextlib.suppress(errors.InvalidError):
                 before = batches.all_columns(self._as_in_format_9(file, whole), body, *model)
-                former.append(FormerId(default_id(before) + suffix, is_ambiguous=is_shorter))
+                former.append(FormerId(id_in_format_9(before) + suffix, is_ambiguous=is_shorter))
         if not suffix:
             own_id, old_body = batches.content_id(body), batches.undecoded(adapted, *model)
             old_id = batches.content_id(old_body) if old_body else own_id
