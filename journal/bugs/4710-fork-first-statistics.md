@@ -1,6 +1,6 @@
 # 4710. A fork's first commit has no statistics, so a stop rule that it meets does not stop the fork
 
-Status: current
+Status: not built
 
 **Who found it.** An outside test of the clients.
 
@@ -14,6 +14,4 @@ Status: current
 
 **Control:** the parent is run.
 
-**Fix.** A fork with the same model, seed and batches keeps the statistics of its first commit. Any other must not: its rule would end it before the change had any effect.
-
-**Test.** `test_a_fork_that_changes_nothing_has_the_statistics_of_its_first_commit`.
+**Why it stays.** Keeping the statistics in an unchanged fork was built, and undone. The recorded folders of formats 6, 8 and 9 all require a new fork's first commit to list none, as their releases did. The fork has not computed that commit, and `stratus.reference(..., start=k, stop=rule)` does not stop at `k` either, so the fork equals its reference. The manual now says that a first commit has no statistics.

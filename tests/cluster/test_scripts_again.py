@@ -67,7 +67,7 @@ def test_a_rule_before_the_first_batch_gives_its_commit_again(cluster, name, is_
         sim, base = halving(cluster, name), 0
         if is_fork:
             sim.observe({"x": [3]})
-            sim = sim.fork(f"{name}-fork", base := int(sim.run(10).iteration), seed=1)
+            sim = sim.fork(f"{name}-fork", base := int(sim.run(10).iteration))
         yield int(sim.run(base + 5, stop=SETTLED).iteration) - base
         sim.observe({"x": [0]})
         yield int(sim.run(1000, stop=SETTLED).iteration) - base
@@ -96,15 +96,6 @@ def test_cycles_on_a_fork_give_their_commits_again(cluster, name, options):
     first = list(script())
     assert np.diff(first).tolist() == [8, 8]
     assert list(script()) == first
-
-
-def test_a_fork_that_changes_nothing_has_the_statistics_of_its_first_commit(cluster, name):
-    parent = halving(cluster, name)
-    parent.observe({"x": [0]})
-    parent.run(8)
-    fork = parent.fork(f"{name}-fork")
-    assert fork.statistics().miss.values.tolist() == [2**-7]
-    assert fork.run(1000, stop=SETTLED).iteration == 8
 
 
 def test_a_program_that_only_runs_takes_in_what_another_sends(cluster, name):

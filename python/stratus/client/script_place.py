@@ -91,10 +91,9 @@ class ScriptPlace:
             return None
         if self._met and self._met[0] == stop and self._met[1] <= until:
             return status | {"stop_from": self._met[1]}
-        has_input = self.commit + 1 in resent.values()
+        has_input = self.commit == self._first_commit or self.commit + 1 in resent.values()
         for commit in _history(get, "commits", self.commit + has_input, min(until, last) + 1):
-            is_met = self._counts(get, commit, stop, status["first_sequence"])
-            if is_met or commit["iteration"] == until:
+            if (is_met := stop.is_met(commit["statistics"])) or commit["iteration"] == until:
                 self.commit = commit["iteration"]
                 self._met = (stop, self.commit) if is_met else None
                 return status | {"stop_from": self.commit}
@@ -116,15 +115,6 @@ class ScriptPlace:
         if not status["has_cycles"] and (not resent or newest + 1 in (entry, *later)):
             return None
         return min(newest, entry - 1)
-
-    def _counts(self, get: Get, commit: dict[str, Any], stop: Below, inherited: int) -> bool:
-        """Whether a commit meets a rule. The script's own does not if inherited input follows."""
-        if not (commit["statistics"] and stop.is_met(commit["statistics"])):
-            return False
-        if commit["iteration"] > self.commit:
-            return True
-        batches = _history(get, "batches", commit["sequences"][0], inherited)
-        return all(it["first_iteration"] != self.commit + 1 for it in batches)
 
 
 def warn_of_repeat(name: str, kept: str) -> None:

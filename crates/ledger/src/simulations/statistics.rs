@@ -124,7 +124,7 @@ impl Ledger {
             return Err(Error::Invalid("a stop rule needs a statistic and a threshold".into()));
         }
         let newest = sim.committed.unwrap_or(0);
-        // The first commit has statistics only if it was restored, or forked with no change.
+        // The first commit has statistics only if it was restored.
         let record = sim.history.get(&newest).filter(|it| !it.summary.statistics.is_empty());
         let new_input = sim.last_new_input(newest);
         let newest_counts = record.is_some() && new_input.is_none();
