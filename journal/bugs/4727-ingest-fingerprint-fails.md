@@ -1,6 +1,6 @@
 # 4727. If the client's fingerprint process is killed, files that are ingested through another folder silently count twice
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the clients.
 
@@ -13,3 +13,7 @@ Status: open
 **Cause:** python/stratus/client/sending.py:359-361 (`_fingerprint`) gives None for an OSError or any exit status, and `_has_rows` reads None as "other rows".
 
 **Control:** nothing is killed.
+
+**Fix.** A comparison that could not be made raises, unless a node is about to make it.
+
+**Test.** `test_a_comparison_that_is_killed_makes_no_file_count_again`.

@@ -87,6 +87,29 @@ def test_a_file_that_has_lost_its_last_batches_is_a_conflict(simulation, tmp_pat
         simulation.ingest(path, batch_rows=1)
 
 
+@pytest.mark.parametrize("folder", ["day", ""])
+def test_a_lone_first_batch_of_another_size_does_not_count_again(simulation, tmp_path, folder):
+    (tmp_path / "day").mkdir()
+    TABLE.to_parquet(tmp_path / "day/a.parquet")
+    simulation.observe(TABLE[:1], id="a.parquet")
+    with pytest.raises(stratus.ConflictError, match="give batch_rows=1"):
+        simulation.ingest(tmp_path / folder)
+    simulation.ingest(tmp_path / folder, batch_rows=1)
+    assert outcome(simulation) == (4, RESULT)
+
+
+def test_a_comparison_that_is_killed_makes_no_file_count_again(simulation, tmp_path, monkeypatch):
+    (tmp_path / "all/day").mkdir(parents=True)
+    TABLE.to_parquet(tmp_path / "all/day/a.parquet")
+    simulation.ingest(tmp_path / "all/day")
+    (killed := tmp_path / "killed").write_text("#!/bin/sh\nkill -9 $$\n")
+    killed.chmod(0o755)
+    with monkeypatch.context() as patch, pytest.raises(stratus.LaunchError, match="Signal 9"):
+        patch.setattr("stratus.binary.path", lambda: killed)
+        simulation.ingest(tmp_path / "all")
+    assert outcome(simulation) == (4, RESULT)
+
+
 def test_each_file_of_a_folder_is_taken_or_named(simulation, tmp_path):
     (deep := tmp_path / "2026" / "05").mkdir(parents=True)
     TABLE[:1].to_parquet(tmp_path / "a.PARQUET")

@@ -11,7 +11,7 @@ it has, and its gaps are filled. It may also have a stored batch with its name a
 import itertools
 import re
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any, NamedTuple
 
 import pyarrow as pa
@@ -78,6 +78,19 @@ class Division:
     is_half_sent: bool = False
     #: The starts of the new batches whose sizes the first batch does not fix.
     gaps: Collection[int] = ()
+
+    @property
+    def other_size(self) -> int | None:
+        """The rows of the stored first batch, if they are fewer than this division gives it."""
+        own = [*self.starts[1:2], self.rows.count][0]
+        return rows if self.known and 0 < (rows := self.known.ack.sent_rows) < own else None
+
+    def rows_of_known(self) -> Any:
+        """The file's rows that the stored first batch has, if that is this file's."""
+        cut = (
+            replace(self, starts=[0, size, *self.starts[1:]]) if (size := self.other_size) else self
+        )
+        return next(cut.batches())[1]
 
     def batches(self) -> Iterator[tuple[int, Any]]:
         """Each batch with its first row's number. The file is read a batch at a time."""

@@ -251,6 +251,11 @@ class Sender:
             # Files claim in the order of their listing, so that all clients agree.
             file = next((it for it in sent if listed.claim(it.name)), None)
             file = file or under(listed.unclaimed_name())
+            if (size := file.other_size) and self._has_rows(file.known, file.rows_of_known()):
+                raise errors.ConflictError(
+                    f"{file.name} was first sent with other values: only its first {size} rows. It "
+                    f"has grown, or a call was interrupted. To add the rest, give batch_rows={size}."
+                )
             if file.is_half_sent:
                 self._compare_stored(file)
             yield from self._jobs_of_file(file)
@@ -265,7 +270,7 @@ class Sender:
             # Another file may have that name.
             with contextlib.suppress(errors.ConflictError):
                 found = division(rows, name, sizes, self.find, parts)
-                if self._has_rows(found.known, next(found.batches())[1]):
+                if self._has_rows(found.known, found.rows_of_known()):
                     sent.append(found)
         under = cache(lambda name: division(rows, name, sizes, self.find, parts))
         if not sent:
@@ -356,7 +361,12 @@ class Sender:
         return old.ack
 
     def _is_same(self, known: Known, batch: Batch) -> bool:
-        return self._booking.fits(known.ack) and known.fingerprint == self._fingerprint(batch.body)
+        """False if that cannot be told here. A node then compares the upload."""
+        with contextlib.suppress(errors.LaunchError):
+            return self._booking.fits(known.ack) and known.fingerprint == self._fingerprint(
+                batch.body
+            )
+        return False
 
     def _fingerprint(self, body: batches.Pieces) -> str | None:
         """The hash that a node would make of a table's rows, or `None` if it would refuse them."""
@@ -371,8 +381,15 @@ class Sender:
         given = b"".join([json.dumps(target).encode(), b"\n", *body])
         try:
             done = subprocess.run([binary.path(), "fingerprint"], input=given, capture_output=True)
-        except (errors.LaunchError, OSError):
-            return None
+        except OSError as error:
+            raise errors.LaunchError(
+                f"Cannot compare a table with a stored batch: {error}"
+            ) from error
+        if done.returncode < 0:
+            raise errors.LaunchError(
+                f"Signal {-done.returncode} ended the process that compares a table with a stored "
+                "batch. Try again."
+            )
         return None if done.returncode else done.stdout.decode().strip()
 
 
