@@ -1,6 +1,6 @@
 # 4732. A classic NetCDF file that is cut short starts a simulation with zeros, if its variables are given in a dict
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the clients.
 
@@ -13,3 +13,7 @@ Status: open
 **Cause:** python/stratus/netcdf.py, `require_whole_source`, checks only a Dataset, although each DataArray has `encoding['source']` too.
 
 **Control:** the Dataset is renamed, and is refused.
+
+**Fix.** The source of each field is checked, and not only a Dataset's.
+
+**Test.** `test_a_variable_of_a_classic_file_that_is_cut_short_is_refused`.

@@ -98,7 +98,11 @@ def require_whole(path: Path) -> None:
 
 def require_whole_source(dataset: Any) -> None:
     """Raises if xarray opened this from a classic file that is cut short."""
-    source = dataset.encoding.get("source") if hasattr(dataset, "data_vars") else None
+    source = (
+        dataset.encoding.get("source")
+        if hasattr(dataset, "dims") and hasattr(dataset, "encoding")
+        else None
+    )
     try:
         if isinstance(source, str) and os.access(source, os.R_OK) and Path(source).is_file():
             require_whole(Path(source))

@@ -456,3 +456,27 @@ def test_every_dataset_of_a_state_starts_a_simulation_on_its_grid(cluster, name,
     sources = sim.export(tmp_path / "backup"), sim.read([0]).isel(iteration=0)
     for number, source in enumerate([*sources, stratus.reference(model, {"t": 1}, grid=grid)]):
         assert cluster.simulation(f"{name}-{number}", model, source).grid == grid
+
+
+def test_a_variable_of_a_classic_file_that_is_cut_short_is_refused(tmp_path):
+    xr.Dataset({"T2": ("x", np.ones(99))}).to_netcdf(
+        path := tmp_path / "a.nc", format="NETCDF3_64BIT"
+    )
+    os.truncate(path, path.stat().st_size - 16)
+    with xr.open_dataset(path) as file, pytest.raises(stratus.InvalidError, match="Cannot read"):
+        stratus.reference(still({"t": "f8"}), {"t": file.T2})
+
+
+def test_members_that_only_an_attribute_labels_are_not_exchanged(cluster, name):
+    one, other = (
+        cluster.simulation(
+            f"{name}-{it}",
+            still({"t": ("f8", 3)}),
+            {"t": xr.DataArray([[1, 2, 3]], {"member": [*it]}, ("x", "member"))},
+        )
+        for it in ("abc", "cba")
+    )
+    served = xr.open_zarr(one.url(), storage_options=cluster.storage_options)
+    with pytest.raises(stratus.InvalidError, match="has no coordinate"):
+        other.assign(served)
+    assert one.assign(served).first_iteration == 1

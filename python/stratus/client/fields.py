@@ -126,6 +126,7 @@ def plain(source: Any, model: Declaration) -> dict[str, Any]:
     fields = {}
     for name in _names(model, source):
         given = source if name in source else model.defaults
+        require_whole_source(given[name])
         fields[name], units = split_units(_supported(name, given[name]))
         attributes = model.attributes.get(name, {})
         dtype = vectors.numpy_type(model.state[name]).base

@@ -294,6 +294,7 @@ class Initial:
             self._exports.check(source, whole)
         fills = {name: fields.zarr_fill(field) for name, field in whole.items()}
         self.labels.learn(whole, self._model.state)
+        self.labels.check_stated(source, whole, self._model.state)
         for name, declared in self._model.state.items():
             field = unchunked(whole[name]) if may_copy else whole[name]
             if size := vectors.size_of(declared):

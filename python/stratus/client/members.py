@@ -52,6 +52,26 @@ class Labels:
             if size := vectors.size_of(declared):
                 self._order(name, fields[name], size)
 
+    def check_stated(
+        self, source: Any, fields: Mapping[str, Any], types: Mapping[str, str]
+    ) -> None:
+        """Raises if a Dataset's attribute alone gives its members another order, as a URL's can."""
+        stated = Labels.from_metadata({"attributes": getattr(source, "attrs", {})})._by_size
+        for name, declared in types.items():
+            size = vectors.size_of(declared) or 0
+            own, wanted = stated.get(size, []), self._by_size.get(size, [])
+            if own == wanted or {*own} != {*wanted} or not hasattr(field := fields[name], "coords"):
+                continue
+            if (
+                field.ndim
+                and (dimension := _member_dimension(name, field, size)) not in field.coords
+            ):
+                raise InvalidError(
+                    f"`{name}` has no coordinate `{dimension}`, but is from a state with the members "
+                    f"{own}, and this one's are {wanted}. Give it that coordinate, or use "
+                    "`drop_attrs(deep=False)` to take them by position."
+                )
+
     def aligned(self, name: str, field: Any, size: int) -> Any:
         """A vector field, with its members in the simulation's order if they have labels."""
         if hasattr(field, "iloc"):
