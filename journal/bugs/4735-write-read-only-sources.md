@@ -1,6 +1,6 @@
 # 4735. `files.write(state, to=...)` fails if the first guess is read-only
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the clients.
 
@@ -13,3 +13,7 @@ Status: open
 **Cause:** python/stratus/member_files/writing.py:49: `shutil.copy` gives the draft the source's mode, and the draft is then opened with `r+`.
 
 **Control:** the files have mode 0644.
+
+**Fix.** A draft is writable by its owner. A target that is read-only is refused by its own name.
+
+**Test.** `test_the_copies_of_a_read_only_first_guess_can_be_written`.

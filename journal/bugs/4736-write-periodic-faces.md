@@ -1,6 +1,6 @@
 # 4736. On a periodic axis, `files.write` gives the first and the last face different values, although they are one face
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the clients.
 
@@ -13,3 +13,7 @@ Status: open
 **Cause:** python/stratus/member_files/updates.py:71 always pads the change with `edge`, and ignores the state's `stratus_periodic`.
 
 **Control:** an inner column is changed.
+
+**Fix.** The change wraps round the state's periodic axes.
+
+**Test.** `test_the_first_and_last_face_of_a_periodic_axis_get_one_change`.

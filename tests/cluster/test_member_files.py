@@ -217,3 +217,23 @@ def test_a_write_removes_the_drafts_of_one_that_was_killed(experiment, tmp_path,
     assert len([*tmp_path.rglob(".*")]) == 5
     files.write(state)
     assert not [*tmp_path.rglob(".*")]
+
+
+def test_the_copies_of_a_read_only_first_guess_can_be_written(experiment, tmp_path):
+    files = MemberFiles(experiment.paths)
+    for path in files.paths:
+        path.chmod(0o444)
+    state = stratus.reference(letkf(5, 1, experiment.fields), files, until=0)
+    files.write(state, to=(copies := [tmp_path / f"analysis-{it}.nc" for it in range(5)]))
+    assert {it.stat().st_mode & 0o777 for it in copies} == {0o644}
+
+
+def test_the_first_and_last_face_of_a_periodic_axis_get_one_change(experiment):
+    files, before = MemberFiles(experiment.paths), contents(experiment.paths)
+    model = stratus.Model({"U": ("f4", 5)})
+    model.aggregate(lambda cell, total: None)
+    state = stratus.reference(model, files, periodic=(False, False, True))
+    state.U[:, :, -1] += 1
+    files.write(state)
+    change = (contents(files.paths).U - before.U).values
+    np.testing.assert_allclose(change[..., [0, -2, -1]], 0.5, atol=1e-4)

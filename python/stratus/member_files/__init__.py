@@ -11,6 +11,7 @@ import numpy as np
 
 from stratus.bounded_map import bounded_map
 from stratus.cached import cached_property
+from stratus.client.coordinates import periodic_axes, points_down
 from stratus.durable import discard_drafts, replacing
 from stratus.errors import InvalidError
 from stratus.folder import StrPath, local_path
@@ -91,10 +92,14 @@ class MemberFiles:
             )
         self.check(_horizontal_grid(state))
         _check_levels(state)
+        if locked := [it for it in targets if it.exists() and not os.access(it, os.W_OK)]:
+            raise InvalidError(f"{locked[0]} is read-only. Give other paths in `to`.")
         discard_drafts(targets)
         labels = [f"Member {number}, {target}" for number, target in enumerate(targets)]
         with replacing(targets) as drafts:
-            writing.write({it: state[it].variable for it in names}, self.paths, drafts, labels)
+            fields = {it: state[it].variable for it in names}
+            periodic = periodic_axes(state, [state.sizes[it] for it in "yx"])
+            writing.write(fields, self.paths, drafts, labels, periodic)
 
     def fields(self, state: Mapping[str, str], missing: Collection[str]) -> dict[str, Any]:
         """The fields of a model's `state` that the files have. Those in `missing` may have NaN.
@@ -184,8 +189,6 @@ def _horizontal_grid(state: Any) -> Grid:
 
 def _check_levels(state: Any) -> None:
     """Raises unless a state's levels are in its grid's order, which in the files is upwards."""
-    from stratus.client.coordinates import points_down
-
     if "z" not in state.indexes:
         return
     z = state["z"]

@@ -1,7 +1,7 @@
 """What an analysis at the cells' centres means for the variables of WRF's files."""
 
 import hashlib
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Sequence
 
 import numpy as np
 
@@ -34,7 +34,7 @@ def fixed_faces(members: Iterable[wrf.Variable]) -> np.ndarray:
 
 
 def updated(
-    old: wrf.Variable, analysis: np.ndarray, is_fixed: np.ndarray | None
+    old: wrf.Variable, analysis: np.ndarray, is_fixed: np.ndarray | None, periodic: Sequence[bool]
 ) -> tuple[wrf.Variable, np.ndarray] | None:
     """The variable with the analysis, and which of its values that changes, if any."""
     # A field of the surface is analysed with the lowest level.
@@ -43,7 +43,7 @@ def updated(
     if old.staggered and old.analysis is None and old.mark and old.mark == _mark(new, old.values):
         return old._replace(analysis=new), np.zeros(old.values.shape, bool)
     if old.staggered:
-        centres, new = new, _change_at_faces(old, new)
+        centres, new = new, _change_at_faces(old, new, periodic)
         new[is_fixed] = 0
         new += old.values
         new = new.astype(np.result_type(old.values, "f4"), copy=False)
@@ -57,7 +57,9 @@ def _mark(analysis: np.ndarray, faces: np.ndarray) -> str:
     return digest.hexdigest()[:16]
 
 
-def _change_at_faces(old: wrf.Variable, analysis: np.ndarray) -> np.ndarray:
+def _change_at_faces(
+    old: wrf.Variable, analysis: np.ndarray, periodic: Sequence[bool]
+) -> np.ndarray:
     kind = np.result_type(analysis, old.values, "f4")
     change = wrf.midpoints(old.values, old.staggered).astype(analysis.dtype, copy=False)
     change = np.subtract(analysis, change, dtype=kind)
@@ -67,8 +69,10 @@ def _change_at_faces(old: wrf.Variable, analysis: np.ndarray) -> np.ndarray:
         np.subtract(analysis, old.analysis.astype(analysis.dtype, copy=False), out=change)
         change[is_kept] = 0
     change[~np.isfinite(change)] = 0
-    edges = [(int(axis in old.staggered),) * 2 for axis in range(change.ndim)]
-    change = np.pad(change, edges, "edge")
+    wraps = [False, *periodic][-change.ndim :]
+    for axis in old.staggered:
+        edges = [(int(it == axis),) * 2 for it in range(change.ndim)]
+        change = np.pad(change, edges, "wrap" if wraps[axis] else "edge")
     return wrf.midpoints(change, old.staggered)
 
 

@@ -6,6 +6,7 @@ threads copy the files, fetch the analysis and compute the new values.
 
 import contextlib
 import shutil
+import stat
 from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -32,9 +33,16 @@ MAX_FETCHED_MEMBERS = 16
 
 
 def write(
-    fields: Mapping[str, Any], sources: Sequence[Path], drafts: Sequence[Path], labels: list[str]
+    fields: Mapping[str, Any],
+    sources: Sequence[Path],
+    drafts: Sequence[Path],
+    labels: list[str],
+    periodic: Sequence[bool],
 ) -> None:
-    """Copies each source to its draft, and writes that member of `fields`, which are Variables."""
+    """Copies each source to its draft, and writes that member of `fields`, which are Variables.
+
+    `periodic` says whether y and x wrap round.
+    """
     sizes = [field.nbytes // len(drafts) for field in fields.values()]
     held = max(sum(sizes), MIN_HELD_BYTES) // max(sizes)
     step = min(max((held - COPIES) // FETCHES, 1), MAX_FETCHED_MEMBERS)
@@ -47,6 +55,7 @@ def write(
     def copy(source: Path, draft: Path, label: str) -> None:
         with wrf.labelled(label):
             shutil.copy(source, draft)
+            draft.chmod(draft.stat().st_mode | stat.S_IWUSR)
 
     def fetch(part: tuple[range, str]) -> np.ndarray:
         group, name = part
@@ -64,7 +73,7 @@ def write(
 
     def update(job: tuple[int, wrf.Variable, np.ndarray]) -> tuple[int, str, Any]:
         number, old, analysis = job
-        return number, old.name, updates.updated(old, analysis, fixed.get(old.name))
+        return number, old.name, updates.updated(old, analysis, fixed.get(old.name), periodic)
 
     fetched = bounded_map(fetch, parts, 2 if may_fetch_ahead else 1, ahead=1)
     jobs = (
