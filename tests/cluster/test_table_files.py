@@ -104,9 +104,10 @@ def test_a_comparison_that_is_killed_makes_no_file_count_again(simulation, tmp_p
     simulation.ingest(tmp_path / "all/day")
     (killed := tmp_path / "killed").write_text("#!/bin/sh\nkill -9 $$\n")
     killed.chmod(0o755)
-    with monkeypatch.context() as patch, pytest.raises(stratus.LaunchError, match="Signal 9"):
-        patch.setattr("stratus.binary.path", lambda: killed)
+    monkeypatch.setattr("stratus.binary.path", lambda: killed)
+    with pytest.raises(stratus.LaunchError, match="Signal 9"):
         simulation.ingest(tmp_path / "all")
+    monkeypatch.undo()
     assert outcome(simulation) == (4, RESULT)
 
 

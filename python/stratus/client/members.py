@@ -67,7 +67,7 @@ class Labels:
                 and (dimension := _member_dimension(name, field, size)) not in field.coords
             ):
                 raise InvalidError(
-                    f"`{name}` has no coordinate `{dimension}`, but is from a state with the members "
+                    f"`{name}` has no coordinate `{dimension}`, but its state had the members "
                     f"{own}, and this one's are {wanted}. Give it that coordinate, or use "
                     "`drop_attrs(deep=False)` to take them by position."
                 )

@@ -254,7 +254,7 @@ class Sender:
             if (size := file.other_size) and self._has_rows(file.known, file.rows_of_known()):
                 raise errors.ConflictError(
                     f"{file.name} was first sent with other values: only its first {size} rows. It "
-                    f"has grown, or a call was interrupted. To add the rest, give batch_rows={size}."
+                    f"has grown, or a call was interrupted. For the rest, give batch_rows={size}."
                 )
             if file.is_half_sent:
                 self._compare_stored(file)
