@@ -1,6 +1,6 @@
 # 4739. A new file in a partition is silently dropped, if an earlier file had its name and readings
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the clients.
 
@@ -13,3 +13,7 @@ Status: open
 **Cause:** python/stratus/client/listing.py, `_with_aliases`, makes every ending of the path an alias, also those that cut off a partition, which that file can never have had. `claims` lasts only for one call.
 
 **Control:** the second file has another name.
+
+**Fix.** A file's other names are only those that some call could have given it.
+
+**Test.** `test_a_file_in_a_partition_is_not_taken_for_one_outside_it`.

@@ -1,6 +1,6 @@
 # 4740. A file that equals another's first batch takes that file's id, whose later rows then count twice
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the clients.
 
@@ -13,3 +13,7 @@ Status: open
 **Cause:** python/stratus/client/sending.py, `_divisions`, compares only `next(found.batches())` before a file takes a stored name.
 
 **Control:** the parent folder is ingested first.
+
+**Fix.** 4506 ends it: a file with fewer rows than were stored is not that file. One with the same first batch and other rows after it stays a conflict, since it may be the stored file, changed.
+
+**Test.** `test_a_file_that_equals_anothers_first_batch_does_not_take_its_id`.

@@ -111,6 +111,23 @@ def test_a_comparison_that_is_killed_makes_no_file_count_again(simulation, tmp_p
     assert outcome(simulation) == (4, RESULT)
 
 
+def test_a_file_in_a_partition_is_not_taken_for_one_outside_it(simulation, tmp_path):
+    for folder in tmp_path, tmp_path / "site=2":
+        folder.mkdir(exist_ok=True)
+        TABLE.to_parquet(folder / "a.parquet")
+        simulation.ingest(folder)
+    assert [ack.id for ack in simulation.batches()] == ["a.parquet", "site=2/a.parquet"]
+
+
+def test_a_file_that_equals_anothers_first_batch_does_not_take_its_id(simulation, tmp_path):
+    for folder, rows in ("0", 2), ("1", 4):
+        (tmp_path / folder).mkdir()
+        TABLE[:rows].to_parquet(tmp_path / folder / "a.parquet")
+    for folder in tmp_path / "1", tmp_path:
+        simulation.ingest(folder, batch_rows=2)
+    assert outcome(simulation) == (6, RESULT)
+
+
 def test_each_file_of_a_folder_is_taken_or_named(simulation, tmp_path):
     (deep := tmp_path / "2026" / "05").mkdir(parents=True)
     TABLE[:1].to_parquet(tmp_path / "a.PARQUET")
