@@ -39,6 +39,18 @@ def test_a_run_goes_on_when_the_first_rack_is_destroyed(racks):
         assert_same_bits(sim.run(5), case.expected(nudging(), sent, 5))
 
 
+@pytest.mark.parametrize(("before", "after"), [(3, 9), (2, 5)])
+def test_the_first_machines_can_be_destroyed_as_soon_as_the_new_ones_are_healthy(before, after):
+    case = Case()
+    with stratus.LocalCluster(before, **SMALL) as cluster:
+        sim = cluster.simulation("s", nudging(), case.initial)
+        sent = [observe(sim, case.batch(number, 20), f"b{number}") for number in range(30)]
+        for _ in range(before, after):
+            cluster.add_node()
+        destroy(cluster.nodes[:before])
+        assert_same_bits(sim.run(2), case.expected(nudging(), sent, 2))
+
+
 def test_a_folder_keeps_its_racks_and_status_says_that_two_are_too_few(tmp_path):
     stratus.LocalCluster(4, tmp_path, racks=2, **SMALL).close()
     with stratus.LocalCluster(dir=tmp_path, **SMALL) as cluster:

@@ -6,7 +6,7 @@ const MAX_ROWS = 8;
 const TILES_HEIGHT_PX = 210;
 const MAX_TILE_PX = 52;
 const MIN_LABELLED_PX = 26;
-const SEVERITY = { down: 4, unknown: 3, late: 2, draining: 1, up: 0 };
+const SEVERITY = { down: 4, unknown: 3, late: 2, draining: 1, joining: 1, up: 0 };
 
 export function showNodes({ nodes, leader, node: answering }, culprit) {
   const machines = new Set(nodes.map((node) => node.machine)).size;

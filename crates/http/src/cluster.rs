@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use stratus_node::Handle;
+use stratus_node::{Handle, View};
 use stratus_protocol::{Ledger, Request, Requester, Response};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
@@ -56,6 +56,14 @@ impl Cluster {
         self.check_ready()?;
         if let Some(why) = self.node.lack_of_leader() {
             return Err(Kind::Unavailable.with_message(format!("{why}{}", self.conflict())));
+        }
+        let is_joining =
+            |view: &View<'_>| view.id.is_some_and(|me| view.ledger.member(me).is_joining);
+        if self.node.inspect(is_joining).await? {
+            return Err(Kind::Unavailable.with_message(
+                "this node's machine or rack is new to the cluster, and copies and votes are still \
+                 moving to suit it",
+            ));
         }
         let why = "this node is still verifying its part of the batch and commit tables";
         if self.node.has_claimed_all() { Ok(()) } else { Err(Kind::Unavailable.with_message(why)) }

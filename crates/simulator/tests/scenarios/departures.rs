@@ -194,12 +194,3 @@ fn the_status_counts_no_copy_on_a_silent_machine() {
     scene.world.until("it is missed", |it| !it.ledger().member(node).is_reachable());
     assert!(scene.world.rack_risk().unwrap().ends_with("have no copy in a second rack"));
 }
-
-#[test]
-#[should_panic(expected = "P108")]
-fn no_third_has_all_copies_just_after_machines_have_joined() {
-    let mut scene = scene_on(0, 3, Racks::default());
-    (3..9).for_each(|machine| _ = scene.world.add_host(machine));
-    scene.world.until("they have joined", |it| it.ledger().members.len() == 9);
-    assert!(scene.world.values_in_one_rack().is_empty(), "P108: the first three are now a third");
-}

@@ -5,6 +5,7 @@
 
 mod age;
 mod archive;
+mod arrivals;
 mod assignments;
 mod broken_chains;
 mod chains;

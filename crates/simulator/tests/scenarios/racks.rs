@@ -33,7 +33,7 @@ fn votes_of(world: &World, hosts: &[HostId]) -> usize {
     hosts.iter().filter(|it| world.ledger().voters.contains(&it.address())).count()
 }
 
-fn work_without(scene: &mut Scene, lost: &[HostId]) {
+pub fn work_without(scene: &mut Scene, lost: &[HostId]) {
     let until = scene.simulation().until + 8;
     scene.start_running(until);
     lost.iter().for_each(|&host| scene.world.destroy(host));
