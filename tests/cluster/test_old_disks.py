@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -236,6 +237,37 @@ def test_the_founders_first_copy_and_an_empty_folder_make_no_second_cluster(foun
 
 
 @pytest.mark.filterwarnings("ignore:One machine cannot keep two copies")
+@pytest.mark.parametrize("unaware", ["founder", "seed"])
+def test_founding_again_with_one_seed_makes_no_second_cluster(unaware, tmp_path):
+    """The `unaware` machine has also lost what its cluster folder recorded."""
+    with stratus.LocalCluster(1, threads=1) as cluster:
+        (founder,) = cluster.nodes
+        copy_folder(founder, tmp_path / "alone")
+        (tmp_path / "cluster").mkdir(0o700)
+        for file in filter(Path.is_file, cluster.dir.iterdir()):
+            shutil.copy(file, tmp_path / "cluster")
+        emptied, *others = [cluster.add_node() for _ in range(4)]
+        cluster.wait()
+        simulation, before = commit_and_cut_power(cluster)
+        put_back(founder, tmp_path / "alone")
+        emptied.wipe()
+        subprocess.run([binary.path(), "found", founder.dir], check=True)
+        founder.arguments += ["--join", emptied.address]
+        (founder if unaware == "founder" else emptied).arguments += [
+            "--cluster",
+            tmp_path / "cluster",
+        ]
+        start((founder, emptied))
+        eventually(lambda: "two copies" in complaint(founder) or founder.health() == 200)
+        for node in emptied, founder:
+            assert_unavailable(cluster, node)
+        start(others)
+        eventually(lambda: not founder.running)
+        wait_for_one_declaration(cluster, others[0], founder, emptied)
+        assert_same_bits(simulation.read(3), before)
+
+
+@pytest.mark.filterwarnings("ignore:One machine cannot keep two copies")
 def test_founding_again_on_the_founders_first_copy_erases_nothing_and_it_is_refilled(tmp_path):
     with stratus.LocalCluster(1, threads=1) as cluster:
         (founder,) = cluster.nodes
@@ -274,6 +306,24 @@ def test_a_founder_that_restarts_alone_answers_nothing_until_a_second_machine_jo
         cluster.add_node()
         cluster.wait()
         cluster.simulation("cycle", nudging(), CASE.initial).run(1)
+
+
+@pytest.mark.filterwarnings("ignore:One machine cannot keep two copies")
+def test_a_permission_that_a_rollback_in_place_brings_back_founds_no_cluster(tmp_path):
+    with stratus.LocalCluster(1, threads=1) as cluster:
+        (founder,) = cluster.nodes
+        founder.wipe()
+        subprocess.run([binary.path(), "found", founder.dir], check=True)
+        # A link keeps the very file, as a snapshot of its file system does.
+        (tmp_path / "snapshot").hardlink_to(founder.dir / "may-found")
+        founder.start()
+        founder.wait()
+        founder.wipe()
+        founder.dir.mkdir(exist_ok=True)
+        (tmp_path / "snapshot").rename(founder.dir / "may-found")
+        founder.start()
+        eventually(lambda: "rolled back" in founder.log.read_text() or founder.health() == 200)
+        assert not (founder.dir / "raft.redb").exists()
 
 
 def test_a_copy_from_before_the_founders_first_start_founds_no_cluster(tmp_path):

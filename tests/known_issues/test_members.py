@@ -1,23 +1,15 @@
 """Open bugs in who votes, and in founding."""
 
-import subprocess
-
-import pytest
-
 import stratus
 from cluster.cases import eventually, nudging
 from cluster.voting import (
     CASE,
-    commit_and_cut_power,
     complaint,
-    copy_folder,
     cut_power,
-    put_back,
     start,
     voting,
 )
 from known_issues.marks import defect, open_bug
-from stratus import binary
 
 
 def goes_on_unaided(cluster, node):
@@ -59,23 +51,3 @@ def test_racks_of_2_1_and_1_come_back_from_a_power_cut_without_one_machine():
         has_gone_on = goes_on_unaided(cluster, cluster.nodes[2])
         with defect():
             assert has_gone_on
-
-
-@open_bug("lost data", "P48, P54")
-@pytest.mark.filterwarnings("ignore:One machine cannot keep two copies")
-def test_founding_again_with_one_seed_makes_no_second_cluster(tmp_path):
-    """A second `stratus found` on the founder's first copy makes a second cluster, if its `--join`
-    names only a machine that has lost its disk."""
-    with stratus.LocalCluster(1, threads=1) as cluster:
-        (founder,) = cluster.nodes
-        copy_folder(founder, tmp_path / "alone")
-        emptied, *_ = [cluster.add_node() for _ in range(4)]
-        cluster.wait()
-        commit_and_cut_power(cluster)
-        put_back(founder, tmp_path / "alone")
-        emptied.wipe()
-        subprocess.run([binary.path(), "found", founder.dir], check=True)
-        founder.arguments += ["--join", emptied.address]
-        start((founder, emptied))
-        with defect(stratus.NotFoundError):
-            assert not goes_on_unaided(cluster, founder)

@@ -8,11 +8,11 @@ use std::convert::Infallible;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stratus_node::Handle;
+use stratus_node::{Handle, MembersFolder};
 use stratus_protocol::ledger::Member;
 use stratus_protocol::{Index, NodeId};
 use tokio::task::spawn_blocking;
@@ -40,17 +40,17 @@ impl From<&Member> for Enrolled {
     }
 }
 
-/// The folder that has the list. It is the only part of the cluster folder that a node writes.
+/// The folder that has the list.
 #[derive(Clone)]
-pub(crate) struct Roster(PathBuf);
+pub(crate) struct Roster(MembersFolder);
 
 impl Roster {
     pub fn inside(cluster_folder: &Path) -> Self {
-        Self(cluster_folder.join("members"))
+        Self(MembersFolder::inside(cluster_folder))
     }
 
     pub async fn read(&self) -> io::Result<Vec<Enrolled>> {
-        let path = self.0.join(FILE);
+        let path = self.0.path().join(FILE);
         match spawn_blocking(|| fs::read(path)).await? {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
             bytes => Ok(serde_json::from_slice(&bytes?)?),
@@ -82,19 +82,16 @@ impl Roster {
                 Err(_) if std::mem::replace(&mut has_warned, true) => {}
                 Err(error) => tracing::warn!(
                     "cannot write in {}, so `stratus declare-lost` may not list every machine: {error}",
-                    self.0.display()
+                    self.0.path().display()
                 ),
             }
         }
     }
 
     async fn save(&self, me: NodeId, members: &[Enrolled]) -> io::Result<()> {
-        let (dir, text) = (self.0.clone(), serde_json::to_vec(members)?);
+        let (folder, text) = (self.0.clone(), serde_json::to_vec(members)?);
         let write = move || {
-            match fs::create_dir(&dir) {
-                Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
-                _ => File::open(dir.join(".."))?.sync_all()?,
-            }
+            let dir = folder.create()?;
             // Several voters may share the folder.
             let draft = dir.join(format!("{}.new", me.0));
             let mut file = File::create(&draft)?;

@@ -14,7 +14,9 @@
 //!
 //! An epoch begins when the founder gets a second voter, and none begins while it is alone. So a
 //! founder that has gone on alone, and then meets an epoch that it does not know, was started from
-//! an old copy. Its log has forked, so it exchanges no more messages.
+//! an old copy. Its log has forked, so it exchanges no more messages. A node with no later epoch
+//! cannot show that, and would join it. So the two ignore each other if the cluster folder of either
+//! says that the cluster [has formed](crate::formation).
 //!
 //! A rescue gives its nodes a new cluster id, and their headers also name every id that the cluster
 //! has had, which its nodes learn from each other. A node that receives its own id as a former one is
@@ -58,6 +60,8 @@ struct Header {
     ancestor: Option<EpochId>,
     /// In a response, whether the request was dropped.
     is_refusal: bool,
+    /// Whether the sender has restarted as the only voter, and leads.
+    is_alone: bool,
 }
 
 /// The cluster id of a node's folder. Clones share it.
@@ -76,10 +80,14 @@ struct Shared {
     conflict: Mutex<Option<(SocketAddr, Instant)>>,
     has_gone_on_alone: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
     is_old_founder: AtomicBool,
+    /// The clusters that were known to have had a second voter when this node started.
+    formed: Vec<NonZeroU64>,
+    /// Whether this process has seen a second voter, so that no message need ask whether it is alone.
+    has_seen_second_voter: AtomicBool,
 }
 
 impl ClusterIdentity {
-    pub fn load(dir: &Path, epochs: Arc<EpochFile>) -> io::Result<Self> {
+    pub fn load(dir: &Path, epochs: Arc<EpochFile>, formed: Vec<NonZeroU64>) -> io::Result<Self> {
         let id = OnceLock::new();
         if cluster_ids(dir)?.into_iter().any(|found| id.set(found).is_err()) {
             let why = format!("{} holds the files of two clusters", dir.display());
@@ -100,11 +108,22 @@ impl ClusterIdentity {
             conflict,
             has_gone_on_alone,
             is_old_founder,
+            formed,
+            has_seen_second_voter: false.into(),
         })))
     }
 
     pub fn watch_sole_voter(&self, has_gone_on_alone: impl Fn() -> bool + Send + Sync + 'static) {
         self.0.has_gone_on_alone.get_or_init(|| Box::new(has_gone_on_alone));
+    }
+
+    pub fn note_second_voter(&self) {
+        self.0.has_seen_second_voter.store(true, Relaxed);
+    }
+
+    fn has_gone_on_alone(&self) -> bool {
+        !self.0.has_seen_second_voter.load(Relaxed)
+            && self.0.has_gone_on_alone.get().is_some_and(|test| test())
     }
 
     /// Whether this node has gone on alone from an old copy of its disk.
@@ -185,7 +204,8 @@ impl ClusterIdentity {
 
     fn header(&self) -> Header {
         let (cluster, epoch) = (self.0.id.get().copied(), self.0.epochs.latest());
-        Header { cluster, formers: self.formers(), epoch, ancestor: None, is_refusal: false }
+        let (formers, is_alone) = (self.formers(), self.has_gone_on_alone());
+        Header { cluster, formers, epoch, ancestor: None, is_refusal: false, is_alone }
     }
 
     /// The header and the rest of a message, unless it comes from another cluster.
@@ -212,13 +232,22 @@ impl ClusterIdentity {
             self.learn_formers(&header.formers);
         }
         let is_later = !self.0.epochs.includes(header.epoch) && self.0.epochs.latest().is_some();
-        if is_later && self.0.has_gone_on_alone.get().is_some_and(|test| test()) {
+        if is_later && self.has_gone_on_alone() {
             self.0.is_old_founder.store(true, Relaxed);
         }
-        if self.is_old_founder() {
+        if self.is_old_founder() || self.would_form_again(&header) {
             return Err(LinkError::Unanswered);
         }
         Ok((header, message.slice_ref(rest)))
+    }
+
+    /// Whether one of this node and the sender leads alone in a cluster that has had a second voter,
+    /// and the other knows no epoch that would stop it.
+    fn would_form_again(&self, sender: &Header) -> bool {
+        let is_uninformed = || self.0.epochs.latest().is_none_or(|own| Some(own) == sender.epoch);
+        self.id().is_some_and(|id| self.0.formed.contains(&id))
+            && sender.is_alone != self.has_gone_on_alone()
+            && (!sender.is_alone || is_uninformed())
     }
 
     fn shares_history(&self, sender: &Header) -> bool {
@@ -311,7 +340,7 @@ pub(crate) fn file_named(dir: &Path, prefix: &str, id: NonZeroU64) -> PathBuf {
     dir.join(format!("{prefix}{id:016x}"))
 }
 
-fn create_flushed(dir: &Path, prefix: &str, id: NonZeroU64) -> io::Result<()> {
+pub(crate) fn create_flushed(dir: &Path, prefix: &str, id: NonZeroU64) -> io::Result<()> {
     File::create(file_named(dir, prefix, id))?.sync_all()?;
     File::open(dir)?.sync_all()
 }

@@ -32,6 +32,7 @@ fn config(dir: &Path, name: &str, authority: &Authority) -> Config {
         join: Vec::new(),
         found: false,
         is_unformed: false,
+        members: stratus_node::MembersFolder::inside(dir),
         threads: Some(NonZeroUsize::MIN),
         memory_bytes: None,
         disk_bytes: None,

@@ -4,7 +4,8 @@
 //! in a unit file, and a founder with a new disk would start a second, empty cluster.
 //!
 //! No copy of the folder has the permission. A node uses it up when it starts, and until then it
-//! holds only for that very file, and only until the machine restarts.
+//! holds only for that very file, and only until the machine restarts. The cluster folder records its
+//! use, in case the file system is rolled back in place.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -14,15 +15,24 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use stratus_node::MembersFolder;
 
 const PERMIT: &str = "may-found";
 
 /// The permission to found a cluster, or to go on with one that has no second voter.
 #[derive(Serialize, Deserialize)]
 pub struct Permit {
+    id: u64,
     stamp: Stamp,
     /// Whether a launcher's record, and not only an operator's word, shows that there is no such voter.
     pub is_unformed: bool,
+}
+
+impl Permit {
+    /// The file in a [`MembersFolder`] which says that a node has started with this permission.
+    fn receipt(&self) -> String {
+        format!("found-{:016x}", self.id)
+    }
 }
 
 /// Tells a file from its copies, and from an image of its disk that is booted later.
@@ -52,28 +62,37 @@ pub fn permit(dir: &Path, is_unformed: bool) -> Result<()> {
     let attempt = || {
         fs::create_dir_all(dir)?;
         let mut file = File::create(dir.join(PERMIT))?;
-        file.write_all(&serde_json::to_vec(&Permit { stamp: Stamp::of(&file)?, is_unformed })?)
+        let id = getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?;
+        file.write_all(&serde_json::to_vec(&Permit { id, stamp: Stamp::of(&file)?, is_unformed })?)
     };
     attempt().with_context(|| format!("cannot write in {}", dir.display()))
 }
 
 /// The permission that `dir` has, unless it has lapsed.
-pub fn permit_in(dir: &Path) -> Option<Permit> {
+pub fn permit_in(dir: &Path, members: &MembersFolder) -> Option<Permit> {
     let file = File::open(dir.join(PERMIT)).ok()?;
     let permit = serde_json::from_reader::<_, Permit>(&file).ok();
     let permit = permit.filter(|it| Stamp::of(&file).is_ok_and(|now| now == it.stamp));
+    let permit = permit.filter(|it| !members.path().join(it.receipt()).exists());
     if permit.is_none() {
         tracing::warn!(
-            "founding no cluster: since `stratus found`, this folder has been copied or its \
-             machine has restarted. Only if the cluster has never run, stop this node and repeat \
-             that command"
+            "founding no cluster: since `stratus found`, this folder has been copied or rolled \
+             back, or its machine has restarted. Only if the cluster has never run, stop this \
+             node and repeat that command"
         );
     }
     permit
 }
 
 /// Ends the permission, once a node has started with it.
-pub fn use_up(dir: &Path) -> Result<()> {
+pub fn use_up(dir: &Path, permit: Option<Permit>, members: &MembersFolder) -> Result<()> {
+    let record = |permit: Permit| {
+        File::create(members.create()?.join(permit.receipt()))?.sync_all()?;
+        File::open(members.path())?.sync_all()
+    };
+    if let Some(Err(error)) = permit.map(record) {
+        tracing::warn!("cannot write in {}: {error}", members.path().display());
+    }
     if dir.join(PERMIT).exists() {
         fs::remove_file(dir.join(PERMIT))?;
     }

@@ -8,7 +8,7 @@ use std::process::{Command, ExitCode};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use stratus_node::{Handle, Quit};
+use stratus_node::{Handle, MembersFolder, Quit};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::{cluster_folder, founding, http_listener, logs, private};
@@ -120,11 +120,13 @@ async fn serve(options: Options) -> Result<()> {
     let http_listener =
         options.clients.open(&authority, token, (&options.cluster, folder), advertise)?;
     let drained = options.dir.join(DRAINED_FILE);
-    let permit = founding::permit_in(&options.dir);
+    let members = MembersFolder::inside(&options.cluster);
+    let permit = founding::permit_in(&options.dir, &members);
     let (driver, handle) = stratus_node::start(stratus_node::Config {
         dir: options.dir.clone(),
         data_dirs: options.data_dir,
         authority,
+        members: members.clone(),
         listen: options.listen,
         advertise: options.advertise,
         url: http_listener.url,
@@ -132,14 +134,14 @@ async fn serve(options: Options) -> Result<()> {
         rack: options.rack,
         join: options.join,
         found: options.found || permit.is_some(),
-        is_unformed: permit.is_some_and(|it| it.is_unformed),
+        is_unformed: permit.as_ref().is_some_and(|it| it.is_unformed),
         threads: options.threads,
         memory_bytes: options.memory,
         disk_bytes: options.disk,
         disk_slack_bytes: options.disk_slack,
     })
     .await?;
-    founding::use_up(&options.dir)?;
+    founding::use_up(&options.dir, permit, &members)?;
     crate::allocator::monitor(handle.memory().clone())?;
     if std::fs::remove_file(&drained).is_ok() {
         tracing::warn!("this node had drained, and is joining again");
