@@ -23,6 +23,17 @@ def assert_refused(node: LocalNode, reason: str) -> None:
         node.start()
 
 
+def test_a_data_disk_that_is_one_flush_old_is_refused(tmp_path: Path) -> None:
+    with stratus.LocalCluster(2, tmp_path / "cluster", threads=1, configure=add_disk) as cluster:
+        node = cluster.nodes[1]
+        sim = cluster.simulation("forecast", workload.model, workload.initial_state())
+        shutil.copy(second_disk(node) / "records", tmp_path / "copy")
+        sim.observe(workload.batch("first"), id="first")
+        node.stop()
+        shutil.copy(tmp_path / "copy", second_disk(node) / "records")
+        assert_refused(node, "is older than the others")
+
+
 def test_a_missing_old_or_foreign_disk_is_refused_and_nothing_is_lost(tmp_path: Path) -> None:
     initial, batch = workload.initial_state(), workload.batch("first")
     with stratus.LocalCluster(4, tmp_path / "cluster", threads=4, configure=add_disk) as cluster:

@@ -58,26 +58,6 @@ def test_simulations_that_were_never_loaded_leave_room_for_another_user():
             late.simulation("own", nudging(), dict.fromkeys(Case().initial, 0), shape=(4, 64, 64))
 
 
-@open_bug("other", "P110", by_timing=True)
-def test_a_data_disk_that_is_one_flush_old_is_refused(tmp_path):
-    """A node accepts a data disk that was put back from a copy which lacks only the last flush."""
-
-    def add_disk(node):
-        node.arguments = ["--data-dir", str(tmp_path / str(node.index))]
-
-    with stratus.LocalCluster(2, threads=1, configure=add_disk) as cluster:
-        node, records = cluster.nodes[1], tmp_path / "1" / "records"
-        sim = cluster.simulation("fed", nudging(), Case().initial)
-        shutil.copy(records, tmp_path / "copy")
-        sim.observe(Case().batch(0))
-        node.stop()
-        shutil.copy(tmp_path / "copy", records)
-        with contextlib.suppress(stratus.LaunchError):
-            node.start()
-        with defect():
-            assert not node.running
-
-
 @open_bug("other", "P51")
 def test_an_ordered_drain_outlasts_a_restart():
     """A node that restarts after `stratus drain` was acknowledged stays, until it is told again."""

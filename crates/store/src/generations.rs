@@ -35,10 +35,19 @@ impl Generations {
     /// Writes the next generation. This comes before the group's other writes, or it could hide a
     /// copy that has overwritten them.
     pub fn begin_group(&mut self, disk: &dyn Disk) -> Result<(), Error> {
+        self.write_next_page(disk, self.next)
+    }
+
+    /// Writes the last group's generation over that of the group before it, without a flush.
+    pub fn repeat_last(&mut self, disk: &dyn Disk) -> Result<(), Error> {
+        self.write_next_page(disk, self.next.wrapping_sub(1))
+    }
+
+    fn write_next_page(&mut self, disk: &dyn Disk, generation: u64) -> Result<(), Error> {
         if self.is_lost {
             return Err(Error::Lost);
         }
-        let (page, generation) = (self.next % PAGES, self.next);
+        let page = self.next % PAGES;
         let expected = &mut self.expected[page as usize];
         if !expected.is_empty() && !expected.contains(&generation) {
             expected.push(generation);

@@ -4,6 +4,9 @@
 //! flush gives all the labels one new [generation](crate::generations), in one of their two pages.
 //! So after any crash the parts still have a generation in common, and a part that is missing, old
 //! or from elsewhere has none. Such a set is refused, and left as it is.
+//!
+//! Once every part is flushed, the other page gets that generation too. It would otherwise still match
+//! a copy from before the flush.
 
 use std::io;
 use std::ops::Range;
@@ -189,7 +192,7 @@ impl<D: Disk> Disk for StripedDisk<D> {
         *has_begun = false;
         self.on_each(|_, part| Ok(lock(&part.generations).end_group(&part.disk)?))?;
         *generation = generation.wrapping_add(1);
-        Ok(())
+        self.parts.iter().try_for_each(|it| Ok(lock(&it.generations).repeat_last(&it.disk)?))
     }
 
     fn check(&self) -> io::Result<()> {

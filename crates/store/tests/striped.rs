@@ -90,6 +90,37 @@ fn a_missing_empty_old_or_foreign_disk_is_refused_and_nothing_is_changed() {
 }
 
 #[test]
+fn a_disk_that_lacks_only_the_last_flush_is_refused() {
+    for (seed, place) in (0..12).zip((0..3).cycle()) {
+        let mut disks = written(seed).to_vec();
+        let store = open(disks.clone()).unwrap();
+        (0..seed % 4).for_each(|it| store.write(&[record(1 + it as u8, 0, 9)]).unwrap());
+        let old = disks[place].copy(0);
+        store.write(&[record(9, 0, 9)]).unwrap();
+        drop(store);
+        disks[place] = old;
+        assert!(matches!(open(disks).err(), Some(Error::MixedParts)));
+    }
+}
+
+#[test]
+fn the_disks_belong_together_after_a_crash_and_then_a_power_cut() {
+    for seed in 0..200 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let disks = Vec::from_iter((0..2).map(|place| SimulatedDisk::new(2 * seed + place)));
+        open(disks.clone()).unwrap().write(&[record(0, 0, 9)]).unwrap();
+        for name in 1..3 {
+            disks.iter().for_each(SimulatedDisk::reopen);
+            disks.iter().for_each(|it| it.fail(Some(Failure::StopAfter(rng.u32(..9)))));
+            open(disks.clone()).and_then(|it| it.write(&[record(name, 0, 9)])).ok();
+        }
+        disks.iter().for_each(|it| it.fail(None));
+        disks.iter().for_each(SimulatedDisk::lose_power);
+        assert!(open(disks).unwrap().read(&[0]).unwrap() == record(0, 0, 9).payload);
+    }
+}
+
+#[test]
 fn no_write_succeeds_once_a_disk_is_overwritten_or_deleted() {
     for is_deleted in [false, true] {
         let folder = tempfile::tempdir().unwrap();
