@@ -166,6 +166,19 @@ def test_a_node_with_nobody_to_hand_over_to_says_to_keep_its_folder():
         assert_same_bits(simulation.read(), CASE.expected(nudging(lifetime=50), sent, 55))
 
 
+def test_an_ordered_drain_outlasts_a_restart():
+    with stratus.LocalCluster(3, threads=1) as cluster:
+        first, _, leaving = cluster.nodes
+        admin, id = stratus.connect(first.url, cluster.token, discover=False), leaving.id
+        leaving.kill()
+        admin.drain(id)
+        leaving.spawn(found=False)
+        eventually(lambda: not leaving.running)
+        assert leaving.returncode == 0
+        admin.simulations()
+        assert id not in [node["id"] for node in admin.status()["nodes"]]
+
+
 def test_a_node_that_has_not_joined_does_not_claim_to_be_drained():
     with stratus.LocalCluster(3) as cluster:
         for node in cluster.nodes:

@@ -3,7 +3,6 @@
 import contextlib
 import itertools
 import pickle
-import shutil
 
 import stratus
 from cluster import voting
@@ -56,19 +55,3 @@ def test_simulations_that_were_never_loaded_leave_room_for_another_user():
         late = stratus.connect(cluster.dir, cluster.create_token("di"))
         with defect(stratus.CapacityError):
             late.simulation("own", nudging(), dict.fromkeys(Case().initial, 0), shape=(4, 64, 64))
-
-
-@open_bug("other", "P51")
-def test_an_ordered_drain_outlasts_a_restart():
-    """A node that restarts after `stratus drain` was acknowledged stays, until it is told again."""
-    with stratus.LocalCluster(3, threads=1) as cluster:
-        first, _, leaving = cluster.nodes
-        admin, id = stratus.connect(first.url, cluster.token, discover=False), leaving.id
-        leaving.kill()
-        admin.drain(id)
-        leaving.start()
-        eventually(lambda: leaving.health() == 200 or not leaving.running)
-        admin.simulations()
-        statuses = [node["status"] for node in admin.status()["nodes"] if node["id"] == id]
-        with defect():
-            assert statuses in ([], ["draining"])

@@ -413,6 +413,11 @@ impl World {
             let lacks_room = has_full_disk || reserved_bytes > usable_bytes;
             Promise::Progress.require(lacks_room, format_args!("{id} gave up a drain that fits"));
             self.lacks_space();
+        } else if outcome == Err(Quit::TooManyDown) {
+            let is_right = self.process(id).is_some_and(|it| {
+                it.node.id().is_some_and(|me| it.node.ledger().lacks_successors(me))
+            });
+            Promise::Progress.require(is_right, format_args!("{id} gave up, though enough run"));
         } else if let (Err(_), Some(process)) = (&outcome, &self[id.host].process) {
             let ledger = process.node.ledger();
             let can_go = ledger.has_machines(2, |it| it.is_alive() && !it.draining);

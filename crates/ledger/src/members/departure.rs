@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 
 use stratus_planner::NodeId;
 
-use super::possible_racks::Outlook;
+use super::possible_racks::{Outlook, possible_racks};
 use crate::{Cause, Error, Format, Holders, Ledger, Member, NodeHealth, Run};
 
 impl Ledger {
@@ -17,6 +17,44 @@ impl Ledger {
         self.runs.values().all(|run| is_absent(run) || self.is_stranded(run))
             && self.values_that_need(node).next().is_none()
             && !self.keeps_others_apart(node)
+            && !self.lacks_successors(node)
+    }
+
+    /// Whether so many machines are down that the others could not keep what the cluster promises
+    /// without `node`: three disks of five machines or more, and two racks.
+    pub fn lacks_successors(&self, node: NodeId) -> bool {
+        if self.format() < Format::V10 || self.members.alive() == self.members.len() {
+            return false;
+        }
+        let others = Vec::from_iter(self.members.iter().filter(|it| it.id != node));
+        let running = Vec::from_iter(others.iter().copied().filter(|it| it.is_alive()));
+        let may_be_one_rack = |members: &[&Member]| {
+            let mut racks = possible_racks(members, Outlook::Now);
+            racks.any(|rack| members.iter().all(|it| rack.contains(it)))
+        };
+        let lack_a_third = |remains: &dyn Fn(&Member) -> bool| {
+            self.has_machines(5, remains)
+                && !self.has_machines(3, |it| remains(it) && it.is_alive())
+        };
+        lack_a_third(&|it| it.id != node)
+            || lack_a_third(&|it| !it.draining)
+            || may_be_one_rack(&running)
+                && !may_be_one_rack(&others)
+                && !self.has_the_third_label(node)
+    }
+
+    /// How many of the nodes that stay must hold a durable value before those that drain may leave.
+    pub fn copies_wanted_after_drains(&self) -> usize {
+        self.copies_to_leave(|it| !it.draining)
+    }
+
+    /// The copies that a drain leaves on the machines that `remain`. Four machines promise to outlast
+    /// one disk, so two copies do if only two of them run.
+    fn copies_to_leave(&self, remains: impl Fn(&Member) -> bool) -> usize {
+        let has_third = self.format() < Format::V10
+            || self.has_machines(5, &remains)
+            || self.has_machines(3, |it| remains(it) && it.is_alive());
+        if has_third { self.copies_wanted_among(remains) } else { 2 }
     }
 
     /// The holders of each value that `node` has yet to hand over. Only holders that respond count: a
@@ -30,7 +68,7 @@ impl Ledger {
             pages.map(|page| (file.holders_of(page), usize::MAX))
         });
         let (at_once, at_last) =
-            (self.copies_wanted_among(|it| it.id != node), self.copies_wanted_after_drains());
+            (self.copies_to_leave(|it| it.id != node), self.copies_wanted_after_drains());
         let values = starts.map(|holders| (holders, 2)).chain(kept).chain(loose_pages);
         values.filter(move |it| it.0.contains(&node)).filter_map(move |(mut holders, wanted)| {
             holders.retain(|&mut other| other != node && self.member(other).is_reachable());

@@ -113,3 +113,20 @@ fn a_late_drain_of_one_process_does_not_drain_the_next() {
     cluster.command(Command::DrainProcess(node, process)).unwrap();
     assert!(cluster.ledger().member(node).draining);
 }
+
+#[test]
+fn an_ordered_drain_outlasts_restarts_until_it_is_given_up_or_the_node_is_out() {
+    for end in [Command::GiveUpDrain, Command::Leave] {
+        let (mut cluster, node) = (Cluster::of(3), NodeId(1));
+        let drains_after_a_restart = |cluster: &mut Cluster| {
+            let Command::Join(mut join) = cluster.join_command(1, 1, 1) else { unreachable!() };
+            join.attempt.0 = cluster.ledger().member(node).attempt.0 + 1;
+            cluster.command(Command::Join(join)).unwrap();
+            cluster.ledger().member(node).draining
+        };
+        cluster.command(Command::Drain(node)).unwrap();
+        assert!(drains_after_a_restart(&mut cluster) && drains_after_a_restart(&mut cluster));
+        cluster.command(end(cluster.ledger().member(node).node_incarnation())).unwrap();
+        assert!(!drains_after_a_restart(&mut cluster));
+    }
+}

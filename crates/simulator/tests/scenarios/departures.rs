@@ -71,6 +71,38 @@ fn a_voter_that_stops_just_after_it_has_given_up_its_seat_is_taken_out() {
 }
 
 #[test]
+fn the_next_leader_takes_out_a_voter_for_whose_drain_the_floor_has_fallen() {
+    each_seed(|seed| {
+        let (mut scene, leaving) = (scene_on(seed, 5, Racks::default()), HostId(2));
+        [3, 4].into_iter().for_each(|host| switch_off(&mut scene, HostId(host)));
+        scene.world.drain(leaving);
+        scene.world.until("it has no vote", |it| !it.voting_hosts().contains(&leaving));
+        scene.world.cut_power(leaving);
+        scene.world.elect();
+        scene.world.until("it has left", |it| it.ledger().members.len() == 4);
+    });
+}
+
+#[test]
+fn a_drain_that_needs_machines_which_stay_down_is_given_up_and_not_resumed() {
+    each_seed(|seed| {
+        let (machines, racks) =
+            [(6, Racks::default()), (5, Racks::of(&[2, 1, 1, 1]))][seed as usize % 2].clone();
+        let (mut scene, leaving) = (scene_on(seed, machines, racks), HostId(2));
+        (3..machines).for_each(|host| switch_off(&mut scene, HostId(host)));
+        let node = scene.member(leaving).id;
+        scene.world.drain(leaving);
+        scene.world.call(Request::Drain { node }).unwrap();
+        scene.world.pass(60 * SECOND);
+        scene.world.until("it stops", |it| !it.is_ready(leaving));
+        scene.world.until("it is back", |it| it.is_ready(leaving));
+        assert!(scene.world.ledger().member(node).is_staying());
+        assert_eq!(scene.world.ledger().members.len(), machines);
+        scene.observe("afterwards");
+    });
+}
+
+#[test]
 fn every_batch_is_in_two_racks_while_all_racks_but_one_drain() {
     each_seed(|seed| {
         let mut scene = scene_on(seed, 9, Racks::of(&[3, 3, 2, 1]));

@@ -115,9 +115,8 @@ fn a_drain_beside_two_machines_that_are_down_leaves_four_voters_that_outlast_two
     });
 }
 
-/// Host 2 has drained for a minute, beside two machines that run and two or more that are down.
-fn drain_beside_two_running_machines(seed: u64) -> Scene {
-    let machines = 5 + seed as usize % 3;
+/// Host 2 has drained for a minute, beside two running machines and two or more that are down.
+fn drain_beside_two_running_machines(seed: u64, machines: usize) -> Scene {
     let mut scene = Scene::new(seed, machines, |_| {});
     scene.observe("batch");
     (3..machines).for_each(|host| switch_off(&mut scene, HostId(host)));
@@ -127,16 +126,20 @@ fn drain_beside_two_running_machines(seed: u64) -> Scene {
 }
 
 #[test]
-#[should_panic(expected = "P51")]
 fn a_drain_ends_although_only_two_other_machines_of_five_run() {
-    let scene = drain_beside_two_running_machines(0);
-    assert!(!scene.world.hosts().contains(&HostId(2)), "P51: the drain has not ended");
+    each_seed(|seed| {
+        let mut scene = drain_beside_two_running_machines(seed, 5);
+        assert!(!scene.world.hosts().contains(&HostId(2)), "P51: the drain has not ended");
+        scene.world.run(scene.sim, 3).unwrap();
+        scene.world.destroy(HostId(seed as usize % 2));
+        scene.world.recover();
+    });
 }
 
 #[test]
 fn a_drain_that_waits_for_a_third_machine_ends_when_one_returns() {
     each_seed(|seed| {
-        let mut scene = drain_beside_two_running_machines(seed);
+        let mut scene = drain_beside_two_running_machines(seed, 6 + seed as usize % 3);
         assert!(scene.world.hosts().contains(&HostId(2)));
         scene.world.run(scene.sim, 3).unwrap();
         scene.world.start(HostId(3 + seed as usize % 2));
