@@ -418,7 +418,20 @@ impl World {
                 (voter.is_demoted, spare) = (true, spare - 1);
             }
         }
+        self.fill_a_raised_floor(rest);
         self.balance_votes();
+    }
+
+    /// Gives a learner the fourth vote that five machines need, if three voters are `answering`.
+    fn fill_a_raised_floor(&mut self, answering: usize) -> Option<()> {
+        let (voting, Consensus { voters, wanted, min_voters, .. }) =
+            (self.voting_hosts(), &self.consensus);
+        ((answering, voting.len(), wanted.len().min(*min_voters)) == (3, 3, 4)).then_some(())?;
+        let has_own_machine =
+            |new: &&HostId| voting.iter().all(|&it| self[it].machine != self[**new].machine);
+        let heir = *voters.keys().find(has_own_machine)?;
+        self.consensus.voters.get_mut(&heir)?.is_demoted = false;
+        Some(())
     }
 
     /// Gives learners their votes back, if that leaves no rack with most of the votes.

@@ -116,3 +116,18 @@ fn a_pair_loses_nothing_to_a_snapshot_after_a_mistaken_folder_was_used_for_long(
     world.swap_disk(0, old);
     world.heal();
 }
+
+#[test]
+fn a_copy_that_has_caught_up_survives_an_empty_disk_after_one_declaration() {
+    for copied in 0..3 {
+        let mut world = World::new(0, 3);
+        let old = world.copy_disk(copied);
+        world.commit();
+        world.cut_all_power();
+        world.swap_disk(copied, old);
+        world.heal();
+        world.cut_all_power();
+        world.swap_disk((copied + 1) % 3, None);
+        world.heal_after_one_declaration();
+    }
+}

@@ -345,3 +345,19 @@ fn a_learner_gets_no_vote_that_would_give_its_rack_most_of_them() {
     world.racks.clear();
     world.heal();
 }
+
+#[test]
+fn a_fifth_machine_gives_a_silent_learner_its_vote_back_so_that_two_disks_can_be_lost() {
+    for lost in [[0, 1], [0, 4], [1, 4]] {
+        let mut world = World::new(0, 4);
+        for node in [2, 3] {
+            world.cut_power(node);
+            world.run_for(DEMOTION_MS);
+        }
+        world.wanted.push(4);
+        world.run_for(LONG_MS);
+        world.commit();
+        lost.into_iter().for_each(|node| world.swap_disk(node, None));
+        world.heal_after_one_declaration();
+    }
+}

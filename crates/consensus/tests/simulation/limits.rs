@@ -204,3 +204,47 @@ fn a_majority_of_the_machines_waits_if_it_has_only_half_of_the_remaining_votes()
         world.heal();
     }
 }
+
+/// Racks of 2, 1 and 1 machines have three voters, and racks of 3, 2 and 1 have five. The same nodes
+/// see the same if they have only had a power cut, so they must wait then too.
+#[test]
+fn a_rack_and_one_more_voter_wait_because_the_other_racks_may_have_gone_on_without_it() {
+    for (voters, large_rack) in [(3, &[0][..]), (5, &[0, 1])] {
+        let (mut world, old) = (World::new(0, voters), large_rack.len());
+        let image = world.copy_disk(old);
+        large_rack.iter().for_each(|&node| world.cut_power(node));
+        world.commit();
+        world.cut_all_power();
+        world.swap_disk(old, image);
+        (0..=old).chain(voters..NODES).for_each(|node| world.start(node));
+        world.assert_stalls();
+        assert_eq!(world.missing_voters(old).len(), voters / 2);
+        world.heal();
+    }
+}
+
+/// Racks of 4, 1 and 1 machines, if the large one took over the vote of a small one that is off.
+#[test]
+fn a_third_vote_of_four_lets_the_loss_of_one_rack_take_the_log() {
+    let mut world = World::new(0, 4);
+    world.cut_power(3);
+    world.wanted = vec![0, 1, 4, 2];
+    world.settle();
+    [0, 1, 4].into_iter().for_each(|node| world.swap_disk(node, None));
+    world.start_all();
+    world.assert_stalls();
+    world.declare_lost(world.missing_voters(2));
+    world.assert_stalls();
+    assert!(matches!(world.status(2), Some(Status::Refusing(_))));
+}
+
+#[test]
+#[should_panic(expected = "lost: term")]
+fn two_old_voters_are_beyond_the_model() {
+    let mut world = World::new(0, 3);
+    let old = [0, 1].map(|node| (node, world.copy_disk(node)));
+    world.cut_power(2);
+    world.commit();
+    old.into_iter().for_each(|(node, image)| world.swap_disk(node, image));
+    world.heal();
+}
