@@ -38,6 +38,6 @@ impl Ledger {
         };
         let can_be_copied = |it: &Kept| it.wanted > 1 && !it.holders.is_empty();
         !(self.kept_on_reachable_nodes().filter(can_be_copied))
-            .any(|it| (awaits_a_rack(&it) || awaits_a_copy(&it)) && !self.is_of_new_anchor(it.name))
+            .any(|it| (awaits_a_rack(&it) || awaits_a_copy(&it)) && self.holds_up_changes(it.name))
     }
 }

@@ -112,7 +112,9 @@ impl Ledger {
                 && self.can_spread(&self.non_draining(&holders))
         };
         let mut kept = self.kept_among(self.simulations.values());
-        self.must_votes_move(after) || kept.any(|it| it.wanted > 1 && is_exposed(it.holders))
+        self.must_votes_move(after)
+            || kept
+                .any(|it| it.wanted > 1 && is_exposed(it.holders) && self.holds_up_changes(it.name))
     }
 
     /// Refuses to remove `node` while it keeps others apart. It is then down at once, since copies and

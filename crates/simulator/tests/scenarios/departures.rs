@@ -226,3 +226,25 @@ fn the_status_counts_no_copy_on_a_silent_machine() {
     scene.world.until("it is missed", |it| !it.ledger().member(node).is_reachable());
     assert!(scene.world.rack_risk().unwrap().ends_with("have no copy in a second rack"));
 }
+
+#[test]
+fn drains_and_joins_end_although_short_runs_keep_making_new_commits() {
+    each_seed(|seed| {
+        let (mut scene, is_drain) = (Scene::new(seed, 8, |_| {}), seed % 2 == 0);
+        let definition = scene.world.definition(scene.sim);
+        let sims = Vec::from_iter((0..8).map(|_| scene.world.create(definition.clone())));
+        match is_drain {
+            true => scene.world.drain(HostId(1 + seed as usize % 6)),
+            false => (8..15).for_each(|machine| _ = scene.world.add_host(machine)),
+        }
+        let has_ended = |world: &World| {
+            let members = world.ledger().members.iter().filter(|it| !it.is_joining);
+            members.count() == if is_drain { 7 } else { 15 }
+        };
+        let mut runs = (1..50).flat_map(|until| sims.iter().map(move |&sim| (sim, until)));
+        while !has_ended(&scene.world) {
+            let (sim, until) = runs.next().expect("it should have ended by now");
+            scene.world.run(sim, until).unwrap();
+        }
+    });
+}
