@@ -17,7 +17,11 @@ def marked(files: str, pattern: str) -> list[tuple[str, str]]:
 
 def test_the_table_lists_exactly_what_is_expected_to_fail():
     tests = marked("tests/known_issues/test_*.py", r"^@open_bug\(.*?^def (\w+)")
-    scenarios = marked("crates/simulator/tests/**/*.rs", r"^#\[should_panic.*?^fn (\w+)")
+    scenarios = [
+        scenario
+        for crate in ("simulator", "consensus")
+        for scenario in marked(f"crates/{crate}/tests/**/*.rs", r"^#\[should_panic.*?^fn (\w+)")
+    ]
     listed = re.findall(r'\[(?:test|scenario)\]\(\.\./(\S+) "(\w+)"\)', TABLE.read_text())
     assert sorted((name, file) for file, name in listed) == sorted(tests + scenarios)
 
