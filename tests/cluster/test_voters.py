@@ -230,20 +230,34 @@ def test_no_lost_voter_keeps_a_vote_once_its_node_is_refilled_in_anothers_place(
         assert_same_bits(simulation.read(), state)
 
 
+def add_a_machine_beside_two_down_voters_in_one_place(cluster):
+    *_, x, y = cluster.nodes
+    simulation = cluster.simulation("cycle", nudging(), CASE.initial)
+    cut_power([x, y])
+    eventually(lambda: count_down(cluster) == 2)
+    x.machine, x.port = y.machine, y.port
+    x.start()
+    eventually(lambda: x in voting(cluster))
+    simulation.run(1)
+    x.kill()
+    eventually(lambda: count_down(cluster) == 2)
+    spare = cluster.add_node()
+    eventually(lambda: spare in voting(cluster))
+    return simulation
+
+
+def test_a_drain_ends_beside_two_down_voters_that_were_last_in_one_place():
+    with stratus.LocalCluster(5, threads=1) as cluster:
+        simulation = add_a_machine_beside_two_down_voters_in_one_place(cluster)
+        cluster.nodes[2].stop(drain=True)
+        assert cluster.nodes[2].returncode == 0
+        simulation.run(2)
+
+
 def test_two_down_voters_that_were_last_in_one_place_do_not_both_keep_their_votes():
     with stratus.LocalCluster(5, threads=1) as cluster:
-        *rest, x, y = cluster.nodes
-        simulation = cluster.simulation("cycle", nudging(), CASE.initial)
-        cut_power([x, y])
-        eventually(lambda: count_down(cluster) == 2)
-        x.machine, x.port = y.machine, y.port
-        x.start()
-        eventually(lambda: x in voting(cluster))
-        simulation.run(1)
-        x.kill()
-        eventually(lambda: count_down(cluster) == 2)
-        spare = cluster.add_node()
-        eventually(lambda: spare in voting(cluster))
+        rest = cluster.nodes[:3]
+        simulation = add_a_machine_beside_two_down_voters_in_one_place(cluster)
         simulation.run(2)
         rest.pop().kill()
         simulation.run(3)

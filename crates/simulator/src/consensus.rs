@@ -239,14 +239,14 @@ impl World {
             };
             // Another machine's voter may have moved to the address of a machine that has none.
             let has_no_voter = |it: &Member| {
-                let runs_there = |machine: &String| {
-                    let mut live = ledger.members.iter().filter(|other| other.is_alive());
-                    live.any(|other| other.address == it.address && other.machine == *machine)
+                let has_its_member = |machine: &String| {
+                    let mut own = ledger.members.iter().filter(|other| other.machine == *machine);
+                    own.any(|other| other.address == it.address || !other.is_alive())
                 };
                 !it.is_alive()
                     && configured.iter().all(|(at, machine)| {
                         machine.as_ref() != Some(&it.machine)
-                            && (*at != it.address || machine.as_ref().is_some_and(runs_there))
+                            && (*at != it.address || machine.as_ref().is_some_and(has_its_member))
                     })
             };
             let has_seat = |it: &Member| it.is_staying() || is_configured(it) && !has_no_voter(it);
