@@ -3,7 +3,7 @@
 //! It takes each [possible rack](super::possible_racks) away, and asks of the rest what work asks.
 
 use super::possible_racks::{Outlook, Rack, possible_racks};
-use crate::{Cause, Ledger, Member, NodeHealth};
+use crate::{Cause, Ledger, Member, NodeHealth, Simulation, lone_run_bytes};
 
 impl Ledger {
     /// Why the loss of some rack would lose data or stop work, if it would. `votes` counts the silent
@@ -15,9 +15,11 @@ impl Ledger {
         let members = Vec::from_iter(&self.members);
         let racks = || possible_racks(&members, Outlook::Now);
         let (voters, reserved) = (Vec::from_iter(self.ready_voters()), self.reserved_bytes(0));
+        let run_bytes = self.largest_run_bytes();
         (racks().find_map(|rack| self.risk_to_work(rack)))
             .or_else(|| racks().find_map(|rack| self.risk_to_votes(rack, &voters, votes)))
             .or_else(|| racks().find_map(|rack| self.risk_to_room(rack, reserved)))
+            .or_else(|| racks().find_map(|rack| self.risk_to_memory(rack, run_bytes)))
             .or_else(|| self.risk_to_copies())
     }
 
@@ -47,6 +49,27 @@ impl Ledger {
             let rack = self.name_of(rack);
             format!("{needed:.3} GB of disk are needed, and only {usable:.3} GB are outside {rack}")
         })
+    }
+
+    fn risk_to_memory(&self, rack: Rack<'_>, needed: u64) -> Option<String> {
+        let rest = self.members.iter().filter(|it| works_without(rack, it));
+        let there = rest.map(|it| lone_run_bytes(it.memory_bytes)).fold(0, u64::saturating_add);
+        (needed > there).then(|| {
+            let [needed, there] = [needed, there].map(|bytes| bytes as f64 / 1e9);
+            let rack = self.name_of(rack);
+            format!("a run needs {needed:.3} GB of memory, and {there:.3} GB are outside {rack}")
+        })
+    }
+
+    /// The least memory in which the largest simulation can take its next iteration.
+    fn largest_run_bytes(&self) -> u64 {
+        let with_rows = |it: &Simulation| it.live_rows(it.started + 1);
+        let all = self.simulations.values().map(|it| (&it.definition, with_rows(it)));
+        let largest = all.max_by_key(|&(of, rows)| {
+            let (in_parcel, in_block) = of.row_memory_bytes();
+            of.state_bytes().saturating_mul(2).saturating_add(rows * (in_parcel + in_block))
+        });
+        largest.map_or(0, |(of, rows)| self.run_memory_bytes(of, rows, 1))
     }
 
     fn risk_to_copies(&self) -> Option<String> {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use stratus_ledger::Command;
 use stratus_planner::NodeId;
 
+use crate::age::Forecast;
 use crate::cluster::Cluster;
 
 fn labelled(sizes: &[u16]) -> Cluster {
@@ -76,4 +77,21 @@ fn a_machine_keeps_its_rack_when_its_disk_takes_the_place_of_anothers() {
     let left = cluster.ledger().members.iter().find(|it| it.machine == "machine-0").unwrap();
     assert_eq!(left.rack.as_deref(), Some("0"));
     assert!(left.location.shares_rack(cluster.ledger().member(NodeId(1)).location));
+}
+
+#[test]
+fn no_rack_can_be_lost_if_the_others_lack_the_memory_for_a_run() {
+    let mut forecast = Forecast::new(0);
+    for n in 0..40 {
+        let batch = forecast.record(n.to_string(), 0);
+        forecast.cluster.command(batch).unwrap();
+    }
+    let cluster = &mut forecast.cluster;
+    assert_eq!(cluster.ledger().rack_risk(3), None);
+    for n in 1..3 {
+        let Command::Join(mut join) = cluster.join_command(n.into(), n, n) else { unreachable!() };
+        join.memory_bytes = 64 << 20;
+        cluster.command(Command::Join(join)).unwrap();
+    }
+    assert!(cluster.ledger().rack_risk(3).unwrap().contains("GB of memory"));
 }
