@@ -3,23 +3,28 @@
 //! A leased commit has two copies, each the end of a chain of differences, and is not repaired. So
 //! its lease also keeps a *span*: an earlier durable commit, and the inputs and records of the
 //! iterations between the two. The rest of the history expires as usual.
+//!
+//! A span cannot be recomputed, so it is reserved like an anchor and never dropped for room. Work
+//! that needs its room waits, and a user who keeps too many spans gets no further lease.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 use super::disk_space::MAX_COPIES;
-use super::settings::{OWN_SPANS_DIVISOR, SPANS_DIVISOR};
-use crate::{Format, Iteration, Ledger, ParcelId, SimId, Simulation};
+use super::settings::{MIN_SPANS_PER_USER, OWN_SPANS_DIVISOR, SPANS_DIVISOR};
+use crate::{
+    ANCHOR_INTERVAL, Error, Format, Iteration, Ledger, ParcelId, Resource, Run, SimId, Simulation,
+};
 
 /// Disjoint ranges of expired commits. Each leads from a durable commit to the last that needs it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct LeasedSpans {
-    ends: BTreeMap<Iteration, Iteration>,
-    /// False before format 10, which charged the owner for leased batches with their own lifetimes.
+    pub ends: BTreeMap<Iteration, Iteration>,
+    /// False before format 10, which reserved no disk for spans, and charged the owner for leased
+    /// batches with their own lifetimes.
     #[serde(with = "crate::since_format_10")]
-    has_all_lifetimes: bool,
+    is_reserved: bool,
 }
 
 impl LeasedSpans {
@@ -39,7 +44,7 @@ impl LeasedSpans {
     }
 
     fn extend(&mut self, start: Iteration, commit: Iteration, format: Format) {
-        self.has_all_lifetimes = format >= Format::V10;
+        self.is_reserved = format >= Format::V10;
         let end = self.ends.entry(start).or_default();
         *end = commit.max(*end);
     }
@@ -51,13 +56,32 @@ impl Simulation {
         self.leased_spans.start_of(iteration).unwrap_or(self.oldest())
     }
 
+    /// The number of durable commits that only leases keep.
+    fn span_anchors(&self) -> u64 {
+        let starts = self.leased_spans.starts().filter(|&k| !self.is_pinned(k));
+        if self.leased_spans.is_reserved { starts.count() as u64 } else { 0 }
+    }
+
+    /// Those of them that need space of their own. While a head stands at an anchor, one fits in the
+    /// space for its iterations.
+    pub(crate) fn reserved_span_anchors(&self) -> u64 {
+        let is_at_anchor = self.anchors.contains(&self.started);
+        self.span_anchors().saturating_sub(is_at_anchor.into())
+    }
+
+    /// The disk that only leases keep, with all copies.
+    pub(crate) fn span_bytes(&self) -> u64 {
+        let inputs = if self.leased_spans.is_reserved { self.usage.leased_bytes } else { 0 };
+        self.span_anchors() * self.commit_bytes() * MAX_COPIES + inputs
+    }
+
     /// The parcels that only leases keep, each with the start of a span that needs it.
     pub(crate) fn leased_parcels(&self) -> BTreeMap<ParcelId, Iteration> {
         let Some((_, &end)) = self.leased_spans.ends.last_key_value() else {
             return BTreeMap::new();
         };
         let (is_retained, mut parcels) = (self.retained_cohorts(), BTreeMap::new());
-        let is_all = self.leased_spans.has_all_lifetimes;
+        let is_all = self.leased_spans.is_reserved;
         for (&cohort, refs) in self.cohorts.iter().take_while(|(it, _)| is_all || it.first <= end) {
             let last = self.definition.last_iteration(cohort);
             let start = self.leased_spans.needing(cohort.first, last);
@@ -116,31 +140,53 @@ impl Ledger {
         }
     }
 
-    /// The leases that must end, because disks of `usable_bytes` have no room for their spans. Exempt
-    /// readers keep theirs longest, and then those who have read most recently.
-    pub fn leases_without_room(&self, sim: &Simulation, usable_bytes: u64) -> Vec<Iteration> {
-        if sim.leased_spans.ends.is_empty() {
-            return Vec::new();
+    /// Refuses `user` a further lease while the spans of `sim` pass their share of the disks, if that
+    /// user's leases keep several of them.
+    pub(crate) fn check_spans_of(&self, sim: &Simulation, user: &str) -> Result<(), Error> {
+        let expired = sim.leases.range(..sim.oldest());
+        let own = expired.filter(|(_, lease)| lease.user.as_deref() == Some(user));
+        let spans = BTreeSet::from_iter(own.filter_map(|(&k, _)| sim.leased_spans.start_of(k)));
+        let kept =
+            spans.into_iter().filter(|&k| !sim.is_pinned(k) || sim.leased_spans.ends[&k] > k);
+        if kept.count() <= MIN_SPANS_PER_USER
+            || sim.span_bytes() <= self.room_for_spans(sim, self.enrolled_bytes())
+        {
+            return Ok(());
         }
-        let own_bytes = |start| if sim.is_pinned(start) { 0 } else { sim.commit_bytes() };
-        let mut bytes = BTreeMap::from_iter(sim.leased_spans.starts().map(|k| (k, own_bytes(k))));
-        for (parcel, start) in sim.leased_parcels() {
-            *bytes.entry(start).or_default() += self.parcels.get(&parcel).map_or(0, |it| it.bytes);
-        }
-        let mut spans =
-            Vec::from_iter(sim.leased_spans.ends.iter().map(|(&start, &end)| start..=end));
-        spans.sort_by_cached_key(|span| {
-            let leases = sim.leases.range(span.clone());
-            Reverse(leases.map(|(_, lease)| (!lease.is_ordinary(), lease.renewed)).max())
-        });
-        let mut room = self.room_for_spans(sim, usable_bytes) / MAX_COPIES;
-        spans.retain(|span| room.checked_sub(bytes[span.start()]).map(|it| room = it).is_none());
-        spans.into_iter().flat_map(|span| sim.leases.range(span).map(|(&k, _)| k)).collect()
+        Err(Error::Busy(format!(
+            "{user} has leases on expired commits of {:?}, and the disks have no room for more; \
+             release some, or try again when they have lapsed, a minute after their last read",
+            sim.name
+        )))
     }
 
-    /// The disk that a simulation's spans may take. It is a part of what is unreserved, so leases
-    /// end before they could cause a batch to be refused.
-    fn room_for_spans(&self, sim: &Simulation, usable_bytes: u64) -> u64 {
+    /// The disk that all spans take beyond their share. It counts against the users' pool.
+    pub(crate) fn excess_span_bytes(&self) -> u64 {
+        let free = || self.enrolled_bytes().saturating_sub(self.reserved_bytes(0));
+        match self.simulations.footprint().span_bytes {
+            0 => 0,
+            bytes => bytes.saturating_sub(free() / SPANS_DIVISOR),
+        }
+    }
+
+    /// The anchor at which a head has to wait until leases end, because their spans leave no room
+    /// for the iterations after it.
+    pub fn anchor_awaiting_readers(&self, run: &Run) -> Option<Iteration> {
+        let sim = &self.simulations[&run.sim];
+        let anchor = run.opened().next_multiple_of(ANCHOR_INTERVAL);
+        let is_new = run.replay_to.is_none() && Some(anchor) >= sim.committed;
+        let lacks_room = || {
+            let unreserved = sim.span_anchors() - sim.reserved_span_anchors();
+            self.check_space(unreserved * sim.commit_bytes()).is_err()
+                || self.is_limited(sim)
+                    && self.excess_span_bytes() > 0
+                    && self.check_pool(Resource::DiskBytes, 0).is_err()
+        };
+        (is_new && sim.span_anchors() > 0 && lacks_room()).then_some(anchor)
+    }
+
+    /// The share of the unreserved disk for a simulation's spans.
+    pub(crate) fn room_for_spans(&self, sim: &Simulation, usable_bytes: u64) -> u64 {
         let free = usable_bytes.saturating_sub(self.reserved_bytes(0));
         let states = self.simulations.footprint().state_bytes.max(sim.commit_bytes());
         let share = u128::from(free) * u128::from(sim.commit_bytes()) / u128::from(states);

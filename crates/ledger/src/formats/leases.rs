@@ -1,8 +1,35 @@
-//! How leases held back expiry in entries of format 7: until their commits had third copies.
+//! How leases held back expiry in entries of format 7: until their commits had third copies. And how
+//! they ended in entries of format 9: when their spans passed their share of the disks.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use crate::data::disk_space::MAX_COPIES;
 use crate::{Format, Iteration, Ledger, Simulation};
 
 impl Ledger {
+    /// The leases that ended as an anchor expired. Exempt readers kept theirs longest, and then
+    /// those who had read most recently.
+    pub(crate) fn leases_without_room(&self, sim: &Simulation) -> Vec<Iteration> {
+        if self.format() != Format::V9 || sim.leased_spans.ends.is_empty() {
+            return Vec::new();
+        }
+        let own_bytes = |start| if sim.is_pinned(start) { 0 } else { sim.commit_bytes() };
+        let mut bytes = BTreeMap::from_iter(sim.leased_spans.starts().map(|k| (k, own_bytes(k))));
+        for (parcel, start) in sim.leased_parcels() {
+            *bytes.entry(start).or_default() += self.parcels.get(&parcel).map_or(0, |it| it.bytes);
+        }
+        let mut spans =
+            Vec::from_iter(sim.leased_spans.ends.iter().map(|(&start, &end)| start..=end));
+        spans.sort_by_cached_key(|span| {
+            let leases = sim.leases.range(span.clone());
+            Reverse(leases.map(|(_, lease)| (!lease.is_ordinary(), lease.renewed)).max())
+        });
+        let mut room = self.room_for_spans(sim, self.enrolled_bytes()) / MAX_COPIES;
+        spans.retain(|span| room.checked_sub(bytes[span.start()]).map(|it| room = it).is_none());
+        spans.into_iter().flat_map(|span| sim.leases.range(span).map(|(&k, _)| k)).collect()
+    }
+
     /// The leased commits before this iteration needed as many copies as an anchor.
     fn lasting_leases_end(&self, sim: &Simulation) -> Iteration {
         let free = self.usable_bytes().saturating_sub(self.reserved_bytes(0));

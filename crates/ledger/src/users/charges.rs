@@ -44,6 +44,9 @@ pub(crate) struct Usage {
     /// The part of `ledger_bytes` that is not for commits.
     #[serde(with = "crate::since_format_9")]
     input_bytes: u64,
+    /// The disk of the inputs that only leases keep, which is not charged.
+    #[serde(with = "crate::since_format_10")]
+    pub leased_bytes: u64,
 }
 
 impl Definition {
@@ -72,7 +75,7 @@ impl Definition {
 
 impl Usage {
     fn of(ledger_bytes: u64, disk_bytes: u64) -> Usage {
-        Usage { ledger_bytes, disk_bytes, input_bytes: 0 }
+        Usage { ledger_bytes, disk_bytes, ..Usage::default() }
     }
 
     fn amounts(self) -> [(Resource, u64); 2] {
@@ -255,14 +258,18 @@ impl Simulation {
         let mut usage = Usage::of(sum([ledger_bytes, self.probe_bytes()]), disk_bytes);
         // Readers must not be able to use up the owner's quota.
         let leased = self.leased_parcels();
-        let pieces = self.assigned_parcels().filter(|(parcel, _)| !leased.contains_key(parcel));
-        pieces.for_each(|(_, bytes)| usage.add(Self::piece_usage(bytes, None)));
+        let mut count = |parcel, amounts: [(Resource, u64); 2]| match leased.contains_key(&parcel) {
+            true => usage.leased_bytes += amounts[1].1,
+            false => usage.add(amounts),
+        };
+        for (parcel, bytes) in self.assigned_parcels() {
+            count(parcel, Self::piece_usage(bytes, None));
+        }
         let mut counted = std::collections::BTreeSet::new();
         let may_repeat = !self.succession.set_aside.0.is_empty();
-        let batches = self.parcel_refs().filter(|it| !leased.contains_key(&it.parcel));
-        let batches = batches.filter(|it| !may_repeat || counted.insert(it.parcel));
-        for ParcelRef { rows, sequences, .. } in batches {
-            usage.add(self.parcel_usage(*rows, sequences.len(), std::iter::empty()));
+        let batches = self.parcel_refs().filter(|it| !may_repeat || counted.insert(it.parcel));
+        for ParcelRef { parcel, rows, sequences, .. } in batches {
+            count(*parcel, self.parcel_usage(*rows, sequences.len(), std::iter::empty()));
         }
         if let Some(file_bytes) = self.module_file_bytes {
             let module_bytes = definition.stored_module.map_or(0, |it| it.bytes);

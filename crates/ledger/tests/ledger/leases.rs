@@ -45,3 +45,48 @@ fn a_user_with_too_many_leases_is_refused_the_next_and_nobody_else_is() {
     it.cluster.apply_decision(Decision::EndLease(it.sim, 1));
     assert!(is_granted(&mut it, Some("ada"), OWN + 3));
 }
+
+/// Gives the forecast no retention, and disks with unreserved room for this many of its states.
+pub fn leave_room_for(it: &mut Forecast, states: u64) {
+    it.cluster.command(Command::SetRetention { sim: it.sim, retention: 0 }).unwrap();
+    let usable = it.cluster.ledger().reserved_bytes(0) + states * it.simulation().commit_bytes();
+    for node in it.acked_by() {
+        it.cluster.command(Command::SetDiskCapacity(node, usable * 10 / 27 + 1)).unwrap();
+    }
+}
+
+/// Whether the forecast could go on if it were asked to.
+pub fn has_room_to_run(it: &Forecast) -> bool {
+    let (_, head) = it.cluster.ledger().head(it.sim).unwrap();
+    it.cluster.ledger().anchor_awaiting_readers(head).is_none()
+}
+
+#[test]
+fn a_user_who_keeps_expired_commits_is_refused_more_long_before_the_forecast_lacks_room() {
+    let mut it = Forecast::new(1);
+    leave_room_for(&mut it, 60);
+    let lease_and_run = |&k: &u64| is_granted(&mut it, Some("ada"), k) && (it.cycle(0), true).1;
+    let granted = Vec::from_iter((0..1000).step_by(50).take_while(lease_and_run));
+    assert_eq!(granted, [0, 50, 100, 150, 200]);
+    assert!(it.simulation().leases.keys().eq(&granted) && has_room_to_run(&it));
+    assert!(is_granted(&mut it, Some("ada"), 0), "a lease can be renewed");
+    assert!(is_granted(&mut it, None, 250));
+    assert!(!is_granted(&mut it, Some("ada"), 250), "she cannot prolong an administrator's");
+    assert!(is_granted(&mut it, Some("bob"), 250));
+}
+
+#[test]
+fn the_anchors_that_leases_keep_are_reserved_and_never_overdraw_the_disks() {
+    let mut it = Forecast::new(1);
+    leave_room_for(&mut it, 7);
+    for (k, free_states) in [(0, 7), (50, 4), (100, 1)] {
+        assert!(has_room_to_run(&it) && is_granted(&mut it, None, k));
+        it.cycle(0);
+        let (reserved, usable) = it.cluster.ledger().reserved_and_usable_bytes();
+        let state_bytes = it.simulation().commit_bytes();
+        assert_eq!((usable - reserved + state_bytes / 2) / state_bytes, free_states);
+    }
+    assert!(!has_room_to_run(&it));
+    it.cluster.apply_decision(Decision::EndLease(it.sim, 50));
+    assert!(has_room_to_run(&it));
+}

@@ -419,3 +419,21 @@ fn a_waiting_run_takes_the_room_that_a_newer_simulation_frees_in_the_last_entry(
     assert!(used(&it, Resource::DiskBytes) < limit - 100_000);
     assert!(commit_and_seal(&mut it));
 }
+
+#[test]
+fn leases_on_a_users_run_do_not_take_the_disk_that_is_reserved_for_the_forecast() {
+    let mut it = adas();
+    crate::leases::leave_room_for(&mut it, 300);
+    while crate::leases::has_room_to_run(&it) {
+        let lease = Command::TakeLease { sim: it.sim, iteration: None, reader: None, user: None };
+        it.cluster.command(lease).unwrap();
+        let until = it.simulation().until + 50;
+        if it.cluster.command(Command::Run { sim: it.sim, until }).is_err() {
+            break;
+        }
+        while commit_and_seal(&mut it) {}
+    }
+    let (reserved, usable) = it.cluster.ledger().reserved_and_usable_bytes();
+    assert!((60..100).contains(&((usable - reserved) / it.simulation().commit_bytes())));
+    assert!(it.simulation().leases.contains_key(&50));
+}

@@ -85,9 +85,6 @@ fn a_leased_commit_outlasts_flipped_bits_in_any_links_of_its_chains() {
 fn the_rest_of_a_broken_chain_outlasts_restarts_while_the_other_holder_is_away() {
     each_seed(|seed| {
         let (mut scene, end, [first, second]) = with_two_chains(3 * seed + 1);
-        // These disks have no room for an old chain's leases, but for the most recently read.
-        let (sim, iteration) = (scene.sim, Some(end.iteration));
-        scene.world.call(Request::TakeLease { sim, iteration, reader: None, user: None }).unwrap();
         kill_all(&mut scene.world);
         scene.world.flip_bit_of(first, before(end, 0));
         scene.world.flip_bit_of(second, before(end, 3));

@@ -83,6 +83,19 @@ fn a_fork_is_made_beside_busy_readers_while_one_disk_is_full() {
 }
 
 #[test]
+fn a_lease_outlasts_disks_that_shrink_for_good() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        expire_under_leases(&mut scene, &[10, 60]);
+        scene.world.set_budgets(1 << 30, Scene::STATE_BYTES);
+        for iteration in [10, 60].repeat(4) {
+            scene.world.pass(20 * SECOND);
+            scene.world.read(scene.sim, iteration).unwrap();
+        }
+    });
+}
+
+#[test]
 fn a_lease_outlasts_disks_that_shrink_for_a_moment() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 2, |_| {});

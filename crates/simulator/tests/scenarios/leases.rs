@@ -163,6 +163,24 @@ fn a_lease_on_an_expired_commit_outlasts_other_leases_while_the_disks_are_mostly
     });
 }
 
+/// Six machines whose disks together have room for this many commits.
+fn with_room_for(seed: u64, commits: u64) -> Scene {
+    let mut scene = Scene::new(seed, 6, |_| {});
+    scene.world.run(scene.sim, 1).unwrap();
+    let disk_bytes = commits * scene.simulation().commit_bytes() / 6 + Scene::MODULE_BYTES;
+    Scene::with_disk(seed, 6, disk_bytes, |_| {})
+}
+
+/// Runs `scenario` where only a lease keeps commit 48, first on empty disks and then on tight ones.
+fn with_either_expired_lease(scenario: impl Fn(Scene, Vec<HostId>)) {
+    each_seed(|seed| {
+        for scene in [Scene::new(seed, 6, |_| {}), with_room_for(seed, 15)] {
+            let (scene, holders) = with_an_expired_lease(scene);
+            scenario(scene, holders);
+        }
+    });
+}
+
 /// Runs until only a lease keeps commit 48. Returns the holders of its first block.
 fn with_an_expired_lease(mut scene: Scene) -> (Scene, Vec<HostId>) {
     let sim = scene.sim;
@@ -181,8 +199,7 @@ fn first_holders(scene: &Scene, iteration: Iteration) -> Vec<HostId> {
 
 #[test]
 fn a_commit_that_only_a_lease_keeps_survives_the_loss_of_one_holder_after_another() {
-    each_seed(|seed| {
-        let (mut scene, holders) = with_an_expired_lease(Scene::new(seed, 6, |_| {}));
+    with_either_expired_lease(|mut scene, holders| {
         for host in holders {
             let node = scene.member(host).id;
             scene.world.destroy(host);
@@ -196,8 +213,7 @@ fn a_commit_that_only_a_lease_keeps_survives_the_loss_of_one_holder_after_anothe
 
 #[test]
 fn a_commit_that_only_a_lease_keeps_survives_a_drain_and_a_lost_disk() {
-    each_seed(|seed| {
-        let (mut scene, holders) = with_an_expired_lease(Scene::new(seed, 6, |_| {}));
+    with_either_expired_lease(|mut scene, holders| {
         scene.world.drain(holders[0]);
         scene.world.until("it has left", |world| !world.hosts().contains(&holders[0]));
         scene.world.destroy(holders[1]);
@@ -265,8 +281,7 @@ fn a_lease_is_spared_before_its_commit_expires_too() {
 
 #[test]
 fn a_commit_that_only_a_lease_keeps_survives_two_disks_that_are_lost_as_it_expires() {
-    each_seed(|seed| {
-        let (mut scene, holders) = with_an_expired_lease(Scene::new(seed, 6, |_| {}));
+    with_either_expired_lease(|mut scene, holders| {
         holders.into_iter().take(2).for_each(|host| scene.world.destroy(host));
         scene.world.read(scene.sim, 48).unwrap();
     });
@@ -319,8 +334,7 @@ fn a_lease_outlasts_any_number_of_later_ones() {
 
 #[test]
 fn a_commit_that_only_a_lease_keeps_is_read_while_its_holders_are_paused() {
-    each_seed(|seed| {
-        let (mut scene, holders) = with_an_expired_lease(Scene::new(seed, 6, |_| {}));
+    with_either_expired_lease(|mut scene, holders| {
         let state = scene.simulation().state(48);
         holders.iter().for_each(|&host| scene.world.set_paused(host, true));
         scene
@@ -333,22 +347,24 @@ fn a_commit_that_only_a_lease_keeps_is_read_while_its_holders_are_paused() {
 }
 
 #[test]
-fn a_lease_ends_with_its_retention_if_there_is_no_room_for_its_anchor() {
+fn a_run_waits_for_a_lease_whose_anchor_takes_its_room() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 6, |_| {});
-        scene.world.run(scene.sim, 1).unwrap();
-        let disk_bytes = 5 * scene.simulation().commit_bytes() / 2 + Scene::MODULE_BYTES;
-        let mut scene = Scene::with_disk(seed, 6, disk_bytes, |_| {});
-        let sim = scene.sim;
-        scene.world.run(sim, 48).unwrap();
-        pin(&mut scene, None);
-        scene.world.run(sim, 50).unwrap();
-        scene.world.until("0 expires", |it| it.ledger().simulations[&sim].oldest() == 50);
-        assert_eq!(scene.world.ledger().checkpoints.len(), 1);
-        // A node serves the commit until it has heard that.
-        scene.world.pass(SECOND);
+        scene.world.run(scene.sim, 48).unwrap();
+        let (sim, bytes) = (scene.sim, scene.world.ledger().reserved_bytes(0) / 5);
+        scene.world.set_budgets(1 << 30, bytes);
+        scene.world.until("the ledger knows", |world| {
+            world.ledger().members.iter().all(|member| member.disk_bytes == bytes)
+        });
+        let (mut scene, _) = with_an_expired_lease(scene);
+        scene.world.call(Request::Run { sim, until: 101 }).unwrap();
+        for _ in 0..2 {
+            scene.world.read(sim, 48).unwrap();
+            scene.world.pass(40 * SECOND);
+        }
+        assert_eq!(scene.head().opened(), 50);
+        scene.world.call(Request::Wait { sim, iteration: 101 }).unwrap();
         assert!(matches!(scene.world.read(sim, 48), Err(Error::Expired(_))));
-        scene.world.run(sim, 101).unwrap();
     });
 }
 
