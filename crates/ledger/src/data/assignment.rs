@@ -7,7 +7,8 @@
 //! The pieces arrive in many requests, and collect in a *draft*. A client that has sent some pieces
 //! confirms them by their digest, so pieces that are left from an abandoned attempt are never mixed
 //! in. Clients that share the work must name the same source, so their states are never mixed
-//! either. The entry that confirms the last piece adds the assignment.
+//! either. The entry that confirms the last piece adds the assignment. Unconfirmed pieces lapse once
+//! no client adds to their draft any more.
 
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
@@ -124,6 +125,11 @@ impl Fields {
         XxHash3_64::oneshot_with_seed(digest.0, &encoded)
     }
 
+    /// The size of these fields in all cells.
+    fn whole_bytes(&self, definition: &Definition) -> u64 {
+        definition.grid.whole().volume() as u64 * self.bytes() as u64
+    }
+
     /// The disk that one copy of a piece takes.
     pub(crate) fn piece_bytes(&self, definition: &Definition, block: Block) -> u64 {
         (definition.grid.region(block).volume() * self.bytes()) as u64 + PAGE_BYTES
@@ -166,6 +172,16 @@ impl Simulation {
     pub fn assigned(&self, iteration: Iteration) -> Vec<Arc<Assignment>> {
         let assignments = self.assignments.range((iteration, 0)..=(iteration, u64::MAX));
         assignments.map(|(_, assignment)| assignment.clone()).collect()
+    }
+
+    /// The drafts that hold anything unconfirmed, each with the entry that last added to it.
+    pub fn unconfirmed_drafts(&self) -> impl Iterator<Item = (&String, Index)> {
+        let is_confirmed =
+            |it: &Draft| it.parts.is_empty() && it.pieces.values().all(|piece| piece.is_confirmed);
+        self.drafts
+            .iter()
+            .filter(move |(_, it)| !is_confirmed(it))
+            .map(|(id, it)| (id, it.changed_at))
     }
 
     /// The parcels of the simulation's assignments and drafts, each with the disk that a copy takes.
@@ -217,11 +233,21 @@ impl Ledger {
         if draft.is_some_and(|it| it.is_of(to) && it.pieces.contains_key(&block)) {
             return Ok(());
         }
-        self.check_quota(
-            &sim.definition,
-            Simulation::piece_usage(bytes, draft.is_none().then_some(&to.id)),
-        )?;
-        self.check_space(bytes)
+        let usage = |bytes| Simulation::piece_usage(bytes, draft.is_none().then_some(&to.id));
+        if self.format() < Format::V10 {
+            return self.check_quota(&sim.definition, usage(bytes)).and(self.check_space(bytes));
+        }
+        // A piece is taken only if all the rest fits too. So of several assignments that do not fit
+        // together, one can always finish. Any other draft of this id is about to be displaced.
+        let whole = to.fields.whole_bytes(&sim.definition) + PAGE_BYTES;
+        let pieces = draft.into_iter().flat_map(|it| it.pieces.values());
+        let held = pieces.map(|it| self.parcels[&it.parcel].bytes - PAGE_BYTES);
+        let rest = whole.saturating_sub(held.sum()).max(bytes);
+        self.check_quota(&sim.definition, usage(rest))?;
+        self.check_space_for_input(sim, rest).or_else(|full| {
+            let advice = "assign fewer fields, shorten the retention, or add a machine";
+            self.check_space_alone(sim, whole, "this assignment", advice).and(Err(full))
+        })
     }
 
     /// Adds a piece to a draft, in place of any piece that the draft has for the same block.
@@ -344,6 +370,16 @@ impl Ledger {
             true => Ok(()),
             false => self.discard_draft(sim, id),
         }
+    }
+
+    /// Drops all of a draft but the shares that have been confirmed.
+    pub(crate) fn lapse_draft(&mut self, sim: SimId, id: &str) {
+        self.abandon_draft(sim, id).expect("the leader saw this simulation");
+        let sim = self.simulations.get_mut(&sim).expect("it was just found");
+        let Some(draft) = sim.drafts.get_mut(id) else { return };
+        let lapsed = Vec::from_iter(draft.pieces.extract_if(.., |_, it| !it.is_confirmed));
+        sim.recount();
+        lapsed.into_iter().for_each(|(_, piece)| self.drop_parcel(piece.parcel));
     }
 
     /// Drops a draft, if it exists.

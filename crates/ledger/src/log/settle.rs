@@ -17,6 +17,7 @@ impl Ledger {
                 self.finish_loading(id);
                 self.expire(id);
                 self.trim_spans(id);
+                self.count_unarchived(id);
                 self.reserve_records(id);
                 owners.extend(self.update_fork_base(id));
             }
@@ -29,6 +30,7 @@ impl Ledger {
                 self.mark_settled(id);
             }
         }
+        self.allot_checkpoints();
         self.runs.mark_settled();
         // This comes last, because a new fork may keep a commit that its parent has just released.
         owners.into_iter().for_each(|id| self.drop_unused_checkpoints(id));

@@ -105,6 +105,7 @@ impl Ledger {
                 sim.name, sim.until
             )));
         }
+        self.check_space_to_finish(sim, until)?;
         self.run_until(id, until)
     }
 

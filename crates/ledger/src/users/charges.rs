@@ -124,6 +124,20 @@ impl Simulation {
             .map(|(resource, each)| (resource, each.saturating_mul(count)))
     }
 
+    /// What this many anchors take, with the commits that follow them.
+    pub(super) fn interval_usage(&self, count: u64) -> [(Resource, u64); 2] {
+        let mut usage = self.checkpoint_usage(count);
+        usage[0].1 += count * ANCHOR_INTERVAL * self.ledger_bytes_per_commit();
+        usage
+    }
+
+    /// The anchors that only the archive's lag keeps once `newest` is committed. The first is not
+    /// counted, because an archive that keeps up also needs it.
+    pub(super) fn unarchived_anchors_at(&self, newest: Iteration) -> u64 {
+        let due = newest.saturating_sub(self.definition.retention) / ANCHOR_INTERVAL;
+        due.saturating_sub(self.last_archived().max(self.oldest()) / ANCHOR_INTERVAL + 1)
+    }
+
     /// How much more the simulation will hold if it runs to `until` with this `retention`. That is
     /// reserved when the run is asked for, so that retained commits never stop a run halfway.
     pub(crate) fn growth(&self, until: Iteration, retention: u64) -> [(Resource, u64); 2] {
@@ -224,9 +238,12 @@ impl Simulation {
     }
 
     fn due_under(&self, retention: u64) -> Iteration {
-        let last = self.last_with_input();
-        let expiry = last.and_then(|it| it.checked_add(ANCHOR_INTERVAL)?.checked_add(retention));
-        self.until.max(expiry.unwrap_or(0))
+        self.until.max(self.input_expiry(retention).unwrap_or(0))
+    }
+
+    /// The commit by which all inputs have expired under this `retention`, if they ever do.
+    pub(crate) fn input_expiry(&self, retention: u64) -> Option<Iteration> {
+        self.last_with_input()?.checked_add(ANCHOR_INTERVAL)?.checked_add(retention)
     }
 
     /// What each further block adds to the charge: a page in every state that is charged for.
@@ -292,6 +309,7 @@ impl Simulation {
         usage.input_bytes = usage.ledger_bytes;
         usage.add(self.retained_usage(self.until, definition.retention));
         usage.add(self.checkpoint_usage(self.tags.len() as u64));
+        usage.add(self.interval_usage(self.unarchived_anchors));
         self.usage = usage;
     }
 

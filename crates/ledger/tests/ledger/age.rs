@@ -5,9 +5,9 @@ use std::ops::Range;
 use stratus_grid::{Dtype, Field, Grid, Schema};
 use stratus_kernel::{Model, Reach};
 use stratus_ledger::{
-    Applied, Command, Commit, Decision, Definition, FileId, Fork, LsmChange, LsmConfig, Manifest,
-    NewBatch, NewFile, NewSegment, NodeIncarnation, ParcelId, Segment, SimId, Simulation, Summary,
-    Table,
+    Applied, Command, CommandResult, Commit, Decision, Definition, FileId, Fork, LsmChange,
+    LsmConfig, Manifest, NewBatch, NewFile, NewSegment, NodeIncarnation, ParcelId, Segment, SimId,
+    Simulation, Summary, Table,
 };
 
 use crate::cluster::Cluster;
@@ -31,20 +31,31 @@ impl Forecast {
 
     pub fn in_cluster(cluster: Cluster, module_bytes: usize) -> Forecast {
         let mut forecast = Forecast { cluster, sim: SimId(0), uploads: 0, sealed: 0, merged: 0 };
-        let definition = Box::new(definition(module_bytes));
-        let nodes = forecast.cluster.ledger().members.iter();
+        forecast.sim = forecast.create("forecast", |it| *it = definition(module_bytes));
+        forecast
+    }
+
+    /// Creates a simulation that differs from the forecast by `change`, and sends none of its state.
+    pub fn define(&mut self, name: &str, change: impl FnOnce(&mut Definition)) -> CommandResult {
+        let mut definition = Box::new(definition(1));
+        change(&mut definition);
+        let nodes = self.cluster.ledger().members.iter();
         let nodes = nodes.map(|it| it.capacity(1.0));
         let plan = stratus_planner::plan(&definition.problem("a", &Vec::from_iter(nodes))).unwrap();
-        let (pieces, module) = (plan.assignments.len(), forecast.file());
-        let create =
-            Command::Create { name: "forecast".into(), definition, module, plan, restore: None };
-        let Ok(Applied::Simulation(sim)) = forecast.cluster.command(create) else { panic!() };
-        for piece in 0..pieces {
-            let (digest, acked_by) = (<_>::default(), forecast.acked_by());
-            forecast.cluster.command(Command::DeclarePiece { sim, piece, digest }).unwrap();
-            forecast.cluster.command(Command::Load { sim, piece, acked_by }).unwrap();
+        let (name, module) = (name.into(), self.file());
+        self.cluster.command(Command::Create { name, definition, module, plan, restore: None })
+    }
+
+    /// Also loads it.
+    pub fn create(&mut self, name: &str, change: impl FnOnce(&mut Definition)) -> SimId {
+        let Ok(Applied::Simulation(sim)) = self.define(name, change) else { panic!() };
+        let ledger = self.cluster.ledger();
+        for piece in 0..ledger.pieces(&ledger.simulations[&sim]).len() {
+            let (digest, acked_by) = (<_>::default(), self.acked_by());
+            self.cluster.command(Command::DeclarePiece { sim, piece, digest }).unwrap();
+            self.cluster.command(Command::Load { sim, piece, acked_by }).unwrap();
         }
-        Forecast { sim, ..forecast }
+        sim
     }
 
     pub fn simulation(&self) -> &Simulation {

@@ -1,10 +1,11 @@
 //! The stretches of an archive, and what their watermark holds back.
 
 use stratus_ledger::{
-    ArchiveConfig, ArchiveMode, ArchiveStep, Command, Error, Pruned, Stretch, Watermark,
+    ArchiveConfig, ArchiveMode, ArchiveStep, Command, Error, Pruned, Resource, Stretch, Watermark,
 };
 
 use crate::age::Forecast;
+use crate::quotas::{adas, commit_and_seal, limit_disk, used};
 
 impl Forecast {
     fn set_archive(&mut self, location: &str, mode: ArchiveMode) -> Result<(), Error> {
@@ -101,4 +102,23 @@ fn a_pruning_is_refused_if_the_retention_has_grown_since_it_was_planned() {
     forecast.cluster.command(Command::SetRetention { sim, retention: 220 }).unwrap();
     let outcome = forecast.cluster.command(Command::Archive(prune(100)));
     assert!(matches!(outcome, Err(Error::Unavailable(_))));
+}
+
+#[test]
+fn commits_that_wait_for_the_archive_pause_a_run_at_its_owners_quota() {
+    let mut it = adas();
+    it.set_archive("/a", ArchiveMode::Writing).unwrap();
+    let before = it.cluster.ledger().durable_bytes();
+    let limit = used(&it, Resource::DiskBytes) + 40 * it.simulation().commit_bytes();
+    limit_disk(&mut it, limit);
+    let room = limit - used(&it, Resource::DiskBytes);
+    it.cluster.command(Command::Run { sim: it.sim, until: u64::MAX }).unwrap();
+    while commit_and_seal(&mut it) {}
+    assert!(it.simulation().anchors.len() > 5 && used(&it, Resource::DiskBytes) <= limit);
+    assert!(it.cluster.ledger().durable_bytes() - before <= room);
+
+    let stretch = it.begin();
+    it.write_catalog();
+    it.write(&stretch);
+    assert!((0..100).all(|_| commit_and_seal(&mut it)));
 }

@@ -77,6 +77,23 @@ fn on_full_disks_only_readings_that_do_not_fit_pause_a_run() {
 }
 
 #[test]
+fn earlier_readings_do_not_pause_the_run_that_makes_the_batches_expire() {
+    let mut forecast = on_disks(&[40.0; 3]);
+    let sim = forecast.sim;
+    forecast.cluster.command(Command::SetRetention { sim, retention: 0 }).unwrap();
+    forecast.cluster.command(Command::AddProbe(sim, crate::probes::of(1 << 9).into())).unwrap();
+    (0..30).for_each(|_| forecast.cycle(0));
+    fill(&mut forecast);
+    for node in forecast.acked_by() {
+        forecast.cluster.command(Command::SetDiskCapacity(node, 20 * BATCH_BYTES)).unwrap();
+    }
+    forecast.cluster.command(Command::Run { sim, until: 1600 }).unwrap();
+    assert!((0..100).all(|_| crate::quotas::commit_and_seal(&mut forecast)));
+    assert_eq!(forecast.simulation().committed, Some(1600));
+    send(&mut forecast).unwrap();
+}
+
+#[test]
 fn untagging_frees_the_batches_that_only_the_tag_kept() {
     let mut forecast = Forecast::new(1);
     let (sim, tag) = (forecast.sim, String::from("half-way"));

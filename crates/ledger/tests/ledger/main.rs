@@ -17,3 +17,4 @@ mod members;
 mod probes;
 mod quotas;
 mod racks;
+mod run_space;

@@ -12,7 +12,7 @@ use stratus_planner::{Assignment, Plan, PlanDelta};
 use crate::age::Forecast;
 
 /// A forecast at 50 whose `sim` is Ada's fork of it.
-fn adas() -> Forecast {
+pub fn adas() -> Forecast {
     let mut forecast = Forecast::new(1);
     forecast.cycle(1);
     let Ok(Applied::Simulation(sim)) = fork(&mut forecast, "hers", 50, None) else { panic!() };
@@ -28,11 +28,11 @@ fn fork(it: &mut Forecast, name: &str, iteration: u64, module: Option<NewFile>) 
     it.cluster.command(Command::Fork(Box::new(fork), Vec::new(), module))
 }
 
-fn used(it: &Forecast, resource: Resource) -> u64 {
+pub fn used(it: &Forecast, resource: Resource) -> u64 {
     it.cluster.ledger().usage("ada", resource)
 }
 
-fn limit_disk(it: &mut Forecast, bytes: u64) {
+pub fn limit_disk(it: &mut Forecast, bytes: u64) {
     let changes = [(Resource::DiskBytes, Some(bytes))].into();
     it.cluster.command(Command::SetLimits("ada".into(), changes)).unwrap();
 }
@@ -83,7 +83,7 @@ fn a_fork_is_charged_for_the_batch_tables_of_its_deleted_ancestors() {
 }
 
 /// Makes one commit with the longest record, and seals what has expired. False if the run is over.
-fn commit_and_seal(it: &mut Forecast) -> bool {
+pub fn commit_and_seal(it: &mut Forecast) -> bool {
     let next = it.simulation().committed.unwrap() + 1;
     if !it.cluster.ledger().can_advance(it.cluster.ledger().head(it.sim).unwrap().1) {
         return false;
@@ -436,4 +436,24 @@ fn leases_on_a_users_run_do_not_take_the_disk_that_is_reserved_for_the_forecast(
     let (reserved, usable) = it.cluster.ledger().reserved_and_usable_bytes();
     assert!((60..100).contains(&((usable - reserved) / it.simulation().commit_bytes())));
     assert!(it.simulation().leases.contains_key(&50));
+}
+
+#[test]
+fn a_simulation_takes_from_the_pool_only_from_its_first_piece_on() {
+    let mut it = Forecast::new(1);
+    for node in it.acked_by() {
+        it.cluster.command(Command::SetDiskCapacity(node, 75 << 20)).unwrap();
+    }
+    let sims = ["ada", "bo", "cy", "di"].map(|user| {
+        let outcome = it.define(user, |definition| {
+            definition.grid = stratus_grid::Grid::new([1, 1024, 1024], [false; 3]).unwrap();
+            (definition.owner, definition.priority) = (user.into(), 0);
+        });
+        let Ok(Applied::Simulation(sim)) = outcome else { panic!("{outcome:?}") };
+        sim
+    });
+    let mut load =
+        |sim| it.cluster.command(Command::DeclarePiece { sim, piece: 0, digest: Digest(0) });
+    sims[1..].iter().for_each(|&sim| _ = load(sim).unwrap());
+    assert!(matches!(load(sims[0]), Err(Error::TooLarge(why)) if why.contains("shared limit")));
 }

@@ -67,6 +67,30 @@ fn a_share_between_opposite_corners_can_complete_an_assignment() {
 }
 
 #[test]
+fn the_pieces_of_a_client_that_has_gone_lapse_but_not_a_confirmed_share_or_a_slow_clients() {
+    let mut scene = Scene::new(0, 3, |_| {});
+    let (sim, simulation) = (scene.sim, scene.simulation().clone());
+    let [killed, shared, slow] = [3; 3].map(|it| scene.world.new_assignment(&simulation, it, None));
+    for (assigned, count) in [(&killed, 2), (&shared, 2), (&slow, 1)] {
+        for &block in &assigned.blocks[..count] {
+            scene.world.call(assigned.store(sim, block)).unwrap();
+        }
+    }
+    scene.world.call(shared.confirm(sim, &shared.blocks[..1])).unwrap();
+    scene.world.pass(310 * SECOND);
+    scene.world.call(slow.store(sim, slow.blocks[1])).unwrap();
+    scene.world.pass(310 * SECOND);
+    assert_eq!(scene.world.ledger().parcels.len(), 3);
+    for (assigned, sent) in [(&shared, 1), (&slow, 2)] {
+        for &block in &assigned.blocks[sent..] {
+            scene.world.call(assigned.store(sim, block)).unwrap();
+        }
+        let outcome = scene.world.call(assigned.confirm(sim, &assigned.blocks));
+        assert!(matches!(outcome, Ok(Response::Ack(_))), "{outcome:?}");
+    }
+}
+
+#[test]
 fn abandoned_and_expired_assignments_are_freed() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 3, |_| {});

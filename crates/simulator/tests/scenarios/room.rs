@@ -2,7 +2,7 @@
 
 use stratus_grid::Grid;
 use stratus_protocol::ledger::{Cause, FOR_EVER, Member, NodeHealth};
-use stratus_protocol::{Error, Request};
+use stratus_protocol::{Error, Request, Response};
 use stratus_simulator::{HostId, Slowness, World};
 use stratus_store::Failure;
 
@@ -260,8 +260,8 @@ fn a_commit_that_has_no_disk_space_for_its_replay_is_computed_in_memory() {
     });
 }
 
-#[test]
-fn a_read_that_waits_for_full_disks_says_so() {
+/// Reads a commit that no disk has room to replay, and no one node the memory to compute.
+fn read_without_disks_or_memory() -> Option<Result<Response, Error>> {
     let mut scene = Scene::new(0, 3, |definition| definition.retention = 100);
     let sim = scene.sim;
     // This is too little to compute the commit in memory.
@@ -273,8 +273,19 @@ fn a_read_that_waits_for_full_disks_says_so() {
     }
     let region = scene.simulation().definition.grid.whole();
     let read = Request::Read { sim, iteration: 10, region, field: None, if_stored: false };
-    let reply = scene.world.call_once(scene.follower(), read, 120 * SECOND);
+    scene.world.call_once(scene.follower(), read, 120 * SECOND)
+}
+
+#[test]
+fn a_read_that_waits_for_full_disks_says_so() {
+    let reply = read_without_disks_or_memory();
     assert!(matches!(&reply, Some(Err(it)) if it.to_string().contains("disks")), "{reply:?}");
+}
+
+#[test]
+#[should_panic(expected = "of the disks are full or failing")]
+fn a_commit_whose_cone_outgrows_one_node_is_read_although_all_disks_are_full() {
+    read_without_disks_or_memory().unwrap().unwrap();
 }
 
 #[test]
