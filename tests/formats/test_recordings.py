@@ -151,3 +151,28 @@ def check_export(cluster, root):
         for field in contents.pulled.state:
             wanted = bits(recorded[f"main.184.{field}"])
             assert bits(exported[field].values) == bits(loaded[field].values) == wanted
+
+
+def test_a_fork_with_later_batches_repeats_the_history_across_a_set_aside_of_format_9(tmp_path):
+    unpack(FORMAT_9, tmp_path)
+    with contents.local_cluster(tmp_path / "cluster") as cluster:
+        since_format_9.set_aside(sim := cluster.open("set-aside"), 3)
+        sim.assign({"t": 0.5}, id="guess")
+        digests = [sim.run(it).stratus_digest for it in range(18)]
+        for start in 0, 2, 3, 4, 7:
+            fork = sim.fork(f"from-{start}", start, later_batches=True)
+            assert [fork.run(it).stratus_digest for it in range(start, 18)] == digests[start:]
+            assert list(fork.batches()) == list(sim.batches())
+        fork = sim.fork("unassigned", 2, later_batches=True, without=["guess"])
+        assert [fork.run(it).stratus_digest == digests[it] for it in (15, 16)] == [True, False]
+        sim.run(120)
+        eventually(lambda: sim.status()["oldest"] == 100)
+        with pytest.raises(stratus.ExpiredError):
+            sim.fork("too-late", "before-1", later_batches=True)
+
+
+def test_a_set_aside_of_format_9_does_not_count_as_a_simulation(tmp_path):
+    unpack(FORMAT_9, tmp_path)
+    with contents.local_cluster(tmp_path / "cluster") as cluster:
+        own = [it for it in cluster.simulations() if it["owner"] == "admin"]
+        assert cluster.limits()["simulations"]["used"] == len(own)

@@ -167,6 +167,7 @@ impl Ledger {
                 }
                 Format::V9 => {
                     self.recover_acknowledged();
+                    self.uncount_predecessors();
                     self.sort_abandoned_blocks();
                     Format::V10
                 }

@@ -114,6 +114,36 @@ impl Ledger {
         }
     }
 
+    /// Stops counting predecessors among their owners' simulations.
+    pub(super) fn uncount_predecessors(&mut self) {
+        for id in Vec::from_iter(self.simulations.keys().copied()) {
+            self.change_predecessors(id, |it| it.succession.is_uncounted = true);
+        }
+    }
+
+    /// A predecessor as it would be with the batches and the marks of all its successors, or `None`
+    /// if `sim` is no predecessor.
+    pub(crate) fn with_later_batches(&self, sim: &Simulation) -> Option<Simulation> {
+        let newest = self.newest_of(sim.id).ok().filter(|it| it.id != sim.id)?;
+        let mut all = sim.clone();
+        for later in self.predecessors(newest).chain([newest]).filter(|it| it.id > sim.id) {
+            let is_new = |sequence: &u64| *sequence >= all.next_sequence;
+            for (&cohort, parcel_refs) in later.cohorts_as_of(0).iter() {
+                for new in parcel_refs.iter().filter(|it| it.sequences.iter().flatten().any(is_new))
+                {
+                    all.cohorts.entry(cohort).or_default().push(new.clone());
+                }
+            }
+            let assignments = later.acknowledged_assignments().filter(|(key, _)| is_new(&key.1));
+            all.assignments.extend(assignments.map(|(&key, it)| (key, it.clone())));
+            all.next_sequence = later.next_sequence;
+        }
+        (all.lsm, all.recent_batches) = (newest.lsm.clone(), newest.recent_batches.clone());
+        all.succession.set_aside = newest.succession.set_aside.clone();
+        all.shorten_batches();
+        Some(all)
+    }
+
     fn predecessors<'a>(
         &'a self,
         sim: &'a Simulation,

@@ -37,6 +37,9 @@ pub struct Succession {
     pub(crate) predecessors: Vec<SimId>,
     /// Whether this is itself a predecessor.
     pub is_superseded: bool,
+    /// The same, from format 10 on. A predecessor then does not count as one of its owner's simulations.
+    #[serde(default, with = "crate::since_format_10")]
+    pub(crate) is_uncounted: bool,
 }
 
 /// The batches and assignments that were set aside, as they were acknowledged.

@@ -326,7 +326,7 @@ impl Simulation {
 
     pub(crate) fn holds(&self, resource: Resource) -> u64 {
         match resource {
-            Resource::Simulations => 1,
+            Resource::Simulations => u64::from(!self.succession.is_uncounted),
             Resource::LedgerBytes => self.usage.ledger_bytes,
             Resource::DiskBytes => sum([self.usage.disk_bytes, self.lsm.own_bytes() * MAX_COPIES]),
             Resource::Priority | Resource::RequestsPerS => 0,
