@@ -19,7 +19,7 @@ An evicted lease holds back no expiry. It gets a span like any other, and is sto
 A reader who waited for a replay used to lose the lease if it kept too many expired anchors. It is now evicted too, and its replay begins once those anchors have gone.
 A commit that cannot be recomputed, or that a fork waits for, is not evicted.
 
-A lease now ends early only if its span does not fit ([3609](bugs/3609-a-lease-ends-on-tight-disks.md)).
+A lease then ended early only if its span did not fit, until [4100](4100-a-lease-is-never-ended-for-room.md).
 
 **Cost.** Leases that used to end now last their minute, and their spans take up to a quarter of the unreserved disk meanwhile. They also count towards the limits on the number of leases.
 With a full disk, more than two readers of different commits may each wait for a replay at every read.

@@ -1,13 +1,13 @@
-# 3609. On tight disks a lease ends with its retention
+# 3609. On tight disks a lease ended with its retention
 
-Status: open
+Status: current
 
 **Who found it.** A second reading of changed tests ([1485](1485-a-second-reading-after-the-merge.md)).
 
-**How it showed.** If a quarter of the unreserved disk is less than three states, a pinned commit answers 410 once its retention has passed (P6).
+**How it showed.** If a quarter of the unreserved disk was less than three states, a pinned commit answered 410 once its retention had passed (P6, K46).
 
-**Cause.** Its span does not fit, and a lease has no form without one.
+**Cause.** Its span did not fit that quarter, and a lease has no form without one.
 
-**Fix.** None has been tried. Such a lease could keep only its two copies, as it did before [1490](../1490-a-lease-keeps-its-anchor.md). Their chains can be larger than the span, and it would still end when the run needs the room. A whole fix reserves the span when the commit is pinned, and refuses a pin that does not fit.
+**Fix.** Spans are reserved, and work that needs their room waits ([4100](../4100-a-lease-is-never-ended-for-room.md), which has the cost).
 
-**Tests.** `test_a_pinned_commit_outlasts_its_retention_on_tight_disks`, which is expected to fail.
+**Tests.** `test_tight_disks.py`, `a_run_waits_for_a_lease_whose_anchor_takes_its_room`, `a_lease_outlasts_disks_that_shrink_for_good`, and the ledger's `leases.rs`.

@@ -1,6 +1,6 @@
 # 4708. A cluster's only lease ends with 90% of the disks unreserved, because an idle simulation exists
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the core.
 
@@ -12,3 +12,7 @@ It raises `ExpiredError`, with 979 of 1,080 MB unreserved. The span needs about 
 
 **Cause.** crates/ledger/src/data/leased_spans.rs:143-147 (`room_for_spans`) divides the quarter among all simulations by the sizes of their states, also those that have no lease, with a floor of 1/32.
 A span's size is mostly its inputs, which have nothing to do with that share. By the same formula (not run), with eight equal simulations or forks, the known "12 states" are really 96.
+
+**Fix.** No lease ends for room ([4100](../4100-a-lease-is-never-ended-for-room.md)).
+
+**Tests.** `a_lease_outlasts_disks_that_shrink_for_good` and `a_run_waits_for_a_lease_whose_anchor_takes_its_room`.

@@ -11,7 +11,7 @@ from .verdict import OPEN_AT_ONCE, Judge, Promise, shows
 LEASE_S = 60
 # The time that nodes may take to respond again after a fault has ended.
 BACK_S = 10
-# These faults leave no disk space, and then the cluster may end leases early.
+# These faults leave no disk space, and then the cluster may drop the copies of leased commits.
 NO_ROOM = ("fill_all_disks", "fail_all_disks")
 # These faults never make a copy unreachable.
 ORDERLY = ("drain", "drain_many", "remove_the_living")
@@ -74,7 +74,7 @@ def leases_hold(judge: Judge, events: list[Event], faults: list[Event], harms: l
             made_s = only(events, "run")[0].start_s
             harmed = [harm for harm in harms if made_s < harm.end_s < read.end_s]
             lost = read.status == 409 and may_take_both(harmed)
-            lost |= any(fault.sent["name"] in NO_ROOM for fault in since)
+            lost |= read.status == 409 and any(fault.sent["name"] in NO_ROOM for fault in since)
             hiding = [fault for fault in since if fault.sent["name"] not in ORDERLY]
             hidden = read.status == 409 and bool(read.sent.get("if_stored"))
             hidden &= any(read.start_s < fault.end_s + BACK_S for fault in hiding)

@@ -1,9 +1,12 @@
 """What others do with a cluster does not use up a user's room."""
 
+import contextlib
+import itertools
+
 import pytest
 
 import stratus
-from cluster.cases import counting, eventually
+from cluster.cases import Case, counting, eventually, nudging
 
 MODEL, ROW = counting(reach=0, lifetime=1), {"z": [0], "y": [1], "x": [1], "t": [1.0]}
 
@@ -38,3 +41,19 @@ def test_a_batch_with_its_own_lifetime_that_only_a_lease_keeps_is_not_charged(cl
     sim.tag("later", 50)
     assert cluster.limits(name)["disk_bytes"]["used"] < with_batch / 2
     assert state["count"].sum() == 100_000
+
+
+def test_simulations_that_were_never_loaded_leave_room_for_another_user():
+    with stratus.LocalCluster(3, threads=1, disk="200MB") as cluster:
+        model, numbers = nudging().compile(3).to_json(), itertools.count()
+        for user in "ada", "bo", "cy":
+            client = stratus.connect(cluster.dir, cluster.create_token(user))
+            for side in 512, 256, 128, 64, 32, 16:
+                with contextlib.suppress(stratus.CapacityError):
+                    for _ in range(10):
+                        path = f"/v1/simulations/empty-{next(numbers)}"
+                        definition = {"shape": [4, side, side], "model": model}
+                        client._transport.change("PUT", path, definition)
+        late = stratus.connect(cluster.dir, cluster.create_token("di"))
+        sim = late.simulation("own", nudging(), dict.fromkeys(Case().initial, 0), shape=(4, 64, 64))
+        assert sim.committed == 0

@@ -1,7 +1,6 @@
-"""Open bugs in access, shared limits and data disks."""
+"""Open bugs in access."""
 
 import contextlib
-import itertools
 import pickle
 
 import stratus
@@ -37,21 +36,3 @@ def test_pickling_leaves_no_token_on_disk(tmp_path, monkeypatch):
     files = [path for path in tmp_path.rglob("*") if path.is_file()]
     with defect():
         assert not any("stratus_pickled" in path.read_text() for path in files)
-
-
-@open_bug("other", "P61")
-def test_simulations_that_were_never_loaded_leave_room_for_another_user():
-    """Three users' unloaded simulations can take all the disk quota that ordinary users share."""
-    with stratus.LocalCluster(3, threads=1, disk="200MB") as cluster:
-        model, numbers = nudging().compile(3).to_json(), itertools.count()
-        for user in "ada", "bo", "cy":
-            client = stratus.connect(cluster.dir, cluster.create_token(user))
-            for side in 512, 256, 128, 64, 32, 16:
-                with contextlib.suppress(stratus.CapacityError):
-                    for _ in range(10):
-                        path = f"/v1/simulations/empty-{next(numbers)}"
-                        definition = {"shape": [4, side, side], "model": model}
-                        client._transport.change("PUT", path, definition)
-        late = stratus.connect(cluster.dir, cluster.create_token("di"))
-        with defect(stratus.CapacityError):
-            late.simulation("own", nudging(), dict.fromkeys(Case().initial, 0), shape=(4, 64, 64))

@@ -149,6 +149,7 @@ impl Ledger {
         let kept =
             spans.into_iter().filter(|&k| !sim.is_pinned(k) || sim.leased_spans.ends[&k] > k);
         if kept.count() <= MIN_SPANS_PER_USER
+            || self.excess_span_bytes() == 0
             || sim.span_bytes() <= self.room_for_spans(sim, self.enrolled_bytes())
         {
             return Ok(());
