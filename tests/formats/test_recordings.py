@@ -174,5 +174,6 @@ def test_a_fork_with_later_batches_repeats_the_history_across_a_set_aside_of_for
 def test_a_set_aside_of_format_9_does_not_count_as_a_simulation(tmp_path):
     unpack(FORMAT_9, tmp_path)
     with contents.local_cluster(tmp_path / "cluster") as cluster:
-        own = [it for it in cluster.simulations() if it["owner"] == "admin"]
-        assert cluster.limits()["simulations"]["used"] == len(own)
+        for name in {it["name"] for it in cluster.simulations()} - {"set-aside"}:
+            cluster.open(name).delete()
+        assert cluster.limits()["simulations"]["used"] == 1

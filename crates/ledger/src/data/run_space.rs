@@ -106,10 +106,7 @@ impl Ledger {
         sim: &Simulation,
         until: Iteration,
     ) -> Result<(), Error> {
-        if self.format() < Format::V10 || until <= sim.until || sim.committed.is_none() {
-            return Ok(());
-        }
-        let newest = sim.committed.unwrap_or(0);
+        let Some(newest) = sim.committed else { return Ok(()) };
         let most_anchors = match sim.definition.retention {
             FOR_EVER => 1,
             _ => sim.retained_anchors().saturating_sub(sim.anchors.len() as u64),

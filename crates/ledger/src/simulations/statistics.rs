@@ -105,8 +105,7 @@ impl Ledger {
                 sim.name, sim.until
             )));
         }
-        self.check_space_to_finish(sim, until)?;
-        self.run_until(id, until)
+        self.run_until(id, until, true)
     }
 
     /// Runs up to `until`, or to the first commit that meets `rule`. The newest commit counts too
@@ -154,7 +153,7 @@ impl Ledger {
                 sim.name, sim.until
             )));
         }
-        self.run_until(id, until)?;
+        self.run_until(id, until, false)?;
         if self.format() >= Format::V10 {
             let sim = self.simulation_mut(id)?;
             sim.batches_before_rule = Some(sim.next_sequence);
