@@ -1,6 +1,6 @@
 # 4719. A lease ends on empty disks if a run passes an anchor within 10 s after they were full
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the core.
 
@@ -13,3 +13,7 @@ A run that was paused by the full disks resumes in just this window by itself.
 
 **Cause.** crates/ledger/src/data/retention.rs:388: `expire` ends leases by `enrolled_bytes()`, and not by the leader's `recent_disk_bytes`. Journal 3603 says that the run "needs the room then", but the figure is
 up to 10 s old (node/src/disk.rs:174), and the disks are empty by then.
+
+**Fix.** No lease ends for room ([4100](../4100-a-lease-is-never-ended-for-room.md)).
+
+**Tests.** `a_run_waits_for_a_lease_whose_anchor_takes_its_room`.
