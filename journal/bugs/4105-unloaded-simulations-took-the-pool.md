@@ -8,7 +8,7 @@ Status: current
 
 **Cause.** The pool counted a simulation from its creation, and the disks from its first piece.
 
-**Fix.** The pool does as the disks do, and is checked again at the first piece. The owner is still charged from the creation. Three users who really store a quarter of the disks each do fill the pool: a lab with more such users lowers the default `disk_bytes`.
+**Fix.** The pool does as the disks do, and is checked again at the first piece. The owner is still charged from the creation. At first unloaded simulations counted against nobody, but `test_quotas.py` requires that large ones cannot overbook the pool. So they still count against the creations of a user who would hold over an eighth of the disks. Three users who really store a quarter of the disks each do fill the pool: a lab with more such users lowers the default `disk_bytes`.
 
 **Tests.** `a_simulation_takes_from_the_pool_only_from_its_first_piece_on` and `test_simulations_that_were_never_loaded_leave_room_for_another_user`.
 

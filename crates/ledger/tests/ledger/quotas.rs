@@ -444,9 +444,9 @@ fn a_simulation_takes_from_the_pool_only_from_its_first_piece_on() {
     for node in it.acked_by() {
         it.cluster.command(Command::SetDiskCapacity(node, 75 << 20)).unwrap();
     }
-    let sims = ["ada", "bo", "cy", "di"].map(|user| {
+    let sims = [("ada", 1024), ("bo", 1024), ("cy", 1024), ("di", 512)].map(|(user, rows)| {
         let outcome = it.define(user, |definition| {
-            definition.grid = stratus_grid::Grid::new([1, 1024, 1024], [false; 3]).unwrap();
+            definition.grid = stratus_grid::Grid::new([1, rows, 1024], [false; 3]).unwrap();
             (definition.owner, definition.priority) = (user.into(), 0);
         });
         let Ok(Applied::Simulation(sim)) = outcome else { panic!("{outcome:?}") };
