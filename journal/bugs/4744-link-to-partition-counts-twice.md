@@ -1,0 +1,15 @@
+# 4744. REGRESSION (54aa0487): a file that was ingested through a link to its partition counts again through the root
+
+Status: open
+
+**Who found it.** An outside check of a fix.
+
+**Harm:** wrong answer
+
+**Promise:** P91, P17
+
+**How it showed:** `latest` is a link to `obs/day=3`. `ingest('latest')`, then `ingest('obs')`: the same file is in as `a.csv` and `day=3/a.csv`. base and released count it once.
+
+**Cause:** python/stratus/client/listing.py:137. "No release has cut a name just below a partition" is not true: `InputFile.of` uses `absolute`, in which links keep their own names.
+
+**Control:** the folder is `day3`.

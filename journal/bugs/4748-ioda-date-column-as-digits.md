@@ -1,0 +1,15 @@
+# 4748. REGRESSION (284e8435): `observations.write` turns a second date column into digits
+
+Status: open
+
+**Who found it.** An outside check of a fix.
+
+**Harm:** wrong answer
+
+**Promise:** formats.md, IODA: other columns go to MetaData
+
+**How it showed:** A column `releaseTime` of datetime64[ns] is written as the text '1777636800000000000'. base and released write the date.
+
+**Cause:** python/stratus/observations/ioda.py:188. `values.astype(object)` makes integers of datetime64[ns].
+
+**Control:** the column is datetime64[s].
