@@ -1,0 +1,15 @@
+# 4752. Variant of 4720: a batch that is sent during a run with the same rule never enters, however often `run(stop=)` is called
+
+Status: open
+
+**Who found it.** An outside check of a fix.
+
+**Harm:** wrong answer
+
+**Promise:** P22; CHANGELOG: "A rule never ends a run before its waiting input has entered"
+
+**How it showed:** `run(100, stop=rule, wait=False)`; during iteration 1, `observe` (acknowledged for 2); `run(100, stop=rule)` gives commit 1 without the batch, and so does its repeat. base does the same. In released the repeat takes the batch in, so that half is a REGRESSION since the release.
+
+**Cause:** crates/ledger/src/simulations/statistics.rs:132. With the same rule under way, `stop_from` is kept although `next_sequence` has moved. `batches_before_rule` is then set, which makes repeats no-ops. Keep `stop_from` only if `has_only_rules_input()`.
+
+**Control:** the first run is waited for.
