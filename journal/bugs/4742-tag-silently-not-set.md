@@ -1,6 +1,6 @@
 # 4742. REGRESSION (5d65cb64): an extended script's `tag` returns without tagging, and the commit expires
 
-Status: open
+Status: current
 
 **Who found it.** An outside check of a fix.
 
@@ -13,3 +13,7 @@ Status: open
 **Cause:** python/stratus/client/simulation.py:572. `moved_tags` keeps the name after an `untag` that took effect (line 593), and `tag` is a no-op while `is_behind`.
 
 **Control:** only the longer script runs.
+
+**Fix.** `tag` is passed over only after an `untag` that was.
+
+**Test.** `test_a_script_that_runs_again_sets_and_frees_the_tags_that_are_new`.

@@ -1,6 +1,6 @@
 # 4743. REGRESSION (5d65cb64): a script that tags a commit, reads it and untags it can no longer run again
 
-Status: open
+Status: current
 
 **Who found it.** An outside check of a fix.
 
@@ -13,3 +13,7 @@ Status: open
 **Cause:** python/stratus/client/simulation.py:590. `>= self._place.commit` takes a tag that this very handle has just created for one that the script kept later.
 
 **Control:** the script runs once.
+
+**Fix.** Only the tags that the handle found when it was made count as kept later.
+
+**Test.** `test_a_script_that_runs_again_sets_and_frees_the_tags_that_are_new`.

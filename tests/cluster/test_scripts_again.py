@@ -215,6 +215,20 @@ def test_a_script_that_runs_again_frees_nothing_that_it_kept_later(cluster, name
     assert not opened.status()["tags"]
 
 
+@pytest.mark.filterwarnings("ignore:This script is repeating")
+def test_a_script_that_runs_again_sets_and_frees_the_tags_that_are_new(cluster, name):
+    for cycles in (5, 10), (5, 10, 15):
+        sim = halving(cluster, name)
+        for until in cycles:
+            sim.run(until)
+            sim.untag("analysis")
+            sim.tag("analysis", until)
+            sim.tag("reading", until)
+            sim.untag("reading")
+        sim.run(30)
+        assert sim.status()["tags"] == {"analysis": cycles[-1]}
+
+
 def test_a_threshold_of_32_bits_means_the_same_to_the_client_and_the_node():
     assert stratus.Below("miss", np.float32(0.1)).is_met({"miss": 0.1})
 
