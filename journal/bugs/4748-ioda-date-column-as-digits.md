@@ -1,6 +1,6 @@
 # 4748. REGRESSION (284e8435): `observations.write` turns a second date column into digits
 
-Status: open
+Status: current
 
 **Who found it.** An outside check of a fix.
 
@@ -13,3 +13,7 @@ Status: open
 **Cause:** python/stratus/observations/ioda.py:188. `values.astype(object)` makes integers of datetime64[ns].
 
 **Control:** the column is datetime64[s].
+
+**Fix.** pandas converts the values, and keeps dates.
+
+**Test.** `test_a_written_file_has_what_the_columns_mean`.

@@ -250,6 +250,7 @@ PLAIN |= {"variance": 1.0, "time": "2026-05-01"}
         ("height", xr.DataArray([3, 4], attrs={"units": "km"}), "height", [3000, 4000]),
         ("pressure", xr.DataArray([3, 4], attrs={"scale_factor": 10}), "pressure", [30, 40]),
         ("time", [1_780_000_000, 7], "dateTime", [1_780_000_000, 7]),
+        ("sent", np.array([0, 10**9], "M8[ns]"), "sent", [f"1970-01-01 00:00:0{s}" for s in "01"]),
         ("station", [72357001, np.nan], "station", [72357001, None]),
     ],
 )

@@ -185,7 +185,7 @@ def _put(
     """Adds a variable of numbers, or of text if it has no `dtype`."""
     fill: Any = _FILLS.get(dtype or "")
     variable = file.createVariable(name, dtype or str, ("Location",), fill_value=fill)
-    filled = np.where(pd.isna(values), fill or "", values.astype(object))
+    filled = np.where(pd.isna(values), fill or "", pd.Series(values).to_numpy(object))
     variable[:] = filled.astype(dtype or str)
     if units:
         variable.units = units
