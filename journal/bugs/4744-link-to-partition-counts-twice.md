@@ -1,6 +1,6 @@
 # 4744. REGRESSION (54aa0487): a file that was ingested through a link to its partition counts again through the root
 
-Status: open
+Status: current
 
 **Who found it.** An outside check of a fix.
 
@@ -13,3 +13,7 @@ Status: open
 **Cause:** python/stratus/client/listing.py:137. "No release has cut a name just below a partition" is not true: `InputFile.of` uses `absolute`, in which links keep their own names.
 
 **Control:** the folder is `day3`.
+
+**Fix.** A link to a partition gives its files that partition. So every name that this release gives has all of a file's partitions, and a shorter one counts only where an earlier release may have sent it.
+
+**Test.** `test_a_file_below_a_partition_counts_once_through_a_link`.

@@ -1,6 +1,6 @@
 # 4745. REGRESSION (9cedb507): any ancestor folder with `=` changes a file's id: `observe(path)` counts twice, and long paths are refused
 
-Status: open
+Status: current
 
 **Who found it.** An outside check of a fix.
 
@@ -13,3 +13,7 @@ Status: open
 **Cause:** python/stratus/client/table_files.py:51. The name, and so `partitions()`, begins at the outermost folder with `=` of the whole absolute path, however far above the data.
 
 **Control:** the folder is `lr_0.1`.
+
+**Fix.** Partitions are also looked for behind links (4744), and one that is too far above for an id is left out.
+
+**Test.** `test_a_file_below_a_partition_counts_once_through_a_link`.

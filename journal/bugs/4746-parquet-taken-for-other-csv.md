@@ -1,6 +1,6 @@
 # 4746. REGRESSION (9cedb507): a new Parquet file is refused or silently dropped, if another folder's CSV file had its stem
 
-Status: open
+Status: current
 
 **Who found it.** An outside check of a fix.
 
@@ -13,3 +13,7 @@ Status: open
 **Cause:** python/stratus/client/sending.py:207. `form_to_send` goes by the name alone, and compares no rows.
 
 **Control:** Monday's file is `b.csv`.
+
+**Fix.** The CSV file takes the Parquet file's place only if the simulation has its rows, under any of its names.
+
+**Test.** `test_a_converted_file_is_known_by_its_originals_rows`.

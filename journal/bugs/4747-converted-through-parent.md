@@ -1,6 +1,6 @@
 # 4747. Variant of 4705: a converted CSV file still counts twice through another folder
 
-Status: open
+Status: current
 
 **Who found it.** An outside check of a fix.
 
@@ -13,3 +13,7 @@ Status: open
 **Cause:** python/stratus/client/sending.py:207. `form_to_send` looks up only `original.name`, and not the original's aliases.
 
 **Control:** the same folder both times.
+
+**Fix.** The CSV file takes the Parquet file's place only if the simulation has its rows, under any of its names.
+
+**Test.** `test_a_converted_file_is_known_by_its_originals_rows`.

@@ -128,6 +128,26 @@ def test_a_file_that_equals_anothers_first_batch_does_not_take_its_id(simulation
     assert outcome(simulation) == (6, RESULT)
 
 
+@pytest.mark.parametrize("inner", ["obs/site=3", "lr=0.1/project/obs", f"lr=0.1/{'a' * 250}/obs"])
+def test_a_file_below_a_partition_counts_once_through_a_link(simulation, tmp_path, inner):
+    (folder := tmp_path / inner).mkdir(parents=True)
+    TABLE.to_parquet(folder / "a.parquet")
+    (link := tmp_path / "latest").symlink_to(folder)
+    assert simulation.ingest(link) == simulation.ingest(folder.parent)
+    assert simulation.observe(link / "a.parquet") == simulation.observe(folder / "a.parquet")
+
+
+@pytest.mark.filterwarnings("ignore::stratus.SkippedFilesWarning")
+def test_a_converted_file_is_known_by_its_originals_rows(simulation, tmp_path):
+    for day, table in ("mon", TABLE[:2]), ("tue", TABLE[2:]):
+        (tmp_path / day).mkdir()
+        table.to_csv(tmp_path / day / "a.csv", index=False)
+        table.to_parquet(tmp_path / day / "a.parquet")
+    for given in "mon/a.csv", "tue", "":
+        simulation.ingest(tmp_path / given)
+    assert outcome(simulation) == (4, RESULT)
+
+
 def test_each_file_of_a_folder_is_taken_or_named(simulation, tmp_path):
     (deep := tmp_path / "2026" / "05").mkdir(parents=True)
     TABLE[:1].to_parquet(tmp_path / "a.PARQUET")

@@ -133,9 +133,7 @@ def _check_names(files: Iterable[InputFile]) -> None:
 
 def _with_aliases(file: InputFile, claims: dict[str, Path]) -> InputFile:
     ways = absolute(file.path).parts, _in_real_folder(file.path).parts
-    # No release has cut a name just below a partition.
-    starts = ((it, at) for it in ways for at in range(1, len(it)) if "=" not in it[at - 1])
-    endings = {"/".join(parts[start:]): None for parts, start in starts}
+    endings = {"/".join(parts[start:]): None for parts in ways for start in range(1, len(parts))}
     aliases = tuple(it for it in endings if it != file.name)
     original = file.original and _with_aliases(file.original, claims)
     return replace(file, aliases=aliases, claims=claims, original=original)

@@ -202,12 +202,6 @@ class Sender:
         sent = (name for name in stored if self._has_rows(self.find(name), table))
         return self.send_again(next(filter(file.claim, sent), None) or file.unclaimed_name(), table)
 
-    def form_to_send(self, file: InputFile) -> InputFile:
-        """The file, or its original if that was sent before it was converted."""
-        if file.original and self.find(file.original.name) and not self.find(file.name):
-            return file.original
-        return file
-
     def find(self, id: str) -> Known | None:
         """The batch with this id, if the simulation has it."""
         path = f"{self._path}/acknowledgments/{segment(id)}"
@@ -247,7 +241,7 @@ class Sender:
         """
         sizes = Sizes(batch_rows, self.small_rows, small)
         divide = partial(self._divisions, sizes=sizes, parts=parts)
-        for listed, under, sent in bounded_map(divide, map(self.form_to_send, files), threads):
+        for listed, under, sent in bounded_map(divide, files, threads):
             # Files claim in the order of their listing, so that all clients agree.
             file = next((it for it in sent if listed.claim(it.name)), None)
             file = file or under(listed.unclaimed_name())
@@ -264,8 +258,14 @@ class Sender:
         self, file: InputFile, sizes: Sizes, parts: Parts
     ) -> tuple[InputFile, Callable[[str], Division], list[Division]]:
         """The file, its division under any name, and those in which it may have been sent."""
-        rows, sent = self._rows(file), []
         parts.update(self._handle.batches_from)
+        if (
+            file.original
+            and not self.find(file.name)
+            and self._was_sent(file.original, sizes, parts)
+        ):
+            file = file.original
+        rows, sent = self._rows(file), []
         for name in self._stored_names(file, parts.possible_aliases(file)):
             # Another file may have that name.
             with contextlib.suppress(errors.ConflictError):
@@ -279,8 +279,21 @@ class Sender:
                 under(file.name)
         return file, under, sent
 
+    def _was_sent(self, file: InputFile, sizes: Sizes, parts: Parts) -> bool:
+        """Whether the simulation has a file's first rows, under any of its names."""
+        if not any(map(self.find, [file.name, *parts.possible_aliases(file)])):
+            return False
+        _, under, sent = self._divisions(file, sizes, parts)
+        with contextlib.suppress(errors.ConflictError):
+            own = sent[0] if sent else under(file.name)
+            return self._has_rows(own.known, own.rows_of_known())
+        return False
+
     def _stored_names(self, file: InputFile, aliases: Iterable[str]) -> list[str]:
         """The names to compare a file with, the longest first, if a batch has one of `aliases`."""
+        if not self._may_have_shorter_ids:
+            # Only an earlier release left any of a file's partitions out of its id.
+            aliases = [it for it in aliases if it.count("=") >= file.name.count("=")]
         stored = list(filter(self.find, aliases))
         return sorted([*stored, file.name], key=len, reverse=True) if stored else []
 

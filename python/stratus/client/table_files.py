@@ -1,7 +1,6 @@
 """Parquet and CSV files: their names as batches, and their rows."""
 
 import contextlib
-import itertools
 import os
 import re
 from collections.abc import Collection, Iterator, Mapping
@@ -21,6 +20,8 @@ PARQUET_ENDING = re.compile(r"(?i)\.(parquet|parq|pq)(\.(gzip|gz|snappy|zstd?|br
 CSV_ENDING = re.compile(r"(?i)\.[ct]sv(\.gz|\.gzip|\.bz2|\.zstd?)?$")
 #: Digits that may be a date, perhaps with its hour, minute and second.
 _DATE_DIGITS = re.compile(r"(19|20)\d\d(0[1-9]|1[0-2])([0-2]\d|3[01])(\d\d){0,3}")
+#: An id has up to 256 bytes, with the number of a part's first row.
+_MAX_NAME_BYTES = 240
 _NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
 
 
@@ -47,14 +48,12 @@ class InputFile:
             return given
         path = Path(given) / (inside or "")
         own = inside.parts if inside else (path.name,)
-        above = absolute(path).parts[: -len(own)]
-        partitioned = itertools.dropwhile(lambda folder: "=" not in folder, above)
         options = given if isinstance(given, Csv) else Csv(path)
         is_stated = not inside and (options is given or path.suffix.lower() == ".txt")
         is_csv = CSV_ENDING.search(path.name) or (
             is_stated and not PARQUET_ENDING.search(path.name)
         )
-        name = "/".join([*partitioned, *own])
+        name = _with_partitions(absolute(path).parents[len(own) - 1], own)
         return cls(path, name, replace(options, path=path) if is_csv else None)
 
     def __fspath__(self) -> str:
@@ -86,6 +85,16 @@ class InputFile:
     def partition_columns(self, rows: int) -> dict[str, pa.Array]:
         """Its partitions as the columns that they were made of: numbers, or else text."""
         return {name: pa.repeat(_unwritten(it), rows) for name, it in self.partitions().items()}
+
+
+def _with_partitions(folder: Path, own: tuple[str, ...]) -> str:
+    """A path within a folder, from the outermost partition on the way that leaves it an id."""
+    for way in folder.parts, Path(os.path.realpath(folder)).parts:
+        names = ["/".join([*way[at:], *own]) for at, part in enumerate(way) if "=" in part]
+        fitting = [it for it in names if len(os.fsencode(it)) <= _MAX_NAME_BYTES]
+        if names := names if "=" in way[-1] and not fitting else fitting:
+            return names[0]
+    return "/".join(own)
 
 
 def _unwritten(text: str) -> pa.Scalar:
