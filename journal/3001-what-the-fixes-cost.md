@@ -13,3 +13,15 @@ Status: current
 
 **Limits.** ecd58a04 has the first fixes of the decoder, of members, of `set_aside`, of the service and of the archive. They were timed together, and not singly.
 The later ones, such as those of leases, of quotas and of the operator's tools, were not timed. Nor was a cycle that loses a rack.
+
+## Memory, leases, joining and halos
+
+The same method, on a machine of 32 cores, with three runs each. Every answer was right.
+
+| commit | a cycle in each run, s | median |
+|---|---|---|
+| 6e6e6bac | 4.29, 4.45, 4.00 | 4.29 |
+| b85ee339 | 4.11, 4.40, 4.07 | 4.11 |
+
+No cost shows, and the CPU time was 0.955 times as much. 6e6e6bac has the fixes that were not timed above. b85ee339 adds one pool for runs and requests,
+reserved leases, the digests of halos, the rule for joining, and the compiler's windows. These too were timed together. Later fixes were not timed.
