@@ -35,7 +35,5 @@ That would need the crate to run on the simulator's clock. Each rule has a plant
 
 ## What is left
 
-- A rescued cluster whose archive was not pruned replaces the catalog at once. What was archived after its ledger can then not be restored.
-  Waiting for an operator would stop the archiving of every cluster that was rescued with an older ledger.
 - A request to delete that a store delays for long could still remove a file that `--at` and the same inputs have written again under the same name.
 - The files of a history that `--at` or a take-over gave up stay until their simulation is pruned.

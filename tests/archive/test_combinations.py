@@ -9,7 +9,7 @@ import pytest
 
 import stratus
 from archive.forecast import GAUGES, Forecast, facts, rows
-from archive.test_restore import both, flip, local_cluster
+from archive.test_restore import both, flip, local_cluster, second_copy
 from cluster.cases import eventually
 from cluster.test_rescue import ask, rescue
 
@@ -114,6 +114,7 @@ def test_a_client_that_resumes_during_a_restore_does_not_load_its_initial_state(
     # The restore stops before it has loaded the state.
     chunk = max(folder.glob("*/*/states/*/t/c/0/0/0"))
     flip(chunk)
+    flip(second_copy(chunk))
     with local_cluster(2) as cluster:
         with pytest.raises(stratus.InvalidError):
             cluster.archive.restore(folder)

@@ -97,8 +97,12 @@ def test_old_indexes_are_pruned_and_damaged_ones_are_named_or_passed_over(origin
         assert not cluster.archive.verify().problems
         for page in copy.glob("*/*/segments/*/*0"):
             flip(page)
+        damaged = {it: it.read_bytes() for it in copy.glob("*/*/segments/*/*0")}
         assert "/segments/" in cluster.archive.verify().problems[0]
-    for page in [*copy.glob("*/*/segments/*/*0"), *copy.glob("*/fork-*/segments/*/*.copy")]:
+    # Some have been mended.
+    for page, contents in damaged.items():
+        page.write_bytes(contents)
+    for page in copy.glob("*/fork-*/segments/*/*.copy"):
         flip(page)
     with local_cluster(2) as cluster:
         assert {it: facts(cluster.open(it)) for it in cluster.archive.restore(copy)} == before

@@ -200,13 +200,13 @@ class History:
         shutil.rmtree(folder)
 
 
-def play(seed, steps, bucket, gateway, folder):
-    history = History(seed, bucket, folder / "cluster")
+def play(seed, steps, bucket, gateway, folder, kind=History, weights=WEIGHTS):
+    history = kind(seed, bucket, folder / "cluster")
     try:
         history.cluster.archive.wait()
         gateway.rule = faults = Faults(gateway, seed)
         with local_cluster(2) as checker:
-            for step in history.random.choices(list(WEIGHTS), WEIGHTS.values(), k=steps):
+            for step in history.random.choices(list(weights), weights.values(), k=steps):
                 print(step)
                 getattr(history, step)()
                 faults.deliver_one_late_write()

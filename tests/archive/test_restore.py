@@ -3,6 +3,7 @@
 import gc
 import json
 import random
+import re
 import shutil
 import subprocess
 import sys
@@ -246,6 +247,7 @@ def test_a_loop_over_old_commits_keeps_few_copies_and_a_deleted_one_is_recalled_
 
         damaged = min(folder.glob("*/*/batches/*"))
         flip(damaged)
+        flip(second_copy(damaged))
         with pytest.raises(stratus.InvalidError, match=damaged.name):
             forecast.sim.read(21)
         flip(damaged)
@@ -284,13 +286,19 @@ def flip(path):
     path.write_bytes(contents)
 
 
+def second_copy(path):
+    """That of a batch, of a Zarr store, or of a chunk."""
+    return Path(re.sub("/(batches|assignments|states)/([^/]+)", r"/copies/\1-\2.copy", str(path)))
+
+
 def cut(path):
     path.write_bytes(path.read_bytes()[:-9])
 
 
 def both(damage, path):
     """Damages a file, and its second copy if it has one. Returns what they held."""
-    contents = {it: it.read_bytes() for it in path.parent.glob(f"{path.name}*")}
+    copies = {*path.parent.glob(f"{path.name}*"), second_copy(path)}
+    contents = {it: it.read_bytes() for it in copies}
     for it in contents:
         damage(it)
     return contents

@@ -13,7 +13,7 @@ import stratus
 from archive import s3
 from archive.forecast import CYCLE, Forecast
 from archive.gateway import error
-from archive.test_restore import flip, local_cluster
+from archive.test_restore import flip, local_cluster, second_copy
 from cluster.cases import eventually
 
 
@@ -120,12 +120,13 @@ def test_verify_writes_again_what_the_cluster_still_holds(folder):
         cluster.archive.wait()
         patterns = "batches/*.parquet", "states/*/t/c/0/0/0", "assignments/*/t/c/0/0/0", "*.json"
         damaged = [min(folder.glob(f"*/*/{it}")) for it in patterns]
+        damaged += [*map(second_copy, damaged[:3])]
         for path in damaged:
             flip(path)
         (document := min(folder.glob("*/*/states/*/ice/zarr.json"))).unlink()
         problems = cluster.archive.verify().problems
         assert all(any(f"{path} " in it for it in problems) for path in [*damaged, document])
-        assert [it.endswith("written again") for it in problems] == [True] * 5
+        assert [it.endswith("written again") for it in problems] == [True] * 8
         assert not cluster.archive.verify().problems
     forecast.check(xr.open_zarr(document.parents[1], consolidated=False), 0)
     with local_cluster(2) as cluster:

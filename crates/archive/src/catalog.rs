@@ -8,6 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use stratus_protocol::ledger::{ArchiveStep, Simulation};
 use stratus_protocol::{Ledger, Request};
 
+use crate::abandoned::known;
+use crate::fault::unless_damaged;
 use crate::format::{Catalog, CatalogName, Listing};
 use crate::store::Store;
 use crate::{Archiver, Fault, Result};
@@ -27,12 +29,7 @@ impl Catalog {
     fn of(ledger: &Ledger) -> Option<(String, Catalog)> {
         let config = ledger.archive.writable()?;
         let listing = |sim: &Simulation| {
-            let lineage = sim
-                .watermark
-                .as_ref()
-                .filter(|it| sim.restoring.is_none() && !it.awaits_predecessor)?
-                .lineage
-                .clone();
+            let lineage = sim.listed_watermark()?.lineage.clone();
             let is_continued = lineage.is_continued_by(ledger.author(sim.id));
             let settings = lineage.ends_with_cut().then(|| sim.settings());
             Some((
@@ -52,8 +49,8 @@ impl Catalog {
         Some((config.location.clone(), catalog))
     }
 
-    pub fn folders(&self) -> BTreeSet<&str> {
-        self.simulations.values().map(|it| it.lineage.folder.as_str()).collect()
+    pub fn histories(&self) -> BTreeSet<String> {
+        self.simulations.values().map(|it| it.lineage.history()).collect()
     }
 }
 
@@ -91,9 +88,15 @@ impl Archiver {
     pub(crate) async fn write_catalog(&self) -> Result<()> {
         self.node.ask(Request::BackgroundSync).await?;
         let look = self.node.look(|it| {
-            Ok((Catalog::of(it), it.epochs.latest(), it.index, it.archive.deletions.clone()))
+            Ok((
+                Catalog::of(it),
+                it.epochs.latest(),
+                it.index,
+                it.archive.deletions.clone(),
+                known(it),
+            ))
         });
-        let (Some((location, catalog)), epoch, index, deletions) = look.await? else {
+        let (Some((location, mut catalog)), epoch, index, deletions, known) = look.await? else {
             return Ok(());
         };
         let store = self.open(&location).await?;
@@ -102,7 +105,24 @@ impl Archiver {
             return Err(Fault::passing("the cluster has just restarted"));
         }
         let name = [owner.term, index.0];
-        store.record_deletions(deletions, name, &catalog).await?;
+        // A damaged catalog must not keep a sound one from being written.
+        if let Some(newest @ [term, _]) =
+            store.newest_catalog_name().await?.filter(|&it| it <= name)
+            && let Some(mut old) =
+                unless_damaged(store.get_json::<Catalog>(&catalog_file(newest)).await)?
+        {
+            // A restore has left these out, or a history that the ledger lacks has made them.
+            for (name, listing) in old.simulations.clone() {
+                if !known.contains_key(&listing.lineage.history()) {
+                    store.record_deletion(newest, name, listing).await?;
+                }
+            }
+            if (owner.first_term..owner.term).contains(&term) {
+                store.close_term((newest, &mut old), &known).await?;
+            }
+            catalog.keep_continuations(old, &known);
+        }
+        store.record_deletions(deletions, owner.term).await?;
         store.put_json(&catalog_file(name), &catalog).await?;
         self.hold(&store).await?;
         store.mark(Some(name)).await?;

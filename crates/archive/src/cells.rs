@@ -12,6 +12,8 @@ use stratus_grid::{Cells, Region};
 use stratus_protocol::Iteration;
 use stratus_protocol::ledger::{Definition, Fields};
 
+use crate::fault::{either_copy, unless_damaged};
+use crate::format::both_paths;
 use crate::node::offload;
 use crate::store::Store;
 use crate::{Result, blosc};
@@ -37,7 +39,8 @@ pub type DescribeZarr = fn(&Definition, Iteration, Map<String, Value>) -> ZarrDe
 /// The store of some or all fields of a simulation.
 pub(crate) struct Zarr {
     store: Store,
-    path: String,
+    /// The second copy has only chunks, and most states have none.
+    paths: [String; 2],
     definition: Arc<Definition>,
     chunk_shape: [u32; 3],
     arrays: Vec<Array>,
@@ -90,7 +93,7 @@ impl Zarr {
             *longest = longest.div_ceil(2);
         }
         let (store, definition) = (store.clone(), definition.clone());
-        Arc::new(Zarr { store, path, definition, chunk_shape, arrays })
+        Arc::new(Zarr { store, paths: both_paths(&path), definition, chunk_shape, arrays })
     }
 
     pub fn cell_bytes(&self) -> usize {
@@ -128,23 +131,50 @@ impl Zarr {
         Region { low: chunk.low, high: from_fn(|axis| chunk.low[axis] + self.chunk_shape[axis]) }
     }
 
-    fn file(&self, array: &Array, chunk: Region) -> String {
+    fn file(&self, copy: usize, array: &Array, chunk: Region) -> String {
         let axes = 3 - self.definition.dimensions..3;
         let indices = axes.map(|axis| format!("/{}", chunk.low[axis] / self.chunk_shape[axis]));
         let member = if array.is_vector { "/0" } else { "" };
-        format!("{}/{}/c{}{member}", self.path, array.name, String::from_iter(indices))
+        format!("{}/{}/c{}{member}", self.paths[copy], array.name, String::from_iter(indices))
     }
 
-    /// Writes one chunk of each array, given the chunk's packed `records`.
-    pub async fn write_chunk(self: &Arc<Self>, chunk: Region, records: Bytes) -> Result<()> {
+    /// Writes these `copies` of one chunk of each array, given the chunk's packed `records`.
+    pub async fn write_chunk(
+        self: &Arc<Self>,
+        chunk: Region,
+        records: Bytes,
+        copies: Range<usize>,
+    ) -> Result<()> {
         let this = self.clone();
-        let encode = move || {
-            Ok(Vec::from_iter(this.arrays.iter().map(|it| this.encode(it, chunk, &records))))
-        };
-        let files = self.arrays.iter().zip(offload(encode).await?);
+        let files = offload(move || {
+            let mut files = Vec::new();
+            for array in &this.arrays {
+                let values = Bytes::from(this.encode(array, chunk, &records));
+                files
+                    .extend(copies.clone().map(|it| (this.file(it, array, chunk), values.clone())));
+            }
+            Ok(files)
+        });
         let put =
-            |(array, values)| async move { self.store.put(&self.file(array, chunk), values).await };
-        try_join_all(Vec::from_iter(files.map(put))).await.map(drop)
+            |(file, values): (String, Bytes)| async move { self.store.put(&file, values).await };
+        try_join_all(Vec::from_iter(files.await?.into_iter().map(put))).await.map(drop)
+    }
+
+    /// Writes one copy of a chunk from the other.
+    pub async fn duplicate(self: &Arc<Self>, chunk: Region, to: usize) -> Result<()> {
+        self.write_chunk(chunk, self.read_copy(chunk, 1 - to).await?.into(), to..to + 1).await
+    }
+
+    /// The chunks that have no second copy yet, if those are written in order.
+    pub async fn single_chunks(self: &Arc<Self>) -> Result<Vec<Region>> {
+        let mut chunks = self.chunks(self.definition.grid.whole());
+        let (mut low, mut high) = (0, chunks.len());
+        while low < high {
+            let middle = low.midpoint(high);
+            let is_single = unless_damaged(self.read_copy(chunks[middle], 1).await)?.is_none();
+            (low, high) = if is_single { (low, middle) } else { (middle + 1, high) };
+        }
+        Ok(chunks.split_off(low))
     }
 
     fn encode(&self, array: &Array, chunk: Region, records: &[u8]) -> Vec<u8> {
@@ -161,7 +191,11 @@ impl Zarr {
     }
 
     pub async fn read_chunk(self: &Arc<Self>, chunk: Region) -> Result<Cells> {
-        let files = Vec::from_iter(self.arrays.iter().map(|array| self.file(array, chunk)));
+        either_copy(|copy| self.read_copy(chunk, copy)).await
+    }
+
+    pub async fn read_copy(self: &Arc<Self>, chunk: Region, copy: usize) -> Result<Cells> {
+        let files = Vec::from_iter(self.arrays.iter().map(|array| self.file(copy, array, chunk)));
         let contents = try_join_all(files.iter().map(|file| self.store.get(file))).await?;
         let this = self.clone();
         offload(move || {
@@ -194,7 +228,7 @@ impl Zarr {
         let this = self.clone();
         let files = offload(move || Ok(this.metadata(describe, commit, about))).await?;
         let put = |(key, contents)| async move {
-            self.store.put(&format!("{}/{key}", self.path), contents).await
+            self.store.put(&format!("{}/{key}", self.paths[0]), contents).await
         };
         try_join_all(Vec::from_iter(files.into_iter().map(put))).await.map(drop)
     }
@@ -206,7 +240,7 @@ impl Zarr {
         describe: DescribeZarr,
         commit: Iteration,
     ) -> Result<()> {
-        let path = |key: &str| format!("{}/{key}", self.path);
+        let path = |key: &str| format!("{}/{key}", self.paths[0]);
         let parse =
             |contents: Bytes| serde_json::from_slice::<Value>(&contents).unwrap_or_default();
         let invalid = |file: &str| self.store.damaged(file, "is invalid");

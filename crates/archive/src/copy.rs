@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use stratus_grid::Region;
 use stratus_protocol::ledger::{Ack, Definition, ParcelRef};
@@ -10,7 +11,7 @@ use stratus_protocol::{ArchiveRequest, Error, Iteration, Request, SimId};
 
 use crate::cells::Zarr;
 use crate::folder::Folder;
-use crate::format::batch_file;
+use crate::format::{batch_file, both_paths};
 use crate::node::{Node, offload};
 use crate::{Fault, Result, table};
 
@@ -38,6 +39,11 @@ impl Source {
             Source::State(iteration) => iteration,
             Source::Assignment(ack) => ack.first_iteration - 1,
         }
+    }
+
+    /// How many copies it has, if the states up to `oldest` cannot be recomputed.
+    pub fn copies(self, oldest: Iteration) -> usize {
+        if matches!(self, Source::State(iteration) if iteration > oldest) { 1 } else { 2 }
     }
 
     /// The attributes that say what its store holds. `label` is a digest, or an assignment's id.
@@ -79,7 +85,7 @@ impl Copier<'_> {
                 }
             }
         };
-        zarr.write_chunk(region, records).await
+        zarr.write_chunk(region, records, 0..source.copies(self.folder.lineage.start)).await
     }
 
     /// Writes those batches of a parcel for whose sequences `wanted` gives an id and an [`Ack`].
@@ -112,9 +118,14 @@ impl Copier<'_> {
     }
 
     async fn put_all(&self, files: Vec<(String, Vec<u8>)>) -> Result<()> {
-        let put = |(file, contents): (String, Vec<u8>)| async move {
-            self.folder.store.put(&self.folder.path(&file), contents).await
+        let twice = |(file, contents): (String, Vec<u8>)| {
+            let contents = Bytes::from(contents);
+            both_paths(&self.folder.path(&file)).map(|path| (path, contents.clone()))
         };
+        let put = |(path, contents): (String, Bytes)| async move {
+            self.folder.store.put(&path, contents).await
+        };
+        let files = Vec::from_iter(files.into_iter().flat_map(twice));
         stream::iter(files).map(put).buffer_unordered(FILES_AT_ONCE).try_collect().await
     }
 }

@@ -7,11 +7,10 @@
 use std::collections::BTreeMap;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use stratus_protocol::ledger::Deletion;
+use stratus_protocol::ledger::{Deletion, Lineage};
 
-use crate::catalog::{catalog_file, stem};
-use crate::fault::unless_damaged;
-use crate::format::{Catalog, CatalogName, Deleted, Listing, now_s};
+use crate::catalog::stem;
+use crate::format::{CatalogName, Deleted, Listing, now_s};
 use crate::store::Store;
 use crate::{Archiver, Result};
 
@@ -21,7 +20,7 @@ const RECORDS_AT_ONCE: usize = 32;
 /// What a record's name says.
 pub(crate) struct RecordName {
     pub file: String,
-    pub folder: String,
+    pub history: String,
     /// It sorts the deletions, oldest first.
     moment: String,
 }
@@ -30,37 +29,16 @@ impl Store {
     /// All records, oldest first.
     pub(crate) async fn deletion_records(&self) -> Result<Vec<RecordName>> {
         let parse = |name: String| {
-            let (folder, moment) = name.split_once('@').unwrap_or((&name, ""));
+            let (history, moment) = name.split_once('@').unwrap_or((&name, ""));
             let file = format!("{DELETED}/{name}.json");
-            RecordName { file, folder: folder.into(), moment: moment.into() }
+            RecordName { file, history: history.into(), moment: moment.into() }
         };
         let mut names = Vec::from_iter(self.list(DELETED, "").await?.into_keys().map(parse));
         names.sort_by(|a, b| a.moment.cmp(&b.moment));
         Ok(names)
     }
 
-    /// Records the ledger's `deletions`, and whatever else the newest catalog lists and `next` does
-    /// not: simulations that a restore has left out, or that an abandoned history had made.
-    pub(crate) async fn record_deletions(
-        &self,
-        deletions: Vec<Deletion>,
-        next_name @ [term, _]: CatalogName,
-        next: &Catalog,
-    ) -> Result<()> {
-        let newest = self.newest_catalog_name().await?.filter(|&it| it < next_name);
-        // A damaged catalog must not keep a sound one from being written.
-        if let Some(newest) = newest
-            && let Some(old) =
-                unless_damaged(self.get_json::<Catalog>(&catalog_file(newest)).await)?
-        {
-            let mut known = next.folders();
-            known.extend(deletions.iter().map(|it| it.lineage.folder.as_str()));
-            for (name, listing) in old.simulations {
-                if !known.contains(listing.lineage.folder.as_str()) {
-                    self.record_deletion(newest, name, listing).await?;
-                }
-            }
-        }
+    pub(crate) async fn record_deletions(&self, deletions: Vec<Deletion>, term: u64) -> Result<()> {
         for Deletion { at, name, lineage, settings } in deletions {
             let listing = Listing { lineage, is_continued: false, settings: Some(settings) };
             self.record_deletion([term, at.0], name, listing).await?;
@@ -68,13 +46,13 @@ impl Store {
         Ok(())
     }
 
-    async fn record_deletion(
+    pub(crate) async fn record_deletion(
         &self,
         moment: CatalogName,
         name: String,
         listing: Listing,
     ) -> Result<()> {
-        let file = format!("{DELETED}/{}@{}.json", listing.lineage.folder, stem(moment));
+        let file = format!("{DELETED}/{}@{}.json", listing.lineage.history(), stem(moment));
         self.put_json(&file, &Deleted { name, deleted_s: now_s(), listing }).await
     }
 }
@@ -85,10 +63,12 @@ impl Archiver {
         self.update_catalog().await?;
         let store = &self.store().await?;
         let catalog = store.newest_catalog().await?;
-        let names = store.deletion_records().await?.into_iter().map(|it| (it.folder.clone(), it));
+        let names = store.deletion_records().await?.into_iter().map(|it| (it.history.clone(), it));
         // The record of an undeleted simulation stays, since a bucket may forbid deleting it.
-        let (mut newest, listed) = (BTreeMap::from_iter(names), catalog.folders());
-        newest.retain(|it, _| !listed.contains(it.as_str()) && !catalog.released.contains(it));
+        let (mut newest, listed) = (BTreeMap::from_iter(names), catalog.histories());
+        newest.retain(|it, _| {
+            !listed.contains(it.as_str()) && !Lineage::named(it).is_among(&catalog.released)
+        });
         let read = |name: RecordName| async move {
             let found = store.find_dated_json::<Deleted>(&name.file).await;
             // One clock that is behind must not make it old enough to be pruned.

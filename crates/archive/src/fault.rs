@@ -34,6 +34,16 @@ pub(crate) fn unless_damaged<T>(outcome: Result<T>) -> Result<Option<T>> {
     }
 }
 
+/// What `read` gives of copy 0, or if that is damaged, of copy 1. An error names the first damage.
+pub(crate) async fn either_copy<T, F: Future<Output = Result<T>>>(
+    read: impl Fn(usize) -> F,
+) -> Result<T> {
+    match read(0).await {
+        Err(damage @ Fault::Damaged(_)) => unless_damaged(read(1).await)?.ok_or(damage),
+        outcome => outcome,
+    }
+}
+
 impl From<Error> for Fault {
     fn from(error: Error) -> Fault {
         Fault::Other(error)

@@ -67,8 +67,7 @@ impl Folder {
 
     /// The name of the author of the stretch that has this number.
     fn author(&self, number: u64) -> String {
-        let author = self.lineage.authors.range(..=number).next_back();
-        let Author { epoch, sim } = author.map(|it| *it.1).unwrap_or_default();
+        let Author { epoch, sim } = self.lineage.author_of(number);
         format!("{:016x}-{sim}", epoch.0)
     }
 

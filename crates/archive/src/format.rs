@@ -14,6 +14,7 @@
 //!     states/ITERATION-DIGEST.zarr/
 //!     batches/SEQUENCE-FINGERPRINT.parquet   positions are in cells, and a dropped row is null
 //!     assignments/SEQUENCE-FINGERPRINT.zarr/
+//!     copies/KIND-NAME.copy                  a second copy of what cannot be recomputed
 //!     probes/HASH.json
 //!     indexes/EPOCH-ID-NUMBER.json           the segments that have the history up to that manifest
 //!     segments/EPOCH-FILE/PAGE               sorted batch ids, commit records or readings
@@ -30,7 +31,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratus_grid::Digest;
 use stratus_protocol::ledger::{
-    Ack, CommitRecord, Fields, Limits, Lineage, Origin, Probe, SetAside, Settings, Stop, Token,
+    Ack, CommitRecord, Fields, Limits, Lineage, Origin, Probe, SetAside, Settings, Stop, StretchId,
+    Token,
 };
 use stratus_protocol::{Error, Iteration, SimId};
 use twox_hash::XxHash3_64;
@@ -80,7 +82,7 @@ pub(crate) struct Listing {
     pub settings: Option<Settings>,
 }
 
-/// A simulation that was deleted, or that a restore left out.
+/// A simulation that was deleted, that a restore left out, or that a ledger has lost.
 #[derive(Serialize, Deserialize)]
 pub struct Deleted {
     /// The name that it had.
@@ -91,9 +93,9 @@ pub struct Deleted {
 }
 
 impl Deleted {
-    /// The name of its folder, which no other simulation has.
-    pub fn folder(&self) -> &str {
-        &self.listing.lineage.folder
+    /// The name of its folder, with its branch if it has one. No other simulation has that.
+    pub fn folder(&self) -> String {
+        self.listing.lineage.history()
     }
 }
 
@@ -107,6 +109,8 @@ pub(crate) fn now_s() -> f64 {
 pub(crate) struct Manifest {
     /// When it was written, counted from 1970.
     pub written_s: f64,
+    #[serde(default)]
+    pub stretch: StretchId,
     pub iterations: Range<Iteration>,
     pub sequences: Range<u64>,
     pub retention: u64,
@@ -125,6 +129,9 @@ pub(crate) struct Manifest {
     pub states: Vec<State>,
     pub commits: Vec<Commit>,
     pub batches: Vec<Batch>,
+    /// Whether its inputs and first states were written with second copies. Format 3 has none.
+    #[serde(default)]
+    pub has_copies: bool,
 }
 
 /// A commit whose cells are archived.
@@ -193,6 +200,7 @@ impl ProbeFile {
 }
 
 pub(crate) const DEFINITION_FILE: &str = "definition.json";
+pub(crate) const COPIES: &str = "copies";
 
 pub(crate) fn state_file(iteration: Iteration, digest: Digest) -> String {
     format!("states/{iteration:010}-{digest}.zarr")
@@ -204,6 +212,14 @@ pub(crate) fn batch_file(ack: &Ack) -> String {
         true => format!("assignments/{sequence:010}-{fingerprint:016x}.zarr"),
         false => format!("batches/{sequence:010}-{fingerprint:016x}.parquet"),
     }
+}
+
+/// The path of a state, a batch or an assignment, and that of its second copy. A reader that takes
+/// a whole folder, or all files with one ending, must not find both.
+pub(crate) fn both_paths(path: &str) -> [String; 2] {
+    let (kind, name) = path.rsplit_once('/').unwrap_or_default();
+    let (folder, kind) = kind.rsplit_once('/').unwrap_or_default();
+    [path.into(), format!("{folder}/{COPIES}/{kind}-{name}.copy")]
 }
 
 impl Store {

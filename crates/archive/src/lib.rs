@@ -4,6 +4,7 @@
 //! `service` does this node's share of that with ordinary requests. A node keeps no state of its
 //! own, so any node can take over from another, and two nodes may do the same task.
 
+mod abandoned;
 mod background;
 mod blosc;
 mod bucket;

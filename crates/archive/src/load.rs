@@ -11,8 +11,9 @@ use stratus_protocol::ledger::{
 use stratus_protocol::{ArchiveRequest, Error, Request, SimId};
 
 use crate::cells::{READER_BYTES, Zarr, ZarrReader};
+use crate::fault::either_copy;
 use crate::folder::Folder;
-use crate::format::{Batch, Commit, state_file};
+use crate::format::{Batch, Commit, both_paths, state_file};
 use crate::node::Node;
 use crate::{Archiver, Fault, Result, table};
 
@@ -151,7 +152,10 @@ impl<'a> Loader<'a> {
         }
         let bytes = table::packed_bytes(&self.definition.model.observation, &ack);
         let _memory = self.node.admit(self.definition.priority, bytes, 0).await?;
-        let packed = table::read(&self.folder.store, path, self.definition.clone(), ack).await?;
+        let (store, paths) = (&self.folder.store, both_paths(&path));
+        let read =
+            |copy: usize| table::read(store, paths[copy].clone(), self.definition.clone(), ack);
+        let packed = either_copy(read).await?;
         self.store(Contents::Rows(ack), packed.into()).await
     }
 

@@ -217,7 +217,7 @@ impl Archiver {
             {
                 // The other history's simulations can then be undeleted with their ids.
                 if let Some(catalog) = unless_damaged(store.newest_catalog().await)? {
-                    self.node.log(ArchiveStep::SkipIds(catalog.last_sim)).await?;
+                    self.node.log(ArchiveStep::TakeOver(catalog.last_sim)).await?;
                 }
                 return self.succeed(requester, store, last).await;
             }

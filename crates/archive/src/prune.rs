@@ -3,16 +3,19 @@
 //! The ledger and then the catalog record what is given up before any file of it is deleted. The
 //! work is done in short steps, so any node can take the next.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Instant;
 
 use stratus_protocol::ledger::{ArchiveStep, Definition, Lineage, Promised, Pruned, Simulation};
 use stratus_protocol::{Error, Iteration, Ledger, SimId};
 
+use crate::abandoned::known;
 use crate::catalog::{CATALOGS, catalog_file};
+use crate::cells::Zarr;
+use crate::fault::unless_damaged;
 use crate::folder::Folder;
-use crate::format::{Batch, Manifest};
+use crate::format::{Batch, COPIES, Manifest, State, both_paths};
 use crate::store::{SIMULATIONS, Store, copies};
 use crate::{Archiver, Fault, Result, STEP_TIME};
 
@@ -68,11 +71,16 @@ impl Archiver {
         if !self.node.look(|ledger| Ok(ledger.archive.writable().is_some())).await? {
             return Err(Error::Conflict("the cluster does not write to an archive".into()).into());
         }
-        let (store, end) = (self.store().await?, Instant::now() + STEP_TIME);
+        let store = self.store().await?;
         self.hold(&store).await?;
+        let shared = self.shared_folders(&store).await?;
+        let end = Instant::now() + STEP_TIME;
         while Instant::now() < end {
+            let shared = shared.clone();
             let next = self.node.look(move |ledger| {
-                Ok(ledger.simulations.range(from.0..).find_map(|(_, sim)| Subject::of(ledger, sim)))
+                let all = ledger.simulations.range(from.0..);
+                let mut subjects = all.filter_map(|(_, sim)| Subject::of(ledger, sim));
+                Ok(subjects.find(|it| !shared.contains(&it.lineage.folder)))
             });
             let Some(of) = next.await? else {
                 let is_done = self.prune_deleted(&store, before_s).await?;
@@ -83,6 +91,18 @@ impl Archiver {
             from = next.map_or((SimId(sim.0 + 1), 0), |stretch| (sim, stretch));
         }
         Ok(Some(from))
+    }
+
+    /// The folders that have several branches. One branch cannot tell which files another needs.
+    async fn shared_folders(&self, store: &Store) -> Result<BTreeSet<String>> {
+        self.update_catalog().await?;
+        // In this order, a branch that is being deleted is found in one place or the other.
+        let mut histories =
+            BTreeSet::from_iter(self.node.look(|it| Ok(known(it))).await?.into_keys());
+        histories.extend(store.deletion_records().await?.into_iter().map(|it| it.history));
+        let (folders, mut seen) =
+            (histories.iter().map(|it| Lineage::named(it).folder), BTreeSet::new());
+        Ok(folders.filter(|it| !seen.insert(it.clone())).collect())
     }
 
     /// Has the ledger record a pruning, unless the store would refuse to carry it out.
@@ -113,12 +133,18 @@ impl Archiver {
     async fn release_deleted(&self, store: &Store, before_s: f64) -> Result<bool> {
         let look = self.node.look(|ledger| {
             let watermarks = ledger.simulations.values().filter_map(|sim| sim.watermark.as_ref());
-            Ok((ledger.index, Vec::from_iter(watermarks.map(|it| it.lineage.folder.clone()))))
+            Ok((ledger.index, Vec::from_iter(watermarks.map(|it| it.lineage.clone()))))
         });
-        let (as_of, used) = look.await?;
-        let due = self.deleted().await?.into_iter().filter(|it| it.deleted_s < before_s);
-        let due = due.map(|it| it.listing.lineage.folder).filter(|it| !used.contains(it));
-        let folders = Vec::from_iter(due.take(FOLDERS_AT_ONCE));
+        let (as_of, mut kept) = look.await?;
+        let mut due = Vec::new();
+        for it in self.deleted().await? {
+            if it.deleted_s < before_s { &mut due } else { &mut kept }.push(it.listing.lineage);
+        }
+        let kept =
+            BTreeSet::from_iter(kept.into_iter().flat_map(|it| [it.branch_name(), it.folder]));
+        let unused =
+            |it: Lineage| [it.branch_name(), it.folder].into_iter().rfind(|it| !kept.contains(it));
+        let folders = Vec::from_iter(due.into_iter().filter_map(unused).take(FOLDERS_AT_ONCE));
         if folders.is_empty() {
             return Ok(false);
         }
@@ -126,13 +152,15 @@ impl Archiver {
     }
 
     /// Deletes some files of these released folders, and the records of those that are then gone.
+    /// A released branch has only its records.
     async fn delete_folders(&self, store: &Store, folders: Vec<String>) -> Result<()> {
         self.publish_releases(store).await?;
         let (records, end) = (store.deletion_records().await?, Instant::now() + STEP_TIME);
         let mut gone = Vec::new();
         while let Some(folder) = folders.get(gone.len()).filter(|_| Instant::now() < end) {
             if store.delete_some(&format!("{SIMULATIONS}/{folder}")).await? {
-                let own = records.iter().filter(|it| it.folder == *folder);
+                let name = BTreeSet::from([folder.clone()]);
+                let own = records.iter().filter(|it| Lineage::named(&it.history).is_among(&name));
                 let files = own.flat_map(|it| copies(&it.file)).collect();
                 store.delete(files).await?;
                 gone.push(folder.clone());
@@ -201,6 +229,11 @@ impl Pruner {
             for store in stores {
                 while !self.folder.store.delete_some(&store).await? {}
             }
+            let isolated = manifest.states.iter().filter(|it| it.iteration < before).collect();
+            if !self.copy_states(archiver, isolated, end).await? {
+                next = Some(number);
+                break;
+            }
             pruned.stretches += u64::from(is_past && pruned.stretches == number);
             if Instant::now() > end {
                 next = Some(number + 1);
@@ -208,7 +241,9 @@ impl Pruner {
             }
         }
         if next.is_none() {
-            self.folder.store.delete_drafts(&self.folder.path("batches"), before_s).await?;
+            for kind in ["batches", COPIES] {
+                self.folder.store.delete_drafts(&self.folder.path(kind), before_s).await?;
+            }
             if archiver.node.look(|it| Ok(it.check_segments_fetched().is_ok())).await? {
                 self.folder.prune_indexes(before_s).await?;
             }
@@ -217,6 +252,29 @@ impl Pruner {
             archiver.log_pruning(ArchiveStep::Prune(Some((sim, pruned)))).await?;
         }
         Ok(next)
+    }
+
+    /// Gives second copies to pinned states that can no longer be recomputed. Returns whether that
+    /// is done, and not only out of time.
+    async fn copy_states(
+        &self,
+        archiver: &Archiver,
+        states: Vec<&State>,
+        end: Instant,
+    ) -> Result<bool> {
+        for State { file, .. } in states {
+            let zarr =
+                Zarr::new(&self.folder.store, self.folder.path(file), &self.of.definition, None);
+            for chunk in zarr.single_chunks().await? {
+                let _memory = archiver.node.reserve(chunk.volume() * zarr.cell_bytes(), 0).await;
+                match unless_damaged(zarr.duplicate(chunk, 1).await)? {
+                    None => break,
+                    Some(()) if Instant::now() > end => return Ok(false),
+                    Some(()) => {}
+                }
+            }
+        }
+        Ok(true)
     }
 
     /// The oldest state to keep. It is the one before that which the kept commits need, so that a
@@ -258,7 +316,7 @@ impl Pruner {
         for state in std::mem::take(&mut manifest.states) {
             let iteration = state.iteration;
             match iteration < horizon && iteration < self.next_source(iteration, horizon).await? {
-                true => stores.push(self.folder.path(&state.file)),
+                true => stores.extend(both_paths(&self.folder.path(&state.file))),
                 false => manifest.states.push(state),
             }
         }
@@ -268,7 +326,7 @@ impl Pruner {
             let last = self.of.definition.last_iteration(ack.cohort());
             if last <= horizon && last <= self.next_source(first, horizon).await? {
                 let files = if ack.is_assignment { &mut stores } else { &mut tables };
-                files.extend(file.take().map(|file| self.folder.path(&file)));
+                files.extend(file.take().iter().flat_map(|it| both_paths(&self.folder.path(it))));
             }
         }
         Ok(Unneeded { stores, tables })

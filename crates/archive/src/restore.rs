@@ -132,11 +132,11 @@ impl Archiver {
                 .deleted()
                 .await?
                 .into_iter()
-                .find(|it| it.folder() == folder)
+                .find(|it| it.folder() == *folder)
                 .map(|it| it.listing),
             None => store.newest_catalog().await?.simulations.remove(&name),
         };
-        let folder = choice.deleted.or(listing.as_ref().map(|it| it.lineage.folder.clone()));
+        let folder = choice.deleted.or(listing.as_ref().map(|it| it.lineage.history()));
         let attempt = self.find_attempt(&name, folder).await?;
         let is_alike = |it: &&Attempt| it.at.is_none_or(|at| at == choice.at);
         let alike = attempt.as_ref().filter(is_alike);
@@ -161,7 +161,7 @@ impl Archiver {
         let name = name.to_owned();
         let find = self.node.look(move |ledger| match ledger.named(&name) {
             None => Ok(None),
-            Some(sim) if sim.watermark.as_ref().map(|it| &it.lineage.folder) == folder.as_ref() => {
+            Some(sim) if sim.watermark.as_ref().map(|it| it.lineage.history()) == folder => {
                 Ok(Some(Attempt::of(sim)))
             }
             Some(_) => Err(Error::Conflict(format!(

@@ -185,6 +185,13 @@ impl Store {
         Ok(self.find(&first).await?.is_some() != self.find(&second).await?.is_some())
     }
 
+    /// Writes the file `to` from another that has a checksum.
+    pub async fn duplicate(&self, from: &str, to: &str) -> Result<()> {
+        let contents = self.get(from).await?;
+        self.check(from, &contents)?;
+        self.put(to, contents).await
+    }
+
     /// Writes both copies of a document or a page again, from one that is sound.
     pub async fn rewrite(&self, file: &str) -> Result<()> {
         let sound = |copy: &str, contents: Bytes| self.check(copy, &contents).map(|()| contents);

@@ -15,8 +15,9 @@ use stratus_protocol::{Error, Iteration, Ledger, SimId};
 use crate::catalog::catalog_file;
 use crate::cells::Zarr;
 use crate::copy::{Copier, Source};
+use crate::fault::unless_damaged;
 use crate::folder::Folder;
-use crate::format::{Batch, DEFINITION_FILE, Manifest};
+use crate::format::{Batch, DEFINITION_FILE, Manifest, both_paths};
 use crate::node::offload;
 use crate::owner::owner_file;
 use crate::prune::{Pruner, Subject};
@@ -67,10 +68,16 @@ impl Verified {
 
     /// Adds to the last problem how writing its file again has gone.
     fn note_repair(&mut self, outcome: Result<()>) {
-        let problem = self.problems.last_mut().expect("only a damaged file is written again");
-        match outcome {
-            Ok(()) => problem.push_str("; it has been written again"),
-            Err(error) => problem.push_str(&format!("; writing it again failed: {error}")),
+        self.note_repairs(1, outcome);
+    }
+
+    /// The same for the last `count` problems.
+    fn note_repairs(&mut self, count: usize, outcome: Result<()>) {
+        for problem in self.problems.iter_mut().rev().take(count) {
+            match &outcome {
+                Ok(()) => problem.push_str("; it has been written again"),
+                Err(error) => problem.push_str(&format!("; writing it again failed: {error}")),
+            }
         }
     }
 }
@@ -123,7 +130,9 @@ impl Archiver {
         let end = Instant::now() + STEP_TIME;
         while at.stretch < folder.lineage.stretches {
             let mut items = vec![Item::Document(folder.manifest_path(at.stretch))];
+            let mut has_copies = false;
             if let Some(mut manifest) = verified.note(folder.manifest(at.stretch).await)? {
+                has_copies = manifest.has_copies;
                 pruner.take_unneeded(&mut manifest, folder.lineage.pruned.before).await?;
                 items.extend(items_of(&name, &folder, &definition, &manifest));
                 // The newest manifest names all the probes, and only the newest index is needed.
@@ -137,7 +146,7 @@ impl Archiver {
                 }
             }
             for item in items.into_iter().skip(at.item) {
-                self.check(item, &copier, &mut at.digest, &mut verified).await?;
+                self.check(item, &copier, has_copies, &mut at.digest, &mut verified).await?;
                 at.item += 1;
                 if Instant::now() > end {
                     return Ok(Verified { next: Some(at), ..verified });
@@ -157,9 +166,45 @@ impl Archiver {
     ) -> Result<bool> {
         let is_damaged = matches!(outcome, Err(Fault::Damaged(_)));
         verified.note(outcome)?;
-        Ok(is_damaged
-            && self.node.look(|ledger| Ok(ledger.archive.writable().is_some())).await?
+        Ok(is_damaged && self.may_write(store).await?)
+    }
+
+    async fn may_write(&self, store: &Store) -> Result<bool> {
+        Ok(self.node.look(|ledger| Ok(ledger.archive.writable().is_some())).await?
             && self.hold(store).await.is_ok())
+    }
+
+    /// Notes the outcomes of reading the copies of a batch or a chunk. A damaged one is written
+    /// `from_other`, or else `from_cluster`, which returns whether the cluster had the values. A
+    /// second copy that `is_promised` by no manifest is added without a word.
+    async fn mend_copies<F: Future<Output = Result<()>>>(
+        &self,
+        store: &Store,
+        (outcomes, is_promised): (Vec<Result<()>>, bool),
+        from_other: impl Fn(usize) -> F,
+        from_cluster: impl Future<Output = Result<bool>>,
+        verified: &mut Verified,
+    ) -> Result<()> {
+        let (is_one_sound, mut wanted) = (outcomes.iter().any(Result::is_ok), 0);
+        for (copy, outcome) in outcomes.into_iter().enumerate() {
+            if copy > 0 && !is_promised {
+                let is_lacking = is_one_sound && matches!(outcome, Err(Fault::Damaged(_)));
+                if is_lacking && self.may_write(store).await? {
+                    verified.note(unless_damaged(from_other(copy).await))?;
+                }
+            } else if self.is_to_be_mended(store, outcome, verified).await? {
+                match is_one_sound {
+                    true => verified.note_repair(from_other(copy).await),
+                    false => wanted += 1,
+                }
+            }
+        }
+        if wanted > 0
+            && let outcome @ (Ok(true) | Err(_)) = from_cluster.await
+        {
+            verified.note_repairs(wanted, outcome.map(drop));
+        }
+        Ok(())
     }
 
     async fn check_document(
@@ -181,6 +226,7 @@ impl Archiver {
         &self,
         item: Item,
         copier @ &Copier { sim, definition, folder, .. }: &Copier<'_>,
+        has_copies: bool,
         digest: &mut Option<Digest>,
         verified: &mut Verified,
     ) -> Result<()> {
@@ -189,17 +235,26 @@ impl Archiver {
             Item::Document(file) => self.check_document(store, &file, verified).await?,
             Item::Batch { file, id, ack } => {
                 let bytes = table::packed_bytes(&definition.model.observation, &ack);
-                let memory = self.node.reserve(bytes, 0).await;
-                let outcome = table::read(store, file, definition.clone(), ack).await.map(drop);
-                drop(memory);
-                let own = ack.sequence..ack.sequence + 1;
-                let find = self.node.look_at(sim, move |it| it.parcels_with(&own).next().cloned());
-                if self.is_to_be_mended(store, outcome, verified).await?
-                    && let Some(parcel) = find.await?
-                {
-                    let wanted = |sequence| (sequence == ack.sequence).then(|| (id.clone(), ack));
-                    verified.note_repair(copier.write_batches(&parcel, wanted).await);
+                let (paths, mut outcomes) = (&both_paths(&file), Vec::new());
+                for path in paths.clone() {
+                    let _memory = self.node.reserve(bytes, 0).await;
+                    outcomes
+                        .push(table::read(store, path, definition.clone(), ack).await.map(drop));
                 }
+                let from_other = |to: usize| async move {
+                    let _memory = self.node.reserve(bytes, 0).await;
+                    store.duplicate(&paths[1 - to], &paths[to]).await
+                };
+                let from_cluster = async {
+                    let own = ack.sequence..ack.sequence + 1;
+                    let find =
+                        self.node.look_at(sim, move |it| it.parcels_with(&own).next().cloned());
+                    let Some(parcel) = find.await? else { return Ok(false) };
+                    let wanted = |sequence| (sequence == ack.sequence).then(|| (id.clone(), ack));
+                    copier.write_batches(&parcel, wanted).await.map(|()| true)
+                };
+                self.mend_copies(store, (outcomes, has_copies), from_other, from_cluster, verified)
+                    .await?;
             }
             Item::Metadata(source, zarr, about) => {
                 let (describe, commit) = (self.describe_zarr, source.commit());
@@ -210,18 +265,31 @@ impl Archiver {
             }
             Item::BeginState => *digest = Some(Digest::default()),
             Item::Chunk(source, zarr, chunk) => {
-                let memory = self.node.reserve(chunk.volume() * zarr.cell_bytes(), 0).await;
-                let (outcome, grid) = (zarr.read_chunk(chunk).await, definition.grid);
-                let (cells, _memory) = outcome.clone().ok().map(|it| (it, memory)).unzip();
-                if self.is_to_be_mended(store, outcome.map(drop), verified).await?
-                    && self.node.look(move |ledger| holds(ledger, sim, source)).await?
-                {
-                    verified.note_repair(copier.write_chunk(source, &zarr, chunk).await);
+                let (zarr, grid, lineage) = (&zarr, definition.grid, &folder.lineage);
+                let bytes = chunk.volume() * zarr.cell_bytes();
+                let (mut outcomes, mut own) = (Vec::new(), None);
+                // The state at the horizon of pruning is itself only a reserve.
+                let oldest = lineage.start.max(lineage.pruned.before.saturating_sub(1));
+                for copy in 0..source.copies(oldest) {
+                    let _memory = self.node.reserve(bytes, 0).await;
+                    let cells = zarr.read_copy(chunk, copy).await;
+                    let outcome = offload(move || Ok(Digest::of(&grid, &cells?))).await;
+                    own = own.or(outcome.clone().ok());
+                    outcomes.push(outcome.map(drop));
                 }
-                let both = digest.zip(cells);
-                *digest =
-                    offload(move || Ok(both.map(|(sum, cells)| sum + Digest::of(&grid, &cells))))
-                        .await?;
+                *digest = digest.zip(own).map(|(sum, own)| sum + own);
+                let from_other = |to| async move {
+                    let _memory = self.node.reserve(bytes, 0).await;
+                    zarr.duplicate(chunk, to).await
+                };
+                let from_cluster = async {
+                    match self.node.look(move |ledger| holds(ledger, sim, source)).await? {
+                        true => copier.write_chunk(source, zarr, chunk).await.map(|()| true),
+                        false => Ok(false),
+                    }
+                };
+                let read = (outcomes, has_copies && source.copies(lineage.start) > 1);
+                self.mend_copies(store, read, from_other, from_cluster, verified).await?;
             }
             Item::EndState(file, wanted) if digest.is_some_and(|it| it != wanted) => {
                 verified.problems.push(store.damaged(&file, "has another digest").to_string());

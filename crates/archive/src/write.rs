@@ -154,6 +154,7 @@ impl<'a> Writer<'a> {
         };
         let manifest = Manifest {
             written_s: now_s(),
+            stretch: stretch.id,
             iterations: stretch.commits.clone(),
             sequences: stretch.sequences.clone(),
             retention: definition.retention,
@@ -168,6 +169,7 @@ impl<'a> Writer<'a> {
             commits: self.commits().await?,
             states: states.iter().map(state).collect(),
             batches: self.listed_batches(),
+            has_copies: true,
         };
         self.folder.append(&manifest).await?;
         self.report(ArchiveStep::Finish { sim: *sim, begun_at: stretch.begun_at }).await

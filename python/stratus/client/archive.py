@@ -46,8 +46,8 @@ class Archive:
             location: An empty folder that every node has at this path, or `s3://BUCKET/PREFIX`.
             state_every: How many iterations lie between archived states: a multiple of 50, which
                 is the default. The commits between them are recomputed when they are wanted.
-            take_over: After a return to a backup of the nodes' folders, give up what the archive
-                has of the later history, and write to it again.
+            take_over: After a return to a backup of the nodes' folders, write to the archive
+                again. What it has of the later history then counts as deleted.
         """
         request = {
             "location": _absolute(location),

@@ -1,5 +1,7 @@
 //! Deleted simulations and pruned files. Both are in the ledger first, and then in a catalog.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use super::lineage::{Lineage, Pruned};
@@ -51,15 +53,15 @@ impl Ledger {
         Ok(())
     }
 
-    /// Gives up the folders of simulations that were found to be deleted, as of an entry.
+    /// Gives up the folders or branches that were found to be deleted, as of an entry.
     pub(super) fn release_folders(
         &mut self,
         folders: Vec<String>,
         as_of: Index,
     ) -> Result<(), Error> {
         let mut used = self.simulations.values().filter_map(|sim| sim.watermark.as_ref());
-        if as_of < self.archive.undeleted_at || used.any(|it| folders.contains(&it.lineage.folder))
-        {
+        let folders = BTreeSet::from_iter(folders);
+        if as_of < self.archive.undeleted_at || used.any(|it| it.lineage.is_among(&folders)) {
             return Err(Error::Unavailable("a simulation was just undeleted; try again".into()));
         }
         self.archive.released.extend(folders);

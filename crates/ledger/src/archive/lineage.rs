@@ -1,6 +1,6 @@
 //! Where a simulation's manifests are in the archive, and which of their contents still count.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -11,7 +11,7 @@ use crate::{EpochId, Iteration, SimId};
 pub struct Lineage {
     /// The id by which clients know the simulation. Every restore keeps it.
     pub id: SimId,
-    /// The name of the simulation's folder, which no other simulation ever has.
+    /// The name of the simulation's folder, which only its own branches share.
     pub folder: String,
     /// Who wrote the stretches from each number on. A history that goes back to an earlier point
     /// repeats numbers, but under another author, and so overwrites nothing.
@@ -27,6 +27,9 @@ pub struct Lineage {
     /// The simulation's [`birth`](crate::Simulation::birth).
     #[serde(default, with = "crate::since_format_10")]
     pub birth: EpochId,
+    /// Tells apart the histories that share the folder. It is 0 unless a ledger has lost this one.
+    #[serde(default, with = "crate::since_format_10")]
+    pub branch: u64,
 }
 
 /// One simulation of one epoch.
@@ -58,6 +61,49 @@ pub struct Pruned {
 }
 
 impl Lineage {
+    /// A name that no other history has.
+    pub fn history(&self) -> String {
+        if self.branch == 0 { self.folder.clone() } else { self.branch_name() }
+    }
+
+    /// The name under which this history is released for pruning, if its folder is to stay.
+    pub fn branch_name(&self) -> String {
+        format!("{}.{:016x}", self.folder, self.branch)
+    }
+
+    /// A lineage with only the folder and the branch of a [`history`](Self::history).
+    pub fn named(history: &str) -> Lineage {
+        // A folder's name has a hyphen after its last dot.
+        let parse = |(folder, branch)| Some((folder, u64::from_str_radix(branch, 16).ok()?));
+        let (folder, branch) = history.rsplit_once('.').and_then(parse).unwrap_or((history, 0));
+        Lineage { folder: folder.into(), branch, ..Lineage::default() }
+    }
+
+    /// Whether its folder or its branch has one of these names.
+    pub fn is_among(&self, released: &BTreeSet<String>) -> bool {
+        released.contains(&self.folder) || released.contains(&self.branch_name())
+    }
+
+    /// Who wrote the stretch with this number.
+    pub fn author_of(&self, number: u64) -> Author {
+        self.authors.range(..=number).next_back().map(|it| *it.1).unwrap_or_default()
+    }
+
+    /// The branch that this becomes if `other` replaces it, unless `other` has all its manifests.
+    pub fn branch_from(&self, other: &Lineage) -> Option<u64> {
+        let last = self.stretches.checked_sub(1)?;
+        let author = self.author_of(last);
+        let is_shared = last < other.stretches && other.author_of(last) == author;
+        (!is_shared).then_some(author.epoch.0.wrapping_add(author.sim.0).max(1))
+    }
+
+    /// Whether this has all of `other`, and later stretches too.
+    pub fn continues(&self, other: &Lineage) -> bool {
+        self.stretches > other.stretches
+            && other.branch_from(self).is_none()
+            && (&self.cuts, self.pruned) == (&other.cuts, other.pruned)
+    }
+
     /// Whether a catalog of `author` is followed by manifests that it does not count. Later
     /// manifests of another author belong to a history that was abandoned.
     pub fn is_continued_by(&self, author: Author) -> bool {

@@ -80,7 +80,7 @@ pub struct Archive {
     /// The deletions that no catalog has recorded yet.
     #[serde(with = "crate::since_format_10")]
     pub deletions: Vec<Deletion>,
-    /// The folders of the deleted simulations that are being pruned. They cannot be undeleted.
+    /// The folders and branches of deleted simulations that are being pruned. They cannot be undeleted.
     #[serde(with = "crate::since_format_10")]
     pub released: BTreeSet<String>,
     /// The last entry that began to restore a simulation.
@@ -116,6 +116,9 @@ pub struct Watermark {
     pub pending: Option<Stretch>,
 }
 
+/// The epoch and the entry that fixed a stretch's contents. No other history has both.
+pub type StretchId = (EpochId, Index);
+
 /// A piece of a simulation's history.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Stretch {
@@ -132,6 +135,9 @@ pub struct Stretch {
     pub parts: Parts,
     /// How many of the first parts have states and assignments. The others have batches.
     pub cell_parts: u32,
+    /// Unlike `begun_at`, it stays when another author writes the stretch again.
+    #[serde(with = "crate::since_format_10")]
+    pub id: StretchId,
 }
 
 /// Work that is divided into numbered parts.
@@ -171,8 +177,8 @@ pub enum ArchiveStep {
     FoldersPruned(Vec<String>),
     /// The catalog at `location` is of an earlier epoch, and counts so many prunings.
     PrunedBefore { location: String, prunings: u64 },
-    /// An abandoned history has given out the ids up to this one.
-    SkipIds(SimId),
+    /// The archive is to describe this history, and not one that gave out the ids up to this one.
+    TakeOver(SimId),
     /// Unsets the archive, and gives up the promised commits that only it has.
     Abandon,
 }
@@ -221,6 +227,11 @@ impl Simulation {
         active.map_or(Iteration::MAX, |watermark| watermark.commits_end.saturating_sub(1))
     }
 
+    /// Its watermark, if a catalog lists it.
+    pub fn listed_watermark(&self) -> Option<&Watermark> {
+        self.watermark.as_ref().filter(|it| self.restoring.is_none() && !it.awaits_predecessor)
+    }
+
     /// Whether the simulation has anything that its archive lacks.
     pub fn has_unarchived(&self) -> bool {
         let Some(watermark) = self.watermark.as_ref().filter(|it| it.is_active) else {
@@ -260,7 +271,7 @@ impl Simulation {
         &self,
         watermark: &Watermark,
         state_every: Iteration,
-        begun_at: Index,
+        id @ (_, begun_at): StretchId,
     ) -> Stretch {
         let (first, start) = (watermark.commits_end, watermark.lineage.start);
         let last_sequence = self.exclusions.skip(watermark.sequences_end) + MAX_STRETCH_BATCHES;
@@ -292,7 +303,7 @@ impl Simulation {
         let (probes, cell_parts) =
             (watermark.probes..self.recorders.len(), part_count(state_bytes));
         let parts = Parts::new(cell_parts + parcel_parts);
-        Stretch { begun_at, commits, sequences, probes, states, parts, cell_parts }
+        Stretch { begun_at, commits, sequences, probes, states, parts, cell_parts, id }
     }
 }
 
@@ -504,7 +515,12 @@ impl Ledger {
             ArchiveStep::FoldersPruned(folders) => {
                 self.archive.released.retain(|it| !folders.contains(it));
             }
-            ArchiveStep::SkipIds(last) => self.last_sim = self.last_sim.max(last),
+            ArchiveStep::TakeOver(last) => {
+                self.last_sim = self.last_sim.max(last);
+                for id in Vec::from_iter(self.simulations.keys().copied()) {
+                    self.simulation_mut(id)?.note_change();
+                }
+            }
             ArchiveStep::Abandon => self.abandon_archive()?,
         }
         Ok(())
@@ -538,7 +554,8 @@ impl Ledger {
         else {
             return Ok(());
         };
-        let stretch = sim.next_stretch(watermark, config.state_every, index);
+        let stretch =
+            sim.next_stretch(watermark, config.state_every, (self.author(id).epoch, index));
         let watermark = self.simulation_mut(id)?.watermark.as_mut().expect("it was just found");
         (watermark.pending, watermark.has_changed) = (Some(stretch), false);
         self.list_author(id)

@@ -290,13 +290,14 @@ impl Ledger {
             }
             _ => return self.check_not_restoring(),
         };
-        if self.archive.released.contains(&lineage.folder) {
+        if lineage.is_among(&self.archive.released) {
             return Err(Error::NotFound("the simulation is being pruned".into()));
         }
-        let has_folder =
-            |sim: &&Simulation| sim.watermark.iter().any(|it| it.lineage.folder == lineage.folder);
+        let has_history = |sim: &&Simulation| {
+            sim.watermark.iter().any(|it| it.lineage.history() == lineage.history())
+        };
         let present = match is_format_10 {
-            true => self.simulations.values().find(has_folder),
+            true => self.simulations.values().find(has_history),
             false => self.with_public_id(lineage.id).ok(),
         };
         let refusal = |name| Error::Conflict(format!("the cluster has it already, as {name:?}"));

@@ -1,0 +1,69 @@
+"""What was archived after a rescued ledger can still be restored."""
+
+import pytest
+
+from archive.forecast import CYCLE, Forecast, rows
+from archive.test_restore import local_cluster
+from cluster.cases import eventually
+from cluster.test_rescue import rescue
+
+LAST = 2 * CYCLE
+
+
+@pytest.fixture
+def rescued(folder):
+    """A cluster whose ledger has only commit 0, and the forecast that its archive has."""
+    with local_cluster(3) as cluster:
+        cluster.archive.set(folder, state_every=100)
+        forecast, (*lost, survivor) = Forecast(cluster), cluster.nodes
+        cluster.archive.wait()
+        eventually(lambda: all(node["voter"] for node in cluster.status()["nodes"]))
+        eventually(lambda: cluster.status()["lacking_copies"] == 0)
+        survivor.stop()
+        forecast.cycles(range(2))
+        cluster.archive.wait()
+        for node in lost:
+            node.wipe()
+        survivor.start()
+        rescue(cluster)
+        for node in lost:
+            node.start()
+        cluster.wait()
+        yield cluster, forecast
+
+
+def test_a_restore_has_the_later_commits_while_the_rescued_simulation_is_unchanged(rescued, folder):
+    for user in "ada", "bo":
+        rescued[0].create_token(user)
+        rescued[0].archive.wait()
+    with local_cluster(2) as cluster:
+        assert cluster.archive.restore(folder) == {"forecast": LAST}
+
+
+@pytest.mark.parametrize("loser", ["forecast", "later"])
+def test_the_later_commits_are_undeleted_beside_the_rescued_history(rescued, folder, loser):
+    (cluster, forecast), digests = rescued, {}
+    archive, sim = cluster.archive, cluster.open("forecast")
+    sim.observe(rows(99), id="other")
+    digests["forecast"] = sim.run(210).stratus_digest
+    archive.wait()
+    assert archive.undelete("forecast", name="later") == LAST
+    archive.prune(0)
+    forecast.check(cluster.open("later").read(30), 30)
+    digests["later"] = cluster.open("later").run(210).stratus_digest
+    archive.wait()
+    cluster.open(loser).delete()
+    del digests[loser]
+    archive.wait()
+    for _ in range(2):
+        archive.prune(0)
+    assert (archive.deleted(), [*folder.glob("*/*/states/0000000000-*")]) == ([], [])
+    assert not archive.verify().problems
+    with local_cluster(2) as new:
+        assert {
+            it: new.open(it).status()["digest"] for it in new.archive.restore(folder)
+        } == digests
+        new.open(*digests).delete()
+        new.archive.wait()
+        new.archive.prune(0)
+    assert not [*folder.glob("simulations/*")]
