@@ -1,6 +1,6 @@
 # 3766. After the upgrade `stratus cycle` with the stock filter does not start
 
-Status: open
+Status: current
 
 - **Who found it:** An outside check of a fix.
 **Class.** valid use refused; the forecast stops
@@ -12,4 +12,9 @@ Status: open
 **Cause.** Fix 3515 changes the module in python/stratus/models/letkf.py, and python/stratus/cli/cycle.py:126 always resumes by compiling.
 
 **Does 1fa55793 have it?** No.
-- **So far:** The message and `docs/upgrades.md` give the way on: a fork, or for a service a new start from an export. Going on with the stored filter was rejected, since a corrected filter cannot be told from one whose arguments were changed, short of keeping the old code.
+
+**Fix.** A stored module of format 9 is compared with that format's filter, compiled with the script's arguments. So a script or a service resumes, with the stored bits, and any changed argument is still a conflict. Comparing only the declarations was rejected, since a radius of 1.99 would have passed for 2. Where the old filter gave wrong answers (a short periodic axis, or operators on levels that are not metres), it is still refused, with the way on.
+
+**Test.** `tests/formats/test_stock_filter.py` has the hashes of the release's own modules.
+
+**Cost.** 170 lines of the old filter stay, in `models/letkf_of_format_9.py`.
