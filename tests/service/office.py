@@ -119,7 +119,8 @@ class Office:
         given |= {"export": self.exports} | self.settings | settings
         (outcome := self.root / "outcome").unlink(missing_ok=True)
         life = Settings(self.name, self.inbox, **given), self.date_s(hour), fault, outcome
-        process = _processes.Process(target=_live, args=(self.where, self.token, *life))
+        more_state = {field: it for field, it in self.model.state.items() if field != "n"}
+        process = _processes.Process(target=_live, args=(self.where, self.token, more_state, *life))
         process.start()
         try:
             yield process
@@ -158,7 +159,7 @@ class Office:
         return self.cluster.simulation(self.name, self.model, initial, progress=False)
 
 
-def _live(where, token, settings, now_s, fault, outcome):
+def _live(where, token, more_state, settings, now_s, fault, outcome):
     def end(result):
         with lock:
             outcome.write_bytes(pickle.dumps((result, tree and tree.image())))
@@ -195,7 +196,12 @@ def _live(where, token, settings, now_s, fault, outcome):
             error.sqlite_errorcode = sqlite3.SQLITE_FULL
             setattr(Journal, name, faulty(getattr(Journal, name), error))
     try:
-        serve(lambda: stratus.connect(where, token), lambda it, _: it.open(settings.name), settings)
+        serve(
+            lambda: stratus.connect(where, token),
+            lambda it, _: it.open(settings.name),
+            settings,
+            summing(**more_state),
+        )
     except Exception as error:
         logging.exception("the service has ended")
         end(error)

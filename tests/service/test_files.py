@@ -103,14 +103,15 @@ def test_no_file_stops_the_service(cluster, name, tmp_path):
         "empty": b"",
     }
     service = Service(cluster, tmp_path, name, "--every", "3650d")
-    for file, contents in (files | {"whole.csv.gz": gzip.compress(text)}).items():
+    good = {"s" * 255: sound, "whole.csv.gz": gzip.compress(text)}
+    for file, contents in (files | good).items():
         (service.inbox / file).write_bytes(contents)
     with service:
-        for file in [*files, "whole.csv.gz"]:
+        for file in files | good:
             service.await_file(file)
         assert service.process.poll() is None
     assert len(list(service.inbox.glob("rejected/*.reason"))) == len(files)
-    assert [(it.id, it.rows) for it in cluster.open(name).batches()] == [("whole.csv.gz", 400)]
+    assert {it.id: it.rows for it in cluster.open(name).batches()} == dict.fromkeys(good, 400)
 
 
 def test_a_file_whose_writer_pauses_counts_once_it_is_whole(cluster, name, tmp_path):
@@ -150,6 +151,11 @@ def test_a_file_that_is_too_large_for_a_node_counts_whole_in_one_cycle_or_not_at
             eventually(lambda: sim.batch("large.parquet"))
         assert sum(ack.rows for ack in sim.batches()) == rows
         acks = [*sim.batches()]
+        # No new file is valid now, so only the journal can tell that this one has counted.
+        service.command += ["--name-time", "%Y"]
+        with service:
+            service.await_file("large.parquet")
+        assert (service.names("taken"), [*sim.batches()]) == ({"large.parquet"}, acks)
         assert (len(acks) > 2, {ack.first_iteration for ack in acks}) == (True, {1})
         pq.write_table(pa.table(sound), tmp_path / "large.parquet")
         assert sim.ingest(tmp_path / "large.parquet") == acks
@@ -218,3 +224,13 @@ def test_a_csv_file_with_kinds_is_read_after_the_temporary_folder_is_cleaned(
 def test_an_error_of_the_disk_is_not_taken_for_damage(path, error):
     with contextlib.closing(Readers()) as readers, pytest.raises(error):
         readers.read(SimpleNamespace(table=Path(path).read_bytes))
+
+
+def test_the_service_outlasts_a_watched_folder_that_is_away(cluster, name, tmp_path):
+    with Service(cluster, tmp_path, name, "--every", "1s") as service:
+        eventually(service.analyses)
+        away = service.inbox.rename(tmp_path / "away")
+        eventually(lambda: service.log.read_text().count("trying again") > 2)
+        away.rename(service.inbox)
+        service.deliver("a.parquet", CASE.batch(0))
+        eventually(lambda: any("a.parquet" in it.stratus_inputs for it in service.analyses()))

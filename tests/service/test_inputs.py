@@ -1,6 +1,5 @@
 """Which cycle takes a file, what waits, and what is blamed when the model fails."""
 
-import contextlib
 import os
 import time
 
@@ -11,12 +10,19 @@ import xarray as xr
 import stratus
 from service.office import MAX_ROWS, PERSISTENCE, Office, summing
 from stratus.service.failures import Inquiry
-from stratus.service.journal import Journal
+from stratus.service.settings import Settings
+from stratus.service.site import opened
+from stratus.service.trials import Trials
 
 
 @pytest.fixture
 def office(cluster, name, tmp_path):
     return Office(cluster, name, tmp_path, token=cluster.create_token(name))
+
+
+@pytest.fixture(params=["in_forks", "with_no_room_for_a_fork"])
+def trials(request, cluster, office):
+    cluster.set_limits(office.name, simulations=2 if request.param == "in_forks" else 1)
 
 
 def leave_room(cluster, office, more_bytes):
@@ -104,7 +110,7 @@ def test_a_file_whose_later_parts_cannot_have_ids_adds_nothing(office):
     assert (office.run(1)["rejected_files_total"], office.totals()) == (1, [0])
 
 
-def test_a_good_file_is_not_blamed_for_a_spoilt_state(office):
+def test_a_good_file_is_not_blamed_for_a_spoilt_state(office, trials):
     for hour, value in (1, 1), (2, -9999), (4, 1):
         office.deliver(f"{hour}.parquet", [value], hour)
     with pytest.raises(stratus.ModelError, match=r"passes on commit 0.*2\.parquet"):
@@ -112,7 +118,7 @@ def test_a_good_file_is_not_blamed_for_a_spoilt_state(office):
     assert not any(ack.is_set_aside for ack in office.sim.batches())
 
 
-def test_a_wild_forecast_is_set_aside_and_the_files_count(office):
+def test_a_wild_forecast_is_set_aside_and_the_files_count(office, trials):
     wild = office.root / "wild.npz"
     np.savez(wild, n=[-1.0] * 8)
     office.deliver("good.parquet", [1], 2)
@@ -166,8 +172,9 @@ def test_no_file_is_blamed_for_a_failure_that_does_not_repeat(office, monkeypatc
     crashed = {"failure": {"iteration": 1, "batch": None, "message": "its work crashed nodes"}}
     status = office.sim.status() | crashed
     monkeypatch.setattr(office.sim, "status", lambda: status)
-    with contextlib.closing(Journal(office.journal)) as journal:
-        assert Inquiry(office.cluster, office.sim, journal, None).culprit() is None
+    with opened(Settings(office.name, office.inbox, 1, 1, 1)) as site:
+        trials = Trials(office.cluster, office.sim, site, None)
+        assert Inquiry(office.sim, site, trials).culprit() is None
 
 
 def test_a_file_is_tried_on_a_published_analysis_if_the_sound_states_have_expired(office):
@@ -179,7 +186,26 @@ def test_a_file_is_tried_on_a_published_analysis_if_the_sound_states_have_expire
     assert not office.sim.batch("5.parquet").is_set_aside
 
 
-def test_bad_files_are_set_aside_in_one_cycle_after_another(office):
+@pytest.mark.parametrize("has_later_input", [False, True])
+def test_no_good_file_is_blamed_for_a_state_spoilt_long_ago(office, trials, has_later_input):
+    office.sim.set_retention(1)
+    office.deliver("bad.parquet", [-9999], 1)
+    if has_later_input:
+        office.sim.observe({"x": [5.0], "v": [1.0]}, "elsewhere", at=101)
+    office.deliver("good.parquet", [1], 4)
+    with pytest.raises(stratus.ModelError, match=r"passes on commit 0.*bad\.parquet"):
+        office.run(4, iterations=50, until=151, export=None)
+    assert not office.sim.batch("good.parquet").is_set_aside
+
+
+def test_a_file_whose_sum_overflows_is_found_among_good_ones(office, trials):
+    for name, values in ("a", [1] * (MAX_ROWS + 1)), ("crowd", [4e18] * 4), ("z", [2]):
+        office.deliver(f"{name}.parquet", values, 2)
+    office.run(2, forecast=PERSISTENCE)
+    assert office.totals() == [0, MAX_ROWS + 3]
+
+
+def test_bad_files_are_set_aside_in_one_cycle_after_another(office, trials):
     for hour, value in enumerate([1, 1e30, 1e30, 1e30, 2], 1):
         office.deliver(f"{hour}.parquet", [value], hour)
     office.run(5, iterations=50, until=201)
@@ -199,12 +225,13 @@ def test_a_divided_file_is_set_aside_whole_though_the_journal_missed_its_parts(o
     assert office.totals() == [0]
 
 
-def test_a_file_that_counted_but_did_not_move_is_moved_even_if_no_cycle_is_left(office):
+@pytest.mark.parametrize("name_time", [None, "%Y"])
+def test_a_file_that_counted_but_did_not_move_is_moved_even_if_no_cycle_is_left(office, name_time):
     office.deliver("a.parquet", [1], 1)
     # A regular file would be rejected, and so be out of the way.
     os.mkfifo(office.inbox / "taken")
     office.settings["period_s"] = 10**10
     office.run_until(1, lambda: office.sim.batch("a.parquet"))
     (office.inbox / "taken").unlink()
-    office.run(1, until=0)
+    office.run(1, until=0, name_time=name_time)
     assert [path.name for path in office.inbox.glob("taken/*")] == ["a.parquet"]

@@ -4,10 +4,13 @@ import http.client
 import ssl
 import subprocess
 
+import numpy as np
 import pytest
 
 from cluster.cases import eventually
-from service.running import Service
+from service.running import CASE, Service, inputs
+from stratus import connect
+from stratus.client.transport import Request
 from stratus.local import ports
 
 CERTIFICATE = (
@@ -49,3 +52,37 @@ def test_tokens_cross_no_network_unencrypted(cluster, name, tmp_path):
         Service(cluster, tmp_path, name, "--every", "1s").run(
             "--metrics", "0.0.0.0:0", "--until", 1
         )
+
+
+def test_only_readers_see_a_forecasts_progress(cluster, name, tmp_path):
+    Service(cluster, tmp_path, name, "--every", "1s").run("--until", 1)
+    with connect(cluster.dir, cluster.create_token(name, "read")) as other:
+        eventually(lambda: name.encode() in cluster._transport.send(Request("GET", "/metrics"))[1])
+        _, page = other._transport.send(Request("GET", "/metrics"))
+    assert f'"{name}"'.encode() not in page
+
+
+def test_a_late_cycle_in_which_a_file_is_set_aside_is_shown_as_late(cluster, name, tmp_path):
+    def counts():
+        connection = http.client.HTTPConnection(address)
+        connection.request("GET", "/metrics", headers={"Authorization": f"Bearer {token}"})
+        lines = connection.getresponse().read().decode().splitlines()
+        shown = dict(it.split() for it in lines if it[0] != "#")
+        return [shown.get(f"stratus_cycle_{it}_total") for it in ("cycles", "missed_deadlines")]
+
+    address, token = (
+        f"127.0.0.1:{ports.claim(tmp_path, 1, ())[0]}",
+        cluster.create_token(name, "read"),
+    )
+    options = ["--every", "3650d", "--renamed", "--reader", name]
+    with Service(cluster, tmp_path, name, *options) as service:
+        service.deliver("odd.parquet", CASE.batch(0) | {"t": np.full(400, 1e30)})
+        service.await_file("odd.parquet")
+    # This command keeps the service up after its only cycle.
+    wait = "while kill -0 $PPID; do sleep 0.1; done"
+    service.command += ["--every", "1s", "--deadline", "0.001s", "--until", "1", "--notify", wait]
+    service.command += ["--metrics", address]
+    with service:
+        (analysis,) = eventually(service.analyses)
+        assert [ack.is_set_aside for ack in inputs(analysis)] == [True]
+        eventually(lambda: counts() == ["1.0", "1.0"])

@@ -57,14 +57,11 @@ class History:
             Fault(self.rng.choice(["kill", "cut", "error"]), self.rng.randrange(160)),
         )
         waiting = {it: (it.read_bytes(), it.stat()) for it in self.waiting() if not it.is_symlink()}
-        if is_tight := self.rng.random() < 0.2:
+        if self.rng.random() < 0.2:
             used = self.cluster.limits(self.user)["disk_bytes"]["used"]
             self.cluster.set_limits(self.user, disk_bytes=used + self.room_bytes())
         try:
             office.run(hour, fault)
-        except stratus.ModelError as error:
-            if not is_tight or "a fork to try it does not fit" not in str(error):
-                raise
         except stratus.Error as error:
             if fault.kind != "error" or not re.search("injected|not published", str(error)):
                 raise

@@ -3,6 +3,7 @@
 import contextlib
 import shutil
 import sqlite3
+from types import SimpleNamespace
 
 import numpy as np
 import pyarrow.parquet as pq
@@ -10,7 +11,9 @@ import pytest
 
 import stratus
 from service.office import MAX_ROWS, PERSISTENCE, Fault, Office
-from stratus.service.journal import Journal
+from stratus.service import Settings
+from stratus.service.forecast import Forecasts
+from stratus.service.journal import Cycle, Journal
 
 FIRST_JOURNAL = """
 create table simulation (name text not null, id integer not null);
@@ -45,7 +48,25 @@ def test_forecasts_whose_results_are_gone_are_run_again(office):
     office.settings["forecast"] = counting_forecast(office, "cp")
     office.run(5)
     assert office.totals() == [0, 16, 24, 32, 40]
+    shutil.rmtree(office.inbox / ".stratus/forecasts")
     assert_repeats_alike(office, 5)
+
+
+def test_a_forecast_that_is_not_deterministic_is_repeated_alike(office):
+    np.savez(guess := office.root / "guess.npz", n=np.ones(8))
+    office.settings["forecast"] = f'cp {guess} "$STRATUS_OUTPUT"'
+    office.run(4)
+    np.savez(guess, n=np.zeros(8))
+    assert_repeats_alike(office, 4)
+
+
+def test_the_oldest_results_give_way_when_the_disk_is_short(office, monkeypatch):
+    office.run(6, forecast=PERSISTENCE)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=0))
+    settings = Settings(office.name, office.inbox, 1, 1, 1, forecast=PERSISTENCE)
+    with contextlib.closing(Journal(office.journal)) as journal:
+        Forecasts(office.sim, settings, journal).prepare(Cycle(7, 7, office.date_s(7)))
+    assert {it.name for it in office.inbox.glob(".stratus/forecasts/*")} == {"5", "6", "7"}
 
 
 @pytest.mark.parametrize("leave", ["ln", "ln -s", 'mkfifo "$STRATUS_OUTPUT/.log" && cp'])
@@ -167,6 +188,22 @@ def test_another_clusters_simulation_of_the_same_name_and_id_is_refused(tmp_path
         office.where = new.dir
         with pytest.raises(stratus.ConflictError, match="is not the simulation"):
             office.run(2)
+
+
+@pytest.mark.parametrize("is_just_upgraded", [False, True])
+def test_another_simulation_with_the_same_identity_is_refused(office, is_just_upgraded):
+    office.deliver("a.parquet", [1], 1)
+    office.run(2)
+    office.sim.delete()
+    office.sim = office.cluster.simulation(office.name, office.model, {"n": np.ones(8)})
+    office.adopt_simulation()
+    if is_just_upgraded:
+        with contextlib.closing(Journal(office.journal)) as journal:
+            journal.set_origin(None)
+    for _ in range(2):
+        with pytest.raises(stratus.ConflictError, match="is not the simulation"):
+            office.run(3)
+    assert office.totals() == [1, 1]
 
 
 def test_repeated_cycles_wait_for_a_slow_publisher(office):

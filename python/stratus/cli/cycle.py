@@ -38,9 +38,7 @@ _folder = click.Path(exists=True, file_okay=False, writable=True, path_type=Path
     "--reader",
     "readers",
     multiple=True,
-    default=["*:metrics"],
-    show_default=True,
-    help="A reader of a new simulation, or '*'. The default shows every token its metrics alone.",
+    help="A reader of a new simulation, such as the user of the alerts. '*' is everyone.",
 )
 @click.option("--cut-off", type=Duration(), help="Wait this long after a cycle's date for files.")
 @click.option("--deadline", type=Duration(), help="From cut-off to commit.  [default: the period]")
@@ -116,7 +114,7 @@ def cycle(model_file: str, folder: Path, every: float, **given: Any) -> None:
     if given["metrics"]:
         _serve_metrics(settings.name, given)
     log_in = partial(login.log_in, given["where"], given["token_file"], given["ca"])
-    serve(log_in, partial(_define, job, settings.name, given), settings)
+    serve(log_in, partial(_define, job, settings.name, given), settings, job.model)
 
 
 def _define(

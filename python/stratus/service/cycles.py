@@ -10,12 +10,15 @@ import xarray as xr
 from stratus import errors
 from stratus.client.cluster import Cluster
 from stratus.client.simulation import Simulation
+from stratus.model import Model
+from stratus.service import recognition
 from stratus.service.failures import Inquiry
 from stratus.service.faults import NotNowError
 from stratus.service.journal import Journal
 from stratus.service.session import Session
 from stratus.service.settings import Settings
 from stratus.service.site import Site, opened
+from stratus.service.trials import Trials
 
 RETRY_S = 1.0
 #: Waiting can mend these. A new cluster knows neither the token nor the simulation until its
@@ -37,21 +40,28 @@ log = logging.getLogger(__name__)
 Define = Callable[[Cluster, bool], Simulation]
 
 
-def serve(connect: Callable[[], Cluster], define: Define, settings: Settings) -> None:
-    """Runs cycles until the last one, or until an error that waiting cannot mend."""
+def serve(
+    connect: Callable[[], Cluster], define: Define, settings: Settings, model: Model | None = None
+) -> None:
+    """Runs cycles until the last one, or until an error that waiting cannot mend.
+
+    With the simulation's `model`, a failure can be examined even if no fork fits.
+    """
     try:
         with opened(settings) as site:
             site.inbox.scan()
             _import_lazy_modules()
             site.readers.wait_until_ready()
-            _keep_trying(connect, define, site)
+            _keep_trying(connect, define, site, model)
     except sqlite3.Error as error:
         raise errors.Error(f"Cannot keep the journal in {settings.records}: {error}.") from error
     except OSError as error:
         raise errors.Error(f"Cannot use {settings.folder}: {error}.") from error
 
 
-def _keep_trying(connect: Callable[[], Cluster], define: Define, site: Site) -> None:
+def _keep_trying(
+    connect: Callable[[], Cluster], define: Define, site: Site, model: Model | None
+) -> None:
     retried: set[int] = set()
     while True:
         try:
@@ -62,7 +72,9 @@ def _keep_trying(connect: Callable[[], Cluster], define: Define, site: Site) -> 
                 try:
                     return Session(simulation, site).run()
                 except errors.ModelError:
-                    if not _mend(cluster, simulation, site, retried):
+                    if not _mend(
+                        simulation, site, Trials(cluster, simulation, site, model), retried
+                    ):
                         raise
         except PASSING as error:
             log.warning("trying again: %s", error)
@@ -74,13 +86,13 @@ def _keep_trying(connect: Callable[[], Cluster], define: Define, site: Site) -> 
             time.sleep(RETRY_S)
 
 
-def _mend(cluster: Cluster, simulation: Simulation, site: Site, retried: set[int]) -> bool:
+def _mend(simulation: Simulation, site: Site, trials: Trials, retried: set[int]) -> bool:
     """Lets a failed simulation go on, if it can. No iteration is `retried` unchanged twice."""
     if not (failure := simulation.status()["failure"]):
         return False
     if simulation.wait((failed := failure["iteration"]) - 1) >= failed:
         return True
-    if culprit := Inquiry(cluster, simulation, site.journal, site.publisher.analyses).culprit():
+    if culprit := Inquiry(simulation, site, trials).culprit():
         ids = [ack.id for ack in culprit]
         if ids[0] not in site.journal.set_aside_from(failed):
             site.inbox.explain(ids[0], f"It made iteration {failed} fail: {failure['message']}")
@@ -90,7 +102,7 @@ def _mend(cluster: Cluster, simulation: Simulation, site: Site, retried: set[int
     if failed in retried:
         return False
     retried.add(failed)
-    log.error("iteration %d failed, but passes in a fork: %s", failed, failure["message"])
+    log.error("iteration %d failed, but passes in a trial: %s", failed, failure["message"])
     try:
         simulation.clear_failure()
     except (errors.AccessError, errors.ConflictError):
@@ -116,18 +128,6 @@ def _open(cluster: Cluster, define: Define, settings: Settings, journal: Journal
         )
     if known[1] == cluster.open(settings.name).identity:
         simulation = define(cluster, False)._fenced()
-        if _has_history(simulation, journal):
+        if recognition.has_history(simulation, journal):
             return simulation
-    raise errors.ConflictError(
-        f"This cluster's {settings.name} is not the simulation that {settings.folder} has fed. "
-        f"Restore that one. Or to begin again with this one, remove {settings.records}."
-    )
-
-
-def _has_history(simulation: Simulation, journal: Journal) -> bool:
-    """Whether the simulation's newest analysis is the one that was published."""
-    cycle = journal.last_through(simulation.committed)
-    if not cycle or cycle in journal.due_through(cycle.until):
-        return True
-    commits = simulation.history(cycle.until, cycle.until + 1).commits
-    return journal.published(cycle)[0] in (None, *(commit.digest for commit in commits))
+    raise recognition.refusal(settings)

@@ -1,24 +1,21 @@
-"""Finds out, in forks, what has made the model fail.
+"""Finds out, by trials, what has made the model fail.
 
 A failure that names a batch shows only where the model noticed. The batch is blamed if it fails on
 earlier states too. Otherwise the state is at fault, which setting batches aside cannot mend.
 """
 
 import bisect
-import contextlib
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
 from stratus import errors
-from stratus.client.cluster import Cluster
 from stratus.client.history import Ack
 from stratus.client.simulation import Simulation
-from stratus.service.analyses import Analyses
-from stratus.service.journal import Journal
+from stratus.service import first_state
+from stratus.service.site import Site
+from stratus.service.trials import Trials
 
-#: It leaves room for the trial's ending, within the 128 bytes of a name.
-MAX_STEM = 90
 #: A message names at most this many inputs.
 MAX_NAMED = 20
 #: How many batches are searched for the last that counted.
@@ -31,11 +28,10 @@ Input = list[Ack]
 class Inquiry:
     """One failure, of a simulation that has committed all the iterations before it."""
 
-    def __init__(
-        self, cluster: Cluster, simulation: Simulation, journal: Journal, analyses: Analyses | None
-    ) -> None:
-        self._analyses = analyses
-        self._cluster, self._simulation, self._journal = cluster, simulation, journal
+    def __init__(self, simulation: Simulation, site: Site, trials: Trials) -> None:
+        self._simulation, self._trials, self._settings = simulation, trials, site.settings
+        self._analyses = site.publisher.analyses
+        self._journal = journal = site.journal
         status = simulation.status()
         self._failure: dict[str, Any] = status["failure"]
         self._failed, self._oldest = self._failure["iteration"], status["oldest"]
@@ -95,8 +91,8 @@ class Inquiry:
 
     def _check_states(self, suspect: Input) -> None:
         """Raises if the suspect passes alone, on a state from before some other input."""
-        if (start := suspect[0].first_iteration - 1) < self._oldest:
-            return
+        began = suspect[0].first_iteration - 1
+        start = max(began, self._oldest)
         acks = self._simulation.batches(max(suspect[0].sequence - MAX_SEARCHED, 0))
         begun = (it for it in acks if it.first_iteration <= self._failed and it not in suspect)
         others = [
@@ -109,8 +105,9 @@ class Inquiry:
         if self._analyses and newest <= self._oldest:
             cycle = self._journal.last_through(newest - 1)
             states |= {cycle.until: self._analyses.link(cycle)} if cycle else {}
-        for commit, export in states.items():
-            if commit < newest and self._passes(suspect, start, commit, export):
+        first = {k: it for k, it in first_state.find(self._settings).items() if k < self._oldest}
+        for commit, export in (states | first).items():
+            if commit < max(newest, began) and self._passes(suspect, start, commit, export):
                 ids = [it.id for it in others if it.first_iteration > commit][-MAX_NAMED:]
                 raise self._stop(
                     suspect,
@@ -133,26 +130,14 @@ class Inquiry:
             return False
 
     def _trial(self, inputs: Sequence[Input], start: int, state: Any) -> bool:
-        """Whether a fork of commit `start` fails, with these inputs and any other `state`."""
-        simulation, kept = self._simulation, {ack.id for it in inputs for ack in it}
-        name = f"{simulation.name[:MAX_STEM]}:trial-{simulation.id}"
-        # A service that was killed may have left its trial.
-        with contextlib.suppress(errors.NotFoundError):
-            self._cluster.open(name).delete()
+        """Whether a run from commit `start` fails, with these inputs and any other `state`."""
+        kept = {ack.id: ack for it in inputs for ack in it}
         live = (
             it for it in self._acks if max(start + 1, it.first_iteration) < it.end(self._lifetime)
         )
         without = [it.id for it in live if it.id not in kept]
-        trial = simulation.fork(name, start, without=without, later_batches=True)
-        try:
-            if state is not None:
-                trial.assign(state, f"{name}/state", at=start + 1, progress=False)
-            trial.run(self._failed, progress=False)
-        except errors.ModelError:
-            return True
-        finally:
-            trial.delete()
-        return False
+        iterations = range(start + 1, self._failed + 1)
+        return self._trials.fails(iterations, list(kept.values()), without, state)
 
     def _stop(self, suspect: Input | None, why: str) -> errors.ModelError:
         lines = [f"{self._simulation.name} failed: {self._failure['message']}"]

@@ -7,9 +7,8 @@ import logging
 import sqlite3
 import time
 from collections.abc import Callable
-from contextlib import AbstractContextManager, nullcontext
+from contextlib import AbstractContextManager
 from dataclasses import replace
-from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -101,6 +100,19 @@ class Files:
         self._journal.add_batches(acks)
         self._journal.forget_batches([] if acks else [part_id(name, it) for it in spans])
 
+    def tables(self, acks: list[Ack]) -> list[tuple[Ack, Any]]:
+        """The rows of batches that the simulation has. Raises `InvalidError` if a file is gone."""
+        tables, found = {}, []
+        for ack in acks:
+            name, spans = self._journal.file_of(ack.id, ack.first_iteration)
+            if name not in tables:
+                if not (source := self._source(name, sent := self._journal.file(name))):
+                    raise errors.InvalidError(f"taken/ has no file for the batch {name}")
+                tables[name] = self._read_as_sent(source, sent)
+            (start,) = (it for it in spans if part_id(name, it) == ack.id)
+            found.append((ack, tables[name].slice(start, spans[start])))
+        return found
+
     def release_copies(self) -> None:
         """Deletes the copies of the files that the archive has, or all if there is no archive."""
         safe = safe_commit(self._simulation.status())
@@ -117,7 +129,16 @@ class Files:
                 discard_draft(self._simulation, sent.name)
                 self._release(sent)
             elif file and file.origin == sent.origin and self._simulation.batch(sent.name):
-                self.take(file, partial(nullcontext, Cycle(sent.first, sent.first, 0)))
+                self._finish(file, sent)
+
+    def _finish(self, file: Arrival, sent: SentFile) -> None:
+        """Moves a file that has counted, whatever the present options would say of it."""
+        try:
+            if hash_of(file.path) == sent.hash and not file.has_changed():
+                self._inbox.mark_taken(file.path, self._copies.path(sent.copy or "", sent.name))
+                metrics.taken_files.inc()
+        except OSError as error:
+            self._refuse(file, error, str(error))
 
     def _take(self, file: Arrival, copy: Path, open_cycle: OpenCycle) -> None:
         name, ending = file.path.name, CSV_ENDING.search(file.path.name)
@@ -187,20 +208,20 @@ class Files:
     def _send_spans(
         self, copy: Path, sent: SentFile | None, spans: dict[int, int | None], first: int
     ) -> list[Ack]:
+        table, invalid = self._read_as_sent(copy, sent), (sent or self._settings).invalid
+        sender = FileSender(self._simulation, copy.name, CycleBooking(first, invalid=invalid))
+        return sender.send({start: table.slice(start, rows) for start, rows in spans.items()})
+
+    def _read_as_sent(self, copy: Path, sent: SentFile | None) -> Any:
         """Without a record, which the first journals lack, the file is trusted."""
         if sent and hash_of(copy) != sent.hash:
             raise errors.InvalidError("Its file has been changed since it was taken.")
-        options = sent or self._settings
         try:
-            table = self._read(copy, options.csv)
+            return self._read(copy, (sent or self._settings).csv)
         except UnreadableError as error:
             if sent:
                 raise NotNowError(f"{copy.name} was read before, but not now: {error}") from error
             raise
-        sender = FileSender(
-            self._simulation, copy.name, CycleBooking(first, invalid=options.invalid)
-        )
-        return sender.send({start: table.slice(start, rows) for start, rows in spans.items()})
 
     def _source(self, name: str, sent: SentFile | None) -> Path | None:
         """After a restore to a chosen commit, taken/ decides, so that a file can be taken back."""

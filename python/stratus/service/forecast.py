@@ -24,8 +24,13 @@ from stratus.service.settings import Settings
 #: How the ids of the assignments begin. No file has such a name.
 ID_PREFIX = "forecast/"
 ID = re.compile(ID_PREFIX + r"\d+(\.\d+)?")
+#: The most results that are kept beyond those that the archive lacks: a week of 30 s cycles.
+MAX_KEPT = 20_160
 #: How often the command is tried for a cycle that is repeated, before its analysis may change.
 MAX_REPEATS = 3
+#: The results that only a return to an older state would need may take this part of the disk that
+#: would be free without them.
+MAX_DISK_SHARE = 0.25
 #: These are about the simulation as a whole, and so are no failure of one forecast.
 _OF_THE_CLUSTER = (
     errors.UnavailableError,
@@ -39,7 +44,7 @@ log = logging.getLogger(__name__)
 
 
 class Forecasts:
-    """A result is kept until the archive has its cycle, since a second run may give other bits."""
+    """Results are kept for as long as there is room, since a second run may give other bits."""
 
     def __init__(self, simulation: Simulation, settings: Settings, journal: Journal) -> None:
         self._simulation, self._settings, self._journal = simulation, settings, journal
@@ -85,6 +90,13 @@ class Forecasts:
                 if not left:
                     self._give_up(id, cycle, error)
 
+    def source(self, id: str) -> Any:
+        """The file or the files of a result. Raises `InvalidError` if there is none."""
+        is_kept = ID.fullmatch(id) and self._result(id).exists()
+        if not (paths := _files_in(self._result(id)) if is_kept else []):
+            raise errors.InvalidError(f"{id} has left no file")
+        return paths[0] if len(paths) == 1 and self._settings.members is None else paths
+
     def _provide(self, id: str, cycle: Cycle, room_until: int | None) -> None:
         """Assigns a result made for the cycle's date from the simulation's own analysis."""
         (start,) = self._simulation._commits(cycle.first - 1, cycle.first)
@@ -94,11 +106,8 @@ class Forecasts:
             self._discard(result)
             self._journal.add_forecast(wanted)
             self._run(cycle, result)
-        if not (paths := _files_in(result)):
-            raise errors.InvalidError("it has left no file")
-        source: Any = paths[0] if len(paths) == 1 and self._settings.members is None else paths
         simulation, path = self._simulation, f"{self._simulation._path}/assignments/{segment(id)}"
-        cells = Initial.assigned(source, simulation._description, None, False)
+        cells = Initial.assigned(self.source(id), simulation._description, None, False)
         hash = assignment.source_of(cells, cycle.first)
         ack = assignment.send(
             simulation._transport, path, cells, hash, cycle.first, None, False, room_until
@@ -166,11 +175,18 @@ class Forecasts:
         return None
 
     def _clear(self, first: int) -> None:
-        """Deletes the results that no restore would need, and abandoned work."""
+        """Deletes abandoned work, and the oldest safe results if those take too much room."""
+        for folder in self._folder.glob("[!0-9]*"):
+            self._discard(folder)
         safe, template = safe_commit(self._simulation.status()), self._template(first)
-        for folder in {*self._folder.glob("*")} - {template}:
-            if not folder.name[0].isdigit() or _place(folder)[0] <= safe:
-                self._discard(folder)
+        results = sorted({*self._folder.glob("[0-9]*")} - {template}, key=_place)
+        if not (spare := [it for it in results if _place(it)[0] <= safe]):
+            return
+        # Results are alike in size, and there may be too many to measure.
+        each = 512 * sum(it.stat().st_blocks + 1 for it in [spare[-1], *spare[-1].rglob("*")])
+        room = MAX_DISK_SHARE * (shutil.disk_usage(self._folder).free + each * len(spare))
+        for folder in spare[: max(len(spare) - min(int(room / each), MAX_KEPT), 0)]:
+            self._discard(folder)
 
 
 def _files_in(result: Path) -> list[Path]:

@@ -52,7 +52,7 @@ insert into forecasts select 'forecast/' || cycles.first, cycles.first, cycles.d
     where not cycles.is_closed or 'forecast/' || cycles.first in (select id from batches);
 """
 #: The script that brings a journal from each format to the next. `user_version` has its format.
-_MIGRATIONS = [_FIRST_TABLES + _TO_FORMAT_1]
+_MIGRATIONS = [_FIRST_TABLES + _TO_FORMAT_1, "alter table simulation add column origin text;"]
 #: Above every iteration.
 _NEVER = 1 << 62
 
@@ -126,7 +126,14 @@ class Journal:
         return next(iter(self._run("select name, identity from simulation")), None)
 
     def begin(self, name: str, identity: str) -> None:
-        self._run("insert into simulation values (?, ?, 0)", name, identity)
+        self._run("insert into simulation values (?, ?, 0, null)", name, identity)
+
+    def origin(self) -> str | None:
+        """The simulation's first digest and its seed, once those are known."""
+        return self._run("select origin from simulation")[0][0]
+
+    def set_origin(self, origin: str) -> None:
+        self._run("update simulation set origin = ?", origin)
 
     def save(self, cycle: Cycle) -> None:
         self._run(
@@ -169,6 +176,11 @@ class Journal:
     ) -> None:
         change = "update cycles set is_due = ?, digest = ?, inputs = ? where until = ?"
         self._run(change, is_due, digest, inputs, cycle.until)
+
+    def first_published(self) -> Cycle | None:
+        return next(
+            iter(self._cycles("digest is not null and until > ? order by until limit 1", 0)), None
+        )
 
     def published_date_s(self) -> int:
         """The date of the newest analysis that was published, or 0."""

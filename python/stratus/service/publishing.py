@@ -144,8 +144,8 @@ class Publisher:
 
     def _publish(self, simulation: Simulation, cycle: Cycle) -> tuple[str | None, str | None]:
         """Returns the digest and the hash of the inputs that others now know of."""
-        digest, inputs = _description(simulation, cycle)
-        wanted = digest, hashlib.sha256(inputs.encode()).hexdigest()
+        wanted, inputs = described(simulation, cycle)
+        digest = wanted[0]
         if (earlier := self._journal.published(cycle)) != wanted:
             try:
                 path = self.analyses and self.analyses.add(simulation, cycle, digest, inputs)
@@ -167,11 +167,12 @@ class Publisher:
         return wanted
 
 
-def _description(simulation: Simulation, cycle: Cycle) -> tuple[str, str]:
-    """The digest of a cycle's analysis, and its inputs as JSON."""
+def described(simulation: Simulation, cycle: Cycle) -> tuple[tuple[str, str], str]:
+    """The digest of a cycle's analysis with the hash of its inputs, and those inputs as JSON."""
     history = simulation.history(cycle.first - 1, cycle.until + 1)
     lifetime = simulation._description["model"]["lifetime"]
     acks = [ack for ack in history.batches if ack.first_iteration <= cycle.until]
     # A batch that was set aside is also listed with the first iteration that lacks it.
     acks = [it for it in acks if it.end(lifetime) + it.is_set_aside > cycle.first]
-    return history.commits[-1].digest, json.dumps([*map(asdict, acks)])
+    inputs = json.dumps([*map(asdict, acks)])
+    return (history.commits[-1].digest, hashlib.sha256(inputs.encode()).hexdigest()), inputs

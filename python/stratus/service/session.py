@@ -7,7 +7,7 @@ import time
 from dataclasses import replace
 
 from stratus.client.simulation import Simulation
-from stratus.service import forecast, metrics
+from stratus.service import first_state, forecast, metrics, recognition
 from stratus.service.files import Files
 from stratus.service.intake import Intake
 from stratus.service.journal import Cycle
@@ -37,12 +37,14 @@ class Session:
         self._status = status = simulation.status()
         #: How far the open cycle's date has been moved, since cycles were missed.
         self._skipped_s = 0
+        self._is_recognised = False
         #: The journal's batches that have yet to be looked for in the simulation.
         self._unchecked = site.journal.batches_after(status["committed"], status["batch_count"])
 
     def run(self) -> None:
         """Returns after the last cycle."""
         self._publisher.follow(self._simulation, self._status)
+        self._record_batches()
         self._files.finish_interrupted()
         cycle = self._catch_up()
         with self._intake:
@@ -184,10 +186,22 @@ class Session:
 
     def _publish_through(self, commit: int) -> None:
         """No analysis is published before the journal has its inputs, whoever has sent them."""
+        self._recognise(commit)
+        self._record_batches()
+        self._publisher.publish_through(commit)
+
+    def _recognise(self, commit: int) -> None:
+        """Keeps the first state, once the simulation is known to be the journal's."""
+        if not self._is_recognised:
+            recognition.learn_origin(self._simulation, commit, self._journal, self._settings)
+            if self._journal.origin():
+                self._is_recognised = True
+                first_state.keep(self._simulation, self._settings)
+
+    def _record_batches(self) -> None:
         acks = self._simulation.batches(self._journal.recorded())
         while page := list(itertools.islice(acks, PAGE_BATCHES)):
             self._journal.record(page)
-        self._publisher.publish_through(commit)
 
     def _measure(self, cycle: Cycle, seconds: float) -> None:
         log.info("%s: iteration %d is committed, after %.3f s", cycle.date(), cycle.until, seconds)

@@ -1,0 +1,94 @@
+"""Tries a failed iteration with other inputs: in a fork, or if none fits, on this machine."""
+
+import contextlib
+import logging
+import os
+from collections.abc import Sequence
+from typing import Any
+
+from stratus import errors
+from stratus.client.cluster import Cluster
+from stratus.client.history import Ack
+from stratus.client.simulation import Simulation
+from stratus.model import Model
+from stratus.reference import reference
+from stratus.service.files import Files
+from stratus.service.forecast import Forecasts
+from stratus.service.site import Site
+
+#: It leaves room for the trial's ending, within the 128 bytes of a name.
+MAX_STEM = 90
+#: A run on this machine holds about this many times its state, its assignments and its rows.
+MEMORY_FACTOR = 8
+
+log = logging.getLogger(__name__)
+
+
+class Trials:
+    """The trials of one simulation, whose `model` this is."""
+
+    def __init__(
+        self, cluster: Cluster, simulation: Simulation, site: Site, model: Model | None
+    ) -> None:
+        self._cluster, self._simulation, self._model = cluster, simulation, model
+        self._files = Files(simulation, site)
+        self._forecasts = Forecasts(simulation, site.settings, site.journal)
+
+    def fails(self, iterations: range, kept: Sequence[Ack], without: list[str], state: Any) -> bool:
+        """Whether iterations fail with only the `kept` inputs, and from any other `state`.
+
+        Raises `CapacityError` if that cannot be tried anywhere.
+        """
+        try:
+            return self._fails_in_fork(iterations, without, state)
+        except errors.CapacityError as refusal:
+            try:
+                return self._fails_here(iterations, kept, state)
+            except (errors.InvalidError, MemoryError) as error:
+                log.warning("no fork fits, and this machine cannot try the iteration: %s", error)
+                raise refusal from None
+
+    def _fails_in_fork(self, iterations: range, without: list[str], state: Any) -> bool:
+        simulation = self._simulation
+        name = f"{simulation.name[:MAX_STEM]}:trial-{simulation.id}"
+        # A service that was killed may have left its trial.
+        with contextlib.suppress(errors.NotFoundError):
+            self._cluster.open(name).delete()
+        trial = simulation.fork(name, iterations[0] - 1, without=without, later_batches=True)
+        try:
+            if state is not None:
+                trial.assign(state, f"{name}/state", at=iterations[0], progress=False)
+            trial.run(iterations[-1], progress=False)
+        except errors.ModelError:
+            return True
+        finally:
+            trial.delete()
+        return False
+
+    def _fails_here(self, iterations: range, kept: Sequence[Ack], state: Any) -> bool:
+        if not self._model:
+            raise errors.InvalidError("the service was not given the model")
+        simulation, start = self._simulation, iterations[0] - 1
+        cells = simulation.read(start)
+        assigned = [(it, self._forecasts.source(it.id)) for it in kept if it.is_assignment]
+        tables = self._files.tables([it for it in kept if not it.is_assignment])
+        size = cells.nbytes * (1 + len(assigned)) + sum(table.nbytes for _, table in tables)
+        if MEMORY_FACTOR * size > os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES"):
+            raise MemoryError(f"it needs about {MEMORY_FACTOR * size} bytes of memory")
+        (commit,) = simulation.history(start, start + 1).commits
+        try:
+            reference(
+                self._model,
+                cells if state is None else state,
+                assigned + tables,
+                iterations[-1],
+                start=start,
+                statistics={key: it for key, it in commit.statistics.items() if it is not None},
+                seed=simulation.status()["seed"],
+                periodic=simulation._description["periodic"],
+                grid=simulation.grid,
+                progress=False,
+            )
+        except errors.ModelError:
+            return True
+        return False
