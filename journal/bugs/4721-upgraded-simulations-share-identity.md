@@ -1,6 +1,6 @@
 # 4721. After an upgrade, simulations of different clusters share one identity, and `stratus cycle` replaces its analyses with another cluster's
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the operator's tools.
 
@@ -13,4 +13,8 @@ Status: open
   By the code, handles and Zarr paths have the same gap, as they send the same identity.
 - **Cause:** `birth` stays 0: crates/ledger/src/formats/mod.rs:168 (`upgrade_to`) gives old simulations none, and service/journal.py:38 writes the same zeros.
   service/cycles.py:127 `_has_history` passes whenever the other simulation is behind the journal's first cycle, since commit 0 is never compared.
-  (If it is further on, the digest of a published cycle refuses it.) Note for a fix: `is_from_earlier_release` uses the zeros as its flag.
+  (If it is further on, the digest of a published cycle refuses it.)
+
+**Fix.** The journal records the simulation's first digest and seed, and compares them before anything is sent. A journal that has just been upgraded learns them only once the simulation has a published analysis. If the first cycle has to be repeated for that, and the same inputs give another digest, the service exits before it publishes. A random identity at the upgrade was rejected: a backup or an archive from before the upgrade would come back with another, and be refused. So a handle can still reach an upgraded simulation of another cluster, if that has the same address and token.
+
+**Test.** `test_another_simulation_with_the_same_identity_is_refused`.
