@@ -3,11 +3,14 @@
 It has five cycles of the forecast with a tag, and a fork of the last commit that was deleted.
 """
 
+import os
 import tarfile
 from pathlib import Path
 
 from archive.forecast import CYCLE, Forecast
+from archive.s3 import client, upload
 from archive.test_restore import local_cluster
+from formats import contents, late_archive
 
 
 def test_it_is_restored_continued_pruned_and_restored_again(tmp_path):
@@ -29,3 +32,21 @@ def test_it_is_restored_continued_pruned_and_restored_again(tmp_path):
         assert cluster.archive.restore(tmp_path / "archive") == {"forecast": 245, "trial": 180}
         for k in 30, 7 * CYCLE:
             forecast.check(cluster.open("forecast").read(k), k)
+
+
+def test_an_upgraded_cluster_archives_the_commits_that_it_had_left_out(tmp_path, bucket):
+    with tarfile.open(late_archive.PACKED) as packed:
+        packed.extractall(tmp_path, filter="tar")
+    client(os.environ["AWS_ENDPOINT"]).create_bucket(Bucket="late-archive")
+    upload(tmp_path / "lab", late_archive.LOCATION)
+    # The second start must not begin once more.
+    for _ in range(2):
+        with contents.local_cluster(tmp_path / "cluster") as cluster:
+            cluster.open("forecast").tag("last")
+            cluster.archive.wait()
+    with local_cluster(2) as cluster:
+        assert cluster.archive.restore(late_archive.LOCATION) == {"forecast": 110}
+        assert cluster.open("forecast").read("case").t.values.tolist() == [3] * 4
+        (old,) = cluster.archive.deleted()
+        cluster.archive.undelete(old["folder"], name="old")
+        assert cluster.open("old").read(20).t.values.tolist() == [20] * 4

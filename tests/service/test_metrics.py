@@ -7,11 +7,12 @@ import subprocess
 import numpy as np
 import pytest
 
-from cluster.cases import eventually
+from cluster.cases import eventually, nudging
 from service.running import CASE, Service, inputs
 from stratus import connect
 from stratus.client.transport import Request
 from stratus.local import ports
+from stratus.service.metrics_server import Viewers
 
 CERTIFICATE = (
     "openssl req -x509 -newkey ed25519 -nodes -subj /CN=cycle -keyout key -out certificate"
@@ -86,3 +87,11 @@ def test_a_late_cycle_in_which_a_file_is_set_aside_is_shown_as_late(cluster, nam
         (analysis,) = eventually(service.analyses)
         assert [ack.is_set_aside for ack in inputs(analysis)] == [True]
         eventually(lambda: counts() == ["1.0", "1.0"])
+
+
+def test_the_name_forecast_admits_no_stranger(cluster, name):
+    cluster.simulation("forecast", nudging(), CASE.initial, readers=[f"{name}-ada"])
+    viewers = Viewers(lambda token: connect(cluster.dir, token), "forecast")
+    ada, bo = (cluster.create_token(f"{name}-{user}", "read") for user in ("ada", "bo"))
+    eventually(lambda: viewers.admits(ada))
+    assert not viewers.admits(bo)

@@ -43,6 +43,8 @@ class Viewers:
         with self._connect(token) as cluster:
             _, page = cluster._transport.send(Request("GET", "/metrics"))
         families = text_string_to_metric_families(page.decode())
+        # Other families label any simulation of a high priority "forecast", for every token.
+        families = (it for it in families if it.name == "stratus_simulation_committed")
         return any(it.labels.get("simulation") == self._name for f in families for it in f.samples)
 
 

@@ -8,7 +8,8 @@
 use std::sync::Arc;
 
 use crate::{
-    Ack, Applied, Diagnosed, Error, Fork, Iteration, Ledger, SimId, Simulation, Watermark,
+    Ack, Applied, Deletion, Diagnosed, Error, Fork, Format, Iteration, Ledger, SimId, Simulation,
+    Watermark,
 };
 
 /// A simulation's predecessors, oldest first, and then itself.
@@ -201,6 +202,29 @@ impl Ledger {
             let sim = self.simulations.get_mut(id).expect("it is deleted with its listing");
             sim.watermark =
                 watermark.clone().map(|it| Watermark { awaits_predecessor: position > 0, ..it });
+        }
+    }
+
+    /// Format 9 left out the predecessors that were older than the archive. Such a simulation is
+    /// archived again in a new folder, named for the new epoch, and the old one counts as deleted.
+    pub(crate) fn archive_skipped_predecessors(&mut self) {
+        let successors =
+            self.simulations.values().filter(|it| !it.succession.predecessors.is_empty());
+        let is_due = self.format() >= Format::V10 && self.archive.writable().is_some();
+        for chain in Vec::from_iter(successors.filter(|_| is_due).map(chain)) {
+            let mut all = chain.iter().map(|id| &self.simulations[id]);
+            let found = all.find_map(|it| Some((it.id, it.listed_watermark()?.lineage.clone())));
+            let Some((holder, lineage)) = found else { continue };
+            if lineage.authors.get(&0).map_or(holder, |it| it.sim) <= chain[0] {
+                continue;
+            }
+            let sim @ &Simulation { id, .. } = &self.simulations[&chain[chain.len() - 1]];
+            if lineage.stretches > 0 {
+                let (at, name, settings) = (self.index, sim.name.clone(), sim.settings());
+                self.archive.deletions.push(Deletion { at, name, lineage, settings });
+            }
+            self.simulations.get_mut(&id).expect("it was just listed").watermark = None;
+            self.update_watermark(id);
         }
     }
 
