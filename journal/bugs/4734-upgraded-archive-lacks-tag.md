@@ -1,6 +1,6 @@
 # 4734. An upgraded archive can lack a tagged commit that the cluster holds, while `status` says "up to date" and `verify` passes
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the operator's tools.
 
@@ -14,3 +14,9 @@ Status: open
 - **Cause:** fix 3206 applies only when a watermark begins (crates/ledger/src/archive/mod.rs:421, `update_watermark`, `archive_predecessors_first`).
   `upgrade_to` (formats/mod.rs:168) does not archive the predecessors' commits that an existing watermark skipped, and `verify` does not check that each tag has a state.
 - A second random seed lost a tag that was made **after** the upgrade, on a commit from before the old `set_aside`.
+
+**Fix.** At a new epoch, a simulation whose archive began after one of its predecessors is archived again in a new folder. Manifests are in the order of their commits, so earlier ones cannot be added to the old folder. That counts as deleted, and can be undeleted beside the simulation until it is pruned.
+
+**Test.** `test_an_upgraded_cluster_archives_the_commits_that_it_had_left_out`, on a recording of that release.
+
+**Cost.** Such a simulation's retained states and inputs are written once more. Its expired commits are then read through `undelete --name`.

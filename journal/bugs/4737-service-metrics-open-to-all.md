@@ -1,6 +1,6 @@
 # 4737. `stratus cycle --metrics` serves every token if the simulation is named `forecast`, whatever its readers
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the operator's tools.
 
@@ -10,3 +10,7 @@ Status: open
   The service answers it 200 with all `stratus_cycle_*` metrics. The control, with `--name storm`, is refused. This is not the known issue about having no `--reader`.
 - **Cause:** python/stratus/service/metrics_server.py:46 admits a token if *any* sample has the label `simulation=NAME`. Every node gives every token
   `stratus_simulation_unreadable{simulation="forecast"}` (crates/http/src/routes/metrics.rs:115). Looking only at `stratus_simulation_committed` would do.
+
+**Fix.** Only `stratus_simulation_committed` counts.
+
+**Test.** `test_the_name_forecast_admits_no_stranger`.

@@ -1,6 +1,6 @@
 # 4741. After an upgrade and a restore, the service drops a CSV file that the old release took, and publishes other analyses
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the operator's tools.
 
@@ -11,3 +11,7 @@ Status: open
   By the changelog, a lone -999 or a row `Total` is refused likewise (not tried).
 - **Cause:** old journals have no `files` row, so python/stratus/service/files.py:193 reads with today's settings, and thus the stricter defaults of fix 3511, not as format 9 read.
   `send_again` then gives the file up for good on `InvalidError`.
+
+**Fix.** A file that only the first journal lists is read with that release's defaults for `notes` and `missing`.
+
+**Test.** `test_a_csv_file_of_the_first_journal_is_read_again_as_it_was`.

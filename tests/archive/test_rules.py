@@ -10,6 +10,7 @@ import stratus
 from archive.forecast import CYCLE, Forecast, facts, rows
 from archive.test_restore import flip, local_cluster
 from cluster.cases import eventually
+from stratus.client.transport import Request
 
 
 @pytest.fixture(scope="module")
@@ -59,6 +60,17 @@ def test_a_replaced_cluster_never_writes_again_and_says_so(folder, tmp_path):
         with pytest.raises(stratus.ConflictError, match="start a new one"):
             old.archive.restore(folder)
     assert {it: it.stat().st_mtime_ns for it in folder.rglob("*")} == files
+
+
+@pytest.mark.parametrize("is_asked", [True, False])
+def test_an_idle_cluster_notices_that_its_archive_has_been_taken(folder, is_asked):
+    with local_cluster(2) as old, local_cluster(2) as new:
+        old.archive.set(folder)
+        old.archive.wait()
+        new.archive.restore(folder)
+        if is_asked:
+            assert old.archive.status()["mode"] == "replaced"
+        eventually(lambda: b"archive_lost 1" in old._transport.send(Request("GET", "/metrics"))[1])
 
 
 def test_a_restore_keeps_ids_and_tags_and_gets_past_damage(original, copy):

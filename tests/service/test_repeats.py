@@ -178,6 +178,15 @@ def test_a_journal_of_the_first_format_goes_on_from_the_middle_of_a_file(office)
     assert_repeats_alike(office, 2)
 
 
+def test_a_csv_file_of_the_first_journal_is_read_again_as_it_was(office):
+    (office.inbox / "a.csv").write_text("station,x,v\n#1,0,10\nB2,0,1\nC3,5,-999\n")
+    office.run(1, csv={"notes": "keep", "missing": []})
+    assert office.totals() == [-988]
+    with contextlib.closing(sqlite3.connect(office.journal)) as database, database:
+        database.execute("delete from files")
+    assert_repeats_alike(office, 1)
+
+
 def test_another_clusters_simulation_of_the_same_name_and_id_is_refused(tmp_path):
     with stratus.LocalCluster(2, threads=1) as old:
         (office := Office(old, "forecast", tmp_path)).run(1)

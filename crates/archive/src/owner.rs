@@ -11,6 +11,8 @@
 //! A node checks the owner after it has written a file, and before it reports the file. A restore
 //! reads after it has become the owner. So it finds all that was ever reported as archived.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use stratus_protocol::ledger::{ArchiveConfig, ArchiveMode, ArchiveStep, EpochId};
 use stratus_protocol::{Error, Iteration, Request, Requester};
@@ -22,6 +24,8 @@ use crate::store::{MARKER_FILE, Store};
 use crate::{Archiver, Fault, Result};
 
 const OWNERS: &str = "owners";
+/// How long a request for the status waits for the owner's record.
+const OWNER_TIMEOUT: Duration = Duration::from_secs(2);
 /// What is said of an archive that a history which the ledger lacks has pruned.
 pub const OUTDATED: &str = "has been pruned since this cluster's backup or rescued ledger, and may \
     lack what the cluster counts on. Restore it on a new cluster, or run `stratus archive unset` and \
@@ -113,15 +117,34 @@ impl Archiver {
         }
     }
 
-    /// The record with which the present epoch may write. It takes the next term if it has none
-    /// yet. If the archive is lost, the ledger is told, and the cluster stops writing.
-    pub(crate) async fn hold(&self, store: &Store) -> Result<Owner> {
-        let (owner, has_catalog) = store.owner().await?;
+    /// As [`Store::owner`]. If the archive is lost, the ledger is told.
+    async fn read_owner(&self, store: &Store) -> Result<(Owner, bool)> {
+        let found @ (owner, _) = store.owner().await?;
         if !self.is_own(owner).await? {
             // This also brings the replica up to date, which may only have lacked a new epoch.
             let location = store.location().into();
             self.node.log(ArchiveStep::OwnedBy { location, owner: owner.epoch }).await?;
         }
+        Ok(found)
+    }
+
+    /// Lets a cluster with nothing to write notice that it has lost its archive. A store that gives
+    /// no answer says nothing about that.
+    pub async fn check_owner(&self) {
+        let check = async {
+            let look = self.node.look(|it| Ok(it.archive.writable().map(|it| it.location.clone())));
+            let Some(location) = look.await? else { return Ok(()) };
+            self.read_owner(&self.open(&location).await?).await.map(drop)
+        };
+        if let Ok(Err(error)) = tokio::time::timeout(OWNER_TIMEOUT, check).await {
+            tracing::debug!(%error, "the archive's owner cannot be read");
+        }
+    }
+
+    /// The record with which the present epoch may write. It takes the next term if it has none
+    /// yet. If the archive is lost, the ledger is told, and the cluster stops writing.
+    pub(crate) async fn hold(&self, store: &Store) -> Result<Owner> {
+        let (owner, has_catalog) = self.read_owner(store).await?;
         match self.is_own(owner).await? {
             true if has_catalog && owner.epoch == self.epoch().await? => Ok(owner),
             true => self.succeed(&Requester::CLUSTER, store, owner).await,

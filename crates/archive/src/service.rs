@@ -24,6 +24,8 @@ use crate::{Archiver, RETRY_PAUSE, Result};
 const POLL_PERIOD: Duration = Duration::from_millis(200);
 /// How often a cluster with no archive checks whether it has been given one.
 const IDLE_POLL_PERIOD: Duration = Duration::from_secs(1);
+/// How often a few nodes read the owner's record, even if there is nothing to write.
+const OWNER_PERIOD: Duration = Duration::from_secs(30);
 /// Further takeovers wait longer, since the nodes may share one slow link.
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(20);
 /// A restore ends with its next error once it has made no progress for this long.
@@ -60,8 +62,8 @@ struct Service {
     running: BTreeMap<Task, (Class, AbortHandle)>,
     failed_at: BTreeMap<Task, Instant>,
     outcomes: JoinSet<(Task, Result<()>)>,
-    /// The task that reads pages for this node's lookups. It ends when this is dropped.
-    supplier: JoinSet<()>,
+    /// The tasks that read pages for lookups, and watch the owner. They end when this is dropped.
+    watchers: JoinSet<()>,
 }
 
 impl Survey {
@@ -86,8 +88,9 @@ impl Archiver {
                 sleep(IDLE_POLL_PERIOD).await;
                 continue;
             };
-            if service.supplier.is_empty() {
-                service.supplier.spawn(self.clone().supply_pages());
+            if service.watchers.is_empty() {
+                service.watchers.spawn(self.clone().supply_pages());
+                service.watchers.spawn(self.clone().watch_owner());
             }
             service.update(&self, &survey);
             service.start_tasks(&self, &survey);
@@ -96,6 +99,17 @@ impl Archiver {
                     service.record(&self, task, outcome);
                 }
                 () = sleep(POLL_PERIOD) => {}
+            }
+        }
+    }
+
+    async fn watch_owner(self: Arc<Self>) {
+        loop {
+            sleep(OWNER_PERIOD).await;
+            let survey = self.node.0.inspect(Survey::of).await.ok().flatten();
+            // One node alone may be unable to reach the archive.
+            if survey.is_some_and(|it| it.position.is_some_and(|position| position < 3)) {
+                self.check_owner().await;
             }
         }
     }

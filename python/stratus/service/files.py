@@ -30,6 +30,8 @@ from stratus.service.site import Site
 PATIENCE = 30
 #: The longest that a file waits before it is tried again.
 RETRY_S = 10.0
+#: The release that wrote those took every row and every number for data.
+_CSV_OF_FIRST_JOURNALS: dict[str, Any] = {"notes": "keep", "missing": ()}
 
 log = logging.getLogger(__name__)
 
@@ -216,8 +218,9 @@ class Files:
         """Without a record, which the first journals lack, the file is trusted."""
         if sent and hash_of(copy) != sent.hash:
             raise errors.InvalidError("Its file has been changed since it was taken.")
+        stated = {key: it for key, it in self._settings.csv.items() if it is not None}
         try:
-            return self._read(copy, (sent or self._settings).csv)
+            return self._read(copy, sent.csv if sent else _CSV_OF_FIRST_JOURNALS | stated)
         except UnreadableError as error:
             if sent:
                 raise NotNowError(f"{copy.name} was read before, but not now: {error}") from error

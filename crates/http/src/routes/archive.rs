@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use stratus_archive::{Choice, OUTDATED, Position};
 use stratus_protocol::ledger::{ANCHOR_INTERVAL, Archive, ArchiveMode, ArchiveStep, Simulation};
-use stratus_protocol::{ArchiveRequest, Iteration, Request, SimId};
+use stratus_protocol::{ArchiveRequest, Iteration, Ledger, Request, SimId};
 
 use super::{HttpResult, brief, changed};
 use crate::Shared;
@@ -116,6 +116,13 @@ pub(super) async fn show(
     Extension(caller): Extension<Caller>,
 ) -> HttpResult {
     server.cluster.sync(caller.arrived).await?;
+    let is_idle = |ledger: &Ledger| {
+        Ok(!ledger.archive.is_catalog_due()
+            && !ledger.simulations.values().any(Simulation::has_unarchived))
+    };
+    if server.cluster.look(is_idle).await? {
+        server.archiver.check_owner().await;
+    }
     let look = server.cluster.look(|ledger| {
         let simulations =
             ledger.simulations.values().filter_map(|it| Progress::of(&ledger.archive, it));
