@@ -1,0 +1,15 @@
+# 4761. REGRESSION (e30b83ab), perhaps meant: an intact array is refused once a variable or attribute was added to its export
+
+Status: open
+
+**Who found it.** An outside check of a fix.
+
+**Harm:** other (refused; the message names a way round)
+
+**Promise:** reference.md at the release checked only whole Datasets
+
+**How it showed:** `to_zarr(export, mode='a')` adds a derived variable. Then `{'t': xr.open_zarr(export).t}` is "incomplete or damaged ... zarr.json has changed". base and released take it. The changelog's list of what to change does not have this.
+
+**Cause:** python/stratus/client/opened_exports.py checks all of the manifest, with the root's zarr.json, for any lazy array.
+
+**Control:** nothing is added.
