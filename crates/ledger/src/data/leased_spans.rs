@@ -162,7 +162,7 @@ impl Ledger {
     }
 
     /// The disk that all spans take beyond their share. It counts against the users' pool.
-    pub(crate) fn excess_span_bytes(&self) -> u64 {
+    pub fn excess_span_bytes(&self) -> u64 {
         let free = || self.enrolled_bytes().saturating_sub(self.reserved_bytes(0));
         match self.simulations.footprint().span_bytes {
             0 => 0,

@@ -47,6 +47,8 @@ pub const WAIT_FOR_FORWARDING: Duration = Duration::from_secs(5);
 pub const RECOMPUTATION_SLOWDOWN: u32 = 8;
 /// A node renews a lease at most this often, because each renewal is a command in the log.
 pub const LEASE_RENEWAL_PERIOD: Duration = Duration::from_secs(5);
+/// A node that cannot reach the leader tries this long to renew a lease, which is as long as one lasts.
+pub const RENEWAL_TIMEOUT: Duration = Duration::from_secs(60);
 /// A window that is computed in memory is not divided below this many cells, once its answers fit.
 /// Smaller pieces would have cones of about the same size.
 pub const MIN_PIECE_CELLS: usize = 1024;

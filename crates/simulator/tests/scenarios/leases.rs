@@ -444,3 +444,29 @@ fn a_drain_that_a_pair_refuses_ends_no_lease() {
         assert!(scene.simulation().leases.contains_key(&48));
     });
 }
+
+#[test]
+fn a_lease_lasts_a_minute_after_a_read_at_a_node_that_was_cut_off() {
+    for (seed, cut_s) in [(0, 20), (1, 50), (2, 150)] {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        let (sim, region) = (scene.sim, scene.simulation().definition.grid.whole());
+        pin(&mut scene, None);
+        scene.world.run(sim, 50).unwrap();
+        scene.world.until("0 expires", |it| it.ledger().simulations[&sim].oldest() == 50);
+        scene.world.pass(40 * SECOND);
+        let host = scene.follower();
+        let others = Vec::from_iter(scene.world.hosts().into_iter().filter(|&it| it != host));
+        scene.world.cut(&[host], &others);
+        scene.world.cut(&others, &[host]);
+        scene.world.pass((cut_s - 15) * SECOND);
+        let read = Request::Read { sim, iteration: 0, region, field: None, if_stored: false };
+        scene.world.call_once(host, read, 10 * SECOND).unwrap().unwrap();
+        scene.world.pass(15 * SECOND);
+        scene.world.heal();
+        scene.world.pass(40 * SECOND);
+        scene.world.read(sim, 0).unwrap();
+        scene.world.kill(host);
+        scene.world.pass(380 * SECOND);
+        assert!(scene.simulation().leases.is_empty());
+    }
+}
