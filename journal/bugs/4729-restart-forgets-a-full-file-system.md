@@ -1,6 +1,6 @@
 # 4729. After one node restarts, batches pass the disk reservation for 10 s, and the run then stands still
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the core.
 
@@ -13,3 +13,7 @@ If the client waits 12 s after the restart, none is taken and the run ends.
 
 **Cause.** Every join states the budget and not the measured room: crates/protocol/src/member/mod.rs:175, taken by ledger/src/members/member.rs:386. The first measurement comes with the scrub,
 10 s later (node/src/disk.rs:174). The same holds at a cluster's first start.
+
+**Fix.** The node measures its disk when it starts, and every join states the last measurement.
+
+**Tests.** `test_a_disk_counts_as_no_more_than_its_file_system_from_the_start`.

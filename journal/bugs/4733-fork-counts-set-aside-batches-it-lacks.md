@@ -1,6 +1,6 @@
 # 4733. A fork counts set-aside batches that it does not have
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the core.
 
@@ -10,3 +10,7 @@ Status: open
 **How it showed.** `fork(without=[a batch that was set aside])` lists no such batch, but its `set_aside_count` is 1. Seen in three random runs against an oracle, and staged.
 
 **Cause.** crates/ledger/src/simulations/set_aside.rs:143-155 (`inherit_marks`) keeps the marks of batches that the fork's exclusions leave out.
+
+**Fix.** A fork takes no mark of a batch that it excludes.
+
+**Tests.** `test_a_fork_does_not_count_a_batch_that_it_left_out`.

@@ -1,5 +1,6 @@
 """Disks that are slow to read, and files that may not grow."""
 
+import shutil
 import subprocess
 import urllib.error
 import urllib.request
@@ -121,3 +122,9 @@ def test_a_limit_on_the_size_of_files_is_a_full_disk(tmp_path):
         assert all(node.running for node in cluster.nodes)
         kept.run(until=1)
         assert (kept.read(1).n.values == 5).all()
+
+
+def test_a_disk_counts_as_no_more_than_its_file_system_from_the_start(tmp_path):
+    with stratus.LocalCluster(2, tmp_path, threads=1, disk="1000000GB") as cluster:
+        sizes = [node["disk_bytes"] for node in cluster.status()["nodes"]]
+        assert max(sizes) <= shutil.disk_usage(tmp_path).total

@@ -65,6 +65,14 @@ def test_a_probe_that_is_added_afterwards_begins_at_the_failed_iteration(cluster
         assert values(probe) == probe.iteration.values.tolist()
 
 
+def test_a_fork_does_not_count_a_batch_that_it_left_out(cluster, name):
+    (sim := fail(cluster, name)).set_aside("large")
+    sim.run(6)
+    for start in 3, 6:
+        fork = sim.fork(f"{name}-{start}", start, later_batches=True, without=["large"])
+        assert fork.status()["set_aside_count"] == 0
+
+
 def test_a_fork_is_the_same_before_and_after(cluster, name):
     sim = fail(cluster, name)
     before = sim.fork(f"{name}-before", 3)

@@ -170,10 +170,10 @@ impl Disk {
         let (store, inbox, budget_bytes) =
             (self.store.clone(), self.inbox.clone(), self.budget_bytes);
         self.readers.run([task(Reading::Scrub, move || {
-            let Usage { used_bytes, available_bytes } = store.usage();
-            inbox.report(Event::DiskCapacity(budget_bytes.min(used_bytes + available_bytes)));
+            let usage = store.usage();
+            let bytes = (usage.used_bytes / SCRUB_STEPS).max(MIN_SCRUB_BYTES);
+            inbox.report(capacity(usage, budget_bytes));
             let Some(_turn) = background.try_lock() else { return };
-            let bytes = (used_bytes / SCRUB_STEPS).max(MIN_SCRUB_BYTES);
             let Scrubbed { lost, unreadable, found: hidden, .. } = store.scrub(bytes);
             if !hidden.is_empty() {
                 inbox.report(Event::Found(hidden.into_iter().map(found).collect()));
@@ -200,6 +200,10 @@ impl Disk {
             self.inbox.report(Event::Unreadable(Vec::from_iter(name)));
         }
     }
+}
+
+pub(crate) fn capacity(usage: Usage, budget_bytes: u64) -> Event {
+    Event::DiskCapacity(budget_bytes.min(usage.used_bytes + usage.available_bytes))
 }
 
 pub(crate) fn found(Entry { name, label, bytes }: Entry) -> RecoveredRecord {

@@ -146,6 +146,7 @@ impl Simulation {
     pub(crate) fn inherit_marks(&mut self, parent: &Simulation, later_batches: bool) {
         let from = self.base.iteration;
         let applies = |sequence: &u64, mark| match parent.acknowledged.batches.get(sequence) {
+            _ if self.exclusions.skip(*sequence) > *sequence => false,
             _ if mark <= from => true,
             // The fork's model may end the batch sooner.
             Some(&(cohort, _)) => later_batches && mark <= self.definition.last_iteration(cohort),
