@@ -1,6 +1,6 @@
 # 1862. Racks at 48 nodes, and what fresh seeds found
 
-Status: open
+Status: current; [4108](4108-dark-and-cut-racks-at-48-nodes-end.md) repeats the runs that were stopped
 
 ## A rack fault on one machine
 
