@@ -4,6 +4,7 @@ import hashlib
 
 import pytest
 
+from formats.contents import pulled
 from stratus.client.stored_model import compiled
 from stratus.models import Kind, letkf
 
@@ -26,3 +27,7 @@ def test_the_same_arguments_give_the_stored_module_unless_it_was_wrong(stored):
     assert hash_on_resuming(FILTERS[stored](2)) == stored
     assert hash_on_resuming(FILTERS[stored](1.99)) != stored
     assert hash_on_resuming(FILTERS[stored](2), is_periodic=True) != stored
+
+
+def test_a_module_for_one_interface_is_not_reused_for_another():
+    assert pulled.compile(3).module != pulled.compile(3, interface=3).module

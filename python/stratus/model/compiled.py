@@ -27,7 +27,7 @@ if TYPE_CHECKING:
 #: For each file, the warnings that Python has already shown.
 _WARNED: dict[str, dict[Any, Any]] = {}
 #: The most recent modules by key, since one run compiles its model several times.
-_MODULES: dict[str, bytes] = {}
+_MODULES: dict[tuple[str, int], bytes] = {}
 MAX_KEPT_MODULES = 32
 
 
@@ -107,8 +107,8 @@ def compile_model(
     with _explaining():
         translation = _translate(model, code, interface)
         key = _key(model, translation)
-        module = _MODULES.pop(key, None) or to_webassembly(translation.text, interface)
-    _MODULES[key] = module
+        module = _MODULES.pop((key, interface), None) or to_webassembly(translation.text, interface)
+    _MODULES[key, interface] = module
     for oldest in list(_MODULES)[:-MAX_KEPT_MODULES]:
         _MODULES.pop(oldest, None)
     for site, advice in translation.advice.items():
