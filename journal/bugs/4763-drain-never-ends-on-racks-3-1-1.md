@@ -1,0 +1,14 @@
+# 4763. On racks of 3, 1 and 1 with one small rack down, a voter's drain neither ends nor stops
+
+Status: open
+
+**Who found it.** An outside check of a fix.
+
+**Harm:** crash or hang. One ordinary fault. **A variant that 4203 misses**, and not a regression: /work/w/base had not ended it after 25 s either. It may share its root with K25.
+**Promise:** P51 (a drain ends whenever two other machines stay, or else exits with 3).
+
+**How it showed.** Racks a, a, a, b, c, and b is killed. A voter of rack a gets SIGTERM. After 115 s it still drains and votes, with `lacking_copies` 0, although three other machines run in two racks and rack a's third machine has no vote (2 of 2).
+Batches and runs go on. With b up, it leaves within 5 s.
+
+**Cause** (from reading, not traced). `lacks_successors` (crates/ledger/src/members/departure.rs:25) is false, so the 90 s limit never starts. The vote is not passed on: the voters are a, a, b (silent), c, and
+`next_step` (crates/consensus/src/membership_plan.rs) seems to find no step that is not lopsided. `Stall::check` (protocol/src/member/leave.rs) has no limit for a wait for the voters.
