@@ -1,6 +1,6 @@
 # 4751. REGRESSION (569e02cc): a job that runs once for each cycle silently gets the spin-up's commit from its rule
 
-Status: open
+Status: current
 
 **Who found it.** An outside check of a fix.
 
@@ -13,3 +13,7 @@ Status: open
 **Cause:** python/stratus/client/script_place.py, `finished_run`: `_is_at_start` with `has_cycles`. A handle that got an old commit and then sends new input could at least say so; here `until` also differs from the first run's.
 
 **Control:** the job uses `cluster.open`.
+
+**Fix.** A program that has read `committed` works from the newest commit. One with a fixed `until` makes the very calls of a script that runs again, until it sends new input. That is then a conflict, which names `cluster.open`.
+
+**Test.** `test_a_job_for_each_cycle_is_not_taken_for_a_script_that_runs_again`.

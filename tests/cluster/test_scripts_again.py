@@ -98,6 +98,17 @@ def test_cycles_on_a_fork_give_their_commits_again(cluster, name, options):
     assert list(script()) == first
 
 
+def test_a_job_for_each_cycle_is_not_taken_for_a_script_that_runs_again(cluster, name):
+    for cycle in range(3):
+        sim = halving(cluster, name)
+        assert sim.run(sim.committed + 100, stop=SETTLED).iteration == 1 + 8 * cycle
+        sim.observe({"x": [cycle]})
+        sim.run(1000, stop=SETTLED)
+    (blind := halving(cluster, name)).run(1000, stop=SETTLED)
+    with pytest.raises(stratus.ConflictError, match="gave this program commit 1,"):
+        blind.observe({"x": [3]})
+
+
 def test_a_program_that_only_runs_takes_in_what_another_sends(cluster, name):
     assert halving(cluster, name).run(1000, stop=SETTLED).iteration == 1
     for cycle in range(2):

@@ -15,6 +15,7 @@ from typing import Any
 
 from stratus.client.history import Ack, listed
 from stratus.client.waiting import committed
+from stratus.errors import ConflictError
 from stratus.stop import Below
 
 #: Gives the answer of a route below the simulation's path.
@@ -40,6 +41,10 @@ class ScriptPlace:
         #: The last rule that was met and its commit, unless any input has come since.
         self._met: tuple[Below, int] | None = None
         self._has_had_rule = False
+        #: Whether the script has asked for the newest commit, and so works from there.
+        self.has_looked = False
+        #: The commit that a rule gave from before the first input, which is yet to be sent again.
+        self._spun_up_to: int | None = None
         self._old_commit = committed(description)
         #: The tags that the script has moved since this place.
         self.moved_tags: set[str] = set()
@@ -56,6 +61,15 @@ class ScriptPlace:
         has_begun = bool(self._resent) or self.commit > self._first_commit
         is_again = self._is_at_start and self._is_repeating and has_begun
         return is_again and self.commit < self._old_commit
+
+    def check_sending(self, is_new: Callable[[], bool]) -> None:
+        """Raises if a program was answered as a script that runs again, and is none."""
+        if self._spun_up_to is not None and self.is_behind and not self._resent and is_new():
+            raise ConflictError(
+                f"A stop rule gave this program commit {self._spun_up_to}, as a script that runs "
+                "again, but its next input is new. To go on from the newest commit, use "
+                "`cluster.open`."
+            )
 
     def note_input(self, ack: Ack, *, is_booked: bool) -> None:
         """A batch or an assignment was sent, for the first time or again."""
@@ -84,7 +98,7 @@ class ScriptPlace:
     def finished_run(self, get: Get, until: int, stop: Below) -> dict[str, Any] | None:
         """The answer to a run with a rule from this place, if the history has its last commit."""
         self._has_had_rule, resent = True, self._resent.copy()
-        if not (self._is_repeating and (resent or self._is_at_start)):
+        if not (self._is_repeating and (resent or (self._is_at_start and not self.has_looked))):
             return None
         status = get("")
         if (last := self._end_of_cycle(get, status, resent, until)) is None:
@@ -96,6 +110,8 @@ class ScriptPlace:
             if (is_met := stop.is_met(commit["statistics"])) or commit["iteration"] == until:
                 self.commit = commit["iteration"]
                 self._met = (stop, self.commit) if is_met else None
+                has_skipped = not resent and status["first_sequence"] < self._old_batches
+                self._spun_up_to = self.commit if has_skipped and status["has_cycles"] else None
                 return status | {"stop_from": self.commit}
         return None
 
