@@ -1,6 +1,6 @@
 # 4510. The cross-check passed any small statistic or diagnostic
 
-Status: current
+Status: open
 
 **Who found it.** An outside reading of the cross-check.
 
@@ -8,6 +8,6 @@ Status: current
 
 **Cause.** Both had fixed absolute tolerances, of 1e-6 and 2**-24.
 
-**Fix.** Those are only upper limits. The tolerance is what products of the trial's own inputs can leave when they cancel.
+**What failed.** A tolerance from the trial's own cells and rows refused sound models, whose terms cancel after a large constant (4753). It was undone. Repeating the trial with other last bits, as for cells, would need the rows' bits changed too.
 
-**Test.** `test_a_small_statistic_or_diagnostic_is_compared_too`.
+**Test.** `test_a_small_statistic_is_compared_too`, among the known issues.

@@ -1,6 +1,6 @@
 # 4753. REGRESSION (be9b7a97): the cross-check refuses a correct model for rounding of 1e-15 of its terms
 
-Status: open
+Status: current
 
 **Who found it.** An outside check of a fix.
 
@@ -13,3 +13,7 @@ Status: open
 **Cause:** python/stratus/crosscheck/tolerance.py:64. `noise_of_inputs` sees only cells and rows, and no constants, parameters or quotients.
 
 **Control:** the constant is 1.
+
+**Fix.** 4510 was undone, since refusing a sound model is worse than a lenient check.
+
+**Test.** None: the code is as before.

@@ -36,20 +36,6 @@ def test_a_large_field_hides_no_difference_in_another(is_read):
         stratus.reference(model, {"t": np.zeros(4), "a": 3, "air": 2e19})
 
 
-@pytest.mark.parametrize("is_statistic", [False, True])
-def test_a_small_statistic_or_diagnostic_is_compared_too(is_statistic):
-    declared = {"statistics": {"q": stratus.Sum()}, "diagnostics": {"q": "f4"}}
-    model = stratus.Model({"a": "f8"}, {"a": "f8"}, **declared)
-    model.aggregate(lambda cell, total: None)
-
-    @model.trigger
-    def trigger(obs, state, emit):
-        (emit.statistics if is_statistic else emit.diagnostics)(q=1e-8 * leading(obs.a))
-
-    with differs():
-        stratus.reference(model, {"a": np.zeros(4)}, [(1, {"x": [1], "a": [3]})])
-
-
 def test_the_last_bits_of_terms_that_cancel_are_no_difference():
     def residual(error):
         model = stratus.Model({"a": "f8", "b": "f8", "left": "f8"})

@@ -22,7 +22,7 @@ from stratus.model import plain
 from stratus.model.resolved import ROW_BITS, record_dtype
 from stratus.model.site import Site
 
-#: The most that each term of an exact statistic may differ.
+#: How much each term of an exact statistic may differ.
 EXACT_SLACK = 2**-24
 
 ADVICE = (
@@ -90,14 +90,14 @@ def _disagreements(
         if not type(trial.failure.__context__).__module__.startswith("numba"):
             yield f"Only Python fails. {trial.failure}\n{_users_line(trial.failure)}"
         return
-    yield from _diagnostics_that_differ(sample, trial, diagnoses, tolerance.noise_of_inputs)
+    yield from _diagnostics_that_differ(sample, trial, diagnoses)
     counted = len(trial.new) * sample.counts_cells
     if not trial.has_statistics or (sample.counts_cells and counted < cells.size):
         return
     pairs = zip(model.statistics.items(), statistics, trial.statistic_values(), strict=True)
     for (name, fold), a, b in pairs:
         # The last bits of an exact sum's terms may differ too, and its terms may cancel.
-        quantum = fold.quantum or min(EXACT_SLACK, tolerance.noise_of_inputs)
+        quantum = fold.quantum or EXACT_SLACK
         slack = (len(trial.rows) + counted) * (1.5 * quantum if quantum < 1 else 0)
         if not math.isclose(a, b, rel_tol=TOLERANCE["f8"], abs_tol=slack):
             functions = [model.trigger_function, sample.counts_cells and model.aggregate_function]
@@ -109,9 +109,7 @@ def _disagreements(
             )
 
 
-def _diagnostics_that_differ(
-    sample: Sample, trial: Trial, diagnoses: bytes, noise: float
-) -> Iterator[str]:
+def _diagnostics_that_differ(sample: Sample, trial: Trial, diagnoses: bytes) -> Iterator[str]:
     for record in np.frombuffer(diagnoses, diagnosis_dtype(sample.model.diagnostics)):
         values, wanted = record["values"], trial.diagnostics[int(record["origin"])]
         for name, is_given in zip(values.dtype.names, record["given"], strict=True):
@@ -120,7 +118,7 @@ def _diagnostics_that_differ(
             if (a is None) != (b is None) or (
                 a is not None
                 and b is not None
-                and not np.isclose(a, b, tolerance, min(tolerance, noise), equal_nan=True)
+                and not np.isclose(a, b, tolerance, tolerance, equal_nan=True)
             ):
                 yield f"The diagnostic `{name}` is {a} compiled, but {b} in Python."
 

@@ -61,15 +61,6 @@ class Tolerance:
         return is_small and difference <= NUDGE_MARGIN * self._changes[name]
 
     @cached_property
-    def noise_of_inputs(self) -> float:
-        """What may be left when products of the trial's cells and observations cancel."""
-        records = [self._trial.rows, *(cells for _, cells in self._trial.cells.parts)]
-        named = ((it, name) for it in records for name in it.dtype.names or ())
-        sizes = [_largest(it[name].ravel()) for it, name in named if name != "_origin"]
-        largest = max([1.0, *sizes])
-        return NOISE * largest * largest
-
-    @cached_property
     def _sizes(self) -> dict[str, float]:
         """The largest old or new value of each field of floats."""
         trial = self._trial
