@@ -1,6 +1,6 @@
 # 4754. REGRESSION (e30b83ab): a commit's integers can no longer be saved as Zarr in a smaller type
 
-Status: open
+Status: current
 
 **Who found it.** An outside check of a fix.
 
@@ -13,3 +13,7 @@ Status: open
 **Cause:** python/stratus/client/state.py:177 puts `fill_value=LOST_INTEGER` in each integer field's encoding.
 
 **Control:** the type stays i4.
+
+**Fix.** An attribute tells such a copy from an export, and the encoding is as it was.
+
+**Test.** `test_an_edited_commit_of_integers_starts_a_simulation`.

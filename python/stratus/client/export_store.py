@@ -23,7 +23,7 @@ from zarr.core.sync import sync
 from zarr.storage import FsspecStore, LocalStore, WrapperStore
 
 from stratus.bounded_map import bounded_map
-from stratus.client.fields import LOST_INTEGER
+from stratus.client.fields import NO_EXPORT
 from stratus.errors import InvalidError
 from stratus.folder import StrPath, local_path
 
@@ -146,24 +146,13 @@ def unlisted_arrays(root: Mapping[str, Any]) -> dict[str, Any]:
 def unlisted_fields(root: Mapping[str, Any]) -> set[str]:
     """The fields of an export that has no manifest. There are none if xarray wrote the store."""
     fields = {
-        name: array
+        name: array.get("attributes", {})
         for name, array in unlisted_arrays(root).items()
         if list(array.get("dimension_names") or ()) not in ([], [name])
     }
-    return set() if any(map(_is_xarrays, fields.values())) else set(fields)
-
-
-def _is_xarrays(array: Mapping[str, Any]) -> bool:
-    """Whether no export has an array with this Zarr document.
-
-    xarray gives floats a `_FillValue` as text. It saves a commit's integers with the fill value of
-    their encoding, which an export has only together with checksums.
-    """
-    has_checksums = any(
-        it.get("configuration", {}).get("checksum") for it in array.get("codecs", ())
-    )
-    is_commits = array.get("fill_value") == LOST_INTEGER and not has_checksums
-    return is_commits or isinstance(array.get("attributes", {}).get("_FillValue"), str)
+    # xarray copies a Dataset's attributes, and gives each array of floats a `_FillValue` as text.
+    is_xarrays = any(isinstance(it.get("_FillValue"), str) for it in fields.values())
+    return set() if is_xarrays or NO_EXPORT in root.get("attributes", {}) else set(fields)
 
 
 def _read(store: Store, name: str) -> bytes:

@@ -28,6 +28,8 @@ if TYPE_CHECKING:
 
 #: What a reader gets for a lost chunk of integers. It fits 32 bits, and is no usual marker.
 LOST_INTEGER = -2_147_461_723
+#: An attribute of a commit with integers alone. Nothing else tells its copy from an old export.
+NO_EXPORT = "stratus_is_no_export"
 
 
 @dataclass(frozen=True)
@@ -145,7 +147,7 @@ def zarr_fill(field: Any) -> Any:
 
     NaN and the fill values of CF are left out, since they are decoded as missing in any case.
     """
-    if is_labelled(field) and FROM_CLUSTER not in field.encoding:
+    if is_labelled(field):
         fill, coding = field.encoding.get("fill_value"), field.encoding | coding_of(field)
     elif hasattr(type(field), "nchunks_initialized") and _lacks_chunks(field):
         fill, coding = field.fill_value, coding_of(field)
