@@ -1,6 +1,6 @@
 # 4755. REGRESSION (284e8435): `observations.write` gives a dict's Series to the wrong rows
 
-Status: open
+Status: current
 
 **Who found it.** An outside check of a fix.
 
@@ -13,3 +13,7 @@ Status: open
 **Cause:** python/stratus/observations/tables.py, `as_frame` and `_plain`. `.array` drops the index, and `paired_by_label` pairs only indexes of one length, and never a RangeIndex with a named one. pandas did.
 
 **Control:** the Series have the frame's labels and index name.
+
+**Fix.** pandas aligns the Series again.
+
+**Test.** `test_a_series_of_some_rows_is_written_in_those_rows`.

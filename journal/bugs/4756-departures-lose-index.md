@@ -1,6 +1,6 @@
 # 4756. REGRESSION (284e8435): `departures` of a Dataset loses its index, so assigning the result by label mixes rows
 
-Status: open
+Status: current
 
 **Who found it.** An outside check of a fix.
 
@@ -13,3 +13,7 @@ Status: open
 **Cause:** python/stratus/observations/tables.py, `as_frame`, takes the index only from a Series. A Dataset's becomes a column.
 
 **Control:** the DataFrame is given.
+
+**Fix.** A Dataset's rows keep their labels as the index.
+
+**Test.** `test_departures_go_by_a_tables_units_and_packing`.

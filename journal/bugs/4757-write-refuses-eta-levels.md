@@ -1,6 +1,6 @@
 # 4757. REGRESSION (f35e4fe6): `files.write` refuses an untouched commit whose grid has falling levels, such as eta
 
-Status: open
+Status: current
 
 **Who found it.** An outside check of a fix.
 
@@ -13,3 +13,7 @@ Status: open
 **Cause:** python/stratus/member_files/__init__.py, `_check_levels`, takes a z with no units for metres.
 
 **Control:** the levels rise.
+
+**Fix.** Levels are judged only if their spacing, units or direction say which way is up.
+
+**Test.** `test_a_state_whose_levels_are_reversed_is_not_written`.

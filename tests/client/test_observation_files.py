@@ -260,6 +260,12 @@ def test_a_written_file_has_what_the_columns_mean(tmp_path, name, column, stored
         assert file[f"MetaData/{stored}"][:].tolist() == wanted
 
 
+def test_a_series_of_some_rows_is_written_in_those_rows(tmp_path):
+    observations.write({**pd.DataFrame(PLAIN), "qc": pd.Series([4], [1])}, tmp_path / "out.nc")
+    with netCDF4.Dataset(tmp_path / "out.nc") as file:
+        assert file["PreQC/windEastward"][:].tolist() == [None, 4]
+
+
 def test_the_order_of_day_and_month_is_not_guessed(tmp_path):
     with pytest.raises(stratus.InvalidError, match="01/05/2026 is not ISO8601"):
         observations.write(PLAIN | {"time": "01/05/2026"}, tmp_path / "out.nc")

@@ -196,6 +196,7 @@ def test_departures_go_by_a_tables_units_and_packing(cluster, name):
     for form in table, dict(table) | columns:
         found = observations.departures(sim, form)
         np.testing.assert_allclose(found[["omb", "height", "value"]], [[1, 3000, 31]], rtol=1e-5)
+    assert observations.departures(sim, table.assign_coords(row=[7])).index.tolist() == [7]
 
 
 def test_a_state_whose_levels_are_reversed_is_not_written(experiment):
@@ -204,6 +205,7 @@ def test_a_state_whose_levels_are_reversed_is_not_written(experiment):
     with pytest.raises(stratus.InvalidError, match="not in the order of the files"):
         files.write(state.sortby("z", ascending=False))
     assert contents(files.paths).identical(before)
+    files.write(state.assign_coords(z=np.linspace(1, 0.1, SHAPE[0])))
 
 
 def test_a_write_removes_the_drafts_of_one_that_was_killed(experiment, tmp_path, monkeypatch):

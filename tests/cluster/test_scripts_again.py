@@ -291,6 +291,8 @@ def test_an_assignment_with_an_earlier_releases_random_id_does_not_count_again(
     (again := halving(cluster, name)).run(5)
     with pytest.raises(stratus.ConflictError, match=f"give id='{random}'"):
         again.assign({"t": 1})
+    with pytest.raises(stratus.ConflictError, match=f"give id='{random}'"):
+        cluster.open(name).assign({"t": 1})
     assert again.assign({"t": 2}).sequence == 1
 
 

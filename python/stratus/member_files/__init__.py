@@ -192,8 +192,11 @@ def _check_levels(state: Any) -> None:
     if "z" not in state.indexes:
         return
     z = state["z"]
-    falls = points_down(z) or conversion(z.attrs.get("units", "m"), "Pa")
-    if (np.diff(z) * z.attrs.get("spacing", -1 if falls else 1) <= 0).any():
+    steps, units = np.diff(z), z.attrs.get("units", "1")
+    # Levels with no known meaning, such as eta, may rise or fall.
+    upwards: Any = 1 if conversion(units, "m") else steps[:1]
+    upwards = -1 if points_down(z) or conversion(units, "Pa") else upwards
+    if (steps * z.attrs.get("spacing", upwards) <= 0).any():
         raise InvalidError(
             "The state's levels are not in the order of the files, from the ground up. Sort them "
             'back, or give `state.drop_vars("z")` to write them as they come.'

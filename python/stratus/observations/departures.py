@@ -28,7 +28,10 @@ def departures(simulation: "Simulation", table: Any, iteration: Any = None) -> p
     added: dict[str, Any] = {"iteration": simulation.committed if iteration is None else iteration}
     frame = as_frame(table)
     if isinstance(table, dict):
-        table = {name: it if np.ndim(it) else frame[name].to_numpy() for name, it in table.items()}
+        aligned = (
+            name for name, it in table.items() if isinstance(it, pd.Series) or not np.ndim(it)
+        )
+        table = table | {name: frame[name] for name in aligned}
     sides: Any = {"background": "omb", "analysis": "oma"}
     for on, name in sides.items():
         found = simulation.diagnostics(

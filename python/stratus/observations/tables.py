@@ -35,10 +35,14 @@ def as_frame(table: Any) -> pd.DataFrame:
     given = {name: table[name] for name in getattr(table, "variables", table)}
     rows = {it.dims[0] for it in given.values() if is_labelled(it) and it.ndim == 1}
     rows = {dim for dim in rows if not MEMBER_NAME.fullmatch(str(dim))}
+    indexes = []
     if hasattr(table, "variables"):
-        given = {name: it for name, it in given.items() if not it.ndim or rows & {*it.dims}}
+        own = {name: it for name, it in given.items() if name not in rows}
+        given = {name: it for name, it in own.items() if not it.ndim or rows & {*it.dims}}
+        indexes = [table.get_index(dim) for dim in rows]  # type: ignore[attr-defined]
     paired = paired_by_label({name: _with_rows_first(it, rows) for name, it in given.items()}, ())
-    index = next((it.index for it in paired.values() if isinstance(it, pd.Series)), None)
+    indexes = [it.index for it in paired.values() if isinstance(it, pd.Series)] or indexes
+    index = max(indexes, key=len, default=None)
     return pd.DataFrame({name: _plain(name, it) for name, it in paired.items()}, index)
 
 
@@ -58,8 +62,6 @@ def _plain(name: str, column: Any) -> Any:
         bare = decoded(name, without_stale_range(name, bare))
         bare = np.ma.filled(bare.astype("f8"), np.nan) if np.ma.is_masked(bare) else bare
         bare = in_seconds(bare, units) if name == "time" and units else bare
-    elif isinstance(bare, pd.Series):
-        bare = bare.array
     return list(np.asarray(bare)) if np.ndim(bare) == 2 else bare
 
 
