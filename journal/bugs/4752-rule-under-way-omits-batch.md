@@ -1,6 +1,6 @@
 # 4752. Variant of 4720: a batch that is sent during a run with the same rule never enters, however often `run(stop=)` is called
 
-Status: open
+Status: current
 
 **Who found it.** An outside check of a fix.
 
@@ -13,3 +13,7 @@ Status: open
 **Cause:** crates/ledger/src/simulations/statistics.rs:132. With the same rule under way, `stop_from` is kept although `next_sequence` has moved. `batches_before_rule` is then set, which makes repeats no-ops. Keep `stop_from` only if `has_only_rules_input()`.
 
 **Control:** the first run is waited for.
+
+**Fix.** A rule that is asked for again after new input counts from that input.
+
+**Test.** `a_rule_that_is_asked_for_again_during_its_run_takes_in_a_new_batch`.

@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 
 import stratus
-from model.test_cross_check_scope import differs, leading
 from cluster.test_table_files import TABLE, grid, initial, model
 from known_issues.marks import defect, open_bug
+from model.test_cross_check_scope import differs, leading
 from stratus.client.sending import Sender
 
 

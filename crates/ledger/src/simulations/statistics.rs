@@ -129,7 +129,7 @@ impl Ledger {
         let new_input = sim.last_new_input(newest);
         let newest_counts = record.is_some() && new_input.is_none();
         // The repeat of a run that is under way must not depend on how far that has got.
-        let stop_from = match sim.stop_rule == Some(rule) {
+        let stop_from = match sim.stop_rule == Some(rule) && sim.has_only_rules_input() {
             true => sim.stop_from,
             false => new_input.filter(|_| self.format() >= Format::V10).unwrap_or(0),
         };
