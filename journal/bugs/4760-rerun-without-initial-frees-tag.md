@@ -1,6 +1,6 @@
 # 4760. Variant of 4709: a script that resumes without `initial` still destroys its last analysis when it runs again
 
-Status: open
+Status: current
 
 **Who found it.** An outside check of a fix.
 
@@ -13,3 +13,7 @@ Status: open
 **Cause:** python/stratus/client/script_place.py, `is_behind`, needs `_is_at_start`, although resent first batches show the repeat, as they do for stop rules.
 
 **Control:** the script runs once.
+
+**Fix.** Any handle from `cluster.simulation` can be behind.
+
+**Test.** `test_a_script_that_runs_again_frees_nothing_that_it_kept_later`.

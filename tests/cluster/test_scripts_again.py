@@ -16,7 +16,7 @@ from cluster.cases import eventually
 SETTLED = stratus.Below("miss", 0.01)
 
 
-def halving(cluster, name, lifetime=8, **options):
+def halving(cluster, name, lifetime=8, *, has_initial=True, **options):
     """Each observation's miss halves in each iteration, and so meets `SETTLED` in its eighth."""
     sums = {"miss": stratus.Sum()}
     model = stratus.Model({"t": "f8"}, {}, sums, lifetime=lifetime, statistics=sums)
@@ -31,7 +31,7 @@ def halving(cluster, name, lifetime=8, **options):
     def aggregate(cell, total):
         cell.t += total.miss / 2
 
-    return cluster.simulation(name, model, {"t": np.zeros(4)}, **options)
+    return cluster.simulation(name, model, {"t": np.zeros(4)} if has_initial else None, **options)
 
 
 @pytest.mark.parametrize("spin_up", [0, 2])
@@ -203,9 +203,14 @@ def test_a_run_that_anothers_rule_could_end_is_refused(cluster, name):
 
 
 @pytest.mark.parametrize("keeper", ["tag", "retention"])
-def test_a_script_that_runs_again_frees_nothing_that_it_kept_later(cluster, name, keeper):
+@pytest.mark.parametrize("has_initial", [True, False])
+def test_a_script_that_runs_again_frees_nothing_that_it_kept_later(
+    cluster, name, keeper, has_initial
+):
+    halving(cluster, name, retention=1)
+
     def script():
-        sim = halving(cluster, name, retention=1)
+        sim = halving(cluster, name, retention=1, has_initial=has_initial)
         sim.observe({"x": [0]})
         for until in 60, 120:
             sim.run(until)

@@ -28,7 +28,7 @@ class ScriptPlace:
     """The place of one handle's calls in the history of the simulation that it describes.
 
     Args:
-        is_at_start: Whether the handle is from a call that makes the simulation if there is none.
+        is_at_start: Whether the handle is from a call that defines the simulation.
     """
 
     def __init__(self, description: dict[str, Any], *, is_at_start: bool) -> None:
@@ -43,7 +43,7 @@ class ScriptPlace:
         #: The last rule that was met and its commit, unless any input has come since.
         self._met: tuple[Below, int] | None = None
         self._has_had_rule = False
-        #: Whether the script has asked for the newest commit, and so works from there.
+        #: Whether the script gave no initial state or asked for the newest commit, so rules go from there.
         self.has_looked = False
         #: The commit that a rule gave from before the first input, which is yet to be sent again.
         self._spun_up_to: int | None = None
