@@ -1,6 +1,6 @@
 # 4761. REGRESSION (e30b83ab), perhaps meant: an intact array is refused once a variable or attribute was added to its export
 
-Status: open
+Status: current
 
 **Who found it.** An outside check of a fix.
 
@@ -13,3 +13,9 @@ Status: open
 **Cause:** python/stratus/client/opened_exports.py checks all of the manifest, with the root's zarr.json, for any lazy array.
 
 **Control:** nothing is added.
+
+**Fix.** A lone array has only its own chunks checked.
+
+**Test.** `test_an_array_is_taken_from_an_export_that_has_gained_a_variable`.
+
+**Cost.** The fields of a lazy Dataset from a folder are checked twice.

@@ -101,21 +101,21 @@ def open_export(store: Store, fields: Sequence[str]) -> ExportStore | None:
     )
 
 
-def group_of(array: Any) -> tuple[Store, str]:
-    """The store and the path of the group that has a Zarr array, which may be its store's root."""
-    store = array.store
-    if not array.path and isinstance(store, LocalStore):
-        store = LocalStore(store.root.absolute().parent, read_only=True)
-    elif not array.path and isinstance(store, FsspecStore):
-        store = FsspecStore(store.fs, read_only=True, path=store.path.rpartition("/")[0])
-    return store, array.path.rpartition("/")[0]
-
-
-def check_group(store: Store, group: str) -> None:
-    """Reads every file that the manifest of a store's group lists, if it has one."""
-    prefix = f"{group}/" if group else ""
-    if listed := manifest(store, prefix):
-        ExportStore(store, {prefix + name: it for name, it in listed["files"].items()}).check_all()
+def check_array(array: Any) -> None:
+    """Reads a Zarr array's files, if its group has a manifest. It may be its store's root."""
+    store, path = array.store, array.path
+    if not path and isinstance(store, LocalStore):
+        root = store.root.absolute()
+        store, path = LocalStore(root.parent, read_only=True), root.name
+    elif not path and isinstance(store, FsspecStore):
+        parent, _, path = store.path.rpartition("/")
+        store = FsspecStore(store.fs, read_only=True, path=parent)
+    group = "".join(path.rpartition("/")[:2])
+    if listed := manifest(store, group):
+        files = {group + name: it for name, it in listed["files"].items()}
+        ExportStore(
+            store, {k: v for k, v in files.items() if k.startswith(f"{path}/c/")}
+        ).check_all()
 
 
 def manifest(store: Store, prefix: str = "") -> dict[str, Any] | None:

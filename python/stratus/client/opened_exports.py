@@ -3,7 +3,8 @@
 import gc
 import sys
 import threading
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -17,7 +18,7 @@ class OpenedExports:
     """The exports that one source reads. Each is compared with its manifest once."""
 
     def __init__(self) -> None:
-        self._checked: set[tuple[str, str]] = set()
+        self._checked: set[str] = set()
         self._lock = threading.Lock()
 
     def check(self, source: Any, fields: Mapping[str, Any]) -> None:
@@ -35,26 +36,24 @@ class OpenedExports:
             _zarr_arrays([it for it in fields.values() if not is_labelled(it) or it.encoding])
         )
         for array in lazy:
-            self._check_once(*export_store.group_of(array))
+            self._once(str(array.store_path), partial(export_store.check_array, array))
         # Values that are in memory lead nowhere, but their Dataset may name its folder.
         if stated and name and Path(name).is_dir():
             store = export_store.zarr_store(name)
             if (listed := export_store.manifest(store)) is None:
                 return
             if listed["commit"].get("digest") == stated:
-                self._check_once(store, "")
+                self._once(name, export_store.ExportStore(store, listed["files"]).check_all)
             elif lazy:
                 raise export_store.damaged(
                     store, "its manifest is of another commit than the Dataset"
                 )
 
-    def _check_once(self, store: Any, group: str) -> None:
-        from stratus.client import export_store
-
+    def _once(self, where: str, check: Callable[[], None]) -> None:
         with self._lock:
-            if (key := (str(store), group)) not in self._checked:
-                export_store.check_group(store, group)
-                self._checked.add(key)
+            if where not in self._checked:
+                check()
+                self._checked.add(where)
 
 
 def _zarr_arrays(fields: list[Any]) -> Iterator[Any]:
