@@ -43,7 +43,7 @@ class ScriptPlace:
         #: The last rule that was met and its commit, unless any input has come since.
         self._met: tuple[Below, int] | None = None
         self._has_had_rule = False
-        #: Whether the script gave no initial state or asked for the newest commit, so rules go from there.
+        #: Whether the script works from the newest commit: it asked for it, or gave no state.
         self.has_looked = False
         #: The commit that a rule gave from before the first input, which is yet to be sent again.
         self._spun_up_to: int | None = None
