@@ -1,6 +1,6 @@
 # 4764. Variant of 4500: a script whose last rule reached its `until`, and which ran on, cannot run again
 
-Status: open
+Status: current
 
 **Who found it.** An outside check of a fix.
 
@@ -13,3 +13,7 @@ Status: open
 **Cause:** python/stratus/client/script_place.py, `_end_of_cycle`: `None if until < newest`, when no input follows.
 
 **Control:** the rule is met.
+
+**Fix.** A handle from `cluster.simulation` or `fork` follows the history there too.
+
+**Test.** `test_a_rule_that_reached_its_limit_does_so_again_after_the_script_ran_on`.

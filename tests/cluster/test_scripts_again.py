@@ -109,6 +109,14 @@ def test_a_job_for_each_cycle_is_not_taken_for_a_script_that_runs_again(cluster,
         blind.observe({"x": [3]})
 
 
+def test_a_rule_that_reached_its_limit_does_so_again_after_the_script_ran_on(cluster, name):
+    for _ in range(2):
+        sim = halving(cluster, name)
+        sim.observe({"x": [0]})
+        assert sim.run(5, stop=SETTLED).iteration == 5
+        sim.run(30)
+
+
 def test_a_program_that_only_runs_takes_in_what_another_sends(cluster, name):
     assert halving(cluster, name).run(1000, stop=SETTLED).iteration == 1
     for cycle in range(2):

@@ -133,7 +133,7 @@ class ScriptPlace:
             return None
         later = (it["first_iteration"] for it in _history(get, "batches", end, count))
         if (entry := next(later, None)) is None:
-            return None if until < newest else newest
+            return None if until < newest and not self._is_at_start else newest
         if not status["has_cycles"] and (not resent or newest + 1 in (entry, *later)):
             return None
         return min(newest, entry - 1)
