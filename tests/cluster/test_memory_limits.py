@@ -61,3 +61,17 @@ def test_an_administrators_metadata_fits_a_node_even_if_nothing_is_loaded():
         admin.ok("DELETE", "/v1/simulations/case-0")
         admin.ok("PUT", "/v1/simulations/another", body)
         require_peak(cluster.nodes, 256)
+
+
+def test_runs_with_large_probes_fit_a_node():
+    positions = {axis: batch(30_000, 32)[axis] for axis in "yx"}
+    with sized([256] * 3) as cluster:
+        sims = [cluster.simulation(f"case-{n}", turbulent, zeros(32)) for n in range(18)]
+        for sim in sims:
+            with contextlib.suppress(stratus.CapacityError):
+                sim.probe("stations", positions)
+        for sim in sims:
+            sim.run(20, wait=False)
+        for sim in sims:
+            sim.wait(20)
+        require_peak(cluster.nodes, 256)

@@ -68,7 +68,7 @@ impl Copier<'_> {
     ) -> Result<()> {
         let (node, sim) = (self.node, self.sim);
         let bytes = region.volume() * zarr.cell_bytes();
-        let _memory = node.admit(self.definition.priority, bytes, 0).await?;
+        let mut memory = node.admit(self.definition.priority, bytes, 0).await?;
         let records = match source {
             Source::Assignment(ack) => {
                 let key = (ack.first_iteration, ack.sequence);
@@ -80,7 +80,11 @@ impl Copier<'_> {
                 let read =
                     |if_stored| Request::Read { sim, iteration, region, field: None, if_stored };
                 match node.bytes(read(true)).await {
-                    Err(Fault::Other(Error::Conflict(_))) => node.bytes(read(false)).await?,
+                    Err(Fault::Other(Error::Conflict(_))) => {
+                        // The replay must not wait for this memory.
+                        memory.end_loan();
+                        node.bytes(read(false)).await?
+                    }
                     records => records?,
                 }
             }

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use stratus_node::Handle;
+use stratus_node::{Handle, await_eviction};
 use stratus_protocol::ledger::{ArchiveStep, CommitRecord, RestoreStep, Simulation};
 use stratus_protocol::{
     ArchiveRequest, Error, Iteration, Ledger, MemoryUse, Page, Request, Requester, Reservation,
@@ -113,16 +113,22 @@ impl Node {
         {
             sleep(FORECAST_POLL_PERIOD.min(end - Instant::now())).await;
         }
-        Ok(self.reserve(bytes, cache_bytes).await)
+        Ok(self.reserve_at(priority, bytes, cache_bytes).await)
     }
 
     /// Waits for the memory to fetch, rearrange and encode `bytes`, and to keep `cache_bytes`.
     pub async fn reserve(&self, bytes: usize, cache_bytes: u64) -> Reservation {
-        // The pool always grants a use's only reservation, so a busy node still archives.
+        self.reserve_at(0, bytes, cache_bytes).await
+    }
+
+    /// The same for a simulation of this `priority`. Runs of up to that make room, so a busy node
+    /// still archives.
+    async fn reserve_at(&self, priority: i32, bytes: usize, cache_bytes: u64) -> Reservation {
         let mut memory = self.0.memory().reservation(MemoryUse::Archive);
-        while !memory.try_resize(3 * bytes as u64 + cache_bytes) {
+        while !memory.try_borrow(3 * bytes as u64 + cache_bytes, priority) {
             sleep(BUSY_PAUSE).await;
         }
+        await_eviction(self.0.memory(), memory.bytes() as usize).await;
         memory
     }
 }

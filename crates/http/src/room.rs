@@ -21,8 +21,7 @@ use crate::{Shared, UPLOAD_TIMEOUT};
 pub(crate) const MAX_WINDOW_BYTES: usize = 256 << 20;
 /// How long a read may wait for a permit. It is long because Zarr readers do not retry.
 pub(crate) const READERS_TIMEOUT: Duration = Duration::from_secs(120);
-/// The headroom covers one window, and one upload, of these sizes, however small the node is.
-const MIN_COVERED_WINDOW_BYTES: usize = 16 << 20;
+/// An upload of this size needs no loan, however small the node is.
 const MIN_COVERED_UPLOAD_BYTES: usize = 16 << 20;
 /// A body of this size is no larger than the buffers of its connection, and waits for no other.
 const SMALL_BODY_BYTES: usize = 64 << 10;
@@ -47,6 +46,8 @@ pub(crate) struct Headroom {
     /// The uploads for simulations with a priority above 0.
     priority_uploads: Arc<Semaphore>,
     crowded_until: Mutex<Instant>,
+    /// When a window last left the queue for the headroom.
+    window_went_at: Mutex<Instant>,
     /// The tasks of the connections that have loans.
     borrowers: Mutex<Vec<Weak<task::Id>>>,
     held_up_since: Mutex<Option<Instant>>,
@@ -70,6 +71,7 @@ impl Headroom {
             uploads,
             priority_uploads,
             crowded_until: Instant::now().into(),
+            window_went_at: Instant::now().into(),
             borrowers: Mutex::default(),
             held_up_since: Mutex::default(),
         }
@@ -100,13 +102,11 @@ impl Headroom {
     /// Lets an upload or its rows grow to `bytes`, of which `held_bytes` are reserved, if that fits.
     /// The gateway refuses a large batch too, but only after it has been in memory.
     pub fn grow_upload(&self, room: &mut Room, bytes: usize, held_bytes: u64) -> bool {
+        let more = (UPLOAD_COPIES * bytes as u64).saturating_sub(held_bytes);
         if bytes <= self.covered_upload_bytes() {
-            return true;
+            return bytes as u64 <= held_bytes || self.pool.has_headroom_for(more);
         }
-        let pool = &self.pool;
-        let wanted = pool.max_bytes(MemoryUse::Requests) + UPLOAD_COPIES * bytes as u64;
-        let fits = !pool.holds_runs()
-            || pool.available_bytes() + held_bytes >= wanted && !pool.is_run_held_up();
+        let fits = self.pool.can_lend(more);
         if fits {
             self.lend(room);
         }
@@ -169,11 +169,12 @@ impl Headroom {
         borrowers.iter().filter_map(Weak::upgrade).map(|id| *id).collect()
     }
 
-    /// Waits until `has_room`, and asks the runs for it.
-    async fn await_room(&self, has_room: impl Fn() -> bool) {
+    /// Waits until `has_room`. Runs must yield once the wait is long, if it `is_stuck`.
+    async fn await_room(&self, has_room: impl Fn() -> bool, is_stuck: impl Fn() -> bool) {
         let started = Instant::now();
         while !has_room() {
-            self.pool.ask_for_room((started.elapsed() > WINDOW_PATIENCE).then_some(0));
+            let needs_turn = started.elapsed() > WINDOW_PATIENCE && is_stuck();
+            self.pool.ask_for_room(needs_turn.then_some(0));
             sleep(POLL_PERIOD).await;
         }
     }
@@ -186,12 +187,19 @@ pub(crate) async fn reserve_window(
     bytes: usize,
 ) -> Result<Permit> {
     let headroom = &server.headroom;
-    if bytes > (2 * headroom.bytes).max(MIN_COVERED_WINDOW_BYTES) {
+    if headroom.pool.needs_loan(bytes as u64) {
         return in_time(borrow_window(server, caller, bytes)).await?;
     }
     let permit = server.answers.reserve(caller, bytes).await?;
-    let fitting = headroom.await_room(|| !is_crowded(server));
-    Ok(permit.with(in_time(headroom.share_or_borrow(&headroom.windows, bytes, fitting)).await?))
+    if bytes <= SMALL_BODY_BYTES {
+        return Ok(permit);
+    }
+    let went_at = || headroom.window_went_at.lock().expect("a panic stops the node");
+    let is_stuck = || went_at().elapsed() > WINDOW_PATIENCE;
+    let fitting = headroom.await_room(|| !is_crowded(server), is_stuck);
+    let room = in_time(headroom.share_or_borrow(&headroom.windows, bytes, fitting)).await?;
+    *went_at() = Instant::now();
+    Ok(permit.with(room))
 }
 
 /// The permit for a window that is too large for the headroom. It would keep all other readers out,
@@ -200,7 +208,7 @@ async fn borrow_window(server: &Shared, caller: &Caller, bytes: usize) -> Result
     let headroom = &server.headroom;
     let fits = || headroom.pool.fits_beside_runs((bytes + server.uploads.used()) as u64);
     loop {
-        headroom.await_room(fits).await;
+        headroom.await_room(fits, || true).await;
         let mut permit = server.answers.reserve(caller, bytes).await?;
         if fits() {
             headroom.lend(&mut permit.room);

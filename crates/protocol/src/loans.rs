@@ -10,8 +10,9 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use crate::MemoryPool;
-use crate::MemoryUse::{Helpers, Ledger, States};
+use crate::MemoryUse::{Archive, Helpers, Ledger, Requests, States};
 use crate::ledger::{large_step_room_bytes, small_step_bytes};
+use crate::settings::{MIN_COVERED_BYTES, MIN_UNCHECKED_BYTES};
 
 #[derive(Debug, Default)]
 pub(crate) struct Loans {
@@ -45,9 +46,29 @@ impl MemoryPool {
         !self.holds_runs() || self.has_room_for(held + bytes) && !self.is_run_held_up()
     }
 
-    /// What clients' requests, their bodies and their decoders have reserved.
+    /// What clients' requests, their bodies, the helpers and the archive have reserved.
     pub fn request_bytes(&self) -> u64 {
-        self.usage().request_bytes() + self.used_bytes(Helpers)
+        self.usage().request_bytes() + self.used_bytes(Helpers) + self.used_bytes(Archive)
+    }
+
+    /// Whether work of `bytes` is too large for the headroom, and so needs a loan.
+    pub fn needs_loan(&self, bytes: u64) -> bool {
+        bytes > self.max_bytes(Requests).max(MIN_COVERED_BYTES)
+    }
+
+    /// Whether `more` bytes of the pool are free, beside the runs and their next states.
+    pub fn can_lend(&self, more: u64) -> bool {
+        let wanted = more + self.max_bytes(Requests).max(self.untaken_bytes());
+        !self.holds_runs() || self.available_bytes() >= wanted && !self.is_run_held_up()
+    }
+
+    /// Whether the headroom still covers `more` bytes. On a small node, the process and a lone run
+    /// can take most of it.
+    pub fn has_headroom_for(&self, more: u64) -> bool {
+        let coming = more + self.untaken_bytes().min(self.max_bytes(Requests));
+        more <= small_step_bytes(self.limit_bytes()).max(MIN_UNCHECKED_BYTES)
+            || !self.holds_runs()
+            || self.needed_bytes() + coming <= self.limit_bytes()
     }
 
     /// A loan, for a request that has found room beside the runs.
@@ -69,6 +90,11 @@ impl MemoryPool {
 
     fn claimed_bytes(&self) -> u64 {
         self.loans.claimed_bytes.load(SeqCst)
+    }
+
+    /// The part of the claim that the runs have yet to take.
+    fn untaken_bytes(&self) -> u64 {
+        self.claimed_bytes().saturating_sub(self.run_bytes())
     }
 
     fn has_room_for(&self, bytes: u64) -> bool {

@@ -21,7 +21,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::{WRITE_MEMORY_DIVISOR, large_step_room_bytes, pool_bytes, small_step_bytes};
-use crate::loans::Loans;
+use crate::loans::{Loan, Loans};
 use crate::settings::{
     EVICTION_STEP_DIVISOR, HALO_MEMORY_DIVISOR, HTTP_MEMORY_DIVISOR, LOAD_MEMORY_DIVISOR,
     MIN_EVICTION_STEP_BYTES, MIN_LOAD_BYTES, PASS_MEMORY_DIVISOR, PROCESS_BYTES,
@@ -136,6 +136,7 @@ pub struct Reservation {
     pool: Arc<MemoryPool>,
     memory_use: MemoryUse,
     bytes: u64,
+    loan: Option<Loan>,
 }
 
 /// A pool's figures at one moment.
@@ -236,8 +237,9 @@ impl MemoryPool {
 
     /// What the runs and their steps have reserved, if that is too much for a large step to go on.
     /// Beside as little as the headroom covers, a step may take the whole pool.
-    pub fn crowded_bytes(&self) -> Option<u64> {
-        let bytes = self.run_bytes() + self.used_bytes(MemoryUse::Steps);
+    /// `compiler_bytes` count as a step.
+    pub fn crowded_bytes(&self, compiler_bytes: u64) -> Option<u64> {
+        let bytes = self.run_bytes() + self.used_bytes(MemoryUse::Steps) + compiler_bytes;
         let has_runs = self.run_bytes() > small_step_bytes(self.limit_bytes);
         (has_runs && bytes > large_step_room_bytes(self.limit_bytes)).then_some(bytes)
     }
@@ -248,7 +250,7 @@ impl MemoryPool {
         [States, Observations, Totals, Kernels].map(|it| self.used_bytes(it)).iter().sum()
     }
 
-    fn needed_bytes(&self) -> u64 {
+    pub(crate) fn needed_bytes(&self) -> u64 {
         self.total_bytes().saturating_sub(self.used_bytes(MemoryUse::Cache))
     }
 
@@ -346,7 +348,7 @@ impl MemoryPool {
 
     /// An empty reservation.
     pub fn reservation(self: &Arc<Self>, memory_use: MemoryUse) -> Reservation {
-        Reservation { pool: self.clone(), memory_use, bytes: 0 }
+        Reservation { pool: self.clone(), memory_use, bytes: 0, loan: None }
     }
 
     /// A reservation of `bytes`, if [`Reservation::try_resize`] allows it.
@@ -409,6 +411,26 @@ impl Reservation {
             self.resize(bytes);
         }
         is_granted
+    }
+
+    /// As [`Self::try_resize`], for work that waits for no run. Beyond what the headroom covers, it
+    /// takes a [`Loan`]. If the runs leave no room for that, those of up to `priority` must yield.
+    pub fn try_borrow(&mut self, bytes: u64, priority: i32) -> bool {
+        let needs_loan = self.pool.needs_loan(bytes);
+        if needs_loan && bytes > self.bytes && !self.pool.can_lend(bytes - self.bytes) {
+            self.pool.ask_for_room(Some(priority));
+            return false;
+        }
+        let is_granted = self.try_resize(bytes);
+        if is_granted {
+            self.loan = needs_loan.then(|| self.pool.lend());
+        }
+        is_granted
+    }
+
+    /// Lets runs go on without this memory. Call it before waiting for a run.
+    pub fn end_loan(&mut self) {
+        self.loan = None;
     }
 
     /// Sets the size, whether or not it fits.

@@ -21,6 +21,13 @@ pub const CELLS_PER_NODE: usize = 4096;
 /// by this. The leader may admit few of the simulations that are about to run.
 pub const EARLY_KERNELS_DIVISOR: u64 = 8;
 
+// Used by `loans.rs`.
+
+/// One piece of work of this size needs no loan, however small the node is.
+pub const MIN_COVERED_BYTES: u64 = 16 << 20;
+/// Work of this size goes ahead however full the node is.
+pub const MIN_UNCHECKED_BYTES: u64 = 2 << 20;
+
 // Used by `memory.rs`.
 
 /// Requests may take the node's memory divided by this, and so may the input of simulations with a

@@ -1,6 +1,7 @@
 //! Turns a client's table into packed observations, or says exactly why not.
 
 mod decimals;
+mod decoder_memory;
 mod formats;
 mod isolation;
 mod packer;
@@ -14,6 +15,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratus_grid::{Grid, Margin, Origin, Schema};
 
+pub use decoder_memory::announce_allocation;
 pub use isolation::{Decoder, run_decoder};
 
 /// The most that a batch may take, both as sent and as packed rows.

@@ -21,14 +21,18 @@ impl Ledger {
     }
 
     /// An error if the smallest member has no memory for a simulation that changes from `old` to
-    /// `new`. Unlike a quota, this exempts nobody, and counts nothing that a run has yet to add.
+    /// `new`. Unlike a quota, this exempts nobody. Of what runs will add, it counts only readings.
     pub(crate) fn check_memory_for_metadata(
         &self,
         old: Option<&Simulation>,
         new: &Simulation,
     ) -> Result<(), Error> {
-        let memory = |sim: &Simulation| memory_of(sim.present_ledger_bytes(1), 1);
-        let wanted = (self.memory_bytes() + memory(new)).saturating_sub(old.map_or(0, memory));
+        let coming = |sim: &Simulation| {
+            sim.kept_reading_bytes(u64::MAX).saturating_sub(sim.unsealed_reading_bytes() as u64)
+        };
+        let memory = |sim: &Simulation| memory_of(sim.present_ledger_bytes(1) + coming(sim), 1);
+        let held = self.memory_bytes() + memory_of(self.simulations.values().map(coming).sum(), 0);
+        let wanted = (held + memory(new)).saturating_sub(old.map_or(0, memory));
         let most = self.max_ledger_bytes().saturating_mul(LEDGER_COPIES);
         if wanted <= most {
             return Ok(());

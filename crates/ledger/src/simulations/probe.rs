@@ -12,6 +12,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratus_grid::{Cell, Cells, Dtype, Grid, Region};
 
+use crate::data::settings::{SEAL_COMMITS, SEAL_READING_BYTES};
 use crate::{Definition, Error, Fields, Iteration, Ledger, SimId, Simulation};
 
 const MAX_PROBES: usize = 64;
@@ -19,6 +20,8 @@ const MAX_PROBES: usize = 64;
 const MAX_READINGS: usize = 1 << 15;
 /// A run opens no new iteration while this many bytes of readings are not sealed.
 const MAX_UNSEALED_BYTES: usize = 8 << 20;
+/// A reading has up to eight samples. Each is in memory with its place, in a report and at the leader.
+const SAMPLE_BYTES_PER_READING: usize = 8 * 64;
 /// A reading is a little-endian float64.
 pub const READING_BYTES: usize = 8;
 
@@ -161,6 +164,16 @@ impl Simulation {
     /// The size of the readings that a new commit has.
     pub fn reading_bytes(&self) -> usize {
         self.recorders.last().map_or(0, |last| last.readings.end * READING_BYTES)
+    }
+
+    /// The memory that the samples of one open iteration take.
+    pub fn sample_bytes(&self) -> u64 {
+        (self.reading_bytes() / READING_BYTES * SAMPLE_BYTES_PER_READING) as u64
+    }
+
+    /// The size of the readings of this many `commits`, or of as many as are kept before sealing.
+    pub(crate) fn kept_reading_bytes(&self, commits: u64) -> u64 {
+        (commits.min(SEAL_COMMITS) as usize * self.reading_bytes()).min(SEAL_READING_BYTES) as u64
     }
 
     /// At most how many bytes of readings are in the ledger.

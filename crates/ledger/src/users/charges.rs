@@ -5,7 +5,6 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::data::disk_space::{MAX_COPIES, PAGE_BYTES, RUN_STATES};
-use crate::data::settings::{SEAL_COMMITS, SEAL_READING_BYTES};
 use crate::{ANCHOR_INTERVAL, Definition, Format, Iteration, ParcelRef, Resource, Simulation};
 
 /// A failure's message quotes the model's source, so it is cut to this size, which quotas reserve.
@@ -180,8 +179,7 @@ impl Simulation {
     fn retained_usage(&self, until: Iteration, retention: u64) -> [(Resource, u64); 2] {
         let commits = self.retained_commits(until, retention);
         let record_bytes = commits.saturating_mul(self.ledger_bytes_per_commit());
-        let unsealed = (until - self.base.iteration).min(SEAL_COMMITS) as usize;
-        let reading_bytes = (unsealed * self.reading_bytes()).min(SEAL_READING_BYTES) as u64;
+        let reading_bytes = self.kept_reading_bytes(until - self.base.iteration);
         let mut usage = self.checkpoint_usage(self.added_checkpoints(until, retention));
         usage[0].1 = sum([usage[0].1, record_bytes, reading_bytes]);
         usage

@@ -60,6 +60,7 @@ pub(super) struct Workspace {
     owner: (i64, Account),
     reservation: Reservation,
     is_exempt: bool,
+    is_helper: bool,
 }
 
 impl JobMemory {
@@ -73,6 +74,7 @@ impl JobMemory {
             owner,
             reservation: self.pool.reservation(of),
             is_exempt: true,
+            is_helper: of == MemoryUse::Helpers,
         }
     }
 
@@ -122,7 +124,10 @@ impl Workspace {
         outcome?;
         // New states arrive while a step runs, so it can be crowded out without growing.
         let is_large = bytes > small_step_bytes(memory.pool.limit_bytes());
-        let crowded_bytes = || is_large.then(|| memory.pool.crowded_bytes()).flatten();
+        let compiler_bytes =
+            if self.is_helper && memory.pool.needs_loan(bytes) { bytes } else { 0 };
+        let crowded_bytes =
+            || is_large.then(|| memory.pool.crowded_bytes(compiler_bytes)).flatten();
         if crowded_bytes().is_some() {
             // Idle simulations may hold some of that memory.
             memory.pool.make_eviction_due();

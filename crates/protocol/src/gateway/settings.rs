@@ -19,8 +19,6 @@ pub const MAX_PAGE_READING_BYTES: usize = 4 << 20;
 
 // Used by `ingest.rs`.
 
-/// A batch that can be sorted in this much memory never waits for runs, however small the node.
-pub const MIN_WAITING_BATCH_BYTES: u64 = 16 << 20;
 /// A parcel takes no more batches once it has this size. A larger batch gets a parcel of its own.
 pub const PARCEL_BYTES: usize = 1 << 20;
 /// The most batches in a parcel, which bounds the size of its command and of a lookup of ids.

@@ -83,7 +83,7 @@ impl Evictor {
         for (priority, since, sim) in idle {
             // An idle simulation makes room for the cache only if a busy one has its priority.
             let is_crowded = pool.total_bytes() > capacity - capacity / EVICTION_SLACK_DIVISOR;
-            let is_full = pool.available_bytes() == 0 || pool.crowded_bytes().is_some();
+            let is_full = pool.available_bytes() == 0 || pool.crowded_bytes(0).is_some();
             let is_in_the_way = is_full || has_refused_batch || is_crowded && foremost >= priority;
             if is_in_the_way || now >= since + IDLE_SIMULATION_TIMEOUT {
                 cx.observations.evict(ledger, sim);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stratus_protocol::{MemoryPool, MemoryUse};
+use stratus_protocol::MemoryPool;
 use tokio::time::{Instant, sleep};
 
 /// The headroom covers a smaller buffer until the caches have shrunk.
@@ -11,13 +11,8 @@ const MIN_AWAITED_BYTES: usize = 1 << 20;
 const TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_PERIOD: Duration = Duration::from_millis(1);
 
-/// What the bodies of all requests may take, and likewise those of all responses.
-pub(crate) fn body_share_bytes(memory: &MemoryPool) -> usize {
-    memory.max_bytes(MemoryUse::Http) as usize / 2
-}
-
 /// Waits until the caches have given way to a buffer of `bytes`, which has just been reserved.
-pub(crate) async fn await_eviction(pool: &MemoryPool, bytes: usize) {
+pub async fn await_eviction(pool: &MemoryPool, bytes: usize) {
     if bytes < MIN_AWAITED_BYTES || !pool.is_overfilled_by_cache() {
         return;
     }

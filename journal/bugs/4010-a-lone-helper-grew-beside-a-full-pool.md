@@ -1,0 +1,19 @@
+# 4010. A lone decoder, compiler or archive job grew beside a full pool (K44)
+
+Status: current
+
+**Who found it.** A review of the code.
+
+**How it showed.** Beside a run that filled nodes of 256 MiB, a model that is costly to compile took a node past its limit, and so did archiving a batch of 24 MB. Each depends on timing.
+
+**Cause.** The only reservation of each use was always granted, so that no use could stop another. The archive did not wait for the caches to shrink either.
+
+**Fix.** Beyond what the headroom covers, decoders and the archive take [a loan](../4000-requests-borrow-the-memory-of-runs.md), and runs yield to them as to a batch. A large compiler counts as a step, and is crowded out as one. If it checks a new model, runs yield to its next attempt.
+
+That alone left a node at 264 MiB, with a table that inflates to 120 MB: the decoder grew faster than it was measured. So its allocator now announces every 8 MiB, and waits until the node has made room (`http/src/batch/decoder_memory.rs`). Lowering the process's limit and trying again would have meant keeping the table.
+
+K44 also names responses to small reads, and to reads of an open iteration. Those still have no reservation at their holder. No overrun has been shown for them.
+
+**Test.** `tests/cluster/test_memory_beside_runs.py`.
+
+**Cost.** While a forecast leaves a node no room, that node does no such work for an ordinary simulation. A decoder waits for the node once for each 8 MiB that it allocates.

@@ -1,0 +1,94 @@
+"""Work that is too large for the headroom takes turns with a run that fills the nodes."""
+
+import contextlib
+import io
+import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from bench import costly_models
+from cluster.test_memory import as_arrow, batch, noise, resident_mib, send, sized, turbulent, zeros
+from cluster.test_memory_of_requests import WINDOW, adding, begun, require_peak
+from cluster.test_memory_of_transfers import BATCHES
+from cluster.test_memory_turns import start_endless_run
+from http_api.client import Client
+
+pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="it reads /proc")
+
+
+def final_status(cluster, node, *request):
+    """Repeats a request while its node is busy. With its helpers, the node must keep to 256 MiB."""
+    done = threading.Event()
+
+    def watch():
+        peak_mib = 0
+        while not done.wait(0.005):
+            peak_mib = max(peak_mib, resident_mib(node))
+        return peak_mib
+
+    with ThreadPoolExecutor(1) as thread:
+        peak_mib = thread.submit(watch)
+        try:
+            while (status := Client(node.url, cluster.token).send(*request).status) == 429:
+                time.sleep(0.2)
+        finally:
+            done.set()
+    assert peak_mib.result() <= 256
+    return status
+
+
+def test_a_lone_decoder_does_not_outgrow_what_a_run_leaves():
+    notes = pa.repeat(" " * 100_000, 40)
+    table = pa.table(dict.fromkeys("yxt", np.ones(40, "f4")) | {f"n{n}": notes for n in range(36)})
+    file, options = io.BytesIO(), pa.ipc.IpcWriteOptions(compression="zstd")
+    with pa.ipc.new_stream(file, table.schema, options=options) as writer:
+        writer.write_table(table)
+    with sized([256] * 3) as cluster:
+        cluster.simulation("forecast", adding, zeros(500))
+        large = start_endless_run(cluster, 6800)
+        for node in cluster.nodes:
+            large.wait(large.committed + 2)
+            assert final_status(cluster, node, "POST", f"{BATCHES}/a", file.getvalue()) == 200
+
+
+def test_a_lone_compiler_does_not_outgrow_what_a_run_leaves():
+    costly = {"shape": [8, 8], "model": costly_models.memory_to_compile()}
+    with sized([256] * 3) as cluster:
+        large = start_endless_run(cluster, 6800)
+        for node in cluster.nodes:
+            large.wait(large.committed + 2)
+            assert final_status(cluster, node, "PUT", "/v1/simulations/costly", costly) == 400
+
+
+def test_a_large_batch_is_archived_once_a_run_has_made_room(tmp_path):
+    with sized([256] * 3) as cluster:
+        sim = cluster.simulation("forecast", adding, zeros(500))
+        sim.observe(batch(2_000_000, 500))
+        sim.run(1)
+        large = start_endless_run(cluster, 6800)
+        cluster.archive.set(tmp_path)
+        while not any(tmp_path.rglob("*.parquet")):
+            time.sleep(0.1)
+        large.wait(large.committed + 2)
+        require_peak(cluster.nodes, 256)
+
+
+def test_batches_wait_where_a_run_and_a_window_have_taken_the_headroom():
+    with sized([128] * 2) as cluster, contextlib.ExitStack() as links:
+        cluster.simulation("idle", turbulent, noise(940, 4400))
+        cluster.simulation("forecast", adding, zeros(500))
+        start_endless_run(cluster, 3300)
+        links.enter_context(begun(links, cluster, "GET", WINDOW))
+        bodies = [as_arrow(pa.table(batch(rows, 500))) for rows in [1_300_000] * 4 + [400_000] * 8]
+
+        def post(number, body):
+            return send(cluster, "POST", f"{BATCHES}/{number}?at={100 * number + 1}", body)[0]
+
+        with ThreadPoolExecutor(4) as clients:
+            assert set(clients.map(post, range(12), bodies)) <= {200, 429}
+        require_peak(cluster.nodes[:1], 128)
