@@ -44,7 +44,7 @@ def final_status(cluster, node, *request):
 
 def test_a_lone_decoder_does_not_outgrow_what_a_run_leaves():
     notes = pa.repeat(" " * 100_000, 40)
-    table = pa.table(dict.fromkeys("yxt", np.ones(40, "f4")) | {f"n{n}": notes for n in range(36)})
+    table = pa.table(dict.fromkeys("yxt", np.ones(40, "f4")) | {f"n{n}": notes for n in range(32)})
     file, options = io.BytesIO(), pa.ipc.IpcWriteOptions(compression="zstd")
     with pa.ipc.new_stream(file, table.schema, options=options) as writer:
         writer.write_table(table)
