@@ -21,3 +21,12 @@ The worker claims an iteration's memory from its own tasks, before it starts the
 |---|---|---|
 | a run starts beside two slow readers | 131 MiB | 109 MiB |
 | an endless run, and a window of 32 MiB | 429 after 120 s | it is read after 5 s, at 111 MiB |
+
+**What failed.** At first any window that had waited for 5 s asked for a turn. Eighteen busy readers could so stop a run although each was being served. Now a window asks only if its queue has not moved.
+
+**The audit (K43, K63).** `--scenario memory --duration-s 80` kept every promise in seven runs of seven, with its limits unchanged, on builds from loans to [4013](bugs/4013-a-response-counted-only-its-last-part.md). The README allows no excess.
+
+| seed | peaks, of 128 MiB |
+|---|---|
+| 924720 | 120, 113, 115, 111 |
+| 310577, 884102, 551903 | 122, 114, 113 |

@@ -8,14 +8,14 @@
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
-use stratus_protocol::{Loan, MemoryPool, MemoryUse};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use stratus_protocol::{MemoryPool, MemoryUse};
+use tokio::sync::Semaphore;
 use tokio::task;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::caller::Caller;
 use crate::error::{Kind, Result};
-use crate::limiter::Permit;
+use crate::limiter::{Permit, Room};
 use crate::{Shared, UPLOAD_TIMEOUT};
 
 pub(crate) const MAX_WINDOW_BYTES: usize = 256 << 20;
@@ -51,13 +51,6 @@ pub(crate) struct Headroom {
     /// The tasks of the connections that have loans.
     borrowers: Mutex<Vec<Weak<task::Id>>>,
     held_up_since: Mutex<Option<Instant>>,
-}
-
-/// One request's part of the headroom, or its loan. It ends when this is dropped.
-#[derive(Default)]
-pub(crate) struct Room {
-    _turn: Option<OwnedSemaphorePermit>,
-    loan: Option<(Loan, Option<Arc<task::Id>>)>,
 }
 
 impl Headroom {

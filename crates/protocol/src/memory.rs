@@ -203,6 +203,11 @@ impl MemoryPool {
         }
     }
 
+    /// What the bodies of all HTTP requests may take, and likewise those of all responses.
+    pub fn max_body_bytes(&self) -> usize {
+        self.max_bytes(MemoryUse::Http) as usize / 2
+    }
+
     /// What one pass over a block's chain may take. It can pass the share of the loads, as far as
     /// the process itself leaves a headroom for that.
     pub fn max_pass_bytes(&self) -> u64 {
