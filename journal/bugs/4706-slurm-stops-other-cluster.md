@@ -1,6 +1,6 @@
 # 4706. One `stratus slurm start` that ends stops every other cluster in its allocation, which exits with 0
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the operator's tools.
 
@@ -12,3 +12,9 @@ Status: open
   The control, with the trial in another job on the same machines, passes. Slurm is a stand-in that numbers steps.
 - **Cause:** python/stratus/launch/slurm.py, `_signal_step` (line 200) signals every step of the job named `stratus-nodes`, and all launchers use that one `STEP_NAME`.
   Also `serve` (line 104) ignores the step's status when there is no command: a job whose step was killed (status 137) exits with 0 too (seen once, by killing `srun`).
+
+**Fix.** Each task prints its `SLURM_STEP_ID`, and the launcher signals that step alone. If a task's environment has no number, the step is the newest
+of that name when the task starts. A job with no command has its step's status if the step ends by itself.
+
+**Test.** `test_a_launcher_signals_only_the_step_of_its_own_tasks`, `test_a_job_whose_step_is_killed_fails`, and under a real Slurm
+`test_a_cluster_that_ends_stops_no_other_in_its_allocation`.

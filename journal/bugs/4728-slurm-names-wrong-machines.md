@@ -1,6 +1,6 @@
 # 4728. A Slurm job whose nodes never joined says that the cluster needs its empty folders, and not those with the data
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the operator's tools.
 
@@ -11,3 +11,8 @@ Status: open
   The control, on n1 and n2, passes. Slurm is a stand-in.
 - **Cause:** launch/deployment.py `has_others` is true when nobody answers and the record lists other machines. The nodes exit with 3 (`NotJoined`), and launch/slurm.py:127-132 names this job's own machines.
 - **Related:** with two of three earlier machines the next job does not start either, though `await_joining` says that "most of its earlier machines" suffice, advises a new cluster folder, and omits what `/v1/health` says.
+
+**Fix.** A node that has joined answers for the status. So a job that never had an answer takes the machines that it added out of the record, and names those that remain.
+The error after 300 s names the earlier machines that the job lacks, quotes the last refusal, and no longer advises a new cluster folder.
+
+**Test.** `test_a_job_that_never_joined_names_the_machines_with_the_data`.

@@ -1,10 +1,14 @@
 """What jobs leave to each other in the cluster folder. These need neither Slurm nor Ray."""
 
+import os
 import socket
+import subprocess
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
+from unittest.mock import MagicMock
 
 import pytest
 
@@ -237,6 +241,65 @@ def test_a_job_that_cannot_hand_over_fails_and_names_its_machines(submit):
     said = []
     assert not leave_under_slurm(first, said.append)
     assert "m1, m2, m3" in said[-1]
+
+
+@pytest.mark.usefixtures("direct_signals")
+def test_a_job_that_never_joined_names_the_machines_with_the_data(submit, monkeypatch):
+    running(submit, 1, 2).stop()
+    ask = Deployment._status
+    monkeypatch.setattr(Deployment, "_status", lambda self, timeout_s: ask(self, 0.5))
+    job, said = submit(3, 4), []
+    job.start()
+    assert not leave_under_slurm(job, said.append)
+    assert "scratch folders of m1, m2. Keep" in said[-1]
+    assert "Handing over" not in said[0]
+    monkeypatch.setattr(deployment, "JOIN_TIMEOUT_S", 0)
+    with pytest.raises(stratus.LaunchError, match=r"its earlier machines m2\."):
+        submit(1, 5).join()
+
+
+def test_a_launcher_signals_only_the_step_of_its_own_tasks(tmp_path):
+    commands = {
+        "scontrol": "echo NodeName=m1 NodeAddr=127.0.9.1",
+        "squeue": 'case "$*" in *--steps*) printf "7.%s stratus-nodes\\n" 0 1 2;; esac',
+        "scancel": 'echo "$2" >> signalled; [ "$2" != 7.1 ] || kill -INT "$(cat task)"',
+        "srun": 'echo $$ > task; while [ "${1#--}" != "$1" ]; do shift; done\n'
+        'SLURMD_NODENAME=m1 SLURM_STEP_ID=1 exec "$@"',
+    }
+    for name, text in commands.items():
+        (tmp_path / name).write_text(f"#!/bin/sh\n{text}\n")
+        (tmp_path / name).chmod(0o755)
+    job = {"SLURM_JOB_ID": "7", "SLURM_JOB_NODELIST": "m1", "SLURM_JOB_NUM_NODES": "1"}
+    how = {"env": os.environ | job | {"PATH": f"{tmp_path}:{os.environ['PATH']}"}, "cwd": tmp_path}
+    start = [sys.executable, "-m", "stratus", "slurm", "start", "--cluster", "cluster"]
+    start += ["--scratch", tmp_path / "disks", "--port", str(ports.claim(tmp_path, 2, ())[0])]
+    subprocess.run([*start, "--", "true"], check=True, **how)
+    assert set((tmp_path / "signalled").read_text().split()) == {"7.1"}
+
+
+def test_a_job_whose_step_is_killed_fails(monkeypatch):
+    monkeypatch.setenv("SLURM_JOB_ID", "7")
+    monkeypatch.setattr(slurm, "_slurm_ips", lambda: {"m1": "127.0.9.1"})
+    monkeypatch.setattr(slurm, "_job_field", lambda *_: "")
+    monkeypatch.setattr(slurm, "_srun", lambda _: ["sh", "-c", "kill -KILL $$"])
+    monkeypatch.setattr(slurm.signal, "signal", lambda *_: None)
+    joined = MagicMock(**{"enrol.return_value": None})
+    assert slurm.serve(joined, [], scratch="", port=1, interface=None, drain_s=1, say=print) == 137
+
+
+@pytest.mark.parametrize(
+    ("address", "pattern", "rack"),
+    [
+        ("m1", "node", ""),
+        ("top.leaf1.m1", "switch.switch.node", "leaf1"),
+        ("leaf1.ib.m1", "switch.node", "leaf1.ib"),
+        ("top.leaf2.ib.m1", "switch.switch.node", "top.leaf2.ib"),
+    ],
+)
+def test_each_leaf_switch_is_a_rack_of_its_own(address, pattern, rack, monkeypatch):
+    monkeypatch.setenv("SLURM_TOPOLOGY_ADDR", address)
+    monkeypatch.setenv("SLURM_TOPOLOGY_ADDR_PATTERN", pattern)
+    assert slurm._rack("m1") == rack
 
 
 @pytest.mark.parametrize("scratch", ["$UNSET_DISK", "${EMPTY_DISK}/stratus"])

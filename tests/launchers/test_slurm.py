@@ -180,6 +180,15 @@ def test_the_task_that_has_its_arrays_id_stops_only_its_own_nodes(slurm, tmp_pat
     assert cycle.machines(clusters["1"], "up") == survivors.keys()
 
 
+def test_a_cluster_that_ends_stops_no_other_in_its_allocation(slurm, tmp_path):
+    start = f"{sys.executable} -m stratus slurm start --scratch {tmp_path}/disks --cluster"
+    trial = f"{start} {tmp_path}/trial --port {ports.claim(tmp_path, 2, ())[0]} -- true"
+    both = f"sh -c '{trial} && {sys.executable} -m stratus token create ada'"
+    script = f"#!/bin/sh\nexec {start} {tmp_path}/forecast --port {slurm.port} -- {both}\n"
+    job = slurm.run("sbatch", "--parsable", "--nodes=2", f"--output={tmp_path}/log", input=script)
+    assert slurm.await_end(job) == "COMPLETED"
+
+
 def test_a_job_ends_with_its_command_whatever_the_users_default_options(slurm, tmp_path):
     folder = tmp_path / "cluster"
     defaults = "SQUEUE_PARTITION=debug,SQUEUE_USERS=nobody,SQUEUE_STATES=PD,SCANCEL_PARTITION=debug"

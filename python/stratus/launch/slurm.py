@@ -25,6 +25,8 @@ from stratus.launch.deployment import Deployment, resolve
 from stratus.launch.supervisor import Supervisor
 
 STEP_NAME = "stratus-nodes"
+#: Each task prints this first, and then its step's number.
+STEP_REPORT = b"stratus task of step "
 ASK_TIME_LEFT_EVERY_S = 30.0
 SIGNAL_EVERY_S = 10.0
 #: Variables that hold a user's default options, which filter and reformat what commands report.
@@ -76,7 +78,13 @@ def serve(
     ips = _interface_ips(interface) if interface else _slurm_ips()
     founder = deployment.enrol(ips, port, racks)
     task = ["slurm", "task", str(deployment.folder.path), scratch, founder or ""]
-    step = subprocess.Popen([*_srun(STEP_NAME), *_stratus(), *task], stdin=subprocess.DEVNULL)
+    output, task_output = os.pipe()
+    step = subprocess.Popen(
+        [*_srun(STEP_NAME), *_stratus(), *task], stdin=subprocess.DEVNULL, stdout=task_output
+    )
+    os.close(task_output)
+    step_id = _StepId(job)
+    threading.Thread(target=step_id.read_from, args=[output], daemon=True).start()
     ending = threading.Event()
     for number in signal.SIGTERM, signal.SIGINT:
         signal.signal(number, lambda *_: ending.set())
@@ -93,42 +101,76 @@ def serve(
             cluster = {"STRATUS_CLUSTER": str(deployment.folder.path)}
             work = subprocess.Popen(command, env=os.environ | cluster)
         _stay(job, drain_s, lambda: ending.is_set() or (work or step).poll() is not None)
+        step_status = 0 if ending.is_set() else step.poll() or 0
     finally:
         # Also after a failure: the nodes that did join may hold data and votes.
         try:
-            has_left = _leave(deployment, ips, job, step, say)
+            has_left = _leave(deployment, ips, step_id, step, say)
         finally:
             for process in step, work:
                 if process is not None and process.poll() is None:
                     process.terminate()
-    status = work.wait() if work else 0
+    status = work.wait() if work else step_status
     return (status if status >= 0 else 128 - status) or (0 if has_left else binary.NOT_DRAINED)
+
+
+class _StepId:
+    """Which step of the job has this launcher's nodes. Other clusters' steps have the same name."""
+
+    def __init__(self, job: str) -> None:
+        array, task = (os.environ.get(f"SLURM_ARRAY_{it}_ID") for it in ("JOB", "TASK"))
+        # One task of a job array has the id of the array, which would mean every task.
+        self.job = f"{array}_{task}" if array == job else job
+        #: Unknown until a task has started.
+        self.number: int | None = None
+
+    def read_from(self, descriptor: int) -> None:
+        """Takes the number from the tasks' output, and passes the rest of the output on."""
+        with os.fdopen(descriptor, "rb") as lines:
+            for line in lines:
+                if not (report := re.search(STEP_REPORT + rb"(\d*)", line)):
+                    with contextlib.suppress(OSError):
+                        os.write(1, line)
+                elif self.number is None:
+                    self.number = int(report[1]) if report[1] else self._newest()
+
+    def _newest(self) -> int | None:
+        """The step that has just started, for a task whose environment does not name it."""
+        steps = _run("squeue", "-h", "--steps", "-j", self.job, "-o", "%i %j").stdout
+        numbers = re.findall(rf"^\S+\.(\d+) {STEP_NAME}$", steps, re.MULTILINE)
+        return max(map(int, numbers), default=None)
 
 
 def _leave(
     deployment: Deployment,
     machines: Collection[str],
-    job: str,
+    step_id: _StepId,
     step: subprocess.Popen[bytes],
     say: Callable[[str], None],
 ) -> bool:
     """Ends the nodes. Returns false if they were to hand over, and the cluster still needs them."""
     with deployment.turn_to_leave():
         drain = step.poll() is None and deployment.has_others(machines)
-        say("Handing over to the other nodes." if drain else "Stopping. The data stays on disk.")
+        if drain and deployment.has_answered:
+            say("Handing over to the other nodes.")
+        else:
+            say("Stopping. The data stays on disk.")
         # A step that is still starting misses a signal.
         while step.poll() is None:
-            _signal_step(job, "TERM" if drain else "INT")
+            _signal_step(step_id, "TERM" if drain else "INT")
             with contextlib.suppress(subprocess.TimeoutExpired):
                 step.wait(SIGNAL_EVERY_S)
     deployment.leave(machines)
     # The step has the highest status of its tasks, which may be that of a machine lost long ago.
     status = step.poll()
     if drain and status and (status == binary.NOT_DRAINED or not deployment.has_leader()):
+        if deployment.has_answered:
+            why = "could not hand over: that needs two other machines with room for the data"
+        else:
+            why, machines = "did not join", deployment.machines()
         say(
-            "The nodes could not hand over: that needs two other machines with room for the data. "
-            f"The cluster still needs the scratch folders of {', '.join(sorted(machines))}. Keep "
-            "them, and submit a job on those machines."
+            f"The nodes {why}. The cluster still needs the scratch folders of "
+            f"{', '.join(sorted(machines))}. Keep them, and submit a job on those machines."
         )
         return False
     return True
@@ -136,6 +178,7 @@ def _leave(
 
 def supervise(deployment: Deployment, scratch: str, founder: str) -> int:
     """Runs this machine's node, as one task of the job step."""
+    os.write(1, STEP_REPORT + os.environb.get(b"SLURM_STEP_ID", b"") + b"\n")
     machine = os.environ["SLURMD_NODENAME"]
     scratch = _expanded(scratch, machine)
     if machine != founder:
@@ -162,7 +205,9 @@ def _rack(machine: str) -> str:
     """This task's leaf switch or block, or nothing if Slurm has no topology."""
     # The address is like `spine.leaf.machine`.
     above = os.environ.get("SLURM_TOPOLOGY_ADDR", "").rpartition(f".{machine}")[0]
-    return above.rpartition(".")[2]
+    levels = os.environ.get("SLURM_TOPOLOGY_ADDR_PATTERN", "").count(".")
+    # If names have dots of their own, nothing shows where the leaf's begins.
+    return above.rpartition(".")[2] if above.count(".") < levels else above.lstrip(".")
 
 
 def interface_ip(interface: str) -> str:
@@ -197,13 +242,10 @@ def _time_left_s(job: str) -> float | None:
     return ((days * 24 + hours) * 60 + minutes) * 60 + seconds
 
 
-def _signal_step(job: str, name: str) -> None:
-    # A step is listed as `700.0`, or as `700_3.0` in a task of a job array.
-    listed_as = _job_field(job, "%i") or job
-    steps = _run("squeue", "-h", "--steps", "-j", listed_as, "-o", "%i %j").stdout
-    for step in re.findall(rf"^({re.escape(listed_as)}\.\d+) {STEP_NAME}$", steps, re.MULTILINE):
+def _signal_step(step: _StepId, name: str) -> None:
+    if step.number is not None:
         # `scancel` fails if Slurm is already ending the step, which is harmless.
-        _run("scancel", f"--signal={name}", step)
+        _run("scancel", f"--signal={name}", f"{step.job}.{step.number}")
 
 
 def _job_field(job: str, field: str) -> str:
@@ -229,7 +271,7 @@ def _srun(name: str) -> list[str]:
         "srun",
         f"--job-name={name}",
         *(f"--nodes={machines}", f"--ntasks={machines}", "--ntasks-per-node=1"),
-        *("--overlap", "--whole", "--cpu-bind=none", "--mpi=none"),
+        *("--overlap", "--whole", "--cpu-bind=none", "--mpi=none", "--output=all"),
         # One machine's loss must not end the other tasks.
         *("--no-kill", "--kill-on-bad-exit=0", "--wait=0"),
     ]
