@@ -10,6 +10,8 @@ import xarray as xr
 
 import stratus
 from cluster.cases import nudging
+from stratus.client import credential
+from stratus.client.credential import Credential
 
 LOAD = "import pickle, sys; print(float(pickle.load(sys.stdin.buffer).t.sum()))"
 
@@ -43,3 +45,25 @@ def test_a_token_from_a_file_is_copied_nowhere(cluster, name, tmp_path, monkeypa
     assert cluster.token.encode() not in pickle.dumps((cluster, state))
     assert "24.0" in load(pickle.dumps(state))
     assert not list(tmp_path.iterdir())
+
+
+def test_pickling_leaves_no_token_on_disk(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
+    saved = pickle.dumps(Credential.of("stratus_pickled"))
+    files = [path for path in tmp_path.rglob("*") if path.is_file()]
+    assert not any("stratus_pickled" in path.read_text() for path in files)
+    monkeypatch.setattr(credential, "_known", {})
+    with pytest.raises(stratus.AccessError):
+        _ = Credential(files[0].name, None).secret
+    assert pickle.loads(saved).secret == "stratus_pickled"
+
+
+@pytest.mark.parametrize("text", ['{"secret": "stratus_pickled"}', '{"encrypted": "00"}', ""])
+def test_pickling_replaces_a_plain_or_damaged_file(text, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
+    pickle.dumps(Credential.of("stratus_pickled"))
+    (file,) = tmp_path.glob("stratus/tokens/*")
+    encrypted = file.read_text()
+    file.write_text(text)
+    pickle.dumps(Credential.of("stratus_pickled"))
+    assert file.read_text() == encrypted

@@ -18,11 +18,12 @@ class Credential:
     """A reference to a token: a hash that no node accepts, and the token's file, if it has one.
 
     Another process looks for the token in `$STRATUS_TOKEN`, in that file, and in the account's
-    private state folder, where pickling leaves a token that came from no file.
+    private state folder. There pickling leaves a token that came from no file, encrypted with a
+    key that only the pickle has. So neither the file nor the pickle gives the token alone.
     """
 
-    def __init__(self, reference: str, file: Path | None) -> None:
-        self._reference, self._file = reference, file
+    def __init__(self, reference: str, file: Path | None, key: bytes = b"") -> None:
+        self._reference, self._file, self._key = reference, file, key
 
     @classmethod
     def of(cls, token: str | Path | None) -> Self:
@@ -35,7 +36,10 @@ class Credential:
             )
         reference = hashlib.sha256(f"reference {secret}".encode()).hexdigest()
         _known[reference] = secret
-        return cls(reference, token.absolute() if isinstance(token, Path) else None)
+        if isinstance(token, Path):
+            return cls(reference, token.absolute())
+        # All processes derive the same key, so a token has one file, and a key has one message.
+        return cls(reference, None, hashlib.sha256(f"key {secret}".encode()).digest())
 
     @property
     def secret(self) -> str:
@@ -52,12 +56,12 @@ class Credential:
         return _known[self._reference]
 
     def __reduce__(self) -> tuple[Any, ...]:
-        if self._file is None and self._reference in _known and not self._kept_secret():
+        if self._key and self._reference in _known and self._kept_secret() != self.secret:
             # Without a home folder, the other process needs $STRATUS_TOKEN, and says so.
             with contextlib.suppress(OSError, Error):
                 make_private(self._kept().parent)
-                write_json(self._kept(), {"secret": self.secret})
-        return Credential, (self._reference, self._file)
+                write_json(self._kept(), {"encrypted": self._cipher(self.secret.encode()).hex()})
+        return Credential, (self._reference, self._file, self._key)
 
     def __deepcopy__(self, _: object) -> Self:
         return self
@@ -67,9 +71,15 @@ class Credential:
 
     def _kept_secret(self) -> str | None:
         try:
-            return json.loads(self._kept().read_text())["secret"]
-        except OSError:
+            encrypted = bytes.fromhex(json.loads(self._kept().read_text())["encrypted"])
+            return self._cipher(encrypted).decode()
+        except (OSError, KeyError, ValueError):
             return None
+
+    def _cipher(self, text: bytes) -> bytes:
+        """Encrypts or decrypts, with SHAKE256 as a stream cipher. The reference detects damage."""
+        stream = hashlib.shake_256(self._key).digest(len(text))
+        return bytes(a ^ b for a, b in zip(text, stream, strict=True))
 
 
 class Authorization(dict[str, str]):
