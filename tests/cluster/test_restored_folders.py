@@ -63,6 +63,21 @@ def test_no_node_starts_on_a_restore_that_did_not_finish(tmp_path):
             node.start()
 
 
+def test_no_node_starts_on_a_restore_that_made_only_its_first_file(tmp_path):
+    with stratus.LocalCluster(2, threads=1) as cluster:
+        (node := cluster.nodes[0]).stop()
+        backup = shutil.move(node.dir, tmp_path / "backup")
+        assert restore(node, backup).returncode == 0
+        later_files = list(node.dir.iterdir())
+        node.wipe()
+        (backup / "unreadable").symlink_to("missing")
+        assert restore(node, backup).returncode
+        for file in later_files:
+            file.unlink(missing_ok=True)
+        with pytest.raises(stratus.LaunchError, match="unfinished restore"):
+            node.start()
+
+
 def move_vote(cluster, source, target):
     source.kill()
     eventually(lambda: target in voting(cluster) and len(voting(cluster)) == 3)

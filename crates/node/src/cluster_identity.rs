@@ -43,6 +43,8 @@ use stratus_rpc::{Lane, Link, LinkError, Payload, Responder};
 use crate::epoch_file::EpochFile;
 
 const FILE_PREFIX: &str = "cluster-";
+/// The id that marks a folder while it is being restored. No node opens such a folder.
+pub(crate) const UNFINISHED: NonZeroU64 = NonZeroU64::MAX;
 const FORMER_PREFIX: &str = "rescued-from-";
 const SUPERSEDED_PREFIX: &str = "superseded-";
 /// How often a conflict is logged while it lasts, and for how long it is reported after it ends.
@@ -89,8 +91,12 @@ struct Shared {
 impl ClusterIdentity {
     pub fn load(dir: &Path, epochs: Arc<EpochFile>, formed: Vec<NonZeroU64>) -> io::Result<Self> {
         let id = OnceLock::new();
-        if cluster_ids(dir)?.into_iter().any(|found| id.set(found).is_err()) {
-            let why = format!("{} holds the files of two clusters", dir.display());
+        if cluster_ids(dir)?.into_iter().any(|found| found == UNFINISHED || id.set(found).is_err())
+        {
+            let why = format!(
+                "{} holds an unfinished restore, or the files of two clusters",
+                dir.display()
+            );
             return Err(io::Error::other(why + ": give the node one folder's files, or none"));
         }
         let (saving, conflict, has_gone_on_alone, is_old_founder) = Default::default();

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use twox_hash::XxHash3_64;
 
-use crate::cluster_identity::{cluster_ids, id_file};
+use crate::cluster_identity::{UNFINISHED, cluster_ids, id_file};
 
 /// Copies `backup` into the empty folder `dir`, with the cluster id that belongs to `name`.
 ///
@@ -27,10 +27,10 @@ pub fn restore(backup: &Path, dir: &Path, name: &str) -> io::Result<()> {
     if !files_in(dir)?.is_empty() {
         return refuse(dir, "is not empty. Stop its node, and move its files away or delete them");
     }
-    // Until the copy is whole the folder has two ids, and no node opens it.
     let new_id = NonZeroU64::MIN | XxHash3_64::oneshot(name.as_bytes());
-    let unfinished = id_file(dir, NonZeroU64::MIN | !new_id.get());
+    let unfinished = id_file(dir, UNFINISHED);
     File::create(&unfinished)?;
+    File::open(dir)?.sync_all()?;
     File::create(id_file(dir, new_id))?.sync_all()?;
     File::open(dir)?.sync_all()?;
     for source in files_in(backup)?.into_iter().filter(|it| *it != id_file(backup, old_id)) {
