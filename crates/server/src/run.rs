@@ -84,7 +84,7 @@ pub fn exit_code(error: &anyhow::Error) -> ExitCode {
     let is_undrained = error.is::<NotJoined>()
         || matches!(
             error.downcast_ref(),
-            Some(Quit::CannotDrain | Quit::NoRoom { .. } | Quit::NoLeader)
+            Some(Quit::CannotDrain | Quit::NoRoom { .. } | Quit::NoLeader | Quit::TooManyDown)
         );
     if is_undrained { NOT_DRAINED.into() } else { ExitCode::FAILURE }
 }
@@ -202,5 +202,15 @@ impl Signals {
             tracing::info!("draining; SIGINT stops the node at once");
             handle.drain();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_drain_beside_too_many_down_machines_is_no_crash() {
+        assert_eq!(exit_code(&Quit::TooManyDown.into()), NOT_DRAINED.into());
     }
 }
