@@ -70,6 +70,13 @@ def test_a_cycle_that_does_not_end(forecast, prometheus):
     prometheus.await_alert("StratusCycleLate")
 
 
+def test_a_deleted_forecast(forecast, prometheus):
+    eventually(lambda: prometheus.query("stratus:forecast_until"))
+    forecast.delete()
+    eventually(lambda: not prometheus.query("stratus:forecast_until"))
+    prometheus.await_alert("StratusCyclesStopped")
+
+
 def test_a_failed_forecast(forecast, prometheus):
     forecast.observe(CASE.batch(0) | {"t": np.full(400, 1e30)})
     with pytest.raises(stratus.ModelError):
