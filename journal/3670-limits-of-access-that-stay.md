@@ -1,6 +1,6 @@
 # 3670. Limits of access that stay
 
-Status: current
+Status: superseded by [4610](4610-what-access-does-not-promise.md)
 
 SECURITY.md lists several limits. The table decoder is now [confined](bugs/3657-the-table-decoder-could-read-the-clusters-secrets.md).
 The others were judged by reading, and no fix was built for them.

@@ -82,6 +82,9 @@ function show() {
   $("empty").textContent = location.hash
     ? "The simulation of this link is gone, or this token may not read it."
     : "There is no simulation that this token may read.";
+  if (latest.withholds_simulations) {
+    $("empty").textContent = "Simulations are hidden until a leader confirms this token.";
+  }
   document.querySelectorAll(".of-simulation").forEach((card) => (card.hidden = !sim));
   showEvents(latest);
   if (sim?.identity !== shownIdentity) forgetSimulation();

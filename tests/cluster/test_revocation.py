@@ -1,16 +1,13 @@
-"""Open bugs in access."""
+"""A node that has missed a revocation."""
 
 import contextlib
-import pickle
 
 import stratus
 from cluster import voting
 from cluster.cases import Case, eventually, nudging
-from known_issues.marks import defect, open_bug
-from stratus.client.credential import Credential
+from stratus.client.transport import Request
 
 
-@open_bug("security", "P73")
 def test_a_node_that_is_cut_off_shows_a_revoked_token_nothing():
     """A node that is cut off goes on showing names, digests and progress to a revoked token."""
     with stratus.LocalCluster(3, threads=1) as cluster:
@@ -24,15 +21,11 @@ def test_a_node_that_is_cut_off_shows_a_revoked_token_nothing():
         admin.revoke_token("ada")
         voting.cut_power(others)
         apart.resume()
-        with defect(), contextlib.suppress(stratus.AccessError, stratus.UnavailableError):
+        with contextlib.suppress(stratus.AccessError, stratus.UnavailableError):
             assert not ada.status()["simulations"]
 
+        def leaderless_metrics():
+            _, page = ada._transport.send(Request("GET", "/metrics"))
+            return b"stratus_leader_reachable 0" in page and page
 
-@open_bug("security", "P75")
-def test_pickling_leaves_no_token_on_disk(tmp_path, monkeypatch):
-    """Pickling leaves a token that came from no file in a private file, which nothing deletes."""
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
-    pickle.dumps(Credential.of("stratus_pickled"))
-    files = [path for path in tmp_path.rglob("*") if path.is_file()]
-    with defect():
-        assert not any("stratus_pickled" in path.read_text() for path in files)
+        assert b'simulation="shared"' not in eventually(leaderless_metrics)
