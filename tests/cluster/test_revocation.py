@@ -2,14 +2,17 @@
 
 import contextlib
 
+import pytest
+
 import stratus
 from cluster import voting
 from cluster.cases import Case, eventually, nudging
 from stratus.client.transport import Request
 
 
-def test_a_node_that_is_cut_off_shows_a_revoked_token_nothing():
-    """A node that is cut off goes on showing names, digests and progress to a revoked token."""
+@pytest.fixture
+def ada():
+    """A client of a node that is cut off, and has not heard that her token was revoked."""
     with stratus.LocalCluster(3, threads=1) as cluster:
         *others, apart = cluster.nodes
         cluster.simulation("shared", nudging(), Case().initial, readers=["ada"])
@@ -21,11 +24,15 @@ def test_a_node_that_is_cut_off_shows_a_revoked_token_nothing():
         admin.revoke_token("ada")
         voting.cut_power(others)
         apart.resume()
-        with contextlib.suppress(stratus.AccessError, stratus.UnavailableError):
-            assert not ada.status()["simulations"]
+        yield ada
 
-        def leaderless_metrics():
-            _, page = ada._transport.send(Request("GET", "/metrics"))
-            return b"stratus_leader_reachable 0" in page and page
 
-        assert b'simulation="shared"' not in eventually(leaderless_metrics)
+def test_a_node_that_is_cut_off_shows_a_revoked_token_no_simulation(ada):
+    with contextlib.suppress(stratus.AccessError, stratus.UnavailableError):
+        assert not ada.status()["simulations"]
+
+    def leaderless_metrics():
+        _, page = ada._transport.send(Request("GET", "/metrics"))
+        return b"stratus_leader_reachable 0" in page and page
+
+    assert b'simulation="shared"' not in eventually(leaderless_metrics)
