@@ -77,7 +77,7 @@ fn a_rule_that_was_met_gives_the_same_commit_until_there_is_new_input() {
 fn a_rule_that_is_asked_for_again_during_its_run_takes_in_a_new_batch() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 3, |_| {});
-        scene.world.set_times(5 * SECOND, SECOND / 1_000_000);
+        scene.world.set_times(SECOND / 1_000, SECOND / 20);
         scene.observe("first");
         let rule = StopRule { statistic: 0, below: f64::MAX };
         let request = Request::RunWithStop { sim: scene.sim, until: UNTIL, rule };
