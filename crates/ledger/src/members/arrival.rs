@@ -7,7 +7,7 @@
 
 use super::possible_racks::Outlook;
 use super::replicas::Kept;
-use crate::{Cause, Format, Join, Ledger, Member, NodeHealth};
+use crate::{Balance, Cause, Format, Join, Ledger, Member, NodeHealth};
 
 impl Ledger {
     /// Whether `join` brings a machine or a label that the stored data may not suit yet.
@@ -18,8 +18,8 @@ impl Ledger {
             && self.members.iter().filter(is_alike).all(|it| it.is_joining)
     }
 
-    /// Whether the data has the copies that the joining machines call for, as far as any disk can take
-    /// them. This may visit every value.
+    /// Whether the data has the copies that the joining machines call for, as far as they fit where
+    /// repair puts them. This visits every value.
     pub fn copies_suit_joiners(&self) -> bool {
         let can_take = |it: &Member| {
             it.is_staying() && !it.is_faulty && it.health != NodeHealth::Degraded(Cause::Disk)
@@ -37,7 +37,11 @@ impl Ledger {
                 && excused.as_ref().is_some_and(|by| !by.contains(&it.name))
         };
         let can_be_copied = |it: &Kept| it.wanted > 1 && !it.holders.is_empty();
-        !(self.kept_on_reachable_nodes().filter(can_be_copied))
-            .any(|it| (awaits_a_rack(&it) || awaits_a_copy(&it)) && self.holds_up_changes(it.name))
+        let awaited = (self.kept_on_reachable_nodes().filter(can_be_copied)).filter(|it| {
+            (awaits_a_rack(it) || awaits_a_copy(it)) && self.holds_up_changes(it.name)
+        });
+        let (balance, repairers) = (Balance::of(self), self.repairers());
+        (awaited.filter_map(|it| self.need(it)))
+            .all(|need| repairers(&need).iter().any(|&node| balance.lacks_room(node, need.name)))
     }
 }

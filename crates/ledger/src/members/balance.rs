@@ -10,6 +10,7 @@ use stratus_planner::NodeId;
 
 use crate::data::disk_space::{MAX_COPIES, PAGE_BYTES};
 use crate::data::retention::chain_iterations;
+use crate::data::settings::SLACK_DIVISOR;
 use crate::{BlockId, Holders, Ledger, Name, StateId};
 
 /// A copy moves only from a disk of which durable copies take more than this part.
@@ -51,6 +52,13 @@ impl<'a> Balance<'a> {
         let Some(fullest) = self.giver(name, &holders) else { return false };
         self.take_from(fullest, self.ledger.copy_bytes(name));
         fullest == node
+    }
+
+    /// Whether a copy of a value would take `node` into the slack of its disk, or beyond.
+    pub(super) fn lacks_room(&self, node: NodeId, name: Name) -> bool {
+        let disk_bytes = self.ledger.member(node).disk_bytes;
+        let held = self.bytes.get(&node).copied().unwrap_or(0);
+        held + self.ledger.copy_bytes(name) > disk_bytes - disk_bytes / SLACK_DIVISOR
     }
 
     fn plan_move(&mut self, name: Name, holders: &Holders) -> Option<NodeId> {

@@ -95,3 +95,16 @@ fn no_rack_can_be_lost_if_the_others_lack_the_memory_for_a_run() {
     }
     assert!(cluster.ledger().rack_risk(3).unwrap().contains("GB of memory"));
 }
+
+#[test]
+fn a_join_waits_only_for_the_copies_that_fit_on_the_new_disks() {
+    for (disk_bytes, waits) in [(1 << 40, true), (1, false)] {
+        let mut cluster = Forecast::new(0).cluster;
+        for n in 3..9 {
+            let node = cluster.join(n.into(), n, n);
+            let node = cluster.ledger().member(node).node_incarnation();
+            cluster.command(Command::SetDiskCapacity(node, disk_bytes)).unwrap();
+        }
+        assert_eq!(cluster.ledger().copies_suit_joiners(), !waits);
+    }
+}
