@@ -1,6 +1,6 @@
 # 4749. A read-only user who keeps three analyses open stops the forecast for as long as they read
 
-Status: open
+Status: current
 
 **Who found it.** An outside check of a fix.
 
@@ -13,3 +13,9 @@ The batch of cycle 5 gets 503 "the disks are full" for 80 s, longer than a lease
 **Cause.** crates/ledger/src/data/leased_spans.rs:145-156 (`check_spans_of`) counts spans, not bytes: each user always gets three for each simulation, and a span holds a whole cycle's inputs. It looks only at leases that have *already* expired,
 so any number can be taken within the retention. `anchor_awaiting_readers` (:175-186) and the pool (`users/quota.rs:378`) protect the reserve only by stopping the *leased* simulation's owner, and the forecast is exempt from the pool.
 Refusing the pin (429) when its span's bytes would pass the reader's quota or the pool would keep both P6 and P61.
+
+**Fix.** On a simulation with a priority, a lease is judged when it is taken, by the bytes that it will keep. A user gets no second span if ordinary users' spans would then pass a quarter of the disks.
+
+**Tests.** `a_reader_cannot_lease_more_of_a_forecasts_inputs_than_a_quarter_of_the_disks`.
+
+**Cost.** Such a read gets 429 until the user's other lease ends. Each user's first span is always granted, since every retained commit must be readable. So readers can still hold up a forecast whose disks lack room for those.

@@ -14,7 +14,8 @@ use serde::{Deserialize, Serialize};
 use super::disk_space::MAX_COPIES;
 use super::settings::{MIN_SPANS_PER_USER, OWN_SPANS_DIVISOR, SPANS_DIVISOR};
 use crate::{
-    ANCHOR_INTERVAL, Error, Format, Iteration, Ledger, ParcelId, Resource, Run, SimId, Simulation,
+    ANCHOR_INTERVAL, Cohort, Definition, Error, FOR_EVER, Format, Iteration, Ledger, ParcelId,
+    Resource, Run, SimId, Simulation,
 };
 
 /// Disjoint ranges of expired commits. Each leads from a durable commit to the last that needs it.
@@ -54,6 +55,22 @@ impl Simulation {
     /// The earliest commit from which `iteration` can be recomputed.
     pub fn earliest_source(&self, iteration: Iteration) -> Iteration {
         self.leased_spans.start_of(iteration).unwrap_or(self.oldest())
+    }
+
+    /// The commits that are leased by the ordinary users who `count`.
+    fn leased_by(&self, counts: &dyn Fn(&str) -> bool) -> impl Iterator<Item = Iteration> {
+        let leases = self.leases.iter();
+        leases.filter(move |(_, it)| it.user.as_deref().is_some_and(counts)).map(|(&k, _)| k)
+    }
+
+    /// The spans that leases on these commits need once they have expired.
+    fn spans_for(&self, commits: impl Iterator<Item = Iteration>) -> LeasedSpans {
+        let mut spans = LeasedSpans::default();
+        for k in commits.filter(|&k| !self.is_pinned(k)) {
+            let anchor = self.anchors.range(..=k).next_back().copied();
+            spans.extend(anchor.or(self.leased_spans.start_of(k)).unwrap_or(k), k, Format::V10);
+        }
+        spans
     }
 
     /// The number of durable commits that only leases keep.
@@ -159,6 +176,62 @@ impl Ledger {
              release some, or try again when they have lapsed, a minute after their last read",
             sim.name
         )))
+    }
+
+    /// Refuses `user` a lease on a forecast that would need a second span for that user, if the spans
+    /// of ordinary users would then pass their share of the disks once their commits have expired.
+    pub(crate) fn check_coming_spans(
+        &self,
+        sim: &Simulation,
+        user: &str,
+        iteration: Iteration,
+    ) -> Result<(), Error> {
+        let Definition { priority, retention, owner, .. } = &*sim.definition;
+        if self.format() < Format::V10 || *priority <= 0 || *retention == FOR_EVER || owner == user
+        {
+            return Ok(());
+        }
+        let leased =
+            |counts: &dyn Fn(&str) -> bool| sim.spans_for(sim.leased_by(counts).chain([iteration]));
+        if leased(&|it| it == user).ends.len() < 2
+            || self.bytes_of(sim, &leased(&|it| it != owner))
+                <= self.enrolled_bytes() / SPANS_DIVISOR
+        {
+            return Ok(());
+        }
+        Err(Error::Busy(format!(
+            "{user} has leases on other commits of {:?}, and more could keep the disk that it \
+             needs; release some, or try again when they have lapsed, a minute after their last read",
+            sim.name
+        )))
+    }
+
+    /// The disk that the leases of `user` keep, while all spans together pass their share.
+    pub(crate) fn charged_span_bytes(&self, user: &str) -> u64 {
+        if self.excess_span_bytes() == 0 {
+            return 0;
+        }
+        let bytes = |sim: &Simulation| {
+            let is_user = |it: &str| it == user;
+            self.bytes_of(
+                sim,
+                &sim.spans_for(sim.leased_by(&is_user).filter(|&k| k < sim.oldest())),
+            )
+        };
+        self.simulations.values().map(bytes).sum()
+    }
+
+    /// The disk that the anchors and inputs of `spans` take, with all copies.
+    fn bytes_of(&self, sim: &Simulation, spans: &LeasedSpans) -> u64 {
+        let is_needed =
+            |it: Cohort| spans.needing(it.first, sim.definition.last_iteration(it)).is_some();
+        let batches = sim.cohorts.iter().filter(|(it, _)| is_needed(**it)).flat_map(|(_, it)| it);
+        let assigned = sim.assignments.iter().filter(|((k, _), _)| spans.needing(*k, *k).is_some());
+        let pieces = assigned.flat_map(|(_, it)| &it.pieces).map(|&(_, parcel)| parcel);
+        let parcels = batches.map(|it| it.parcel).chain(pieces);
+        let inputs: u64 = parcels.filter_map(|it| Some(self.parcels.get(&it)?.bytes)).sum();
+        let anchors = spans.starts().filter(|&k| !sim.is_pinned(k)).count() as u64;
+        (anchors * sim.commit_bytes() + inputs) * MAX_COPIES
     }
 
     /// The disk that all spans take beyond their share. It counts against the users' pool.

@@ -90,3 +90,16 @@ fn the_anchors_that_leases_keep_are_reserved_and_never_overdraw_the_disks() {
     it.cluster.apply_decision(Decision::EndLease(it.sim, 50));
     assert!(has_room_to_run(&it));
 }
+
+#[test]
+fn a_reader_cannot_lease_more_of_a_forecasts_inputs_than_a_quarter_of_the_disks() {
+    let mut it = Forecast::new(1);
+    for node in it.acked_by() {
+        it.cluster.command(Command::SetDiskCapacity(node, 32_000_000)).unwrap();
+    }
+    (0..2).for_each(|_| it.cycle(1));
+    assert_eq!([49, 20, 99].map(|k| is_granted(&mut it, Some("ada"), k)), [true, true, false]);
+    [20, 49].into_iter().for_each(|k| it.cluster.apply_decision(Decision::Evict(it.sim, k)));
+    (0..6).for_each(|_| it.cycle(1));
+    assert!(is_granted(&mut it, Some("ada"), 49) && is_granted(&mut it, Some("bob"), 399));
+}

@@ -457,3 +457,23 @@ fn a_simulation_takes_from_the_pool_only_from_its_first_piece_on() {
     sims[1..].iter().for_each(|&sim| _ = load(sim).unwrap());
     assert!(matches!(load(sims[0]), Err(Error::TooLarge(why)) if why.contains("shared limit")));
 }
+
+#[test]
+fn on_short_disks_what_leases_keep_counts_against_their_own_user() {
+    for reader in ["ada", "bob"] {
+        let mut it = adas();
+        for node in it.acked_by() {
+            it.cluster.command(Command::SetDiskCapacity(node, 100_000_000)).unwrap();
+        }
+        let (sim, user) = (it.sim, Some(reader.into()));
+        it.cycle(4);
+        it.cluster
+            .command(Command::TakeLease { sim, iteration: Some(99), reader: None, user })
+            .unwrap();
+        it.cluster.apply_decision(Decision::Evict(sim, 99));
+        it.cluster.command(Command::SetRetention { sim, retention: 0 }).unwrap();
+        let record = it.record("more".into(), it.simulation().next_sequence);
+        let outcome = it.cluster.command(record);
+        assert_eq!(outcome.is_ok(), reader == "bob", "{outcome:?}");
+    }
+}
