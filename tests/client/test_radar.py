@@ -20,7 +20,8 @@ CHICAGO = (41.604, -88.085, 231.0)
 
 
 def columns(gates):
-    return {name: gates.table.drop_null()[name].to_numpy() for name in gates.table.column_names}
+    """Every row, with NaN for null."""
+    return {name: gates.table[name].to_numpy() for name in gates.table.column_names}
 
 
 def test_cfradial_gates_lie_where_pyart_puts_them():
@@ -94,13 +95,14 @@ def test_an_old_nexrad_file_gives_the_velocities_that_pyart_reads():
     grid = Grid.around(*CHICAGO[:2], shape=(30, 101, 101), spacing=1e4)
     gates = radar.read(path, grid, site=CHICAGO)
     assert len(gates.table) - gates.without_velocity == vr.count()
-    ours, both = columns(gates), ~dbz.mask & ~vr.mask
+    ours, moving = columns(gates), ~vr.mask
     doppler = ours["ez"] > 0
     assert doppler.sum() > 1000
-    assert np.array_equal(np.sort(ours["dbz"][doppler]), np.sort(dbz.data[both]))
-    assert np.array_equal(np.sort(ours["vr"][doppler]), np.sort(vr.data[both]))
+    their_dbz = np.sort(dbz.filled(np.nan)[moving])
+    assert np.array_equal(np.sort(ours["dbz"][doppler]), their_dbz, equal_nan=True)
+    assert np.array_equal(np.sort(ours["vr"][doppler]), np.sort(vr.data[moving]))
     east_m = np.sort(1e4 * (ours["x"][doppler] - 50))
-    assert east_m == pytest.approx(np.sort(theirs.gate_x["data"][both]), abs=2)
+    assert east_m == pytest.approx(np.sort(theirs.gate_x["data"][moving]), abs=2)
 
 
 def test_beams_point_away_from_the_radar_on_a_grid_that_is_turned_from_north():
