@@ -156,7 +156,23 @@ fn count_machines(ledger: &Ledger, counts: impl Fn(&Member) -> bool) -> usize {
 /// or more, and `scenarios/racks.rs` checks by how much.
 pub(crate) fn seats_in_racks(ledger: &Ledger, counts: impl Fn(&Member) -> bool) -> usize {
     let has_labels = ledger.members.iter().any(|it| it.rack.is_some());
-    if has_labels || ledger.has_enrolled(9) { ledger.voters_for(counts) } else { MAX_VOTERS }
+    let is_limited = has_labels || ledger.has_enrolled(9) && !thirds_seat_all(ledger, &counts);
+    if is_limited { ledger.voters_for(counts) } else { MAX_VOTERS }
+}
+
+/// Whether seven machines that `count` can vote with no more than three in any third of the names.
+fn thirds_seat_all(ledger: &Ledger, counts: impl Fn(&Member) -> bool) -> bool {
+    let mut machines = BTreeMap::<_, bool>::new();
+    for member in ledger.members.iter() {
+        *machines.entry((member.machine.len(), &member.machine)).or_default() |= counts(member);
+    }
+    let (third, mut seats) = (machines.len() / 3, Vec::new());
+    for (place, _) in machines.into_values().enumerate().filter(|&(_, counts)| counts) {
+        if seats.iter().filter(|&&other| place - other < third).count() < MAX_VOTERS / 2 {
+            seats.push(place);
+        }
+    }
+    seats.len() >= MAX_VOTERS
 }
 
 impl World {

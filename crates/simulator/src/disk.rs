@@ -143,7 +143,12 @@ impl World {
             self.marks.insert("a node found its folder emptied");
             self.kill(id.host);
             let delay = self.between(20..20_480);
-            self.after(delay, move |world| world.start(id.host));
+            // If it has been started since, a later fault may mean it to stay off.
+            self.after(delay, move |world| {
+                if world[id.host].starts == id.start {
+                    world.start(id.host);
+                }
+            });
         }
     }
 

@@ -408,8 +408,10 @@ impl World {
             self.check_leaderless_exit(id);
             self.marks.insert("a drain was given up for lack of a leader");
         } else if let Err(Quit::NoRoom { reserved_bytes, usable_bytes }) = outcome {
-            let has_full_disk =
-                self.process(id).is_some_and(|it| it.node.ledger().full_disks() > 0);
+            let has_full_disk = self.process(id).is_some_and(|process| {
+                let ledger = process.node.ledger();
+                ledger.members.iter().any(|it| !it.draining && ledger.is_full(it))
+            });
             let lacks_room = has_full_disk || reserved_bytes > usable_bytes;
             Promise::Progress.require(lacks_room, format_args!("{id} gave up a drain that fits"));
             self.lacks_space();

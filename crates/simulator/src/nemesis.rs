@@ -20,7 +20,7 @@ use crate::host::Slowness;
 use crate::ids::{CLUSTER, HostId, ProcessId};
 
 pub(crate) use links::afflict_network;
-pub(crate) use racks::{afflict_rack, choose_rack, depose_leaders_until_down};
+pub(crate) use racks::{afflict_rack, change_members, choose_rack, depose_leaders_until_down};
 
 pub(crate) const MAX_HOSTS: usize = 24;
 
@@ -65,6 +65,11 @@ enum Fault {
     ReadErrors,
     HungReads,
     Hang,
+    HungDisk,
+    WrongStep,
+    DrainBesideFaults,
+    RackOutage,
+    Relabel,
 }
 
 pub(crate) struct Nemesis {
@@ -161,7 +166,9 @@ impl Nemesis {
                     self.damage(world, fault, second);
                 }
             }
-            FailingWrites | FullDisk | Slow | Clock | Starve => self.hinder(world, fault, host),
+            FailingWrites | FullDisk | HungDisk | Slow | Clock | Starve => {
+                self.hinder(world, fault, host)
+            }
             Join if world.hosts.len() < MAX_HOSTS => {
                 let machine = if world.one_in(3) { world[host].machine } else { world.hosts.len() };
                 world.add_host(machine);
@@ -173,7 +180,34 @@ impl Nemesis {
             Flood => world.flood(),
             ReadErrors | HungReads => hinder_reads(world, fault, host),
             Shrink => self.shrink(world),
+            WrongStep => _ = world.step_wrongly(host),
+            DrainBesideFaults => {
+                let other = [Kill, PowerCut, Pause, Hang, HungDisk, Slow, Drain, EmptyDisk];
+                self.strike_together(world, (Drain, host), &other);
+            }
+            RackOutage if world.rng.bool() => racks::cut_off_rack(world, host),
+            RackOutage => {
+                self.strike_together(world, (fault, host), &[Join, Drain, Remove, Relabel])
+            }
+            Relabel => racks::relabel(world, host),
             Join | Drain => {}
+        }
+    }
+
+    /// Strikes with one fault and a few of `others` at random hosts, in any order and within moments.
+    fn strike_together(&mut self, world: &mut World, first: (Fault, HostId), others: &[Fault]) {
+        let mut faults = vec![first];
+        for _ in 0..world.rng.u32(1..4) {
+            faults.extend(world.pick(others.iter().copied()).zip(world.pick(world.hosts())));
+        }
+        world.rng.shuffle(&mut faults);
+        for (fault, host) in faults {
+            if !world[host].retired {
+                world.trace(format_args!("fault: {fault:?} at {host}"));
+                self.strike(world, fault, host);
+            }
+            let gap = world.between(1..640);
+            world.pass(gap);
         }
     }
 
@@ -284,6 +318,10 @@ impl Nemesis {
                 later(world, move |world| {
                     victims.into_iter().for_each(|it| world.set_disk_full(it, false))
                 })
+            }
+            Fault::HungDisk => {
+                world.set_disk_hung(host, true);
+                later(world, move |world| world.set_disk_hung(host, false))
             }
             Fault::Slow => {
                 let [processor, disk, link] = [(); 3].map(|()| [1, 10, 100][world.rng.usize(..3)]);

@@ -32,11 +32,16 @@ impl Racks {
 
     /// The rack in which `machine` stands.
     pub fn rack_of(&self, machine: usize) -> usize {
-        machine.checked_rem(self.of_machines.len()).map_or(machine, |at| self.of_machines[at])
+        self.position(machine).map_or(machine, |at| self.of_machines[at])
+    }
+
+    /// The position of `machine` in the pattern, if there are racks.
+    pub(crate) fn position(&self, machine: usize) -> Option<usize> {
+        machine.checked_rem(self.of_machines.len())
     }
 
     pub(crate) fn label(&self, machine: usize) -> Option<String> {
-        let at = machine.checked_rem(self.of_machines.len())?;
+        let at = self.position(machine)?;
         (!self.unlabelled.contains(&at)).then(|| format!("r{}", self.of_machines[at]))
     }
 }

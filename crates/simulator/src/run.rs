@@ -6,15 +6,16 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use stratus_protocol::ledger::{Member, RelayConfig};
-use stratus_protocol::{Error, Request, SimId};
+use stratus_protocol::{Error, Name, Request, SimId};
 
 use crate::World;
 use crate::check::Promise;
 use crate::consensus::seats_in_racks;
 use crate::nemesis::{
-    Nemesis, afflict, afflict_network, afflict_rack, choose_rack, depose_leaders_until_down,
-    staying_machines,
+    Nemesis, afflict, afflict_network, afflict_rack, change_members, choose_rack,
+    depose_leaders_until_down, staying_machines,
 };
+use crate::wrong_bits::TrustedStepWasWrong;
 
 /// An idle period that is longer than any time for which a node caches data.
 const QUIET: Duration = Duration::from_secs(70);
@@ -52,12 +53,14 @@ enum Operator {
 pub fn simulate(seed: u64, tracing: bool) -> Result<Report, Violation> {
     let mut world = World::new(seed);
     world.tracing = tracing;
-    let Err(panic) = catch_unwind(AssertUnwindSafe(|| world.live_through_faults(seed))) else {
-        return Ok(Report {
-            marks: std::mem::take(&mut world.marks),
-            fingerprint: world.fingerprint,
-        });
-    };
+    let outcome = catch_unwind(AssertUnwindSafe(|| world.live_through_faults(seed)));
+    let mut report =
+        Report { marks: std::mem::take(&mut world.marks), fingerprint: world.fingerprint };
+    let Err(panic) = outcome else { return Ok(report) };
+    if panic.is::<TrustedStepWasWrong>() {
+        report.marks.insert("a wrong step was its block's only result");
+        return Ok(report);
+    }
     let message = panic.downcast_ref::<&str>().map(|text| text.to_string());
     let message = message.or(panic.downcast_ref::<String>().cloned()).unwrap_or_default();
     let violation = Violation { seed, at: world.now, message };
@@ -149,6 +152,7 @@ impl World {
             world.hosts().into_iter().all(|host| world.is_ready(host))
         });
         self.until("the last requests have ended", |world| world.clients.are_idle());
+        self.restart_faulty_nodes();
         // Two machines cannot make a third copy, which batches and drains wait for.
         self.remove_destroyed_machines(3, operator);
         self.until("every drain has ended", |world| {
@@ -157,6 +161,7 @@ impl World {
         self.clear_hardware_failures();
         self.exercise_all();
         self.miscompute_as_a_twin();
+        self.restart_faulty_nodes();
         self.await_repair();
         self.check_disk_accounts();
         // A lost machine also keeps the fourth vote if the racks that are left have no seat for it.
@@ -208,12 +213,22 @@ impl World {
 
     /// Requires batches, commits, reads and repair while a whole rack is away or destroyed.
     fn work_without_a_rack(&mut self, operator: Operator) {
-        let Some(rack) = choose_rack(self) else { return };
+        if choose_rack(self).is_none() {
+            return;
+        }
         // A machine that is destroyed and still enrolled counts when racks are judged by name.
         self.remove_destroyed_machines(usize::MAX, operator);
         self.await_repair();
-        self.until("the rack has a minority of the votes", |world| {
-            world.has_all_its_voters() && world.consensus.survives(&rack)
+        let has_changed = self.rng.bool() && change_members(self);
+        let Some(rack) = choose_rack(self) else { return };
+        // After a change, the rack goes as soon as the status says that it can.
+        self.until("the rack can be lost", |world| {
+            world.pass(Duration::from_millis(20));
+            has_changed && world.rack_risk().is_none()
+                || world.has_all_its_voters()
+                    && world.consensus.survives(&rack)
+                    && world.is_repaired()
+                    && world.values_in_one_rack().iter().all(|it| matches!(it, Name::Block(_)))
         });
         self.perhaps_begin_work();
         afflict_rack(self, &rack);

@@ -1,24 +1,29 @@
 //! A machine whose processor computes wrong bits.
 //!
-//! The steps that make a commit are trusted, unless they have twins. So the random faults corrupt
-//! only a twin's step or what is computed after its commit, and no reader may get a wrong cell.
-//! Wrong cones, rebuilds and replays overlap with every other fault. Wrong replays also have a
-//! phase of their own, in which they are frequent.
+//! Wrong steps, cones, rebuilds and replays overlap with every other fault, and no reader may get a
+//! wrong cell. There is one exception: other faults can leave a wrong step as the only result for its
+//! block. If a commit differs in just that cell, the run ends. A wrong twin in a sound cluster has no
+//! such excuse. Wrong replays also have a phase of their own, in which they are frequent.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use stratus_grid::Region;
+use stratus_grid::{Cell, Cells, Digest, Region};
 use stratus_protocol::ledger::{Member, Run, Simulation};
-use stratus_protocol::{Iteration, Request, SimId, StateId, working_for};
+use stratus_protocol::{Iteration, Ledger, Request, SimId, StateId, working_for};
 
 use crate::World;
+use crate::check::Promise;
 use crate::host::Process;
-use crate::ids::HostId;
+use crate::ids::{HostId, ProcessId};
+use crate::nemesis::later;
 
 /// The end of the message with which a simulation stops when two results differ.
 const DIAGNOSIS: &str = "a machine's processor or memory is faulty";
+
+/// What a wrong step flips in the first byte of its first cell.
+const WRONG_BIT: u8 = 0x80;
 
 /// How long [`World::delay_steps`] waits for a step.
 const MAX_EVENTS_BEFORE_A_STEP: usize = 20_000;
@@ -33,12 +38,17 @@ type Affected = Arc<Mutex<BTreeSet<SimId>>>;
 pub(crate) struct WrongBits {
     /// Only one machine is faulty among other faults, because two wrong results of one byte could be equal.
     machine: Option<usize>,
-    /// The host that has been made to take a wrong step as a twin.
-    twin: Option<HostId>,
-    /// Whether the next recovery should include such a step.
+    /// The hosts that have been made to take a wrong step before its commit.
+    culprits: BTreeSet<HostId>,
+    /// The wrong cell of each such step that was taken among other faults.
+    wrong_cells: BTreeMap<StateId, Cell>,
+    /// Whether the next recovery should include a wrong step of a twin.
     pub is_twin_due: bool,
     affected: Affected,
 }
+
+/// Ends a run in which a wrong step has been committed, because it was its block's only result.
+pub(crate) struct TrustedStepWasWrong;
 
 /// The fault of one process's kernels.
 pub(crate) struct FaultyProcessor {
@@ -57,7 +67,7 @@ impl FaultyProcessor {
         }
         let applies = |sim: &SimId| self.last_wrong.get(sim).is_some_and(|&it| iteration <= it);
         if let Some(sim) = working_for().filter(applies) {
-            cells[0] ^= 0x80;
+            cells[0] ^= WRONG_BIT;
             self.affected.lock().expect("unpoisoned").insert(sim);
         }
     }
@@ -67,6 +77,17 @@ impl WrongBits {
     /// Whether `message` reports a faulty machine, and `sim` really had a wrong result.
     pub fn explains(&self, sim: SimId, message: &str) -> bool {
         message.contains(DIAGNOSIS) && self.affected.lock().expect("unpoisoned").contains(&sim)
+    }
+
+    /// Ends the run if the commit `iteration` differs from `right` only by a wrong step of its own.
+    pub fn end_if_committed(&self, sim: &Simulation, iteration: Iteration, right: &Cells) {
+        let Some(&cell) = self.wrong_cells.get(&sim.state(iteration)) else { return };
+        let mut bytes = right.bytes().to_vec();
+        bytes[right.region().index_of(cell) * right.cell_bytes()] ^= WRONG_BIT;
+        let wrong = Digest::of(&sim.definition.grid, &Cells::new(right.region(), bytes));
+        if sim.history[&iteration].summary.digest == wrong {
+            std::panic::resume_unwind(Box::new(TrustedStepWasWrong));
+        }
     }
 }
 
@@ -79,6 +100,7 @@ impl World {
 
     /// Makes the process on `host` compute wrong cells for `region`, in one iteration.
     pub fn set_wrong_step(&mut self, host: HostId, state: StateId, region: Region) {
+        self.oracle.wrong_bits.culprits.insert(host);
         self.set_fault(host, &[(state.sim, state.iteration)], Some((state.iteration, region)));
     }
 
@@ -103,10 +125,7 @@ impl World {
     /// The random fault: one machine computes committed iterations wrongly, while clients read old
     /// commits. Its cones may stay wrong until it restarts.
     pub(crate) fn recompute_wrongly(&mut self, candidate: HostId) {
-        let machine = self[candidate].machine;
-        let machine = *self.oracle.wrong_bits.machine.get_or_insert(machine);
-        let mut hosts = self.hosts();
-        hosts.retain(|&host| self[host].machine == machine);
+        let hosts = self.faulty_hosts(candidate);
         if self.rng.bool() {
             hosts.iter().for_each(|&host| self.corrupt_cones(host));
         }
@@ -120,12 +139,65 @@ impl World {
         });
     }
 
-    /// Runs an idle simulation for one iteration, and pauses `host` with steps still to take.
-    fn delay_steps(&mut self, host: HostId) {
+    /// The hosts of the faulty machine, which is that of `candidate` unless there is one already.
+    fn faulty_hosts(&mut self, candidate: HostId) -> Vec<HostId> {
+        let machine = self[candidate].machine;
+        let machine = *self.oracle.wrong_bits.machine.get_or_insert(machine);
+        self.hosts().into_iter().filter(|&host| self[host].machine == machine).collect()
+    }
+
+    /// Runs an idle simulation for a few iterations, and returns the first.
+    fn run_an_idle_simulation(&mut self) -> Option<StateId> {
         let idle = self.ledger().simulations.values().filter(|it| it.committed >= Some(it.until));
         let idle = Vec::from_iter(idle.filter_map(|it| Some((it.id, it.committed? + 1))));
-        let Some((sim, until)) = self.pick(idle) else { return };
+        let (sim, iteration) = self.pick(idle)?;
+        let until = iteration + self.rng.u64(..4);
         self.persist(Request::Run { sim, until }, 3, Box::new(|_, _| {}));
+        Some(StateId { sim, iteration })
+    }
+
+    fn await_opening(&mut self, state: StateId) {
+        for _ in 0..MAX_EVENTS_BEFORE_A_STEP {
+            if self.ledger().is_open(state.sim, state.iteration) {
+                break;
+            }
+            self.step();
+        }
+    }
+
+    /// The random fault: a runner or a twin takes a step wrongly, and other steps read the block.
+    /// Often its receipt and its record are then lost. Without a twin they always are.
+    pub(crate) fn step_wrongly(&mut self, candidate: HostId) -> Option<()> {
+        let state = self.run_an_idle_simulation()?;
+        self.await_opening(state);
+        (!self.oracle.wrong_bits.wrong_cells.contains_key(&state)).then_some(())?;
+        let (hosts, ledger) = (self.faulty_hosts(candidate), self.ledger());
+        let placement = ledger.head(state.sim)?.1.placement(state.iteration)?;
+        let (grid, host) = (ledger.definition_of(state)?.grid, |it| HostId::of(ledger.member(it)));
+        let steps = placement.plan.blocks().enumerate().filter_map(|(at, block)| {
+            let faulty = placement.steppers(at).map(host).find(|it| hosts.contains(it))?;
+            let other = placement.active_holders(at).map(host).find(|&it| it != faulty)?;
+            Some((faulty, other, grid.region(block), placement.twin(at).is_some()))
+        });
+        let (faulty, other, region, has_twin) = self.pick(Vec::from_iter(steps))?;
+        self.oracle.wrong_bits.wrong_cells.insert(state, region.low);
+        self.set_wrong_step(faulty, state, region);
+        if !has_twin || self.rng.bool() {
+            self.set_disk_hung(faulty, true);
+            self.cut(&[faulty], &[other]);
+            let delay = self.between(20..2560);
+            self.pass(delay);
+            self.kill(faulty);
+            self.set_disk_hung(faulty, false);
+            self.mend(&[faulty], &[other]);
+            later(self, move |world| world.start(faulty));
+        }
+        Some(())
+    }
+
+    /// Runs an idle simulation, and pauses `host` with steps still to take.
+    fn delay_steps(&mut self, host: HostId) {
+        let Some(StateId { sim, iteration }) = self.run_an_idle_simulation() else { return };
         let has_steps_waiting = |it: &Process| it.processor.steps() > it.processor.threads;
         for _ in 0..MAX_EVENTS_BEFORE_A_STEP {
             if self[host].process.as_ref().is_none_or(has_steps_waiting) {
@@ -136,7 +208,7 @@ impl World {
         self.set_paused(host, true);
         self.when(
             move |ledger| {
-                ledger.simulations.get(&sim).is_some_and(|it| it.committed >= Some(until))
+                ledger.simulations.get(&sim).is_some_and(|it| it.committed >= Some(iteration))
             },
             move |world| world.finish_steps_wrongly(host),
         );
@@ -147,36 +219,17 @@ impl World {
     /// committed their iterations. It then restarts, and claims what it has.
     fn finish_steps_wrongly(&mut self, host: HostId) {
         let Some(process) = self[host].process.as_ref().filter(|it| it.paused) else { return };
-        // A wrong block must not be the input of an iteration that is still to be committed.
-        let committed = |sim| self.ledger().simulations.get(&sim)?.committed;
-        let (id, seen) = (process.id, process.node.ledger());
-        let heads = seen.runs.values().filter(|run| run.replay_to.is_none());
-        let late = heads.filter(|run| Some(run.opened()) <= committed(run.sim));
-        let late = Vec::from_iter(late.map(|run| (run.sim, run.opened())));
-        drop(seen);
+        let (id, simulations) = (process.id, self.ledger().simulations.values());
+        let late = Vec::from_iter(simulations.filter_map(|sim| Some((sim.id, sim.committed?))));
         let others = Vec::from_iter(self.hosts().into_iter().filter(|&it| it != host));
         self.set_wrong_bits(host, &late);
         self.cut(&others, &[host]);
-        // Requests for the inputs of later iterations may already be waiting at `host`.
-        let has_gone_on = |&(sim, last): &(SimId, Iteration)| {
-            self.ledger().head(sim).is_some_and(|(_, head)| head.opened() > last)
-        };
-        let is_isolated = late.iter().any(has_gone_on);
-        if is_isolated {
-            self.cut(&[host], &others);
-        }
         self.set_paused(host, false);
         let delay = self.between(20..640);
         self.after(delay, move |world| {
             world.mend(&others, &[host]);
-            let is_running = world.process(id).is_some();
-            if is_running {
+            if world.process(id).is_some() {
                 world.kill(host);
-            }
-            if is_isolated {
-                world.mend(&[host], &others);
-            }
-            if is_running {
                 world.start(host);
             }
         });
@@ -203,8 +256,7 @@ impl World {
         self.recover();
     }
 
-    /// A phase of a random run: in a sound cluster with twins, one of them takes a step wrongly. Its
-    /// process is then restarted, as an operator would do after mending it.
+    /// A phase of a random run: in a sound cluster with twins, one of them takes a step wrongly.
     pub(crate) fn miscompute_as_a_twin(&mut self) -> Option<()> {
         std::mem::take(&mut self.oracle.wrong_bits.is_twin_due).then_some(())?;
         let ledger = self.ledger();
@@ -218,25 +270,34 @@ impl World {
             .next()?;
         ledger.has_machines(3, Member::is_schedulable).then_some(())?;
         self.persist(Request::Run { sim, until: next + 4 }, 3, Box::new(|_, _| {}));
-        for _ in 0..MAX_EVENTS_BEFORE_A_STEP {
-            if self.ledger().is_open(sim, next) {
-                break;
-            }
-            self.step();
-        }
-        self.corrupt_a_twin(StateId { sim, iteration: next });
+        let state = StateId { sim, iteration: next };
+        self.await_opening(state);
+        self.corrupt_a_twin(state);
         drop(self.run(sim, next + 4));
         for host in self.hosts() {
             self.set_wrong_bits(host, &[]);
         }
-        let faulty = HostId::of(self.ledger().members.iter().find(|it| it.is_faulty)?);
-        self.marks.insert("a twin was overruled");
-        let is_guilty = self.oracle.wrong_bits.twin == Some(faulty);
-        assert!(is_guilty, "{faulty} was blamed for another machine's wrong cells");
-        self.kill(faulty);
-        self.start(faulty);
-        self.until("it has joined", |world| world.is_ready(faulty));
         Some(())
+    }
+
+    pub(crate) fn check_blame(&mut self, ledger: &Ledger) {
+        for host in ledger.members.iter().filter(|it| it.is_faulty).map(HostId::of) {
+            self.marks.insert("a twin was overruled");
+            let how = format_args!("{host} was blamed for another machine's wrong cells");
+            Promise::Progress.require(self.oracle.wrong_bits.culprits.contains(&host), how);
+        }
+    }
+
+    /// Restarts the nodes that have been overruled, as an operator does after mending them.
+    pub(crate) fn restart_faulty_nodes(&mut self) {
+        let faulty = self.ledger().members.iter().filter(|it| it.is_faulty);
+        for id in Vec::from_iter(faulty.map(|it| ProcessId::from_url(&it.url))) {
+            if self.process(id).is_some() {
+                self.kill(id.host);
+                self.start(id.host);
+                self.until("it has joined", |it| it.is_ready(id.host) || it[id.host].retired);
+            }
+        }
     }
 
     fn corrupt_a_twin(&mut self, state: StateId) -> Option<()> {
@@ -248,7 +309,6 @@ impl World {
             .filter_map(|(at, block)| Some((placement.twin(at)?, block)));
         let (twin, block) = self.pick(twins)?;
         let host = HostId::of(self.ledger().member(twin));
-        self.oracle.wrong_bits.twin = Some(host);
         self.set_wrong_step(host, state, self.ledger().definition_of(state)?.grid.region(block));
         Some(())
     }

@@ -84,6 +84,10 @@ impl OpenCalls {
         self.0.extract_if((caller, 0)..=(caller, sequence), |_, _| true).for_each(drop);
     }
 
+    pub(super) fn requests(&self) -> impl Iterator<Item = &Request> {
+        self.0.values().map(|(request, _)| request)
+    }
+
     /// Whether an open call creates the simulation `name`.
     pub fn creates(&self, name: &str) -> bool {
         self.0.values().any(|(request, _)| is_creation_of(request, name))
@@ -173,7 +177,7 @@ impl OpenCalls {
     }
 
     pub(super) fn require(&self, asks: impl Fn(&Request) -> bool, change: fmt::Arguments) {
-        let is_asked = self.0.values().any(|(request, _)| asks(request));
+        let is_asked = self.requests().any(asks);
         Promise::CallOrder
             .require(is_asked, format_args!("{change}, and no open call asks for it"));
     }

@@ -23,6 +23,8 @@ impl World {
         super::bounds::check_settled(ledger);
         self.check_drains(ledger);
         self.check_racks(ledger);
+        self.check_blame(ledger);
+        self.oracle.note_runs(ledger);
         self.oracle.check_fork_copies(ledger);
         // One entry can rely on a node's copies and also begin or end its incarnation.
         let known: BTreeSet<_> = self.oracle.members.iter().map(|it| it.incarnation).collect();
@@ -40,6 +42,12 @@ impl World {
             if self.oracle.check_marks(sim, &seen.batches) {
                 self.marks.insert("a batch was set aside");
                 seen.started = sim.started;
+            }
+            if ledger.last_abandonment(sim.id) == Some(ledger.index)
+                && !seen.has_failed
+                && ledger.members.iter().all(|it| !it.is_faulty)
+            {
+                self.marks.insert("a step had read other blocks than were committed");
             }
             let batches = self.check_batches(sim, &seen, owed);
             if let Some(config) = ledger.archive.writable()
@@ -215,6 +223,7 @@ impl World {
         let Some((cells, statistic)) = self.reference(sim, batches, iteration) else {
             Promise::ExactlyOnce.broken(format_args!("{iteration} of {name} should have failed"));
         };
+        self.oracle.wrong_bits.end_if_committed(sim, iteration, &cells);
         let agrees = summary.digest == Digest::of(&sim.definition.grid, &cells)
             && summary.statistics == [statistic];
         let how = format_args!("{iteration} of {name} differs from the reference");

@@ -14,6 +14,7 @@
 //! | `probes.rs` | when each probe begins, and pages of its readings against the reference |
 //! | `forks.rs` | which batches a fork takes, and the copies of its first commit |
 //! | `set_aside.rs` | which batches are left out, against the open calls |
+//! | `stop_rules.rs` | conflicts between runs, against the runs that were under way |
 //! | `archive.rs` | what has expired, against what the archive holds |
 //! | `bounds.rs` | queues as they run, and what is left at the end |
 
@@ -32,6 +33,7 @@ mod racks;
 mod reference;
 mod replies;
 mod set_aside;
+mod stop_rules;
 mod surplus;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -98,8 +100,7 @@ pub(crate) struct Oracle {
     modules: Vec<(StoredModule, Bytes)>,
     /// The furthest that clients have asked each simulation to run.
     asked_until: BTreeMap<SimId, Iteration>,
-    /// The same, of the runs that were asked for with a stop rule.
-    ruled_until: BTreeMap<SimId, Iteration>,
+    possible_runs: stop_rules::PossibleRuns,
     /// The simulations that clients have asked to delete.
     doomed: Vec<SimId>,
     /// For each simulation, the machine of each crash that its work has caused.

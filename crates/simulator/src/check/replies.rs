@@ -105,10 +105,6 @@ impl World {
             Request::Run { sim, until } | Request::RunWithStop { sim, until, .. } => {
                 let asked = oracle.asked_until.entry(*sim).or_default();
                 *asked = *until.max(asked);
-                if matches!(request, Request::RunWithStop { .. }) {
-                    let ruled = oracle.ruled_until.entry(*sim).or_default();
-                    *ruled = *until.max(ruled);
-                }
             }
             Request::AddProbe { probe, .. } => {
                 _ = oracle.probes.insert(probe.name.clone(), probe.clone())
@@ -157,16 +153,9 @@ impl World {
             {
                 return;
             }
+            Err(Error::Conflict(_)) if matches!(request, Request::Remove { .. }) => return,
             Err(Error::Conflict(_))
-                if matches!(request, Request::Remove { .. } | Request::RunWithStop { .. }) =>
-            {
-                return;
-            }
-            Err(Error::Conflict(why))
-                if why.contains("is running with a stop rule")
-                    && matches!(request, Request::Run { sim, until }
-                        if self.oracle.ruled_until.get(sim) > Some(until)
-                            && then.committed < Some(*until)) =>
+                if self.oracle.may_refuse_run(request, (then.index, then.committed), now) =>
             {
                 return;
             }

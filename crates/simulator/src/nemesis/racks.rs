@@ -1,9 +1,9 @@
-//! Faults that take a whole rack, and do not end by themselves.
+//! Faults that take a whole rack, or change what the racks are.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::staying_machines;
+use super::{MAX_HOSTS, flap, later, on_machine_of, staying_machines};
 use crate::World;
 use crate::ids::HostId;
 
@@ -54,4 +54,50 @@ pub(crate) fn afflict_rack(world: &mut World, rack: &[HostId]) {
             rack.iter().for_each(|&host| world.destroy(host));
         }
     }
+}
+
+/// Cuts the power or the links of the rack of `host` for a while. Without racks it takes a third.
+pub(super) fn cut_off_rack(world: &mut World, host: HostId) {
+    let (first, third) = (world[host].machine, staying_machines(world, &[]) / 3);
+    let is_inside = |&it: &HostId| match world.racks.position(first) {
+        Some(_) => world.racks.rack_of(world[it].machine) == world.racks.rack_of(first),
+        None => (first..first + third.max(1)).contains(&world[it].machine),
+    };
+    let (rack, others): (Vec<_>, Vec<_>) = world.hosts().into_iter().partition(is_inside);
+    if world.rng.bool() {
+        return flap(world, vec![(rack.clone(), others.clone()), (others, rack)], 1);
+    }
+    rack.iter().for_each(|&it| world.cut_power(it));
+    later(world, |world| rack.into_iter().for_each(|it| world.start(it)));
+}
+
+/// Gives the machine of `host` its label or takes that away, and restarts the nodes that this changes.
+pub(super) fn relabel(world: &mut World, host: HostId) {
+    let Some(position) = world.racks.position(world[host].machine) else { return };
+    if !world.racks.unlabelled.remove(&position) {
+        world.racks.unlabelled.insert(position);
+    }
+    world.marks.insert("a label changed");
+    for host in world.hosts() {
+        if world.racks.position(world[host].machine) == Some(position) {
+            world.kill(host);
+            later(world, move |world| world.start(host));
+        }
+    }
+}
+
+/// Adds a machine to a sound cluster, or drains one. Returns whether it has.
+pub(crate) fn change_members(world: &mut World) -> bool {
+    let any = world.pick(world.hosts()).expect("some host is left");
+    let going = on_machine_of(world, any);
+    if world.rng.bool() && staying_machines(world, &going) >= 4 {
+        going.iter().for_each(|&host| world.drain(host));
+        world.until("the machine has left", |world| going.iter().all(|&it| world[it].retired));
+    } else if world.hosts.len() < MAX_HOSTS {
+        let new = world.add_host(world.hosts.len());
+        world.until("the machine has joined", |world| world.is_ready(new));
+    } else {
+        return false;
+    }
+    true
 }

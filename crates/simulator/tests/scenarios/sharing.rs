@@ -214,15 +214,19 @@ fn a_reader_of_many_old_commits_cannot_fill_the_disks_with_the_forecasts_anchors
         }
         let anchor_bytes = scene.simulation().commit_bytes();
         let most = 3 + DISK_BYTES / 8 / anchor_bytes;
+        let lacking = |world: &World| {
+            let (ledger, sim) = (world.ledger(), &world.ledger().simulations[&sim]);
+            let lacks = |&&k: &&u64| !ledger.has_copies(sim.state(k), ledger.copies_wanted());
+            sim.anchors.iter().filter(lacks).count()
+        };
         for until in (150..=50 * (most + 2)).step_by(50) {
             scene.world.run(sim, until).unwrap();
             // This run can outpace repair, and an anchor that lacks a copy keeps the one before it.
-            scene.world.until("the anchors have their copies", |world| {
-                let (ledger, sim) = (world.ledger(), &world.ledger().simulations[&sim]);
-                sim.anchors.iter().all(|&k| ledger.has_copies(sim.state(k), ledger.copies_wanted()))
-            });
-            assert!(scene.simulation().anchors.len() as u64 <= most);
+            let anchors = scene.simulation().anchors.len() - lacking(&scene.world);
+            assert!(anchors as u64 <= most);
         }
+        scene.world.until("the anchors have their copies", |world| lacking(world) == 0);
+        assert!(scene.simulation().anchors.len() as u64 <= most);
     });
 }
 
