@@ -35,3 +35,16 @@ fn an_upload_ends_if_its_holders_hang_while_it_moves_and_no_leader_can_say_so() 
         assert!(matches!(reply, Some(Err(Error::Unavailable(_)))), "{reply:?}");
     });
 }
+
+#[test]
+fn a_slow_upload_outlasts_its_connections() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 2 + seed as usize % 3, |_| {});
+        let gateway = scene.follower();
+        for at_s in [10, 20] {
+            scene.world.after(at_s * SECOND, move |world| world.reset_connections(gateway));
+        }
+        let reply = observe_over_slow_links(&mut scene);
+        assert!(matches!(reply, Some(Ok(_))), "{reply:?}");
+    });
+}
