@@ -164,10 +164,8 @@ impl World {
         self.restart_faulty_nodes();
         self.await_repair();
         self.check_disk_accounts();
-        // A lost machine also keeps the fourth vote if the racks that are left have no seat for it.
-        let ledger = self.ledger();
-        let has_seats = seats_in_racks(ledger, Member::is_staying) >= ledger.min_voters(|_| true);
-        self.remove_destroyed_machines(if has_seats { 5 } else { usize::MAX }, operator);
+        let needed = if self.racks_need_a_lost_voter() { usize::MAX } else { 5 };
+        self.remove_destroyed_machines(needed, operator);
         self.until("lost voters are replaced", |world| world.has_all_its_voters());
         self.consensus.are_losses_declared = false;
         self.hear_from_every_node();
@@ -194,6 +192,16 @@ impl World {
                 return self.check_nothing_is_left();
             }
         }
+    }
+
+    /// Whether a lost machine must keep its vote: the racks that are left have no seat for the fourth
+    /// vote, or one of them would have most votes.
+    fn racks_need_a_lost_voter(&self) -> bool {
+        let (ledger, seats) = (self.ledger(), seats_in_racks(self.ledger(), Member::is_staying));
+        let votes = |it: &&Member| it.is_staying() && ledger.voters.contains(&it.address);
+        let voters = Vec::from_iter(ledger.members.iter().filter(votes).map(|it| it.id));
+        seats < ledger.min_voters(|_| true)
+            || seats < seats_in_racks(ledger, |_| true) && ledger.is_lopsided(&voters)
     }
 
     /// Requires batches, commits and reads while a fault of the network lasts.
