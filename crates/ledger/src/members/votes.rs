@@ -55,7 +55,11 @@ impl Ledger {
         // A machine with no label takes a seat from every rack that it may be in.
         let mut packed = ranked.to_vec();
         packed.sort_by_key(|it| (!it.is_staying(), it.location.rack.is_none(), it.standing.rank));
-        Some(fill(&packed)).filter(|it| it.len() > best.len()).unwrap_or(best)
+        // The order in which `voters_for` counts, so that no ranking fills fewer seats than that.
+        let mut listed = ranked.to_vec();
+        listed.sort_by_key(|it| (!it.is_staying(), it.id));
+        let others = [packed, listed].map(|order| fill(&order));
+        others.into_iter().fold(best, |best, it| if it.len() > best.len() { it } else { best })
     }
 
     fn first_voters(&self, order: &[&Member], per_label: usize, per_rack: usize) -> Vec<NodeId> {
