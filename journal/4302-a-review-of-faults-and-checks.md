@@ -30,7 +30,7 @@ After a join or a drain, a rack is lost as soon as the status says that it can b
 
 | check | verdict |
 |---|---|
-| With racks the audit drew only the faults for three machines (K70) | **Restored** |
+| With racks the audit drew only the faults for three machines (K70) | **Restored,** but no audit has run them yet |
 | It had no lessee beside an archive (K70) | **Restored** |
 | It does not judge the answer to a declaration at a second voter (K70) | Accepted: either answer is right, as an election may be over. A wrong refusal leaves no leader, which fails the audit |
 | The power cuts' model stated a quantum (K74) | **Restored** to the default sum. The cluster tests keep theirs, so that both kinds run; the audit's experiments have exact sums through wipes and kills |
