@@ -108,8 +108,10 @@ async fn answer<T>(bytes: usize, request: impl Future<Output = Result<T>>) -> io
 
 fn failure(error: Error) -> io::Error {
     // A bulk delete is answered key by key, and `object_store` gives a key's code only as text.
+    // So it does the status of a listing.
     match matches!(error, Error::PermissionDenied { .. } | Error::Unauthenticated { .. })
         || error.to_string().contains("(code: AccessDenied)")
+        || error.to_string().contains("status code: 403")
     {
         true => io::Error::new(io::ErrorKind::PermissionDenied, error),
         false => io::Error::other(error),
