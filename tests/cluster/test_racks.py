@@ -85,7 +85,7 @@ def test_what_a_release_stored_in_one_rack_moves_to_new_ones(archive, tmp_path):
         assert [key for key in before if before[key].tobytes() != after[key].tobytes()] == []
 
 
-def test_a_voters_drain_waits_while_another_rack_is_down_and_ends_when_that_returns():
+def test_a_voters_drain_ends_while_another_rack_is_down():
     with stratus.LocalCluster(8, racks=list("aaaabbcc"), **SMALL) as cluster:
         sim = cluster.simulation("s", nudging(), Case().initial)
         sim.run(3)
@@ -94,9 +94,8 @@ def test_a_voters_drain_waits_while_another_rack_is_down_and_ends_when_that_retu
             node.kill()
         eventually(lambda: sum(it["status"] == "down" for it in cluster.status()["nodes"]) == 2)
         leaving.signal(signal.SIGTERM)
-        eventually(lambda: any(it["status"] == "draining" for it in cluster.status()["nodes"]))
         sim.run(60)
-        assert leaving.running
-        down[0].start()
         eventually(lambda: not leaving.running)
-        sim.run(63)
+        eventually(lambda: len(cluster.status()["nodes"]) == 7)
+        leaving.wipe()
+        assert_same_bits(sim.run(63), Case().expected(nudging(), [], 63))
