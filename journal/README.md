@@ -403,3 +403,16 @@ These decisions explain today's design.
 - [3521](3521-defaults-that-stay.md) Defaults of the readers that stay
 - [3600](3600-a-lack-of-room-evicts-a-leased-commit.md) A lack of room evicts a leased commit, and its lease goes on
 - [3670](3670-limits-of-access-that-stay.md) Limits of access that stay
+- [4000](4000-requests-borrow-the-memory-of-runs.md) Requests borrow the memory of runs
+- [4100](4100-a-lease-is-never-ended-for-room.md) A lease is never ended for room
+- [4107](4107-two-waits-for-room-that-stay.md) Two waits for room that stay
+- [4108](4108-dark-and-cut-racks-at-48-nodes-end.md) Dark and cut racks at 48 nodes end
+- [4200](4200-a-join-ends-when-the-copies-suit-it.md) A join ends when the copies suit it
+- [4205](4205-waits-and-losses-that-no-rule-removes.md) Waits and losses of the voters that no rule removes
+- [4301](4301-limits-of-redundancy-and-of-timeouts.md) Four known limits that break no promise, or that no rule removes
+- [4302](4302-a-review-of-faults-and-checks.md) A review of the faults that were left out, and of the checks that changed
+- [4402](4402-what-a-rescue-cannot-keep.md) What a rescue cannot keep (K6)
+- [4410](4410-leads-on-the-archive-and-the-service.md) Leads on the archive and the service
+- [4500](4500-leads-about-the-client-and-models.md) Leads about the client and models
+- [4610](4610-what-access-does-not-promise.md) What access does not promise
+- [4611](4611-leads-about-operations.md) Leads about operations

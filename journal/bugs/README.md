@@ -738,3 +738,150 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [3770](3770-parts-lose-their-booking.md) Batches that count together all get the last part's `at` and `lifetime`
 - [3771](3771-new-handle-still-rewinds-a-stop-rule.md) A job that sends its first batch again still gets an old commit from a stop rule, and runs nothing
 - [3772](3772-old-parts-are-published-twice.md) After an upgrade and a restore, an analysis with two divided files is published twice
+
+## 1fa55793: a node's memory
+
+- [4001](4001-diagnostics-waited-for-their-own-memory.md) Diagnostics waited for their own memory
+- [4002](4002-diagnostics-of-a-batch-that-small-nodes-hold.md) Small holders could not send a batch for its diagnostics
+- [4003](4003-bookings-that-a-later-iteration-could-not-hold.md) Bookings were acknowledged that a later iteration could not hold (K30)
+- [4004](4004-batches-that-were-given-up-were-not-counted.md) Batches whose clients had given up were not counted
+- [4005](4005-metadata-took-twice-a-nodes-memory.md) Metadata within the quotas took twice a node's memory
+- [4006](4006-a-run-ignored-the-requests-that-held-its-memory.md) A run that started ignored the requests that held its memory (K43, K61)
+- [4007](4007-a-holder-loaded-all-the-parcels-of-a-request.md) A holder loaded all the parcels of a request at once
+- [4008](4008-idle-connections-passed-a-small-nodes-memory.md) Idle connections passed a small node's memory
+- [4009](4009-one-users-small-batches-kept-out-anothers.md) One user's small batches kept out another's (K47)
+- [4010](4010-a-lone-helper-grew-beside-a-full-pool.md) A lone decoder, compiler or archive job grew beside a full pool (K44)
+- [4011](4011-batches-took-a-headroom-that-was-gone.md) Batches took a headroom that was already used
+- [4012](4012-probes-were-not-counted.md) The samples and coming readings of probes were not counted
+- [4013](4013-a-response-counted-only-its-last-part.md) A response to a read counted only its last part
+
+## 1fa55793: leases and room on disk
+
+- [4101](4101-an-anchor-that-could-not-fit-stopped-all-work.md) An anchor that could not fit stopped all other work
+- [4102](4102-an-assignment-that-could-not-fit-stood-still.md) An assignment that could not fit stood still
+- [4103](4103-earlier-readings-paused-a-run-for-good.md) Earlier readings paused the run that would have freed the disks
+- [4104](4104-commits-that-wait-for-the-archive-were-not-charged.md) Commits that wait for the archive were not charged
+- [4105](4105-unloaded-simulations-took-the-pool.md) Simulations that were never loaded took the users' pool
+- [4106](4106-an-old-set-aside-limited-forks-and-quota.md) A `set_aside` of format 9 limited forks, and counted as a simulation
+
+## 1fa55793: joining, founding and drains
+
+- [4201](4201-a-join-was-over-before-the-copies-moved.md) A join was over before the copies had moved
+- [4202](4202-a-second-found-with-one-seed.md) A second `stratus found` with one seed made a second cluster
+- [4203](4203-a-drain-beside-two-running-machines.md) A drain waited for ever while most other machines were down
+- [4204](4204-a-fifth-machine-left-three-voters.md) A fifth machine left the cluster with three voters
+- [4206](4206-two-down-machines-claimed-one-seat.md) Two machines that were down claimed one seat, and no drain ended
+- [4207](4207-status-ignored-the-memory-of-the-other-racks.md) The status ignored the memory of the other racks
+- [4208](4208-a-leader-stood-for-the-next-term.md) A leader stood for the next term while it still led
+
+## 1fa55793: faulty machines, slow links and the simulator
+
+- [4300](4300-a-wrong-halo-entered-the-next-commit.md) A block that was left out of its commit entered the next one as a halo
+- [4303](4303-a-holder-was-blamed-for-a-block-that-it-copied.md) A sound machine was named as faulty, for a block that it had only copied
+- [4304](4304-a-ranking-left-a-seat-empty.md) With partial labels, the leader's ranking left a seat empty
+- [4305](4305-a-verdict-gave-a-commit-a-false-holder.md) A verdict gave another run's commit a holder that had no copy
+
+## 1fa55793: more of the archive and the service
+
+- [4400](4400-one-damaged-file-stopped-a-restore.md) One damaged file stopped a restore (K8)
+- [4401](4401-a-rescue-gave-up-archived-commits.md) A rescue with an old ledger gave up archived commits
+- [4403](4403-good-files-were-blamed-for-an-old-fault.md) Good files were blamed for a state that was spoilt long ago
+- [4404](4404-results-of-the-forecast-were-not-kept.md) Analyses changed after a return to a backup
+- [4405](4405-no-fork-fitted-and-cycles-stopped.md) Cycles stopped if no fork fitted in the quota
+- [4406](4406-every-token-saw-the-forecast.md) Every token saw the forecast's name and progress (K40)
+- [4407](4407-a-file-that-had-counted-was-rejected.md) A file that had counted was rejected after a restart
+- [4408](4408-a-module-was-reused-for-another-interface.md) A compiled module was reused for another kernel interface
+
+## 1fa55793: more of the client and the compiler
+
+- [4500](4500-a-stop-rule-gave-the-newest-commit-to-a-script-that-ran-again.md) A stop rule gave the newest commit to a script that ran again
+- [4501](4501-a-spread-called-its-window-beyond-the-rows-reach.md) A spread called its window beyond the row's reach
+- [4502](4502-lazy-arrays-of-an-export-were-not-checked.md) Lazy arrays of an export were not checked
+- [4503](4503-a-small-periodic-model-with-many-substeps-was-refused.md) A small periodic model with many substeps was refused
+- [4504](4504-an-export-with-netcdfs-default-fill-value-was-refused.md) An export with NetCDF's default fill value was refused
+- [4505](4505-a-partition-above-a-plain-folder-was-left-out-of-the-id.md) A partition above a plain folder was left out of the id
+- [4506](4506-a-file-that-had-lost-its-last-batches-was-no-conflict.md) A file that had lost its last batches was no conflict
+- [4507](4507-a-commit-of-a-series-started-a-simulation-that-was-not-periodic.md) A commit of a series started a simulation that was not periodic
+- [4508](4508-resuming-with-only-one-of-start-and-step-was-refused.md) Resuming with only one of start and step was refused
+- [4509](4509-the-reference-refused-the-batches-of-a-fork-with-a-shorter-reach.md) The reference refused the batches of a fork with a shorter reach
+- [4510](4510-the-cross-check-passed-any-small-statistic-or-diagnostic.md) The cross-check passed any small statistic or diagnostic
+- [4511](4511-a-test-required-a-drain-to-wait-that-ends-in-three-seconds.md) A test required a drain to wait that ends in three seconds
+
+## 1fa55793: access and launchers
+
+- [4600](4600-leaf-switches-with-dots-became-one-rack.md) Leaf switches with dots in their names became one rack
+- [4601](4601-pickling-left-a-token-in-a-file.md) Pickling left a token in a file (K41)
+- [4602](4602-a-cut-off-node-showed-simulations-to-a-revoked-token.md) A node that was cut off showed simulations to a revoked token (K39)
+- [4603](4603-a-restore-that-failed-at-its-second-file.md) A node started on a restore that failed at its second file
+- [4604](4604-no-alert-fired-for-a-deleted-forecast.md) No alert fired for a deleted forecast
+- [4605](4605-a-drain-beside-too-many-down-machines-exited-with-1.md) A drain beside too many down machines exited with 1
+
+## 1fa55793: further outside tests, and checks of those fixes
+
+- [4700](4700-one-level-file.md) A file with one level or one latitude is spread over the whole grid, against its coordinates
+- [4701](4701-labels-by-position.md) Labelled columns are still paired by position: members first, or an index with another name
+- [4702](4702-fork-fewer-kinds.md) A fork whose model lacks the last kind keeps that kind's rows, and gives them the widest reach
+- [4703](4703-series-fork-hang.md) A forked worker hangs for ever on a series that another thread was reading
+- [4704](4704-history-omits-waiting.md) `history(start)` leaves out the batches that have yet to take part, if `start` is the next iteration
+- [4705](4705-csv-then-parquet.md) A CSV file that is converted to Parquet in its folder counts twice when the folder is ingested again
+- [4706](4706-slurm-stops-other-cluster.md) One `stratus slurm start` that ends stops every other cluster in its allocation, which exits with 0
+- [4707](4707-script-on-a-fork-cannot-run-again.md) A script with stop rules on a fork raises StopIteration, or gets other commits, when it runs again
+- [4708](4708-lease-ends-beside-other-simulations.md) A cluster's only lease ends with 90% of the disks unreserved, because an idle simulation exists
+- [4709](4709-rerun-destroys-commits.md) A script that moves a tag, or changes the retention, destroys its own results when it runs again
+- [4710](4710-fork-first-statistics.md) A fork's first commit has no statistics, so a stop rule that it meets does not stop the fork
+- [4711](4711-drain-never-ends-beside-short-runs.md) Without rack labels, a drain does not end for as long as users make short runs
+- [4712](4712-departures-drop-labels.md) `departures` drops a table's units, packing and member labels, and gives wrong O-B and O-A
+- [4713](4713-observations-write-values.md) `observations.write` writes wrong heights, times and station numbers
+- [4714](4714-ioda-winds-as-beams.md) IODA of winds with a station's place cannot be read once Stratus has written it
+- [4715](4715-export-terrain-no-projection.md) A simulation that starts from an export over terrain loses its heights, if the grid has no projection
+- [4716](4716-series-not-periodic.md) A commit that is picked from a series starts a simulation with the wrong periodic axes
+- [4717](4717-write-upside-down.md) `files.write` ignores the state's z, so a Dataset with its levels reversed is written upside down
+- [4718](4718-write-leaves-drafts.md) A killed `files.write` leaves a hidden copy of every member, which no later call removes
+- [4719](4719-lease-ends-just-after-disks-were-full.md) A lease ends on empty disks if a run passes an anchor within 10 s after they were full
+- [4720](4720-stop-rule-after-cancel-omits-batches.md) After a `cancel`, up to six cycles of `observe` and `run(stop=)` return commits that lack their batch
+- [4721](4721-upgraded-simulations-share-identity.md) After an upgrade, simulations of different clusters share one identity, and `stratus cycle` replaces its analyses with another cluster's
+- [4722](4722-old-client-counts-twice.md) The client of 1fa55793 is still served after the upgrade, and counts again a table that the new client has sent
+- [4723](4723-old-assignment-counts-again.md) A script that is run again after the upgrade silently repeats its `assign` that has no id
+- [4724](4724-export-default-fill.md) An export whose cells hold 9.96921e36 is refused, or silently changed, when it starts a simulation
+- [4725](4725-read-at-a-cut-off-node-renews-no-lease.md) A read that a cut-off node serves never renews its lease
+- [4726](4726-ingest-first-batch-only.md) A file of which only the first batch arrived counts twice, or is a conflict, when it is ingested again with other `batch_rows`
+- [4727](4727-ingest-fingerprint-fails.md) If the client's fingerprint process is killed, files that are ingested through another folder silently count twice
+- [4728](4728-slurm-names-wrong-machines.md) A Slurm job whose nodes never joined says that the cluster needs its empty folders, and not those with the data
+- [4729](4729-restart-forgets-a-full-file-system.md) After one node restarts, batches pass the disk reservation for 10 s, and the run then stands still
+- [4730](4730-ingest-two-clients.md) Two clients that ingest a folder and its parent at the same time count each file twice
+- [4731](4731-url-member-labels.md) A commit that is read from `url()` has its text-labelled members assigned by position
+- [4732](4732-cut-netcdf-in-dict.md) A classic NetCDF file that is cut short starts a simulation with zeros, if its variables are given in a dict
+- [4733](4733-fork-counts-set-aside-batches-it-lacks.md) A fork counts set-aside batches that it does not have
+- [4734](4734-upgraded-archive-lacks-tag.md) An upgraded archive can lack a tagged commit that the cluster holds, while `status` says "up to date" and `verify` passes
+- [4735](4735-write-read-only-sources.md) `files.write(state, to=...)` fails if the first guess is read-only
+- [4736](4736-write-periodic-faces.md) On a periodic axis, `files.write` gives the first and the last face different values, although they are one face
+- [4737](4737-service-metrics-open-to-all.md) `stratus cycle --metrics` serves every token if the simulation is named `forecast`, whatever its readers
+- [4738](4738-replaced-archive-up-to-date.md) An idle cluster whose archive was taken goes on saying "up to date", and `archive_lost` stays 0
+- [4739](4739-ingest-partition-dropped.md) A new file in a partition is silently dropped, if an earlier file had its name and readings
+- [4740](4740-ingest-claim-by-first-batch.md) A file that equals another's first batch takes that file's id, whose later rows then count twice
+- [4741](4741-old-csv-dropped-after-restore.md) After an upgrade and a restore, the service drops a CSV file that the old release took, and publishes other analyses
+- [4742](4742-tag-silently-not-set.md) REGRESSION (5d65cb64): an extended script's `tag` returns without tagging, and the commit expires
+- [4743](4743-temporary-tag-rerun.md) REGRESSION (5d65cb64): a script that tags a commit, reads it and untags it can no longer run again
+- [4744](4744-link-to-partition-counts-twice.md) REGRESSION (54aa0487): a file that was ingested through a link to its partition counts again through the root
+- [4745](4745-equals-sign-in-ancestor.md) REGRESSION (9cedb507): any ancestor folder with `=` changes a file's id: `observe(path)` counts twice, and long paths are refused
+- [4746](4746-parquet-taken-for-other-csv.md) REGRESSION (9cedb507): a new Parquet file is refused or silently dropped, if another folder's CSV file had its stem
+- [4747](4747-converted-through-parent.md) Variant of 4705: a converted CSV file still counts twice through another folder
+- [4748](4748-ioda-date-column-as-digits.md) REGRESSION (284e8435): `observations.write` turns a second date column into digits
+- [4749](4749-reader-stops-the-forecast.md) A read-only user who keeps three analyses open stops the forecast for as long as they read
+- [4750](4750-leases-pass-the-quota.md) One user's leases hold three times their disk quota, and every other user is refused
+- [4751](4751-hourly-job-gets-first-commit.md) REGRESSION (569e02cc): a job that runs once for each cycle silently gets the spin-up's commit from its rule
+- [4752](4752-rule-under-way-omits-batch.md) Variant of 4720: a batch that is sent during a run with the same rule never enters, however often `run(stop=)` is called
+- [4753](4753-cross-check-refuses-rounding.md) REGRESSION (be9b7a97): the cross-check refuses a correct model for rounding of 1e-15 of its terms
+- [4754](4754-narrow-integers-to-zarr.md) REGRESSION (e30b83ab): a commit's integers can no longer be saved as Zarr in a smaller type
+- [4755](4755-write-series-by-position.md) REGRESSION (284e8435): `observations.write` gives a dict's Series to the wrong rows
+- [4756](4756-departures-lose-index.md) REGRESSION (284e8435): `departures` of a Dataset loses its index, so assigning the result by label mixes rows
+- [4757](4757-write-refuses-eta-levels.md) REGRESSION (f35e4fe6): `files.write` refuses an untouched commit whose grid has falling levels, such as eta
+- [4758](4758-old-assignment-variants.md) Variants of 4723: an assignment of 1fa55793 still silently counts again after the upgrade
+- [4759](4759-join-never-ends-without-room.md) A join never ends if a batch does not fit on the new disks, and then no later machine's does
+- [4760](4760-rerun-without-initial-frees-tag.md) Variant of 4709: a script that resumes without `initial` still destroys its last analysis when it runs again
+- [4761](4761-export-with-added-variable.md) REGRESSION (e30b83ab), perhaps meant: an intact array is refused once a variable or attribute was added to its export
+- [4762](4762-drain-gives-up-with-status-1.md) A drain that gives up beside down machines exits with status 1, not 3
+- [4763](4763-drain-never-ends-on-racks-3-1-1.md) On racks of 3, 1 and 1 with one small rack down, a voter's drain neither ends nor stops
+- [4764](4764-capped-rule-cannot-run-again.md) Variant of 4500: a script whose last rule reached its `until`, and which ran on, cannot run again
+- [4765](4765-small-node-stops-the-forecasts-forks.md) After one small node has joined, a user's metadata keeps the forecast from forking
+- [4766](4766-drain-of-five-stops-batches.md) With two of five machines down, a drain exits with 0 and leaves a cluster that takes no batch
