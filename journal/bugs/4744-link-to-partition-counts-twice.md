@@ -1,4 +1,4 @@
-# 4744. REGRESSION (54aa0487): a file that was ingested through a link to its partition counts again through the root
+# 4744. Regression (54aa0487): a file that was ingested through a link to its partition counts again through the root
 
 Status: current
 
@@ -8,7 +8,7 @@ Status: current
 
 **Promise:** P91, P17
 
-**How it showed:** `latest` is a link to `obs/day=3`. `ingest('latest')`, then `ingest('obs')`: the same file is in as `a.csv` and `day=3/a.csv`. base and released count it once.
+**How it showed:** `latest` is a link to `obs/day=3`. `ingest('latest')`, then `ingest('obs')`: the same file is in as `a.csv` and `day=3/a.csv`. 6e6e6bac and 1fa55793 count it once.
 
 **Cause:** python/stratus/client/listing.py:137. "No release has cut a name just below a partition" is not true: `InputFile.of` uses `absolute`, in which links keep their own names.
 

@@ -1,4 +1,4 @@
-# 4746. REGRESSION (9cedb507): a new Parquet file is refused or silently dropped, if another folder's CSV file had its stem
+# 4746. Regression (9cedb507): a new Parquet file is refused or silently dropped, if another folder's CSV file had its stem
 
 Status: current
 
@@ -8,7 +8,7 @@ Status: current
 
 **Promise:** P22, P91
 
-**How it showed:** `ingest('mon')` sends `a.csv`. `tue` has `a.parquet` and its source `a.csv`. `ingest('tue')` now sends tue/a.csv instead, although it warns that the Parquet file is taken. That is a ConflictError, or Monday's Ack if the readings are equal. base and released add `a.parquet`. (Two bare `a.csv` always clashed, so this is minor.)
+**How it showed:** `ingest('mon')` sends `a.csv`. `tue` has `a.parquet` and its source `a.csv`. `ingest('tue')` now sends tue/a.csv instead, although it warns that the Parquet file is taken. That is a ConflictError, or Monday's Ack if the readings are equal. 6e6e6bac and 1fa55793 add `a.parquet`. (Two bare `a.csv` always clashed, so this is minor.)
 
 **Cause:** python/stratus/client/sending.py:207. `form_to_send` goes by the name alone, and compares no rows.
 

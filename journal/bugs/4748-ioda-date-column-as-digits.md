@@ -1,4 +1,4 @@
-# 4748. REGRESSION (284e8435): `observations.write` turns a second date column into digits
+# 4748. Regression (284e8435): `observations.write` turns a second date column into digits
 
 Status: current
 
@@ -8,7 +8,7 @@ Status: current
 
 **Promise:** formats.md, IODA: other columns go to MetaData
 
-**How it showed:** A column `releaseTime` of datetime64[ns] is written as the text '1777636800000000000'. base and released write the date.
+**How it showed:** A column `releaseTime` of datetime64[ns] is written as the text '1777636800000000000'. 6e6e6bac and 1fa55793 write the date.
 
 **Cause:** python/stratus/observations/ioda.py:188. `values.astype(object)` makes integers of datetime64[ns].
 

@@ -4,7 +4,7 @@ Status: current
 
 **Who found it.** An outside check of a fix.
 
-**Harm:** crash or hang (the forecast takes no batch). Plain use, no fault, default retention and quotas. **A regression of 4100**: /work/w/base makes all 8 cycles.
+**Harm:** crash or hang (the forecast takes no batch). Plain use, no fault, default retention and quotas. **A regression of 4100**: 6e6e6bac makes all 8 cycles.
 **Promise:** P61 (one user cannot take the part that is reserved for the forecast), P62. Journal 4100 names a wait as a cost, but promises.md still has P61 whole, and the disks here are not tight: the forecast alone needs about two thirds of them at its peak.
 
 **How it showed.** Three nodes of 50 MB, a forecast with `priority=1` and one batch of 300,000 rows a cycle. A user with a *read* token keeps three Datasets (`sim.read(k)`), and reads a cell every 5 s.

@@ -4,7 +4,7 @@ Status: current
 
 **Who found it.** An outside check of a fix.
 
-**Harm:** other (all ordinary users' batches are refused for as long as one user reads). Plain use, no fault, default quotas. **A regression of 4100**: /work/w/base takes bob's batch.
+**Harm:** other (all ordinary users' batches are refused for as long as one user reads). Plain use, no fault, default quotas. **A regression of 4100**: 6e6e6bac takes bob's batch.
 **Promise:** P61 (one user cannot pass a quota).
 
 **How it showed.** Three nodes of 100 MB; the quota is 67.5 MB. Ada cycles her own simulation with batches within her quota, and keeps each cycle's `sim.read()` open. After three cycles and a bit she holds the whole pool of 202 MB,

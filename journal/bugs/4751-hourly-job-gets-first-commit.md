@@ -1,4 +1,4 @@
-# 4751. REGRESSION (569e02cc): a job that runs once for each cycle silently gets the spin-up's commit from its rule
+# 4751. Regression (569e02cc): a job that runs once for each cycle silently gets the spin-up's commit from its rule
 
 Status: current
 
@@ -8,7 +8,7 @@ Status: current
 
 **Promise:** released models.md: "The search begins at the newest commit"
 
-**How it showed:** Each hour: `sim = cluster.simulation(name, model, initial); background = sim.run(sim.committed + 100, stop=rule); sim.observe(new); sim.run(..., stop=rule)`. Jobs 2 and 3 get commit 9, where base and released give 17 and 26. There is no warning. Journal 4500 accepts this trade and models.md has the new sentence, but the changelog's list of what to change does not.
+**How it showed:** Each hour: `sim = cluster.simulation(name, model, initial); background = sim.run(sim.committed + 100, stop=rule); sim.observe(new); sim.run(..., stop=rule)`. Jobs 2 and 3 get commit 9, where 6e6e6bac and 1fa55793 give 17 and 26. There is no warning. Journal 4500 accepts this trade and models.md has the new sentence, but the changelog's list of what to change does not.
 
 **Cause:** python/stratus/client/script_place.py, `finished_run`: `_is_at_start` with `has_cycles`. A handle that got an old commit and then sends new input could at least say so; here `until` also differs from the first run's.
 

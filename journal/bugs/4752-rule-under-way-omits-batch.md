@@ -8,7 +8,7 @@ Status: current
 
 **Promise:** P22; CHANGELOG: "A rule never ends a run before its waiting input has entered"
 
-**How it showed:** `run(100, stop=rule, wait=False)`; during iteration 1, `observe` (acknowledged for 2); `run(100, stop=rule)` gives commit 1 without the batch, and so does its repeat. base does the same. In released the repeat takes the batch in, so that half is a REGRESSION since the release.
+**How it showed:** `run(100, stop=rule, wait=False)`; during iteration 1, `observe` (acknowledged for 2); `run(100, stop=rule)` gives commit 1 without the batch, and so does its repeat. 6e6e6bac does the same. In 1fa55793 the repeat takes the batch in, so that half is a Regression since the release.
 
 **Cause:** crates/ledger/src/simulations/statistics.rs:132. With the same rule under way, `stop_from` is kept although `next_sequence` has moved. `batches_before_rule` is then set, which makes repeats no-ops. Keep `stop_from` only if `has_only_rules_input()`.
 

@@ -1,4 +1,4 @@
-# 4755. REGRESSION (284e8435): `observations.write` gives a dict's Series to the wrong rows
+# 4755. Regression (284e8435): `observations.write` gives a dict's Series to the wrong rows
 
 Status: current
 
@@ -8,7 +8,7 @@ Status: current
 
 **Promise:** labelled columns are paired by label
 
-**How it showed:** `{**frame, 'qc': pd.Series([4], [1])}` writes qc=4 in every row, where base and released flag only row 1. A reordered Series with a named index, beside columns with a RangeIndex, is written by position; they aligned it by label. Longer subsets give a bare ValueError. Also newly refused: a stacked Dataset ("setting an array element with a sequence"), and units such as "m above sea level".
+**How it showed:** `{**frame, 'qc': pd.Series([4], [1])}` writes qc=4 in every row, where 6e6e6bac and 1fa55793 flag only row 1. A reordered Series with a named index, beside columns with a RangeIndex, is written by position; they aligned it by label. Longer subsets give a bare ValueError. Also newly refused: a stacked Dataset ("setting an array element with a sequence"), and units such as "m above sea level".
 
 **Cause:** python/stratus/observations/tables.py, `as_frame` and `_plain`. `.array` drops the index, and `paired_by_label` pairs only indexes of one length, and never a RangeIndex with a named one. pandas did.
 

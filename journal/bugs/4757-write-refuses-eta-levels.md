@@ -1,4 +1,4 @@
-# 4757. REGRESSION (f35e4fe6): `files.write` refuses an untouched commit whose grid has falling levels, such as eta
+# 4757. Regression (f35e4fe6): `files.write` refuses an untouched commit whose grid has falling levels, such as eta
 
 Status: current
 
@@ -8,7 +8,7 @@ Status: current
 
 **Promise:** an analysis is written into the files that it began from
 
-**How it showed:** `cluster.simulation(..., files, grid=Grid(shape, levels=eta))`, with eta from 1 down to 0.1, then `files.write(sim.run(1))`: "not in the order of the files ... Sort them back". The same for `state.assign_coords(z=eta)`. base and released write both correctly.
+**How it showed:** `cluster.simulation(..., files, grid=Grid(shape, levels=eta))`, with eta from 1 down to 0.1, then `files.write(sim.run(1))`: "not in the order of the files ... Sort them back". The same for `state.assign_coords(z=eta)`. 6e6e6bac and 1fa55793 write both correctly.
 
 **Cause:** python/stratus/member_files/__init__.py, `_check_levels`, takes a z with no units for metres.
 

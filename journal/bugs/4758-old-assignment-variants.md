@@ -8,7 +8,7 @@ Status: current
 
 **Promise:** P80, P99
 
-**How it showed:** a script runs under released, and again after the upgrade. Its `assign` with no id is added again, with no error, if before it came (1) `run(stop=rule)`, (2) `if sim.committed < 5: sim.run(5)`, or (3) `run(500, wait=False)`; or (4) the script begins with `cluster.open`. Under the new release alone each is a ConflictError.
+**How it showed:** a script runs under 1fa55793, and again after the upgrade. Its `assign` with no id is added again, with no error, if before it came (1) `run(stop=rule)`, (2) `if sim.committed < 5: sim.run(5)`, or (3) `run(500, wait=False)`; or (4) the script begins with `cluster.open`. Under the new release alone each is a ConflictError.
 
 Also across the upgrade, a rule before the first batch gives the newest commit (36, not 9), as journal 4500 admits, and a rule on a fork with `later_batches=True` runs on (18, not 9).
 

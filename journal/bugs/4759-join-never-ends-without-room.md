@@ -8,7 +8,7 @@ Status: current
 **Promise:** operations.md: a node is `joining` until copies suit it, "as far as the disks have room"; P113.
 
 **How it showed.** Rack a has three machines of 300 MB and four batches of 800,000 rows. Machines of 40 MB join as racks b and c. The one in c is `joining` for good, with `lacking_copies` 2 and an idle cluster.
-A full-size machine that then joins rack a is stuck too. With batches of 50,000 rows the small disks fill up, are marked `late`, and the joins end. /work/w/base passes the health checks.
+A full-size machine that then joins rack a is stuck too. With batches of 50,000 rows the small disks fill up, are marked `late`, and the joins end. 6e6e6bac passes the health checks.
 
 **Cause** (from reading; it fits both controls). crates/ledger/src/members/arrival.rs:28-31: `awaits_a_rack` asks only whether a taker is not `Degraded(Disk)`. A disk that has some room, but not for this value, is never marked so.
 `copies_without_room()` excuses only `awaits_a_copy` (:33-38). `Decision::EndJoins` ends all joins together, so one such value holds up every later machine.

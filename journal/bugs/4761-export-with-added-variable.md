@@ -1,4 +1,4 @@
-# 4761. REGRESSION (e30b83ab), perhaps meant: an intact array is refused once a variable or attribute was added to its export
+# 4761. Regression (e30b83ab), perhaps meant: an intact array is refused once a variable or attribute was added to its export
 
 Status: current
 
@@ -8,7 +8,7 @@ Status: current
 
 **Promise:** reference.md at the release checked only whole Datasets
 
-**How it showed:** `to_zarr(export, mode='a')` adds a derived variable. Then `{'t': xr.open_zarr(export).t}` is "incomplete or damaged ... zarr.json has changed". base and released take it. The changelog's list of what to change does not have this.
+**How it showed:** `to_zarr(export, mode='a')` adds a derived variable. Then `{'t': xr.open_zarr(export).t}` is "incomplete or damaged ... zarr.json has changed". 6e6e6bac and 1fa55793 take it. The changelog's list of what to change does not have this.
 
 **Cause:** python/stratus/client/opened_exports.py checks all of the manifest, with the root's zarr.json, for any lazy array.
 

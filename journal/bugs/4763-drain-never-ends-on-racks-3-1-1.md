@@ -4,7 +4,7 @@ Status: open
 
 **Who found it.** An outside check of a fix.
 
-**Harm:** crash or hang. One ordinary fault. **A variant that 4203 misses**, and not a regression: /work/w/base had not ended it after 25 s either. It may share its root with K25.
+**Harm:** crash or hang. One ordinary fault. **A variant that 4203 misses**, and not a regression: 6e6e6bac had not ended it after 25 s either. It may share its root with K25.
 **Promise:** P51 (a drain ends whenever two other machines stay, or else exits with 3).
 
 **How it showed.** Racks a, a, a, b, c, and b is killed. A voter of rack a gets SIGTERM. After 115 s it still drains and votes, with `lacking_copies` 0, although three other machines run in two racks and rack a's third machine has no vote (2 of 2).

@@ -4,7 +4,7 @@ Status: open
 
 **Who found it.** An outside check of a fix.
 
-**Harm:** other (the forecast's forks are refused). Low: it takes nodes of mixed sizes. **A regression of 4005**: /work/w/base forks.
+**Harm:** other (the forecast's forks are refused). Low: it takes nodes of mixed sizes. **A regression of 4005**: 6e6e6bac forks.
 **Promise:** P61. Journal 4005 says that the limit "cannot stop a forecast", but the cycling service forks it to find bad files. The journal does say that one small node lowers the limits.
 
 **How it showed.** Three nodes of 1 GiB. Ada has 9 MB of metadata, within her quota of 16 MiB. A node of 128 MiB joins, and the administrator's fork of an 8 x 8 forecast with `priority=1` gets 507.

@@ -4,8 +4,8 @@ Status: open
 
 **Who found it.** An outside check of a fix.
 
-**Harm:** crash or hang (every batch, the forecast's too, gets 503 until an operator acts). **A regression of 4203, which names it as a cost**: on /work/w/base the node waits, and batches go on.
-**Promise:** none outright: P51 asks for this end, and P26 for the refusal. It is a trade for the lead to confirm. The row in guarantees.md does not warn of it.
+**Harm:** crash or hang (every batch, the forecast's too, gets 503 until an operator acts). **A regression of 4203, which names it as a cost**: on 6e6e6bac the node waits, and batches go on.
+**Promise:** none outright: P51 asks for this end, and P26 for the refusal. The row in guarantees.md does not warn of it.
 
 **How it showed.** Five machines, two killed, and SIGTERM to a third. It exits with 0 after 3 s, and batches are refused (2 of 2). The same with two drains at once beside two down machines of six. Runs go on.
 

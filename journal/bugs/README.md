@@ -791,6 +791,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [4406](4406-every-token-saw-the-forecast.md) Every token saw the forecast's name and progress (K40)
 - [4407](4407-a-file-that-had-counted-was-rejected.md) A file that had counted was rejected after a restart
 - [4408](4408-a-module-was-reused-for-another-interface.md) A compiled module was reused for another kernel interface
+- [4409](4409-a-refused-listing-was-taken-for-an-outage.md) A refused listing was taken for an outage
 
 ## 1fa55793: more of the client and the compiler
 
@@ -860,26 +861,26 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [4739](4739-ingest-partition-dropped.md) A new file in a partition is silently dropped, if an earlier file had its name and readings
 - [4740](4740-ingest-claim-by-first-batch.md) A file that equals another's first batch takes that file's id, whose later rows then count twice
 - [4741](4741-old-csv-dropped-after-restore.md) After an upgrade and a restore, the service drops a CSV file that the old release took, and publishes other analyses
-- [4742](4742-tag-silently-not-set.md) REGRESSION (5d65cb64): an extended script's `tag` returns without tagging, and the commit expires
-- [4743](4743-temporary-tag-rerun.md) REGRESSION (5d65cb64): a script that tags a commit, reads it and untags it can no longer run again
-- [4744](4744-link-to-partition-counts-twice.md) REGRESSION (54aa0487): a file that was ingested through a link to its partition counts again through the root
-- [4745](4745-equals-sign-in-ancestor.md) REGRESSION (9cedb507): any ancestor folder with `=` changes a file's id: `observe(path)` counts twice, and long paths are refused
-- [4746](4746-parquet-taken-for-other-csv.md) REGRESSION (9cedb507): a new Parquet file is refused or silently dropped, if another folder's CSV file had its stem
+- [4742](4742-tag-silently-not-set.md) Regression (5d65cb64): an extended script's `tag` returns without tagging, and the commit expires
+- [4743](4743-temporary-tag-rerun.md) Regression (5d65cb64): a script that tags a commit, reads it and untags it can no longer run again
+- [4744](4744-link-to-partition-counts-twice.md) Regression (54aa0487): a file that was ingested through a link to its partition counts again through the root
+- [4745](4745-equals-sign-in-ancestor.md) Regression (9cedb507): any ancestor folder with `=` changes a file's id: `observe(path)` counts twice, and long paths are refused
+- [4746](4746-parquet-taken-for-other-csv.md) Regression (9cedb507): a new Parquet file is refused or silently dropped, if another folder's CSV file had its stem
 - [4747](4747-converted-through-parent.md) Variant of 4705: a converted CSV file still counts twice through another folder
-- [4748](4748-ioda-date-column-as-digits.md) REGRESSION (284e8435): `observations.write` turns a second date column into digits
+- [4748](4748-ioda-date-column-as-digits.md) Regression (284e8435): `observations.write` turns a second date column into digits
 - [4749](4749-reader-stops-the-forecast.md) A read-only user who keeps three analyses open stops the forecast for as long as they read
 - [4750](4750-leases-pass-the-quota.md) One user's leases hold three times their disk quota, and every other user is refused
-- [4751](4751-hourly-job-gets-first-commit.md) REGRESSION (569e02cc): a job that runs once for each cycle silently gets the spin-up's commit from its rule
+- [4751](4751-hourly-job-gets-first-commit.md) Regression (569e02cc): a job that runs once for each cycle silently gets the spin-up's commit from its rule
 - [4752](4752-rule-under-way-omits-batch.md) Variant of 4720: a batch that is sent during a run with the same rule never enters, however often `run(stop=)` is called
-- [4753](4753-cross-check-refuses-rounding.md) REGRESSION (be9b7a97): the cross-check refuses a correct model for rounding of 1e-15 of its terms
-- [4754](4754-narrow-integers-to-zarr.md) REGRESSION (e30b83ab): a commit's integers can no longer be saved as Zarr in a smaller type
-- [4755](4755-write-series-by-position.md) REGRESSION (284e8435): `observations.write` gives a dict's Series to the wrong rows
-- [4756](4756-departures-lose-index.md) REGRESSION (284e8435): `departures` of a Dataset loses its index, so assigning the result by label mixes rows
-- [4757](4757-write-refuses-eta-levels.md) REGRESSION (f35e4fe6): `files.write` refuses an untouched commit whose grid has falling levels, such as eta
+- [4753](4753-cross-check-refuses-rounding.md) Regression (be9b7a97): the cross-check refuses a correct model for rounding of 1e-15 of its terms
+- [4754](4754-narrow-integers-to-zarr.md) Regression (e30b83ab): a commit's integers can no longer be saved as Zarr in a smaller type
+- [4755](4755-write-series-by-position.md) Regression (284e8435): `observations.write` gives a dict's Series to the wrong rows
+- [4756](4756-departures-lose-index.md) Regression (284e8435): `departures` of a Dataset loses its index, so assigning the result by label mixes rows
+- [4757](4757-write-refuses-eta-levels.md) Regression (f35e4fe6): `files.write` refuses an untouched commit whose grid has falling levels, such as eta
 - [4758](4758-old-assignment-variants.md) Variants of 4723: an assignment of 1fa55793 still silently counts again after the upgrade
 - [4759](4759-join-never-ends-without-room.md) A join never ends if a batch does not fit on the new disks, and then no later machine's does
 - [4760](4760-rerun-without-initial-frees-tag.md) Variant of 4709: a script that resumes without `initial` still destroys its last analysis when it runs again
-- [4761](4761-export-with-added-variable.md) REGRESSION (e30b83ab), perhaps meant: an intact array is refused once a variable or attribute was added to its export
+- [4761](4761-export-with-added-variable.md) Regression (e30b83ab), perhaps meant: an intact array is refused once a variable or attribute was added to its export
 - [4762](4762-drain-gives-up-with-status-1.md) A drain that gives up beside down machines exits with status 1, not 3
 - [4763](4763-drain-never-ends-on-racks-3-1-1.md) On racks of 3, 1 and 1 with one small rack down, a voter's drain neither ends nor stops
 - [4764](4764-capped-rule-cannot-run-again.md) Variant of 4500: a script whose last rule reached its `until`, and which ran on, cannot run again

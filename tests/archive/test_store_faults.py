@@ -38,6 +38,12 @@ def test_a_refused_catalog_does_not_lose_a_simulation_that_a_restore_left_out(bu
         assert cluster.archive.undelete("forecast") == 0
 
 
+def test_a_refused_listing_is_no_outage(bucket, gateway):
+    gateway.rule = lambda call: error(403) if "list-type" in call.request.args else None
+    with local_cluster(2) as cluster, pytest.raises(stratus.InvalidError, match="refuses"):
+        cluster.archive.set(bucket)
+
+
 def test_a_refused_manifest_does_not_make_a_commit_look_expired(bucket, gateway):
     with local_cluster(2) as cluster:
         cluster.archive.set(bucket)
