@@ -772,7 +772,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [4204](4204-a-fifth-machine-left-three-voters.md) A fifth machine left the cluster with three voters
 - [4206](4206-two-down-machines-claimed-one-seat.md) Two machines that were down claimed one seat, and no drain ended
 - [4207](4207-status-ignored-the-memory-of-the-other-racks.md) The status ignored the memory of the other racks
-- [4208](4208-a-leader-stood-for-the-next-term.md) A leader stood for the next term while it still led
+- [4208](4208-a-leader-stood-for-the-next-term.md) A leader met a later candidacy of its own, which it had forgotten
 
 ## 1fa55793: faulty machines, slow links and the simulator
 
