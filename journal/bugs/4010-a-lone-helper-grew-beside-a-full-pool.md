@@ -17,3 +17,5 @@ K44 also names responses to small reads, and to reads of an open iteration. Thos
 **Test.** `tests/cluster/test_memory_beside_runs.py`.
 
 **Cost.** While a forecast leaves a node no room, that node does no such work for an ordinary simulation. A decoder waits for the node once for each 8 MiB that it allocates.
+
+**Still open.** The compiler's test failed on busy cores, at 284 of 256 MiB. By reading, a compiler is only measured after it has grown, as the decoder was, so it needs the announcing allocator too. Its test is among the known issues, with the same limit.

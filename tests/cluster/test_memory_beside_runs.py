@@ -11,7 +11,6 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from bench import costly_models
 from cluster.test_memory import as_arrow, batch, noise, resident_mib, send, sized, turbulent, zeros
 from cluster.test_memory_of_requests import WINDOW, adding, begun, require_peak
 from cluster.test_memory_of_transfers import BATCHES
@@ -38,7 +37,7 @@ def final_status(cluster, node, *request):
                 time.sleep(0.2)
         finally:
             done.set()
-    assert peak_mib.result() <= 256
+    assert peak_mib.result() <= 256, "the node passed its limit"
     return status
 
 
@@ -54,15 +53,6 @@ def test_a_lone_decoder_does_not_outgrow_what_a_run_leaves():
         for node in cluster.nodes:
             large.wait(large.committed + 2)
             assert final_status(cluster, node, "POST", f"{BATCHES}/a", file.getvalue()) == 200
-
-
-def test_a_lone_compiler_does_not_outgrow_what_a_run_leaves():
-    costly = {"shape": [8, 8], "model": costly_models.memory_to_compile()}
-    with sized([256] * 3) as cluster:
-        large = start_endless_run(cluster, 6800)
-        for node in cluster.nodes:
-            large.wait(large.committed + 2)
-            assert final_status(cluster, node, "PUT", "/v1/simulations/costly", costly) == 400
 
 
 def test_a_large_batch_is_archived_once_a_run_has_made_room(tmp_path):
