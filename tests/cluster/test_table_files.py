@@ -10,6 +10,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import stratus
+from stratus.client.sending import Sender
 from stratus.client.transport import Request
 
 model = stratus.Model({"t": "f8"}, {"t": "f8", "day": "i4"}, {"t": stratus.Max()}, lifetime=1)
@@ -57,6 +58,33 @@ def test_a_file_counts_once_through_whichever_folder_it_is_found(simulation, tmp
         rows.to_parquet(tmp_path / folder / "obs.parquet")
     for folder in folders:
         simulation.ingest(tmp_path / folder, batch_rows=1)
+    assert outcome(simulation) == (4, RESULT)
+
+
+@pytest.mark.parametrize("batch_rows", [1, 100])
+@pytest.mark.parametrize(("slow", "quick"), [("day", "."), (".", "day")])
+def test_a_file_that_two_clients_send_through_two_folders_counts_once(
+    cluster, simulation, tmp_path, monkeypatch, slow, quick, batch_rows
+):
+    (tmp_path / "day").mkdir()
+    TABLE.to_parquet(tmp_path / "day/a.parquet")
+
+    def overtaken(sender, batch):
+        monkeypatch.undo()
+        cluster.open(simulation.name).ingest(tmp_path / quick, batch_rows=batch_rows)
+        return sender._upload(batch)
+
+    monkeypatch.setattr(Sender, "_upload", overtaken)
+    acks = simulation.ingest(tmp_path / slow)
+    assert {*acks} == {*simulation.batches()}
+    assert outcome(simulation) == (4, RESULT)
+
+
+@pytest.mark.parametrize("folder", ["é/" * 80, "tab\there", "x" * 255], ids=len)
+def test_any_folder_may_lie_above_the_one_that_is_ingested(simulation, tmp_path, folder):
+    (tmp_path / folder).mkdir(parents=True)
+    TABLE.to_parquet(tmp_path / folder / "a.parquet")
+    simulation.ingest(tmp_path / folder)
     assert outcome(simulation) == (4, RESULT)
 
 

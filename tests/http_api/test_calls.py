@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import stratus
-from http_api.client import Client, definition
+from http_api.client import Client, arrow, definition, table
 from stratus.client.calls import next_call
 from stratus.client.connections import Attempt
 
@@ -188,3 +188,11 @@ def test_a_change_that_can_destroy_commits_must_name_its_call(admin):
         assert (refusal.status, b"Stratus-Call" in refusal.body) == (400, True)
     after = admin.ok("GET", path)
     assert (after["tags"], after["retention"]) == (before["tags"], before["retention"])
+
+
+def test_a_new_batch_is_refused_if_an_alias_is_taken(admin):
+    path, body = f"{admin.simulation('aliases')}/batches", arrow(table())
+    assert admin.send("POST", f"{path}/a?aliases=b%0Ac", body).status == 200
+    assert admin.send("POST", f"{path}/b?aliases=c%0Aa", body).error == (409, "conflict")
+    assert admin.send("POST", f"{path}/c", body).status == 200
+    assert admin.send("POST", f"{path}/a?aliases=b%0Ac", body).status == 200

@@ -60,8 +60,15 @@ pub enum Request {
     Load { sim: SimId, piece: usize, cells: Bytes },
     /// Take in a batch, as packed records of the model's observation fields: [`Response::Ack`].
     /// A [gap](stratus_grid::RowFormat::is_gap) stands for a dropped row. `sender` is the client's
-    /// address, if it is known.
-    Observe { sim: SimId, id: String, rows: Bytes, booking: Booking, sender: Option<IpAddr> },
+    /// address, if it is known. It is a conflict if a batch has one of `aliases` for its id.
+    Observe {
+        sim: SimId,
+        id: String,
+        aliases: Vec<String>,
+        rows: Bytes,
+        booking: Booking,
+        sender: Option<IpAddr>,
+    },
     /// Store a piece of an assignment, as packed records of its fields: [`Response::Digest`].
     StorePiece { to: DraftId, block: Block, cells: Bytes },
     /// Confirm the pieces that were sent: [`Response::Ack`] once the assignment is complete.

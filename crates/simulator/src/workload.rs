@@ -49,6 +49,7 @@ impl World {
             id: id.into(),
             rows: rows.into(),
             booking,
+            aliases: Vec::new(),
             sender: None,
         })? {
             Response::Ack(ack) => Ok(ack),
@@ -276,6 +277,7 @@ impl World {
             id: self.new_name("batch"),
             rows: rows.into(),
             booking,
+            aliases: Vec::new(),
             sender,
         }
     }
@@ -322,7 +324,7 @@ impl World {
         }
         let (rows, booking) = (self.oracle.rows[&id].clone(), self.oracle.bookings[&id]);
         let id = if self.one_in(4) { self.new_name("batch") } else { id };
-        Request::Observe { sim: sim.id, id, rows, booking, sender: None }
+        Request::Observe { sim: sim.id, id, rows, booking, aliases: Vec::new(), sender: None }
     }
 
     /// One cell's values in a few commits up to `last`.

@@ -1,6 +1,7 @@
 """Sends batches so that each row counts once, however often and in whatever parts it is sent."""
 
 import contextlib
+import itertools
 import json
 import os
 import subprocess
@@ -9,7 +10,7 @@ from concurrent.futures import Future
 from dataclasses import dataclass, replace
 from functools import cache, partial
 from typing import Any, Self
-from urllib.parse import urlencode
+from urllib.parse import quote_plus, urlencode
 
 from stratus import binary, errors
 from stratus.bounded_map import bounded_map
@@ -30,6 +31,8 @@ from stratus.time_axis import TimeAxis
 
 #: Sends one batch.
 Job = Callable[[], Ack]
+#: A node takes a request's line and headers up to 16 KiB.
+MAX_ALIASES_BYTES = 8192
 
 
 @dataclass(frozen=True)
@@ -83,10 +86,16 @@ class Batch:
     id: str
     body: batches.Pieces
     former_ids: tuple[FormerId, ...] = ()
+    #: The ids under which another client may send it, and which no batch had.
+    aliases: tuple[str, ...] = ()
 
     def copied(self) -> "Batch":
         """The same batch, in memory that its caller cannot change."""
         return replace(self, body=(memoryview(b"".join(self.body)),))
+
+
+class OvertakenError(errors.ConflictError):
+    """A batch has come under another name of a file. The file must be compared with that."""
 
 
 @dataclass(frozen=True)
@@ -198,9 +207,13 @@ class Sender:
 
     def send_file(self, file: InputFile, table: Any) -> Ack:
         """Sends the table of a file, which may have been sent through another folder."""
-        stored = self._stored_names(file, file.aliases)
-        sent = (name for name in stored if self._has_rows(self.find(name), table))
-        return self.send_again(next(filter(file.claim, sent), None) or file.unclaimed_name(), table)
+        while True:
+            stored = self._stored_names(file, file.aliases)
+            sent = (name for name in stored if self._has_rows(self.find(name), table))
+            id = next(filter(file.claim, sent), None) or file.unclaimed_name()
+            free = self._free_names(file, stored)
+            with contextlib.suppress(OvertakenError):
+                return _naming(id, partial(self._send_table, id, table, self.find(id), free))
 
     def find(self, id: str) -> Known | None:
         """The batch with this id, if the simulation has it."""
@@ -241,7 +254,7 @@ class Sender:
         """
         sizes = Sizes(batch_rows, self.small_rows, small)
         divide = partial(self._divisions, sizes=sizes, parts=parts)
-        for listed, under, sent in bounded_map(divide, files, threads):
+        for listed, under, sent, free in bounded_map(divide, files, threads):
             # Files claim in the order of their listing, so that all clients agree.
             file = next((it for it in sent if listed.claim(it.name)), None)
             file = file or under(listed.unclaimed_name())
@@ -252,12 +265,12 @@ class Sender:
                 )
             if file.is_half_sent:
                 self._compare_stored(file)
-            yield from self._jobs_of_file(file)
+            yield from self._jobs_of_file(file, free)
 
     def _divisions(
         self, file: InputFile, sizes: Sizes, parts: Parts
-    ) -> tuple[InputFile, Callable[[str], Division], list[Division]]:
-        """The file, its division under any name, and those in which it may have been sent."""
+    ) -> tuple[InputFile, Callable[[str], Division], list[Division], tuple[str, ...]]:
+        """The file, its division under any name, those that are stored, and its free names."""
         parts.update(self._handle.batches_from)
         if (
             file.original
@@ -266,7 +279,8 @@ class Sender:
         ):
             file = file.original
         rows, sent = self._rows(file), []
-        for name in self._stored_names(file, parts.possible_aliases(file)):
+        stored = self._stored_names(file, parts.possible_aliases(file))
+        for name in stored:
             # Another file may have that name.
             with contextlib.suppress(errors.ConflictError):
                 found = division(rows, name, sizes, self.find, parts)
@@ -277,13 +291,13 @@ class Sender:
             # Its requests are made on this thread. A conflict comes again if the name is used.
             with contextlib.suppress(errors.ConflictError):
                 under(file.name)
-        return file, under, sent
+        return file, under, sent, self._free_names(file, stored)
 
     def _was_sent(self, file: InputFile, sizes: Sizes, parts: Parts) -> bool:
         """Whether the simulation has a file's first rows, under any of its names."""
         if not any(map(self.find, [file.name, *parts.possible_aliases(file)])):
             return False
-        _, under, sent = self._divisions(file, sizes, parts)
+        _, under, sent, _ = self._divisions(file, sizes, parts)
         with contextlib.suppress(errors.ConflictError):
             own = sent[0] if sent else under(file.name)
             return self._has_rows(own.known, own.rows_of_known())
@@ -292,23 +306,30 @@ class Sender:
     def _stored_names(self, file: InputFile, aliases: Iterable[str]) -> list[str]:
         """The names to compare a file with, the longest first, if a batch has one of `aliases`."""
         if not self._may_have_shorter_ids:
-            # Only an earlier release left any of a file's partitions out of its id.
-            aliases = [it for it in aliases if it.count("=") >= file.name.count("=")]
+            aliases = filter(file.may_be_sent_as, aliases)
         stored = list(filter(self.find, aliases))
         return sorted([*stored, file.name], key=len, reverse=True) if stored else []
+
+    def _free_names(self, file: InputFile, stored: list[str]) -> tuple[str, ...]:
+        """The file's other names that no batch has: the nearest, as many as a request holds."""
+        names = sorted(filter(file.may_be_sent_as, {*file.aliases} - {*stored}), key=len)
+        ends = itertools.accumulate(len(quote_plus(f"{it}\n")) for it in names)
+        return tuple(it for it, end in zip(names, ends, strict=True) if end <= MAX_ALIASES_BYTES)
 
     def _has_rows(self, known: Known | None, table: Any) -> bool:
         return known is not None and known.fingerprint == self._fingerprint(
             self.prepare(table, known.ack.id).body
         )
 
-    def _jobs_of_file(self, file: Division) -> Iterator[Job]:
+    def _jobs_of_file(self, file: Division, aliases: tuple[str, ...]) -> Iterator[Job]:
         before: Future[Ack] = Future()
         may_be_known = file.known is not None or bool(file.gaps)
         for start, table in file.batches():
             id = f"{file.name}#{start}" if start else file.first_id
             if start == 0:
-                send = partial(_naming, id, partial(self._send_table, id, table, file.known))
+                send = partial(
+                    _naming, id, partial(self._send_table, id, table, file.known, aliases)
+                )
             else:
                 send = partial(self._send_after, before, id, table, may_be_known)
             if start == 0 or start in file.gaps:
@@ -326,8 +347,10 @@ class Sender:
                 if not self._is_same(known, batch):
                     _naming(id, partial(self._upload, batch))
 
-    def _send_table(self, id: str, table: Any, known: Known | None = None) -> Ack:
-        return self.send(self.prepare(table, id), known)
+    def _send_table(
+        self, id: str, table: Any, known: Known | None = None, aliases: tuple[str, ...] = ()
+    ) -> Ack:
+        return self.send(replace(self.prepare(table, id), aliases=aliases), known)
 
     def _send_after(self, before: "Future[Ack]", id: str, table: Any, may_be_known: bool) -> Ack:
         before.result()
@@ -338,6 +361,8 @@ class Sender:
     def _upload(self, batch: Batch) -> Ack:
         self._handle.sending(batch.id)
         path = f"{self._path}/batches/{segment(batch.id)}?{self._booking.query()}"
+        if aliases := [it for it in batch.aliases if it != batch.id]:
+            path += "&" + urlencode({"aliases": "\n".join(aliases)})
         is_large = body_bytes(batch.body) >= MIN_LARGE_BODY_BYTES
         nearby = self._transport.nearby() if is_large else ()
         request = Request("POST", path, batch.body, kind="batch", preferred=nearby)
@@ -351,7 +376,9 @@ class Sender:
             if isinstance(refusal, errors.UnavailableError):
                 raise
             raise batches.explained(refusal, self._grid) from None
-        except errors.ConflictError:
+        except errors.ConflictError as refusal:
+            if any(map(self.find, aliases)):
+                raise OvertakenError(str(refusal)) from None
             # An earlier release gave this table the same id, but may have read it otherwise.
             was_ours = FormerId(batch.id, is_ambiguous=False) in batch.former_ids
             if was_ours and (known := self.find(batch.id)) and self._booking.fits(known.ack):

@@ -20,7 +20,10 @@ PARQUET_ENDING = re.compile(r"(?i)\.(parquet|parq|pq)(\.(gzip|gz|snappy|zstd?|br
 CSV_ENDING = re.compile(r"(?i)\.[ct]sv(\.gz|\.gzip|\.bz2|\.zstd?)?$")
 #: Digits that may be a date, perhaps with its hour, minute and second.
 _DATE_DIGITS = re.compile(r"(19|20)\d\d(0[1-9]|1[0-2])([0-2]\d|3[01])(\d\d){0,3}")
-#: An id has up to 256 bytes, with the number of a part's first row.
+_MAX_ID_BYTES = 256
+#: Control characters, and bytes that are not text.
+_NOT_IN_IDS = re.compile(r"[\x00-\x1f\x7f-\x9f\ud800-\udfff]")
+#: It leaves room in an id for the number of a part's first row.
 _MAX_NAME_BYTES = 240
 _NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
 
@@ -67,6 +70,11 @@ class InputFile:
             with contextlib.suppress(OSError), self.path.open("rb") as file:
                 return file.read(4) == b"PAR1"
         return bool(self.csv or PARQUET_ENDING.search(self.name))
+
+    def may_be_sent_as(self, alias: str) -> bool:
+        """Whether an alias can be its id. Only earlier releases left partitions out of that."""
+        is_id = len(os.fsencode(alias)) <= _MAX_ID_BYTES and not _NOT_IN_IDS.search(alias)
+        return is_id and alias.count("=") >= self.name.count("=")
 
     def claim(self, name: str) -> bool:
         """Takes the stored batch `name` for this file's, unless another file has taken it."""

@@ -60,7 +60,14 @@ impl Ledger {
             let mut rivals = rivals.into_iter().chain([Rivals::Id(id.clone())]);
             let is_resent = is_resent || rivals.any(|it| it.are_among(simulation, &taken));
             taken.extend((!is_resent).then(|| id.clone()));
-            batches.push(NewBatch { id, rows, dropped: 0, fingerprint, is_resent });
+            batches.push(NewBatch {
+                id,
+                rows,
+                dropped: 0,
+                fingerprint,
+                is_resent,
+                aliases: Vec::new(),
+            });
         }
         let booking = Booking::default();
         self.record(Manifest { sim, parcel, batches, booking, checked_below, acked_by, sender })

@@ -81,8 +81,14 @@ impl Forecast {
     }
 
     pub fn record(&mut self, id: String, checked_below: u64) -> Command {
-        let batch =
-            NewBatch { id, rows: 250_000, dropped: 0, fingerprint: u64::MAX, is_resent: false };
+        let batch = NewBatch {
+            id,
+            rows: 250_000,
+            dropped: 0,
+            fingerprint: u64::MAX,
+            is_resent: false,
+            aliases: Vec::new(),
+        };
         let (sim, parcel, acked_by) = (self.sim, self.upload_id(), self.acked_by());
         Command::AddParcel(Box::new(Manifest {
             sim,

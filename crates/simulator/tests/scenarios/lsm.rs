@@ -51,6 +51,7 @@ fn an_id_that_was_sealed_after_a_node_checked_it_counts_once() {
             id: "twice".into(),
             rows: rows.clone().into(),
             booking: Default::default(),
+            aliases: Vec::new(),
             sender: None,
         };
         assert!(scene.world.call_once(behind, first, SECOND / 100).is_none());
@@ -64,6 +65,7 @@ fn an_id_that_was_sealed_after_a_node_checked_it_counts_once() {
                 id: id.into(),
                 rows: rows.clone().into(),
                 booking: Default::default(),
+                aliases: Vec::new(),
                 sender: None,
             };
             scene.world.call_once(leader, batch, 60 * SECOND).unwrap().unwrap();

@@ -11,7 +11,8 @@ fn observe_over_slow_links(scene: &mut Scene) -> Option<Result<Response, Error>>
     let slow = Slowness { link_byte: 40 * SECOND / rows.len() as u32, ..Slowness::NONE };
     scene.world.hosts().into_iter().for_each(|host| scene.world.set_slowness(host, slow));
     let (sim, id, booking) = (scene.sim, "scan".into(), Default::default());
-    let batch = Request::Observe { sim, id, rows: rows.into(), booking, sender: None };
+    let batch =
+        Request::Observe { sim, id, rows: rows.into(), booking, aliases: Vec::new(), sender: None };
     scene.world.call_once(scene.follower(), batch, 180 * SECOND)
 }
 

@@ -118,7 +118,14 @@ fn a_slow_link_is_found_by_its_late_uploads_before_any_iteration_waits_for_it() 
             let (id, rows) = (format!("batch {batch}"), scene.rows(2000).into());
             scene.world.call_once(
                 host,
-                Request::Observe { sim, id, rows, booking: Default::default(), sender: None },
+                Request::Observe {
+                    sim,
+                    id,
+                    rows,
+                    booking: Default::default(),
+                    aliases: Vec::new(),
+                    sender: None,
+                },
                 10 * SECOND,
             );
             if scene.member(host).health == NodeHealth::Degraded(Cause::Slow) {
