@@ -1,0 +1,10 @@
+# 5707. With no leader, `stratus cycle --metrics` answers 401 to Prometheus for the whole outage
+
+Status: open
+
+**Who found it.** An outside test of the operator's tools.
+Harm: other (the service's metrics and alerts go dark in an outage). A regression of b02161dd.
+Promise: P190; cycling-service.md, "While the cluster is away, its last answer holds".
+How it showed: 3 nodes, `--reader prometheus --metrics`. Scrapes give 200. Kill two nodes: every scrape gives 401, also once the third is down. Control: kill all three at once, and scrapes stay 200.
+Cause: a node with no leader now answers `/metrics` with 200 and no simulations (crates/http/src/routes/metrics.rs:53). `Viewers._sees_simulation`
+(python/stratus/service/metrics_server.py:42) takes that for a refusal, and `admits` discards the token. A page with `stratus_leader_reachable 0` is no answer.
