@@ -293,22 +293,6 @@ def test_an_assignment_with_no_id_does_not_count_again_in_a_second_run(cluster, 
     assert sim.fork(f"{name}-fork").assign({"t": 1}).first_iteration == 2
 
 
-def test_an_assignment_with_an_earlier_releases_random_id_does_not_count_again(
-    cluster, name, monkeypatch
-):
-    sim = halving(cluster, name)
-    sim.run(5)
-    sim.assign({"t": 1}, id=(random := "0123456789abcdef" * 2))
-    sim.run(10)
-    monkeypatch.setattr("stratus.client.simulation.is_from_earlier_release", bool, raising=False)
-    (again := halving(cluster, name)).run(5)
-    with pytest.raises(stratus.ConflictError, match=f"give id='{random}'"):
-        again.assign({"t": 1})
-    with pytest.raises(stratus.ConflictError, match=f"give id='{random}'"):
-        cluster.open(name).assign({"t": 1})
-    assert again.assign({"t": 2}).sequence == 1
-
-
 def still(state, **options):
     model = stratus.Model(state, **options)
     model.aggregate(lambda cell, total: None)

@@ -8,6 +8,7 @@ If this fails after a change of format, do not write a folder again. See docs/up
 """
 
 import json
+import re
 import tarfile
 
 import numpy as np
@@ -65,6 +66,22 @@ def test_a_recorded_folder_is_read_and_continued(archive, tmp_path):
     with contents.local_cluster(tmp_path / "cluster") as cluster:
         compare(cluster, "after")
         check_export(cluster, tmp_path)
+
+
+def test_an_assignment_with_an_earlier_releases_random_id_does_not_count_again(
+    tmp_path, monkeypatch
+):
+    unpack(FORMAT_9, tmp_path)
+    # The recorded assignments have names, which stand in for random ids.
+    monkeypatch.setattr("stratus.client.assignment.RANDOM_ID", re.compile(r"member-\d+"))
+    with contents.local_cluster(tmp_path / "cluster") as cluster:
+        later = [(f"later-{it}", since_format_9.batch(it)) for it in range(100)]
+        cluster.open("ensemble").ingest(later)
+        sim = cluster.open("ensemble")
+        for cycle in range(since_format_9.CYCLES):
+            with pytest.raises(stratus.ConflictError, match=f"give id='member-{cycle}'"):
+                sim.assign({"t": float(cycle)}, member=cycle % len(since_format_9.MEMBERS))
+        assert sim.assign({"t": -1.0}, member=0).is_assignment
 
 
 @pytest.mark.parametrize("archive", WITH_AN_ARCHIVE, ids=lambda path: path.name)

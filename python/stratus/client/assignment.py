@@ -23,8 +23,8 @@ MAX_ATTEMPTS = 6
 #: The longest wait after such an attempt, in times its own length.
 BACKOFF_ATTEMPTS = 4
 DISCARD_TIMEOUT_S = 2.0
-#: The smallest share that is never empty.
-LAST_PIECE = (2**32 - 1, 2**32)
+#: What earlier releases called an assignment that was given no id.
+RANDOM_ID = re.compile("[0-9a-f]{32}")
 
 _NAMING = ProcessLock()
 
@@ -47,6 +47,17 @@ class DefaultIds:
         self._counts: dict[str, int] = {}
         #: For each name, the ids of calls that raised. They may have taken effect.
         self._unsettled: dict[str, list[str]] = {}
+        #: The random ids by their sources, once they have been read.
+        self._random: dict[str | None, str] | None = None
+
+    def check_random_ids(self, source: str, history: Iterable[dict[str, Any]]) -> None:
+        """Raises if an earlier release has assigned these values under a random id."""
+        if self._random is None:
+            self._random = {
+                it.get("source"): it["id"] for it in history if RANDOM_ID.fullmatch(it["id"])
+            }
+        if id := self._random.get(source):
+            raise _may_be_repeat(id)
 
     @contextlib.contextmanager
     def next(self, cells: Initial, source: str, exists: Callable[[str], Any]) -> Iterator[str]:
@@ -68,27 +79,6 @@ class DefaultIds:
         except BaseException:
             self._unsettled.setdefault(name, []).append(id or new)
             raise
-
-
-def check_random_ids(
-    transport: Transport,
-    path: str,
-    cells: Initial,
-    source: str,
-    at: int | None,
-    stored: Iterable[Ack],
-) -> None:
-    """Raises if one of `stored` has these values under a random id, as earlier releases gave."""
-    for ack in stored:
-        if ack.is_assignment and re.fullmatch("[0-9a-f]{32}", ack.id):
-            try:
-                # The repeat of a share is compared by its source alone, and changes nothing.
-                send(
-                    transport, f"{path}/assignments/{ack.id}", cells, source, at, LAST_PIECE, False
-                )
-            except errors.ConflictError:
-                continue
-            raise _may_be_repeat(ack.id)
 
 
 def _may_be_repeat(id: str) -> errors.ConflictError:

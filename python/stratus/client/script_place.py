@@ -20,8 +20,6 @@ from stratus.stop import Below
 
 #: Gives the answer of a route below the simulation's path.
 Get = Callable[[str], dict[str, Any]]
-#: Comparing an assignment costs the upload of a piece, so only this many of the latest inputs are.
-LATEST = 64
 
 
 class ScriptPlace:
@@ -87,19 +85,9 @@ class ScriptPlace:
             has_input = any(self.commit < it <= until for it in self._resent.copy().values())
             self.commit, self._met = until, None if has_input else self._met
 
-    def next_inputs(self, get: Get, at: int | None) -> Iterator[Ack]:
-        """What the first run sent from this place on, up to iteration `at` or else the next.
-
-        A script need not show its place, so the latest inputs are among them too.
-        """
-
-        def end(commit: int) -> int:
-            found = (it["sequences"][1] for it in _history(get, "commits", commit, commit + 1))
-            return next(found, self._old_batches)
-
-        sent = _history(get, "batches", end(self.commit), end(at or self.commit + 1))
-        latest = _history(get, "batches", max(self._old_batches - LATEST, 0), self._old_batches)
-        return iter({*map(Ack.from_json, [*sent, *latest])})
+    def earlier_inputs(self, get: Get) -> Iterator[dict[str, Any]]:
+        """The acknowledgments from before this handle was made."""
+        return _history(get, "batches", 0, self._old_batches)
 
     def finished_run(self, get: Get, until: int, stop: Below) -> dict[str, Any] | None:
         """The answer to a run with a rule from this place, if the history has its last commit."""
