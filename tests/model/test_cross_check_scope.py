@@ -36,6 +36,37 @@ def test_a_large_field_hides_no_difference_in_another(is_read):
         stratus.reference(model, {"t": np.zeros(4), "a": 3, "air": 2e19})
 
 
+def emitting(is_statistic, state, value):
+    declared = {"statistics": {"q": stratus.Sum()}, "diagnostics": {"q": "f4"}}
+    model = stratus.Model({"a": state}, {"a": "f8"}, **declared)
+    model.aggregate(lambda cell, total: None)
+
+    @model.trigger
+    def trigger(obs, state, emit):
+        (emit.statistics if is_statistic else emit.diagnostics)(q=value(obs.a, state[int(obs.x)].a))
+
+    return model
+
+
+@pytest.mark.parametrize("is_statistic", [False, True])
+def test_a_small_statistic_or_diagnostic_is_compared_too(is_statistic):
+    model = emitting(is_statistic, "f8", lambda observed, _: 1e-8 * leading(observed))
+    with differs():
+        stratus.reference(model, {"a": np.zeros(4)}, [(1, {"x": [1], "a": [3]})])
+
+
+@pytest.mark.parametrize("dtype", ["f4", "f8"])
+@pytest.mark.parametrize("is_statistic", [False, True])
+def test_what_is_left_of_large_terms_in_a_statistic_is_no_difference(is_statistic, dtype):
+    def balance(_, exner):
+        pressure = 1e5 * exner**3.5
+        return np.sum(pressure - np.mean(pressure))
+
+    initial = {"a": np.random.default_rng(0).uniform(0.8, 1, (8, 20))}
+    rows = {"x": np.arange(8.0), "a": np.ones(8)}
+    stratus.reference(emitting(is_statistic, (dtype, 20), balance), initial, [(1, rows)])
+
+
 def test_the_last_bits_of_terms_that_cancel_are_no_difference():
     def residual(error):
         model = stratus.Model({"a": "f8", "b": "f8", "left": "f8"})

@@ -152,12 +152,11 @@ class _Emit:
 
     def diagnostics(self, /, **values: Any) -> None:
         declared = self._step.model.diagnostics
-        fields, given = vectors.flattened(declared), self._step.diagnostics[self._origin]
+        fields = vectors.flattened(declared)
         for name, value in _members(values, declared).items():
             value = value.item() if isinstance(value, np.generic | np.ndarray) else value
             number = float(value) if fields[name].startswith("f") else operator.index(value)
-            with np.errstate(over="ignore"):
-                given[name] = np.dtype(fields[name]).type(number)
+            self._step.diagnose(self._origin, name, number, fields[name])
 
 
 class Step:
@@ -195,6 +194,10 @@ class Step:
 
     def receive(self, index: Index, values: dict[str, Any]) -> None:
         self.received[index].append(_checked(values, self.resolved.lanes))
+
+    def diagnose(self, origin: int, name: str, value: float, dtype: str) -> None:
+        with np.errstate(over="ignore"):
+            self.diagnostics[origin][name] = np.dtype(dtype).type(value)
 
     def count(self, /, **values: float) -> None:
         for name, quanta in _checked(values, self.model.statistics).items():
