@@ -1,0 +1,13 @@
+# 5721. Small nodes that join mark a sound, running simulation as failed
+
+Status: open
+
+**Who found it.** An outside test of the core.
+
+**Harm:** crash or hang (the simulation stops until an administrator clears its failure). No fault. It needs a model that takes 128 to 256 MiB to compile, and nodes whose pools are below that.
+**Promise:** P33, P25; operations.md: "A step that is larger than every member's whole pool fails its own simulation... No other lack of memory fails anything."
+
+**How it showed.** Two nodes of 1 GiB accept a model and run it. Seven nodes of 160 MiB join. At commit 8 it fails with "the model needs more than 128 MiB or 60 s to compile": twice of twice.
+With large new nodes (`--control`) it reaches 300. Beside three large nodes, three small ones only became `late`. The module is a hand-built valid one, sent over HTTP; I found no Python model of that cost that compiles in the time I had.
+
+**Cause.** crates/node/src/compiler.rs:59 and `compile`: the limit is cut to the node's pool, and its failure has no `needed_bytes`. So coordinator/receipts.rs `failure` does not see that a larger member could do it, once a block's two holders are both small.
