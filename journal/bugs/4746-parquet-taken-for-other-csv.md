@@ -16,6 +16,4 @@ Status: current
 
 **Fix.** The CSV file takes the Parquet file's place only if the simulation has its rows, under any of its names.
 
-**Test.** `test_a_converted_file_is_known_by_its_originals_rows`.
-
-**Still open.** With equal rows the file is dropped, since the cluster then holds the same as after a conversion in place (4705).
+**Later.** 5702 made other rows a conflict, and has the test.

@@ -1,6 +1,6 @@
 # 5700. `tag` returns as if it had tagged, but sends nothing, and the commit expires (regression)
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the clients.
 
@@ -12,3 +12,9 @@ Status: open
   (script_place.py:58) is true for any handle that has sent one old batch again, even with `has_looked`; 5b7c0b8b extended that to handles with no `initial`.
   A repeat can never ask for a commit later than the stored tag's by moving it forwards, and a swallowed move is never made up for when the handle stops being behind
   (here `run(until=300)`). The same test makes such a job's `untag` and `set_retention` free nothing.
+
+**Fix.** `tag` is passed over only for a commit that the script has got to. Any other call carries out the `untag` that was put off, and sets the tag.
+
+A move that was passed over is not made up for later: if someone else has moved the tag since, that would free their commit.
+
+**Test.** `test_a_job_that_sends_old_input_again_can_move_a_tag`.

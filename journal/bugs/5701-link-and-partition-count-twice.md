@@ -1,6 +1,6 @@
 # 5701. A file counts twice if a link and a folder with `=` are on its way (regression)
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the clients.
 
@@ -11,3 +11,7 @@ Status: open
 - Cause: python/stratus/client/table_files.py:90 `_with_partitions` (7def2e22) looks behind a link only if the given path has no `=` of its own, so one file has
   different partitions by the folder that is given. sending.py:296 then drops each alias with fewer `=`. In 2 and 3, a `=` on the link's side is no partition of the file at all.
   In case 1 `ingest("obs/day=3")` also lacks the column `year`, and `observe(path)` gives the file two default ids (one on 1fa55793).
+
+**Fix.** A folder with `=` above a link is no partition, unless the link is one. A file takes the way with more partitions, and is compared under the names of both ways.
+
+**Test.** `test_a_file_has_the_same_partitions_through_a_link`.

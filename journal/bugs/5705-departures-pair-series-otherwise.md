@@ -1,6 +1,6 @@
 # 5705. `departures` and `observations.write` give each station its neighbour's value, where `observe` did not
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the clients.
 
@@ -9,3 +9,7 @@ Status: open
   `departures(sim, table)` and `write(table, ...)` align them by label: [2, 3, 4, NaN], with no word. On 1fa55793 `write` refused this table.
 - Cause: python/stratus/observations/tables.py:45. 0aeeb4ef removed `bare = bare.array` from `_plain`, so `pd.DataFrame(..., index)` reindexes what `paired_by_label`
   (client/columns.py) has left to be paired by position. departures.py:31 then sends those realigned columns.
+
+**Fix.** A Series of full length is taken by position once the columns have been paired.
+
+**Test.** `test_series_with_other_row_numbers_are_paired_by_position`.

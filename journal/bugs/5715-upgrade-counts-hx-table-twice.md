@@ -1,6 +1,6 @@
 # 5715. After the upgrade from 1fa55793, a script that runs again counts every table with `hx` twice
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the clients.
 
@@ -12,3 +12,7 @@ Status: open
   `Sender._as_in_format_9` (python/stratus/client/sending.py:172) calls today's `adapted`, so the former id is hashed as objects and matches nothing.
   In the same way (any model with kinds), a dict whose Series or DataArrays are in different orders counts twice: the former id is made after `paired_by_label`, which 1fa55793 lacked.
   /work/notes/t-client/a4.py has the matrix: run it with each release on one folder.
+
+**Fix.** The former id is made from unpaired columns, with vectors as lists. Of 66 forms of a table under three models, sent by 1fa55793 and again after the upgrade, none counts twice. One is a conflict that names both ids.
+
+**Test.** `test_a_table_of_vectors_is_found_under_its_id_of_format_9`.

@@ -1,6 +1,6 @@
 # 5716. On `Grid(..., units={"z": "km"})`, the filter's operators take kilometres for metres
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the clients.
 
@@ -9,3 +9,7 @@ Status: open
   is off too. With `units={"z": "hPa"}`, or `vertical={"units": "hPa"}` on even levels with no projection, an operator gets 800 as metres. With `levels=` and `vertical=` it is right.
 - Cause: python/stratus/models/localisation.py:102 `altitudes` returns a factor of 1 whenever `grid.vertical` is unset, and never looks at `grid.units["z"]`.
   grid.py also drops, silently, `vertical=` without a projection or levels (`has_vertical`), and `units={"z": ...}` beside `levels=` (`_meaning`).
+
+**Fix.** The filter goes by the units of z, however the grid was given them.
+
+**Test.** `test_an_operator_gets_metres_however_a_grid_states_kilometres`.

@@ -115,6 +115,9 @@ class Grid:
         self.vertical = dict(vertical) if vertical and has_vertical else None
         #: Each axis's units, if they are known.
         self.units = {axis: self._meaning(axis).get("units") for axis in self.axes}
+        stated = self._stated_units.get("z") or (vertical or {}).get("units")
+        #: The units of z, also if they were given in a way that a simulation does not keep.
+        self._z_units = self.units.get("z") or (stated if "z" in self.axes else None)
 
     @property
     def spacing(self) -> Spacing:

@@ -266,6 +266,24 @@ def test_a_series_of_some_rows_is_written_in_those_rows(tmp_path):
         assert file["PreQC/windEastward"][:].tolist() == [None, 4]
 
 
+def test_series_with_other_row_numbers_are_paired_by_position(tmp_path):
+    table = {**pd.DataFrame(PLAIN, [1, 2]), "value": pd.Series([7.0, 8])}
+    observations.write(table, tmp_path / "out.nc")
+    with netCDF4.Dataset(tmp_path / "out.nc") as file:
+        assert file["ObsValue/windEastward"][:].tolist() == [7, 8]
+
+
+@pytest.mark.parametrize("is_dataset", [False, True])
+def test_the_index_of_a_profile_gives_its_heights(tmp_path, is_dataset):
+    table = pd.DataFrame(PLAIN, pd.Index([3000, 4000], name="height"))
+    if is_dataset:
+        heights = ("height", [3, 4], {"units": "km"})
+        table = table.to_xarray().assign(height=heights, frequency=("channel", [1, 2, 3]))
+    observations.write(table, tmp_path / "out.nc")
+    with netCDF4.Dataset(tmp_path / "out.nc") as file:
+        assert file["MetaData/height"][:].tolist() == [3000, 4000]
+
+
 def test_the_order_of_day_and_month_is_not_guessed(tmp_path):
     with pytest.raises(stratus.InvalidError, match="01/05/2026 is not ISO8601"):
         observations.write(PLAIN | {"time": "01/05/2026"}, tmp_path / "out.nc")

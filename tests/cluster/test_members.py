@@ -140,6 +140,13 @@ def test_the_labels_of_pandas_place_members_too():
     assert state.t[0].values.tolist() == [11, 22, 33, 44]
 
 
+def test_the_rows_of_a_dataframe_of_members_are_paired_by_their_labels():
+    added = pd.DataFrame([[1] * SIZE, [2] * SIZE], ["a", "b"])
+    batch = {"x": pd.Series({"b": 0, "a": 1}), "add": added}
+    state = stratus.reference(model, {"t": np.zeros((2, SIZE)), "twin": 0}, [(1, batch)])
+    assert state.t[:, 0].values.tolist() == [2, 1]
+
+
 def test_members_of_different_shapes_are_refused():
     with pytest.raises(stratus.InvalidError, match="members of `t` differ in shape"):
         stratus.reference(model, {"t": [np.zeros(5), 1, 2, 3], "twin": 0})

@@ -253,6 +253,19 @@ def test_a_script_that_runs_again_sets_and_frees_the_tags_that_are_new(cluster, 
         assert sim.status()["tags"] == {"analysis": cycles[-1]}
 
 
+@pytest.mark.filterwarnings("ignore:This script is repeating")
+@pytest.mark.parametrize(
+    ("has_initial", "commit"), [(False, None), (False, 3), (True, 8), (True, 10)]
+)
+def test_a_job_that_sends_old_input_again_can_move_a_tag(cluster, name, has_initial, commit):
+    (sim := halving(cluster, name)).observe({"x": [0]})
+    sim.run(10)
+    sim.tag("best", 5)
+    (job := halving(cluster, name, has_initial=has_initial)).observe({"x": [0]})
+    job.untag("best")
+    assert job.tag("best", commit) == job.status()["tags"]["best"] == (commit or 10)
+
+
 def test_a_threshold_of_32_bits_means_the_same_to_the_client_and_the_node():
     assert stratus.Below("miss", np.float32(0.1)).is_met({"miss": 0.1})
 

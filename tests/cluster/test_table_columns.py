@@ -98,6 +98,18 @@ def test_a_file_is_found_under_the_id_that_an_earlier_release_gave_it(sim, tmp_p
     assert sim.observe(path, "rows-6fd519bb9a3a46f38b28163e9dd0baa7") == sim.observe(path)
 
 
+def test_a_table_of_vectors_is_found_under_its_id_of_format_9(cluster, name, monkeypatch):
+    monkeypatch.setattr("stratus.client.sending.is_from_earlier_release", lambda _: True)
+    model = stratus.Model({"t": "f4"}, {"hx": ("f4", 2)}, kinds={"T": 0})
+    model.trigger(lambda obs, state, emit: None)
+    model.aggregate(lambda cell, total: None)
+    sim = cluster.simulation(name, model, {"t": [0, 0]})
+    table = pd.DataFrame({"x": [0.0, 1], "hx": list(np.eye(2))})
+    assert sim.observe(table, "rows-26c7ce9955e30012d493d7a3a2d4aeda") == sim.observe(table)
+    mixed = {"x": table.x[::-1], "hx": table.hx}
+    assert sim.observe(mixed, "rows-0abfb5c76d151cca21885e2187262d12") == sim.observe(mixed)
+
+
 def test_a_table_that_an_earlier_release_placed_otherwise_counts_once(sim, monkeypatch):
     monkeypatch.setattr("stratus.client.sending.is_from_earlier_release", lambda _: True)
     own_id = sim.fork(f"{sim.name}-other").observe(TABLE).id

@@ -166,14 +166,35 @@ def test_a_file_below_a_partition_counts_once_through_a_link(simulation, tmp_pat
 
 
 @pytest.mark.filterwarnings("ignore::stratus.SkippedFilesWarning")
-def test_a_converted_file_is_known_by_its_originals_rows(simulation, tmp_path):
-    for day, table in ("mon", TABLE[:2]), ("tue", TABLE[2:]):
-        (tmp_path / day).mkdir()
-        table.to_csv(tmp_path / day / "a.csv", index=False)
-        table.to_parquet(tmp_path / day / "a.parquet")
-    for given in "mon/a.csv", "tue", "":
-        simulation.ingest(tmp_path / given)
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize(
+    ("link", "real", "other"), [("obs", "year=6/obs", "obs/hour=3"), ("seed=1/in", "data", "data")]
+)
+def test_a_file_has_the_same_partitions_through_a_link(
+    simulation, tmp_path, link, real, other, order
+):
+    (tmp_path / real / "hour=3").mkdir(parents=True)
+    TABLE.to_parquet(tmp_path / real / "hour=3/a.parquet")
+    (tmp_path / link).parent.mkdir(exist_ok=True)
+    (tmp_path / link).symlink_to(tmp_path / real)
+    for folder in [link, other][::order]:
+        simulation.ingest(tmp_path / folder)
     assert outcome(simulation) == (4, RESULT)
+
+
+def test_a_file_that_was_changed_and_converted_is_a_conflict(simulation, tmp_path):
+    TABLE.to_csv(tmp_path / "a.csv", index=False)
+    simulation.ingest(tmp_path)
+    TABLE[:3].to_csv(tmp_path / "a.csv", index=False)
+    TABLE[:3].to_parquet(tmp_path / "a.parquet")
+    with (
+        pytest.warns(stratus.SkippedFilesWarning),
+        pytest.raises(stratus.ConflictError, match="move"),
+    ):
+        simulation.ingest(tmp_path)
+    assert outcome(simulation) == (4, RESULT)
+    (tmp_path / "a.csv").unlink()
+    assert [ack.rows for ack in simulation.ingest(tmp_path)] == [3]
 
 
 def test_each_file_of_a_folder_is_taken_or_named(simulation, tmp_path):

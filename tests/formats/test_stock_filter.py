@@ -4,6 +4,7 @@ import hashlib
 
 import pytest
 
+import stratus
 from formats.contents import pulled
 from stratus.client.stored_model import compiled
 from stratus.models import Kind, letkf
@@ -31,3 +32,9 @@ def test_the_same_arguments_give_the_stored_module_unless_it_was_wrong(stored):
 
 def test_a_module_for_one_interface_is_not_reused_for_another():
     assert pulled.compile(3).module != pulled.compile(3, interface=3).module
+
+
+def test_a_model_with_substeps_gives_the_stored_module():
+    model = stratus.Model({"t": "f8"}, substeps=2)
+    model.aggregate(lambda cell, total: None)
+    assert hash_on_resuming(model) == "0cde8d2cc3d72caa"

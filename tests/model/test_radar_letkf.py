@@ -196,3 +196,23 @@ def test_mistakes_are_named(make, message):
 def test_a_table_without_variances_is_refused():
     with pytest.raises(stratus.InvalidError, match="no column `variance`"):
         _analysed(_on(GRID), error=[1])
+
+
+@pytest.mark.parametrize(
+    "stated",
+    [
+        {"spacing": 9, "units": {"z": "km"}},
+        {"spacing": 9, "vertical": {"units": "km"}},
+        {"levels": [0, 9], "units": {"z": "km"}},
+    ],
+)
+def test_an_operator_gets_metres_however_a_grid_states_kilometres(stated):
+    def analysis(**placed):
+        grid = stratus.Grid((2, 2, 2), **placed)
+        kinds = {"z": Kind(reflectivity("Q", None, None), 0.4, outlier=None)}
+        rows = {"z": [1], "y": [1], "x": [1], "value": [35.0], "variance": [4.0]}
+        initial = {"Q": np.ones((2, 2, 2, 1)) * [1e-3, 2e-3]}
+        model = letkf(2, fields=["Q"], kinds=kinds, grid=grid)
+        return stratus.reference(model, initial, [(1, rows)], grid=grid).Q.values
+
+    np.testing.assert_allclose(analysis(**stated), analysis(spacing=9000), rtol=1e-6)

@@ -75,7 +75,7 @@ class Labels:
     def aligned(self, name: str, field: Any, size: int) -> Any:
         """A vector field, with its members in the simulation's order if they have labels."""
         if hasattr(field, "iloc"):
-            return self._of_pandas(field, size)
+            return field.to_numpy()[..., self._order_in_pandas(field, size)]
         return field.isel(order) if (order := self._order(name, field, size)) else field
 
     def aligned_table(self, table: Any, fields: Collection[str]) -> Any:
@@ -85,17 +85,20 @@ class Labels:
                 table = table.to_dataset()
             is_there = isinstance(table, Mapping) and name in table
             if is_there and hasattr(table[name], "iloc") and table[name].ndim == 2:
-                table = {**table, name: self._of_pandas(table[name], size)}
+                table = {
+                    **table,
+                    name: table[name].iloc[:, self._order_in_pandas(table[name], size)],
+                }
             elif is_there and (order := self._order(name, table[name], size)):
                 is_dataset = hasattr(table, "isel")
                 table = table.isel(order) if is_dataset else {**table, name: table[name][order]}
         return table
 
-    def _of_pandas(self, given: Any, size: int) -> np.ndarray:
+    def _order_in_pandas(self, given: Any, size: int) -> list[int] | slice:
         """A Series' entries or a DataFrame's columns, by name if they have the members' labels."""
         own, wanted = given.axes[-1].tolist(), self._by_size.get(size, [])
         is_labelled = Counter(own) == Counter(wanted)
-        return given.to_numpy()[..., list(map(own.index, wanted)) if is_labelled else slice(None)]
+        return list(map(own.index, wanted)) if is_labelled else slice(None)
 
     def _order(self, name: str, field: Any, size: int) -> dict[Any, list[int]]:
         """The selection that puts a field's members in order. It is empty if they are."""

@@ -46,7 +46,8 @@ class ScriptPlace:
         #: The commit that a rule gave from before the first input, which is yet to be sent again.
         self._spun_up_to: int | None = None
         self._old_commit = committed(description)
-        #: The tags that the script has moved since this place.
+        self._has_run = False
+        #: The tags that `untag` has left, since the script may have moved them after this place.
         self.moved_tags: set[str] = set()
         self.has_cycles: bool = description["has_cycles"]
 
@@ -61,6 +62,15 @@ class ScriptPlace:
         has_begun = bool(self._resent) or self.commit > self._first_commit
         is_again = self._is_at_start and self._is_repeating and has_begun
         return is_again and self.commit < self._old_commit
+
+    def repeats_tag(self, name: str, iteration: int | None) -> bool:
+        """Whether the script's first run put a tag there, and moved it on later."""
+        if name not in self.moved_tags or not self.is_behind:
+            return False
+        if iteration is None:
+            return self._has_run or not self.has_looked
+        # After a run, the first run got that run's commit when it asked for the newest.
+        return iteration <= self.commit or (self._has_run and iteration == self._old_commit)
 
     def check_sending(self, is_new: Callable[[], bool]) -> None:
         """Raises if a program was answered as a script that runs again, and is none."""
@@ -80,6 +90,7 @@ class ScriptPlace:
 
     def note_run(self, status: dict[str, Any], until: int, stop: Below | None) -> None:
         """The cluster was asked for a run, and answered with this status."""
+        self._has_run = True
         self._is_repeating &= committed(status) >= min(until, status["until"])
         if not stop and until > self.commit:
             has_input = any(self.commit < it <= until for it in self._resent.copy().values())
@@ -91,7 +102,8 @@ class ScriptPlace:
 
     def finished_run(self, get: Get, until: int, stop: Below) -> dict[str, Any] | None:
         """The answer to a run with a rule from this place, if the history has its last commit."""
-        self._has_had_rule, resent = True, self._resent.copy()
+        self._has_had_rule = self._has_run = True
+        resent = self._resent.copy()
         if not (self._is_repeating and (resent or (self._is_at_start and not self.has_looked))):
             return None
         status = get("")

@@ -164,7 +164,7 @@ class Sender:
         former = []
         if self._may_have_shorter_ids:
             is_shorter = columns.keys() != kept.keys()
-            with contextlib.suppress(errors.InvalidError):
+            with contextlib.suppress(errors.InvalidError, TypeError, ValueError):
                 before = batches.all_columns(self._as_in_format_9(file, whole), body, *model)
                 former.append(FormerId(id_in_format_9(before) + suffix, is_ambiguous=is_shorter))
         if not suffix:
@@ -184,9 +184,7 @@ class Sender:
             table = Rows(
                 file, {k: v for k, v in types.items() if k != "kind" or not self._kinds}
             ).table()
-        if self._kinds and hasattr(table, "iloc"):
-            table = dict(table.items())
-        return kinds.adapted(table, self._kinds, self._schema, self._grid, any_case=False)
+        return kinds.adapted(table, self._kinds, self._schema, self._grid, as_in_format_9=True)
 
     def _rows(self, file: InputFile) -> Rows:
         types = usable_types(self._fields, self._grid, self._kinds)
@@ -272,12 +270,16 @@ class Sender:
     ) -> tuple[InputFile, Callable[[str], Division], list[Division], tuple[str, ...]]:
         """The file, its division under any name, those that are stored, and its free names."""
         parts.update(self._handle.batches_from)
-        if (
-            file.original
-            and not self.find(file.name)
-            and self._was_sent(file.original, sizes, parts)
-        ):
-            file = file.original
+        if (original := file.original) and not self.find(file.name):
+            if self._was_sent(original, sizes, parts):
+                file = original
+            elif self.find(original.name) and not self._was_sent(
+                replace(file, original=None), sizes, parts
+            ):
+                raise errors.ConflictError(
+                    f"{original.name} was first sent with other values, or other options, and "
+                    f"{file.path} may be that table. If it is a new one, move {original.path} away."
+                )
         rows, sent = self._rows(file), []
         stored = self._stored_names(file, parts.possible_aliases(file))
         for name in stored:

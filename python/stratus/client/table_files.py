@@ -5,6 +5,7 @@ import os
 import re
 from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass, field, replace
+from functools import cached_property
 from pathlib import Path
 from typing import Any, NamedTuple, Self
 from urllib.parse import unquote
@@ -56,7 +57,8 @@ class InputFile:
         is_csv = CSV_ENDING.search(path.name) or (
             is_stated and not PARQUET_ENDING.search(path.name)
         )
-        name = _with_partitions(absolute(path).parents[len(own) - 1], own)
+        names = _with_partitions(absolute(path).parents[len(own) - 1], own)
+        name = max(names, key=lambda it: it.count("="))
         return cls(path, name, replace(options, path=path) if is_csv else None)
 
     def __fspath__(self) -> str:
@@ -74,7 +76,11 @@ class InputFile:
     def may_be_sent_as(self, alias: str) -> bool:
         """Whether an alias can be its id. Only earlier releases left partitions out of that."""
         is_id = len(os.fsencode(alias)) <= _MAX_ID_BYTES and not _NOT_IN_IDS.search(alias)
-        return is_id and alias.count("=") >= self.name.count("=")
+        return is_id and any(f"/{alias}".endswith(f"/{it}") for it in self._shortest_names)
+
+    @cached_property
+    def _shortest_names(self) -> list[str]:
+        return _with_partitions(absolute(self.path).parent, (self.path.name,))
 
     def claim(self, name: str) -> bool:
         """Takes the stored batch `name` for this file's, unless another file has taken it."""
@@ -95,14 +101,23 @@ class InputFile:
         return {name: pa.repeat(_unwritten(it), rows) for name, it in self.partitions().items()}
 
 
-def _with_partitions(folder: Path, own: tuple[str, ...]) -> str:
-    """A path within a folder, from the outermost partition on the way that leaves it an id."""
-    for way in folder.parts, Path(os.path.realpath(folder)).parts:
-        names = ["/".join([*way[at:], *own]) for at, part in enumerate(way) if "=" in part]
-        fitting = [it for it in names if len(os.fsencode(it)) <= _MAX_NAME_BYTES]
-        if names := names if "=" in way[-1] and not fitting else fitting:
-            return names[0]
-    return "/".join(own)
+def _with_partitions(folder: Path, own: tuple[str, ...]) -> list[str]:
+    """A path within a folder, from the outermost partition: as it was given, and as it really is.
+
+    The given way begins at its last link, or at the partitions just above one that is a partition.
+    """
+    above = next((it for it in (folder, *folder.parents) if os.path.islink(it)), Path())
+    while "=" in above.name:
+        above = above.parent
+    ways = folder.parts[len(above.parts) :], Path(os.path.realpath(folder)).parts
+    return [_from_partition(way, own) for way in ways]
+
+
+def _from_partition(way: tuple[str, ...], own: tuple[str, ...]) -> str:
+    """The path from the outermost partition that leaves it an id."""
+    names = ["/".join([*way[at:], *own]) for at, part in enumerate(way) if "=" in part]
+    fitting = [it for it in names if len(os.fsencode(it)) <= _MAX_NAME_BYTES]
+    return next(iter(fitting or (names if names and "=" in way[-1] else ())), "/".join(own))
 
 
 def _unwritten(text: str) -> pa.Scalar:

@@ -235,7 +235,9 @@ class Model:
         is frozen as it is now. A stored model is recognised by compiling for its own `interface`.
         """
         if self.is_staged:
-            return stages.join(self.resolve(ndim), [it.compile(ndim) for it in self.sweeps()])
+            return stages.join(
+                self.resolve(ndim), [it.compile(ndim, interface=interface) for it in self.sweeps()]
+            )
         resolved = self.resolve(ndim)
         if interface == ABSOLUTE_VERSION:
             resolved = dataclasses.replace(resolved, outside=False)

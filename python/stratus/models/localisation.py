@@ -99,10 +99,10 @@ def altitudes(grid: Grid | None) -> tuple[bool, float]:
     """Whether z is known to be above sea level, and the metres in one unit of it, or NaN."""
     if grid is None:
         return False, 1.0
-    if not grid.vertical:
-        return bool(grid.crs) or grid.heights is not None, 1.0
-    is_depth = grid.vertical.get("positive") == "down"
-    metres = None if is_depth else conversion(grid.vertical.get("units", "1"), "m")
+    if not grid.vertical and (grid.crs or grid.heights is not None):
+        return True, 1.0
+    is_depth = grid.vertical and grid.vertical.get("positive") == "down"
+    metres = None if is_depth else conversion(grid._z_units or ("1" if grid.vertical else "m"), "m")
     return False, float(metres or math.nan)
 
 

@@ -37,13 +37,34 @@ def as_frame(table: Any) -> pd.DataFrame:
     rows = {dim for dim in rows if not MEMBER_NAME.fullmatch(str(dim))}
     indexes = []
     if hasattr(table, "variables"):
+        rows = {*given["value"].dims} if np.ndim(given.get("value", 0)) == 1 else rows
         own = {name: it for name, it in given.items() if name not in rows}
         given = {name: it for name, it in own.items() if not it.ndim or rows & {*it.dims}}
-        indexes = [table.get_index(dim) for dim in rows]  # type: ignore[attr-defined]
+        indexes = [_index(table, dim) for dim in rows]
     paired = paired_by_label({name: _with_rows_first(it, rows) for name, it in given.items()}, ())
     indexes = [it.index for it in paired.values() if isinstance(it, pd.Series)] or indexes
     index = max(indexes, key=len, default=None)
-    return pd.DataFrame({name: _plain(name, it) for name, it in paired.items()}, index)
+    plain = {name: _plain(name, it) for name, it in paired.items()}
+    return pd.DataFrame({name: _by_position(it, index) for name, it in plain.items()}, index)
+
+
+def _by_position(column: Any, index: Any) -> Any:
+    """A Series of full length has been paired already. pandas would pair it by label again."""
+    return column.array if isinstance(column, pd.Series) and len(column) == len(index) else column
+
+
+def _index(dataset: Any, dimension: Any) -> pd.Index:
+    """The labels of a Dataset's rows, in the usual units if they are places or times."""
+    if dimension in (*_UNITS, "time") and dimension in dataset.coords:
+        return pd.Index(np.asarray(_plain(dimension, dataset[dimension])), name=dimension)
+    index = dataset.get_index(dimension)
+    return index.rename(None) if dimension in (*_UNITS, "time") else index
+
+
+def with_index_as_columns(frame: pd.DataFrame) -> pd.DataFrame:
+    """Makes a column of each level of the index that says what or where an observation is."""
+    levels = {*frame.index.names} & {*_UNITS, *DIRECTION, "time", "kind"} - {*frame.columns}
+    return frame.reset_index(sorted(levels, key=str)) if levels else frame
 
 
 def _with_rows_first(column: Any, rows: Collection[Any]) -> Any:
