@@ -10,6 +10,6 @@ Status: current
 - Cause: python/stratus/observations/tables.py:45. 0aeeb4ef removed `bare = bare.array` from `_plain`, so `pd.DataFrame(..., index)` reindexes what `paired_by_label`
   (client/columns.py) has left to be paired by position. departures.py:31 then sends those realigned columns.
 
-**Fix.** A Series of full length is taken by position once the columns have been paired.
+**Fix.** A Series of full length whose row numbers are not the table's is taken by position, as in a batch.
 
 **Test.** `test_series_with_other_row_numbers_are_paired_by_position`.

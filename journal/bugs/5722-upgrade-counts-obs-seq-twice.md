@@ -12,3 +12,7 @@ Status: open
 - Cause: the default id hashes all columns. `obs_seq.read` now adds `which_vert` (observations/obs_seq.py:44; also `metadata`), and `superobs._boxes` now cuts boxes by height.
   `Sender._with_default_id` (client/sending.py) makes the former id from today's table. On a simulation of an earlier release, a stored `rows-` batch with the same
   fingerprint could give a conflict; the radar's tables need something else.
+
+**Fix, for sequences.** The former ids include those without the two columns. Test: `test_a_dart_sequence_is_found_under_its_id_of_format_9`.
+
+**Still open, for radar.** Where a fix changed a volume's rows, nothing that is stored ties the new table to the old. Only the old, wrong reader would give the old id. Refusing every radar table with no id would stop each job that goes on after the upgrade. The changelog has the upgrade step. Test: `test_superobservations_that_an_earlier_release_sent_count_once`, among the known issues.

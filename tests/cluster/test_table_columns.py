@@ -98,6 +98,14 @@ def test_a_file_is_found_under_the_id_that_an_earlier_release_gave_it(sim, tmp_p
     assert sim.observe(path, "rows-6fd519bb9a3a46f38b28163e9dd0baa7") == sim.observe(path)
 
 
+def test_a_dart_sequence_is_found_under_its_id_of_format_9(sim, tmp_path, monkeypatch):
+    monkeypatch.setattr("stratus.client.sending.is_from_earlier_release", lambda _: True)
+    row = {"kind": ["T"], "time": 0, "latitude": 35, "longitude": -97, "height": 300}
+    stratus.observations.write(row | {"value": 1, "variance": 1}, tmp_path / "obs_seq.out")
+    table = stratus.observations.read(tmp_path / "obs_seq.out")
+    assert sim.observe(table, "rows-dc47bfb5109525995fb44d05c4afaf3f") == sim.observe(table)
+
+
 def test_a_table_of_vectors_is_found_under_its_id_of_format_9(cluster, name, monkeypatch):
     monkeypatch.setattr("stratus.client.sending.is_from_earlier_release", lambda _: True)
     model = stratus.Model({"t": "f4"}, {"hx": ("f4", 2)}, kinds={"T": 0})

@@ -126,6 +126,20 @@ def test_a_lone_first_batch_of_another_size_does_not_count_again(simulation, tmp
     assert outcome(simulation) == (4, RESULT)
 
 
+@pytest.mark.parametrize("folder", ["day", ""])
+def test_a_file_goes_on_after_its_first_batch_with_any_batch_rows(
+    simulation, tmp_path, folder, monkeypatch
+):
+    (tmp_path / "day").mkdir()
+    TABLE.to_parquet(tmp_path / "day/a.parquet")
+    with monkeypatch.context() as interrupted:
+        interrupted.setattr(Sender, "_send_after", lambda *_: sys.exit())
+        with pytest.raises(SystemExit):
+            simulation.ingest(tmp_path / "day", batch_rows=1)
+    assert [ack.rows for ack in simulation.ingest(tmp_path / folder)] == [1] * 4
+    assert outcome(simulation) == (4, RESULT)
+
+
 def test_a_comparison_that_is_killed_makes_no_file_count_again(simulation, tmp_path, monkeypatch):
     (tmp_path / "all/day").mkdir(parents=True)
     TABLE.to_parquet(tmp_path / "all/day/a.parquet")

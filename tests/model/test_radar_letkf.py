@@ -216,3 +216,19 @@ def test_an_operator_gets_metres_however_a_grid_states_kilometres(stated):
         return stratus.reference(model, initial, [(1, rows)], grid=grid).Q.values
 
     np.testing.assert_allclose(analysis(**stated), analysis(spacing=9000), rtol=1e-6)
+
+
+def test_a_row_between_the_ends_of_a_periodic_axis_is_not_outside():
+    grid = stratus.Grid(
+        (3, 8, 8), spacing=1000, levels=[0, 1e3, 4e3], periodic=(False, False, True)
+    )
+    model = letkf(4, kinds={"T": Kind("u", 3000, 1000)}, grid=grid)
+    rows = {
+        "z": [1.5] * 3,
+        "y": [3, 3, 7.5],
+        "x": [6.5, 7.3, 3],
+        "value": [3] * 3,
+        "variance": [1] * 3,
+    }
+    initial = {"u": np.tile([1.0, 2, 3, 4], (3, 8, 8, 1))}
+    assert _codes(model, initial, **rows)[0] == [1, 1, 4]

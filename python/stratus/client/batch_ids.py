@@ -36,14 +36,21 @@ def default_id(columns: Mapping[str, Any]) -> str:
     return PREFIX + whole.hexdigest()[:32]
 
 
-def id_in_format_9(columns: Mapping[str, Any]) -> str:
-    """The id that storage format 9 has for them. It ignored the 30 in a unit such as 30 s."""
+def ids_in_format_9(columns: Mapping[str, Any]) -> list[str]:
+    """The ids that storage format 9 may have for them.
+
+    It ignored the 30 in a unit such as 30 s, and gave two columns only to some DART sequences.
+    """
     misread = {}
     for name, column in columns.items():
         is_time = isinstance(column, np.ndarray) and column.dtype.kind in "mM"
         if is_time and (unit := np.datetime_data(column.dtype)[0]) in _PER_SECOND:
             misread[name] = column.view(f"{column.dtype.str[:3]}[{unit}]")
-    return default_id({**columns, **misread})
+    tables = [{**columns, **misread}]
+    for gained in ("which_vert", "metadata"):
+        if {"which_vert", gained} <= columns.keys():
+            tables += [{name: it[name] for name in it if name != gained} for it in tables]
+    return list(map(default_id, tables))
 
 
 def spelt_values(columns: Mapping[str, Any]) -> dict[str, Any]:

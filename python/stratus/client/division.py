@@ -30,6 +30,8 @@ class Known:
 
     ack: Ack
     fingerprint: str
+    #: The rows of the divided file that it begins, or 0 if that is not known.
+    file_rows: int = 0
 
 
 #: Looks a batch up by its id.
@@ -140,7 +142,7 @@ def division(source: Rows, name: str, sizes: Sizes, find: Find, parts: Parts) ->
     if (
         known
         and (rows := known.ack.sent_rows)
-        and (stored or rows in (total, sizes.asked, sizes.small))
+        and (stored or known.file_rows == total or rows in (total, sizes.asked, sizes.small))
     ):
         span_rows = rows
     max_bytes = ANY_NODE_BYTES if sizes.must_be_small else MAX_BYTES

@@ -15,7 +15,7 @@ from urllib.parse import quote_plus, urlencode
 from stratus import binary, errors
 from stratus.bounded_map import bounded_map
 from stratus.client import batches, kinds
-from stratus.client.batch_ids import default_id, id_in_format_9, spelt_values
+from stratus.client.batch_ids import default_id, ids_in_format_9, spelt_values
 from stratus.client.column_types import usable_types
 from stratus.client.columns import with_ranges_applied
 from stratus.client.connections import body_bytes
@@ -88,6 +88,8 @@ class Batch:
     former_ids: tuple[FormerId, ...] = ()
     #: The ids under which another client may send it, and which no batch had.
     aliases: tuple[str, ...] = ()
+    #: As in `Known`.
+    file_rows: int = 0
 
     def copied(self) -> "Batch":
         """The same batch, in memory that its caller cannot change."""
@@ -166,7 +168,7 @@ class Sender:
             is_shorter = columns.keys() != kept.keys()
             with contextlib.suppress(errors.InvalidError, TypeError, ValueError):
                 before = batches.all_columns(self._as_in_format_9(file, whole), body, *model)
-                former.append(FormerId(id_in_format_9(before) + suffix, is_ambiguous=is_shorter))
+                former += [FormerId(it + suffix, is_shorter) for it in ids_in_format_9(before)]
         if not suffix:
             own_id, old_body = batches.content_id(body), batches.undecoded(adapted, *model)
             old_id = batches.content_id(old_body) if old_body else own_id
@@ -211,7 +213,9 @@ class Sender:
             id = next(filter(file.claim, sent), None) or file.unclaimed_name()
             free = self._free_names(file, stored)
             with contextlib.suppress(OvertakenError):
-                return _naming(id, partial(self._send_table, id, table, self.find(id), free))
+                return _naming(
+                    id, partial(self._send_table, id, table, self.find(id), aliases=free)
+                )
 
     def find(self, id: str) -> Known | None:
         """The batch with this id, if the simulation has it."""
@@ -220,7 +224,9 @@ class Sender:
             answer = self._transport.json("GET", path, kind="acknowledgment")
         except errors.NotFoundError:
             return None
-        return Known(Ack.from_json(answer), answer["fingerprint"])
+        return Known(
+            Ack.from_json(answer), answer["fingerprint"], int(answer.get("source", "0"), 16)
+        )
 
     def jobs_of_pairs(self, pairs: Iterable[Any], *, copy: bool) -> Iterator[Job]:
         """With `copy`, each table is read before the next is asked for, which may change it."""
@@ -326,11 +332,12 @@ class Sender:
     def _jobs_of_file(self, file: Division, aliases: tuple[str, ...]) -> Iterator[Job]:
         before: Future[Ack] = Future()
         may_be_known = file.known is not None or bool(file.gaps)
+        first = {"aliases": aliases, "file_rows": file.rows.count if file.starts[1:] else 0}
         for start, table in file.batches():
             id = f"{file.name}#{start}" if start else file.first_id
             if start == 0:
                 send = partial(
-                    _naming, id, partial(self._send_table, id, table, file.known, aliases)
+                    _naming, id, partial(self._send_table, id, table, file.known, **first)
                 )
             else:
                 send = partial(self._send_after, before, id, table, may_be_known)
@@ -349,10 +356,8 @@ class Sender:
                 if not self._is_same(known, batch):
                     _naming(id, partial(self._upload, batch))
 
-    def _send_table(
-        self, id: str, table: Any, known: Known | None = None, aliases: tuple[str, ...] = ()
-    ) -> Ack:
-        return self.send(replace(self.prepare(table, id), aliases=aliases), known)
+    def _send_table(self, id: str, table: Any, known: Known | None = None, **of_file: Any) -> Ack:
+        return self.send(replace(self.prepare(table, id), **of_file), known)
 
     def _send_after(self, before: "Future[Ack]", id: str, table: Any, may_be_known: bool) -> Ack:
         before.result()
@@ -365,6 +370,7 @@ class Sender:
         path = f"{self._path}/batches/{segment(batch.id)}?{self._booking.query()}"
         if aliases := [it for it in batch.aliases if it != batch.id]:
             path += "&" + urlencode({"aliases": "\n".join(aliases)})
+        path += f"&source={batch.file_rows:016x}" if batch.file_rows else ""
         is_large = body_bytes(batch.body) >= MIN_LARGE_BODY_BYTES
         nearby = self._transport.nearby() if is_large else ()
         request = Request("POST", path, batch.body, kind="batch", preferred=nearby)

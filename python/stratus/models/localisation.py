@@ -114,7 +114,11 @@ def indices(cell, shape):
 def is_outside(obs, shape):
     """Whether an observation lies beyond an edge of the grid."""
     position = (obs.z, obs.y, obs.x)[-len(shape) :]
-    return any(not 0 <= position[axis] <= shape[axis] - 1 for axis in range(len(shape)))
+    halves = half_periods(obs, shape, (1 << 31, 0, 0))[-len(shape) :]
+    return any(
+        math.isinf(halves[axis]) and not 0 <= position[axis] <= shape[axis] - 1
+        for axis in range(len(shape))
+    )
 
 
 def half_periods(obs, shape, widths):

@@ -49,8 +49,10 @@ def as_frame(table: Any) -> pd.DataFrame:
 
 
 def _by_position(column: Any, index: Any) -> Any:
-    """A Series of full length has been paired already. pandas would pair it by label again."""
-    return column.array if isinstance(column, pd.Series) and len(column) == len(index) else column
+    """A Series of full length with other row numbers, to which pandas would give gaps."""
+    is_whole = isinstance(column, pd.Series) and len(column) == len(index)
+    has_labels = is_whole and column.index.is_unique and column.index.isin(index).all()
+    return column.array if is_whole and not has_labels else column
 
 
 def _index(dataset: Any, dimension: Any) -> pd.Index:

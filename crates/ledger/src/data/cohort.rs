@@ -44,6 +44,9 @@ pub struct Booking {
     /// The batch counts only together with the other parts.
     #[serde(with = "crate::since_format_10")]
     pub part: Option<BatchPart>,
+    /// See [`Ack::source`].
+    #[serde(with = "crate::since_format_10")]
+    pub source: u64,
 }
 
 impl Booking {

@@ -1,0 +1,54 @@
+"""Open bugs of the Python client."""
+
+import contextlib
+
+import pandas as pd
+
+import stratus
+from client.test_superobs import GRID, SITE, volume
+from known_issues.marks import defect, open_bug
+from stratus import radar
+
+
+@open_bug("wrong answer", "P175")
+def test_superobservations_that_an_earlier_release_sent_count_once(cluster, name, monkeypatch):
+    """After an upgrade, a radar table with no id counts again if it is now read otherwise."""
+    monkeypatch.setattr("stratus.client.sending.is_from_earlier_release", lambda _: True)
+    model = stratus.Model(
+        {"t": "f4"}, {"value": "f4"}, kinds={"reflectivity": 0, "radial_velocity": 0}
+    )
+    model.trigger(lambda obs, state, emit: None)
+    model.aggregate(lambda cell, total: None)
+    sim = cluster.simulation(name, model, {"t": 0}, grid=GRID)
+    scan = volume(40.0, 1.0)
+    scan["sweep_0"]["elevation"].values[:] = 60
+    table = radar.read(scan, GRID, site=SITE, superob=2000).table
+    sim.observe(table, "rows-eab0765a6ec0f7fb4adc310900a03a3f")
+    with contextlib.suppress(stratus.ConflictError):
+        sim.observe(table)
+    with defect():
+        assert len([*sim.batches()]) == 1
+
+
+@open_bug("wrong answer", "P107")
+def test_a_file_draws_the_same_numbers_on_small_nodes(cluster, name, tmp_path):
+    """`obs.random()` gives other numbers for a file that small nodes have had divided."""
+    names = [f"v{it}" for it in range(10)]
+    model = stratus.Model({"t": "f8"}, dict.fromkeys(names, "f8"), {"drawn": stratus.Sum()})
+    model.trigger(lambda obs, state, emit: emit(0, drawn=obs.random()))
+
+    @model.aggregate
+    def aggregate(cell, total):
+        cell.t = total.drawn
+
+    pd.DataFrame(0.0, range(240_000), ["x", *names]).to_parquet(tmp_path / "a.parquet")
+
+    def digest(nodes):
+        sim = nodes.simulation(name, model, {"t": [0, 0]})
+        sim.ingest(tmp_path)
+        return sim.run(1).stratus_digest
+
+    with stratus.LocalCluster(3, threads=1, memory="128MiB") as small:
+        digests = digest(small), digest(cluster)
+    with defect():
+        assert digests[0] == digests[1]
