@@ -106,7 +106,7 @@ def _with_partitions(folder: Path, own: tuple[str, ...]) -> list[str]:
 
     The given way begins at its last link, or at the partitions just above one that is a partition.
     """
-    above = next((it for it in (folder, *folder.parents) if os.path.islink(it)), Path())
+    above = next(filter(os.path.islink, (folder, *folder.parents)), Path())
     while "=" in above.name:
         above = above.parent
     ways = folder.parts[len(above.parts) :], Path(os.path.realpath(folder)).parts
