@@ -1,6 +1,6 @@
 # 5725. CSV: the rows above a second header vanish, and -999 beside -999.9 is taken for data
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the clients.
 
@@ -10,3 +10,7 @@ Status: open
   Cause: python/stratus/client/csv_layout.py `_find_header` takes the best candidate, without looking for a complete earlier header that has data below it.
 - 2. A column with both -999 and -999.9 (or -9999 and -9999.9) is assimilated as it is. formats.md promises a refusal.
   Cause: csv_files.py:71: each code counts as an ordinary value near the other.
+
+**Fix.** A record above the header that names most of its columns, and has measured numbers below it, is refused. No usual code counts as a value near another.
+
+**Test.** Two cases of `test_a_refusal_names_the_line_and_the_cause`.

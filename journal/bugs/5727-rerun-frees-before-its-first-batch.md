@@ -1,6 +1,6 @@
 # 5727. A script that runs again destroys the commits that it kept, if it calls `set_retention` or `untag` before its first batch or run
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the clients.
 
@@ -9,3 +9,9 @@ Status: open
   So does a clean-up `untag("best")` at the top. Also on 1fa55793.
 - Cause: python/stratus/client/script_place.py:60 `is_behind` needs `has_begun`. At that point the script cannot be told from a one-off program; the reverse error is
   t-client-tag-returns-but-tags-nothing. Raising, where the two cannot be told apart, would lose nothing in either.
+
+**Fix.** A handle that was given the first state may be a repeat from its first call. What it frees is put off, and is carried out when it sends new input or asks for a new iteration.
+
+**Test.** `test_what_a_script_frees_first_is_kept_until_it_does_something_new`.
+
+**Cost.** A program that only frees needs a handle from `cluster.open`, or one with no `initial`. A warning says so.

@@ -208,6 +208,15 @@ def test_a_state_whose_levels_are_reversed_is_not_written(experiment):
     files.write(state.assign_coords(z=np.linspace(1, 0.1, SHAPE[0])))
 
 
+def test_eta_levels_that_were_sorted_are_not_written(experiment):
+    files = MemberFiles(experiment.paths)
+    grid = files.grid.replace(levels=np.geomspace(1, 0.1, SHAPE[0]), vertical={"long_name": "eta"})
+    state = stratus.reference(letkf(5, 1, experiment.fields), files, until=0, grid=grid)
+    with pytest.raises(stratus.InvalidError, match="not in the order of the files"):
+        files.write(state.sortby("z"))
+    files.write(state)
+
+
 def test_a_write_removes_the_drafts_of_one_that_was_killed(experiment, tmp_path, monkeypatch):
     files = MemberFiles(experiment.paths)
     state = stratus.reference(letkf(5, 1, experiment.fields), files, until=0)

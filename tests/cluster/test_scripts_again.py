@@ -266,6 +266,33 @@ def test_a_job_that_sends_old_input_again_can_move_a_tag(cluster, name, has_init
     assert job.tag("best", commit) == job.status()["tags"]["best"] == (commit or 10)
 
 
+@pytest.mark.filterwarnings("ignore:This script is repeating")
+def test_what_a_script_frees_first_is_kept_until_it_does_something_new(cluster, name):
+    def cleaned():
+        sim = halving(cluster, name)
+        sim.untag("best")
+        sim.set_retention(5)
+        return sim
+
+    for _ in range(2):
+        (sim := cleaned()).run(10)
+        sim.tag("best", 10)
+        sim.set_retention(None)
+        sim.run(150)
+        sim.read([10, 11]).load()
+    (job := cleaned()).run(151)
+    assert (job.status()["tags"], job.retention) == ({}, 5)
+
+
+@pytest.mark.parametrize("is_opened", [False, True])
+def test_a_jobs_rule_begins_at_the_newest_commit_after_old_input(cluster, name, is_opened):
+    (sim := halving(cluster, name)).observe({"x": [0]})
+    sim.run(20)
+    (job := cluster.open(name) if is_opened else halving(cluster, name)).observe({"x": [0]})
+    rule = stratus.Below("miss", 1e9)
+    assert job.run(30 if is_opened else job.committed + 10, stop=rule).stratus_iteration == 20
+
+
 def test_a_threshold_of_32_bits_means_the_same_to_the_client_and_the_node():
     assert stratus.Below("miss", np.float32(0.1)).is_met({"miss": 0.1})
 

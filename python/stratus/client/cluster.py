@@ -223,7 +223,7 @@ class Cluster:
         with explaining_conflict(existing):
             description = self._transport.change("PUT", path, definition, kind="create")
         simulation = Simulation(self._transport, description, is_at_start=True)
-        simulation._place.has_looked = initial is None
+        simulation._place.lacks_initial = initial is None
         if source is not None and description["committed"] is None:
             simulation._load(source, part, is_fully_hashed(definition), progress)
         simulation._check_before_running(model)

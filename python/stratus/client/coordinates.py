@@ -25,6 +25,8 @@ _LABELS = {
 }
 #: The names of dimensions that are never an axis of a grid.
 _NO_AXIS = re.compile(r"(?i)(valid_)?times?|members?|ensemble|reali[sz]ation")
+#: In the encoding of a commit's z: whether that rises (1) or falls (-1) along the grid.
+DIRECTION_KEY = "stratus_direction"
 
 
 def with_grid_axes(fields: Mapping[str, Any]) -> dict[str, Any]:

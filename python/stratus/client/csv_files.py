@@ -68,8 +68,9 @@ class _Reader:
         table = _spooled(map(self._converted, self._layout.blocks(BLOCK_BYTES)))
         for (name, code), row in self._suspects.items():
             chunks = table[table.schema.names.index(name)].chunks
-            shares = (it.to_numpy(zero_copy_only=False) / code for it in chunks)
-            if not any(((abs(it - 1) < 0.5) & (it != 1)).any() for it in shares):
+            numbers = (it.to_numpy(zero_copy_only=False) for it in chunks)
+            others = (it[~np.isin(it, np.array(_USUAL_CODES).astype(it.dtype))] for it in numbers)
+            if not any((abs(it / code - 1) < 0.5).any() for it in others):
                 raise self._at(
                     row,
                     f"{code:g} in column `{name}` is far from its other values. If it stands for "

@@ -28,6 +28,8 @@ HEADER_LINES = 200
 _PADDED_BLOCK_ROWS = 50_000
 _SHORT_NAMES = {"lat": "latitude", "lon": "longitude"}
 _COMPRESSIONS = {"gzip": rb"\x1f\x8b", "bz2": rb"BZh\d1AY", "zstd": rb"\x28\xb5\x2f\xfd"}
+#: What a title may say of all the rows below it.
+_OF_A_SITE = {*AXES, "latitude", "longitude", "height", "time"}
 
 
 class _Header(NamedTuple):
@@ -90,7 +92,14 @@ class Layout:
         def count(header: _Header) -> int:
             return len({*self._usable} & {*self._named(header.cells)})
 
-        if (header := max(self._candidates(lines), key=count, default=None)) and count(header):
+        candidates = list(self._candidates(lines))
+        if (header := max(candidates, key=count, default=None)) and count(header):
+            for above in candidates[: candidates.index(header)]:
+                if 2 * count(above) > count(header) and self._begins_table(above, lines):
+                    raise InvalidError(
+                        f"{self._source.path} has a table at line {above.lines}, and another "
+                        f"header at line {header.lines}. Save each table as a file of its own."
+                    )
             return header
         if not (first := "".join(lines).lstrip("\ufeff#").strip()):
             raise InvalidError(f"{self._source.path} is empty.")
@@ -100,6 +109,15 @@ class Layout:
             f"{advice('columns', 'N', 'latitude')}, and another separator as in "
             f"{advice('separator', ' ')}."
         )
+
+    def _begins_table(self, header: _Header, lines: list[str]) -> bool:
+        """Whether numbers follow a record that names more than a site's place and time."""
+        with contextlib.suppress(csv.Error, StopIteration, ValueError):
+            row = next(filter(None, _records(lines[header.lines :], header.separator, True)))
+            cells = dict(zip(self._named(header.cells), row, strict=True))
+            measured = cells.keys() & {*self._usable} - _OF_A_SITE
+            return any(re.match(r"\s*[-+]?[.,]?\d", cells[name]) for name in measured)
+        return False
 
     def _candidates(self, lines: list[str]) -> Iterator[_Header]:
         spellings = [*self._usable, *_SHORT_NAMES, *self._source.columns.values()]

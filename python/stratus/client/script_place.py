@@ -9,7 +9,6 @@ which the rule must take in. The history cannot tell them apart, so a script tha
 after a rule first tells the cluster that the simulation `has_cycles`.
 """
 
-import warnings
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -35,20 +34,19 @@ class ScriptPlace:
         #: The commit that the script has got to.
         self.commit = self._first_commit
         self._is_at_start = is_at_start and committed(description) > self._first_commit
-        self._is_repeating = self._old_batches > 0 or self._is_at_start
+        #: Whether all that the handle has done was done before.
+        self.is_repeating = self._old_batches > 0 or self._is_at_start
         #: The first iteration of each batch that was sent again, by its sequence.
         self._resent: dict[int, int] = {}
         #: The last rule that was met and its commit, unless any input has come since.
         self._met: tuple[Below, int] | None = None
         self._has_had_rule = False
-        #: Whether the script works from the newest commit: it asked for it, or gave no state.
-        self.has_looked = False
+        #: Whether the script has asked for the newest commit, and whether it gave no first state.
+        self.has_looked = self.lacks_initial = False
         #: The commit that a rule gave from before the first input, which is yet to be sent again.
         self._spun_up_to: int | None = None
         self._old_commit = committed(description)
         self._has_run = False
-        #: The tags that `untag` has left, since the script may have moved them after this place.
-        self.moved_tags: set[str] = set()
         self.has_cycles: bool = description["has_cycles"]
 
     @property
@@ -57,24 +55,31 @@ class ScriptPlace:
         return self._has_had_rule and not self.has_cycles
 
     @property
-    def is_behind(self) -> bool:
-        """Whether the script has shown that it runs again, and has later commits yet to pass."""
-        has_begun = bool(self._resent) or self.commit > self._first_commit
-        is_again = self._is_at_start and self._is_repeating and has_begun
-        return is_again and self.commit < self._old_commit
+    def may_be_behind(self) -> bool:
+        """Whether this may be a script that runs again, and has later commits yet to pass."""
+        is_again = self.is_repeating and (self._has_begun or self._is_from_first)
+        return self._is_at_start and is_again and self.commit < self._old_commit
 
-    def repeats_tag(self, name: str, iteration: int | None) -> bool:
-        """Whether the script's first run put a tag there, and moved it on later."""
-        if name not in self.moved_tags or not self.is_behind:
+    @property
+    def _has_begun(self) -> bool:
+        return bool(self._resent) or self.commit > self._first_commit
+
+    @property
+    def _is_from_first(self) -> bool:
+        return self._is_at_start and not (self.has_looked or self.lacks_initial)
+
+    def has_passed(self, iteration: int | None) -> bool:
+        """Whether a script that runs again names a commit that it has got to. `None` is the newest."""
+        if not (self.may_be_behind and (self._has_begun or iteration is not None)):
             return False
         if iteration is None:
-            return self._has_run or not self.has_looked
+            return self._has_run or self._is_from_first
         # After a run, the first run got that run's commit when it asked for the newest.
         return iteration <= self.commit or (self._has_run and iteration == self._old_commit)
 
     def check_sending(self, is_new: Callable[[], bool]) -> None:
         """Raises if a program was answered as a script that runs again, and is none."""
-        if self._spun_up_to is not None and self.is_behind and not self._resent and is_new():
+        if self._spun_up_to is not None and self.may_be_behind and not self._resent and is_new():
             raise ConflictError(
                 f"A stop rule gave this program commit {self._spun_up_to}, as a script that runs "
                 "again, but its next input is new. To go on from the newest commit, use "
@@ -83,15 +88,15 @@ class ScriptPlace:
 
     def note_input(self, ack: Ack, *, is_booked: bool) -> None:
         """A batch or an assignment was sent, for the first time or again."""
-        self._is_repeating &= ack.sequence < self._old_batches
-        if self._is_repeating and ack.sequence not in self._resent:
+        self.is_repeating &= ack.sequence < self._old_batches
+        if self.is_repeating and ack.sequence not in self._resent:
             self._resent[ack.sequence], self._met = ack.first_iteration, None
             self.commit = max(self.commit, 0 if is_booked else ack.first_iteration - 1)
 
     def note_run(self, status: dict[str, Any], until: int, stop: Below | None) -> None:
         """The cluster was asked for a run, and answered with this status."""
         self._has_run = True
-        self._is_repeating &= committed(status) >= min(until, status["until"])
+        self.is_repeating &= committed(status) >= min(until, status["until"])
         if not stop and until > self.commit:
             has_input = any(self.commit < it <= until for it in self._resent.copy().values())
             self.commit, self._met = until, None if has_input else self._met
@@ -104,7 +109,8 @@ class ScriptPlace:
         """The answer to a run with a rule from this place, if the history has its last commit."""
         self._has_had_rule = self._has_run = True
         resent = self._resent.copy()
-        if not (self._is_repeating and (resent or (self._is_at_start and not self.has_looked))):
+        is_resending = resent and (self.has_cycles or (self._is_at_start and not self.has_looked))
+        if not (self.is_repeating and (is_resending or self._is_from_first)):
             return None
         status = get("")
         if (last := self._end_of_cycle(get, status, resent, until)) is None:
@@ -137,15 +143,6 @@ class ScriptPlace:
         if not status["has_cycles"] and (not resent or newest + 1 in (entry, *later)):
             return None
         return min(newest, entry - 1)
-
-
-def warn_of_repeat(name: str, kept: str) -> None:
-    """Says that a script which runs again does not free what a later part of it has kept."""
-    warnings.warn(
-        f"This script is repeating an earlier part of {name}, which keeps {kept}. To change that "
-        f"now, use `cluster.open({name!r})`.",
-        stacklevel=3,
-    )
 
 
 def _history(get: Get, what: str, start: int, end: int) -> Iterator[dict[str, Any]]:

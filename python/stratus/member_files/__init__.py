@@ -11,7 +11,7 @@ import numpy as np
 
 from stratus.bounded_map import bounded_map
 from stratus.cached import cached_property
-from stratus.client.coordinates import periodic_axes, points_down
+from stratus.client.coordinates import DIRECTION_KEY, periodic_axes, points_down
 from stratus.durable import discard_drafts, replacing
 from stratus.errors import InvalidError
 from stratus.folder import StrPath, local_path
@@ -194,7 +194,7 @@ def _check_levels(state: Any) -> None:
     z = state["z"]
     steps, units = np.diff(z), z.attrs.get("units", "1")
     # Levels with no known meaning, such as eta, may rise or fall.
-    upwards: Any = 1 if conversion(units, "m") else steps[:1]
+    upwards: Any = 1 if conversion(units, "m") else z.encoding.get(DIRECTION_KEY, steps[:1])
     upwards = -1 if points_down(z) or conversion(units, "Pa") else upwards
     if (steps * z.attrs.get("spacing", upwards) <= 0).any():
         raise InvalidError(
