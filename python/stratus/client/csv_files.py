@@ -12,6 +12,7 @@ import tempfile
 from collections.abc import Iterable, Mapping
 from functools import partial
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv

@@ -77,6 +77,6 @@ class Keeper:
     def _warn(self, kept: str) -> None:
         warnings.warn(
             f"This script is repeating an earlier part of {self._name}, which keeps {kept} until "
-            f"the script does something new. To change that now, use `cluster.open({self._name!r})`.",
+            f"the script does something new. To free it now, use `cluster.open({self._name!r})`.",
             stacklevel=4,
         )

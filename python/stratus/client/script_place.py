@@ -69,7 +69,7 @@ class ScriptPlace:
         return self._is_at_start and not (self.has_looked or self.lacks_initial)
 
     def has_passed(self, iteration: int | None) -> bool:
-        """Whether a script that runs again names a commit that it has got to. `None` is the newest."""
+        """Whether a repeated script names a commit that it has got to. `None` is the newest."""
         if not (self.may_be_behind and (self._has_begun or iteration is not None)):
             return False
         if iteration is None:
