@@ -51,12 +51,7 @@ class ClusterFolder:
 
     def read(self) -> dict[str, Any]:
         """The contents of `nodes.json`. Each of its `nodes` has at least a `url`."""
-        try:
-            return json.loads(self._nodes.read_text())
-        except (FileNotFoundError, NotADirectoryError):
-            return {"nodes": []}
-        except (OSError, ValueError) as error:
-            raise InvalidError(f"Cannot read {self._nodes}: {error}") from error
+        return read_json(self._nodes, {"nodes": []})
 
     def write(self, record: dict[str, Any]) -> None:
         """Replaces `nodes.json` atomically and durably."""
@@ -113,6 +108,16 @@ def local_path(where: StrPath) -> Path:
     with contextlib.suppress(RuntimeError):  # There is no such user.
         return path.expanduser()
     return path
+
+
+def read_json(path: Path, default: dict[str, Any]) -> dict[str, Any]:
+    """A file's contents, or `default` if there is no such file."""
+    try:
+        return json.loads(path.read_text())
+    except (FileNotFoundError, NotADirectoryError):
+        return default
+    except (OSError, ValueError) as error:
+        raise InvalidError(f"Cannot read {path}: {error}") from error
 
 
 def write_json(path: Path, record: dict[str, Any]) -> None:

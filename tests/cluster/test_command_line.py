@@ -57,6 +57,24 @@ def test_up_refuses_a_cluster_that_could_never_commit(tmp_path, option):
     assert option in command("up", option, 1, "--cluster", tmp_path, status=2)
 
 
+def test_up_keeps_the_limits_that_it_is_not_given_again(tmp_path):
+    def limits_after_up(*options):
+        command("up", "--nodes", 2, "--threads", 1, *options, "--cluster", tmp_path)
+        try:
+            nodes = stratus.connect(tmp_path).status()["nodes"]
+        finally:
+            command("down", "--cluster", tmp_path)
+        return {(node["memory_bytes"], round(node["disk_bytes"], -6)) for node in nodes}
+
+    assert limits_after_up("--memory", "256MiB", "--disk", "1GB") == {(256 << 20, 10**9)}
+    assert limits_after_up("--disk", "500MB") == {(256 << 20, 5 * 10**8)}
+
+
+def test_a_limit_with_no_user_is_refused(cluster):
+    words = "token", "limits", "simulations=1", "--cluster", cluster.dir
+    assert "Name the user" in command(*words, status=2)
+
+
 def test_a_stopped_local_cluster_gets_only_a_brief_try(tmp_path, monkeypatch):
     stratus.LocalCluster(2, tmp_path).close()
     tries = []

@@ -235,6 +235,24 @@ def test_of_two_jobs_that_end_together_one_gets_the_whole_cluster(submit):
 
 
 @pytest.mark.usefixtures("direct_signals")
+def test_a_job_that_ends_while_its_successor_starts_hands_over_to_it(submit, monkeypatch):
+    monkeypatch.setattr(deployment, "STARTING_S", 600, raising=False)
+    first, second, ask = running(submit, 1, 2), submit(3, 4), Deployment._members
+    first.join().simulation("kept", nudging(), Case().initial).run(2)
+
+    def start_after_the_first_look(self):
+        members = ask(self)
+        if not second.nodes:
+            second.start()
+        return members
+
+    monkeypatch.setattr(Deployment, "_members", start_after_the_first_look)
+    assert leave_under_slurm(first, (said := []).append)
+    assert said == ["Handing over to the other nodes."]
+    assert second.join().open("kept").run(4).stratus_iteration == 4
+
+
+@pytest.mark.usefixtures("direct_signals")
 def test_a_job_that_cannot_hand_over_fails_and_names_its_machines(submit):
     first, _ = running(submit, 1, 2, 3), running(submit, 4)
     first.join().simulation("kept", nudging(), Case().initial).run(2)

@@ -5,6 +5,7 @@ import ipaddress
 import json
 import os
 import threading
+from typing import Any
 from urllib.parse import urlsplit
 
 import click
@@ -14,7 +15,7 @@ from stratus.cli import archive, login
 from stratus.cli.declare_lost import declare_lost
 from stratus.client.cluster import Cluster
 from stratus.errors import InvalidError, NotFoundError
-from stratus.folder import ClusterFolder
+from stratus.folder import ClusterFolder, read_json, write_json
 from stratus.status import render
 
 #: A commit needs two machines, so a smaller cluster would refuse every job.
@@ -31,9 +32,13 @@ _by = click.option(
 )
 @click.option("--racks", type=int, help="Racks to simulate.  [default: as before, or none]")
 @login.where("The cluster folder. On the same one, the cluster comes back with its data.")
-@click.option("--threads", type=int, help="For each node.  [default: 1.5 equal shares]")
-@click.option("--memory", metavar="BYTES", help="For each node, such as 4GiB.")
-@click.option("--disk", metavar="BYTES", help="For each node, such as 20GB.")
+@click.option(
+    "--threads", type=int, help="For each node.  [default: as before, or 1.5 equal shares]"
+)
+@click.option(
+    "--memory", metavar="BYTES", help="For each node, such as 4GiB.  [default: as before]"
+)
+@click.option("--disk", metavar="BYTES", help="For each node, such as 20GB.  [default: as before]")
 def up(
     nodes: int | None,
     machines: int | None,
@@ -43,12 +48,17 @@ def up(
     memory: str | None,
     disk: str | None,
 ) -> None:
-    """Start a local cluster, and leave it running."""
+    """Start a local cluster, and leave it running.
+
+    The folder's limits.json keeps --threads, --memory and --disk. Delete it for equal shares.
+    """
     from stratus.local import LocalCluster
 
-    cluster = LocalCluster(
-        nodes, where, machines, racks=racks, threads=threads, memory=memory, disk=disk
-    )
+    kept = ClusterFolder(where).path / "limits.json"
+    given: dict[str, Any] = {"threads": threads, "memory": memory, "disk": disk}
+    limits = read_json(kept, {}) | {name: it for name, it in given.items() if it is not None}
+    cluster = LocalCluster(nodes, where, machines, racks=racks, **limits)
+    write_json(kept, limits)
     url, labels = cluster.url, {node.machine for node in cluster.nodes}
     cluster.detach()
     option = "" if where == login.DEFAULT_FOLDER else f" --dir {where}"

@@ -51,6 +51,8 @@ def limits(cluster: Cluster, user: str | None, changes: tuple[str, ...]) -> None
     For example: `limits ada simulations=500 disk_bytes=2TB priority=default`. The user '*'
     holds the defaults.
     """
+    if user and "=" in user:
+        raise click.UsageError(f"Name the user before {user}, or '*' for the defaults.")
     if user and changes:
         cluster.set_limits(user, **dict(map(_change, changes)))
     rows = [

@@ -149,6 +149,8 @@ def _leave(
     say: Callable[[str], None],
 ) -> bool:
     """Ends the nodes. Returns false if they were to hand over, and the cluster still needs them."""
+    if step.poll() is None:
+        deployment.await_successors(machines)
     with deployment.turn_to_leave():
         drain = step.poll() is None and deployment.has_others(machines)
         if drain and deployment.has_answered:
