@@ -91,7 +91,12 @@ export class Maps {
   }
 
   async #fetchBlocks() {
-    this.#blocks = measure((await json(`simulations/~${this.id}/blocks`)).blocks);
+    const { blocks } = await json(`simulations/~${this.id}/blocks`);
+    // A new leader has no costs until its first commit.
+    const place = ({ low, high }) => `${onThreeAxes(low, 0)} ${onThreeAxes(high, 1)}`;
+    const known = new Map(this.#blocks.map((block) => [place(block), block.cost]));
+    blocks.forEach((block) => (block.cost ||= known.get(place(block)) ?? 0));
+    this.#blocks = measure(blocks);
     if (!this.#closed) this.#drawBlocks();
   }
 

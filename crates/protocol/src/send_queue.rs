@@ -1,10 +1,10 @@
-//! Reserves memory for large messages before they are made. A message keeps its reservation until it
+//! Reserves memory for messages before they are made. A message keeps its reservation until it
 //! has been sent, which takes long if its receiver is paused.
 
 use futures_util::lock::Mutex;
 
 use crate::context::Context;
-use crate::settings::SEND_POLL_PERIOD;
+use crate::settings::{SEND_POLL_PERIOD, SMALL_MESSAGES_DIVISOR};
 use crate::{MemoryUse, Reservation};
 
 /// The messages that wait for one use's share of the pool.
@@ -12,6 +12,8 @@ use crate::{MemoryUse, Reservation};
 pub(crate) struct SendQueue {
     /// Held by the message that is next to get room, so that smaller ones do not pass it.
     next: Mutex<()>,
+    /// The same among the small messages.
+    next_small: Mutex<()>,
 }
 
 impl SendQueue {
@@ -25,5 +27,18 @@ impl SendQueue {
             }
             cx.rt.sleep(SEND_POLL_PERIOD).await;
         }
+    }
+
+    /// Reserves for a small message. Those may pass the use's share a little, so that they do not
+    /// wait behind large ones.
+    pub async fn reserve_small(&self, cx: &Context, of: MemoryUse, bytes: u64) -> Reservation {
+        let (_next, share) = (self.next_small.lock().await, cx.pool.max_bytes(of));
+        while cx.pool.used_bytes(of) > share + share / SMALL_MESSAGES_DIVISOR {
+            cx.rt.sleep(SEND_POLL_PERIOD).await;
+        }
+        let mut room = cx.pool.reservation(of);
+        room.resize(bytes);
+        cx.make_room();
+        room
     }
 }

@@ -98,5 +98,9 @@ pub const MIN_DISK_BYTES_PER_S: usize = 1 << 20;
 
 // Used by `send_queue.rs`.
 
+/// Small messages may pass their use's share by that share divided by this.
+pub const SMALL_MESSAGES_DIVISOR: u64 = 4;
 /// How often the next message looks whether there is room for it.
 pub const SEND_POLL_PERIOD: Duration = Duration::from_millis(5);
+/// How many recent iteration times are kept for each simulation.
+pub const MAX_ITERATION_TIMES: usize = 200;

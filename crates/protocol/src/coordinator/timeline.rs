@@ -7,7 +7,7 @@ use std::ops::Range;
 use stratus_planner::NodeId;
 
 use super::settings::{MAX_EXPLAINED_NODES, MAX_TIME_SAMPLES, QUIET_S, TIME_SAMPLE_PERIOD};
-use crate::{Counters, NodeTime, RunId, Time};
+use crate::{Counters, NodeTime, SimId, Time};
 
 /// The seconds so far of computing, of waiting for the link and for the disk, and of silence.
 type Spent = [f64; 4];
@@ -15,8 +15,8 @@ type Spent = [f64; 4];
 #[derive(Default)]
 pub(super) struct Timeline {
     samples: BTreeMap<NodeId, VecDeque<(Time, Spent)>>,
-    /// The runs whose slowest iteration waits for the reports that cover it.
-    pub unexplained: BTreeSet<RunId>,
+    /// The simulations whose slowest iteration waits for the reports that cover it.
+    pub unexplained: BTreeSet<SimId>,
 }
 
 impl Timeline {
