@@ -12,10 +12,10 @@ Status: current
 
 That alone left a node at 264 MiB, with a table that inflates to 120 MB: the decoder grew faster than it was measured. So its allocator now announces every 8 MiB, and waits until the node has made room (`http/src/batch/decoder_memory.rs`). Lowering the process's limit and trying again would have meant keeping the table. A decoder that has grown so large is not kept for the next table.
 
-K44 also names responses to small reads, and to reads of an open iteration. Those still have no reservation at their holder. No overrun has been shown for them.
+K44 also names [some responses to reads](5402-some-responses-to-reads-were-not-counted.md).
 
 **Test.** `tests/cluster/test_memory_beside_runs.py`.
 
 **Cost.** While a forecast leaves a node no room, that node does no such work for an ordinary simulation. A decoder waits for the node once for each 8 MiB that it allocates.
 
-**Still open.** The compiler's test failed on busy cores, at 284 of 256 MiB. By reading, a compiler is only measured after it has grown, as the decoder was, so it needs the announcing allocator too. Its test is among the known issues, with the same limit.
+The compiler's test later failed on busy cores: see [5401](5401-a-compiler-grew-before-it-was-measured.md).

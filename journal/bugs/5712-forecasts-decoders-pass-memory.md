@@ -1,6 +1,6 @@
 # 5712. Four valid batches for a forecast take an idle node to twice its `--memory`
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the core.
 
@@ -12,3 +12,9 @@ At priority 0 (`--control`) it stays within. Beside a run, tables of only three 
 
 **Cause.** crates/http/src/batch/decoder_memory.rs:103: with a priority, `resize` is unconditional, and each of the four decoders may take the whole pool. They should outrank runs, but take turns among themselves.
 (formats.rs:90 also inflates the unused columns of an Arrow stream.)
+
+**Fix.** A forecast's decoder is granted its memory outright only while the headroom covers four of its size. A larger one takes a loan like any other, and runs of up to its priority yield to its next attempt. The same four tables then took at most 238 MiB.
+
+**Test.** `test_the_large_decoders_of_a_forecast_take_turns`.
+
+**Cost.** A forecast's batch can get 429, if its decoder needs over a 32nd of `--memory` and the pool is full.

@@ -1,27 +1,33 @@
 """Work that is too large for the headroom takes turns with a run that fills the nodes."""
 
+import base64
 import contextlib
 import io
+import subprocess
 import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import psutil
 import pyarrow as pa
 import pytest
 
+from bench import costly_models
+from cluster.cases import eventually
 from cluster.test_memory import as_arrow, batch, noise, resident_mib, send, sized, turbulent, zeros
 from cluster.test_memory_of_requests import WINDOW, adding, begun, require_peak
 from cluster.test_memory_of_transfers import BATCHES
 from cluster.test_memory_turns import start_endless_run
 from http_api.client import Client
+from stratus import binary
 
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="it reads /proc")
 
 
-def final_status(cluster, node, *request):
-    """Repeats a request while its node is busy. With its helpers, the node must keep to 256 MiB."""
+def final_status(cluster, node, *request, limit_mib=256):
+    """Repeats a request while its node is busy. With its helpers, the node keeps to its limit."""
     done = threading.Event()
 
     def watch():
@@ -37,7 +43,7 @@ def final_status(cluster, node, *request):
                 time.sleep(0.2)
         finally:
             done.set()
-    assert peak_mib.result() <= 256, "the node passed its limit"
+    assert peak_mib.result() <= limit_mib, "the node passed its limit"
     return status
 
 
@@ -53,6 +59,32 @@ def test_a_lone_decoder_does_not_outgrow_what_a_run_leaves():
         for node in cluster.nodes:
             large.wait(large.committed + 2)
             assert final_status(cluster, node, "POST", f"{BATCHES}/a", file.getvalue()) == 200
+
+
+def test_a_lone_compiler_does_not_outgrow_what_a_run_leaves():
+    costly = {"shape": [8, 8], "model": costly_models.memory_to_compile()}
+    with sized([256] * 3) as cluster:
+        large = start_endless_run(cluster, 6800)
+        for node in cluster.nodes:
+            large.wait(large.committed + 2)
+            assert final_status(cluster, node, "PUT", "/v1/simulations/costly", costly) == 400
+
+
+def test_a_compiler_takes_no_memory_until_the_node_has_made_room():
+    def frame(content):
+        return len(content).to_bytes(4, "little") + content
+
+    # A limit of 256 MiB and 8 s.
+    limits, module = b"\x80\x80\x80\x80\x01\x08", costly_models.memory_to_compile()["module"]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL}
+    with subprocess.Popen([binary.path(), "compile-model"], **pipes) as compiler:
+        compiler.stdin.write(frame(limits) + frame(base64.b64decode(module)))
+        compiler.stdin.flush()
+        assert compiler.stdout.read(4) == b"\xff" * 4
+        process = psutil.Process(compiler.pid)
+        eventually(lambda: process.status() == psutil.STATUS_SLEEPING)
+        memory = process.memory_info()
+        assert memory.rss - memory.shared < 32 << 20
 
 
 def test_a_large_batch_is_archived_once_a_run_has_made_room(tmp_path):

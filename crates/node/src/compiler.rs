@@ -4,10 +4,10 @@
 //! on a module's size or shape bounds both. So the limits apply to the process.
 //!
 //! The node writes a frame with the limits and a frame with the module. The child responds with one
-//! frame, which holds native code or a failure.
+//! frame, which holds native code or a failure. Before that it may ask for memory (`announcements.rs`).
 
 use std::collections::VecDeque;
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::os::fd::AsFd;
 use std::os::unix::process::CommandExt;
 use std::process::Child;
@@ -19,6 +19,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, Signal, kill_process};
 use stratus_kernel::{Compiled, Failure, Kernel, Model, with_stages};
 
+use crate::announcements::{ANNOUNCEMENT, announcing};
 use crate::child_time::MeteredChild;
 use crate::isolation::{self, Limits, MEASURE_PERIOD, read_frame, write_frame};
 use crate::scheduler;
@@ -115,10 +116,13 @@ fn compile(
     let mut compiler = Compiler(child.map_err(failed)?);
     let _metered = MeteredChild::new(compiler.0.id());
     compiler.send(&request(limits, module).map_err(failed)?)?;
-    let code = match answer_in(compiler.receive()?) {
-        Ok(answer) => answer?,
-        Err(error) if compiler.0.wait().is_ok_and(isolation::was_killed) => Err(failed(error))?,
-        Err(_) => Err(over_limit(format!(
+    let code = match compiler.receive(limits)? {
+        Some(frame) => postcard::from_bytes::<Result<Vec<u8>, Failure>>(&frame)
+            .map_err(|error| failed(io::Error::other(error)))??,
+        None if compiler.0.wait().is_ok_and(isolation::was_killed) => {
+            Err(failed(io::Error::other("it was killed")))?
+        }
+        None => Err(over_limit(format!(
             "the model needs more than {limits} to compile. \
              Make its functions shorter, for example by turning repeated code into a loop"
         )))?,
@@ -139,16 +143,10 @@ fn request(limits: Limits, module: &[u8]) -> io::Result<Vec<u8>> {
     Ok(request)
 }
 
-fn answer_in(output: Vec<u8>) -> io::Result<Result<Vec<u8>, Failure>> {
-    let frame = read_frame(&mut output.as_slice())?;
-    drop(output);
-    postcard::from_bytes(&frame).map_err(io::Error::other)
-}
-
 impl Compiler {
     /// Never blocks in a write, so the job can be ended even if the child does not read.
-    fn send(&mut self, request: &[u8]) -> Result<(), Failure> {
-        let mut input = self.0.stdin.take().expect("it was piped");
+    fn send(&self, request: &[u8]) -> Result<(), Failure> {
+        let mut input = self.0.stdin.as_ref().expect("it was piped");
         request.chunks(PIPE_PIECE_BYTES).try_for_each(|piece| {
             self.await_ready(&input, PollFlags::OUT)?;
             input.write_all(piece).map_err(failed)
@@ -174,18 +172,47 @@ impl Compiler {
         Ok(())
     }
 
-    /// All that the child writes until it ends. Never blocks in a read, so the job can be ended even
-    /// if the child stops in the middle of its answer.
-    fn receive(&mut self) -> Result<Vec<u8>, Failure> {
-        let mut pipe = self.0.stdout.take().expect("it was piped");
-        let (mut output, mut piece) = (Vec::new(), [0; PIPE_PIECE_BYTES]);
-        loop {
-            self.await_ready(&pipe, PollFlags::IN)?;
-            match pipe.read(&mut piece).map_err(failed)? {
-                0 => return Ok(output),
-                length => output.extend_from_slice(&piece[..length]),
+    /// Makes room for each allocation that the child announces, and returns its answer. `None` if it
+    /// ends without one.
+    fn receive(&self, limits: Limits) -> Result<Option<Vec<u8>>, Failure> {
+        let (mut length, mut more) = ([0; 4], [0; 8]);
+        while self.fill(&mut length)? {
+            let length = u32::from_le_bytes(length);
+            if length != ANNOUNCEMENT {
+                self.make_room(length.into())?;
+                let mut frame = vec![0; length as usize];
+                return Ok(self.fill(&mut frame)?.then_some(frame));
+            }
+            if !self.fill(&mut more)? {
+                break;
+            }
+            // The child's own limit refuses a larger allocation.
+            if u64::from_le_bytes(more) <= limits.memory_bytes {
+                self.make_room(u64::from_le_bytes(more))?;
+            }
+            self.send(&[0])?;
+        }
+        Ok(None)
+    }
+
+    /// Reserves what the child has, and `more_bytes`. Blocks while this job is paused.
+    fn make_room(&self, more_bytes: u64) -> Result<(), Failure> {
+        let bytes = isolation::resident_bytes(self.0.id()).unwrap_or(0) + more_bytes;
+        scheduler::safepoint(true, bytes.min(scheduler::memory_capacity_bytes()) as usize)
+    }
+
+    /// Fills `buffer` from the child's output, unless the child ends first. Never blocks in a read,
+    /// so the job can be ended even if the child stops in the middle of its answer.
+    fn fill(&self, mut buffer: &mut [u8]) -> Result<bool, Failure> {
+        let pipe = self.0.stdout.as_ref().expect("it was piped");
+        while !buffer.is_empty() {
+            self.await_ready(pipe, PollFlags::IN)?;
+            match rustix::io::read(pipe, &mut *buffer).map_err(|error| failed(error.into()))? {
+                0 => return Ok(false),
+                length => buffer = &mut buffer[length..],
             }
         }
+        Ok(true)
     }
 }
 
@@ -205,7 +232,8 @@ pub fn run_compiler() -> io::Result<()> {
     let limits: Limits =
         postcard::from_bytes(&read_frame(&mut input)?).map_err(io::Error::other)?;
     limits.apply();
-    let answer = stratus_kernel::compile(&read_frame(&mut input)?).and_then(|code| {
+    let module = read_frame(&mut input)?;
+    let answer = announcing(|| stratus_kernel::compile(&module)).and_then(|code| {
         let limit = MAX_NATIVE_BYTES >> 20;
         let too_large = || Failure::certain(format!("the model compiles to over {limit} MiB"));
         (code.len() <= MAX_NATIVE_BYTES).then_some(code).ok_or_else(too_large)

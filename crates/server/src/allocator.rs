@@ -138,7 +138,7 @@ fn make_room(bytes: usize) {
     if bytes < MIN_COUNTED_BYTES {
         return;
     }
-    stratus_http::batch::announce_allocation(bytes);
+    stratus_node::announcements::announce_allocation(bytes);
     ALLOCATED_BYTES.fetch_add(bytes as u64, Relaxed);
     if ALLOWANCE_BYTES.fetch_sub(wanted, Relaxed) < wanted {
         renew_allowance(wanted);

@@ -1,64 +1,33 @@
-//! Reserves a decoder's memory before the decoder takes it.
-//!
-//! A compressed table can inflate faster than its process can be measured and the caches can shrink.
-//! So the decoder's allocator announces its growth between two frames, and waits for the node's reply.
+//! Reserves a decoder's memory, as the decoder announces it (`stratus_node::announcements`).
 
 use std::io;
-use std::sync::Mutex;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Mutex, MutexGuard};
 
 use stratus_node::await_eviction;
 use stratus_node::isolation::{MEASURE_PERIOD, resident_bytes};
 use stratus_protocol::{MemoryPool, Reservation};
 
-/// In place of a frame's length, this begins an announcement. The size of an allocation follows, in
-/// 64 bits. The reply is one byte.
-pub(super) const ANNOUNCEMENT: u32 = u32::MAX;
-/// A decoder may allocate this much between two announcements.
-const MAX_UNANNOUNCED_BYTES: usize = 8 << 20;
+use super::MAX_DECODERS;
 
-static IS_ANNOUNCING: AtomicBool = AtomicBool::new(false);
-static UNANNOUNCED_BYTES: AtomicUsize = AtomicUsize::new(0);
+/// What an idle node's own process takes, and what a decoder may take between two announcements.
+const UNRESERVED_BYTES: u64 = 56 << 20;
 
-/// In a decoder, runs `work` with its allocations announced. The decoder must have read all its input,
-/// and must flush each frame before it allocates again.
-pub(super) fn announcing<T>(work: impl FnOnce() -> T) -> T {
-    // The first use of each stream allocates its buffer.
-    let _streams = (io::stdin(), io::stdout());
-    UNANNOUNCED_BYTES.store(0, Relaxed);
-    IS_ANNOUNCING.store(true, Relaxed);
-    let result = work();
-    IS_ANNOUNCING.store(false, Relaxed);
-    result
-}
-
-/// The program's allocator must call this before it gives out `bytes`. In a decoder, it may wait until
-/// the node has made room. It allocates nothing.
-pub fn announce_allocation(bytes: usize) {
-    if !IS_ANNOUNCING.load(Relaxed)
-        || UNANNOUNCED_BYTES.fetch_add(bytes, Relaxed) + bytes <= MAX_UNANNOUNCED_BYTES
-    {
-        return;
-    }
-    UNANNOUNCED_BYTES.store(0, Relaxed);
-    let mut message = [0; 12];
-    message[..4].copy_from_slice(&ANNOUNCEMENT.to_le_bytes());
-    message[4..].copy_from_slice(&(bytes as u64).to_le_bytes());
-    let sent = rustix::io::retry_on_intr(|| rustix::io::write(io::stdout(), &message));
-    let reply = || rustix::io::read(io::stdin(), &mut [0]);
-    if sent != Ok(message.len()) || rustix::io::retry_on_intr(reply) != Ok(1) {
-        std::process::abort();
-    }
-}
-
-/// The node's account of one decoder, while that decodes one table.
+/// The node's account of one decoder, while that decodes one table. An error is `OutOfMemory` if other
+/// work is in the way, and `FileTooLarge` if the decoder and its rows would not fit even alone.
 pub(super) struct Charge<'a> {
     pool: &'a MemoryPool,
     process: u32,
-    has_priority: bool,
-    /// The reservation, and the most that the process has been promised.
-    memory: Mutex<(&'a mut Reservation, u64)>,
+    priority: i32,
+    held: Mutex<Held<'a>>,
+}
+
+struct Held<'a> {
+    memory: &'a mut Reservation,
+    /// The most that the process has been promised.
+    promised_bytes: u64,
+    /// What the rows take in the node, and what the request has reserved for them.
+    rows_bytes: u64,
+    request_bytes: u64,
 }
 
 impl<'a> Charge<'a> {
@@ -66,9 +35,10 @@ impl<'a> Charge<'a> {
         pool: &'a MemoryPool,
         process: u32,
         memory: &'a mut Reservation,
-        has_priority: bool,
+        priority: i32,
     ) -> Charge<'a> {
-        Charge { pool, process, has_priority, memory: Mutex::new((memory, 0)) }
+        let held = Held { memory, promised_bytes: 0, rows_bytes: 0, request_bytes: 0 };
+        Charge { pool, process, priority, held: Mutex::new(held) }
     }
 
     pub fn resident_bytes(&self) -> u64 {
@@ -84,6 +54,13 @@ impl<'a> Charge<'a> {
         Ok(())
     }
 
+    /// Checks that the rows may take `bytes` beside the process. Their request has `reserved_bytes`.
+    pub fn set_rows(&self, bytes: usize, reserved_bytes: usize) -> io::Result<()> {
+        let mut held = self.held();
+        (held.rows_bytes, held.request_bytes) = (bytes as u64, reserved_bytes as u64);
+        self.check_room(&held, held.memory.bytes())
+    }
+
     /// Measures the process regularly. Returns when it does not fit.
     pub async fn follow(&self) -> io::Error {
         loop {
@@ -94,17 +71,47 @@ impl<'a> Charge<'a> {
         }
     }
 
+    fn held(&self) -> MutexGuard<'_, Held<'a>> {
+        self.held.lock().expect("a panic stops the node")
+    }
+
     /// Reserves what the process has or was promised, and at least `least_bytes`. Returns whether the
     /// reservation has grown.
     fn update(&self, least_bytes: u64) -> io::Result<bool> {
-        let (memory, promised) = &mut *self.memory.lock().expect("a panic stops the node");
-        *promised = least_bytes.max(*promised);
-        let (before, bytes) = (memory.bytes(), self.resident_bytes().max(*promised));
-        if self.has_priority {
-            memory.resize(bytes);
-        } else if !memory.try_borrow(bytes, 0) {
+        let mut held = self.held();
+        held.promised_bytes = least_bytes.max(held.promised_bytes);
+        let (before, bytes) = (held.memory.bytes(), self.resident_bytes().max(held.promised_bytes));
+        if bytes > before {
+            self.check_room(&held, bytes)?;
+        }
+        if self.priority > 0 && self.is_covered(bytes) {
+            held.memory.resize(bytes);
+        } else if !held.memory.try_borrow(bytes, self.priority.max(0)) {
             return Err(io::ErrorKind::OutOfMemory.into());
         }
         Ok(bytes > before)
+    }
+
+    /// Whether the headroom has room for every decoder to take `bytes`.
+    fn is_covered(&self, bytes: u64) -> bool {
+        !self.pool.needs_loan(bytes * MAX_DECODERS as u64)
+    }
+
+    /// The pool lets a lone decoder and a lone upload grow, each without regard to the other.
+    fn check_room(&self, held: &Held<'_>, process_bytes: u64) -> io::Result<()> {
+        let (limit, own) = (self.pool.limit_bytes(), process_bytes + held.rows_bytes);
+        let room = limit.saturating_sub(UNRESERVED_BYTES).max(limit / 2);
+        let others =
+            self.pool.request_bytes().saturating_sub(held.memory.bytes() + held.request_bytes);
+        if own > room {
+            Err(io::ErrorKind::FileTooLarge.into())
+        } else if own + others > room
+            && self.pool.needs_loan(process_bytes)
+            && !self.is_covered(others)
+        {
+            Err(io::ErrorKind::OutOfMemory.into())
+        } else {
+            Ok(())
+        }
     }
 }

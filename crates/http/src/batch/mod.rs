@@ -15,7 +15,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratus_grid::{Grid, Margin, Origin, Schema};
 
-pub use decoder_memory::announce_allocation;
 pub use isolation::{Decoder, run_decoder};
 
 /// The most that a batch may take, both as sent and as packed rows.

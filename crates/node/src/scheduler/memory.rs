@@ -135,6 +135,9 @@ impl Workspace {
         } else if bytes > held && !is_exempt {
             memory.await_eviction();
         }
+        if self.is_helper && bytes > held {
+            memory.pool.release_pages_for_helpers();
+        }
         crowded_bytes().map_or(Ok(()), |bytes| Err(Failure::crowded_out(bytes)))
     }
 
