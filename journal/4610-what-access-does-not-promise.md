@@ -13,7 +13,7 @@ The others were compared with the promises, by reading. SECURITY.md states each.
 | K36: an old `ca.pem` has no name constraints, and a new one vouches for all IP addresses | P178 promises constraints for a new one, and names IP addresses. Nothing in Stratus puts `ca.pem` in a browser's or a system's store |
 | K37: two clusters with one lab certificate can get each other's tokens | P177 holds: the other node has shown a certificate that the client was told to trust. An operator has to give both clusters one private key, and whoever has that key can pose as the host to any client |
 | K38: `STRATUS_PLAIN_HTTP=1` | It is documented as giving up TLS, for tests. The client's own environment must have it, and it works only on loopback, so no other party can turn it on |
-| The rest of K39: a node that is cut off shows the nodes and their health to a token that it knew | This is short of P73's words, so it stays a known issue. Such a node gets the same messages whether or not the token was revoked, so it can only answer both or neither. Neither would blind Prometheus in each outage, against P190. For the same reason a scrape does not wait for the leader, so it can show progress for the first 3 s of a cut |
+| The rest of K39: a node that is cut off shows the nodes and their health to a token that it knew | It was kept so as not to blind Prometheus in an outage, and has since been [fixed](bugs/5400-a-cut-off-node-showed-the-nodes-to-a-revoked-token.md) |
 | The rest of K41: the dashboard's link has a secret, and the archive is not encrypted | P184 promises that link, which is no token and ends with its process. The archive has only hashes of tokens, and no encryption of stored data is promised |
 | K42: requests with no token have no rate limit | P61 is about users' quotas. A flood has to be stopped by a firewall |
 | K42: a fork of a simulation that crashed nodes has a clean record | P78 holds for the fork, which fails after three crashes of its own. A fork with a corrected model is how a user goes on |

@@ -1,6 +1,6 @@
 # 4602. A node that was cut off showed simulations to a revoked token (K39)
 
-Status: current
+Status: superseded by [5400](5400-a-cut-off-node-showed-the-nodes-to-a-revoked-token.md)
 
 **Who found it.** An outside test of the operator's tools.
 

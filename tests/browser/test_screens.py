@@ -1,14 +1,18 @@
 """No screen of the dashboard says something that is not so."""
 
 import re
+import time
 
 import numpy as np
 import pytest
 import xarray as xr
 
 import stratus
+from bench.costly_models import spinning, spinning_state
 from browser.test_dashboard import colours, expect, page, sign_in
 from cluster import voting
+from cluster.cases import eventually
+from cluster.test_timings import leader_first
 
 __all__ = ["expect", "page"]
 pytestmark = pytest.mark.browser
@@ -16,12 +20,12 @@ trusting = pytest.mark.parametrize("page", [{"ignore_https_errors": True}], indi
 ROW = {"y": [1.0], "x": [1.0], "v": [1.0]}
 
 
-def counter(**fields):
+def counter(lifetime=50, **fields):
     model = stratus.Model(
         state={"t": "f4", **fields},
         observation={"v": "f4"},
         transition={"add": stratus.Sum()},
-        lifetime=50,
+        lifetime=lifetime,
     )
 
     @model.trigger
@@ -92,6 +96,83 @@ def test_an_outage_stalls_a_run_and_counts_against_its_deadline(page, expect):
         page.click("nav >> text=other")
         expect(page.locator("#name")).to_have_text("other")
         assert colours(page, "#slice") == 1
+
+
+@trusting
+def test_no_run_is_called_good_while_a_named_token_gets_no_status(page, expect):
+    with stratus.LocalCluster(3, threads=1) as cluster:
+        create(cluster, "endless", readers=["ada"]).run(10**9, wait=False)
+        sign_in(page, cluster.nodes[0].url, cluster.create_token("ada", "read"))
+        expect(page.locator("#verdict")).to_have_class("good")
+        voting.cut_power(cluster.nodes[1:])
+        expect(page.locator("#trouble")).to_contain_text("the cluster folder's token")
+        expect(page.locator("#verdict")).to_have_class("failed")
+        for node in cluster.nodes[1:]:
+            node.start()
+        expect(page.locator("#verdict")).to_have_class("good")
+
+
+@trusting
+def test_a_page_that_is_opened_after_an_outage_counts_it(page, expect, edit_status):
+    deadline_s = 8
+    with stratus.LocalCluster(4, threads=1) as cluster:
+        options = {"shape": (8, 8), "deadline_s": deadline_s}
+        sim = cluster.simulation("late", counter(lifetime=1), {"t": 0}, **options)
+        *stopped, _, survivor = leader_first(cluster)
+        near = stratus.connect(survivor.url, cluster.token, discover=False).open("late")
+        sim.run(10**9, wait=False)
+        near.wait(20)
+        voting.cut_power(stopped)
+        time.sleep(deadline_s)
+        for node in stopped:
+            node.start()
+        near.wait(near.committed + 1)
+        near.cancel()
+
+        def in_mid_cycle(status):
+            (it,) = status["simulations"]
+            first = it["iterations"][0]["iteration"] - 1 if it["iterations"] else 0
+            it |= {"status": "running", "first": first, "until": it["committed"] + 1}
+
+        edit_status(in_mid_cycle)
+        sign_in(page, survivor.url, cluster.token)
+        expect(page.locator("#verdict")).to_contain_text("misses its deadline")
+
+
+@pytest.mark.parametrize("event", ["cancel", "set aside", "new leader"])
+def test_the_timings_so_far_stay(page, expect, event):
+    with stratus.LocalCluster(3, threads=1) as cluster:
+        (sim := create(cluster, "timed")).run(10**9, wait=False)
+        sim.wait(100)
+        if event == "set aside":
+            sim.observe(ROW | {"v": [-1.0]}, id="bad")
+            eventually(lambda: sim.status()["failure"])
+        sim.cancel()
+        if event == "set aside":
+            sim.set_aside("bad")
+        visit(page, cluster, sim)
+        expect(page.locator("#slowest-note")).to_contain_text("took")
+        expect(page.locator("#map-legend")).to_contain_text("a cell")
+        if event == "new leader":
+            leader_first(cluster)[0].kill()
+            expect(page.locator("#verdict")).to_contain_text("is down")
+            for _ in range(2):
+                page.wait_for_event("response", lambda it: it.ok and it.url.endswith("/blocks"))
+            expect(page.locator("#map-legend")).to_contain_text("a cell")
+            page.reload()
+        expect(page.locator("#times")).to_contain_text(f"iteration {sim.committed}:")
+
+
+def test_a_run_that_makes_way_blames_no_node(page, expect):
+    with stratus.LocalCluster(2, threads=1) as cluster:
+        waiting = cluster.simulation("waiting", spinning, spinning_state(10**7))
+        first = cluster.simulation("first", spinning, spinning_state(10**7), priority=1)
+        for sim in first, waiting:
+            sim.run(1, wait=False)
+        visit(page, cluster, waiting)
+        expect(page.locator("#verdict")).to_contain_text(
+            re.compile(r"waited [\d.]+ \w+: it is making way")
+        )
 
 
 def test_a_cycle_that_a_new_leader_took_over_is_not_called_on_time(

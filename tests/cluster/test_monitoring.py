@@ -5,6 +5,7 @@ import os
 import signal
 
 import stratus
+from bench.costly_models import spinning, spinning_state
 from cluster.cases import Case, eventually, nudging
 from http_api.client import Client
 
@@ -38,9 +39,16 @@ def test_only_a_reader_sees_that_a_forecast_is_stalled_and_others_that_they_cann
         admin = Client(cluster.nodes[0].url, cluster.token)
         admin.ok("POST", "/v1/simulations/tornado/run", {"until": 10**9})
         cluster.nodes[1].kill()
+        eventually(lambda: series(admin)[stalled] >= 2, 60)
+        assert [it.send("GET", "/metrics").status for it in (prometheus, eve)] == [503, 503]
+        cluster.nodes[1].start()
+        eventually(lambda: series(admin)[stalled] == 0, 120)
+        cluster.open("tornado").cancel()
+        slow = cluster.simulation("slow", spinning, spinning_state(10**7), **options)
+        slow.run(1, wait=False)
         eventually(lambda: series(prometheus)[stalled] >= 2, 60)
         assert seen_by_eve() == {unreadable: 1}
-        cluster.nodes[1].start()
+        slow.cancel()
         eventually(lambda: series(prometheus)[stalled] == 0, 120)
 
 

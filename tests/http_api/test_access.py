@@ -172,10 +172,9 @@ def test_a_node_with_no_leader_shows_the_status_but_stops_vouching_for_a_reader(
         while (answer := ada.send("GET", cells)).status == 200:
             time.sleep(0.05)
         assert answer.error == (503, "unavailable")
-        status = ada.ok("GET", "/v1/status")
-        assert (status["leader"], len(status["nodes"])) == (None, 3)
-        assert (status["simulations"], status["withholds_simulations"]) == ([], True)
+        assert ada.send("GET", "/v1/status").error == (503, "unavailable")
         status = Client(ada.url, cluster.token).ok("GET", "/v1/status")
+        assert (status["leader"], len(status["nodes"])) == (None, 3)
         assert status["simulations"][0]["committed"] == 0
 
 

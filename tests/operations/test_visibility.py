@@ -1,5 +1,6 @@
 """What an operator can see: metrics with a read token, readers, and refusals in the log."""
 
+import urllib.error
 import urllib.request
 
 import pytest
@@ -30,6 +31,10 @@ def test_metrics_show_the_forecast_and_the_loss_of_the_leader(cluster):
     assert f'stratus_build_info{{version="{stratus.__version__}"}} 1' in healthy
     for node in cluster.nodes[1:]:
         node.kill()
+    with pytest.raises(urllib.error.HTTPError, match="503") as refusal:
+        scrape()
+    refusal.value.close()
+    headers["Authorization"] = f"Bearer {cluster.token}"
     eventually(lambda: "stratus_leader_reachable 0" in scrape())
     assert 'stratus_nodes{status="up"} 0' in (leaderless := scrape())
     assert "stratus_lacking_copies" in healthy

@@ -52,6 +52,8 @@ async function refresh() {
 function complain(error) {
   if (error.kind === "unauthenticated" && !isRelayed) return signIn(error.message);
   $("board").classList.add("stale");
+  const unknown = "Its state is unknown, since the cluster gives no status.";
+  Object.assign($("verdict"), { className: "failed", textContent: unknown });
   if (error instanceof Refusal) return void ($("trouble").textContent = error.message);
   if (isRelayed) {
     // Once the relay has ended, anybody can listen at its port.
@@ -82,9 +84,6 @@ function show() {
   $("empty").textContent = location.hash
     ? "The simulation of this link is gone, or this token may not read it."
     : "There is no simulation that this token may read.";
-  if (latest.withholds_simulations) {
-    $("empty").textContent = "Simulations are hidden until a leader confirms this token.";
-  }
   document.querySelectorAll(".of-simulation").forEach((card) => (card.hidden = !sim));
   showEvents(latest);
   if (sim?.identity !== shownIdentity) forgetSimulation();

@@ -42,6 +42,8 @@ pub(crate) enum Code {
     SendSmaller,
     /// Nothing was done, and the same request may be accepted once there is room.
     NoRoom,
+    /// The node is running, but has no leader to confirm the token.
+    Unconfirmed,
 }
 
 #[derive(Debug, Serialize)]

@@ -11,6 +11,7 @@ from types import EllipsisType
 from typing import TYPE_CHECKING, Any, Self
 
 from stratus import errors
+from stratus.client import refusals
 from stratus.client.archive import Archive
 from stratus.client.credential import Authorization, Credential
 from stratus.client.dashboard import Relay
@@ -65,14 +66,23 @@ def connect(
     home = folder.identity() if folder and "founded" in folder.read() else None
     trust = trusting(Path(ca), with_system=home is None) if ca else None
     transport = Transport(urls, Credential.of(token), trust, timeout_s, discover, folder, home)
-    try:
-        transport.discover(min(timeout_s, CONNECT_TIMEOUT_S))
-    except errors.UnavailableError as error:
-        raise errors.UnavailableError(
-            f"Cannot connect to {where}: {error.__cause__}. Are its nodes running? "
-            "`stratus up` starts a local cluster's."
-        ) from None
+    _log_in(transport, where)
     return Cluster(transport)
+
+
+def _log_in(transport: Transport, where: object) -> None:
+    """Gives up early unless nodes are running. It waits for a leader as long as any call does."""
+    try:
+        try:
+            transport.discover(min(transport.timeout_s, CONNECT_TIMEOUT_S))
+        except errors.UnavailableError as error:
+            if error.code != "unconfirmed" or transport.timeout_s <= CONNECT_TIMEOUT_S:
+                raise
+            transport.discover(transport.timeout_s)
+    except errors.UnavailableError as error:
+        advice = " Are its nodes running? `stratus up` starts a local cluster's."
+        message = f"Cannot connect to {where}: {error.__cause__}.{'' if error.code else advice}"
+        raise refusals.unavailable(error.code, message) from None
 
 
 class Cluster:

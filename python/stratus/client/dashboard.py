@@ -55,8 +55,9 @@ class _Handler(http.server.BaseHTTPRequestHandler):
         try:
             request = Request(self.command, path, kind="dashboard")
             _, answer = self.server.transport.exchange(request, TIMEOUT_S)
-        except errors.UnavailableError:
-            return self._refuse(503, "unavailable", "No node can answer. See `stratus status`.")
+        except errors.UnavailableError as error:
+            why = f": {error.__cause__}." if error.code else ". See `stratus status`."
+            return self._refuse(503, "unavailable", f"No node can answer{why}")
         except errors.Error as error:
             return self._refuse(503, "unavailable", str(error))
         return self._answer(answer.status, answer.headers, answer.body)
