@@ -24,6 +24,7 @@ from cluster.voting import (
     wait_for_one_declaration,
 )
 from stratus.folder import ClusterFolder
+from stratus.local import ports
 
 
 def test_a_declaration_works_for_one_process_and_one_cluster():
@@ -191,6 +192,24 @@ def test_a_script_declares_nothing_while_a_machine_that_an_old_log_lacks_is_sile
         folder.write(folder.read() | {"nodes": [{"url": old.url}]})
         refusal = declare_lost(cluster, old, *declaration(old, emptied))
         assert f"{newer.machine} did not answer" in refusal
+
+
+def test_a_voter_that_runs_with_its_disk_is_not_declared_lost():
+    with stratus.LocalCluster(2, threads=1) as cluster:
+        simulation, state = commit_and_cut_power(cluster)
+        # Each moves, and knows only the other's former address.
+        moved = ports.claim(cluster.dir, 2, cluster._ports())
+        for node, port in zip(cluster.nodes, moved, strict=True):
+            former, node.port = node.port, port
+            node.start()
+            node.port = former
+        waiting, cut_off = cluster.nodes
+        declaration(cut_off, waiting)
+        refusal = declare_lost(cluster, waiting, *declaration(waiting, cut_off), "--yes")
+        assert f"runs with its disk at {cut_off.url}" in refusal
+        cut_power(cluster.nodes)
+        start(cluster.nodes)
+        assert_same_bits(simulation.read(3), state)
 
 
 def test_another_machines_node_does_not_answer_for_one_that_is_off():

@@ -78,6 +78,12 @@ impl Consensus {
         Some(voter.me.log.commands())
     }
 
+    /// The name by which other voters' [statuses](Status::Waiting) know this one.
+    pub fn name(&self) -> Option<String> {
+        let Role::Voting(voter) = self.0.role() else { return None };
+        Some(voter.me.name_of(voter.me.peers.id))
+    }
+
     /// The voters that this voter's log names, whether or not they respond.
     pub fn voters(&self) -> Option<Vec<SocketAddr>> {
         let Role::Voting(voter) = self.0.role() else { return None };

@@ -149,6 +149,11 @@ impl Handle {
         self.0.rescuer.consensus.status()
     }
 
+    /// The name of the voter whose log this node has open, if any.
+    pub fn voter(&self) -> Option<String> {
+        self.0.rescuer.consensus.name()
+    }
+
     /// Tells this node's waiting voter that the disks of `voters` are gone. It needs no leader.
     pub async fn declare_lost(&self, code: String, voters: Vec<String>) -> Result<(), Error> {
         let declared = self.0.rescuer.consensus.declare_lost(code, voters).await;

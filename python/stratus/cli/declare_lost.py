@@ -46,6 +46,8 @@ class Wait:
     code: str | None
     #: The address of each missing voter, by its name.
     missing: dict[str, str]
+    #: The name of the voter whose log it has, if any.
+    voter: str | None
     members: list[Member]
     machine: str
     #: The last entry of its log.
@@ -88,6 +90,7 @@ def declare_lost(
     lost = {first.missing[voter] for voter in voters}
     waits = _survey(connect, first, where)
     click.echo(_describe(waits, lost))
+    _check_none_runs(waits, voters)
     if not yes:
         _confirm([it for it, wait in waits.items() if wait is None and it.address not in lost])
 
@@ -109,9 +112,8 @@ def _wait_of(transport: Transport) -> Wait:
 
     members = [member(node) for node in answer["nodes"]]
     roster = {member(node): node["since"] for node in answer["roster"]}
-    return Wait(
-        code[1] if code else None, missing, members, answer["machine"], answer["index"], roster
-    )
+    voter, machine, index = answer["voter"], answer["machine"], answer["index"]
+    return Wait(code[1] if code else None, missing, voter, members, machine, index, roster)
 
 
 def _survey(connect: Connect, first: Wait, where: str) -> dict[Member, Wait | None]:
@@ -157,6 +159,16 @@ def _describe(waits: dict[Member, Wait | None], lost: set[str]) -> str:
     return table(["machine", "url", "answers", "disk"], rows)
 
 
+def _check_none_runs(waits: dict[Member, Wait | None], voters: tuple[str, ...]) -> None:
+    for member, wait in waits.items():
+        if wait and wait.voter in voters:
+            raise ConflictError(
+                f"Nothing was declared: voter {wait.voter} runs with its disk at {member.url}, "
+                "and only the other voters cannot reach it. Repair the network between them, or "
+                "restart it with their addresses in --join."
+            )
+
+
 def _confirm(silent: list[Member]) -> None:
     if sys.stdin.isatty():
         click.confirm(QUESTION, abort=True)
@@ -175,6 +187,8 @@ def _pass_on(transport: Transport, wait: Wait, voters: tuple[str, ...], member: 
     try:
         if missed := [voter for voter in voters if voter in wait.missing]:
             _declare(transport, wait.code, missed)
+        if more := sorted(set(wait.missing) - set(voters)):
+            click.echo(f"{member.url} also misses {', '.join(more)}. Read its /v1/health.")
     except ConflictError:
         pass  # It has stopped waiting, because a leader has been elected.
     except Error as error:
