@@ -32,15 +32,23 @@ impl Ledger {
             let mut racks = possible_racks(members, Outlook::Now);
             racks.any(|rack| members.iter().all(|it| rack.contains(it)))
         };
-        let lack_a_third = |remains: &dyn Fn(&Member) -> bool| {
-            self.has_machines(5, remains)
-                && !self.has_machines(3, |it| remains(it) && it.is_alive())
-        };
-        lack_a_third(&|it| it.id != node)
-            || lack_a_third(&|it| !it.draining)
+        self.leaves_two_running_of(5, node)
             || may_be_one_rack(&running)
                 && !may_be_one_rack(&others)
                 && !self.has_the_third_label(node)
+    }
+
+    /// Whether new batches have their third machine only until `node`, or all that drain, have left.
+    pub fn do_batches_need(&self, node: NodeId) -> bool {
+        self.has_machines(3, Member::is_alive) && self.leaves_two_running_of(4, node)
+    }
+
+    fn leaves_two_running_of(&self, machines: usize, node: NodeId) -> bool {
+        let lack_a_third = |remains: &dyn Fn(&Member) -> bool| {
+            self.has_machines(machines, remains)
+                && !self.has_machines(3, |it| remains(it) && it.is_alive())
+        };
+        lack_a_third(&|it| it.id != node) || lack_a_third(&|it| !it.draining)
     }
 
     /// How many of the nodes that stay must hold a durable value before those that drain may leave.

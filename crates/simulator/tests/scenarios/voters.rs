@@ -126,6 +126,20 @@ fn drain_beside_two_running_machines(seed: u64, machines: usize) -> Scene {
 }
 
 #[test]
+fn the_third_running_machine_of_five_takes_batches_while_its_drain_waits_for_another() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 5, |_| {});
+        (3..5).for_each(|host| switch_off(&mut scene, HostId(host)));
+        scene.world.drain(HostId(2));
+        scene.world.pass(20 * SECOND);
+        scene.observe("meanwhile");
+        scene.world.start(HostId(3 + seed as usize % 2));
+        scene.world.until("it has left", |world| !world.hosts().contains(&HostId(2)));
+        scene.observe("afterwards");
+    });
+}
+
+#[test]
 fn a_drain_ends_although_only_two_other_machines_of_five_run() {
     each_seed(|seed| {
         let mut scene = drain_beside_two_running_machines(seed, 5);
