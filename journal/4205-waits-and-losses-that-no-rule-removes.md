@@ -31,7 +31,7 @@ K5's new machines are fixed ([4201](bugs/4201-a-join-was-over-before-the-copies-
 | The half that has a chosen voter goes on by itself | On paper. That is a declaration with no operator. If the other half was only off, and the chosen voter is then rolled back, three of four elect a leader without the commits, as in K3 |
 | Three voters, of which entries need all and changes of membership two | On paper. No loss was found, so this bug has no twin and stays open. It needs two commit rules in a Raft library that has one, a leader that picks a recruit before it can apply an entry, and a declaration by one voter of three |
 
-`stratus remove` of the lost machine gives all five a vote, and nothing is lost meanwhile.
+A fourth attempt worked: [5000](5000-three-voters-of-a-rack-share-two-votes.md).
 
 **K68.** The consensus simulation let every restarted sole voter lead. It now has that word only until the second voter, as a launcher does. Each seed also starts the founder's first copy beside an empty folder,
 with or without a second `stratus found`. The fuzzer never reached an election, and no longer gives the word.

@@ -1,6 +1,6 @@
 # 4763. On racks of 3, 1 and 1 with one small rack down, a voter's drain neither ends nor stops
 
-Status: open
+Status: current
 
 **Who found it.** An outside check of a fix.
 
@@ -12,3 +12,8 @@ Batches and runs go on. With b up, it leaves within 5 s.
 
 **Cause** (from reading, not traced). `lacks_successors` (crates/ledger/src/members/departure.rs:25) is false, so the 90 s limit never starts. The vote is not passed on: the voters are a, a, b (silent), c, and
 `next_step` (crates/consensus/src/membership_plan.rs) seems to find no step that is not lopsided. `Stall::check` (protocol/src/member/leave.rs) has no limit for a wait for the voters.
+
+**Fix.** To keep four voters, the plan preferred the draining voter, which answers, to the silent one. Beside its successor that gave rack a three votes, so no step was allowed.
+It now fills the floor first with voters whose racks have a vote to spare.
+
+**Tests.** `test_racks.py::test_a_voters_drain_ends_on_racks_of_3_1_and_1_with_a_small_one_down`, and `a_silent_voter_keeps_the_fourth_vote_if_the_one_that_leaves_would_be_its_racks_third`.

@@ -7,6 +7,7 @@ import pytest
 
 import stratus
 from cluster.cases import Case, assert_same_bits, eventually, nudging, observe
+from cluster.voting import assert_unavailable, voting, wait_for_one_declaration
 from formats import contents, recording
 from stratus.status import render
 
@@ -18,6 +19,14 @@ def destroy(nodes):
         node.pause()
     for node in nodes:
         node.wipe()
+
+
+def kill_and_await(cluster, nodes):
+    for node in nodes:
+        node.kill()
+    eventually(
+        lambda: sum(it["status"] == "down" for it in cluster.status()["nodes"]) == len(nodes)
+    )
 
 
 def await_safety(cluster):
@@ -90,12 +99,44 @@ def test_a_voters_drain_ends_while_another_rack_is_down():
         sim = cluster.simulation("s", nudging(), Case().initial)
         sim.run(3)
         leaving, down = cluster.nodes[4], cluster.nodes[6:]
-        for node in down:
-            node.kill()
-        eventually(lambda: sum(it["status"] == "down" for it in cluster.status()["nodes"]) == 2)
+        kill_and_await(cluster, down)
         leaving.signal(signal.SIGTERM)
         sim.run(60)
         eventually(lambda: not leaving.running)
+        assert leaving.returncode == 0
         eventually(lambda: len(cluster.status()["nodes"]) == 7)
         leaving.wipe()
         assert_same_bits(sim.run(63), Case().expected(nudging(), [], 63))
+
+
+def test_a_voters_drain_ends_on_racks_of_3_1_and_1_with_a_small_one_down():
+    with stratus.LocalCluster(5, racks=list("aaabc"), **SMALL) as cluster:
+        sim = cluster.simulation("s", nudging(), Case().initial)
+        leaving = voting(cluster)[0]
+        kill_and_await(cluster, cluster.nodes[3:4])
+        leaving.signal(signal.SIGTERM)
+        eventually(lambda: not leaving.running)
+        assert leaving.returncode == 0
+        sent = [observe(sim, Case().batch(0), "late")]
+        assert_same_bits(sim.run(3), Case().expected(nudging(), sent, 3))
+
+
+def test_racks_of_4_1_and_1_outlast_a_small_rack_then_a_voter_and_then_the_large_rack():
+    case = Case()
+    with stratus.LocalCluster(6, racks=list("aaaabc"), **SMALL) as cluster:
+        *large, off, outside = cluster.nodes
+        sim = cluster.simulation("s", nudging(), case.initial)
+        kill_and_await(cluster, [off])
+        eventually(lambda: len(voting(cluster)) == 4)
+        voting(cluster)[0].kill()
+        sent = [observe(sim, case.batch(0), "late")]
+        sim.run(3)
+
+        eventually(lambda: sum(it.running for it in voting(cluster)) == 4)
+        trio = [it for it in large if it.running]
+        outside.kill()
+        assert_unavailable(cluster, trio[0])
+        for node in large:
+            node.wipe()
+        wait_for_one_declaration(cluster, outside, *trio)
+        assert_same_bits(sim.run(5), case.expected(nudging(), sent, 5))

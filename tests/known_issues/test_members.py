@@ -1,15 +1,13 @@
-"""Open bugs in who votes, and in founding."""
-
-import signal
+"""Open bugs in who votes, and in rescues."""
 
 import stratus
 from cluster.cases import eventually, nudging
+from cluster.test_rescue import rescue
 from cluster.voting import (
     CASE,
     complaint,
     cut_power,
     start,
-    voting,
 )
 from known_issues.marks import defect, open_bug
 
@@ -28,21 +26,6 @@ def goes_on_unaided(cluster, node):
     return eventually(outcome) == "goes on"
 
 
-@open_bug("crash or hang", "P25, P28")
-def test_racks_of_4_1_and_1_survive_a_failure_after_a_small_rack_was_lost():
-    """Racks of 4, 1 and 1 never replace a small rack's voter, so one more failure stops commits."""
-    with stratus.LocalCluster(6, racks=list("AAAABC"), threads=1) as cluster:
-        *_, lost, other = cluster.nodes
-        cluster.simulation("cycle", nudging(), CASE.initial)
-        lost.kill()
-        eventually(lambda: any(it["status"] == "down" for it in cluster.status()["nodes"]))
-        eventually(lambda: cluster.status()["lacking_copies"] == 0)
-        voting(cluster)[0].kill()
-        has_gone_on = goes_on_unaided(cluster, other)
-        with defect():
-            assert has_gone_on
-
-
 @open_bug("crash or hang", "P25, P42")
 def test_racks_of_2_1_and_1_come_back_from_a_power_cut_without_one_machine():
     """After a power cut, racks of 2, 1 and 1 need `declare-lost` if one machine stays away."""
@@ -55,34 +38,26 @@ def test_racks_of_2_1_and_1_come_back_from_a_power_cut_without_one_machine():
             assert has_gone_on
 
 
-def kill_and_await(cluster, nodes):
-    for node in nodes:
-        node.kill()
-    eventually(
-        lambda: sum(it["status"] == "down" for it in cluster.status()["nodes"]) == len(nodes)
-    )
-
-
-@open_bug("crash or hang", "P51")
-def test_a_voters_drain_ends_or_stops_on_racks_of_3_1_and_1_with_a_small_one_down():
-    """On racks of 3, 1 and 1 with a small rack down, a voter's drain neither ends nor stops."""
-    with stratus.LocalCluster(5, racks=list("aaabc"), threads=1) as cluster:
-        cluster.simulation("cycle", nudging(), CASE.initial)
-        eventually(lambda: len(voting(cluster)) == 4)
-        kill_and_await(cluster, cluster.nodes[3:4])
-        (leaving := voting(cluster)[0]).signal(signal.SIGTERM)
+@open_bug("lost data", "P2, P21")
+def test_a_rescue_keeps_the_commits_that_its_only_survivor_had_missed():
+    """A rescue loses the commits and batches that only the destroyed voters had logged."""
+    with stratus.LocalCluster(3, threads=1) as cluster:
+        *destroyed, survivor = cluster.nodes
+        simulation = cluster.simulation("cycle", nudging(), CASE.initial)
+        simulation.run(3)
+        eventually(lambda: cluster.status()["lacking_copies"] == 0)
+        survivor.kill()
+        simulation.observe(CASE.batch(0), id="missed")
+        simulation.run(6)
+        cut_power(destroyed)
+        for node in destroyed:
+            node.wipe()
+        survivor.start()
+        eventually(lambda: "1 of 3 voters answer" in complaint(survivor))
+        rescue(cluster)
+        start(destroyed)
+        cluster.wait()
+        rescued = cluster.open("cycle")
+        left = rescued.committed, len(list(rescued.batches()))
         with defect():
-            eventually(lambda: not leaving.running, timeout_s=110)
-
-
-@open_bug("crash or hang", "P28")
-def test_batches_go_on_after_a_drain_beside_two_down_machines_of_five():
-    """A drain beside two down machines of five ends, and batches then wait for a third machine."""
-    with stratus.LocalCluster(5, threads=1) as cluster:
-        cluster.simulation("cycle", nudging(), CASE.initial)
-        eventually(lambda: len(voting(cluster)) == 5)
-        kill_and_await(cluster, cluster.nodes[3:])
-        cluster.nodes[2].signal(signal.SIGTERM)
-        eventually(lambda: not cluster.nodes[2].running)
-        with stratus.connect(cluster.dir, timeout_s=10) as client, defect(stratus.UnavailableError):
-            client.open("cycle").observe(CASE.batch(0, 20))
+            assert left == (6, 1)

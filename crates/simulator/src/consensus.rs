@@ -2,7 +2,8 @@
 //!
 //! An entry commits only while its leader reaches a majority of the voters. A replaced leader may
 //! still believe that it leads, and any prefix of its proposals may still commit. A voter that
-//! stays silent becomes a learner, which is still configured but counts in no majority.
+//! stays silent becomes a learner, which is still configured but counts in no majority. Three
+//! of five voters that may be in one rack are a trio, which is no majority by itself.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
@@ -36,11 +37,13 @@ pub(crate) struct Consensus {
     wanted: Vec<WantedVoter>,
     min_voters: usize,
     racks: BTreeSet<BTreeSet<String>>,
+    /// The voters that share two votes, if any do.
+    trio: Vec<HostId>,
     election_at: Duration,
     /// The last time at which there was no leader, or faults may have kept a node from it.
     pub leaderless_at: Duration,
     /// Whether the operator has declared the voters lost that have no disks. That helps only if
-    /// they are half of the voters.
+    /// neither they nor the others are a majority.
     pub are_losses_declared: bool,
     /// How many machines may lose their disks at once, by `docs/guarantees.md`.
     pub max_lost_disks: usize,
@@ -91,7 +94,12 @@ impl Consensus {
 
     /// Whether a majority would be left if the disks of `hosts` were lost.
     pub fn survives(&self, hosts: &[HostId]) -> bool {
-        2 * self.count_votes(|host, it| it.has_disk && !hosts.contains(&host)) > self.all_votes()
+        self.is_majority(|host, it| it.has_disk && !hosts.contains(&host))
+    }
+
+    fn is_majority(&self, counts: impl Fn(HostId, &Voter) -> bool) -> bool {
+        2 * self.count_votes(&counts) > self.all_votes()
+            && self.count_votes(|host, it| !self.trio.contains(&host) && counts(host, it)) > 0
     }
 
     fn count_votes(&self, counts: impl Fn(HostId, &Voter) -> bool) -> usize {
@@ -104,7 +112,11 @@ impl Consensus {
 
     /// Whether the voters are those that the leader wants, each with its disk or else demoted.
     pub fn is_whole(&self) -> bool {
-        self.wanted.iter().map(|it| it.address).eq(self.configured()) && !self.has_lost_voter()
+        self.is_as_wanted() && !self.has_lost_voter()
+    }
+
+    pub fn is_as_wanted(&self) -> bool {
+        self.wanted.iter().map(|it| it.address).eq(self.configured())
     }
 
     pub fn has_lost_voter(&self) -> bool {
@@ -195,6 +207,11 @@ impl World {
         voters.map(|(&host, _)| host).collect()
     }
 
+    /// Whether the voters on `hosts` could commit with no other.
+    pub fn are_majority(&self, hosts: &[HostId]) -> bool {
+        self.consensus.is_majority(|host, _| hosts.contains(&host))
+    }
+
     /// Why the status says that a rack cannot be lost, if it does.
     pub fn rack_risk(&self) -> Option<String> {
         self.ledger().rack_risk(self.consensus.all_votes())
@@ -206,7 +223,7 @@ impl World {
         self.consensus.lose_disk(host);
     }
 
-    /// Lets half of the voters go on if the others have no disks, as `stratus declare-lost` does.
+    /// Lets the voters go on without those that have no disks, as `stratus declare-lost` does.
     pub fn declare_losses(&mut self) {
         self.consensus.are_losses_declared = true;
     }
@@ -333,11 +350,14 @@ impl World {
 
     fn has_majority(&self, host: HostId) -> bool {
         let consensus = &self.consensus;
-        let reached = consensus.count_votes(|voter, it| it.has_disk && self.linked(host, voter));
-        let (all, lost) = (consensus.all_votes(), consensus.count_votes(|_, it| !it.has_disk));
-        let is_surviving_half = (2 * reached, 2 * lost) == (all, all);
+        let is_reached = |voter, it: &Voter| it.has_disk && self.linked(host, voter);
+        let has_all_survivors = || {
+            consensus.count_votes(|voter, it| it.has_disk && !is_reached(voter, it)) == 0
+                && !consensus.is_majority(|_, it| !it.has_disk)
+        };
         consensus.voters.get(&host).is_none_or(|it| !it.is_demoted)
-            && (2 * reached > all || is_surviving_half && consensus.are_losses_declared)
+            && (consensus.is_majority(is_reached)
+                || consensus.are_losses_declared && has_all_survivors())
     }
 
     fn confirmed_leader(&self) -> Option<ProcessId> {
@@ -457,6 +477,17 @@ impl World {
         }
     }
 
+    /// The three of five `voting` hosts that may be in one rack, unless other three may be too.
+    fn trio_among(&self, voting: &[HostId]) -> Vec<HostId> {
+        let inside = |rack: &BTreeSet<String>| {
+            let is_inside = |it: &HostId| rack.contains(&format!("m{}", self[*it].machine));
+            Vec::from_iter(voting.iter().copied().filter(is_inside))
+        };
+        let large = self.consensus.racks.iter().map(inside).filter(|it| it.len() > 2);
+        let hosts = BTreeSet::from_iter(large.flatten());
+        if (hosts.len(), voting.len()) == (3, 5) { Vec::from_iter(hosts) } else { Vec::new() }
+    }
+
     /// `voting` with as many other members as leave no rack over two votes and over half.
     fn balanced(&self, mut voting: Vec<HostId>) -> Option<Vec<HostId>> {
         let most = |hosts: &[HostId]| {
@@ -465,7 +496,13 @@ impl World {
             racks.map(|rack| names().filter(|it| rack.contains(it)).count()).max().unwrap_or(0)
         };
         let limit = most(&voting);
-        let suffice = |hosts: &[HostId]| limit <= (hosts.len() / 2).max(2);
+        let suffice = |hosts: &[HostId]| {
+            let trio = self.trio_among(hosts);
+            let is_missed = |it: &HostId| {
+                !trio.contains(it) && self.consensus.voters[it].silent_since.is_some()
+            };
+            limit <= (hosts.len() / 2).max(2) || !trio.is_empty() && hosts.iter().any(is_missed)
+        };
         for &spare in self.consensus.voters.keys() {
             let padded = [&voting[..], &[spare]].concat();
             if !suffice(&voting) && !voting.contains(&spare) && most(&padded) == limit {
@@ -586,6 +623,10 @@ impl World {
         self.demote_silent_voters();
         if !self.consensus.wanted.is_empty() && self.one_in(3) {
             self.change_voters(leader);
+        }
+        if !self.consensus.wanted.is_empty() {
+            self.consensus.trio = self.trio_among(&self.voting_hosts());
+            self.marks.extend(self.consensus.trio.first().map(|_| "three voters shared two votes"));
         }
         if self.confirmed_leader() != Some(leader) {
             return;

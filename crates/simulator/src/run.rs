@@ -6,7 +6,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use stratus_protocol::ledger::{Member, RelayConfig};
-use stratus_protocol::{Error, Name, Request, SimId};
+use stratus_protocol::{Error, Ledger, Name, Request, SimId};
 
 use crate::World;
 use crate::check::Promise;
@@ -164,15 +164,16 @@ impl World {
         self.restart_faulty_nodes();
         self.await_repair();
         self.check_disk_accounts();
-        let needed = if self.racks_need_a_lost_voter() { usize::MAX } else { 5 };
-        self.remove_destroyed_machines(needed, operator);
-        self.until("lost voters are replaced", |world| world.has_all_its_voters());
+        self.remove_destroyed_machines(5, operator);
+        self.until("lost voters are replaced", |world| world.are_voters_in_place());
         self.consensus.are_losses_declared = false;
         self.hear_from_every_node();
         if staying_machines(self, &[]) >= 3 {
             self.perhaps_begin_work();
-            let victims = [self.pick(self.hosts()), self.leader()];
-            let victim = self.pick(victims).flatten().unwrap_or(self.hosts()[0]);
+            let mut hosts = self.hosts();
+            hosts.retain(|&it| !self.is_alone_outside_a_rack(it));
+            let victims = [self.pick(hosts.clone()), self.leader().filter(|it| hosts.contains(it))];
+            let victim = self.pick(victims).flatten().unwrap_or(hosts[0]);
             self.clients.shunned = vec![victim];
             afflict(self, victim);
             self.exercise_all();
@@ -194,6 +195,27 @@ impl World {
         }
     }
 
+    /// Whether all that may vote do so. If a lost machine must keep its vote, the others must
+    /// outlast any one more failure that leaves two racks.
+    fn are_voters_in_place(&self) -> bool {
+        let may_fail = |it| self.consensus.survives(&[it]) || self.is_alone_outside_a_rack(it);
+        self.has_all_its_voters()
+            || self.racks_need_a_lost_voter()
+                && self.consensus.is_as_wanted()
+                && self.hosts().into_iter().all(may_fail)
+    }
+
+    /// Whether all other machines that run may be in one rack, since the rest are lost. Nothing can
+    /// be confirmed without `host` then.
+    fn is_alone_outside_a_rack(&self, host: crate::HostId) -> bool {
+        let machine = format!("m{}", self[host].machine);
+        let others =
+            self.ledger().members.iter().filter(|it| it.is_staying() && it.machine != machine);
+        let others = Vec::from_iter(others);
+        let racks = Ledger::racks_among(&others);
+        racks.iter().any(|rack| others.iter().all(|it| rack.contains(&it.machine)))
+    }
+
     /// Whether a lost machine must keep its vote: the racks that are left have no seat for the fourth
     /// vote, or one of them would have most votes.
     fn racks_need_a_lost_voter(&self) -> bool {
@@ -207,7 +229,7 @@ impl World {
     /// Requires batches, commits and reads while a fault of the network lasts.
     fn work_through_a_partial_partition(&mut self) {
         self.await_repair();
-        self.until("the voters are in place", |world| world.has_all_its_voters());
+        self.until("the voters are in place", |world| world.are_voters_in_place());
         self.perhaps_begin_work();
         self.clients.shunned = afflict_network(self);
         let commits = self.ledger().commits;

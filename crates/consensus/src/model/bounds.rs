@@ -8,6 +8,8 @@ pub type Set = u8;
 pub struct Rules {
     pub from: Set,
     pub to: Set,
+    /// The nodes that are marked for a trio.
+    pub marked: Set,
     pub max_term: u8,
     pub max_candidacies: u8,
     pub max_rollbacks: u8,
@@ -35,6 +37,8 @@ pub enum Flaw {
     RestartIsTrusted,
     VotesAreNotConfirmed,
     NoAdmission,
+    /// A trio's acknowledgments count at once.
+    TrioCommitsAlone,
     /// A different disk at a voter's address is treated as if the voter were declared lost.
     AddressIdentifiesVoter,
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use stratus_consensus::Status;
 
 use crate::checker;
-use crate::world::{NODES, World};
+use crate::world::{NODES, World, machine};
 
 /// How many disks each number of voters may lose, and then all restart, with no operator.
 const UNAIDED_LOSSES: [usize; 8] = [0, 0, 0, 0, 1, 1, 2, 2];
@@ -117,10 +117,14 @@ impl World {
         let ids = Vec::from_iter((0..NODES).filter(has_log).filter_map(checker::latest_id));
         let is_gone = |name: &String| !ids.iter().any(|id| name.ends_with(&format!(":{id}")));
         let unaided_losses = UNAIDED_LOSSES[voters].max((self.operator.cluster_size >= 5).into());
+        let is_inside = |rack: &BTreeSet<String>| {
+            (0..NODES).filter(has_log).all(|it| rack.contains(&machine(it).to_string()))
+        };
+        let is_no_majority = 2 * answering <= voters || self.racks.iter().any(is_inside);
         has_log(&number)
             && self.missing_voters(number).iter().all(is_gone)
             && voters - answering > unaided_losses
-            && (2 * answering <= voters || self.operator.restarted.iter().any(has_log))
+            && (is_no_majority || self.operator.restarted.iter().any(has_log))
     }
 
     /// How many voters answer a waiting node, and how many there are.

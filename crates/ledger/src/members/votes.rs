@@ -80,6 +80,28 @@ impl Ledger {
         self.is_lopsided_in(voters, Outlook::Now)
     }
 
+    /// The first of `free` that may be the third voter of its rack, if just three of `chosen` run,
+    /// so that one more failure would stop them. The consensus layer lets such a trio share two votes.
+    pub fn third_of_a_rack(&self, chosen: &[NodeId], free: &[NodeId]) -> Option<NodeId> {
+        let (running, down): (Vec<_>, Vec<_>) =
+            chosen.iter().partition(|&&it| self.member(it).is_alive());
+        let mut free =
+            free.iter().copied().take_while(|_| running.len() == 3 && chosen.len() < MAX_VOTERS);
+        free.find(|&new| {
+            !self.shares_machine(new, chosen)
+                && down
+                    .iter()
+                    .any(|&silent| self.has_trio(&[&running[..], &[new, silent]].concat()))
+                && (down.len() == 1 || !self.is_lopsided(&[chosen, &[new]].concat()))
+        })
+    }
+
+    /// Whether `voters` are five, of which just one set of three may be in one rack.
+    pub fn has_trio(&self, voters: &[NodeId]) -> bool {
+        let members = Vec::from_iter(voters.iter().map(|&it| self.member(it)));
+        voters.len() == 5 && Self::racks_among(&members).iter().map(BTreeSet::len).eq([3])
+    }
+
     fn is_lopsided_in(&self, voters: &[NodeId], outlook: Outlook) -> bool {
         self.most_votes(voters, outlook) > (voters.len() / 2).max(2)
     }

@@ -57,7 +57,9 @@ pub(super) fn racks(
     chosen: &[NodeId],
     present: &[Option<String>],
 ) -> BTreeSet<BTreeSet<String>> {
-    if ledger.is_lopsided(chosen) {
+    // A trio commits only beside a fourth voter.
+    let running = chosen.iter().filter(|&&it| ledger.member(it).is_alive());
+    if ledger.is_lopsided(chosen) && !(ledger.has_trio(chosen) && running.count() > 3) {
         return BTreeSet::new();
     }
     let is_concerned = |it: &&Member| {

@@ -228,6 +228,27 @@ fn the_status_counts_no_copy_on_a_silent_machine() {
 }
 
 #[test]
+fn a_removal_ends_although_short_runs_keep_making_new_commits() {
+    each_seed(|seed| {
+        let (mut scene, lost) = (Scene::new(seed, 8, |_| {}), HostId(1 + seed as usize % 6));
+        let (definition, node) = (scene.world.definition(scene.sim), scene.member(lost).id);
+        let sims = Vec::from_iter((0..8).map(|_| scene.world.create(definition.clone())));
+        scene.world.destroy(lost);
+        scene.world.until("it is missed", |it| !it.ledger().member(node).is_reachable());
+        let mut runs = (1..50).flat_map(|until| sims.iter().map(move |&sim| (sim, until)));
+        for _ in 0..sims.len() {
+            let (sim, until) = runs.next().unwrap();
+            scene.world.run(sim, until).unwrap();
+        }
+        while scene.world.ledger().members.len() == 8 {
+            let (sim, until) = runs.next().expect("it should have ended by now");
+            scene.world.run(sim, until).unwrap();
+            scene.world.call_once(HostId(0), Request::Remove { node }, SECOND / 100);
+        }
+    });
+}
+
+#[test]
 fn drains_and_joins_end_although_short_runs_keep_making_new_commits() {
     each_seed(|seed| {
         let (mut scene, is_drain) = (Scene::new(seed, 8, |_| {}), seed % 2 == 0);

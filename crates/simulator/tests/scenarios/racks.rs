@@ -44,7 +44,7 @@ pub fn work_without(scene: &mut Scene, lost: &[HostId]) {
 }
 
 #[test]
-fn a_lost_rack_keeps_the_fourth_vote_until_it_is_removed_if_no_other_rack_may_take_it() {
+fn a_third_voter_of_the_large_rack_stands_in_for_a_lost_rack_until_that_is_removed() {
     each_seed(|seed| {
         let mut scene = scene_on(seed, 6, Racks::of(&[4, 1, 1]));
         scene.world.until("four vote", |it| it.has_all_its_voters());
@@ -52,9 +52,34 @@ fn a_lost_rack_keeps_the_fourth_vote_until_it_is_removed_if_no_other_rack_may_ta
         let node = scene.member(lost[0]).id;
         work_without(&mut scene, &lost);
         scene.world.pass(60 * SECOND);
-        assert_eq!((scene.world.configured_voters(), votes_of(&scene.world, &large)), (4, 2));
+        assert_eq!((scene.world.configured_voters(), votes_of(&scene.world, &large)), (5, 3));
+        assert!(!scene.world.are_majority(&large));
         scene.world.call(Request::Remove { node }).unwrap();
         scene.world.until("all five vote", |it| it.ledger().voters.len() == 5);
+    });
+}
+
+#[test]
+fn the_large_racks_voters_may_fail_in_turn_while_one_machine_runs_outside_it() {
+    each_seed(|seed| {
+        let sizes =
+            [[4, 1, 1], [3, 1, 1], [4, 2, 1], [5, 1, 2], [3, 2, 2], [4, 4, 4]][seed as usize % 6];
+        let mut scene = scene_on(seed, sizes.iter().sum(), Racks::of(&sizes));
+        scene.world.until("all vote", |it| it.has_all_its_voters());
+        let (large, away) = (scene.world.in_rack(0), scene.world.hosts().split_off(sizes[0] + 1));
+        away.into_iter().for_each(|host| switch_off(&mut scene, host));
+        for until in 3..=sizes[0] as u64 {
+            assert!(!scene.world.are_majority(&large));
+            let votes = |it: &&HostId| scene.world.ledger().voters.contains(&it.address());
+            let voter = *large.iter().find(votes).unwrap();
+            switch_off(&mut scene, voter);
+            scene.observe(&format!("without {voter}"));
+            scene.world.run(scene.sim, until).unwrap();
+        }
+        scene.world.heal();
+        scene
+            .world
+            .until("the votes are back", |it| it.has_all_its_voters() && votes_of(it, &large) == 2);
     });
 }
 
@@ -67,8 +92,7 @@ fn a_racks_machines_drain_in_turn_while_another_rack_is_down() {
             let [large, leaving, down] = [0, 1, 2].map(|rack| scene.world.in_rack(rack));
             down.into_iter().for_each(|host| switch_off(&mut scene, host));
             for (until, &host) in (3..).zip(&leaving) {
-                let voters = scene.world.voting_hosts();
-                assert_eq!(voters.iter().filter(|it| large.contains(it)).count(), 2);
+                assert!(!scene.world.are_majority(&large));
                 scene.world.drain(host);
                 scene.world.until("it has left", |world| !world.hosts().contains(&host));
                 assert!(scene.world.voting_hosts().len() >= 4);
