@@ -1,6 +1,6 @@
 # 5738. The compiler picks other special methods than Python, for subclasses and namedtuples
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the clients.
 
@@ -9,3 +9,7 @@ Status: open
   2. `Base + Sub`, where `Sub` overrides `__radd__`: Python tries that first, and compiled code calls `Base.__add__`.
   In the reference only (/work/notes/t-client/sn2.py): `sum` of a constant list subclass calls its `__getitem__`; `>` under `functools.total_ordering` differs for a tie between unequal values.
 - Cause: python/stratus/model/compiler/operators.py:173 gives a subclass precedence only for comparisons, and line 174 (`only_own`) skips the left operand's inherited method.
+
+**Fix.** The compiler follows Python's order: a subclass's own reflected method, then the left operand's, inherited or not.
+
+**Test.** `test_an_operator_calls_the_method_that_python_calls`.

@@ -251,6 +251,7 @@ PLAIN |= {"variance": 1.0, "time": "2026-05-01"}
         ("pressure", xr.DataArray([3, 4], attrs={"scale_factor": 10}), "pressure", [30, 40]),
         ("time", [1_780_000_000, 7], "dateTime", [1_780_000_000, 7]),
         ("sent", np.array([0, 10**9], "M8[ns]"), "sent", [f"1970-01-01 00:00:0{s}" for s in "01"]),
+        ("received", [1.78e9 + 0.5, 7], "received", [1.78e9 + 0.5, 7]),
         ("station", [72357001, np.nan], "station", [72357001, None]),
     ],
 )
@@ -282,6 +283,12 @@ def test_the_index_of_a_profile_gives_its_heights(tmp_path, is_dataset):
     observations.write(table, tmp_path / "out.nc")
     with netCDF4.Dataset(tmp_path / "out.nc") as file:
         assert file["MetaData/height"][:].tolist() == [3000, 4000]
+
+
+def test_masks_and_capitals_mean_what_they_do_in_a_batch(tmp_path):
+    write(PLAIN | {"hx": np.ma.masked_equal([[1, -9], [2, 3]], -9), "QC": [9, 0]}, tmp_path / "out")
+    found = read(tmp_path / "out")
+    np.testing.assert_array_equal([*found.hx, found.qc], [[1, np.nan], [2, 3], [9, 0]])
 
 
 def test_the_order_of_day_and_month_is_not_guessed(tmp_path):

@@ -140,6 +140,24 @@ def test_a_file_goes_on_after_its_first_batch_with_any_batch_rows(
     assert outcome(simulation) == (4, RESULT)
 
 
+def test_a_larger_first_batch_is_known_through_another_folder(simulation, tmp_path):
+    (tmp_path / "day").mkdir()
+    TABLE.to_parquet(tmp_path / "day/a.parquet")
+    simulation.observe(TABLE[:3], id="a.parquet")
+    with pytest.raises(stratus.ConflictError, match="first sent with other values"):
+        simulation.ingest(tmp_path, batch_rows=2)
+    assert len([*simulation.batches()]) == 1
+
+
+def test_a_file_with_dropped_rows_is_known_through_another_folder(simulation, tmp_path):
+    (tmp_path / "day").mkdir()
+    TABLE.assign(x=[0.0, 1, 2, 99]).to_parquet(tmp_path / "day/a.parquet")
+    simulation.ingest(tmp_path / "day", invalid="drop")
+    with pytest.raises(stratus.InvalidError, match=r"^a\.parquet"):
+        simulation.ingest(tmp_path, batch_rows=2)
+    assert len([*simulation.batches()]) == 1
+
+
 def test_a_comparison_that_is_killed_makes_no_file_count_again(simulation, tmp_path, monkeypatch):
     (tmp_path / "all/day").mkdir(parents=True)
     TABLE.to_parquet(tmp_path / "all/day/a.parquet")

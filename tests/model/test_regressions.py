@@ -1,6 +1,8 @@
 """Models whose compiled code once gave another answer than plain Python, with no error."""
 
+import dataclasses
 import enum
+import functools
 import math
 from collections import namedtuple
 from typing import NamedTuple
@@ -162,3 +164,62 @@ def test_deep_recursion_fails_before_it_overwrites_a_table(depth):
     assert stratus.reference(model, {"t": [100]})["t"] > 1
     with pytest.raises(ModelError, match="recursed too deeply"):
         stratus.reference(model, {"t": [depth]})
+
+
+class Echo(NamedTuple):
+    strength: float
+    height: float
+
+    def __eq__(self, other):
+        return self.strength == other[0]
+
+    __hash__ = None
+
+    def __radd__(self, other):
+        return (9.0,)
+
+
+@dataclasses.dataclass
+class Amount:
+    value: float
+
+    def __add__(self, other):
+        return self.value + other.value
+
+
+class Fixed(Amount):
+    def __radd__(self, other):
+        return self.value
+
+
+@functools.total_ordering
+@dataclasses.dataclass
+class Size:
+    value: float
+
+    def __lt__(self, other):
+        return abs(self.value) < abs(other.value)
+
+
+class Shifted(list):
+    def __getitem__(self, index):
+        return 7.0
+
+
+SHIFTED = Shifted([1.0, 2.0])
+
+
+@pytest.mark.parametrize(
+    "function",
+    [
+        lambda t: max(Reading(t, 1.0), Reading(1.0, t)).error,
+        lambda t: (t, 1.0) < Reading(1.0, t),
+        lambda t: Echo(t, 1.0) != Echo(t, 2.0),
+        lambda t: len(Echo(t, 1.0) + Echo(t, 2.0)) + 10 * len((t,) + Echo(t, 2.0)),  # noqa: RUF005
+        lambda t: Amount(t) + Fixed(1.0),
+        lambda t: (Size(t) > Size(-t)) + 2 * (Size(t) >= Size(-t)) + 4 * (Size(t) <= Size(-t)),
+        lambda t: sum(SHIFTED) * t + sum(it * t for it in SHIFTED),
+    ],
+)
+def test_an_operator_calls_the_method_that_python_calls(function):
+    assert_agrees(function)

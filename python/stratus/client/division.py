@@ -89,9 +89,9 @@ class Division:
 
     def rows_of_known(self) -> Any:
         """The file's rows that the stored first batch has, if that is this file's."""
-        cut = (
-            replace(self, starts=[0, size, *self.starts[1:]]) if (size := self.other_size) else self
-        )
+        size = self.known.ack.sent_rows if self.known else 0
+        is_other = size and size != [*self.starts[1:2], self.rows.count][0]
+        cut = replace(self, starts=range(0, self.rows.count, size)) if is_other else self
         return next(cut.batches())[1]
 
     def batches(self) -> Iterator[tuple[int, Any]]:

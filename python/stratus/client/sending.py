@@ -1,6 +1,7 @@
 """Sends batches so that each row counts once, however often and in whatever parts it is sent."""
 
 import contextlib
+import copy
 import itertools
 import json
 import os
@@ -325,9 +326,12 @@ class Sender:
         return tuple(it for it, end in zip(names, ends, strict=True) if end <= MAX_ALIASES_BYTES)
 
     def _has_rows(self, known: Known | None, table: Any) -> bool:
-        return known is not None and known.fingerprint == self._fingerprint(
-            self.prepare(table, known.ack.id).body
-        )
+        if known is None:
+            return False
+        as_sent = copy.copy(self)
+        if known.ack.dropped:
+            as_sent._booking = replace(self._booking, invalid="drop")
+        return known.fingerprint == as_sent._fingerprint(as_sent.prepare(table, known.ack.id).body)
 
     def _jobs_of_file(self, file: Division, aliases: tuple[str, ...]) -> Iterator[Job]:
         before: Future[Ack] = Future()

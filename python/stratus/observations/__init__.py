@@ -18,7 +18,7 @@ from stratus.errors import InvalidError
 from stratus.folder import StrPath, local_path
 from stratus.observations import ioda, obs_seq
 from stratus.observations.departures import departures
-from stratus.observations.tables import as_frame, dates, with_index_as_columns, with_wind_directions
+from stratus.observations.tables import as_frame, dates, with_usual_columns, with_wind_directions
 
 __all__ = ["departures", "read", "write"]
 
@@ -44,7 +44,7 @@ def write(table: Any, path: StrPath, format: Literal["ioda", "obs_seq"] | None =
         format: The default is "ioda" for a name that ends like a NetCDF or HDF5 file's, and
             otherwise "obs_seq".
     """
-    file, frame = local_path(path), with_index_as_columns(as_frame(table))
+    file, frame = local_path(path), with_usual_columns(as_frame(table))
     format = format or ("ioda" if file.suffix.lower() in _NETCDF_SUFFIXES else "obs_seq")
     if format not in ("ioda", "obs_seq"):
         raise InvalidError(f'`format` is "ioda" or "obs_seq", not {format!r}.')

@@ -35,6 +35,7 @@ _EFFECTIVE_QC = {0: 0, 1: 1, 2: 0, 3: 1, 4: 15, 5: 14, 6: 11, 7: 19, 8: 15}
 #: The groups that have one member's values, for each column of vectors.
 _MEMBERS = {"hx": re.compile(r"hofx0?_(\d+)"), "analysis": re.compile(r"hofx1_(\d+)")}
 _FILLS = {"f4": np.float32(-3.3687953e38), "i4": -2147483643, "i8": -9223372036854775801}
+_FILLS["f8"] = -3.3687953e38
 
 
 class _Metadata(NamedTuple):
@@ -163,6 +164,9 @@ def write(frame: pd.DataFrame, path: Path) -> None:
             dtype = {"f": "f4", "i": "i8", "u": "i8", "b": "i4"}.get(others[column].dtype.kind)
             if dtype == "f4" and not units and _has_long_integers(others[column].dropna()):
                 dtype = "i8"
+            elif dtype == "f4" and not units and abs(others[column]).max() >= 2**24:
+                # Such as seconds since 1970, of which 32 bits would lose whole minutes.
+                dtype = "f8"
             _put(file, f"MetaData/{name}", others[column].to_numpy(), dtype, units)
         for kind in frame["kind"].unique():
             if not re.fullmatch(r"\w+", str(kind)):

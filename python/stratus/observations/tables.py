@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 import pandas as pd
 
-from stratus.client.column_types import DIRECTION
+from stratus.client.column_types import DIRECTION, spelt_like
 from stratus.client.columns import paired_by_label
 from stratus.client.members import MEMBER_NAME
 from stratus.decoding import decoded, is_labelled, without_stale_range
@@ -63,8 +63,11 @@ def _index(dataset: Any, dimension: Any) -> pd.Index:
     return index.rename(None) if dimension in (*_UNITS, "time") else index
 
 
-def with_index_as_columns(frame: pd.DataFrame) -> pd.DataFrame:
-    """Makes a column of each level of the index that says what or where an observation is."""
+def with_usual_columns(frame: pd.DataFrame) -> pd.DataFrame:
+    """Finds the columns that a batch also takes from an index, or in another letter case."""
+    absent = {"kind", "qc", "height", *DIRECTION} - {*frame.columns, *frame.index.names}
+    spelt = {spelt_like(name, [*map(str, frame.columns)]): name for name in absent}
+    frame = frame.rename(columns=spelt)
     levels = {*frame.index.names} & {*_UNITS, *DIRECTION, "time", "kind"} - {*frame.columns}
     return frame.reset_index(sorted(levels, key=str)) if levels else frame
 
@@ -83,9 +86,13 @@ def _plain(name: str, column: Any) -> Any:
         bare = in_units(name, column, _UNITS[name])
     elif is_labelled(bare):
         bare = decoded(name, without_stale_range(name, bare))
-        bare = np.ma.filled(bare.astype("f8"), np.nan) if np.ma.is_masked(bare) else bare
+        bare = _filled(bare)
         bare = in_seconds(bare, units) if name == "time" and units else bare
-    return list(np.asarray(bare)) if np.ndim(bare) == 2 else bare
+    return list(np.asarray(_filled(bare))) if np.ndim(bare) == 2 else bare
+
+
+def _filled(values: Any) -> Any:
+    return np.ma.filled(values.astype("f8"), np.nan) if np.ma.is_masked(values) else values
 
 
 def dates(frame: pd.DataFrame) -> pd.Series:
@@ -109,7 +116,7 @@ def members(frame: pd.DataFrame, name: str) -> np.ndarray:
     rows = {n: it for n, it in enumerate(frame.get(name, ())) if np.ndim(it) == 1}
     matrix = np.full((len(frame), max(map(len, rows.values()), default=0)), np.nan)
     for number, row in rows.items():
-        matrix[number] = row
+        matrix[number] = _filled(row)
     return matrix
 
 

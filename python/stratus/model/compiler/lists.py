@@ -44,6 +44,8 @@ def known_items(flow: Flow, value: Any) -> Sequence[Any] | None:
         return flow.move_to_heap(value) if isinstance(items, Choice) else items
     if isinstance(value, tuple):
         return tuple(tuple.__iter__(value))
+    if isinstance(value, list) and type(value).__getitem__ is not list.__getitem__:
+        return list.copy(value)
     return value if isinstance(value, list) else None
 
 
