@@ -159,6 +159,8 @@ def overrides(value: Any, name: str) -> bool:
     if isinstance(value, Value | Scalar):
         return False
     found = _class_attribute(value, name)
+    if getattr(found, "__module__", None) == "functools" and registry.replacement_for(found):
+        return True
     return registry.has_own_code(found) and not registry.is_library(
         found.__code__, found.__globals__
     )

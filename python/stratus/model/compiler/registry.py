@@ -4,7 +4,6 @@ A function is either replaced by one in `library`, which is plain Python and is 
 user's code is, or by an *intrinsic*, which runs in the compiler and adds instructions itself.
 """
 
-import functools
 import os
 import sys
 import sysconfig
@@ -95,12 +94,6 @@ def has_own_code(function: Any) -> bool:
     """
     if not isinstance(function, FunctionType):
         return False
-    if (
-        function.__code__.co_filename == functools.__file__
-        and "_from_" in function.__code__.co_name
-    ):
-        # One of the comparisons that `total_ordering` adds.
-        return True
     file, package = function.__code__.co_filename, function.__globals__.get("__name__") or ""
     is_standard = file.startswith(_STANDARD_LIBRARY) and "-packages" not in file
     return not is_standard and package.partition(".")[0] not in FOREIGN_PACKAGES

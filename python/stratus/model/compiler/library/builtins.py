@@ -329,3 +329,24 @@ def bisect_left(values, wanted):
 @implements(bisect.bisect_right)
 def bisect_right(values, wanted):
     return search(len(values), lambda index: not wanted < values[index])
+
+
+def _derived(name: str, root: str):
+    """The comparison that `functools.total_ordering` makes from a class's own."""
+    is_reversed = ("l" in name) != ("l" in root)
+    has_ties, wants_ties = ("e" in root) != is_reversed, "e" in name
+
+    def compare(self, other):
+        result = getattr(self, root)(other)
+        if result is NotImplemented:
+            return result
+        holds = not result if is_reversed else result
+        if has_ties == wants_ties:
+            return holds
+        return (holds or self == other) if wants_ties else (holds and self != other)
+
+    return compare
+
+
+for _name, _root in itertools.permutations(("lt", "le", "gt", "ge"), 2):
+    implements(getattr(functools, f"_{_name}_from_{_root}"))(_derived(_name, f"__{_root}__"))
