@@ -11,7 +11,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use stratus_protocol::ledger::{Member, NodeHealth};
+use stratus_protocol::ledger::{Entry, Member, NodeHealth};
 use stratus_protocol::{Event, Ledger, Log, NodeId, Term, WantedVoter};
 
 use crate::World;
@@ -387,12 +387,15 @@ impl World {
         let settings = Settings::of(self.ledger());
         let enrolled = self.ledger().members.iter().filter(|it| !it.draining).map(|it| it.id);
         let enrolled = Vec::from_iter(enrolled);
-        self.check_surplus(&entry);
+        let decoded = Entry::decode(&entry).expect("the log holds only valid entries");
+        self.check_surplus(&decoded);
+        let granted = self.granted_runs(&decoded);
         let applied = self.consensus.log.apply(entry);
         assert!(applied.is_ok(), "the leader's ledger differs from the voters'");
-        self.oracle.calls.check(&settings, &Settings::of(self.ledger()));
         self.consensus.review_limit(&enrolled);
-        self.check_entry();
+        let stopped = self.check_entry();
+        self.oracle.calls.check(&settings, &Settings::of(self.ledger()), &stopped);
+        self.check_granted_runs(granted);
     }
 
     fn elect_among(&mut self, mut candidates: Vec<HostId>) {

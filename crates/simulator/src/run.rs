@@ -6,7 +6,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use stratus_protocol::ledger::{Member, RelayConfig};
-use stratus_protocol::{Error, Ledger, Name, Request, SimId};
+use stratus_protocol::{Error, Ledger, Name, Request, SimId, StateId};
 
 use crate::World;
 use crate::check::Promise;
@@ -51,15 +51,20 @@ enum Operator {
 
 /// Runs one seed, printing every event and effect if `tracing`.
 pub fn simulate(seed: u64, tracing: bool) -> Result<Report, Violation> {
+    simulate_sparing(seed, tracing, Vec::new())
+}
+
+/// Runs one seed without its wrong steps in the iterations `spared`.
+fn simulate_sparing(seed: u64, tracing: bool, spared: Vec<StateId>) -> Result<Report, Violation> {
     let mut world = World::new(seed);
     world.tracing = tracing;
+    world.marks.extend(spared.first().map(|_| "a wrong step was its block's only result"));
+    world.oracle.wrong_bits.spared = spared.clone();
     let outcome = catch_unwind(AssertUnwindSafe(|| world.live_through_faults(seed)));
-    let mut report =
-        Report { marks: std::mem::take(&mut world.marks), fingerprint: world.fingerprint };
+    let report = Report { marks: std::mem::take(&mut world.marks), fingerprint: world.fingerprint };
     let Err(panic) = outcome else { return Ok(report) };
-    if panic.is::<TrustedStepWasWrong>() {
-        report.marks.insert("a wrong step was its block's only result");
-        return Ok(report);
+    if let Some(&TrustedStepWasWrong(state)) = panic.downcast_ref() {
+        return simulate_sparing(seed, tracing, [spared, vec![state]].concat());
     }
     let message = panic.downcast_ref::<&str>().map(|text| text.to_string());
     let message = message.or(panic.downcast_ref::<String>().cloned()).unwrap_or_default();

@@ -2,8 +2,11 @@
 //!
 //! Wrong steps, cones, rebuilds and replays overlap with every other fault, and no reader may get a
 //! wrong cell. There is one exception: other faults can leave a wrong step as the only result for its
-//! block. If a commit differs in just that cell, the run ends. A wrong twin in a sound cluster has no
-//! such excuse. Wrong replays also have a phase of their own, in which they are frequent.
+//! block. The commit must then differ in just that cell, and a second machine must have copied it.
+//! The seed is then run again with that one step right, so that it meets every later check. A wrong
+//! twin in a sound cluster has no such excuse.
+//!
+//! Wrong replays also have a phase of their own, in which they are frequent.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
@@ -42,13 +45,15 @@ pub(crate) struct WrongBits {
     culprits: BTreeSet<HostId>,
     /// The wrong cell of each such step that was taken among other faults.
     wrong_cells: BTreeMap<StateId, Cell>,
+    /// The iterations in which such a step is right after all.
+    pub spared: Vec<StateId>,
     /// Whether the next recovery should include a wrong step of a twin.
     pub is_twin_due: bool,
     affected: Affected,
 }
 
 /// Ends a run in which a wrong step has been committed, because it was its block's only result.
-pub(crate) struct TrustedStepWasWrong;
+pub(crate) struct TrustedStepWasWrong(pub StateId);
 
 /// The fault of one process's kernels.
 pub(crate) struct FaultyProcessor {
@@ -79,15 +84,20 @@ impl WrongBits {
         message.contains(DIAGNOSIS) && self.affected.lock().expect("unpoisoned").contains(&sim)
     }
 
-    /// Ends the run if the commit `iteration` differs from `right` only by a wrong step of its own.
-    pub fn end_if_committed(&self, sim: &Simulation, iteration: Iteration, right: &Cells) {
-        let Some(&cell) = self.wrong_cells.get(&sim.state(iteration)) else { return };
+    /// The cells of the commit `iteration`, if they differ from `right` only by a wrong step of its own.
+    pub fn committed_wrongly(
+        &self,
+        sim: &Simulation,
+        iteration: Iteration,
+        right: &Cells,
+    ) -> Option<Cells> {
+        let state = sim.state(iteration);
+        let cell = *self.wrong_cells.get(&state).filter(|_| !self.spared.contains(&state))?;
         let mut bytes = right.bytes().to_vec();
         bytes[right.region().index_of(cell) * right.cell_bytes()] ^= WRONG_BIT;
-        let wrong = Digest::of(&sim.definition.grid, &Cells::new(right.region(), bytes));
-        if sim.history[&iteration].summary.digest == wrong {
-            std::panic::resume_unwind(Box::new(TrustedStepWasWrong));
-        }
+        let wrong = Cells::new(right.region(), bytes);
+        let digest = Digest::of(&sim.definition.grid, &wrong);
+        (sim.history[&iteration].summary.digest == digest).then_some(wrong)
     }
 }
 
@@ -181,7 +191,9 @@ impl World {
         });
         let (faulty, other, region, has_twin) = self.pick(Vec::from_iter(steps))?;
         self.oracle.wrong_bits.wrong_cells.insert(state, region.low);
-        self.set_wrong_step(faulty, state, region);
+        if !self.oracle.wrong_bits.spared.contains(&state) {
+            self.set_wrong_step(faulty, state, region);
+        }
         if !has_twin || self.rng.bool() {
             self.set_disk_hung(faulty, true);
             self.cut(&[faulty], &[other]);

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use stratus_protocol::ledger::{Call, CallerId, Resource, Simulation, StopRule, Token};
+use stratus_protocol::ledger::{Call, CallerId, Resource, Simulation, Token};
 use stratus_protocol::{Iteration, Ledger, Request, SimId};
 
 use super::{Circumstances, Promise};
@@ -30,10 +30,7 @@ struct SimulationSettings {
     retention: u64,
     readers: Vec<String>,
     until: Iteration,
-    stop_rule: Option<StopRule>,
-    stop_from: Iteration,
     committed: Option<Iteration>,
-    newest_statistic: Option<f64>,
     tags: BTreeMap<String, Iteration>,
 }
 
@@ -47,8 +44,6 @@ impl Settings {
         let simulations = ledger.simulations.values().map(|sim| {
             let (name, tags) = (sim.name.clone(), sim.tags.clone());
             let (retention, until) = (sim.definition.retention, sim.until);
-            let (stop_rule, committed) = (sim.stop_rule, sim.committed);
-            let newest_statistic = newest_statistic(sim);
             (
                 sim.id,
                 SimulationSettings {
@@ -56,10 +51,7 @@ impl Settings {
                     retention,
                     readers: sim.definition.readers.clone(),
                     until,
-                    stop_rule,
-                    stop_from: sim.stop_from,
-                    committed,
-                    newest_statistic,
+                    committed: sim.committed,
                     tags,
                 },
             )
@@ -93,8 +85,9 @@ impl OpenCalls {
         self.0.values().any(|(request, _)| is_creation_of(request, name))
     }
 
-    /// Checks one entry, given the settings before it and after it.
-    pub fn check(&self, old: &Settings, new: &Settings) {
+    /// Checks one entry, given the settings before it and after it, and the simulations in which
+    /// one of its commits meets a stop rule.
+    pub fn check(&self, old: &Settings, new: &Settings, stopped: &[SimId]) {
         for (&id, SimulationSettings { name, .. }) in &old.simulations {
             if !new.simulations.contains_key(&id) {
                 let asks = |it: &Request| matches!(*it, Request::Delete { sim } if sim == id);
@@ -103,7 +96,7 @@ impl OpenCalls {
         }
         for (&id, new) in &new.simulations {
             match old.simulations.get(&id) {
-                Some(old) => self.check_simulation(id, old, new),
+                Some(old) => self.check_simulation(id, [old, new], stopped.contains(&id)),
                 None => {
                     let asks = |it: &Request| is_creation_of(it, &new.name);
                     self.require(asks, format_args!("{} was created", new.name));
@@ -128,7 +121,7 @@ impl OpenCalls {
         }
     }
 
-    fn check_simulation(&self, id: SimId, old: &SimulationSettings, new: &SimulationSettings) {
+    fn check_simulation(&self, id: SimId, [old, new]: [&SimulationSettings; 2], has_stopped: bool) {
         let name = &new.name;
         if old.retention != new.retention {
             let asks = |it: &Request| {
@@ -144,10 +137,7 @@ impl OpenCalls {
             };
             self.require(asks, format_args!("the readers of {name} became {:?}", new.readers));
         }
-        let meets = |rule: StopRule| new.newest_statistic.is_some_and(|value| value < rule.below);
         // A new commit that meets the stop rule lowers the goal, before the entry's commands apply.
-        let counts = new.committed > old.committed && new.committed >= Some(old.stop_from);
-        let has_stopped = counts && old.stop_rule.is_some_and(meets);
         let goal = new.committed.filter(|_| has_stopped).unwrap_or(old.until);
         if goal != new.until {
             let is_raised_to = |until| until == new.until && until > goal;

@@ -3,10 +3,13 @@
 use std::collections::BTreeSet;
 
 use stratus_grid::{Cells, Digest};
-use stratus_protocol::ledger::{Ack, Booking, Cause, Member, NodeHealth, Run, Simulation, Table};
-use stratus_protocol::{Iteration, Log, SimId};
+use stratus_protocol::ledger::{
+    Ack, Booking, Cause, CommandResult, Entry, Member, NodeHealth, Run, Simulation, Table,
+};
+use stratus_protocol::{Iteration, Ledger, Log, SimId};
 
 use super::{Batches, Promise, Seen, reference};
+use crate::wrong_bits::TrustedStepWasWrong;
 use crate::{World, model};
 
 /// How many machines must hold data that cannot be recomputed: three if more than three machines
@@ -17,7 +20,21 @@ fn machines_owed(members: &[Member]) -> usize {
 }
 
 impl World {
-    pub(crate) fn check_entry(&mut self) {
+    /// The ledger after the decisions and the first `commands` of the next entry, and their outcomes.
+    pub(super) fn ledger_after(
+        &self,
+        entry: &Entry,
+        commands: usize,
+    ) -> (Ledger, Vec<CommandResult>) {
+        let mut ledger = self.ledger().clone();
+        let commands = entry.commands[..commands].into();
+        let outcomes = ledger.apply(Entry { commands, ..entry.clone() });
+        (ledger, outcomes)
+    }
+
+    /// Checks the newest entry. Returns the simulations in which its commit meets a stop rule.
+    pub(crate) fn check_entry(&mut self) -> Vec<SimId> {
+        let mut stopped = Vec::new();
         let log: Log = std::mem::take(&mut self.consensus.log);
         let ledger = log.ledger();
         super::bounds::check_settled(ledger);
@@ -57,21 +74,13 @@ impl World {
             }
             self.check_probes(sim, had_started);
             self.check_commits(sim, &seen, &batches, owed);
+            stopped.extend(self.check_stop(sim, &seen, &batches).then_some(sim.id));
             ledger.runs_of(sim.id).for_each(|(_, run)| self.check_opened(sim, run));
             let (committed, started) = (sim.committed, sim.started);
             let (has_failed, next_sequence) = (sim.failure.is_some(), sim.next_sequence);
             self.oracle.simulations.insert(
                 sim.id,
-                Seen {
-                    committed,
-                    started,
-                    has_failed,
-                    batches,
-                    next_sequence,
-                    stop_rule: sim.stop_rule,
-                    stop_from: sim.stop_from,
-                    ..seen
-                },
+                Seen { committed, started, has_failed, batches, next_sequence, ..seen },
             );
         }
         let is_gone = |id: &SimId, _: &mut _| !ledger.simulations.contains_key(id);
@@ -83,6 +92,7 @@ impl World {
         self.oracle.disks.min_wanted = self.oracle.disks.min_wanted.min(ledger.copies_wanted());
         self.consensus.log = log;
         self.mark_ledger();
+        stopped
     }
 
     /// A fork starts with the batches of its commit, and later ones only if it asks for them.
@@ -178,7 +188,6 @@ impl World {
         for iteration in seen.committed.map_or(0, |done| done + 1)..=newest {
             if iteration > 0 {
                 self.check_result(sim, batches, iteration);
-                self.check_stop(sim, seen, iteration);
             }
             let machines = self.machines_holding_state(sim, iteration);
             let how =
@@ -198,17 +207,19 @@ impl World {
     }
 
     /// Checks that a commit which meets a stop rule is the last. A request in the same entry may
-    /// have raised the goal again, but no later iteration can have been opened.
-    fn check_stop(&mut self, sim: &Simulation, seen: &Seen, iteration: Iteration) {
-        let statistic = self.oracle.statistics[&sim.state(iteration)] as f64;
-        if iteration >= seen.stop_from && seen.stop_rule.is_some_and(|rule| statistic < rule.below)
-        {
+    /// have raised the goal again, but no later iteration can have been opened. Returns whether
+    /// there is such a commit.
+    fn check_stop(&mut self, sim: &Simulation, seen: &Seen, batches: &Batches) -> bool {
+        let mut commits = seen.committed.unwrap_or(0) + 1..=sim.committed.unwrap_or(0);
+        let stop = commits.find(|&it| self.oracle.must_stop(sim.id, batches, it));
+        if let Some(iteration) = stop {
             self.marks.insert("a rule stopped a run");
             let has_stopped =
                 sim.committed == Some(iteration) && sim.started <= seen.started.max(iteration);
             let how = format_args!("{} went past {iteration}, which met its rule", sim.name);
             Promise::Acknowledged.require(has_stopped, how);
         }
+        stop.is_some()
     }
 
     /// Checks that `run` has opened no iteration beyond those that a client has asked for.
@@ -223,7 +234,13 @@ impl World {
         let Some((cells, statistic)) = self.reference(sim, batches, iteration) else {
             Promise::ExactlyOnce.broken(format_args!("{iteration} of {name} should have failed"));
         };
-        self.oracle.wrong_bits.end_if_committed(sim, iteration, &cells);
+        if let Some(wrong) = self.oracle.wrong_bits.committed_wrongly(sim, iteration, &cells) {
+            // Only one machine is faulty, so a second that holds this result has not computed its own.
+            self.oracle.states.insert(sim.state(iteration), wrong);
+            let how = format_args!("{iteration} of {name} is wrong, and its holders disagree");
+            Promise::ExactlyOnce.require(self.machines_holding_state(sim, iteration) >= 2, how);
+            std::panic::resume_unwind(Box::new(TrustedStepWasWrong(sim.state(iteration))));
+        }
         let agrees = summary.digest == Digest::of(&sim.definition.grid, &cells)
             && summary.statistics == [statistic];
         let how = format_args!("{iteration} of {name} differs from the reference");

@@ -15,6 +15,7 @@
 //! | `forks.rs` | which batches a fork takes, and the copies of its first commit |
 //! | `set_aside.rs` | which batches are left out, against the open calls |
 //! | `stop_rules.rs` | conflicts between runs, against the runs that were under way |
+//! | `stops.rs` | where a rule ends a run, against the calls, the batches and the reference |
 //! | `archive.rs` | what has expired, against what the archive holds |
 //! | `bounds.rs` | queues as they run, and what is left at the end |
 
@@ -34,6 +35,7 @@ mod reference;
 mod replies;
 mod set_aside;
 mod stop_rules;
+mod stops;
 mod surplus;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -42,7 +44,7 @@ use std::fmt;
 use bytes::Bytes;
 use stratus_grid::Cells;
 use stratus_protocol::ledger::{
-    Ack, Booking, Definition, Fork, Member, Probe, Simulation, StopRule, StoredModule,
+    Ack, Booking, Definition, Fork, Member, Probe, Simulation, StoredModule,
 };
 use stratus_protocol::{Iteration, Name, SimId, StateId};
 
@@ -101,6 +103,7 @@ pub(crate) struct Oracle {
     /// The furthest that clients have asked each simulation to run.
     asked_until: BTreeMap<SimId, Iteration>,
     possible_runs: stop_rules::PossibleRuns,
+    stops: stops::Stops,
     /// The simulations that clients have asked to delete.
     doomed: Vec<SimId>,
     /// For each simulation, the machine of each crash that its work has caused.
@@ -131,8 +134,6 @@ struct Seen {
     retained_from: Iteration,
     batches: Batches,
     next_sequence: u64,
-    stop_rule: Option<StopRule>,
-    stop_from: Iteration,
 }
 
 /// All of a simulation's batches, by id.

@@ -267,6 +267,10 @@ impl World {
                 };
                 (Promise::Acknowledged, now.is_none_or(lacks_all))
             }
+            (Request::RunWithStop { .. }, &Response::Iteration(first)) => (
+                Promise::Acknowledged,
+                now.is_none() || self.oracle.is_first_to_count(request, first),
+            ),
             (Request::Delete { .. }, _) => (Promise::Durable, now.is_none()),
             (
                 Request::Observe { .. }

@@ -13,13 +13,8 @@ pub(super) type GivenUp = BTreeSet<(Name, NodeId)>;
 impl World {
     /// Checks the copies that the next entry gives up. Its other decisions and commands can take
     /// holders away too, so it is applied to copies of the ledger, one command at a time.
-    pub(crate) fn check_surplus(&mut self, entry: &[u8]) {
-        let entry = Entry::decode(entry).expect("the log holds only valid entries");
-        let after = |commands: usize| {
-            let mut ledger = self.ledger().clone();
-            ledger.apply(Entry { commands: entry.commands[..commands].into(), ..entry.clone() });
-            ledger
-        };
+    pub(crate) fn check_surplus(&mut self, entry: &Entry) {
+        let after = |commands| self.ledger_after(entry, commands).0;
         let mut given_up = GivenUp::new();
         for (position, proposal) in entry.commands.iter().enumerate() {
             let Command::DropReplicas(holder, names) = &proposal.command else { continue };
