@@ -108,3 +108,25 @@ fn a_join_waits_only_for_the_copies_that_fit_on_the_new_disks() {
         assert_eq!(cluster.ledger().copies_suit_joiners(), !waits);
     }
 }
+
+#[test]
+fn with_partial_labels_no_ranking_fills_fewer_seats_than_the_ledger_counts() {
+    for labels in 0..1u32 << 9 {
+        let mut cluster = Cluster::default();
+        for n in 0..9 {
+            let Command::Join(mut join) = cluster.join_command(n.into(), n, n) else {
+                unreachable!()
+            };
+            join.rack = (labels >> n & 1 == 1).then(|| (n / 2).to_string());
+            cluster.command(Command::Join(join)).unwrap();
+        }
+        let ledger = cluster.ledger();
+        let (mut ranked, counted) =
+            (Vec::from_iter(ledger.members.iter()), ledger.voters_for(|_| true));
+        for _ in 0..9 {
+            ranked.rotate_left(1);
+            let seats = ledger.fill_seats(&ranked, ledger.votes_per_rack());
+            assert!(seats.len() >= counted, "{seats:?} of {counted}, with the labels {labels:09b}");
+        }
+    }
+}

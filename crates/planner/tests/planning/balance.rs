@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use stratus_grid::{Grid, Region};
-use stratus_planner::{Capacity, MachineId, Plan, Problem, Sample, plan};
+use stratus_planner::{Assignment, Capacity, MachineId, Plan, Problem, Sample, plan};
 
 use crate::figures::{Figures, block_costs_s};
 use crate::weather::{Shape, Weather, nodes};
@@ -202,25 +202,44 @@ fn a_hot_block_is_cut_for_its_threads_despite_a_wide_overlap() {
     }
 }
 
-#[test]
-fn a_block_with_most_of_the_work_is_split_even_if_fine_cuts_would_gain_nothing() {
+/// Plans for `earlier`, piles `weight` observations on each cell of the largest block, and plans for
+/// `nodes`. Returns that block's assignment if it is still whole.
+fn uncut_pile(earlier: &[Capacity], nodes: &[Capacity], weight: f32) -> Option<Assignment> {
     let grid = Grid::new([6, 60, 70], [false, true, true]).expect("the shape is valid");
     let weather = Weather::stand_in(Shape::Nothing, 1);
+    let calm = Problem { grid, reach: [1, 2, 3], halo: [3, 4, 6], ..weather.problem(nodes) };
+    let before = first(&Problem { nodes: earlier, ..calm });
+    let regions = before.blocks().map(|block| grid.region(block));
+    let pile = regions.max_by_key(Region::volume).expect("it has blocks");
+    let [zs, ys, xs] = [0, 1, 2].map(|axis| pile.low[axis]..pile.high[axis]);
+    let rows = zs.flat_map(|z| ys.clone().map(move |y| (z, y)));
+    let cells = rows.flat_map(|(z, y)| xs.clone().map(move |x| [z, y, x]));
+    let mut samples = Vec::from_iter(cells.map(|cell| Sample { key: grid.key(cell), weight }));
+    samples.sort_by_key(|sample| sample.key);
+    let after = plan(&Problem { samples: &samples, previous: Some(&before), ..calm });
+    after.unwrap_or(before).assignments.into_iter().find(|it| grid.region(it.block) == pile)
+}
+
+#[test]
+fn a_block_with_most_of_the_work_is_split_even_if_fine_cuts_would_gain_nothing() {
     for (slow, weight) in [2, 3].into_iter().flat_map(|it| [30.0, 60.0, 120.0].map(|w| (it, w))) {
         let mut nodes = nodes(5);
         nodes[..slow].iter_mut().for_each(|node| node.speed = 0.05);
-        let calm = Problem { grid, reach: [1, 2, 3], halo: [3, 4, 6], ..weather.problem(&nodes) };
-        let before = first(&Problem { nodes: &nodes[1..], ..calm });
-        let regions = |plan: &Plan| Vec::from_iter(plan.blocks().map(|block| grid.region(block)));
-        let pile = regions(&before).into_iter().max_by_key(Region::volume).expect("it has blocks");
-        let [zs, ys, xs] = [0, 1, 2].map(|axis| pile.low[axis]..pile.high[axis]);
-        let rows = zs.flat_map(|z| ys.clone().map(move |y| (z, y)));
-        let cells = rows.flat_map(|(z, y)| xs.clone().map(move |x| [z, y, x]));
-        let mut samples = Vec::from_iter(cells.map(|cell| Sample { key: grid.key(cell), weight }));
-        samples.sort_by_key(|sample| sample.key);
-        let after = plan(&Problem { samples: &samples, previous: Some(&before), ..calm });
-        let is_split = after.is_some_and(|it| !regions(&it).contains(&pile));
+        let is_split = uncut_pile(&nodes[1..], &nodes, weight).is_none();
         assert!(is_split, "{slow} slow nodes, and {weight} observations in a cell");
+    }
+}
+
+#[test]
+fn a_block_with_nearly_all_the_work_stays_whole_only_on_the_only_fast_node() {
+    for slow in 0..1 << 5 {
+        let (fast, mut nodes) = (nodes(5), nodes(5));
+        (0..5).filter(|at| slow >> at & 1 == 1).for_each(|at| nodes[at].speed = 0.05);
+        for earlier in [&fast[1..], &nodes[1..], &nodes] {
+            let whole = uncut_pile(earlier, &nodes, 1200.0).filter(|it| it.shards.is_empty());
+            let fast = nodes.iter().filter(|it| it.speed > 0.5).map(|it| it.node);
+            assert!(whole.is_none_or(|it| fast.eq([it.nodes[0]])), "the slow are {slow:05b}");
+        }
     }
 }
 

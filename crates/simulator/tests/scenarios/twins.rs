@@ -1,7 +1,7 @@
 //! Second holders that compute their blocks, because links are slow.
 
 use stratus_grid::Region;
-use stratus_protocol::{Counters, Error};
+use stratus_protocol::{Counters, Error, Request};
 use stratus_simulator::{HostId, Slowness, World};
 
 use crate::scene::{SECOND, Scene, each_seed};
@@ -173,4 +173,29 @@ fn two_machines_that_disagree_stop_the_simulation_and_are_named() {
         assert!(why.contains("on m0") && why.contains("on m1"), "{why}");
         assert_eq!(scene.simulation().committed, Some(3));
     });
+}
+
+#[test]
+fn a_commit_that_shares_its_entry_with_another_runs_verdict_lists_its_true_holders() {
+    let shared_entries = std::cell::Cell::new(0);
+    each_seed(|seed| {
+        let mut scene = scene(seed, 4, SLOW_LINK);
+        let definition = scene.world.definition(scene.sim);
+        let (other, wrong) = (scene.world.create(definition), corrupt(&mut scene, 0));
+        scene.world.call(Request::Run { sim: other, until: 1 << 20 }).unwrap();
+        // While a slow entry is under way, the decisions for the next one gather.
+        scene.world.set_times(SECOND / 20, SECOND / 100_000);
+        scene.start_running(12);
+        let committed = |world: &World| world.ledger().simulations[&other].committed;
+        let (wrong, mut before) = (scene.member(wrong).id, None);
+        scene.world.until("the verdict is logged", |world| {
+            let is_logged = world.ledger().member(wrong).is_faulty;
+            before = if is_logged { before } else { committed(world) };
+            is_logged
+        });
+        shared_entries.update(|count| count + u32::from(committed(&scene.world) > before));
+        scene.world.audit_holders();
+    });
+    println!("shared {shared_entries:?}");
+    assert!(shared_entries.get() > 0, "no verdict shared its entry with a commit");
 }
