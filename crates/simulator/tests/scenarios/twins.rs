@@ -177,25 +177,35 @@ fn two_machines_that_disagree_stop_the_simulation_and_are_named() {
 
 #[test]
 fn a_commit_that_shares_its_entry_with_another_runs_verdict_lists_its_true_holders() {
-    let shared_entries = std::cell::Cell::new(0);
     each_seed(|seed| {
         let mut scene = scene(seed, 4, SLOW_LINK);
-        let definition = scene.world.definition(scene.sim);
-        let (other, wrong) = (scene.world.create(definition), corrupt(&mut scene, 0));
-        scene.world.call(Request::Run { sim: other, until: 1 << 20 }).unwrap();
-        // While a slow entry is under way, the decisions for the next one gather.
-        scene.world.set_times(SECOND / 20, SECOND / 100_000);
-        scene.start_running(12);
-        let committed = |world: &World| world.ledger().simulations[&other].committed;
-        let (wrong, mut before) = (scene.member(wrong).id, None);
-        scene.world.until("the verdict is logged", |world| {
-            let is_logged = world.ledger().member(wrong).is_faulty;
-            before = if is_logged { before } else { committed(world) };
-            is_logged
-        });
-        shared_entries.update(|count| count + u32::from(committed(&scene.world) > before));
-        scene.world.audit_holders();
+        let (sim, wrong) = (scene.sim, corrupt(&mut scene, 0));
+        let (other, wrong) =
+            (scene.world.create(scene.world.definition(sim)), scene.member(wrong).id);
+        let world = &mut scene.world;
+        world.set_message_time(SECOND / 10_000);
+        world.run(other, 2).unwrap();
+        world.call(Request::Run { sim, until: 4 }).unwrap();
+        world.until("they disagree", |it| it.ledger().simulations[&sim].dispute.is_some());
+
+        // The arbiter's step and the other run's steps all end while one slow entry is logged.
+        let (flush, cell) = (SECOND / 1000, SECOND / 100);
+        world.set_times(flush, cell);
+        world.call(Request::Run { sim: other, until: 3 }).unwrap();
+        world.until("it starts", |it| it.ledger().simulations[&other].started == 3);
+        world.set_times(60 * SECOND, cell);
+        world.call_and_forget(world.leader().unwrap(), Request::Sync, SECOND);
+        world.pass(flush);
+        world.set_times(flush, cell / 1000);
+
+        let decided = |it: &World| {
+            [
+                it.ledger().member(wrong).is_faulty,
+                it.ledger().simulations[&other].committed == Some(3),
+            ]
+        };
+        world.until("one is decided", |it| decided(it).contains(&true));
+        assert_eq!(decided(world), [true; 2]);
+        world.audit_holders();
     });
-    println!("shared {shared_entries:?}");
-    assert!(shared_entries.get() > 0, "no verdict shared its entry with a commit");
 }
