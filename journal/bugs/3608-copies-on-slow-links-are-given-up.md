@@ -1,6 +1,6 @@
 # 3608. A batch's copies on slow links were given up while they moved
 
-Status: current
+Status: current; [5200](5200-a-node-uploaded-one-batch-several-times-at-once.md) has the cause of the delay that was left
 
 **Who found it.** An outside test of power cuts, failing disks and slow links, on real nodes.
 

@@ -8,6 +8,6 @@ Status: current
 
 **Cause.** Seats are filled greedily, and with partial labels their number depends on the order. The leader ranks by health, and `voters_for` by id.
 
-**Fix.** The leader tries that order too. Neither is sure to find the most seats.
+**Fix.** The leader tries that order too. Neither is sure to find the most seats: see [5201](5201-a-join-took-two-seats-away.md).
 
-**Test.** Seed 91 of the simulator. It has no scenario of its own.
+**Test.** `with_partial_labels_no_ranking_fills_fewer_seats_than_the_ledger_counts`.

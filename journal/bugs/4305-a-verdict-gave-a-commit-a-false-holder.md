@@ -10,4 +10,4 @@ Status: current
 
 **Fix.** A verdict follows all commits of its entry, as a change of health does.
 
-**Test.** None is staged. The simulator compares the listed holders with the disks in every run.
+**Test.** `a_commit_that_shares_its_entry_with_another_runs_verdict_lists_its_true_holders`, which failed in 20 of 20 seeds without the fix.

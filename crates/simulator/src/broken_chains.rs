@@ -76,15 +76,14 @@ impl World {
         leased.into_iter().for_each(|it| self.require_leased(sim, it, renewed_at + LEASE_TIME));
     }
 
-    /// A read of a lost commit waits until its lease lapses. It may fail sooner only if the lease
-    /// has ended for lack of disk space.
+    /// A read that begins well before its lease lapses must succeed, however full the disks are.
     fn require_leased(&mut self, sim: SimId, iteration: Iteration, lapses_at: Duration) {
         let state = self.ledger().simulations[&sim].state(iteration);
         let is_early = self.now + Duration::from_secs(10) < lapses_at;
         let has_no_holder = !self.ledger().is_readable(state);
         let is_read = self.read(sim, iteration).is_ok();
         let is_leased = self.ledger().simulations[&sim].leases.contains_key(&iteration);
-        let is_lost = !is_read && (is_leased || is_early && self.now >= lapses_at);
+        let is_lost = !is_read && (is_leased || is_early);
         Promise::Durable.require(!is_lost, format_args!("leased commit {iteration} is lost"));
         self.marks.extend((has_no_holder && is_read).then_some("a broken chain was read"));
     }
@@ -94,11 +93,11 @@ impl World {
         self.call(Request::TakeLease { sim, iteration, reader: None, user: None }).ok();
     }
 
-    /// As many as three records on each holder of one leased block.
+    /// As many as three records on each holder of one leased block. An evicted commit has none.
     fn choose_links(&mut self, sim: SimId) -> Vec<(HostId, BlockId)> {
         let simulation = self.ledger().simulations[&sim].clone();
-        let leased = Vec::from_iter(simulation.leases.range(..simulation.oldest()).map(|it| *it.0));
-        let Some(state) = self.pick(leased.clone()).map(|it| simulation.state(it)) else {
+        let stored = simulation.leases.range(..simulation.oldest()).filter(|it| !it.1.is_evicted);
+        let Some(state) = self.pick(stored.map(|it| simulation.state(*it.0))) else {
             return Vec::new();
         };
         let blocks = Vec::from_iter(self.ledger().checkpoints[&state].plan().blocks());

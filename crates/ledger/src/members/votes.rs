@@ -4,8 +4,10 @@
 //! over half. Votes also move apart by name until no third of the machines has half, and no quarter
 //! has three.
 
+use std::cmp::max_by_key;
 use std::collections::BTreeSet;
 
+use itertools::Itertools;
 use stratus_planner::{Location, NodeId};
 
 use super::possible_racks::{MIN_RACKS, Outlook, most_in_one_rack, possible_racks};
@@ -14,6 +16,8 @@ use crate::{Ledger, Member};
 /// Six voters can restart together without two, seven cannot split evenly, and more would slow every
 /// entry.
 const MAX_VOTERS: usize = 7;
+/// Every choice among this many candidates can be tried at each review of the voters.
+const MAX_SEARCHED: usize = 11;
 
 impl Ledger {
     /// How many voters suit the machines with a member that `counts`: one for each, up to seven, as
@@ -37,8 +41,9 @@ impl Ledger {
     }
 
     fn seats(&self, per_rack: usize, counts: impl Fn(&Member) -> bool) -> usize {
-        self.fill_seats(&Vec::from_iter(self.members.iter().filter(|it| counts(it))), per_rack)
-            .len()
+        let mut listed = Vec::from_iter(self.members.iter().filter(|it| counts(it)));
+        listed.sort_by_key(|it| !it.is_staying());
+        self.fill_seats(&listed, per_rack).len()
     }
 
     /// The first of `ranked` that may vote together, unless others fill more seats. No label has more
@@ -59,7 +64,28 @@ impl Ledger {
         let mut listed = ranked.to_vec();
         listed.sort_by_key(|it| (!it.is_staying(), it.id));
         let others = [packed, listed].map(|order| fill(&order));
-        others.into_iter().fold(best, |best, it| if it.len() > best.len() { it } else { best })
+        let best = others.into_iter().fold(best, |best, it| max_by_key(it, best, Vec::len));
+        self.larger_choice(ranked, per_rack, &best).unwrap_or(best)
+    }
+
+    /// The most of `ranked` that may vote together, if they are more than `chosen` and as many of them
+    /// stay. With partial labels no order is sure to find them, so among few machines all sets are tried.
+    fn larger_choice(
+        &self,
+        ranked: &[&Member],
+        per_label: usize,
+        chosen: &[NodeId],
+    ) -> Option<Vec<NodeId>> {
+        let has_labels = ranked.iter().any(|it| it.location.rack.is_some());
+        (has_labels && ranked.len() <= MAX_SEARCHED).then_some(())?;
+        let staying =
+            |set: &[NodeId]| set.iter().filter(|&&it| self.member(it).is_staying()).count();
+        let sizes = (chosen.len() + 1..=MAX_VOTERS).rev();
+        sizes.flat_map(|size| ranked.iter().map(|it| it.id).combinations(size)).find(|set| {
+            staying(set) >= staying(chosen)
+                && (1..set.len()).all(|at| self.may_vote_beside(set[at], &set[..at], per_label))
+                && !self.is_lopsided(set)
+        })
     }
 
     fn first_voters(&self, order: &[&Member], per_label: usize, per_rack: usize) -> Vec<NodeId> {

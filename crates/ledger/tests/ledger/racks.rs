@@ -111,9 +111,11 @@ fn a_join_waits_only_for_the_copies_that_fit_on_the_new_disks() {
 
 #[test]
 fn with_partial_labels_no_ranking_fills_fewer_seats_than_the_ledger_counts() {
-    for labels in 0..1u32 << 9 {
+    for (machines, labels) in
+        [9, 12].into_iter().flat_map(|it| (0..1u32 << it).map(move |labels| (it, labels)))
+    {
         let mut cluster = Cluster::default();
-        for n in 0..9 {
+        for n in 0..machines {
             let Command::Join(mut join) = cluster.join_command(n.into(), n, n) else {
                 unreachable!()
             };
@@ -123,10 +125,27 @@ fn with_partial_labels_no_ranking_fills_fewer_seats_than_the_ledger_counts() {
         let ledger = cluster.ledger();
         let (mut ranked, counted) =
             (Vec::from_iter(ledger.members.iter()), ledger.voters_for(|_| true));
-        for _ in 0..9 {
+        for _ in 0..machines {
             ranked.rotate_left(1);
             let seats = ledger.fill_seats(&ranked, ledger.votes_per_rack());
-            assert!(seats.len() >= counted, "{seats:?} of {counted}, with the labels {labels:09b}");
+            assert!(seats.len() >= counted, "{seats:?} of {counted}, with the labels {labels:b}");
         }
     }
+}
+
+#[test]
+fn a_machine_that_joins_beside_three_drains_takes_no_seats_away() {
+    let mut cluster = Cluster::default();
+    for (n, rack) in (0..).zip([Some("a"), None, Some("b"), Some("c"), None, None, Some("a")]) {
+        let Command::Join(mut join) = cluster.join_command(n.into(), n, n) else { unreachable!() };
+        join.rack = rack.map(String::from);
+        cluster.command(Command::Join(join)).unwrap();
+    }
+    for node in [0, 1, 4] {
+        cluster.command(Command::Drain(NodeId(node))).unwrap();
+    }
+    let ledger = cluster.ledger();
+    let ranked = [2, 3, 5, 6, 0, 1, 4].map(|node| ledger.member(NodeId(node)));
+    assert_eq!(ledger.fill_seats(&ranked, 2), [2, 3, 5, 6, 1, 4].map(NodeId));
+    assert_eq!(ledger.voters_for(|_| true), 6);
 }

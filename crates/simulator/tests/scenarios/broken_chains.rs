@@ -130,6 +130,16 @@ fn leased_commits_outlast_random_damage_to_their_chains() {
 }
 
 #[test]
+fn evicted_commits_are_read_beside_leased_ones_whose_chains_are_damaged() {
+    each_seed(|seed| {
+        let mut scene = Scene::with_disk(seed, 3, 1 << 18, |_| {});
+        scene.world.lease_at_random(scene.sim);
+        assert!(scene.simulation().leases.values().any(|it| it.is_evicted));
+        scene.world.damage_leased_chains(scene.sim);
+    });
+}
+
+#[test]
 fn a_replay_before_a_leased_commit_that_lacks_copies_does_not_fill_the_disks() {
     const BYTES: u64 = 1200 << 10;
     each_seed(|seed| {

@@ -1,0 +1,16 @@
+# 5201. With partial labels, a join took two seats away
+
+Status: current
+
+**Who found it.** The simulator, with seed 1799502885213216 at 7bbb2b74.
+
+**How it showed.** Six machines voted, of which three drained and three had no label. A seventh joined, and the leader asked for four voters (P50). Nothing was lost.
+
+**Cause.** Seats are filled greedily, in three orders ([4304](4304-partial-labels-left-a-seat-empty.md)). Each gave the fifth seat to a machine that kept both others out.
+One rack could then have three of five votes, so the leader fell back to two for a rack. The ledger's own count used a fourth order, which put draining machines first.
+
+**Fix.** Among up to eleven candidates every set is tried, and a larger one is taken if as many of its machines stay. The ledger counts with those that stay first, as the leader does.
+
+**Cost.** Only with partial labels and under seven seats, a review tries up to about 1,250 sets. With more candidates the greedy orders still decide.
+
+**Test.** `a_machine_that_joins_beside_three_drains_takes_no_seats_away`.
