@@ -8,7 +8,7 @@ Status: current; completes [3608](3608-copies-on-slow-links-are-given-up.md)
 
 **Cause.** The client hedges a slow request, and gives up an attempt whenever it has three. A node stores a batch even if its client has gone, and took each attempt for a new batch.
 So the slower an upload was, the more uploads shared its link. They also went on after another node had recorded the batch.
-Entry 3608 blamed copies that begin again when a connection fails. The sockets' counters showed few of those, and two or three copies leaving every node at all times.
+Entry 3608 blamed copies that begin again when a connection fails. The sockets' counters showed few of those, and two or three copies leaving every node most of the time.
 
 **Fix.** At each node, an attempt at a batch of 1 MiB or more waits for the one before it, and then finds the batch recorded or sends it itself. It does not take over that attempt's error, which may be older than its own request.
 Any upload ends as soon as the ledger has all its batches. Small batches already share two uploads at most.

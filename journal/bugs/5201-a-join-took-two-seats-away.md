@@ -2,7 +2,7 @@
 
 Status: current
 
-**Who found it.** The simulator, with seed 1799502885213216 at 7bbb2b74.
+**Who found it.** The simulator, with seeds 1799502885213216, 1799503529835966 and 1799504035796621 at 7bbb2b74.
 
 **How it showed.** Six machines voted, of which three drained and three had no label. A seventh joined, and the leader asked for four voters (P50). Nothing was lost.
 

@@ -73,7 +73,7 @@ fn is_final(reply: &Reply) -> bool {
     reply.as_ref().is_some_and(|result| !result.as_ref().is_err_and(Error::is_transient))
 }
 
-fn is_for_lack_of_space(error: &Error) -> bool {
+pub(crate) fn is_for_lack_of_space(error: &Error) -> bool {
     match error {
         Error::Unavailable(why) => why.contains("the disks are full"),
         Error::TooLarge(why) => why.contains("GB of disk"),

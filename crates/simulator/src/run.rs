@@ -10,6 +10,7 @@ use stratus_protocol::{Error, Ledger, Name, Request, SimId, StateId};
 
 use crate::World;
 use crate::check::Promise;
+use crate::client::is_for_lack_of_space;
 use crate::consensus::seats_in_racks;
 use crate::nemesis::{
     Nemesis, afflict, afflict_network, afflict_rack, change_members, choose_rack,
@@ -381,7 +382,17 @@ impl World {
 
     fn exercise_all(&mut self) {
         for sim in self.simulations() {
-            match self.exercise(sim) {
+            let mut outcome = self.exercise(sim);
+            // No client repeats a request that could never fit, but the operator has now been told.
+            if outcome.as_ref().is_err_and(is_for_lack_of_space) {
+                self.until("the disks are larger", |world| {
+                    let mut working =
+                        world.ledger().members.iter().filter(|it| it.is_schedulable());
+                    working.all(|it| it.disk_bytes == world.pace.disk_bytes)
+                });
+                outcome = self.exercise(sim);
+            }
+            match outcome {
                 Ok(()) | Err(Error::NotFound(_) | Error::Expired(_)) => {}
                 Err(error) => Promise::Progress.broken(format_args!("{error:?} after healing")),
             }

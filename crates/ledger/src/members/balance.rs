@@ -4,8 +4,10 @@
 //! what still lacks a copy. A move is a fourth copy on the emptier node, after which the fullest
 //! holder gives up its own. Every node works out the moves from the ledger, and makes its own.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
+use itertools::Itertools;
 use stratus_planner::NodeId;
 
 use crate::data::disk_space::{MAX_COPIES, PAGE_BYTES};
@@ -49,6 +51,10 @@ impl<'a> Balance<'a> {
             return true;
         }
         holders.retain(|&mut holder| self.ledger.has_copies_without(holder, name));
+        let all = self.ledger.holders(name);
+        if all.len() as u64 > MAX_COPIES + 1 && self.ledger.has_enough_in_three(&all, None) {
+            holders.retain(|&mut holder| self.ledger.has_enough_in_three(&all, Some(holder)));
+        }
         let Some(fullest) = self.giver(name, &holders) else { return false };
         self.take_from(fullest, self.ledger.copy_bytes(name));
         fullest == node
@@ -104,6 +110,35 @@ impl<'a> Balance<'a> {
 }
 
 impl Ledger {
+    /// With partial labels, four holders can span two racks although no three of them do. These are
+    /// such values, each with a node whose copy would let two of the four give up theirs.
+    pub fn moves_to_save_a_copy(&self) -> impl Iterator<Item = (NodeId, Name)> {
+        let has = |label| self.members.iter().any(|it| it.location.rack.is_some() == label);
+        let values = (has(true) && has(false)).then(|| self.durable_values()).into_iter().flatten();
+        let stuck = values.filter(|(_, holders)| {
+            holders.len() as u64 > MAX_COPIES
+                && holders.iter().all(|&it| self.member(it).keeps_copies())
+                && !self.has_enough_in_three(holders, None)
+        });
+        let balance = LazyCell::new(|| Balance::of(self));
+        stuck.filter_map(move |(name, holders)| {
+            let to = self.ring(name.scatter()).find(|it| {
+                it.is_schedulable()
+                    && self.has_memory_for(it.id, name)
+                    && !balance.lacks_room(it.id, name)
+                    && self.has_enough_in_three(&[&holders[..], &[it.id]].concat(), None)
+            });
+            Some((to?.id, name))
+        })
+    }
+
+    /// Whether some three of `holders`, other than `without`, keep all the copies that a value needs.
+    fn has_enough_in_three(&self, holders: &[NodeId], without: Option<NodeId>) -> bool {
+        let keeps = |&node: &NodeId| Some(node) != without && self.member(node).keeps_copies();
+        let mut threes = holders.iter().copied().filter(keeps).combinations(MAX_COPIES as usize);
+        threes.any(|three| self.are_enough(&three, three.len()))
+    }
+
     fn durable_values(&self) -> impl Iterator<Item = (Name, Holders)> {
         let parcels = self.parcels.iter().map(|(&id, it)| (Name::Parcel(id), it.holders.clone()));
         let files = self.files.iter().map(|(&id, it)| (Name::Page(id, 0), it.holders.clone()));

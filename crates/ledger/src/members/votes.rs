@@ -64,25 +64,28 @@ impl Ledger {
         let mut listed = ranked.to_vec();
         listed.sort_by_key(|it| (!it.is_staying(), it.id));
         let others = [packed, listed].map(|order| fill(&order));
+        let staying = self.count_staying(&others[1]);
         let best = others.into_iter().fold(best, |best, it| max_by_key(it, best, Vec::len));
-        self.larger_choice(ranked, per_rack, &best).unwrap_or(best)
+        self.larger_choice(ranked, per_rack, (best.len(), staying)).unwrap_or(best)
     }
 
-    /// The most of `ranked` that may vote together, if they are more than `chosen` and as many of them
-    /// stay. With partial labels no order is sure to find them, so among few machines all sets are tried.
+    fn count_staying(&self, nodes: &[NodeId]) -> usize {
+        nodes.iter().filter(|&&it| self.member(it).is_staying()).count()
+    }
+
+    /// The most of `ranked` that may vote together, if they are more than `chosen` and `staying` of
+    /// them stay. With partial labels no order is sure to find them, so every set is tried.
     fn larger_choice(
         &self,
         ranked: &[&Member],
         per_label: usize,
-        chosen: &[NodeId],
+        (chosen, staying): (usize, usize),
     ) -> Option<Vec<NodeId>> {
         let has_labels = ranked.iter().any(|it| it.location.rack.is_some());
         (has_labels && ranked.len() <= MAX_SEARCHED).then_some(())?;
-        let staying =
-            |set: &[NodeId]| set.iter().filter(|&&it| self.member(it).is_staying()).count();
-        let sizes = (chosen.len() + 1..=MAX_VOTERS).rev();
+        let sizes = (chosen + 1..=MAX_VOTERS).rev();
         sizes.flat_map(|size| ranked.iter().map(|it| it.id).combinations(size)).find(|set| {
-            staying(set) >= staying(chosen)
+            self.count_staying(set) >= staying
                 && (1..set.len()).all(|at| self.may_vote_beside(set[at], &set[..at], per_label))
                 && !self.is_lopsided(set)
         })

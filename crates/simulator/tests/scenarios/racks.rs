@@ -335,3 +335,21 @@ fn the_status_counts_on_no_machine_that_cannot_write() {
     scene.observe("late");
     assert!(scene.world.rack_risk().unwrap().starts_with("fewer than 2 machines work"));
 }
+
+#[test]
+fn values_go_back_to_three_copies_after_some_machines_have_lost_their_labels() {
+    each_seed(|seed| {
+        let mut scene = scene_on(seed, 9, Racks::by_machine(vec![0, 1, 3, 4, 5, 2, 6, 0, 1]));
+        await_safety(&mut scene);
+        for machine in [2, 3, 4, 6] {
+            let host = HostId(machine);
+            scene.world.racks.unlabelled.insert(machine);
+            scene.world.kill(host);
+            scene.world.start(host);
+            scene.world.until("it is back", |it| it.is_ready(host));
+        }
+        scene.world.pass(30 * SECOND);
+        scene.world.check_disk_accounts();
+        assert_eq!(scene.world.ledger().lacking_copies(), 0);
+    });
+}
