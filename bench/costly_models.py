@@ -36,10 +36,11 @@ def spinning_state(turns: int, side: int = 512) -> dict[str, np.ndarray]:
     return {"t": np.full((side, side), 0.3), "turns": np.full((side, side), turns)}
 
 
-def memory_to_compile() -> dict:
-    """A 480 kB module that takes gigabytes to compile: 40,000 live locals in 100,000 blocks."""
-    reads = b"".join(b"\x20" + _leb(n) + b"\x1a" for n in range(40_000))
-    return _model(b"\1" + _leb(40_000) + b"\x7f" + b"\x02\x40\x0b" * 100_000 + reads + b"\x0b", 0)
+def memory_to_compile(live_locals: int = 40_000, blocks: int = 100_000) -> dict:
+    """A module with many live locals in many blocks. By default its 480 kB take gigabytes."""
+    reads = b"".join(b"\x20" + _leb(n) + b"\x1a" for n in range(live_locals))
+    declared = b"\1" + _leb(live_locals) + b"\x7f"
+    return _model(declared + b"\x02\x40\x0b" * blocks + reads + b"\x0b", 0)
 
 
 def time_to_compile() -> dict:

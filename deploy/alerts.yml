@@ -19,10 +19,11 @@ groups:
           action: "`stratus status` names what it is waiting for."
 
       - alert: StratusCyclesStopped
-        # The second part is for a forecast that was deleted.
+        # The second part is for a forecast that was deleted, unless it was a trial of `stratus cycle`.
         expr: >
           stratus:forecast_until == stratus:forecast_until offset 15m
-          or (max_over_time(stratus:forecast_until[60m]) unless max_over_time(stratus:forecast_until[15m]))
+          or (max_over_time(stratus:forecast_until{simulation!~".*:trial-[0-9]+"}[60m])
+          unless max_over_time(stratus:forecast_until[15m]))
         labels: { severity: critical }
         annotations:
           summary: "No cycle of {{ $labels.simulation }} has been started lately."

@@ -1,6 +1,6 @@
 # 5721. Small nodes that join mark a sound, running simulation as failed
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the core.
 
@@ -11,3 +11,7 @@ Status: open
 With large new nodes (`--control`) it reaches 300. Beside three large nodes, three small ones only became `late`. The module is a hand-built valid one, sent over HTTP; I found no Python model of that cost that compiles in the time I had.
 
 **Cause.** crates/node/src/compiler.rs:59 and `compile`: the limit is cut to the node's pool, and its failure has no `needed_bytes`. So coordinator/receipts.rs `failure` does not see that a larger member could do it, once a block's two holders are both small.
+
+**Fix.** Such a failure now says that more memory was needed, so the leader pauses the run and tries again, as for [a large step](3725-lost-large-nodes-fail-a-sound-simulation.md). The planner still does not know that size, so a block that stays on two small nodes stays paused.
+
+**Test.** `test_a_model_that_only_absent_nodes_could_compile_pauses_its_run`.

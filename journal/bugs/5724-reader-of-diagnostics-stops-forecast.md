@@ -1,6 +1,6 @@
 # 5724. A read-only user's diagnostics stop the forecast, 23 s at a time
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the core.
 
@@ -12,3 +12,9 @@ If she asks the same of an ordinary simulation (`--control`), she waits, and its
 
 **Cause.** crates/http/src/routes/diagnostics.rs:65-67 takes a `Readable` simulation through the owner's path for inputs. That uses the *simulation's* priority: inputs.rs:141 (`ask_for_room`), `for_upload`, `await_turn` and `decode`.
 By reading, she thus also gets the forecast's share of uploads, no pacing, and unbounded decoders (t-core-forecasts-decoders-pass-memory).
+
+**Fix.** An upload has its simulation's priority only if its sender may change that simulation.
+
+**Test.** `test_a_forecast_does_not_yield_to_a_readers_table_for_diagnostics`.
+
+**Cost.** While the forecast runs, a reader's tables are paced like other ordinary uploads, and a large one may wait for the cycle's end.

@@ -87,6 +87,18 @@ def test_a_compiler_takes_no_memory_until_the_node_has_made_room():
         assert memory.rss - memory.shared < 32 << 20
 
 
+def test_a_forecast_does_not_yield_to_a_readers_table_for_diagnostics():
+    body, path = as_arrow(pa.table(batch(2_000_000, 500))), "/v1/simulations/large/diagnostics"
+    with sized([256] * 3) as cluster:
+        large = start_endless_run(cluster, 6800, priority=1, readers=["ada"])
+        token = cluster.create_token("ada", "read")
+        refusing = [Client(node.url, token) for node in cluster.nodes]
+        for _ in range(4):
+            refusing = [it for it in refusing if it.send("POST", path, body).status == 429]
+            large.wait(large.committed + 1)
+        assert refusing
+
+
 def test_a_large_batch_is_archived_once_a_run_has_made_room(tmp_path):
     with sized([256] * 3) as cluster:
         sim = cluster.simulation("forecast", adding, zeros(500))

@@ -3,7 +3,10 @@
 import numpy as np
 
 import stratus
+from bench.costly_models import memory_to_compile
 from cluster.cases import eventually
+from cluster.test_memory import sized
+from http_api.client import Client
 
 ROWS = 150_000
 
@@ -49,3 +52,18 @@ def test_a_step_that_only_absent_nodes_could_hold_pauses_its_run_until_they_retu
             node.start()
         eventually(lambda: sim.committed == 1, 60)
         assert sim.read(1).seen[0] == ROWS
+
+
+def test_a_model_that_only_absent_nodes_could_compile_pauses_its_run():
+    def is_stopped():
+        (now,) = cluster.status()["simulations"]
+        return (now["failure"] or "memory" in str(now["waiting_for"])) and now
+
+    with sized([128] * 3 + [1024] * 2) as cluster:
+        client, path = Client(cluster.nodes[3].url, cluster.token), "/v1/simulations/costly"
+        client.ok("PUT", path, {"shape": [1, 1], "model": memory_to_compile(7000, 4000)})
+        client.ok("PUT", f"{path}/pieces/0", bytes(16))
+        for node in cluster.nodes[3:]:
+            node.kill()
+        cluster._transport.change("POST", f"{path}/run", {"until": 1})
+        assert not eventually(is_stopped, 120)["failure"]

@@ -77,6 +77,20 @@ def test_a_deleted_forecast(forecast, prometheus):
     prometheus.await_alert("StratusCyclesStopped")
 
 
+def test_a_deleted_trial_is_no_stopped_forecast(forecast, prometheus):
+    trial = forecast.fork(f"{forecast.name}:trial-1")
+    label = f'simulation="{trial.name}"'
+    eventually(lambda: prometheus.query(f"stratus:forecast_until{{{label}}}"))
+    trial.delete()
+    eventually(lambda: not prometheus.query(f"stratus:forecast_until{{{label}}}"))
+    forecast.delete()
+    eventually(lambda: not prometheus.query("stratus:forecast_until"))
+    # The rule's time has now passed for both.
+    eventually(lambda: not prometheus.query("max_over_time(stratus:forecast_until[15s])"))
+    stopped = eventually(lambda: prometheus.query('ALERTS{alertname="StratusCyclesStopped"}'))
+    assert trial.name not in str(stopped)
+
+
 def test_a_failed_forecast(forecast, prometheus):
     forecast.observe(CASE.batch(0) | {"t": np.full(400, 1e30)})
     with pytest.raises(stratus.ModelError):

@@ -108,8 +108,10 @@ fn compile(
     limits: Limits,
     over_limit: fn(String) -> Failure,
 ) -> Result<Cached, Failure> {
-    let capacity_bytes = scheduler::memory_capacity_bytes();
-    let limits = limits.within(capacity_bytes);
+    let (usual_bytes, limits) =
+        (limits.memory_bytes, limits.within(scheduler::memory_capacity_bytes()));
+    // A larger node may be able to compile what this one cannot.
+    let needed_bytes = (limits.memory_bytes < usual_bytes).then_some(limits.memory_bytes + 1);
     // The child gets its own process group, since a stopped process can cause SIGHUP for its group.
     let child =
         isolation::command(COMPILE_SUBCOMMAND).and_then(|mut it| it.process_group(0).spawn());
@@ -122,10 +124,13 @@ fn compile(
         None if compiler.0.wait().is_ok_and(isolation::was_killed) => {
             Err(failed(io::Error::other("it was killed")))?
         }
-        None => Err(over_limit(format!(
-            "the model needs more than {limits} to compile. \
-             Make its functions shorter, for example by turning repeated code into a loop"
-        )))?,
+        None => {
+            let message = format!(
+                "the model needs more than {limits} to compile. \
+                 Make its functions shorter, for example by turning repeated code into a loop"
+            );
+            Err(Failure { needed_bytes, ..over_limit(message) })?
+        }
     };
     // SAFETY: the child is this same program, and its answer is what `compile` returned.
     let compiled = unsafe { Compiled::from_native(&code) }?;
@@ -190,7 +195,8 @@ impl Compiler {
             if u64::from_le_bytes(more) <= limits.memory_bytes {
                 self.make_room(u64::from_le_bytes(more))?;
             }
-            self.send(&[0])?;
+            // The pipe is empty, so this cannot block. If the child has ended, the next read says so.
+            _ = self.0.stdin.as_ref().expect("it was piped").write_all(&[0]);
         }
         Ok(None)
     }
