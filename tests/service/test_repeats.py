@@ -3,7 +3,9 @@
 import contextlib
 import shutil
 import sqlite3
+from pathlib import Path
 from types import SimpleNamespace
+from unittest import mock
 
 import numpy as np
 import pyarrow.parquet as pq
@@ -60,13 +62,48 @@ def test_a_forecast_that_is_not_deterministic_is_repeated_alike(office):
     assert_repeats_alike(office, 4)
 
 
-def test_the_oldest_results_give_way_when_the_disk_is_short(office, monkeypatch):
-    office.run(6, forecast=PERSISTENCE)
-    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=0))
-    settings = Settings(office.name, office.inbox, 1, 1, 1, forecast=PERSISTENCE)
-    with contextlib.closing(Journal(office.journal)) as journal:
+def run_until_the_disk_is_short(office, forecast):
+    office.settings["forecast"] = forecast
+    office.run(6)
+    settings = Settings(office.name, office.inbox, 1, 1, 1, forecast=forecast)
+    with short_disk(), contextlib.closing(Journal(office.journal)) as journal:
         Forecasts(office.sim, settings, journal).prepare(Cycle(7, 7, office.date_s(7)))
+    return settings
+
+
+def short_disk():
+    return mock.patch.object(shutil, "disk_usage", lambda _: SimpleNamespace(free=0))
+
+
+def test_the_oldest_results_give_way_when_the_disk_is_short(office):
+    run_until_the_disk_is_short(office, PERSISTENCE)
     assert {it.name for it in office.inbox.glob(".stratus/forecasts/*")} == {"5", "6", "7"}
+    assert_repeats_alike(office, 6)
+
+
+def test_results_that_are_made_again_give_way_too(office):
+    settings = run_until_the_disk_is_short(office, PERSISTENCE)
+    office.lose_all_cycles()
+    with short_disk(), contextlib.closing(Journal(office.journal)) as journal:
+        for first in range(2, 5):
+            Forecasts(office.sim, settings, journal).send_again(f"forecast/{first}", first)
+    assert {it.name for it in office.inbox.glob(".stratus/forecasts/*")} == {*"34567"}
+
+
+@pytest.mark.parametrize("is_failing", [False, True])
+def test_a_result_that_gave_way_changes_no_analysis_unasked(office, is_failing):
+    np.savez(guess := office.root / "guess.npz", n=np.ones(8))
+    run_until_the_disk_is_short(office, f'cp {guess} "$STRATUS_OUTPUT"')
+    before = office.analyses()
+    np.savez(guess, n=np.full(8, 2.0))
+    office.lose_all_cycles()
+    for _ in range(2):
+        with pytest.raises(stratus.ConflictError, match=r"forecast/2 .* remove \S+$") as refusal:
+            office.run(6, **{"forecast": "false"} if is_failing else {})
+    assert (office.analyses(), office.sim.committed, [*office.sim.batches()]) == (before, 1, [])
+    Path(str(refusal.value).split()[-1]).unlink()
+    office.run(6)
+    assert (office.totals(), office.analyses("superseded")) == ([0] + [16] * 5, before[1:])
 
 
 @pytest.mark.parametrize("leave", ["ln", "ln -s", 'mkfifo "$STRATUS_OUTPUT/.log" && cp'])

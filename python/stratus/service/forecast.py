@@ -49,6 +49,8 @@ class Forecasts:
     def __init__(self, simulation: Simulation, settings: Settings, journal: Journal) -> None:
         self._simulation, self._settings, self._journal = simulation, settings, journal
         self._folder = settings.records.absolute() / "forecasts"
+        #: While this file exists, only the same cells may replace a result that was evicted.
+        self._guard = self._folder.with_name("keep-analyses")
 
     def date_of(self, cycle: Cycle) -> int | None:
         """The date of the first guess that the simulation has for a cycle, if it has one."""
@@ -65,7 +67,7 @@ class Forecasts:
         room_until = self._settings.room_until(cycle.until, self._simulation.retention)
         try:
             self._clear(cycle.first)
-            self._provide(id, cycle, room_until)
+            self._provide(self._wanted(id, cycle), cycle, room_until)
         except _OF_THE_CLUSTER:
             raise
         except Exception as error:  # Each library reports damage in its own ways.
@@ -78,15 +80,21 @@ class Forecasts:
         dates = (it.date_s for it in self._journal.forecasts(first) if it.id == id)
         cycle = replace(cycle, first=first, date_s=next(dates, cycle.date_s))
         self._simulation.run(first - 1, progress=False)
+        if not self._result(id).exists():
+            self._clear(first)
+        wanted = self._wanted(id, cycle)
+        required = wanted.hash if wanted.is_evicted and self._guard.exists() else None
         for left in reversed(range(MAX_REPEATS)):
             try:
-                return self._provide(id, cycle, None)
+                return self._provide(wanted, cycle, None, required)
             except (*_OF_THE_CLUSTER, errors.CapacityError):
                 raise
             except Exception as error:
                 if is_the_machines(error):
                     raise NotNowError(f"{id} cannot be assigned now: {error}") from error
                 self._discard(self._result(id))
+                if not left and required:
+                    raise self._refusal(id, cycle, error) from error
                 if not left:
                     self._give_up(id, cycle, error)
 
@@ -97,10 +105,17 @@ class Forecasts:
             raise errors.InvalidError(f"{id} has left no file")
         return paths[0] if len(paths) == 1 and self._settings.members is None else paths
 
-    def _provide(self, id: str, cycle: Cycle, room_until: int | None) -> None:
-        """Assigns a result made for the cycle's date from the simulation's own analysis."""
+    def _wanted(self, id: str, cycle: Cycle) -> Forecast:
+        """The record of a result made for the cycle's date from the simulation's own analysis."""
         (start,) = self._simulation._commits(cycle.first - 1, cycle.first)
-        wanted, result = Forecast(id, cycle.first, cycle.date_s, start["digest"]), self._result(id)
+        new = Forecast(id, cycle.first, cycle.date_s, start["digest"])
+        return next((it for it in self._journal.forecasts(cycle.first) if it == new), new)
+
+    def _provide(
+        self, wanted: Forecast, cycle: Cycle, room_until: int | None, required: str | None = None
+    ) -> None:
+        """Assigns a result, which must have any `required` hash."""
+        result = self._result(id := wanted.id)
         if wanted not in self._journal.forecasts(cycle.first) or not result.exists():
             durable.make_folder(self._folder)
             self._discard(result)
@@ -109,10 +124,20 @@ class Forecasts:
         simulation, path = self._simulation, f"{self._simulation._path}/assignments/{segment(id)}"
         cells = Initial.assigned(self.source(id), simulation._description, None, False)
         hash = assignment.source_of(cells, cycle.first)
+        if required not in (None, hash):
+            raise errors.InvalidError("--forecast gives other values this time")
+        self._journal.add_forecast(replace(wanted, hash=hash, is_evicted=False))
         ack = assignment.send(
             simulation._transport, path, cells, hash, cycle.first, None, False, room_until
         )
         self._journal.add_batches([ack] if ack else [])
+
+    def _refusal(self, id: str, cycle: Cycle, error: Exception) -> errors.ConflictError:
+        return errors.ConflictError(
+            f"The analyses from {cycle.date()} on would change, since {id} was deleted to make "
+            f"room, and cannot be made again: {error}. Restore the archive, or a later backup. "
+            f"Or to publish other analyses in their place, remove {self._guard}"
+        )
 
     def _give_up(self, id: str, cycle: Cycle, error: Exception) -> None:
         log.error("iteration %d goes on without a forecast: %s", cycle.first, error)
@@ -185,8 +210,18 @@ class Forecasts:
         # Results are alike in size, and there may be too many to measure.
         each = 512 * sum(it.stat().st_blocks + 1 for it in [spare[-1], *spare[-1].rglob("*")])
         room = MAX_DISK_SHARE * (shutil.disk_usage(self._folder).free + each * len(spare))
-        for folder in spare[: max(len(spare) - min(int(room / each), MAX_KEPT), 0)]:
-            self._discard(folder)
+        if evicted := spare[: max(len(spare) - min(int(room / each), MAX_KEPT), 0)]:
+            self._evict(evicted)
+
+    def _evict(self, results: list[Path]) -> None:
+        if not self._guard.exists():
+            # Its removal has given up all the results that were evicted until then.
+            self._journal.forget_evictions()
+            self._guard.touch()
+            durable.flush(self._guard.parent)
+        self._journal.evict_forecasts([ID_PREFIX + it.name for it in results])
+        for result in results:
+            self._discard(result)
 
 
 def _files_in(result: Path) -> list[Path]:

@@ -6,7 +6,7 @@ import re
 import sqlite3
 import threading
 import time
-from dataclasses import astuple, dataclass, replace
+from dataclasses import astuple, dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
@@ -51,8 +51,16 @@ insert into forecasts select 'forecast/' || cycles.first, cycles.first, cycles.d
     from cycles left join cycles as last on last.until = cycles.first - 1
     where not cycles.is_closed or 'forecast/' || cycles.first in (select id from batches);
 """
+_TO_FORMAT_3 = """
+alter table forecasts add column hash text;
+alter table forecasts add column is_evicted integer not null default 0;
+"""
 #: The script that brings a journal from each format to the next. `user_version` has its format.
-_MIGRATIONS = [_FIRST_TABLES + _TO_FORMAT_1, "alter table simulation add column origin text;"]
+_MIGRATIONS = [
+    _FIRST_TABLES + _TO_FORMAT_1,
+    "alter table simulation add column origin text;",
+    _TO_FORMAT_3,
+]
 #: Above every iteration.
 _NEVER = 1 << 62
 
@@ -100,6 +108,10 @@ class Forecast:
     date_s: int
     #: The digest of the analysis that it was made from.
     start_digest: str | None
+    #: The hash of its cells, once they have been read.
+    hash: str | None = field(default=None, compare=False)
+    #: Whether the service has deleted it to make room.
+    is_evicted: bool = field(default=False, compare=False)
 
 
 class Journal:
@@ -268,7 +280,13 @@ class Journal:
         return max((it.date_s for it in self._files("first = ?", first)), default=0)
 
     def add_forecast(self, forecast: Forecast) -> None:
-        self._run("replace into forecasts values (?, ?, ?, ?)", *astuple(forecast))
+        self._run("replace into forecasts values (?, ?, ?, ?, ?, ?)", *astuple(forecast))
+
+    def evict_forecasts(self, ids: list[str]) -> None:
+        self._run_each("update forecasts set is_evicted = 1 where id = ?", [(id,) for id in ids])
+
+    def forget_evictions(self) -> None:
+        self._run("update forecasts set is_evicted = 0 where is_evicted")
 
     def forecasts(self, first: int) -> list[Forecast]:
         """The results that were made for an iteration, oldest first."""
