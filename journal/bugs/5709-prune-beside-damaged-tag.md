@@ -1,11 +1,15 @@
-# 5709. `prune` sees that a tag's state is damaged, deletes what it could be recomputed from, and says nothing
+# 5709. `prune` deleted what a tag's damaged state could be recomputed from
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the operator's tools.
-Harm: lost data (one flipped bit, and the documented daily routine).
-Promise: P157 (prune keeps all that a tag needs), P156, P82.
-How it showed: tag commit 100, run to 400, flip one bit of states/100. `verify --newer-than` (which the docs run with 2d, while prune works at 30d) passes. `prune` succeeds. After a restore the tag cannot be read.
-Control: with no prune it is recomputed from state 50.
-Cause: `Pruner::step` (crates/archive/src/prune.rs:228-233) deletes the earlier states and batches before `copy_states` reads the state that they back. That then swallows the damage (`None => break`, line 271).
-The kept states need to be read and copied before anything ahead of them is released. A prune that is interrupted between the two also leaves one copy.
+
+**How it showed.** One bit of a tagged state was flipped. `prune` succeeded, and after a restore the tag could not be read.
+
+**Cause.** `prune` deleted the earlier states first, and then tried to copy the pinned one. It passed over the damage that it found.
+
+**Fix.** The horizon moves to a pinned state only once that has two sound copies. A damaged one is written again from the cluster. If the cluster lacks it, the horizon stays at the state before, and `prune` names the file after it has pruned all else. A step that runs out of time moves the horizon as far as it got, so the next does not read those states again.
+
+**Test.** `test_pruning_keeps_what_a_tags_damaged_state_is_recomputed_from`, `test_pruning_mends_a_tags_damaged_state_that_the_cluster_holds`.
+
+**Cost.** The manifests that the horizon passes are read twice. A simulation whose pinned state cannot be mended is not pruned beyond it, until the file is put back or the tag is removed.

@@ -1,10 +1,13 @@
-# 5710. A tag whose state is at the horizon of pruning has one copy and nothing to recompute it from
+# 5710. A tag's state at the horizon of pruning had one copy
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the operator's tools.
-Harm: lost data (one flipped bit).
-Promise: P156, P82; archive.md: a state "that `prune` has kept for a tag or `keep_every` has a second copy", and prune keeps "one further state, from which a damaged one can be recomputed".
-How it showed: default retention, tag 100, run to 250, `prune`, a full `verify`. The archive has states 100 to 250 and no second copy. Flip one bit of states/100, restore: the tag cannot be read.
-For a finished simulation that stays so for good. By the code it holds for any tag from 100 to 149, and always with `keep_every=50`. Control: run to 300, and the copy is made.
-Cause: crates/archive/src/prune.rs:232 copies only states with `iteration < before`, and verify.rs:272 uses `pruned.before - 1`. The state at the horizon is taken for a mere reserve even when a pinned commit needs it.
+
+**How it showed.** After `prune`, the oldest state was also a tag's. One flipped bit in it lost the tagged commit.
+
+**Cause.** The state at the horizon was always taken for a mere reserve, which needs no second copy.
+
+**Fix.** `prune` and `verify` ask the same function whether a pinned commit is recomputed from a state.
+
+**Test.** `test_a_tags_state_at_the_horizon_of_pruning_has_a_second_copy`.

@@ -1,4 +1,6 @@
-"""What was archived after a rescued ledger can still be restored."""
+"""What was archived after a rescued ledger or a backup can still be restored."""
+
+import shutil
 
 import pytest
 
@@ -67,3 +69,23 @@ def test_the_later_commits_are_undeleted_beside_the_rescued_history(rescued, fol
         new.archive.wait()
         new.archive.prune(0)
     assert not [*folder.glob("simulations/*")]
+
+
+def test_a_simulation_that_was_deleted_after_a_backup_keeps_its_later_commits(folder):
+    home, backup = folder.with_name("cluster"), folder.with_name("backup")
+    with local_cluster(2, dir=home) as cluster:
+        cluster.archive.set(folder)
+        Forecast(cluster)
+        cluster.archive.wait()
+    shutil.copytree(home, backup)
+    with local_cluster(2, dir=home) as cluster:
+        (forecast := Forecast(cluster)).cycles(range(2))
+        cluster.archive.wait()
+        forecast.sim.delete()
+        cluster.archive.wait()
+    shutil.rmtree(home)
+    with local_cluster(2, dir=backup.rename(home)) as cluster:
+        cluster.archive.set(folder, take_over=True)
+        assert cluster.archive.undelete("forecast", name="later") == LAST
+        forecast.check(cluster.open("later").read(), LAST)
+        assert cluster.open("forecast").committed == 0

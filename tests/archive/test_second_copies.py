@@ -9,6 +9,7 @@ import pytest
 import stratus
 from archive.forecast import CYCLE, Forecast
 from archive.test_restore import flip, local_cluster, second_copy
+from cluster.cases import eventually
 
 INPUTS = "batches/*", "assignments/*/t/c/0/0/0"
 
@@ -49,6 +50,62 @@ def test_pruning_deletes_both_copies_and_gives_a_tags_state_a_second(folder):
     with local_cluster(2) as cluster:
         cluster.archive.restore(folder)
         forecast.check(cluster.open("forecast").read("tornado"), 60)
+
+
+def tagged_forecast(cluster, folder, until):
+    """Its tag is recomputed from the state whose chunk is returned."""
+    cluster.archive.set(folder)
+    (forecast := Forecast(cluster)).cycles(range(2))
+    forecast.sim.tag("tornado", 60)
+    forecast.sim.run(until)
+    cluster.archive.wait()
+    eventually(lambda: forecast.sim.status()["oldest"] == until)
+    return forecast, next(folder.glob("*/*/states/0000000050-*/t/c/0/0/0"))
+
+
+def check_tag(folder, forecast):
+    with local_cluster(2) as cluster:
+        cluster.archive.restore(folder)
+        forecast.check(cluster.open("forecast").read("tornado"), 60)
+
+
+def test_a_tags_state_at_the_horizon_of_pruning_has_a_second_copy(folder):
+    with local_cluster(2) as cluster:
+        forecast, chunk = tagged_forecast(cluster, folder, 100)
+        cluster.archive.prune(0)
+        second_copy(chunk).unlink()
+        cluster.archive.verify()
+    assert not [*folder.glob("*/*/states/0000000000-*")]
+    flip(chunk)
+    check_tag(folder, forecast)
+
+
+def test_pruning_keeps_what_a_tags_damaged_state_is_recomputed_from(folder):
+    with local_cluster(2) as cluster:
+        forecast, chunk = tagged_forecast(cluster, folder, 200)
+        other = Forecast(cluster, "other").sim
+        cluster.archive.wait()
+        other.delete()
+        cluster.archive.wait()
+        flip(chunk)
+        with pytest.raises(stratus.InvalidError, match=f"{chunk} fails its checksum"):
+            cluster.archive.prune(0)
+        assert not cluster.archive.deleted()
+    check_tag(folder, forecast)
+
+
+def test_pruning_mends_a_tags_damaged_state_that_the_cluster_holds(folder):
+    with local_cluster(2) as cluster:
+        cluster.archive.set(folder)
+        (forecast := Forecast(cluster, keep_every=100)).sim.run(200)
+        cluster.archive.wait()
+        eventually(lambda: forecast.sim.status()["oldest"] == 200)
+        flip(next(folder.glob("*/*/states/0000000100-*/t/c/0/0/0")))
+        cluster.archive.prune(0)
+    assert not [*folder.glob("*/*/states/0000000050-*")]
+    with local_cluster(2) as cluster:
+        cluster.archive.restore(folder)
+        forecast.check(cluster.open("forecast").read(100), 100)
 
 
 def test_verify_gives_the_inputs_of_format_3_their_second_copies(tmp_path):

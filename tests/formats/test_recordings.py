@@ -131,6 +131,28 @@ def test_a_new_archive_has_the_commits_from_before_a_set_aside_of_format_9(until
         assert cluster.archive.verify().problems == []
 
 
+def test_a_commit_that_format_9_kept_beside_a_tag_can_be_tagged_and_restored(tmp_path):
+    commits = unpack(FORMAT_9, tmp_path)["before"]["set-aside"]["commits"]
+    (folder := tmp_path / "new").mkdir()
+    with contents.local_cluster(tmp_path / "cluster") as cluster:
+        for name in {it["name"] for it in cluster.simulations()} - {"set-aside"}:
+            cluster.open(name).delete()
+        (sim := cluster.open("set-aside")).run(130)
+        eventually(lambda: sim.status()["oldest"] == 100)
+        cluster.archive.set(folder)
+        cluster.archive.wait()
+        for iteration in range(9):
+            sim.tag(f"late-{iteration}", iteration)
+        sim.run(230)
+        cluster.archive.wait()
+        cluster.archive.prune(0)
+    with stratus.LocalCluster(2, threads=1) as cluster:
+        cluster.archive.restore(folder)
+        for iteration, digest, _ in commits[:9]:
+            assert cluster.open("set-aside").read(f"late-{iteration}").stratus_digest == digest
+        assert cluster.archive.verify().problems == []
+
+
 def set_a_third_aside(sim, recorded):
     digests = [digest for _, digest, _ in recorded["commits"]]
     since_format_9.set_aside(sim, 3)

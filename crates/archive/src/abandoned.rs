@@ -13,7 +13,7 @@ use stratus_protocol::ledger::{Lineage, StretchId};
 use crate::Result;
 use crate::fault::unless_damaged;
 use crate::folder::Folder;
-use crate::format::{Catalog, CatalogName, Listing};
+use crate::format::{Catalog, CatalogName, Deleted, Listing};
 use crate::store::Store;
 
 const SIMULATIONS_AT_ONCE: usize = 32;
@@ -62,11 +62,28 @@ impl Store {
         (moment, old): (CatalogName, &mut Catalog),
         known: &BTreeMap<String, Known>,
     ) -> Result<()> {
-        let each = old.simulations.iter_mut().filter_map(|(name, listing)| {
+        let mut deleted = self.deleted_since(old, known).await?;
+        let deleted = deleted.iter_mut().map(|it| (&it.name, &mut it.listing));
+        let each = old.simulations.iter_mut().chain(deleted).filter_map(|(name, listing)| {
             let own = known.get(&listing.lineage.history())?;
             Some(self.close_listing(moment, name, listing, own))
         });
         stream::iter(Vec::from_iter(each)).buffer_unordered(SIMULATIONS_AT_ONCE).try_collect().await
+    }
+
+    /// The last records of the histories that the ledger has, and that had left the catalog `old`.
+    async fn deleted_since(
+        &self,
+        old: &Catalog,
+        known: &BTreeMap<String, Known>,
+    ) -> Result<Vec<Deleted>> {
+        let mut deleted = Vec::new();
+        for record in self.last_deletions(old).await? {
+            if known.contains_key(&record.history) {
+                deleted.extend(unless_damaged(self.get_json(&record.file).await)?);
+            }
+        }
+        Ok(deleted)
     }
 
     async fn close_listing(

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use stratus_grid::Region;
 use stratus_protocol::ledger::{Ack, Definition, ParcelRef};
-use stratus_protocol::{ArchiveRequest, Error, Iteration, Request, SimId};
+use stratus_protocol::{ArchiveRequest, Error, Iteration, Ledger, Request, SimId};
 
 use crate::cells::Zarr;
 use crate::folder::Folder;
@@ -39,6 +39,17 @@ impl Source {
             Source::State(iteration) => iteration,
             Source::Assignment(ack) => ack.first_iteration - 1,
         }
+    }
+
+    /// Whether the cluster still has these cells of `sim`.
+    pub fn is_held(self, ledger: &Ledger, sim: SimId) -> std::result::Result<bool, Error> {
+        let sim = ledger.simulation(sim)?;
+        Ok(match self {
+            Source::State(iteration) => ledger.check_kept(sim, iteration).is_ok(),
+            Source::Assignment(ack) => {
+                sim.assignments.contains_key(&(ack.first_iteration, ack.sequence))
+            }
+        })
     }
 
     /// How many copies it has, if the states up to `oldest` cannot be recomputed.

@@ -10,7 +10,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use stratus_protocol::ledger::{Deletion, Lineage};
 
 use crate::catalog::stem;
-use crate::format::{CatalogName, Deleted, Listing, now_s};
+use crate::format::{Catalog, CatalogName, Deleted, Listing, now_s};
 use crate::store::Store;
 use crate::{Archiver, Result};
 
@@ -38,6 +38,17 @@ impl Store {
         Ok(names)
     }
 
+    /// The last record of each history that `catalog` neither lists nor has released.
+    pub(crate) async fn last_deletions(&self, catalog: &Catalog) -> Result<Vec<RecordName>> {
+        let names = self.deletion_records().await?.into_iter().map(|it| (it.history.clone(), it));
+        // The record of an undeleted simulation stays, since a bucket may forbid deleting it.
+        let (mut newest, listed) = (BTreeMap::from_iter(names), catalog.histories());
+        newest.retain(|it, _| {
+            !listed.contains(it.as_str()) && !Lineage::named(it).is_among(&catalog.released)
+        });
+        Ok(newest.into_values().collect())
+    }
+
     pub(crate) async fn record_deletions(&self, deletions: Vec<Deletion>, term: u64) -> Result<()> {
         for Deletion { at, name, lineage, settings } in deletions {
             let listing = Listing { lineage, is_continued: false, settings: Some(settings) };
@@ -62,13 +73,7 @@ impl Archiver {
     pub async fn deleted(&self) -> Result<Vec<Deleted>> {
         self.update_catalog().await?;
         let store = &self.store().await?;
-        let catalog = store.newest_catalog().await?;
-        let names = store.deletion_records().await?.into_iter().map(|it| (it.history.clone(), it));
-        // The record of an undeleted simulation stays, since a bucket may forbid deleting it.
-        let (mut newest, listed) = (BTreeMap::from_iter(names), catalog.histories());
-        newest.retain(|it, _| {
-            !listed.contains(it.as_str()) && !Lineage::named(it).is_among(&catalog.released)
-        });
+        let names = store.last_deletions(&store.newest_catalog().await?).await?;
         let read = |name: RecordName| async move {
             let found = store.find_dated_json::<Deleted>(&name.file).await;
             // One clock that is behind must not make it old enough to be pruned.
@@ -78,7 +83,7 @@ impl Archiver {
             };
             found.map(|it| it.map(|it| (name.moment, dated(it))))
         };
-        let records = stream::iter(newest.into_values()).map(read).buffered(RECORDS_AT_ONCE);
+        let records = stream::iter(names).map(read).buffered(RECORDS_AT_ONCE);
         let mut deleted =
             Vec::from_iter(records.try_collect::<Vec<_>>().await?.into_iter().flatten());
         deleted.sort_by(|a, b| a.0.cmp(&b.0).then(a.1.deleted_s.total_cmp(&b.1.deleted_s)));

@@ -141,6 +141,9 @@ pub(crate) struct State {
     pub file: String,
     /// The bits of the statistics that the next iteration reads, since JSON has no infinity.
     pub statistic_bits: Vec<u64>,
+    /// The archive has the inputs that follow, up to this commit, even if it began later.
+    #[serde(default)]
+    pub inputs_through: Iteration,
 }
 
 #[derive(Serialize, Deserialize)]

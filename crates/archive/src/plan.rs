@@ -49,7 +49,7 @@ impl Folder {
 
     /// The inputs that followed a tag from before the archive began are gone.
     fn can_recompute(&self, commit: Iteration, from: &State) -> bool {
-        from.iteration == commit || from.iteration >= self.lineage.start
+        commit <= from.iteration.max(from.inputs_through) || from.iteration >= self.lineage.start
     }
 
     /// The restore of commit `last` without the earlier history, from a state before `damaged`.

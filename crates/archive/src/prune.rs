@@ -13,7 +13,7 @@ use stratus_protocol::{Error, Iteration, Ledger, SimId};
 use crate::abandoned::known;
 use crate::catalog::{CATALOGS, catalog_file};
 use crate::cells::Zarr;
-use crate::fault::unless_damaged;
+use crate::copy::{Copier, Source};
 use crate::folder::Folder;
 use crate::format::{Batch, COPIES, Manifest, State, both_paths};
 use crate::store::{SIMULATIONS, Store, copies};
@@ -44,6 +44,12 @@ pub(crate) struct Unneeded {
     tables: Vec<String>,
 }
 
+/// What keeps the horizon of pruning from moving further.
+enum Obstacle {
+    Time,
+    Damage(String),
+}
+
 impl Subject {
     pub fn of(ledger: &Ledger, sim: &Simulation) -> Option<Subject> {
         let watermark =
@@ -63,10 +69,12 @@ impl Subject {
 impl Archiver {
     /// Takes a step in pruning what was archived or deleted before the time `before_s`. A step
     /// begins `from` a simulation and a stretch. Returns where the next begins, unless all is done.
+    /// It adds to `problems` the damage that has kept it from pruning something.
     pub async fn prune(
         &self,
         before_s: f64,
         mut from: (SimId, u64),
+        problems: &mut Vec<String>,
     ) -> Result<Option<(SimId, u64)>> {
         if !self.node.look(|ledger| Ok(ledger.archive.writable().is_some())).await? {
             return Err(Error::Conflict("the cluster does not write to an archive".into()).into());
@@ -87,7 +95,8 @@ impl Archiver {
                 return Ok((!is_done).then_some(from));
             };
             let (sim, pruner) = (of.sim, Pruner::new(store.clone(), of));
-            let next = pruner.step(self, before_s, if sim == from.0 { from.1 } else { 0 }).await?;
+            let stretch = if sim == from.0 { from.1 } else { 0 };
+            let next = pruner.step(self, before_s, stretch, problems).await?;
             from = next.map_or((SimId(sim.0 + 1), 0), |stretch| (sim, stretch));
         }
         Ok(Some(from))
@@ -197,14 +206,22 @@ impl Pruner {
     }
 
     /// Prunes the stretches `from` this one on. Returns the next, unless all is done.
-    async fn step(mut self, archiver: &Archiver, before_s: f64, from: u64) -> Result<Option<u64>> {
+    async fn step(
+        mut self,
+        archiver: &Archiver,
+        before_s: f64,
+        from: u64,
+        problems: &mut Vec<String>,
+    ) -> Result<Option<u64>> {
         let (sim, old) = (self.of.sim, self.of.lineage.pruned);
         // A restore would go by the newest manifest, which may lack the latest changes.
         let newest = self.folder.manifest(self.folder.lineage.stretches - 1).await?;
         self.of.promised.add(&newest.settings(), newest.iterations.end.saturating_sub(1));
-        let before = old.before.max(self.horizon(before_s).await?.unwrap_or(0));
+        let wanted = old.before.max(self.horizon(before_s).await?.unwrap_or(0));
+        let end = Instant::now() + STEP_TIME;
+        let (before, obstacle) = self.secure(archiver, wanted, end).await?;
         let (mut pruned, mut is_recorded) = (Pruned { before, ..old }, false);
-        let (mut next, end) = (None, Instant::now() + STEP_TIME);
+        let mut next = None;
         for number in from.max(old.stretches)..self.folder.lineage.stretches {
             let mut manifest = self.folder.manifest(number).await?;
             if manifest.iterations.start > before {
@@ -229,16 +246,19 @@ impl Pruner {
             for store in stores {
                 while !self.folder.store.delete_some(&store).await? {}
             }
-            let isolated = manifest.states.iter().filter(|it| it.iteration < before).collect();
-            if !self.copy_states(archiver, isolated, end).await? {
-                next = Some(number);
-                break;
-            }
             pruned.stretches += u64::from(is_past && pruned.stretches == number);
             if Instant::now() > end {
                 next = Some(number + 1);
                 break;
             }
+        }
+        match obstacle {
+            Some(Obstacle::Time) => next = Some(0),
+            Some(Obstacle::Damage(why)) => problems.push(format!(
+                "{why}. A tag or `keep_every` needs that state, so the commits from {before} on \
+                 are kept, to recompute it"
+            )),
+            None => {}
         }
         if next.is_none() {
             for kind in ["batches", COPIES] {
@@ -254,27 +274,78 @@ impl Pruner {
         Ok(next)
     }
 
-    /// Gives second copies to pinned states that can no longer be recomputed. Returns whether that
-    /// is done, and not only out of time.
-    async fn copy_states(
-        &self,
+    /// Gives second copies to the pinned states that could not be recomputed with the horizon at
+    /// `wanted`. Returns how far the horizon may move, and what has stopped it short.
+    async fn secure(
+        &mut self,
         archiver: &Archiver,
-        states: Vec<&State>,
+        wanted: Iteration,
         end: Instant,
-    ) -> Result<bool> {
-        for State { file, .. } in states {
-            let zarr =
-                Zarr::new(&self.folder.store, self.folder.path(file), &self.of.definition, None);
-            for chunk in zarr.single_chunks().await? {
-                let _memory = archiver.node.reserve(chunk.volume() * zarr.cell_bytes(), 0).await;
-                match unless_damaged(zarr.duplicate(chunk, 1).await)? {
-                    None => break,
-                    Some(()) if Instant::now() > end => return Ok(false),
-                    Some(()) => {}
+    ) -> Result<(Iteration, Option<Obstacle>)> {
+        let old = self.folder.lineage.pruned.before;
+        let mut reached = old;
+        let first = self.folder.first_manifest(|it| old < it.iterations.end).await?;
+        for number in first..self.folder.lineage.stretches {
+            let manifest = self.folder.manifest(number).await?;
+            for state in manifest.states.iter().filter(|it| (old..=wanted).contains(&it.iteration))
+            {
+                if self.is_pinned(state.iteration).await? {
+                    match self.copy_state(archiver, state, end).await {
+                        Ok(true) => {}
+                        Ok(false) => return Ok((reached, Some(Obstacle::Time))),
+                        // No earlier state is left to keep for it.
+                        Err(Fault::Damaged(_)) if state.iteration <= self.of.lineage.oldest() => {}
+                        Err(Fault::Damaged(why)) => {
+                            return Ok((reached, Some(Obstacle::Damage(why))));
+                        }
+                        Err(error) => return Err(error),
+                    }
                 }
+                reached = state.iteration;
+                if old < reached && reached < wanted && Instant::now() > end {
+                    return Ok((reached, Some(Obstacle::Time)));
+                }
+            }
+            if manifest.iterations.end > wanted {
+                break;
+            }
+        }
+        Ok((reached, None))
+    }
+
+    /// Returns whether the state has both its copies, or the time has run out first.
+    async fn copy_state(&self, archiver: &Archiver, state: &State, end: Instant) -> Result<bool> {
+        let (node, folder, sim) = (&archiver.node, &self.folder, self.of.sim);
+        let (source, definition) = (Source::State(state.iteration), &self.of.definition);
+        let zarr = Zarr::new(&folder.store, folder.path(&state.file), definition, None);
+        for chunk in zarr.single_chunks().await? {
+            let memory = node.reserve(chunk.volume() * zarr.cell_bytes(), 0).await;
+            let outcome = zarr.duplicate(chunk, 1).await;
+            drop(memory);
+            match outcome {
+                Err(Fault::Damaged(why))
+                    if node.look(move |it| source.is_held(it, sim)).await? =>
+                {
+                    tracing::warn!(why, "a damaged state is written again");
+                    Copier { node, sim, definition, folder }
+                        .write_chunk(source, &zarr, chunk)
+                        .await?;
+                    let _memory = node.reserve(chunk.volume() * zarr.cell_bytes(), 0).await;
+                    zarr.duplicate(chunk, 1).await?;
+                }
+                outcome => outcome?,
+            }
+            if Instant::now() > end {
+                return Ok(false);
             }
         }
         Ok(true)
+    }
+
+    /// Whether a pinned commit is recomputed from the archived state of this iteration.
+    pub async fn is_pinned(&mut self, state: Iteration) -> Result<bool> {
+        let Some(commit) = self.of.promised.next_pinned(state) else { return Ok(false) };
+        Ok(self.source(commit).await? == state)
     }
 
     /// The oldest state to keep. It is the one before that which the kept commits need, so that a

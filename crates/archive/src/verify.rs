@@ -9,8 +9,8 @@ use std::time::Instant;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use stratus_grid::{Digest, Region};
+use stratus_protocol::Iteration;
 use stratus_protocol::ledger::{Ack, Definition};
-use stratus_protocol::{Error, Iteration, Ledger, SimId};
 
 use crate::catalog::catalog_file;
 use crate::cells::Zarr;
@@ -118,6 +118,11 @@ impl Archiver {
         let mut pruner = Pruner::new(self.store().await?, subject);
         let folder = pruner.folder.clone();
         let copier = Copier { node: &self.node, sim, definition: &definition, folder: &folder };
+        // Unless it is pinned, the state at the horizon of pruning is itself only a reserve.
+        let horizon = folder.lineage.pruned.before;
+        let is_reserve =
+            horizon > 0 && verified.note(pruner.is_pinned(horizon).await)? != Some(true);
+        let oldest = folder.lineage.start.max(horizon - u64::from(is_reserve));
         let mut at = match from {
             Some(position) => position,
             None => {
@@ -146,7 +151,8 @@ impl Archiver {
                 }
             }
             for item in items.into_iter().skip(at.item) {
-                self.check(item, &copier, has_copies, &mut at.digest, &mut verified).await?;
+                self.check(item, &copier, (has_copies, oldest), &mut at.digest, &mut verified)
+                    .await?;
                 at.item += 1;
                 if Instant::now() > end {
                     return Ok(Verified { next: Some(at), ..verified });
@@ -226,7 +232,7 @@ impl Archiver {
         &self,
         item: Item,
         copier @ &Copier { sim, definition, folder, .. }: &Copier<'_>,
-        has_copies: bool,
+        (has_copies, oldest): (bool, Iteration),
         digest: &mut Option<Digest>,
         verified: &mut Verified,
     ) -> Result<()> {
@@ -268,8 +274,6 @@ impl Archiver {
                 let (zarr, grid, lineage) = (&zarr, definition.grid, &folder.lineage);
                 let bytes = chunk.volume() * zarr.cell_bytes();
                 let (mut outcomes, mut own) = (Vec::new(), None);
-                // The state at the horizon of pruning is itself only a reserve.
-                let oldest = lineage.start.max(lineage.pruned.before.saturating_sub(1));
                 for copy in 0..source.copies(oldest) {
                     let _memory = self.node.reserve(bytes, 0).await;
                     let cells = zarr.read_copy(chunk, copy).await;
@@ -283,7 +287,7 @@ impl Archiver {
                     zarr.duplicate(chunk, to).await
                 };
                 let from_cluster = async {
-                    match self.node.look(move |ledger| holds(ledger, sim, source)).await? {
+                    match self.node.look(move |ledger| source.is_held(ledger, sim)).await? {
                         true => copier.write_chunk(source, zarr, chunk).await.map(|()| true),
                         false => Ok(false),
                     }
@@ -299,17 +303,6 @@ impl Archiver {
         }
         Ok(())
     }
-}
-
-/// Whether the cluster still has these cells.
-fn holds(ledger: &Ledger, sim: SimId, source: Source) -> std::result::Result<bool, Error> {
-    let sim = ledger.simulation(sim)?;
-    Ok(match source {
-        Source::State(iteration) => ledger.check_kept(sim, iteration).is_ok(),
-        Source::Assignment(ack) => {
-            sim.assignments.contains_key(&(ack.first_iteration, ack.sequence))
-        }
-    })
 }
 
 /// The files that a manifest of the simulation `name` lists.

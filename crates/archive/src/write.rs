@@ -1,6 +1,7 @@
 //! Writes the parts of a stretch, and then its manifest.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -30,6 +31,8 @@ struct Snapshot {
     stretch: Stretch,
     /// Each commit whose cells are to be written, with its digest and statistics.
     states: Vec<(Iteration, Digest, Vec<f64>)>,
+    /// The commits that the cluster can recompute.
+    retained: RangeInclusive<Iteration>,
     layout: Layout,
     /// The assigned fields, by sequence.
     assignments: BTreeMap<u64, Fields>,
@@ -64,6 +67,7 @@ impl Snapshot {
             name: sim.name.clone(),
             definition: sim.definition.clone(),
             states: sim.states_of(&stretch).map(state).collect(),
+            retained: sim.oldest()..=ledger.newest_kept(sim)?,
             layout: Layout::of(sim, &stretch),
             assignments: assignments.map(|(key, it)| (key.1, it.fields.clone())).collect(),
             tags: sim.all_tags(),
@@ -140,7 +144,7 @@ impl<'a> Writer<'a> {
     }
 
     pub async fn write_manifest(&self) -> Result<()> {
-        let Snapshot { sim, definition, stretch, states, .. } = &self.of;
+        let Snapshot { sim, definition, stretch, states, retained, .. } = &self.of;
         if self.folder.lineage.stretches == 0 {
             self.write_definition().await?;
         }
@@ -151,6 +155,7 @@ impl<'a> Writer<'a> {
             iteration: *iteration,
             file: state_file(*iteration, *digest),
             statistic_bits: statistics.iter().map(|it| it.to_bits()).collect(),
+            inputs_through: *if retained.contains(iteration) { retained.end() } else { iteration },
         };
         let manifest = Manifest {
             written_s: now_s(),

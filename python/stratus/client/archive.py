@@ -161,17 +161,21 @@ class Archive:
         requests = ({"simulation": name, "since_s": since_s} for name in names)
         all_steps = bounded_map(partial(self._steps, "verify"), requests, THREADS)
         steps = [step for each in all_steps for step in each]
-        problems = dict.fromkeys(problem for step in steps for problem in step["problems"])
-        return Verification(sum(step["checked"] for step in steps), list(problems))
+        return Verification(sum(step["checked"] for step in steps), _problems(steps))
 
     def prune(self, older_than_s: float) -> None:
         """Gives up the commits that were archived, and the simulations deleted, so long ago.
 
         The commits of tags, `keep_every` and the retention stay, and so does all the history.
+
+        Raises:
+            InvalidError: A damaged state has kept it from pruning a simulation.
         """
         if not older_than_s >= 0:
             raise errors.InvalidError(f"An age cannot be {older_than_s} s.")
-        self._steps("prune", {"before_s": time.time() - older_than_s})
+        steps = self._steps("prune", {"before_s": time.time() - older_than_s})
+        if problems := _problems(steps):
+            raise errors.InvalidError("\n".join([*problems, "All else has been pruned."]))
 
     def _progress(self) -> dict[str, dict[str, Any]]:
         return {sim["name"]: sim for sim in self.status()["simulations"]}
@@ -231,6 +235,10 @@ def recall(
                 return f"/v1/simulations/~{copy['id']}", str(copy["iteration"])
     except (errors.NotFoundError, errors.ExpiredError):
         raise expired from None
+
+
+def _problems(steps: list[dict[str, Any]]) -> list[str]:
+    return list(dict.fromkeys(problem for step in steps for problem in step["problems"]))
 
 
 def _absolute(location: StrPath) -> str:

@@ -252,7 +252,9 @@ pub(super) async fn prune(
     JsonBody(Pruning { before_s, from }): JsonBody<Pruning>,
 ) -> HttpResult {
     check_still_allowed(&server, &caller).await?;
-    brief(json!({"next": server.archiver.prune(before_s, from.unwrap_or_default()).await?}))
+    let mut problems = Vec::new();
+    let next = server.archiver.prune(before_s, from.unwrap_or_default(), &mut problems).await?;
+    brief(json!({"next": next, "problems": problems}))
 }
 
 pub(super) async fn verify(

@@ -272,6 +272,7 @@ impl Simulation {
         watermark: &Watermark,
         state_every: Iteration,
         id @ (_, begun_at): StretchId,
+        format: Format,
     ) -> Stretch {
         let (first, start) = (watermark.commits_end, watermark.lineage.start);
         let last_sequence = self.exclusions.skip(watermark.sequences_end) + MAX_STRETCH_BATCHES;
@@ -288,7 +289,10 @@ impl Simulation {
         let commits = first..(first..end).find(|k| !is_covered(k)).unwrap_or(end);
         // A predecessor's last commit may be pinned in its successor.
         let handed_over = self.committed.filter(|_| self.succession.is_superseded);
-        let anchors = self.anchors.iter().filter(|&&k| k == start || k % state_every == 0);
+        // A predecessor that a tag has kept may hold commits from before the start, to be tagged.
+        let base = if format >= Format::V10 { start.min(self.oldest()) } else { start };
+        let is_first = |k| k == base || k == start;
+        let anchors = self.anchors.iter().filter(|&&k| is_first(k) || k % state_every == 0);
         let states =
             anchors.copied().chain(self.pinned().chain(handed_over).filter(|&k| k < start));
         let states = BTreeSet::from_iter(states.filter(|k| commits.contains(k)));
@@ -554,8 +558,8 @@ impl Ledger {
         else {
             return Ok(());
         };
-        let stretch =
-            sim.next_stretch(watermark, config.state_every, (self.author(id).epoch, index));
+        let stretch_id = (self.author(id).epoch, index);
+        let stretch = sim.next_stretch(watermark, config.state_every, stretch_id, self.format());
         let watermark = self.simulation_mut(id)?.watermark.as_mut().expect("it was just found");
         (watermark.pending, watermark.has_changed) = (Some(stretch), false);
         self.list_author(id)

@@ -159,6 +159,18 @@ impl Ledger {
         })
     }
 
+    /// The commit up to which `sim` and its successors keep every one from its oldest on.
+    pub fn newest_kept(&self, sim: &Simulation) -> Option<Iteration> {
+        let all = chain(self.newest_of(sim.id).ok()?);
+        let later = all.iter().filter(|&&id| id > sim.id).map(|id| &self.simulations[id]);
+        later.fold(
+            sim.committed,
+            |newest, it| {
+                if Some(it.oldest()) == newest { it.committed } else { newest }
+            },
+        )
+    }
+
     /// Whichever of `sim` and its predecessors committed the iteration that is to be diagnosed.
     pub fn diagnoser<'a>(
         &'a self,
