@@ -25,7 +25,7 @@ import stratus
 from cluster.cases import eventually
 from power_cut import folders
 from stratus.client import batches
-from stratus.service import Settings, metrics, reading, serve, site
+from stratus.service import Settings, metrics, reading, serve, site, trials
 from stratus.service.journal import Cycle, Journal
 
 PERIOD_S = 3600
@@ -80,6 +80,8 @@ class Office:
         self.start_s = int(time.time() // PERIOD_S + 1) * PERIOD_S
         self.settings = {"backlog": "each", "is_renamed": True, "settle_s": 0} | settings
         self.sim = self._create()
+        #: How many times its size a trial on the service's machine needs in memory.
+        self.memory_factor = trials.MEMORY_FACTOR
         (self.inbox / ".stratus").mkdir()
         self.journal = self.inbox / ".stratus/journal.sqlite"
         with contextlib.closing(Journal(self.journal)) as journal:
@@ -120,7 +122,8 @@ class Office:
         (outcome := self.root / "outcome").unlink(missing_ok=True)
         life = Settings(self.name, self.inbox, **given), self.date_s(hour), fault, outcome
         more_state = {field: it for field, it in self.model.state.items() if field != "n"}
-        process = _processes.Process(target=_live, args=(self.where, self.token, more_state, *life))
+        machine = self.where, self.token, more_state, self.memory_factor
+        process = _processes.Process(target=_live, args=(*machine, *life))
         process.start()
         try:
             yield process
@@ -159,7 +162,7 @@ class Office:
         return self.cluster.simulation(self.name, self.model, initial, progress=False)
 
 
-def _live(where, token, more_state, settings, now_s, fault, outcome):
+def _live(where, token, more_state, memory_factor, settings, now_s, fault, outcome):
     def end(result):
         with lock:
             outcome.write_bytes(pickle.dumps((result, tree and tree.image())))
@@ -182,7 +185,7 @@ def _live(where, token, more_state, settings, now_s, fault, outcome):
     site.Readers = lambda: SimpleNamespace(
         read=reading.Order.table, close=int, wait_until_ready=int
     )
-    stratus.service.cycles.RETRY_S = 0.01
+    stratus.service.cycles.RETRY_S, trials.MEMORY_FACTOR = 0.01, memory_factor
     if fault and fault.kind == "cut":
         tree = folders.FlushedTree(outcome.with_name("disk"))
         for path in settings.folder.glob("*.parquet"):

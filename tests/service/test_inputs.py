@@ -2,12 +2,14 @@
 
 import os
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
 import xarray as xr
 
 import stratus
+from cluster.cases import eventually
 from service.office import MAX_ROWS, PERSISTENCE, Office, summing
 from stratus.service.failures import Inquiry
 from stratus.service.settings import Settings
@@ -203,6 +205,22 @@ def test_a_file_whose_sum_overflows_is_found_among_good_ones(office, trials):
         office.deliver(f"{name}.parquet", values, 2)
     office.run(2, forecast=PERSISTENCE)
     assert office.totals() == [0, MAX_ROWS + 3]
+
+
+def test_a_failure_that_can_be_tried_nowhere_waits_for_room(cluster, office):
+    cluster.set_limits(office.name, simulations=1)
+    office.memory_factor = 2**60
+    for hour, value in enumerate([1e30, 1e30, 2], 1):
+        office.deliver(f"{hour}.parquet", [value], hour)
+    (log := office.root / "log").touch()
+    with ThreadPoolExecutor() as pool:
+        running = pool.submit(office.run, 3)
+        try:
+            eventually(lambda: "sim.set_aside(['2.parquet'])" in log.read_text())
+        finally:
+            cluster.set_limits(office.name, simulations=2)
+        running.result()
+    assert office.totals() == [0, 0, 2]
 
 
 def test_bad_files_are_set_aside_in_one_cycle_after_another(office, trials):

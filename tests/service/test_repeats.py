@@ -3,6 +3,7 @@
 import contextlib
 import shutil
 import sqlite3
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from types import SimpleNamespace
 from unittest import mock
@@ -12,7 +13,9 @@ import pyarrow.parquet as pq
 import pytest
 
 import stratus
+from cluster.cases import eventually
 from service.office import MAX_ROWS, PERSISTENCE, Fault, Office
+from service.running import ITERATIONS, Service
 from stratus.service import Settings
 from stratus.service.forecast import Forecasts
 from stratus.service.journal import Cycle, Journal
@@ -250,6 +253,35 @@ def test_another_simulation_with_the_same_identity_is_refused(office, is_just_up
         with pytest.raises(stratus.ConflictError, match="is not the simulation"):
             office.run(3)
     assert office.totals() == [1, 1]
+
+
+def test_cycles_that_were_repeated_by_hand_without_a_file_are_published_again(office):
+    office.deliver("bad.parquet", [1000], 2)
+    office.deliver("good.parquet", [1], 4)
+    office.run(4)
+    office.lose_all_cycles()
+    (office.inbox / "taken/bad.parquet").unlink()
+    office.sim.run(3)
+    office.run(4)
+    assert (office.totals(), office.inputs()) == ([0, 0, 0, 1], [[], [], [], ["good.parquet"]])
+
+
+def test_the_service_waits_while_its_simulation_is_undeleted(bucket, gateway, tmp_path):
+    with stratus.LocalCluster(2, threads=1) as cluster, ThreadPoolExecutor() as pool:
+        cluster.archive.set(bucket)
+        service = Service(cluster, tmp_path, "forecast", "--every", "1s")
+        service.run("--until", ITERATIONS)
+        cluster.archive.wait()
+        cluster.open("forecast").delete()
+        is_loading, may_load = gateway.hold(lambda call: call.is_a("GET", "/states/"))
+        pool.submit(cluster.archive.undelete, "forecast")
+        assert is_loading.wait(120)
+        service.command += ["--until", str(2 * ITERATIONS)]
+        with service:
+            eventually(lambda: "trying again" in service.log.read_text() or service.process.poll())
+            may_load.set()
+            assert service.process.wait() == 0, service.log.read_text()
+    assert len(service.analyses()) == 2
 
 
 def test_repeated_cycles_wait_for_a_slow_publisher(office):

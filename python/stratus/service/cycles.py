@@ -126,8 +126,10 @@ def _open(cluster: Cluster, define: Define, settings: Settings, journal: Journal
             f"{settings.folder} has fed {known[0]}, so give `--name {known[0]}`. "
             f"Or to begin again with {settings.name}, remove {settings.records}."
         )
-    if known[1] == cluster.open(settings.name).identity:
-        simulation = define(cluster, False)._fenced()
-        if recognition.has_history(simulation, journal):
-            return simulation
-    raise recognition.refusal(settings)
+    if known[1] != (found := cluster.open(settings.name)).identity:
+        raise recognition.refusal(settings)
+    if found.status()["status"] == "restoring":
+        raise NotNowError(f"{settings.name} is being restored")
+    simulation = define(cluster, False)._fenced()
+    recognition.check_history(simulation, journal, settings)
+    return simulation

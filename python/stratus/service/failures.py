@@ -51,6 +51,7 @@ class Inquiry:
         """The input to set aside, or `None` if the failure does not repeat.
 
         Raises `ModelError` if it repeats, but no input that can be set aside is its cause.
+        Raises `CapacityError` if only a trial could tell, and none fits.
         """
         assignments, files = self._assignments, self._files
         decided = self._journal.set_aside_from(self._failed)
@@ -66,7 +67,8 @@ class Inquiry:
         began = named[0].first_iteration
         first = min(it.sequence for it in self._acks if it.first_iteration == began)
         if any(it.is_set_aside for it in self._simulation.batches(max(first - 1, 0), first)):
-            raise self._stop(named, "So did the file before it, and a fork to try it does not fit.")
+            why = "So did the file before it. Make room for a fork, in which to try it."
+            raise errors.CapacityError(str(self._stop(named, why)))
         return named
 
     def _culprit_by_trials(self, named: Input | None) -> Input | None:

@@ -5,9 +5,12 @@ Its identity is not enough, since the simulations of storage format 9 share thei
 
 from stratus.client.simulation import Simulation
 from stratus.errors import ConflictError
-from stratus.service.journal import Journal
+from stratus.service.journal import Cycle, Journal
 from stratus.service.publishing import described
 from stratus.service.settings import Settings
+
+#: How the identities of storage format 9 end.
+SHARED_ENDING = "-" + "0" * 16
 
 
 def refusal(settings: Settings) -> ConflictError:
@@ -18,15 +21,29 @@ def refusal(settings: Settings) -> ConflictError:
     )
 
 
-def has_history(simulation: Simulation, journal: Journal) -> bool:
-    """Whether the simulation began as the journal's did, and has its newest published analysis."""
+def check_history(simulation: Simulation, journal: Journal, settings: Settings) -> None:
+    """Refuses another simulation. Has the cycles that someone has repeated published again."""
     if journal.origin() not in (None, _origin(simulation)):
-        return False
-    cycle = journal.last_through(simulation.committed)
-    if not cycle or cycle in journal.due_through(cycle.until):
-        return True
-    commits = simulation.history(cycle.until, cycle.until + 1).commits
-    return journal.published(cycle)[0] in (None, *(commit.digest for commit in commits))
+        raise refusal(settings)
+    status = simulation.status()
+    if changed := _first_changed(simulation, journal, status["committed"]):
+        is_sure = status["rewind_count"] or not simulation.identity.endswith(SHARED_ENDING)
+        if not (journal.origin() and is_sure):
+            raise refusal(settings)
+        journal.rewind(changed.first - 1, status["batch_count"])
+
+
+def _first_changed(simulation: Simulation, journal: Journal, commit: int) -> Cycle | None:
+    """The cycle from which the published analyses up to `commit` are not the simulation's."""
+    changed, due = None, {*journal.due_through(commit)}
+    while cycle := journal.last_through(commit):
+        commit = cycle.first - 1
+        if cycle not in due and (digest := journal.published(cycle)[0]):
+            commits = simulation.history(cycle.until, cycle.until + 1).commits
+            if any(it.digest == digest for it in commits):
+                break
+            changed = cycle
+    return changed
 
 
 def learn_origin(simulation: Simulation, commit: int, journal: Journal, settings: Settings) -> None:

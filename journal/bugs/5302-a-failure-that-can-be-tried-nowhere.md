@@ -1,0 +1,20 @@
+# 5302. A failure that can be tried nowhere holds up the cycles
+
+Status: open
+
+**Who found it.** A review of the fix [4405](4405-no-fork-fitted-and-cycles-stopped.md).
+
+**How it showed.** No fork fitted, and the state was beyond the service's memory. After bad files in two cycles in a row the service exited. After a failure that named no file, it waited.
+
+**Cause.** Only a trial tells a bad file from a spoilt state or from its good neighbours, and a trial needs room for an iteration somewhere.
+
+**Fix.** In part. The service now waits in both cases, says what to do, and goes on by itself once there is room (P58). The wait stays open. These were considered, and not built:
+
+| option | why not |
+|---|---|
+| Set files aside until the iteration passes | `set_aside` cannot be undone, so good files would be lost |
+| Exempt trials from quotas | It breaks P61, and full disks have no room to give |
+| Run `reference` on tiles | It has no notion of a part of a grid, and statistics, stages and random numbers depend on the whole |
+| Lend the failed run's reserved room to its fork | It needs a new kind of reservation in the ledger. This is the one to try next |
+
+**Test.** `test_a_failure_that_can_be_tried_nowhere_waits_for_room`. `test_cycles_go_on_although_a_trial_fits_nowhere` is expected to fail.
