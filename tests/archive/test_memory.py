@@ -30,3 +30,15 @@ def test_small_nodes_archive_many_large_states_at_once_within_their_memory(folde
         cluster.archive.set(folder)
         cluster.archive.wait()
         assert max(map(peak_rss_mib, cluster.nodes)) <= 128
+
+
+def test_small_nodes_verify_any_simulation_while_a_forecast_runs(folder):
+    values = np.zeros((1550, 1550))
+    with sized([128] * 3) as cluster:
+        cluster.archive.set(folder)
+        counted(cluster, 1_000_000)
+        forecast = cluster.simulation("forecast", counting, {"t": values}, priority=1, retention=0)
+        cluster.archive.wait()
+        forecast.run(10**6, wait=False)
+        forecast.wait(50)
+        assert not cluster.archive.verify().problems

@@ -116,13 +116,14 @@ impl Node {
         Ok(self.reserve_at(priority, bytes, cache_bytes).await)
     }
 
-    /// Waits for the memory to fetch, rearrange and encode `bytes`, and to keep `cache_bytes`.
-    pub async fn reserve(&self, bytes: usize, cache_bytes: u64) -> Reservation {
-        self.reserve_at(0, bytes, cache_bytes).await
+    /// Reserves memory for a step of verifying or pruning. Every run makes room, since the step's
+    /// request must be answered however long a forecast runs.
+    pub async fn reserve(&self, bytes: usize) -> Reservation {
+        self.reserve_at(i32::MAX, bytes, 0).await
     }
 
-    /// The same for a simulation of this `priority`. Runs of up to that make room, so a busy node
-    /// still archives.
+    /// Waits for the memory to fetch, rearrange and encode `bytes`, and to keep `cache_bytes`. Runs
+    /// of up to this `priority` make room, so a busy node still archives.
     async fn reserve_at(&self, priority: i32, bytes: usize, cache_bytes: u64) -> Reservation {
         let mut memory = self.0.memory().reservation(MemoryUse::Archive);
         while !memory.try_borrow(3 * bytes as u64 + cache_bytes, priority) {

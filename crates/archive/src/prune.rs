@@ -319,7 +319,7 @@ impl Pruner {
         let (source, definition) = (Source::State(state.iteration), &self.of.definition);
         let zarr = Zarr::new(&folder.store, folder.path(&state.file), definition, None);
         for chunk in zarr.single_chunks().await? {
-            let memory = node.reserve(chunk.volume() * zarr.cell_bytes(), 0).await;
+            let memory = node.reserve(chunk.volume() * zarr.cell_bytes()).await;
             let outcome = zarr.duplicate(chunk, 1).await;
             drop(memory);
             match outcome {
@@ -330,7 +330,7 @@ impl Pruner {
                     Copier { node, sim, definition, folder }
                         .write_chunk(source, &zarr, chunk)
                         .await?;
-                    let _memory = node.reserve(chunk.volume() * zarr.cell_bytes(), 0).await;
+                    let _memory = node.reserve(chunk.volume() * zarr.cell_bytes()).await;
                     zarr.duplicate(chunk, 1).await?;
                 }
                 outcome => outcome?,

@@ -243,12 +243,12 @@ impl Archiver {
                 let bytes = table::packed_bytes(&definition.model.observation, &ack);
                 let (paths, mut outcomes) = (&both_paths(&file), Vec::new());
                 for path in paths.clone() {
-                    let _memory = self.node.reserve(bytes, 0).await;
+                    let _memory = self.node.reserve(bytes).await;
                     outcomes
                         .push(table::read(store, path, definition.clone(), ack).await.map(drop));
                 }
                 let from_other = |to: usize| async move {
-                    let _memory = self.node.reserve(bytes, 0).await;
+                    let _memory = self.node.reserve(bytes).await;
                     store.duplicate(&paths[1 - to], &paths[to]).await
                 };
                 let from_cluster = async {
@@ -275,7 +275,7 @@ impl Archiver {
                 let bytes = chunk.volume() * zarr.cell_bytes();
                 let (mut outcomes, mut own) = (Vec::new(), None);
                 for copy in 0..source.copies(oldest) {
-                    let _memory = self.node.reserve(bytes, 0).await;
+                    let _memory = self.node.reserve(bytes).await;
                     let cells = zarr.read_copy(chunk, copy).await;
                     let outcome = offload(move || Ok(Digest::of(&grid, &cells?))).await;
                     own = own.or(outcome.clone().ok());
@@ -283,7 +283,7 @@ impl Archiver {
                 }
                 *digest = digest.zip(own).map(|(sum, own)| sum + own);
                 let from_other = |to| async move {
-                    let _memory = self.node.reserve(bytes, 0).await;
+                    let _memory = self.node.reserve(bytes).await;
                     zarr.duplicate(chunk, to).await
                 };
                 let from_cluster = async {
