@@ -6,9 +6,11 @@ fixes the operations and the rate of faults, but not the order of the nodes' req
 
 import contextlib
 import copy
+import itertools
 import os
 import random
 import shutil
+import signal
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
@@ -18,11 +20,16 @@ import stratus
 from archive.forecast import Forecast, rows
 from archive.gateway import error
 from archive.test_restore import local_cluster
+from cluster.cases import eventually
+from cluster.test_rescue import ask, rescue
 
 SHAPE = (1, 2, 2)
 #: How often each operation is drawn.
 WEIGHTS = {"run": 6, "tag": 3, "untag": 1, "prune": 4, "create": 1, "delete": 2, "undelete": 3}
 WEIGHTS |= {"restart": 1, "restore": 2, "go_back": 1}
+#: Coincidences that chance alone seldom brings.
+MISHAPS = {"recall_beside_a_refusal": 1, "restart_before_a_manifest": 1}
+MISHAPS |= {"restore_after_trials": 1, "branch": 1, "rescue": 1}
 
 
 @dataclass
@@ -72,7 +79,8 @@ def persistently(function, *arguments, **options):
 
 
 class History:
-    def __init__(self, seed, location, home):
+    def __init__(self, seed, gateway, location, home):
+        self.gateway, self.until_copied = gateway, contextlib.ExitStack()
         self.random, self.location, self.home = random.Random(seed), location, home
         self.living, self.deleted, self.count = [], [], 0
         self.cluster = local_cluster(2, dir=home)
@@ -95,7 +103,7 @@ class History:
             node.kill()
         self.cluster.close()
         change()
-        self.cluster = local_cluster(2, dir=self.home)
+        self.cluster = local_cluster(None if self.home.exists() else 2, dir=self.home)
 
     def create(self):
         options = {"retention": self.random.choice([0, 0, 120, None])}
@@ -178,39 +186,133 @@ class History:
             self._start_again(lambda: shutil.rmtree(self.home))
             persistently(self.cluster.archive.restore, self.location)
 
-    def check(self, checker, files, folder):
-        """Restores the store's files as they are now, and reads the commits most at risk."""
-        reported = {it["name"]: it["archived"] for it in self.cluster.simulations()}
-        for name, contents in files().items():
-            (folder / name).parent.mkdir(parents=True, exist_ok=True)
-            (folder / name).write_bytes(contents)
-        restored = checker.archive.restore(folder, read_only=True)
-        for it in (it for it in self.living if reported[it.name] is not None):
-            last, sim = restored[it.name], checker.open(it.name)
-            assert (last >= reported[it.name], sim.identity) == (True, it.identity)
-            oldest = 0 if it.retention is None else max(0, last - it.retention)
-            multiples = range(0, last, it.keep_every) if it.keep_every else []
-            for k in {last, oldest, *multiples[-2:], *sim.status()["tags"].values()}:
-                assert sim.read(k).stratus_digest == it.digests[k]
-        # The copy may have been made in the middle of a manifest.
-        assert not [it for it in checker.archive.verify().problems if "/history/" not in it]
-        for name in (name for name, last in restored.items() if last is not None):
-            checker.open(name).delete()
-        checker.archive.unset()
-        shutil.rmtree(folder)
+    def rescue(self):
+        """Two machines of three are lost, and the third lacks nothing."""
+        if len((cluster := self.cluster).nodes) < 3:
+            cluster.add_node()
+        survivor, *lost = cluster.nodes
+        eventually(lambda: [it["voter"] for it in cluster.status()["nodes"]].count(True) == 3)
+        eventually(lambda: ask(cluster, survivor, "GET", "/v1/status")["lacking_copies"] == 0)
+        for node in lost:
+            node.signal(signal.SIGKILL)
+        for node in lost:
+            node.wipe()
+        rescue(cluster)
+        for node in lost:
+            node.start()
+        cluster.wait()
+
+    @contextlib.contextmanager
+    def _refusing(self, is_refused):
+        refused, rule = [], self.gateway.rule
+        self.gateway.rule = lambda it: (
+            (refused.append(it) or error(403)) if is_refused(it) else rule(it)
+        )
+        yield refused
+        self.gateway.rule = rule
+
+    def recall_beside_a_refusal(self):
+        self.run()
+        self.cluster.archive.wait()
+        it, sim = self._pick()
+        oldest = sim.status()["oldest"]
+        for number, commit in enumerate(range(max(oldest - 4, 0), oldest)):
+            # A commit may have been pruned, but a refusal must not make it look so.
+            digest = self._digest(sim, commit, number)
+            assert digest == it.digests[commit] or digest is self._digest(sim, commit, None) is None
+
+    def _digest(self, sim, commit, refused):
+        numbers = itertools.count()
+        refusing = self._refusing(
+            lambda it: it.is_a("GET", "/history/") and next(numbers) == refused
+        )
+        with refusing, contextlib.suppress(stratus.ExpiredError):
+            return persistently(sim.read, commit).stratus_digest
+        return None
+
+    def restart_before_a_manifest(self):
+        """The restarted cluster can write only its first catalog."""
+        self.cluster.archive.wait()
+        it, sim = self._pick()
+        with self._refusing(lambda it: it.is_a("PUT", "/history/")) as refused:
+            it.digests.append(sim.run(len(it.digests)).stratus_digest)
+            eventually(lambda: refused)
+            old = self._newest_term()
+            self._start_again()
+            eventually(lambda: self._newest_term() > old)
+        refusing = self._refusing(lambda it: it.is_a("PUT", "/catalogs/"))
+        refused = self.until_copied.enter_context(refusing)
+        eventually(lambda: refused or self.cluster.archive.status()["is_current"])
+
+    def _newest_term(self):
+        files = self.gateway.files(self.location)
+        return max(it.partition("-")[0] for it in files if it.startswith("catalogs/"))
+
+    def restore_after_trials(self):
+        """Simulations that the new cluster had have the ids of the restored ones."""
+        self.cluster.archive.wait()
+        self._start_again(lambda: shutil.rmtree(self.home))
+        trials = [Forecast(self.cluster, self._name("trial"), SHAPE).sim for _ in range(2)]
+        for trial in trials:
+            trial.delete()
+        persistently(self.cluster.archive.restore, self.location)
+        for trial in trials:
+            with pytest.raises((stratus.NotFoundError, stratus.ExpiredError)):
+                trial.status()
+
+    def branch(self):
+        """Goes back to a backup, and undeletes the later history of the simulation that had run."""
+        later = self.living
+        self.go_back()
+        for it, kept in zip(later, list(self.living), strict=True):
+            if it.digests != kept.digests:
+                it.name = self._name("branch")
+                last = persistently(self.cluster.archive.undelete, kept.name, name=it.name)
+                assert last == len(it.digests) - 1
+                it.identity = self.cluster.open(it.name).identity
+                self.living.append(it)
+
+    def moment(self):
+        """What has been reported as archived, the store's files just after, and what they hold."""
+        with self.until_copied:
+            reported = {it["name"]: it["archived"] for it in self.cluster.simulations()}
+            return reported, self.gateway.files(self.location), copy.deepcopy(self.living)
 
 
-def play(seed, steps, bucket, gateway, folder, kind=History, weights=WEIGHTS):
-    history = kind(seed, bucket, folder / "cluster")
+def check(checker, folder, reported, files, living):
+    """Restores a copy of the store, and reads the commits most at risk."""
+    for name, contents in files.items():
+        (folder / name).parent.mkdir(parents=True, exist_ok=True)
+        (folder / name).write_bytes(contents)
+    restored = checker.archive.restore(folder, read_only=True)
+    for it in (it for it in living if reported[it.name] is not None):
+        last, sim = restored[it.name], checker.open(it.name)
+        assert (last >= reported[it.name], sim.identity) == (True, it.identity)
+        oldest = 0 if it.retention is None else max(0, last - it.retention)
+        multiples = range(0, last, it.keep_every) if it.keep_every else []
+        for k in {last, oldest, *multiples[-2:], *sim.status()["tags"].values()}:
+            assert sim.read(k).stratus_digest == it.digests[k]
+    # The copy may have been made in the middle of a manifest.
+    assert not [it for it in checker.archive.verify().problems if "/history/" not in it]
+    for name in (name for name, last in restored.items() if last is not None):
+        checker.open(name).delete()
+    checker.archive.unset()
+    shutil.rmtree(folder)
+
+
+def play(seed, steps, weights, bucket, gateway, folder):
+    history, checks = History(seed, gateway, bucket, folder / "cluster"), []
     try:
         history.cluster.archive.wait()
         gateway.rule = faults = Faults(gateway, seed)
-        with local_cluster(2) as checker:
+        with local_cluster(2) as checker, ThreadPoolExecutor(1) as pool:
             for step in history.random.choices(list(weights), weights.values(), k=steps):
-                print(step)
+                print(number := len(checks), step)
                 getattr(history, step)()
                 faults.deliver_one_late_write()
-                history.check(checker, lambda: gateway.files(bucket), folder / "copy")
+                checks.append(pool.submit(check, checker, folder / str(number), *history.moment()))
+            for it in checks:
+                it.result()
         gateway.rule = None
         history.cluster.archive.wait()
         assert not history.cluster.archive.verify().problems
@@ -219,10 +321,10 @@ def play(seed, steps, bucket, gateway, folder, kind=History, weights=WEIGHTS):
 
 
 def test_a_short_history(bucket, gateway, tmp_path):
-    play(0, 8, bucket, gateway, tmp_path)
+    play(0, 8, WEIGHTS, bucket, gateway, tmp_path)
 
 
 @pytest.mark.soak
 @pytest.mark.parametrize("seed", range(*map(int, os.environ.get("ARCHIVE_SEEDS", "1 5").split())))
 def test_a_long_history(seed, bucket, gateway, tmp_path):
-    play(seed, 20, bucket, gateway, tmp_path)
+    play(seed, 20, WEIGHTS | MISHAPS, bucket, gateway, tmp_path)
