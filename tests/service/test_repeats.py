@@ -75,7 +75,7 @@ def run_until_the_disk_is_short(office, forecast):
 
 
 def short_disk():
-    return mock.patch.object(shutil, "disk_usage", lambda _: SimpleNamespace(free=0))
+    return mock.patch.object(shutil, "disk_usage", return_value=SimpleNamespace(free=0))
 
 
 def test_the_oldest_results_give_way_when_the_disk_is_short(office):
