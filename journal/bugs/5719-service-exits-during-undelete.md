@@ -1,11 +1,13 @@
-# 5719. `stratus cycle` exits while `undelete` brings its forecast back, and asks for `--initial`
+# 5719. The service exited while `undelete` brought its forecast back
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the operator's tools.
-Harm: crash or hang (cycles stop until a restart, which systemd's unit does). Also in 1fa55793.
-Promise: P162, P172; cycling-service.md: "It waits for a cluster that is unreachable or is being restored".
-How it showed: first with no pause, in a random run on a tiny grid. Delete the forecast; the service waits ("trying again"). Run `archive undelete`. The service exits with 1:
-"forecast has no initial state yet. Give `initial=`, or --initial." That happens whenever one of its tries (one a second) meets the loading of the state, so always for a large one. The script pauses the service to line that up.
-Control: its next try comes after the undelete. A try during the later replay is fine too.
-Cause: `_open` (python/stratus/service/cycles.py, `define(cluster, False)`) goes on with a simulation whose status is `restoring` and whose `committed` is None. client/cluster.py:202 raises InvalidError, which is not in `PASSING`.
+
+**How it showed.** The service waited for a deleted forecast. While `undelete` loaded the state, it exited and asked for `--initial`.
+
+**Cause.** It took a simulation that was being restored for one whose first guess had never been sent.
+
+**Fix.** It waits until the restore has ended.
+
+**Test.** `test_the_service_waits_while_its_simulation_is_undeleted`.

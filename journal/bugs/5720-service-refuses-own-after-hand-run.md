@@ -1,10 +1,15 @@
-# 5720. After a file is taken back, one run by hand makes the service disown its simulation for good
+# 5720. The service refused its own simulation after a run by hand
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the operator's tools.
-Harm: other (minor; all cycles stop, with a false reason. Its advice, to remove `.stratus`, would drop the later files). Also in 1fa55793.
-Promise: P172 (after a restore the service repeats the lost cycles, and publishes again those that differ).
-How it showed: stop the service, remove a bad file from `taken/`, `restore --at` the commit before it, and `sim.run` that one cycle by hand to look at it. The service exits:
-"This cluster's forecast is not the simulation that ... has fed". Control: with no run by hand it goes on. Elsewhere it copes with runs by hand.
-Cause: `has_history` (python/stratus/service/recognition.py:25-29) requires the published digest at the newest commit, although identity and origin match and `rewind_count` has risen. `journal.rewind` comes only later.
+
+**How it showed.** A file was taken back with `restore --at`, and the operator ran its cycle by hand. The service then said that this was another simulation.
+
+**Cause.** It required the published digest at the newest commit. Only the shared identities of storage format 9 need that check.
+
+**Fix.** The identity and the origin decide, unless the identity is such a one and no commit was ever chosen in a restore. Every cycle back to the last that agrees is published again.
+
+**Test.** `test_cycles_that_were_repeated_by_hand_without_a_file_are_published_again`.
+
+**Cost.** A simulation of format 9 that is run by hand after a return to a backup is still refused, since nothing tells it from another cluster's with the same first guess.
