@@ -1,11 +1,15 @@
-# 5734. After a cold start, one bad file stops all cycles, and the service blames good files
+# 5734. After a cold start, one bad file stopped all cycles
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the operator's tools.
-Harm: crash or hang, with wrong advice (to restore, and take back good files). A regression of b04179dc: 1fa55793 sets the file aside and goes on, and passes the script.
-Promise: P167, P168. The table in cycling-service.md does describe the rule ("passes on an earlier state: exits"), but no state is spoilt here.
-How it showed: the first guess has rain = 0, and the model's gain is rain / (rain + 1). Four good files count. A file with NetCDF's fill value overflows a sum. It fails on the present state and on the oldest retained one,
-and passes only on the first guess, where every file has gain 0. The service exits: "it passes on commit 0, so the state has been spoilt since. The latest inputs were [good-0 ... good-3]".
-The copy is kept for good, so by the code every later bad file does the same. Control: rain = 1 in the first guess.
-Cause: `_check_states` (python/stratus/service/failures.py, `states | first`) takes a pass on the first guess as proof that the file is sound, even if the file has no effect there.
+
+**How it showed.** The model's gain was 0 on the first guess. A file with a fill value passed there, so the service blamed the state and exited.
+
+**Cause.** A pass on an earlier state cleared a file, even if the file had no effect there.
+
+**Fix.** A trial that passes is compared with one without the file. If their digests agree, it proves nothing. It still counts if the file before was set aside too, because a good file may also have no effect on the first guess.
+
+**Test.** `test_a_bad_file_is_not_cleared_by_a_state_on_which_it_has_no_effect`.
+
+**Cost.** One more trial. On a spoilt state, a good file that has no effect on any sound state is set aside. After a cold start, two bad files in a row still stop the service.

@@ -1,11 +1,15 @@
-# 5737. A bad result of `--forecast` can no longer be taken back: after `restore --at` the service assigns it again and stops again
+# 5737. A bad result of `--forecast` could not be taken back
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the operator's tools.
-Harm: crash or hang (the recovery that the service itself prescribes loops; the spoilt analyses stay published). A regression: the script passes on 1fa55793, which ran the command again.
-Promise: P172, P171; cycling-service.md: the service "names the inputs that may have spoilt the state. Take back the bad one."
-How it showed: the forecast blows up once (1e30). A later good file fails, and the service exits: "The latest inputs were ['forecast/2', 'forecast/3', ...]. Restore a commit from before the bad one."
-After `archive restore --at forecast 2`, with a sound command, it assigns the kept forecast/3 again, and exits as before.
-Control: delete `.stratus/forecasts` by hand first. Neither the message nor the docs say to.
-Cause: `_clear` now keeps archived results, and `_provide` (python/stratus/service/forecast.py:100) reuses them after any restore. Files have a documented way out (remove from `taken/`), and results have none.
+
+**How it showed.** A forecast blew up, and the service exited and asked for the restore of an earlier commit. After that restore it assigned the kept result again.
+
+**Cause.** Since 4404, results are used again after any restore.
+
+**Fix.** When the service exits for a spoilt state, it marks its results as suspect. A later restore with `--at` has those after its commit made again. Doing so after every `--at` would change analyses that nobody has doubted. The guide also says how to take back one result.
+
+**Test.** `test_a_result_that_may_have_spoilt_the_state_is_made_again_after_a_restore`.
+
+**Cost.** If a file was at fault, the forecasts between the chosen commit and that file run again too.

@@ -284,6 +284,24 @@ def test_the_service_waits_while_its_simulation_is_undeleted(bucket, gateway, tm
     assert len(service.analyses()) == 2
 
 
+def test_a_result_that_may_have_spoilt_the_state_is_made_again_after_a_restore(folder, tmp_path):
+    with stratus.LocalCluster(2, threads=1) as old:
+        old.archive.set(folder)
+        office = Office(old, "forecast", tmp_path)
+        office.settings["forecast"] = counting_forecast(office, "cp")
+        np.savez(tmp_path / "2.npz", n=np.full(8, -9999.0))
+        office.run(2)
+        office.deliver("good.parquet", [1], 4)
+        with pytest.raises(stratus.ModelError, match=r"forecast/2.*Restore"):
+            office.run(4, forecast=None)
+        old.archive.wait()
+    with stratus.LocalCluster(2, threads=1) as new:
+        new.archive.restore(folder, at={"forecast": 1})
+        office.where = new.dir
+        office.run(4, forecast=counting_forecast(office, "cp"))
+    assert office.totals() == [0, 16, 16, 17]
+
+
 def test_repeated_cycles_wait_for_a_slow_publisher(office):
     office.deliver("wrong.parquet", [1000], 1)
     office.run(8)

@@ -92,7 +92,12 @@ def _mend(simulation: Simulation, site: Site, trials: Trials, retried: set[int])
         return False
     if simulation.wait((failed := failure["iteration"]) - 1) >= failed:
         return True
-    if culprit := Inquiry(simulation, site, trials).culprit():
+    try:
+        culprit = Inquiry(simulation, site, trials).culprit()
+    except errors.ModelError:
+        site.journal.suspect_forecasts(simulation.status()["rewind_count"])
+        raise
+    if culprit:
         ids = [ack.id for ack in culprit]
         if ids[0] not in site.journal.set_aside_from(failed):
             site.inbox.explain(ids[0], f"It made iteration {failed} fail: {failure['message']}")

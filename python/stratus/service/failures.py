@@ -64,12 +64,16 @@ class Inquiry:
             if not named:
                 raise
         # With no room for a trial, the failure is believed, but not for one cycle after another.
-        began = named[0].first_iteration
-        first = min(it.sequence for it in self._acks if it.first_iteration == began)
-        if any(it.is_set_aside for it in self._simulation.batches(max(first - 1, 0), first)):
+        if self._follows_a_culprit(named):
             why = "So did the file before it. Make room for a fork, in which to try it."
             raise errors.CapacityError(str(self._stop(named, why)))
         return named
+
+    def _follows_a_culprit(self, suspect: Input) -> bool:
+        """Whether the last batch before those of its cycle has been set aside."""
+        began = suspect[0].first_iteration
+        first = min(it.sequence for it in self._acks if it.first_iteration == began)
+        return any(it.is_set_aside for it in self._simulation.batches(max(first - 1, 0), first))
 
     def _culprit_by_trials(self, named: Input | None) -> Input | None:
         assignments, files = self._assignments, self._files
@@ -119,27 +123,33 @@ class Inquiry:
 
     def _fails(self, inputs: Sequence[Input]) -> bool:
         """Whether the iteration fails with only these inputs."""
-        return self._trial(inputs, self._failed - 1, None)
+        return not self._trial(inputs, self._failed - 1, None)
 
     def _passes(self, suspect: Input, start: int, commit: int, export: Path | None) -> bool:
-        """Whether an input's iterations so far pass with it alone, from the cells of `commit`."""
+        """Whether an input's iterations so far pass with it alone, from the cells of `commit`.
+
+        Any file passes where it has no effect, as on a cold start. That clears it only if the file
+        before it was blamed too, so that a spoilt state cannot cost one file after another.
+        """
         try:
             state = export or (None if commit == start else self._simulation.read(commit))
-            return not self._trial([suspect], start, state)
+            if not (digest := self._trial([suspect], start, state)):
+                return False
+            return self._follows_a_culprit(suspect) or digest != self._trial([], start, state)
         except (errors.InvalidError, errors.ExpiredError):
             # This raises if it is the handle that has expired.
             self._simulation.status()
             return False
 
-    def _trial(self, inputs: Sequence[Input], start: int, state: Any) -> bool:
-        """Whether a run from commit `start` fails, with these inputs and any other `state`."""
+    def _trial(self, inputs: Sequence[Input], start: int, state: Any) -> str | None:
+        """The digest after a run from `start` with these inputs and any other `state`, if any."""
         kept = {ack.id: ack for it in inputs for ack in it}
         live = (
             it for it in self._acks if max(start + 1, it.first_iteration) < it.end(self._lifetime)
         )
         without = [it.id for it in live if it.id not in kept]
         iterations = range(start + 1, self._failed + 1)
-        return self._trials.fails(iterations, list(kept.values()), without, state)
+        return self._trials.digest(iterations, list(kept.values()), without, state)
 
     def _stop(self, suspect: Input | None, why: str) -> errors.ModelError:
         lines = [f"{self._simulation.name} failed: {self._failure['message']}"]

@@ -83,6 +83,9 @@ class Forecasts:
         if not self._result(id).exists():
             self._clear(first)
         wanted = self._wanted(id, cycle)
+        if self._is_taken_back(wanted):
+            self._discard(self._result(id))
+            wanted = replace(wanted, is_evicted=False, suspected_at=None)
         required = wanted.hash if wanted.is_evicted and self._guard.exists() else None
         for left in reversed(range(MAX_REPEATS)):
             try:
@@ -110,6 +113,11 @@ class Forecasts:
         (start,) = self._simulation._commits(cycle.first - 1, cycle.first)
         new = Forecast(id, cycle.first, cycle.date_s, start["digest"])
         return next((it for it in self._journal.forecasts(cycle.first) if it == new), new)
+
+    def _is_taken_back(self, forecast: Forecast) -> bool:
+        """Whether a restore to a chosen commit has followed the finding of a spoilt state."""
+        count = forecast.suspected_at
+        return count is not None and self._simulation.status()["rewind_count"] > count
 
     def _provide(
         self, wanted: Forecast, cycle: Cycle, room_until: int | None, required: str | None = None

@@ -54,6 +54,7 @@ insert into forecasts select 'forecast/' || cycles.first, cycles.first, cycles.d
 _TO_FORMAT_3 = """
 alter table forecasts add column hash text;
 alter table forecasts add column is_evicted integer not null default 0;
+alter table forecasts add column suspected_at integer;
 """
 #: The script that brings a journal from each format to the next. `user_version` has its format.
 _MIGRATIONS = [
@@ -112,6 +113,8 @@ class Forecast:
     hash: str | None = field(default=None, compare=False)
     #: Whether the service has deleted it to make room.
     is_evicted: bool = field(default=False, compare=False)
+    #: The simulation's `rewind_count` when a later state was found to be spoilt, if one was.
+    suspected_at: int | None = field(default=None, compare=False)
 
 
 class Journal:
@@ -280,10 +283,13 @@ class Journal:
         return max((it.date_s for it in self._files("first = ?", first)), default=0)
 
     def add_forecast(self, forecast: Forecast) -> None:
-        self._run("replace into forecasts values (?, ?, ?, ?, ?, ?)", *astuple(forecast))
+        self._run("replace into forecasts values (?, ?, ?, ?, ?, ?, ?)", *astuple(forecast))
 
     def evict_forecasts(self, ids: list[str]) -> None:
         self._run_each("update forecasts set is_evicted = 1 where id = ?", [(id,) for id in ids])
+
+    def suspect_forecasts(self, rewind_count: int) -> None:
+        self._run("update forecasts set suspected_at = ?", rewind_count)
 
     def forget_evictions(self) -> None:
         self._run("update forecasts set is_evicted = 0 where is_evicted")

@@ -34,21 +34,24 @@ class Trials:
         self._files = Files(simulation, site)
         self._forecasts = Forecasts(simulation, site.settings, site.journal)
 
-    def fails(self, iterations: range, kept: Sequence[Ack], without: list[str], state: Any) -> bool:
-        """Whether iterations fail with only the `kept` inputs, and from any other `state`.
+    def digest(
+        self, iterations: range, kept: Sequence[Ack], without: list[str], state: Any
+    ) -> str | None:
+        """Runs iterations with only the `kept` inputs, and from any other `state`.
 
+        Returns the last one's digest, or `None` if one fails.
         Raises `CapacityError` if that cannot be tried anywhere.
         """
         try:
-            return self._fails_in_fork(iterations, without, state)
+            return self._in_fork(iterations, without, state)
         except errors.CapacityError as refusal:
             try:
-                return self._fails_here(iterations, kept, state)
+                return self._here(iterations, kept, state)
             except (errors.InvalidError, MemoryError) as error:
                 log.warning("no fork fits, and this machine cannot try the iteration: %s", error)
                 raise refusal from None
 
-    def _fails_in_fork(self, iterations: range, without: list[str], state: Any) -> bool:
+    def _in_fork(self, iterations: range, without: list[str], state: Any) -> str | None:
         simulation = self._simulation
         name = f"{simulation.name[:MAX_STEM]}:trial-{simulation.id}"
         # A service that was killed may have left its trial.
@@ -58,14 +61,13 @@ class Trials:
         try:
             if state is not None:
                 trial.assign(state, f"{name}/state", at=iterations[0], progress=False)
-            trial.run(iterations[-1], progress=False)
+            return trial.run(iterations[-1], progress=False).stratus_digest
         except errors.ModelError:
-            return True
+            return None
         finally:
             trial.delete()
-        return False
 
-    def _fails_here(self, iterations: range, kept: Sequence[Ack], state: Any) -> bool:
+    def _here(self, iterations: range, kept: Sequence[Ack], state: Any) -> str | None:
         if not self._model:
             raise errors.InvalidError("the service was not given the model")
         simulation, start = self._simulation, iterations[0] - 1
@@ -77,7 +79,7 @@ class Trials:
             raise MemoryError(f"it needs about {MEMORY_FACTOR * size} bytes of memory")
         (commit,) = simulation.history(start, start + 1).commits
         try:
-            reference(
+            result = reference(
                 self._model,
                 cells if state is None else state,
                 assigned + tables,
@@ -90,5 +92,5 @@ class Trials:
                 progress=False,
             )
         except errors.ModelError:
-            return True
-        return False
+            return None
+        return result.digests[-1]
