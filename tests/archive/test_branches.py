@@ -1,5 +1,6 @@
 """What was archived after a rescued ledger or a backup can still be restored."""
 
+import contextlib
 import shutil
 
 import pytest
@@ -71,7 +72,9 @@ def test_the_later_commits_are_undeleted_beside_the_rescued_history(rescued, fol
     assert not [*folder.glob("simulations/*")]
 
 
-def test_a_simulation_that_was_deleted_after_a_backup_keeps_its_later_commits(folder):
+@contextlib.contextmanager
+def returned(folder, go_on):
+    """A cluster that is back at its backup of commit 0, after `go_on` has changed the forecast."""
     home, backup = folder.with_name("cluster"), folder.with_name("backup")
     with local_cluster(2, dir=home) as cluster:
         cluster.archive.set(folder)
@@ -79,13 +82,30 @@ def test_a_simulation_that_was_deleted_after_a_backup_keeps_its_later_commits(fo
         cluster.archive.wait()
     shutil.copytree(home, backup)
     with local_cluster(2, dir=home) as cluster:
-        (forecast := Forecast(cluster)).cycles(range(2))
-        cluster.archive.wait()
-        forecast.sim.delete()
+        go_on(cluster, forecast := Forecast(cluster))
         cluster.archive.wait()
     shutil.rmtree(home)
     with local_cluster(2, dir=backup.rename(home)) as cluster:
         cluster.archive.set(folder, take_over=True)
+        yield cluster, forecast
+
+
+def test_a_simulation_that_was_deleted_after_a_backup_keeps_its_later_commits(folder):
+    def go_on(cluster, forecast):
+        forecast.cycles(range(2))
+        cluster.archive.wait()
+        forecast.sim.delete()
+
+    with returned(folder, go_on) as (cluster, forecast):
         assert cluster.archive.undelete("forecast", name="later") == LAST
         forecast.check(cluster.open("later").read(), LAST)
         assert cluster.open("forecast").committed == 0
+
+
+def test_two_branches_may_assign_the_same_values_to_different_iterations(folder):
+    with returned(folder, lambda _, it: it.sim.assign({"t": 1}, "guess")) as (cluster, _):
+        (sim := cluster.open("forecast")).run(5)
+        sim.assign({"t": 1}, "guess")
+        cluster.archive.undelete("forecast", name="later")
+        cluster.archive.wait()
+        assert not cluster.archive.verify().problems

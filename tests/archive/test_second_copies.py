@@ -80,6 +80,15 @@ def test_a_tags_state_at_the_horizon_of_pruning_has_a_second_copy(folder):
     check_tag(folder, forecast)
 
 
+def test_verify_names_the_damaged_second_copy_of_a_tags_state(folder):
+    with local_cluster(2) as cluster:
+        _, chunk = tagged_forecast(cluster, folder, 200)
+        cluster.archive.prune(0)
+        flip(second_copy(chunk))
+        (problem,) = cluster.archive.verify().problems
+        assert f"{second_copy(chunk)} fails its checksum; it has been written again" in problem
+
+
 def test_pruning_keeps_what_a_tags_damaged_state_is_recomputed_from(folder):
     with local_cluster(2) as cluster:
         forecast, chunk = tagged_forecast(cluster, folder, 200)

@@ -292,7 +292,9 @@ impl Archiver {
                         false => Ok(false),
                     }
                 };
-                let read = (outcomes, has_copies && source.copies(lineage.start) > 1);
+                // The state at the horizon may have been pinned since the last pruning.
+                let copied = lineage.start.max(lineage.pruned.before.saturating_sub(1));
+                let read = (outcomes, has_copies && source.copies(copied) > 1);
                 self.mend_copies(store, read, from_other, from_cluster, verified).await?;
             }
             Item::EndState(file, wanted) if digest.is_some_and(|it| it != wanted) => {

@@ -105,6 +105,14 @@ impl<'a> Writer<'a> {
         self.archiver.node.log(step).await
     }
 
+    /// An assignment's store states its iteration, which may differ between two branches. A stretch
+    /// that storage format 9 began has no id, and its parts may have been written already.
+    fn file_of(&self, ack: &Ack) -> String {
+        let is_dated = ack.is_assignment && self.of.stretch.id != Default::default();
+        let iteration = if is_dated { ack.first_iteration } else { 0 };
+        batch_file(&Ack { fingerprint: ack.fingerprint ^ iteration, ..*ack })
+    }
+
     /// The stretch's Zarr stores, each with the attributes that say what it holds.
     fn stores(&self) -> Vec<(Source, Arc<Zarr>, Value)> {
         let Snapshot { name, definition, states, assignments, .. } = &self.of;
@@ -118,7 +126,7 @@ impl<'a> Writer<'a> {
         let assignments = assignments.iter().map(|(sequence, fields)| {
             let (id, ack) = &self.batches[sequence];
             let about = Source::Assignment(*ack).about(name, id);
-            (Source::Assignment(*ack), zarr(batch_file(ack), Some(fields)), about)
+            (Source::Assignment(*ack), zarr(self.file_of(ack), Some(fields)), about)
         });
         states.chain(assignments).collect()
     }
@@ -240,7 +248,7 @@ impl<'a> Writer<'a> {
         let batch = |(sequence, (id, ack)): (&u64, &(String, Ack))| Batch {
             id: id.clone(),
             ack: *ack,
-            file: kept.contains(sequence).then(|| batch_file(ack)),
+            file: kept.contains(sequence).then(|| self.file_of(ack)),
             fields: self.of.assignments.get(sequence).cloned(),
         };
         self.batches.iter().map(batch).collect()
