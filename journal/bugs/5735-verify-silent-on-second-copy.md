@@ -1,8 +1,13 @@
-# 5735. `verify` never names the damaged second copy of a state that prune kept for a tag
+# 5735. `verify` did not name the damaged second copy of a pinned state
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the operator's tools.
-Harm: other (minor). Promise: P155.
-How it showed: tag 100, run to 400, prune, overwrite a chunk of copies/states-100. `verify` names nothing, on a `--read-only` cluster and on the owner. (By the code the owner mends it in silence.) Control: the first copy is named.
-Cause: crates/archive/src/verify.rs:291 counts a second copy as promised only up to `lineage.start`, and `mend_copies` treats a damaged copy like one that format 3 never wrote.
+
+**How it showed.** It mended that copy in silence, and on a read-only cluster did nothing.
+
+**Cause.** Only the states up to the archive's start were known to have a second copy.
+
+**Fix.** Since 5709, so are the pinned states below the horizon of pruning. The state at the horizon may have been pinned since, so its copy is still added without a word.
+
+**Test.** `test_verify_names_the_damaged_second_copy_of_a_tags_state`.

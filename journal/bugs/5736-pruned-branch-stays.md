@@ -1,10 +1,13 @@
-# 5736. `prune` gives up a branch, but never deletes its states and batches
+# 5736. `prune` leaves the files of a branch that it has given up
 
 Status: open
 
 **Who found it.** An outside test of the operator's tools.
-Harm: other (the archive keeps the whole abandoned history for the simulation's life, out of every command's reach).
-Promise: archive.md: prune "removes the simulations that were deleted before that age", and keeps a branched simulation's files "until one of them has been deleted and pruned".
-How it showed: back up at 100, run to 300, return and `--take-over`, run to 800 with other batches, prune three times. `archive deleted` is empty. The branch's states 150 to 300, and both copies of its four batches, are still there.
-Control: they go if the other branch is deleted too.
-Cause: `delete_folders` (crates/archive/src/prune.rs:155) deletes only a released branch's records, and `Pruner` knows only the files of the surviving branch's manifests.
+
+**How it showed.** After a return to a backup and three prunings, the later history's states and batches were still there. Only space is lost.
+
+**Cause.** A released branch loses only its records. The pruning of the other branch knows only the files of its own manifests.
+
+**Fix.** None yet. Files are named by their contents, so the surviving branch may be writing the very file that the released one names, as when the service repeats its cycles. Deleting by the released branch's manifests could lose that file. A safe rule would list the folder, and delete what lies below the survivor's horizon and is in none of its manifests.
+
+**Test.** `test_the_files_of_a_pruned_branch_are_deleted` is expected to fail.

@@ -1,10 +1,13 @@
-# 5742. Two branches overwrite each other's assignment, and `verify` then reports damage every time
+# 5742. Two branches wrote over each other's assignment
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the operator's tools.
-Harm: other (minor: false alarms, and a wrong `iteration` in that store for outside readers. Reads and restores had the right bits).
-Promise: P155, P161.
-How it showed: assign values for iteration 101, return to a backup, `--take-over`, assign the same values for 111, and undelete the branch as `later`. Each `verify` says
-"assignments/....zarr/iteration/c is invalid; it has been written again". Control: other values.
-Cause: `batch_file` (crates/archive/src/format.rs:209) names the store by sequence and fingerprint alone, but its metadata has the iteration. Each branch's verify writes its own back.
+
+**How it showed.** Two branches assigned the same values to different iterations. Each `verify` then named a damaged coordinate, and wrote it again.
+
+**Cause.** A store was named by its sequence and its values, but it also states its iteration.
+
+**Fix.** The hash in its name includes the iteration. Manifests name their files, so old ones are read as before. A stretch that the last release began keeps the old names, since its parts may be written already.
+
+**Test.** `test_two_branches_may_assign_the_same_values_to_different_iterations`.
