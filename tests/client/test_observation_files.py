@@ -301,3 +301,10 @@ def test_the_winds_of_a_sonde_that_has_drifted_are_no_beams(tmp_path):
     along = {"east": 1.0, "north": 0.0, "up": 0.0}
     observations.write(PLAIN | launched | along, tmp_path / "out.nc")
     assert observations.read(tmp_path / "out.nc").east.tolist() == [1, 1]
+
+
+def test_jedis_missing_integer_needs_no_fill_value(tmp_path):
+    ioda(path := tmp_path / "a.nc", {"ObsValue/t": [1, 2], "QualityMarker/t": [9, 9]})
+    with netCDF4.Dataset(path, "a") as file:
+        file.createVariable("PreQC/t", "i4", "Location")[:] = [-2147483643, 0]
+    assert read(path).qc.tolist() == [9, 0]

@@ -68,3 +68,10 @@ def test_a_velocity_without_an_echo_goes_only_to_a_model_that_asks_for_it():
         assert stratus.reference(model, {"n": 0}, [(1, table)], grid=GRID).statistics == {
             "rows": [count]
         }
+
+
+def test_a_linear_reflectivity_is_not_taken_for_dbz():
+    scan = volume(1e4, 1.0)
+    scan["sweep_0"]["DBZH"].attrs["units"] = "mm6 m-3"
+    with pytest.raises(stratus.InvalidError, match="Convert it to dBZ"):
+        radar.read(scan, GRID, site=SITE)

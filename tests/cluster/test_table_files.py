@@ -179,6 +179,17 @@ def test_a_file_in_a_partition_is_not_taken_for_one_outside_it(simulation, tmp_p
     assert [ack.id for ack in simulation.batches()] == ["a.parquet", "site=2/a.parquet"]
 
 
+def test_a_fork_drops_no_file_for_one_outside_its_partition(simulation, tmp_path):
+    (tmp_path / "hour=2").mkdir()
+    TABLE.to_parquet(path := tmp_path / "hour=2/a.parquet")
+    simulation.observe(TABLE, "a.parquet")
+    simulation.run(1)
+    fork = simulation.fork(f"{simulation.name}-fork")
+    with pytest.raises(stratus.ConflictError, match=r"id='hour=2/a\.parquet'"):
+        fork.ingest(tmp_path)
+    assert [fork.observe(path, "hour=2/a.parquet")] == fork.ingest(tmp_path)
+
+
 def test_a_file_that_equals_anothers_first_batch_does_not_take_its_id(simulation, tmp_path):
     for folder, rows in ("0", 2), ("1", 4):
         (tmp_path / folder).mkdir()

@@ -126,8 +126,9 @@ class Sender:
         self._path = f"/v1/simulations/~{description['identity']}"
         self._schema = description["model"]["observation"]
         self._fields = {field["name"]: field["dtype"] for field in self._schema}
+        self._is_old = is_from_earlier_release(description)
         # A fork has the ids of its parent, which may be older.
-        self._may_have_shorter_ids = is_from_earlier_release(description) or description["first"]
+        self._may_have_shorter_ids = self._is_old or description["first"]
         self._outside = description["model"]["outside"]
         self._kinds = [kind["name"] for kind in description["model"]["kinds"]]
         self._labels = Labels.from_metadata(description["metadata"])
@@ -262,6 +263,13 @@ class Sender:
         for listed, under, sent, free in bounded_map(divide, files, threads):
             # Files claim in the order of their listing, so that all clients agree.
             file = next((it for it in sent if listed.claim(it.name)), None)
+            if file and not (
+                self._is_old or file.name == listed.name or listed.may_be_sent_as(file.name)
+            ):
+                raise errors.ConflictError(
+                    f"{file.name} has the rows of {listed.path}, and may be an earlier release's id "
+                    f"for it. If so, leave the file out. If not, `observe` it with id={listed.name!r}."
+                )
             file = file or under(listed.unclaimed_name())
             if (size := file.other_size) and self._has_rows(file.known, file.rows_of_known()):
                 raise errors.ConflictError(

@@ -1,5 +1,7 @@
 """Which of a sweep's moments are the reflectivity and the radial velocity."""
 
+import re
+
 from stratus.errors import InvalidError
 from stratus.radar.volume import Moment, Sweep
 from stratus.units import conversion
@@ -17,6 +19,7 @@ _UNFOLDED = (
 VELOCITY = (*_UNFOLDED, "VRADH", "VRAD", "VEL", "VE", _OUTWARD, "VRADV", "VR")
 #: These include ground clutter, but Py-ART and others give them the reflectivity's standard name.
 _UNFILTERED = ("total_power", "DBT", "DBZ_TOT", "DBTH", "TH")
+_LINEAR = re.compile(r"\s*mm\W*[6⁶]")
 
 
 def find(sweep: Sweep, chosen: str | None, usual: tuple[str, ...]) -> str | None:
@@ -25,6 +28,10 @@ def find(sweep: Sweep, chosen: str | None, usual: tuple[str, ...]) -> str | None
     for wanted in (chosen,) if chosen else usual:
         for name, moment in moments:
             if wanted in (name, moment.attributes.get("standard_name")):
+                if usual is REFLECTIVITY and _LINEAR.match(
+                    units := moment.attributes.get("units", "")
+                ):
+                    raise InvalidError(f"The reflectivity {name} is in {units}. Convert it to dBZ.")
                 return name
     return None
 
