@@ -267,8 +267,8 @@ class Sender:
                 self._is_old or file.name == listed.name or listed.may_be_sent_as(file.name)
             ):
                 raise errors.ConflictError(
-                    f"{file.name} has the rows of {listed.path}, and may be an earlier release's id "
-                    f"for it. If so, leave the file out. If not, `observe` it with id={listed.name!r}."
+                    f"{file.name} has the rows of {listed.path}, and may be its old id. If so, "
+                    f"leave the file out. If not, `observe` it with id={listed.name!r}."
                 )
             file = file or under(listed.unclaimed_name())
             if (size := file.other_size) and self._has_rows(file.known, file.rows_of_known()):

@@ -92,7 +92,7 @@ def _values(variable: Any) -> np.ndarray:
         # JEDI's own missing value is not always the file's fill value.
         values = np.ma.masked_where(abs(np.ma.getdata(values)) > 1e36, values)
     elif values.dtype.kind == "i":
-        fills = [_FILLS["i4"], _FILLS["i8"]]
+        fills = np.array([_FILLS["i4"], _FILLS["i8"]])
         values = np.ma.masked_where(np.isin(np.ma.getdata(values), fills), values)
     return values.astype("f8").filled(np.nan) if np.ma.is_masked(values) else np.asarray(values)
 
