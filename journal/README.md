@@ -416,3 +416,10 @@ These decisions explain today's design.
 - [4500](4500-leads-about-the-client-and-models.md) Leads about the client and models
 - [4610](4610-what-access-does-not-promise.md) What access does not promise
 - [4611](4611-leads-about-operations.md) Leads about operations
+- [5000](5000-three-voters-of-a-rack-share-two-votes.md) Three voters of a rack share two votes
+- [5002](5002-a-second-reading-of-the-voters-limits.md) A second reading of the voters' limits
+- [5203](5203-a-faulty-processor-and-a-hot-block.md) A block that is computed once, and one that stays whole
+- [5204](5204-a-second-review-of-faults-and-checks.md) A second review of the faults and checks
+- [5400](5400-every-node-times-the-commits.md) Every node times the commits
+- [5401](5401-the-leads-about-operations-were-tried.md) The leads about operations were tried
+- [5402](5402-a-second-look-at-the-limits-of-access.md) A second look at the limits of access

@@ -886,3 +886,84 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [4764](4764-capped-rule-cannot-run-again.md) Variant of 4500: a script whose last rule reached its `until`, and which ran on, cannot run again
 - [4765](4765-small-node-stops-the-forecasts-forks.md) After one small node has joined, a user's metadata keeps the forecast from forking
 - [4766](4766-drain-of-five-stops-batches.md) With two of five machines down, a drain exits with 0 and leaves a cluster that takes no batch
+
+## 1fa55793: votes, drains and declarations
+
+- [5001](5001-a-running-voter-could-be-declared-lost.md) A voter that answered `stratus declare-lost` could be declared lost
+
+## 1fa55793: slow links, and what seeds found
+
+- [5200](5200-a-node-uploaded-one-batch-several-times-at-once.md) On slow links, a node uploaded one batch several times at once
+- [5201](5201-a-join-took-two-seats-away.md) With partial labels, a join took two seats away
+- [5202](5202-the-simulator-damaged-an-evicted-commit.md) The simulator tried to damage a commit that had no copies
+- [5205](5205-a-fourth-copy-stayed-for-good.md) With partial labels, a fourth copy stayed for good
+- [5206](5206-the-simulator-did-not-send-again.md) The simulator took a right refusal for a lack of progress
+
+## 1fa55793: random histories of the archive and the service
+
+- [5300](5300-a-late-tag-on-a-predecessor-was-not-archived.md) A late tag on a commit from before a `set_aside` of format 9 was lost in a restore
+- [5301](5301-an-evicted-result-changed-analyses.md) Analyses changed because the service had deleted a result of `--forecast`
+- [5302](5302-a-failure-that-can-be-tried-nowhere.md) A failure that can be tried nowhere holds up the cycles
+
+## 1fa55793: the status, launchers and compilers
+
+- [5400](5400-a-cut-off-node-showed-the-nodes-to-a-revoked-token.md) A node that was cut off showed the nodes to a revoked token (K39)
+- [5401](5401-a-compiler-grew-before-it-was-measured.md) A compiler grew before it was measured (K44)
+- [5402](5402-some-responses-to-reads-were-not-counted.md) Small reads, and reads of open iterations, were not counted at their holder (K44)
+- [5403](5403-a-slurm-job-stopped-while-its-successor-started.md) A Slurm job stopped while its successor was starting
+- [5404](5404-up-forgot-its-limits.md) `stratus up` forgot `--memory`
+- [5405](5405-a-limit-with-no-user-did-nothing.md) `stratus token limits simulations=1` did nothing, and exited with 0
+
+## 1fa55793: files and assignments that are sent again
+
+- [5500](5500-an-old-assignment-counted-again-after-64-later-inputs.md) An old assignment counted again after 64 later inputs
+- [5501](5501-a-file-was-refused-after-only-its-first-batch-had-arrived.md) A file was refused after only its first batch had arrived
+- [5502](5502-a-fork-dropped-a-file-for-one-outside-its-partition.md) A fork dropped a file for one outside its partition
+- [5503](5503-a-linear-reflectivity-was-taken-for-dbz.md) A linear reflectivity was taken for dBZ
+- [5504](5504-a-missing-flag-of-ioda-passed-a-rejected-row.md) A missing flag of IODA passed a rejected row
+
+## 1fa55793: a third set of outside tests
+
+- [5700](5700-tag-returns-but-tags-nothing.md) `tag` returns as if it had tagged, but sends nothing, and the commit expires (regression)
+- [5701](5701-link-and-partition-count-twice.md) A file counts twice if a link and a folder with `=` are on its way (regression)
+- [5702](5702-converted-csv-counts-twice.md) A CSV file that was sent counts again as the Parquet file beside it
+- [5703](5703-second-reader-ends-lease.md) A second reader makes a lease end under a reader at a cut-off node
+- [5704](5704-run-starves-beside-large-batches.md) Of two large runs, one never gets its turn while large batches arrive
+- [5705](5705-departures-pair-series-otherwise.md) `departures` and `observations.write` give each station its neighbour's value, where `observe` did not
+- [5706](5706-write-drops-the-height-of-a-profile.md) `observations.write` silently drops the heights or pressures of a sounding
+- [5707](5707-service-metrics-no-leader.md) With no leader, `stratus cycle --metrics` answers 401 to Prometheus for the whole outage
+- [5708](5708-take-over-after-delete.md) A take-over lost the later commits of a simulation that was deleted after the backup
+- [5709](5709-prune-beside-damaged-tag.md) `prune` deleted what a tag's damaged state could be recomputed from
+- [5710](5710-tag-at-horizon-one-copy.md) A tag's state at the horizon of pruning had one copy
+- [5711](5711-hx-frame-loses-its-row-labels.md) A vector column given as a DataFrame loses its row labels, so stations get each other's `hx`
+- [5712](5712-forecasts-decoders-pass-memory.md) Four valid batches for a forecast take an idle node to twice its `--memory`
+- [5713](5713-lone-decoder-passes-memory.md) One ordinary table that is too large takes a small idle node past its `--memory`
+- [5714](5714-random-numbers-depend-on-node-memory.md) An observation's random numbers depend on the smallest node's memory
+- [5715](5715-upgrade-counts-hx-table-twice.md) After the upgrade from 1fa55793, a script that runs again counts every table with `hx` twice
+- [5716](5716-operator-gets-kilometres.md) On `Grid(..., units={"z": "km"})`, the filter's operators take kilometres for metres
+- [5717](5717-staged-models-cannot-resume-after-upgrade.md) After the upgrade from 1fa55793, no model with stages or substeps can be resumed, `multi_doppler` included
+- [5718](5718-upload-sticks-to-slowest-peer.md) An upload that goes one copy at a time waits for the one peer with a bad link
+- [5719](5719-service-exits-during-undelete.md) The service exited while `undelete` brought its forecast back
+- [5720](5720-service-refuses-own-after-hand-run.md) The service refused its own simulation after a run by hand
+- [5721](5721-small-nodes-fail-a-sound-simulation.md) Small nodes that join mark a sound, running simulation as failed
+- [5722](5722-upgrade-counts-obs-seq-twice.md) After the upgrade from 1fa55793, a script that runs again counts every DART sequence and every table of superobservations twice
+- [5723](5723-periodic-row-called-outside.md) On a periodic grid, the filter takes a row between the last cell and the first for one outside the grid
+- [5724](5724-reader-of-diagnostics-stops-forecast.md) A read-only user's diagnostics stop the forecast, 23 s at a time
+- [5725](5725-csv-rows-and-codes-pass-silently.md) CSV: the rows above a second header vanish, and -999 beside -999.9 is taken for data
+- [5726](5726-rule-returns-an-old-commit.md) After a plain run, a new job's stop rule returns an old commit and runs nothing (regression)
+- [5727](5727-rerun-frees-before-its-first-batch.md) A script that runs again destroys the commits that it kept, if it calls `set_retention` or `untag` before its first batch or run
+- [5728](5728-sorted-eta-is-written-upside-down.md) `files.write` overwrites the members upside down, if a state on eta levels was sorted
+- [5729](5729-verify-hangs-beside-forecast.md) On small nodes, `verify` had no answer while a forecast ran
+- [5730](5730-user-cannot-read-forecasts-series.md) An ordinary user cannot read a series of a forecast's retained commits
+- [5731](5731-batch-starves-beside-slow-run.md) Beside a run with a slow iteration, only the first large batch gets room
+- [5732](5732-drain-waits-for-slow-step.md) A drain waits for as long as any experiment's open iteration
+- [5733](5733-half-sent-file-counts-twice.md) A file of which only the first batch arrived counts that batch twice, if it is finished through another folder with a smaller `batch_rows`
+- [5734](5734-bad-file-passes-on-cold-start.md) After a cold start, one bad file stopped all cycles
+- [5735](5735-verify-silent-on-second-copy.md) `verify` did not name the damaged second copy of a pinned state
+- [5736](5736-pruned-branch-stays.md) `prune` leaves the files of a branch that it has given up
+- [5737](5737-bad-forecast-cannot-be-taken-back.md) A bad result of `--forecast` could not be taken back
+- [5738](5738-compiler-picks-other-special-methods.md) The compiler picks other special methods than Python, for subclasses and namedtuples
+- [5739](5739-write-loses-masks-and-flags.md) `observations.write` writes masked members as data, and rejected rows as good
+- [5740](5740-trial-fork-fires-alert.md) The service's own trial fork meets the new rule for a deleted forecast: a false critical alert
+- [5741](5741-first-reader-is-charged-for-others.md) A user cannot read the forecast's newest commit while *another* user reads commits that she once opened
+- [5742](5742-branches-share-an-assignment.md) Two branches wrote over each other's assignment
