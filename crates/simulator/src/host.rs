@@ -150,6 +150,11 @@ impl World {
         self[host].process.as_ref().is_some_and(|it| it.node.ledger().index == self.ledger().index)
     }
 
+    /// Has the node on `host` report that a request of this priority lacks memory.
+    pub fn ask_for_room(&self, host: HostId, priority: i32) {
+        self[host].process.iter().for_each(|it| it.node.memory().ask_for_room(Some(priority)));
+    }
+
     /// How many decoded blocks and parcels the node on `host` has in memory.
     pub fn cached_values(&self, host: HostId) -> usize {
         let held = self[host].process.iter().flat_map(|process| process.node.values_held());

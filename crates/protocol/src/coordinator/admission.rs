@@ -20,6 +20,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use stratus_planner::{NodeId, Plan};
 
@@ -60,12 +61,15 @@ pub(super) struct Admission {
 struct Place {
     /// The simulation, and whether the run is a replay. A restart changes the run's id, but not this.
     key: (SimId, bool),
+    /// It lies ahead after an overstay, so that the other runs get as much time as that took.
     queued_at: Time,
     /// The index of the run's newest commit when it was queued. A new leader queues all runs at
     /// once, and this puts those that have waited longest first.
     served_at: Option<Index>,
-    /// When the run first had an iteration open in its present turn.
+    /// When the run first had an iteration open in its present turn, or after an interruption.
     turn_began: Option<Time>,
+    /// How much of its turn the run had before requests or a higher priority interrupted it.
+    turn_used: Duration,
     /// The run's newest commit, and when it was first seen.
     progress: (Iteration, Time),
     /// The most iterations that the run may have open. It waits if this is 0.
@@ -394,8 +398,12 @@ impl Admission {
         let is_starved = |it: &&Claim| it.target > 0 && it.held == 0 && self.is_waiting(it.id);
         let starved = claims.iter().filter(is_starved).map(Claim::rank).min();
         for claim in claims {
-            let is_awaited = claim.is_displaced || starved.is_some_and(|rank| rank <= claim.rank());
-            let is_in_the_way = claim.held > claim.target && is_awaited;
+            let is_awaited = starved.is_some_and(|rank| rank <= claim.rank());
+            let is_in_the_way = claim.held > claim.target && (is_awaited || claim.is_displaced);
+            if is_in_the_way && is_awaited && claim.target == 0 {
+                let place = self.places.get_mut(&claim.id).expect("each claim has a place");
+                place.queued_at = now + self.overstays.duration(claim.run, now);
+            }
             if self.overstays.must_restart(claim.run, is_in_the_way, now) {
                 let sim = &ledger.simulations[&claim.run.sim].name;
                 tracing::info!(sim, "restarting a run that has overstayed its turn");
@@ -412,8 +420,12 @@ impl Admission {
                 let place = self.places.get_mut(&claim.id).expect("each claim has a place");
                 let began = place.turn_began.or((!claim.run.open.is_empty()).then_some(now));
                 place.turn_began = began.filter(|_| claim.target > 0);
-                if is_contended && place.turn_began.is_some_and(|at| now >= at + MEMORY_TURN) {
+                let used = began.map(|at| place.turn_used + (now - at));
+                if is_contended && used.is_some_and(|used| used >= MEMORY_TURN) {
                     (place.queued_at, place.turn_began) = (now, None);
+                    place.turn_used = Duration::ZERO;
+                } else if place.turn_began.is_none() {
+                    place.turn_used = used.unwrap_or(place.turn_used);
                 }
             }
         }
@@ -433,10 +445,11 @@ impl Place {
         let key = (run.sim, run.replay_to.is_some());
         let replaced = others.values().find(|other| other.key == key);
         let progress = replaced.map_or((run.done, now), |it| it.progress);
-        let (turn_began, window, inputs) = Default::default();
+        let queued_at = replaced.map_or(now, |it| it.queued_at.max(now));
+        let (turn_began, turn_used, window, inputs) = Default::default();
         let start = ledger.simulations[&run.sim].state(run.done);
         let served_at = ledger.checkpoints.get(&start).map(|it| it.since);
-        Place { key, queued_at: now, served_at, turn_began, progress, window, need, inputs }
+        Place { key, queued_at, served_at, turn_began, turn_used, progress, window, need, inputs }
     }
 }
 

@@ -6,6 +6,7 @@
 //! The ledger has these counts too, since a term or a leader's process may be shorter than that.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use super::settings::MEMORY_TURN;
 use crate::ledger::{Decision, Run};
@@ -56,6 +57,11 @@ impl Overstays {
 
     pub fn has_overstayed(&self, run: &Run) -> bool {
         self.0.get(&key(run)).is_some_and(|record| record.restarts > 0)
+    }
+
+    /// For how long `run` has been keeping another waiting.
+    pub fn duration(&self, run: &Run, now: Time) -> Duration {
+        self.0.get(&key(run)).and_then(|it| it.since).map_or(Duration::ZERO, |since| now - since)
     }
 
     /// Records whether `run` keeps another run waiting, and returns whether to restart it now.

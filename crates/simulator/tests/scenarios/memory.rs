@@ -162,6 +162,41 @@ fn a_run_whose_iteration_takes_hours_does_not_keep_the_memory_from_others() {
 }
 
 #[test]
+fn a_run_that_overstays_leaves_the_memory_to_others_for_as_long() {
+    let mut scene = scene_for_one_run(0, 0);
+    scene.world.set_message_time(SECOND / 100);
+    let [quick, slow] = [(); 2].map(|()| start_experiment(&mut scene));
+    let (mut quick_ticks, mut ticks) = (0, 0);
+    loop {
+        let head = |sim| scene.world.ledger().head(sim).unwrap().1;
+        if head(slow).overstays == 4 && !head(slow).open.is_empty() {
+            break;
+        }
+        // The steps of the slow run take hours.
+        let is_quick = !head(quick).open.is_empty();
+        scene.world.set_times(SECOND / 100, if is_quick { SECOND / 500 } else { 100 * SECOND });
+        scene.world.pass(SECOND / 100);
+        (quick_ticks, ticks) = (quick_ticks + u32::from(is_quick), ticks + 1);
+        assert!(ticks < 100_000, "the slow run gets no fifth turn");
+    }
+    assert!(quick_ticks * 5 > ticks * 2, "the quick run had {quick_ticks} of {ticks}");
+}
+
+#[test]
+fn runs_take_turns_although_requests_interrupt_each_turn() {
+    each_seed(|seed| {
+        let mut scene = scene_for_one_run(seed, 0);
+        scene.world.set_times(SECOND / 10, SECOND / 100_000);
+        let sims = [(); 2].map(|()| start_experiment(&mut scene));
+        for _ in 0..8 {
+            scene.world.pass(9 * SECOND);
+            scene.world.ask_for_room(scene.follower(), 0);
+        }
+        assert!(sims.iter().all(|sim| scene.world.ledger().simulations[sim].committed > Some(0)));
+    });
+}
+
+#[test]
 fn runs_whose_iterations_are_longer_than_a_turn_all_commit() {
     each_seed(|seed| {
         let mut scene = scene_for_one_run(seed, 0);
