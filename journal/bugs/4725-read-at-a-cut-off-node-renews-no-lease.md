@@ -1,6 +1,6 @@
 # 4725. A read that a cut-off node serves never renews its lease
 
-Status: current
+Status: replaced by [5100](../5100-a-read-that-succeeds-keeps-its-lease.md)
 
 **Who found it.** An outside test of the core.
 

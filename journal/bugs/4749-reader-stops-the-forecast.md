@@ -1,6 +1,6 @@
 # 4749. A read-only user who keeps three analyses open stops the forecast for as long as they read
 
-Status: current
+Status: replaced by [5101](../5101-room-for-a-lease-is-decided-when-it-is-granted.md)
 
 **Who found it.** An outside check of a fix.
 

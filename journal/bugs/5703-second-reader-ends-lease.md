@@ -1,6 +1,6 @@
 # 5703. A second reader makes a lease end under a reader at a cut-off node
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the core.
 
@@ -11,3 +11,7 @@ Status: open
 The lease ends 65 s after that reader's last read. With no second reader (`--control`) it lasts.
 
 **Cause.** crates/protocol/src/coordinator/absences.rs:33: `renewed < since + LEASE_TIMEOUT` takes a lease that was last renewed over 65 s into the absence for one that the absent node cannot know. It needs the lease's *first* time, not its last.
+
+**Fix.** Every lease that is in use when an absence begins is prolonged, and the node stops serving before that ends ([5100](../5100-a-read-that-succeeds-keeps-its-lease.md)).
+
+**Test.** `a_lease_outlasts_the_reads_at_a_node_that_stays_cut_off`. The case itself can no longer be staged, because its reads after 40 s get 503.

@@ -1,6 +1,6 @@
 # 5730. An ordinary user cannot read a series of a forecast's retained commits
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the core.
 
@@ -12,3 +12,9 @@ Each on a cluster of its own, so do one *point's* series, `[sim.read(k).t.values
 
 **Cause.** crates/ledger/src/data/leased_spans.rs `check_coming_spans` refuses a lease behind a second anchor if the spans *would* pass a quarter of the disks once expired, although both commits are retained and cost nothing now.
 The client keeps its earlier lease while it asks (client/series.py `_last`), and a lease lapses after 65 s, five more than the client's timeout.
+
+**Fix.** A lease is judged by the room that the forecast really leaves, and against pins that are not released ([5101](../5101-room-for-a-lease-is-decided-when-it-is-granted.md)). A series releases its pins before it goes on to another anchor.
+
+**Tests.** `test_a_user_reads_all_of_a_forecast_whose_disks_have_room_for_one_pin` and `test_a_user_opens_all_the_cycles_of_a_forecast_whose_disks_have_room_for_their_pins`.
+
+**Cost.** A series of a forecast's anchors reads them one after another.

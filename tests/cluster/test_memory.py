@@ -339,6 +339,8 @@ def test_rows_that_one_node_would_have_to_hold_pause_their_run(cluster):
         sim.observe(batch(1_000_000, 1.3), id=f"part-{number}")
     sim.run(1, wait=False)
     await_pause(cluster, "station")
+    without = [f"part-{number}" for number in range(1, 5)]
+    sim.fork("thinned", without=without, later_batches=True).run(1)
 
 
 def test_halos_that_do_not_fit_pause_their_run(cluster):

@@ -57,3 +57,20 @@ def test_simulations_that_were_never_loaded_leave_room_for_another_user():
         late = stratus.connect(cluster.dir, cluster.create_token("di"))
         sim = late.simulation("own", nudging(), dict.fromkeys(Case().initial, 0), shape=(4, 64, 64))
         assert sim.committed == 0
+
+
+def test_a_users_metadata_leaves_room_for_the_forecasts_fork_after_a_small_node_has_joined():
+    with stratus.LocalCluster(3, threads=1, memory="1GiB") as cluster:
+        forecast, notes = create(cluster, "forecast", priority=1), {"history": "a" * 900_000}
+        ada = stratus.connect(cluster.dir, cluster.create_token("ada"))
+        for number in range(10):
+            create(ada, f"case-{number}", attributes=notes)
+        cluster.add_node(arguments=["--memory", "128MiB"])
+        fork = forecast.fork("next")
+        fork.observe(ROW)
+        assert fork.run(2)["count"].sum() == 1
+        with pytest.raises(stratus.CapacityError):
+            create(ada, "another")
+        create(cluster, "within-the-reserve", attributes=notes)
+        with pytest.raises(stratus.CapacityError, match="of each node's memory"):
+            [create(cluster, f"beyond-{number}", attributes=notes) for number in range(2)]

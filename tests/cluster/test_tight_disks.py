@@ -70,3 +70,40 @@ def test_an_assignment_that_cannot_fit_is_refused_and_leaves_room_for_the_foreca
             with pytest.raises(stratus.CapacityError, match=r"assignment.*GB of disk"):
                 sim.assign({"count": 1.5}, id="guess", part=(index, 2))
         require_a_cycle(forecast)
+
+
+def test_readings_that_fill_the_disks_pause_their_run_until_a_machine_is_added():
+    with with_room_for(3) as cluster:
+        sim = create(cluster, "probed", (2, 4, 4))
+        sim.probe("masts", dict.fromkeys("zyx", np.zeros(1000)))
+        sim.run(10**6, wait=False)
+        eventually(lambda: "the disks are full" in str(cluster.status()["simulations"]))
+        paused_at = sim.committed
+        assert sim.read(paused_at - 1)["count"].sum() == 0
+        assert sim.probes["masts"].sizes["iteration"] == paused_at
+        cluster.add_node()
+        sim.wait(paused_at + 1)
+
+
+def as_reader(cluster, user):
+    return stratus.connect(cluster.dir, cluster.create_token(user, "read")).open("forecast")
+
+
+def test_a_user_reads_all_of_a_forecast_whose_disks_have_room_for_one_pin():
+    with with_room_for(22) as cluster:
+        create(cluster, "forecast", priority=1, readers="*").run(120)
+        sim, iterations = as_reader(cluster, "ada"), [30, 60, 90, 120]
+        for series in (iterations, [0, 50, 100]):
+            assert not sim.read(series)["count"].to_numpy().any()
+        assert not sim.read(list(range(21, 121)))["count"][:, 0, 5, 5].to_numpy().any()
+        assert not any(sim.read(k)["count"].to_numpy().any() for k in iterations)
+
+
+def test_a_user_opens_all_the_cycles_of_a_forecast_whose_disks_have_room_for_their_pins():
+    with with_room_for(28) as cluster:
+        forecast = create(cluster, "forecast", priority=1, readers="*")
+        forecast.run(120)
+        sim = as_reader(cluster, "ada")
+        for iteration in (30, 60, 120):
+            sim.url(iteration)
+        forecast.run(260)

@@ -1,25 +1,24 @@
 """Open bugs in what users leave to the forecast."""
 
-import numpy as np
-
-import stratus
-from cluster.cases import nudging
-from cluster.test_scripts_again import still
-from cluster.voting import CASE
+from cluster.cases import eventually
+from cluster.test_tight_disks import as_reader, create, with_room_for
 from known_issues.marks import defect, open_bug
 
 
-@open_bug("other", "P61")
-def test_a_users_metadata_leaves_room_for_the_forecasts_fork_after_a_small_node_has_joined():
-    """After a small node has joined, a user's metadata can keep the forecast from forking."""
-    with stratus.LocalCluster(3, threads=1, memory="1GiB") as cluster:
-        forecast = cluster.simulation("forecast", nudging(), CASE.initial, priority=1)
-        with stratus.connect(cluster.dir, cluster.create_token("ada")) as ada:
-            for number in range(10):
-                notes = {"history": "a" * 900_000}
-                ada.simulation(
-                    f"case-{number}", still({"t": "f8"}), {"t": np.zeros(8)}, attributes=notes
-                )
-        cluster.add_node(arguments=["--memory", "128MiB"])
-        with defect(stratus.CapacityError):
-            forecast.fork("next")
+@open_bug("crash or hang", "P61")
+def test_a_reader_does_not_hold_up_a_forecast_whose_disks_have_room_for_no_pin():
+    """On disks with no room for one more cycle, a reader of an old commit holds up the forecast."""
+    with with_room_for(9) as cluster:
+        forecast = create(cluster, "forecast", priority=1, readers="*", retention=0)
+        forecast.run(49)
+        sim = as_reader(cluster, "ada")
+        sim.url(49)
+        forecast.run(51, wait=False)
+
+        def has_ended_or_waits():
+            sim.url(49)
+            return forecast.committed == 51 or "readers of expired" in str(cluster.status())
+
+        eventually(has_ended_or_waits)
+        with defect():
+            assert forecast.committed == 51

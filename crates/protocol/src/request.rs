@@ -95,6 +95,8 @@ pub enum Request {
     /// Wait, for as long as it takes, until a commit has met the most recent stop rule:
     /// [`Response::Iteration`] with that commit.
     WaitForStop { sim: SimId },
+    /// Take or renew a lease as a read does, without pinning the commit: [`Response::Iteration`].
+    RenewLease { sim: SimId, iteration: Iteration },
     /// Take a lease on a commit, or on the newest: [`Response::Iteration`].
     /// It counts against the quota of `user`, if one is named.
     TakeLease {
@@ -201,6 +203,7 @@ impl Request {
             DiscardDraft { .. } | AddProbe { .. } | SetArchive(_) | Restore { .. } => true,
             RestoreCluster(_) | SetAside { .. } | DeclareCycles { .. } => true,
             Load { .. } | Observe { .. } | TakeLease { .. } | Release { .. } => false,
+            RenewLease { .. } => false,
             Sync | Wait { .. } | Read { .. } | Commits { .. } | Batches { .. } => false,
             TryRead { .. } | Replay { .. } | ReadInMemory { .. } | ReadSeries { .. } => false,
             StorePiece { .. } | ConfirmPieces { .. } | Archive(_) => false,

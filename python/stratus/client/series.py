@@ -120,6 +120,10 @@ class Series:
                 values[row_of[lease.iteration]] = array.read((*key, slice(None))[: array.ndim])
 
         for group in self._groups(sorted(row_of)):
+            # A forecast may have no room for pins behind several anchors.
+            interval = group[0] // ANCHOR_INTERVAL
+            if self._last and self._last.iteration // ANCHOR_INTERVAL != interval:
+                self._last = None
             if (cells := self._from_one_cone(group, window)) is not None:
                 for name, values in fields.items():
                     values[[row_of[k] for k in group]] = cells[name]
@@ -127,7 +131,8 @@ class Series:
             for leases in self._leased(group):
                 copy(leases[-1])
                 list(bounded_map(copy, leases[:-1], THREADS))
-                self._last = leases[-1]
+                self._last = None if self._is_stored(group[0]) else leases[-1]
+                leases.clear()
         for values in fields.values() if len(row_of) < len(iterations) else ():
             values[:] = values[[row_of[k] for k in iterations]]
 
@@ -167,6 +172,9 @@ class Series:
         count = min(max(MAX_LEASED_BYTES // state_bytes, 1), ANCHOR_INTERVAL)
         # Each commit from the archive needs a copy of the simulation.
         count = 1 if self._is_archived(group[0]) else count
+        # Each pin on a forecast's anchor needs the room to outlast its retention.
+        if self.description["priority"] > 0 and any(k % ANCHOR_INTERVAL == 0 for k in group):
+            count = 1
 
         def lease(k: int) -> Lease:
             return Lease(self._transport, self._path, str(k), self._digests.get(k))

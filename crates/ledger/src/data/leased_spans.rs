@@ -14,8 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::disk_space::MAX_COPIES;
 use super::settings::{MIN_SPANS_PER_USER, OWN_SPANS_DIVISOR, SPANS_DIVISOR};
 use crate::{
-    ANCHOR_INTERVAL, Cohort, Definition, Error, FOR_EVER, Format, Iteration, Ledger, ParcelId,
-    Resource, Run, SimId, Simulation,
+    ANCHOR_INTERVAL, Error, Format, Iteration, Ledger, ParcelId, Resource, Run, SimId, Simulation,
 };
 
 /// Disjoint ranges of expired commits. Each leads from a durable commit to the last that needs it.
@@ -64,7 +63,7 @@ impl Simulation {
     }
 
     /// The spans that leases on these commits need once they have expired.
-    fn spans_for(&self, commits: impl Iterator<Item = Iteration>) -> LeasedSpans {
+    pub(super) fn spans_for(&self, commits: impl Iterator<Item = Iteration>) -> LeasedSpans {
         let mut spans = LeasedSpans::default();
         for k in commits.filter(|&k| !self.is_pinned(k)) {
             let anchor = self.anchors.range(..=k).next_back().copied();
@@ -74,7 +73,7 @@ impl Simulation {
     }
 
     /// The number of durable commits that only leases keep.
-    fn span_anchors(&self) -> u64 {
+    pub(super) fn span_anchors(&self) -> u64 {
         let starts = self.leased_spans.starts().filter(|&k| !self.is_pinned(k));
         if self.leased_spans.is_reserved { starts.count() as u64 } else { 0 }
     }
@@ -178,34 +177,6 @@ impl Ledger {
         )))
     }
 
-    /// Refuses `user` a lease on a forecast that would need a second span for that user, if the spans
-    /// of ordinary users would then pass their share of the disks once their commits have expired.
-    pub(crate) fn check_coming_spans(
-        &self,
-        sim: &Simulation,
-        user: &str,
-        iteration: Iteration,
-    ) -> Result<(), Error> {
-        let Definition { priority, retention, owner, .. } = &*sim.definition;
-        if self.format() < Format::V10 || *priority <= 0 || *retention == FOR_EVER || owner == user
-        {
-            return Ok(());
-        }
-        let leased =
-            |counts: &dyn Fn(&str) -> bool| sim.spans_for(sim.leased_by(counts).chain([iteration]));
-        if leased(&|it| it == user).ends.len() < 2
-            || self.bytes_of(sim, &leased(&|it| it != owner))
-                <= self.enrolled_bytes() / SPANS_DIVISOR
-        {
-            return Ok(());
-        }
-        Err(Error::Busy(format!(
-            "{user} has leases on other commits of {:?}, and more could keep the disk that it \
-             needs; release some, or try again when they have lapsed, a minute after their last read",
-            sim.name
-        )))
-    }
-
     /// The disk that the leases of `user` keep, while all spans together pass their share.
     pub(crate) fn charged_span_bytes(&self, user: &str) -> u64 {
         if self.excess_span_bytes() == 0 {
@@ -222,16 +193,28 @@ impl Ledger {
     }
 
     /// The disk that the anchors and inputs of `spans` take, with all copies.
-    fn bytes_of(&self, sim: &Simulation, spans: &LeasedSpans) -> u64 {
-        let is_needed =
-            |it: Cohort| spans.needing(it.first, sim.definition.last_iteration(it)).is_some();
-        let batches = sim.cohorts.iter().filter(|(it, _)| is_needed(**it)).flat_map(|(_, it)| it);
-        let assigned = sim.assignments.iter().filter(|((k, _), _)| spans.needing(*k, *k).is_some());
-        let pieces = assigned.flat_map(|(_, it)| &it.pieces).map(|&(_, parcel)| parcel);
-        let parcels = batches.map(|it| it.parcel).chain(pieces);
-        let inputs: u64 = parcels.filter_map(|it| Some(self.parcels.get(&it)?.bytes)).sum();
+    pub(super) fn bytes_of(&self, sim: &Simulation, spans: &LeasedSpans) -> u64 {
+        let needed = self.expiring_inputs(sim, |first, last| spans.needing(first, last).is_some());
         let anchors = spans.starts().filter(|&k| !sim.is_pinned(k)).count() as u64;
-        (anchors * sim.commit_bytes() + inputs) * MAX_COPIES
+        (anchors * sim.commit_bytes() + needed.map(|(_, bytes)| bytes).sum::<u64>()) * MAX_COPIES
+    }
+
+    /// The first and last iterations and the size of the inputs that expire, if they are `wanted`.
+    pub(super) fn expiring_inputs(
+        &self,
+        sim: &Simulation,
+        wanted: impl Fn(Iteration, Iteration) -> bool + Copy,
+    ) -> impl Iterator<Item = ((Iteration, Iteration), u64)> {
+        let bytes = |parcel| self.parcels.get(&parcel).map_or(0, |it| it.bytes);
+        let batches = sim.cohorts.iter().filter_map(move |(&cohort, refs)| {
+            let (first, last) = (cohort.first, sim.definition.last_iteration(cohort));
+            (last < Iteration::MAX && wanted(first, last))
+                .then(|| ((first, last), refs.iter().map(|it| bytes(it.parcel)).sum()))
+        });
+        let assigned = sim.assignments.iter().filter(move |((k, _), _)| wanted(*k, *k));
+        batches.chain(assigned.map(move |(&(k, _), it)| {
+            ((k, k), it.pieces.iter().map(|&(_, parcel)| bytes(parcel)).sum())
+        }))
     }
 
     /// The disk that all spans take beyond their share. It counts against the users' pool.

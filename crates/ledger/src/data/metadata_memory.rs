@@ -21,7 +21,10 @@ impl Ledger {
     }
 
     /// An error if the smallest member has no memory for a simulation that changes from `old` to
-    /// `new`. Unlike a quota, this exempts nobody. Of what runs will add, it counts only readings.
+    /// `new`. Of what runs will add, it counts only readings.
+    ///
+    /// Unlike a quota, this exempts nobody. But exempt simulations keep their quarter even if ordinary
+    /// ones hold more than the rest, as they can once a smaller member has joined.
     pub(crate) fn check_memory_for_metadata(
         &self,
         old: Option<&Simulation>,
@@ -34,7 +37,11 @@ impl Ledger {
         let held = self.memory_bytes() + memory_of(self.simulations.values().map(coming).sum(), 0);
         let wanted = (held + memory(new)).saturating_sub(old.map_or(0, memory));
         let most = self.max_ledger_bytes().saturating_mul(LEDGER_COPIES);
-        if wanted <= most {
+        let ordinary = self.simulations.values().filter(|it| !self.is_exempt(&it.definition));
+        let excess = || ordinary.map(memory).sum::<u64>().saturating_sub(most - most / 4);
+        if wanted <= most
+            || self.is_exempt(&new.definition) && wanted.saturating_sub(excess()) <= most
+        {
             return Ok(());
         }
         Err(Error::TooLarge(format!(
@@ -57,10 +64,15 @@ impl Ledger {
         }
         let room = (self.min_memory_bytes() / PARCELS_MEMORY_DIVISOR).max(MIN_REFUSED_BYTES);
         let (most, all) = ((room / MEMORY_PER_PARCEL) as usize, self.parcels.len());
+        let has_reserve = of.priority > 0 && all >= most && self.format() >= Format::V10;
+        if has_reserve && self.parcels_of(|it| it.priority > 0) < most / 4 {
+            return Ok(());
+        }
+        let is_own = |it: &Definition| it.owner == of.owner && it.priority <= 0;
         let most = if of.priority > 0 { most } else { most - most / 4 };
         let free = most.saturating_sub(all);
         let has_share = of.priority <= 0 && self.format() >= Format::V10;
-        if free > 0 && (!has_share || all < free || self.parcels_of(&of.owner) < free) {
+        if free > 0 && (!has_share || all < free || self.parcels_of(is_own) < free) {
             return Ok(());
         }
         Err(Error::Busy(format!(
@@ -71,10 +83,10 @@ impl Ledger {
         )))
     }
 
-    /// How many parcels are listed by those simulations of `owner` that have no priority.
-    fn parcels_of(&self, owner: &str) -> usize {
-        let is_own = |it: &&Simulation| it.definition.owner == owner && it.definition.priority <= 0;
-        let cohorts = self.simulations.values().filter(is_own).flat_map(|it| it.cohorts.values());
+    /// How many parcels are listed by the simulations that `count`.
+    fn parcels_of(&self, counts: impl Fn(&Definition) -> bool) -> usize {
+        let sims = self.simulations.values().filter(|it| counts(&it.definition));
+        let cohorts = sims.flat_map(|it| it.cohorts.values());
         cohorts.map(Vec::len).sum()
     }
 }

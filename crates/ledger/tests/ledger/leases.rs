@@ -92,14 +92,85 @@ fn the_anchors_that_leases_keep_are_reserved_and_never_overdraw_the_disks() {
 }
 
 #[test]
-fn a_reader_cannot_lease_more_of_a_forecasts_inputs_than_a_quarter_of_the_disks() {
+fn a_reader_cannot_lease_more_of_a_forecasts_inputs_than_it_leaves_room_for() {
     let mut it = Forecast::new(1);
     for node in it.acked_by() {
-        it.cluster.command(Command::SetDiskCapacity(node, 32_000_000)).unwrap();
+        it.cluster.command(Command::SetDiskCapacity(node, 25_000_000)).unwrap();
     }
     (0..2).for_each(|_| it.cycle(1));
     assert_eq!([49, 20, 99].map(|k| is_granted(&mut it, Some("ada"), k)), [true, true, false]);
     [20, 49].into_iter().for_each(|k| it.cluster.apply_decision(Decision::Evict(it.sim, k)));
     (0..6).for_each(|_| it.cycle(1));
-    assert!(is_granted(&mut it, Some("ada"), 49) && is_granted(&mut it, Some("bob"), 399));
+    assert!(is_granted(&mut it, Some("ada"), 49) && !is_granted(&mut it, Some("bob"), 399));
+    for node in it.acked_by() {
+        it.cluster.command(Command::SetDiskCapacity(node, 32_000_000)).unwrap();
+    }
+    assert!(is_granted(&mut it, Some("bob"), 399));
+}
+
+/// A forecast on disks with room for this many cycles' batches. It needs three.
+fn with_room_for_cycles(cycles: f64) -> Forecast {
+    let mut it = Forecast::new(1);
+    it.cycle(1);
+    let cycle_bytes = it.cluster.ledger().parcels.values().next().unwrap().payload_bytes() as f64;
+    for node in it.acked_by() {
+        let bytes = (cycles * cycle_bytes / 0.9) as u64;
+        it.cluster.command(Command::SetDiskCapacity(node, bytes)).unwrap();
+    }
+    it
+}
+
+#[test]
+fn readers_with_one_commit_each_leave_the_forecast_its_room() {
+    for (cycles, readers) in [(4.5, 1), (6.5, 2), (12.0, 6)] {
+        for is_owners_first in [false, true] {
+            let mut it = with_room_for_cycles(cycles);
+            if is_owners_first {
+                it.cluster.command(Command::Delete(it.sim)).unwrap();
+                it.sim = it.create("hers", |it| it.owner = "ada".into());
+                it.cycle(1);
+            }
+            let lease_and_run = |&k: &u64| {
+                _ = is_owners_first && is_granted(&mut it, Some("ada"), k);
+                let is_kept = is_granted(&mut it, Some(&format!("reader-{k}")), k);
+                let end = if is_kept { Decision::Evict } else { Decision::EndLease };
+                it.cluster.apply_decision(end(it.sim, k));
+                it.cycle(1);
+                assert!(has_room_to_run(&it));
+                is_kept
+            };
+            assert_eq!((49..800).step_by(50).filter(lease_and_run).count(), readers);
+        }
+    }
+}
+
+#[test]
+fn batches_that_never_expire_do_not_count_against_a_forecasts_readers() {
+    let mut it = with_room_for_cycles(4.5);
+    it.cluster.command(Command::Delete(it.sim)).unwrap();
+    it.sim = it.create("endless", |it| it.model.lifetime = None);
+    (0..2).for_each(|_| it.cycle(1));
+    assert!([49, 99].into_iter().all(|k| is_granted(&mut it, Some("ada"), k)));
+}
+
+#[test]
+fn users_cannot_take_the_room_for_which_leases_on_the_forecast_were_granted() {
+    let mut it = with_room_for_cycles(8.0);
+    (0..2).for_each(|_| it.cycle(1));
+    let forecast = it.sim;
+    for (user, k) in [("bob", 99), ("eve", 149)] {
+        assert!(is_granted(&mut it, Some(user), k));
+        it.cluster.apply_decision(Decision::Evict(forecast, k));
+    }
+    crate::quotas::limit_disk(&mut it, u64::MAX);
+    it.sim = it.create("hers", |it| (it.owner, it.priority) = ("ada".into(), 0));
+    for number in 0.. {
+        let batch = it.record(number.to_string(), number);
+        if it.cluster.command(batch).is_err() {
+            break;
+        }
+    }
+    it.sim = forecast;
+    (0..5).for_each(|_| it.cycle(1));
+    assert!(has_room_to_run(&it));
 }

@@ -14,6 +14,7 @@ mod footprints;
 mod forks;
 mod leases;
 mod members;
+mod pool;
 mod probes;
 mod quotas;
 mod racks;

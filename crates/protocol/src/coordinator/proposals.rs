@@ -55,7 +55,9 @@ impl Proposals {
         has_decisions: bool,
         now: Time,
     ) -> (Vec<Proposal>, Vec<Responder>) {
-        let is_lease = |(it, _): &(Proposal, _)| matches!(it.command, Command::TakeLease { .. });
+        let is_lease = |(it, _): &(Proposal, _)| {
+            matches!(it.command, Command::TakeLease { .. } | Command::RenewLease { .. })
+        };
         if !has_decisions
             && now < self.last_entry_at + MAX_LEASE_DELAY
             && self.foreground.iter().all(is_lease)

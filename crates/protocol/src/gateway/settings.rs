@@ -27,6 +27,18 @@ pub const PARCEL_BATCHES: usize = 1024;
 /// batches which arrive meanwhile share a parcel.
 pub const PARCELS_AT_ONCE: usize = 2;
 
+// Used by `leases.rs`.
+
+/// A node renews a lease at most this often, because each renewal is a command in the log.
+pub const LEASE_RENEWAL_PERIOD: Duration = Duration::from_secs(5);
+/// A node that cannot reach the leader tries this long to renew a lease, which is as long as one lasts.
+pub const RENEWAL_TIMEOUT: Duration = Duration::from_secs(60);
+/// A long read looks this often whether its leases are due for renewal.
+pub const RENEWAL_CHECK_PERIOD: Duration = Duration::from_secs(1);
+/// A node serves reads for this long after a call that the leader answered. It is less than the
+/// leader's `MAX_ABSENCE_FOR_LEASES`, since clocks drift and a deposed leader answers for a moment.
+pub const MAX_LEADERLESS_READING: Duration = Duration::from_secs(40);
+
 // Used by `mod.rs`.
 
 /// How long a request waits for a leader. After this, the client should try another node.
@@ -43,10 +55,6 @@ pub const WAIT_FOR_FORWARDING: Duration = Duration::from_secs(5);
 /// A read also waits while an iteration has taken less than this many times what it took at first.
 /// A replay shares the nodes with other runs, and has several iterations open.
 pub const RECOMPUTATION_SLOWDOWN: u32 = 8;
-/// A node renews a lease at most this often, because each renewal is a command in the log.
-pub const LEASE_RENEWAL_PERIOD: Duration = Duration::from_secs(5);
-/// A node that cannot reach the leader tries this long to renew a lease, which is as long as one lasts.
-pub const RENEWAL_TIMEOUT: Duration = Duration::from_secs(60);
 /// A window that is computed in memory is not divided below this many cells, once its answers fit.
 /// Smaller pieces would have cones of about the same size.
 pub const MIN_PIECE_CELLS: usize = 1024;

@@ -300,6 +300,37 @@ fn a_fourth_copy_is_given_up_only_beside_a_sound_one() {
 }
 
 #[test]
+fn any_two_copies_may_be_damaged_at_any_moment_while_a_fourth_is_given_up() {
+    for (spared, delay_ms) in (0..3).flat_map(|it| [0, 1, 3, 10, 30, 100, 1000].map(|ms| (it, ms)))
+    {
+        let mut scene = Scene::new(0, 5, |_| {});
+        scene.observe("batch");
+        scene.world.await_repair();
+        let name = Name::Parcel(*scene.world.ledger().parcels.keys().next().unwrap());
+        let fourth = scene.world.ledger().holders(name)[0];
+        let away = scene.host_of(fourth);
+        let others = |world: &World| {
+            Vec::from_iter(world.ledger().holders(name).into_iter().filter(|&it| it != fourth))
+        };
+        scene.world.kill(away);
+        scene.world.until("three others have it", |it| others(it).len() == 3);
+        let mut damaged = others(&scene.world);
+        damaged.remove(spared);
+        scene.world.start(away);
+        scene.world.until("it is back", |it| it.is_ready(away));
+        scene.world.pass(SECOND / 1000 * delay_ms);
+        for node in damaged {
+            scene.world.flip_bit_of(scene.host_of(node), name);
+        }
+        scene.world.pass(SECOND);
+        kill_all(&mut scene.world);
+        start_all(&mut scene.world);
+        scene.world.run(scene.sim, 2).unwrap();
+        scene.world.recover();
+    }
+}
+
+#[test]
 fn a_drain_hands_over_the_only_sound_copy_of_four() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 5, |_| {});

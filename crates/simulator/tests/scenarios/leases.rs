@@ -447,7 +447,7 @@ fn a_drain_that_a_pair_refuses_ends_no_lease() {
 
 #[test]
 fn a_lease_lasts_a_minute_after_a_read_at_a_node_that_was_cut_off() {
-    for (seed, cut_s) in [(0, 20), (1, 50), (2, 150)] {
+    for (seed, read_s, cut_s) in [(0, 5, 20), (1, 35, 50), (2, 35, 90)] {
         let mut scene = Scene::new(seed, 3, |_| {});
         let (sim, region) = (scene.sim, scene.simulation().definition.grid.whole());
         pin(&mut scene, None);
@@ -458,15 +458,134 @@ fn a_lease_lasts_a_minute_after_a_read_at_a_node_that_was_cut_off() {
         let others = Vec::from_iter(scene.world.hosts().into_iter().filter(|&it| it != host));
         scene.world.cut(&[host], &others);
         scene.world.cut(&others, &[host]);
-        scene.world.pass((cut_s - 15) * SECOND);
+        scene.world.pass(read_s * SECOND);
         let read = Request::Read { sim, iteration: 0, region, field: None, if_stored: false };
         scene.world.call_once(host, read, 10 * SECOND).unwrap().unwrap();
-        scene.world.pass(15 * SECOND);
+        scene.world.pass((cut_s - read_s) * SECOND);
         scene.world.heal();
-        scene.world.pass(40 * SECOND);
+        scene.world.pass((read_s + 55 - cut_s) * SECOND);
         scene.world.read(sim, 0).unwrap();
         scene.world.kill(host);
-        scene.world.pass(380 * SECOND);
+        scene.world.pass(130 * SECOND);
         assert!(scene.simulation().leases.is_empty());
     }
+}
+
+/// A cluster in which only a lease keeps commit 0.
+fn with_a_leased_start(seed: u64) -> Scene {
+    let mut scene = Scene::new(seed, 3, |_| {});
+    let sim = scene.sim;
+    pin(&mut scene, None);
+    scene.world.run(sim, 50).unwrap();
+    scene.world.until("0 expires", |it| it.ledger().simulations[&sim].oldest() == 50);
+    scene
+}
+
+fn cut_off_a_follower(scene: &mut Scene) -> HostId {
+    let host = scene.follower();
+    let others = Vec::from_iter(scene.world.hosts().into_iter().filter(|&it| it != host));
+    scene.world.cut(&[host], &others);
+    scene.world.cut(&others, &[host]);
+    host
+}
+
+fn serves_the_start(scene: &mut Scene, host: HostId) -> bool {
+    let (sim, region) = (scene.sim, scene.simulation().definition.grid.whole());
+    let read = Request::Read { sim, iteration: 0, region, field: None, if_stored: false };
+    match scene.world.call_once(host, read, 30 * SECOND).unwrap() {
+        Ok(_) => true,
+        Err(Error::Unavailable(_)) => false,
+        Err(error) => panic!("{error:?}"),
+    }
+}
+
+/// Reads at a node that is cut off for as long as it answers. Requires that the lease lasts for a
+/// minute after that, and then ends.
+fn read_while_served(scene: &mut Scene, host: HostId) {
+    assert!(serves_the_start(scene, host));
+    let is_refused = |_| {
+        scene.world.pass(4 * SECOND);
+        !serves_the_start(scene, host)
+    };
+    let since_served_s = if (0..100).any(is_refused) { 14 } else { 0 };
+    scene.world.pass((60 - since_served_s) * SECOND);
+    assert!(scene.simulation().leases.contains_key(&0));
+    scene.world.pass(60 * SECOND);
+    assert!(scene.simulation().leases.is_empty());
+}
+
+#[test]
+fn a_lease_outlasts_the_reads_at_a_node_that_stays_cut_off() {
+    each_seed(|seed| {
+        let mut scene = with_a_leased_start(seed);
+        let host = cut_off_a_follower(&mut scene);
+        read_while_served(&mut scene, host);
+    });
+}
+
+#[test]
+fn a_lease_outlasts_the_reads_at_a_node_that_is_cut_off_on_tight_disks() {
+    each_seed(|seed| {
+        let mut scene = with_a_leased_start(seed);
+        scene.world.set_budgets(1 << 30, scene.world.ledger().reserved_bytes(0) / 2);
+        scene.world.until("the disks are tight", |it| it.ledger().excess_span_bytes() > 0);
+        let host = cut_off_a_follower(&mut scene);
+        scene.world.pass(30 * SECOND);
+        assert!(serves_the_start(&mut scene, host));
+        scene.world.pass(60 * SECOND);
+        assert!(scene.simulation().leases.contains_key(&0));
+    });
+}
+
+#[test]
+fn a_lease_outlasts_the_reads_at_a_node_that_is_removed_while_it_is_cut_off() {
+    each_seed(|seed| {
+        let mut scene = with_a_leased_start(seed);
+        let host = cut_off_a_follower(&mut scene);
+        let (node, leader) = (scene.member(host).id, scene.world.leader().unwrap());
+        scene.world.until("it is down", |it| !it.ledger().member(node).is_alive());
+        scene.world.call_once(leader, Request::Remove { node }, 10 * SECOND).unwrap().unwrap();
+        read_while_served(&mut scene, host);
+    });
+}
+
+#[test]
+fn a_lease_outlasts_the_reads_at_a_node_that_is_cut_off_again_and_again() {
+    each_seed(|seed| {
+        let mut scene = with_a_leased_start(seed);
+        for _ in 0..4 {
+            scene.world.pass(45 * SECOND);
+            let host = cut_off_a_follower(&mut scene);
+            assert!(scene.simulation().leases.contains_key(&0));
+            if !serves_the_start(&mut scene, host) {
+                break;
+            }
+            scene.world.kill(host);
+            scene.world.pass(12 * SECOND);
+            scene.world.heal();
+            scene.world.start(host);
+        }
+    });
+}
+
+#[test]
+fn a_series_renews_the_lease_of_each_of_its_commits() {
+    each_seed(|seed| {
+        let mut scene =
+            Scene::new(seed, 3, |it| it.grid = Grid::new([1, 64, 64], [false; 3]).unwrap());
+        let (sim, mut region) = (scene.sim, scene.simulation().definition.grid.whole());
+        while region.volume() > 1 {
+            region = region.halves()[0];
+        }
+        for iteration in [2, 3] {
+            scene.world.run(sim, iteration).unwrap();
+            pin(&mut scene, None);
+        }
+        scene.world.run(sim, 5).unwrap();
+        scene.world.pass(30 * SECOND);
+        let series = Request::ReadSeries { sim, iterations: vec![1, 2, 3, 4], region, field: None };
+        scene.world.call(series).unwrap();
+        scene.world.pass(59 * SECOND);
+        assert!(scene.simulation().leases.keys().eq(&[1, 2, 3]));
+    });
 }
