@@ -6,7 +6,7 @@ Status: current
 
 **How it showed.** Six machines voted, of which three drained and three had no label. A seventh joined, and the leader asked for four voters (P50). Nothing was lost.
 
-**Cause.** Seats are filled greedily, in three orders ([4304](4304-partial-labels-left-a-seat-empty.md)). Each gave the fifth seat to a machine that kept both others out.
+**Cause.** Seats are filled greedily, in three orders ([4304](4304-a-ranking-left-a-seat-empty.md)). Each gave the fifth seat to a machine that kept both others out.
 One rack could then have three of five votes, so the leader fell back to two for a rack. The ledger's own count used a fourth order, which put draining machines first.
 
 **Fix.** Among up to eleven candidates every set is tried, and a larger one is taken if as many of its machines stay. The ledger counts with those that stay first, as the leader does.
