@@ -1,0 +1,14 @@
+# 5743. A script that runs again moves its tag to the newest commit, and the tagged one is lost (regression)
+
+Status: open
+
+**Who found it.** An outside check of a fix.
+
+- Harm: lost data. Promises: P4, P99; reference.md "frees nothing that it kept later". Cases 1 and 2 are right on base, wrong on fix1 (5700's fix) and released.
+- How: each cycle keeps its background: `observe; untag("bg"); tag("bg", sim.committed); run(...)`. The second run moves `bg` from 40 to 60, and 40 expires for good,
+  just after `untag` has warned that the tag is kept. 2: `tag("bg")`, in a script that has read `sim.committed` once. 3 (base too): `untag; tag("bg")` come before the cycle's `observe`.
+  4 (base too): `tag("bg", sim.committed - 1)` after each run.
+- Cause: python/stratus/client/keeping.py:38 `tag` deletes the left tag whenever script_place.py:71 `has_passed` is false, as before the first `run` (`_has_run`).
+  `_delete` also drops it from `_old_tags`, so no later cycle is protected.
+- The opposite error is c-a-job-cannot-move-tag. Both would go if the *move* were put off too, and made in `catch_up` (before the new run is asked for), or if the ambiguous call raised.
+- Control: the script names the commit by its own number (cases 1 to 3).
