@@ -418,6 +418,9 @@ These decisions explain today's design.
 - [4611](4611-leads-about-operations.md) Leads about operations
 - [5000](5000-three-voters-of-a-rack-share-two-votes.md) Three voters of a rack share two votes
 - [5002](5002-a-second-reading-of-the-voters-limits.md) A second reading of the voters' limits
+- [5100](5100-a-read-that-succeeds-keeps-its-lease.md) A read that succeeds keeps its lease
+- [5101](5101-room-for-a-lease-is-decided-when-it-is-granted.md) The room for a lease on a forecast is decided when it is granted
+- [5104](5104-a-second-look-at-four-limits.md) A second look at the limits that were said to stay
 - [5203](5203-a-faulty-processor-and-a-hot-block.md) A block that is computed once, and one that stays whole
 - [5204](5204-a-second-review-of-faults-and-checks.md) A second review of the faults and checks
 - [5400](5400-every-node-times-the-commits.md) Every node times the commits

@@ -891,6 +891,11 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 
 - [5001](5001-a-running-voter-could-be-declared-lost.md) A voter that answered `stratus declare-lost` could be declared lost
 
+## 1fa55793: more of leases and of room
+
+- [5102](5102-three-users-filled-the-pool.md) Three users could fill the pool of all (K42)
+- [5103](5103-a-slow-run-took-nearly-all-the-time.md) A run with slow iterations took nearly all of the time (K29)
+
 ## 1fa55793: slow links, and what seeds found
 
 - [5200](5200-a-node-uploaded-one-batch-several-times-at-once.md) On slow links, a node uploaded one batch several times at once
@@ -913,6 +918,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [5403](5403-a-slurm-job-stopped-while-its-successor-started.md) A Slurm job stopped while its successor was starting
 - [5404](5404-up-forgot-its-limits.md) `stratus up` forgot `--memory`
 - [5405](5405-a-limit-with-no-user-did-nothing.md) `stratus token limits simulations=1` did nothing, and exited with 0
+- [5406](5406-a-lone-run-leaves-a-busy-process-too-little.md) A lone run leaves a small node's busy process too little
 
 ## 1fa55793: files and assignments that are sent again
 
@@ -967,3 +973,10 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [5740](5740-trial-fork-fires-alert.md) The service's own trial fork meets the new rule for a deleted forecast: a false critical alert
 - [5741](5741-first-reader-is-charged-for-others.md) A user cannot read the forecast's newest commit while *another* user reads commits that she once opened
 - [5742](5742-branches-share-an-assignment.md) Two branches wrote over each other's assignment
+- [5743](5743-rerun-moves-background-tag.md) A script that runs again moves its tag to the newest commit, and the tagged one is lost (regression)
+- [5744](5744-job-cannot-move-tag.md) An hourly job's `tag` still returns as if it had tagged, and the commit expires (5700 is not whole)
+- [5745](5745-put-off-retention-destroys-commits.md) A retention that was put off is carried out later, and destroys commits that a later call kept (regression)
+- [5746](5746-rerun-rules-give-other-commits.md) A script with stop rules gives other commits when it runs again, if it reads `committed` (regression)
+- [5747](5747-link-loses-its-partition.md) A file reached through a link loses its partition: it is dropped, refused, or gets another value (regression)
+- [5748](5748-converted-file-through-other-folder.md) A converted CSV file still counts twice through another folder, and an unrelated one is refused (5702)
+- [5749](5749-namesake-makes-file-count-twice.md) A subfolder's file counts twice, if the parent folder has another file of the same name
