@@ -1,0 +1,11 @@
+# 5750. A script that tags a commit before the one it has run to loses both when it runs again
+
+Status: open
+
+**Who found it.** An outside check of a fix.
+
+- Harm: lost data. Promises: P4, P99; reference.md "frees nothing that it kept later". On all three builds (a variant that 5700 and 5727 miss).
+- How: each cycle does `run(20*k + 10); untag("bg"); tag("bg", 20*k)`, and a forecast follows. In the second run the last `untag` deletes the tag, commit 40 expires at once, and `tag` raises `ExpiredError`.
+  The script never reads `committed`, and does nothing new.
+- Cause: python/stratus/client/keeping.py:44 puts an `untag` off only if the old tag is `>= place.commit`.
+- Control: it tags the commit that it has run to.
