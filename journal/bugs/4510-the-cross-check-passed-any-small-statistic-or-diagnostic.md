@@ -1,6 +1,6 @@
 # 4510. The cross-check passed any small statistic or diagnostic
 
-Status: current
+Status: open
 
 **Who found it.** An outside reading of the cross-check.
 
@@ -8,8 +8,6 @@ Status: current
 
 **Cause.** Both had fixed absolute tolerances, of 1e-6 and 2**-24.
 
-**What failed.** A tolerance from the trial's own cells and rows refused sound models, whose terms cancel after a large constant (4753). It was undone. Repeating the trial with other last bits, as for cells, would need the rows' bits changed too.
+**What failed.** A tolerance from the trial's own cells and rows refused sound models, whose terms cancel after a large constant (4753). It was undone. So was a tolerance from other last bits of cells and rows, which refused 7 of 16 sound formulas (5751). A fix needs the size of every intermediate term.
 
-**Fix.** A difference within those tolerances must also be within 1,024 times what other last bits of the cells and rows change. A value that no float of the input moves keeps the absolute tolerance, since nothing tells the size of its terms.
-
-**Test.** `test_a_small_statistic_or_diagnostic_is_compared_too`. `test_what_is_left_of_large_terms_in_a_statistic_is_no_difference` has the case of 4753.
+**Test.** `test_a_small_statistic_is_compared_too`, among the known issues.

@@ -15,6 +15,4 @@ Status: current
 
 **Fix.** `tag` is passed over only for a commit that the script has got to. Any other call carries out the `untag` that was put off, and sets the tag.
 
-A move that was passed over is not made up for later: if someone else has moved the tag since, that would free their commit.
-
 **Test.** `test_a_job_that_sends_old_input_again_can_move_a_tag`.

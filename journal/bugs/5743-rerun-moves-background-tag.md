@@ -12,3 +12,7 @@ Status: open
   `_delete` also drops it from `_old_tags`, so no later cycle is protected.
 - The opposite error is c-a-job-cannot-move-tag. Both would go if the *move* were put off too, and made in `catch_up` (before the new run is asked for), or if the ambiguous call raised.
 - Control: the script names the commit by its own number (cases 1 to 3).
+
+**What was tried.** Up to its first run such a script makes the very calls of the job in 5700, which must move the tag. Passing the call over lost that job's commit, and raising would stop every such job. So the calls do what they say, as in 1fa55793. Untried: move the tag, keep the old commit under a second name, and move back if a repeated run follows.
+
+**Test.** `test_a_script_that_tags_the_newest_commit_first_can_run_again`, among the known issues.

@@ -1,6 +1,6 @@
 # 5744. An hourly job's `tag` still returns as if it had tagged, and the commit expires (5700 is not whole)
 
-Status: open
+Status: current
 
 **Who found it.** An outside check of a fix.
 
@@ -10,3 +10,7 @@ Status: open
   2. The job begins with a fixed spin-up, `sim.run(10)`, then `untag("prev"); tag("prev", sim.committed)`. `tag` returns 110, and the tag stays at 10, also after the job has run on.
 - Cause: python/stratus/client/script_place.py:76 and :78 (`_has_run and iteration == _old_commit`); keeping.py:60 `catch_up` forgets a move that was passed over, though the handle then does something new.
 - Control: the job uses `cluster.open`.
+
+**Fix.** A move that was passed over is made when the handle runs further, if the tag is still where it was.
+
+**Test.** `test_a_jobs_tag_has_moved_once_it_runs_further`.

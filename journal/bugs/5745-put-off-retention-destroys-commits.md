@@ -1,6 +1,6 @@
 # 5745. A retention that was put off is carried out later, and destroys commits that a later call kept (regression)
 
-Status: open
+Status: current
 
 **Who found it.** An outside check of a fix.
 
@@ -11,3 +11,7 @@ Status: open
   4 (base and released too; 5727 is not whole): a script that reads `sim.committed` first, as in `print("at", sim.committed)`, still destroys everything on its second run, with no warning.
 - Cause: python/stratus/client/keeping.py:56 `catch_up` neither checks that `place.commit` has reached the old commit, nor that the tag or retention is still what it saw. 4: script_place.py:69.
 - Control: no late file, no other client, and no look at `committed`.
+
+**Fix.** Only a run past the old commits ends the wait, and what others have changed meanwhile stands. Case 4 stays open with 5743.
+
+**Test.** `test_late_input_and_later_changes_undo_nothing_that_is_kept`.

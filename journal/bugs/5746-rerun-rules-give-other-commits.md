@@ -1,6 +1,6 @@
 # 5746. A script with stop rules gives other commits when it runs again, if it reads `committed` (regression)
 
-Status: open
+Status: current
 
 **Who found it.** An outside check of a fix.
 
@@ -11,3 +11,7 @@ Status: open
   3. (5726 is not whole.) Once any script has set `has_cycles`, a job with `cluster.open; ingest(folder); run(sim.committed + 50, stop=rule)` still gets an old commit, 16 for 30, against models.md:472.
 - Cause: python/stratus/client/script_place.py:112. `has_looked` counts also when it is set after the handle has begun to follow the history; `has_cycles` overrides `cluster.open`.
 - Control: `committed` is not read, and the job sends no old file.
+
+**Fix.** A handle that has looked at the newest commit still follows the history if it has begun to, if cycles are left, or if `until` has been passed.
+
+**Test.** `test_a_script_that_prints_its_progress_gets_its_rules_commits_again`.

@@ -1,6 +1,6 @@
 # 5747. A file reached through a link loses its partition: it is dropped, refused, or gets another value (regression)
 
-Status: open
+Status: current
 
 **Who found it.** An outside check of a fix.
 
@@ -13,3 +13,9 @@ Status: open
 - Cause: python/stratus/client/table_files.py:109 cuts the given way at its last link; :61 takes whichever way has more `=`, even if the given folder is itself a partition.
   4 is not in the script, since the second call cannot know the first's name.
 - Control: real folders in place of the links.
+
+**Fix.** The given way counts whole again. The real way is taken only if it adds partitions above the same ending.
+
+**Test.** `test_a_partition_that_leads_to_a_link_gives_its_column`.
+
+**Cost.** Case 3 of 5701 is open again, with case 4 here: the second call cannot know of the link. `test_a_file_that_was_sent_through_a_link_counts_once` is among the known issues.

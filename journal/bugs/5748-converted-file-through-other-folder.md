@@ -1,6 +1,6 @@
 # 5748. A converted CSV file still counts twice through another folder, and an unrelated one is refused (5702)
 
-Status: open
+Status: current
 
 **Who found it.** An outside check of a fix.
 
@@ -9,3 +9,7 @@ Status: open
   3. `ingest("mon")` has sent `a.csv`. `tue` has its own `a.csv` and `a.parquet`. `ingest("tue")` is a `ConflictError`. Right on base and released. This is bug 4746 again; the journal states it as a cost, so the script leaves it out.
 - Cause: python/stratus/client/sending.py:283 asks only `self.find(original.name)`, and none of the original's aliases.
 - Control: both calls give the same folder.
+
+**Fix.** A batch under another of the CSV file's names is a conflict too, if it has as many rows.
+
+**Test.** `test_a_file_that_was_changed_and_converted_is_a_conflict_through_its_parent`.

@@ -1,6 +1,6 @@
 # 5750. A script that tags a commit before the one it has run to loses both when it runs again
 
-Status: open
+Status: current
 
 **Who found it.** An outside check of a fix.
 
@@ -9,3 +9,7 @@ Status: open
   The script never reads `committed`, and does nothing new.
 - Cause: python/stratus/client/keeping.py:44 puts an `untag` off only if the old tag is `>= place.commit`.
 - Control: it tags the commit that it has run to.
+
+**Fix.** `untag` leaves any tag that the handle found. Only a move forwards, to a commit that the script has passed, is made at once.
+
+**Test.** `test_a_script_that_tags_an_earlier_commit_can_run_again`.

@@ -1,6 +1,6 @@
 # 5751. The cross-check now refuses sound models, for the last bits of a diagnostic or statistic (regression)
 
-Status: open
+Status: current
 
 **Who found it.** An outside check of a fix.
 
@@ -10,3 +10,7 @@ Status: open
 - Cause: python/stratus/crosscheck/tolerance.py:71. The absolute tolerance stays only if the nudges change *nothing*. Here they move one small factor, but not the terms that cancel: positions and constants are not nudged,
   and `1e5 + p` swallows p's last bits. So the change is tiny but not 0, and 1,024 times it is still far below the rounding.
 - Control: the diagnostic has no `obs.value` in it.
+
+**Fix.** The second fix of 4510 was undone.
+
+**Test.** None: the code is as before.

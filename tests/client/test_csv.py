@@ -129,6 +129,7 @@ def test_a_spreadsheets_days_become_seconds_since_1970(read):
         (CLEAN.replace("-0.75", "-999.0"), "line 3: -999 in column `t` is far from"),
         (CLEAN.replace("-0.75", "-999").replace("12.25", "-999.9"), "is far from"),
         (CLEAN.replace(",n\n", ",m\n") + CLEAN, "a table at line 1, and another header at line 4"),
+        (CLEAN.replace(",n\n", ",m\n").replace("12.25", "") + CLEAN, "a table at line 1"),
         (CLEAN.replace(",n\n", ",t\n"), "two columns named `t`"),
     ],
 )

@@ -252,6 +252,8 @@ PLAIN |= {"variance": 1.0, "time": "2026-05-01"}
         ("time", [1_780_000_000, 7], "dateTime", [1_780_000_000, 7]),
         ("sent", np.array([0, 10**9], "M8[ns]"), "sent", [f"1970-01-01 00:00:0{s}" for s in "01"]),
         ("received", [1.78e9 + 0.5, 7], "received", [1.78e9 + 0.5, 7]),
+        ("QC", ["good", "bad"], "QC", ["good", "bad"]),
+        ("depth", pd.array([None, None], "Float64"), "depth", [None, None]),
         ("station", [72357001, np.nan], "station", [72357001, None]),
     ],
 )

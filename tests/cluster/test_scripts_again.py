@@ -293,6 +293,57 @@ def test_a_jobs_rule_begins_at_the_newest_commit_after_old_input(cluster, name, 
     assert job.run(30 if is_opened else job.committed + 10, stop=rule).stratus_iteration == 20
 
 
+@pytest.mark.filterwarnings("ignore:This script is repeating")
+@pytest.mark.parametrize("has_spin_up", [False, True])
+def test_a_jobs_tag_has_moved_once_it_runs_further(cluster, name, has_spin_up):
+    for hour in range(3):
+        (job := halving(cluster, name)).observe({"x": [0]})
+        if has_spin_up or not hour:
+            job.run(10)
+        job.untag("previous")
+        commit = job.tag("previous", job.committed if has_spin_up else None)
+        job.run(job.committed + 10)
+        assert job.status()["tags"]["previous"] == commit == 10 * (hour + 1)
+
+
+@pytest.mark.filterwarnings("ignore:This script is repeating")
+def test_late_input_and_later_changes_undo_nothing_that_is_kept(cluster, name):
+    for files in 1, 2:
+        (sim := halving(cluster, name)).set_retention(5)
+        sim.run(10)
+        sim.untag("background")
+        sim.tag("background", 8)
+        sim.ingest([(str(it), {"x": [it]}) for it in range(files)])
+        assert files == 1 or sim.retention is None
+        sim.set_retention(None)
+        sim.run(20)
+    (job := halving(cluster, name)).set_retention(5)
+    cluster.open(name).set_retention(50)
+    job.run(21)
+    assert (job.retention, job.status()["tags"]) == (50, {"background": 8})
+
+
+@pytest.mark.filterwarnings("ignore:This script is repeating")
+def test_a_script_that_tags_an_earlier_commit_can_run_again(cluster, name):
+    for _ in range(2):
+        (sim := halving(cluster, name, retention=5)).run(10)
+        sim.untag("background")
+        sim.tag("background", 8)
+        sim.run(150)
+    sim.read(8).load()
+
+
+def test_a_script_that_prints_its_progress_gets_its_rules_commits_again(cluster, name):
+    def script():
+        (sim := halving(cluster, name)).observe({"x": [0]})
+        for below in 0.3, 0.1, 0.03:
+            yield sim.run(50, stop=stratus.Below("miss", below)).stratus_iteration
+            assert sim.committed
+        sim.run(20)
+
+    assert [*script()] == [*script()]
+
+
 def test_a_threshold_of_32_bits_means_the_same_to_the_client_and_the_node():
     assert stratus.Below("miss", np.float32(0.1)).is_met({"miss": 0.1})
 

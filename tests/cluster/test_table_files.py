@@ -10,6 +10,8 @@ import pyarrow.parquet as pq
 import pytest
 
 import stratus
+from stratus.client import listing
+from stratus.client.division import Parts
 from stratus.client.sending import Sender
 from stratus.client.transport import Request
 
@@ -209,9 +211,13 @@ def test_a_file_below_a_partition_counts_once_through_a_link(simulation, tmp_pat
 
 
 @pytest.mark.filterwarnings("ignore::stratus.SkippedFilesWarning")
-@pytest.mark.parametrize("order", [1, -1])
 @pytest.mark.parametrize(
-    ("link", "real", "other"), [("obs", "year=6/obs", "obs/hour=3"), ("seed=1/in", "data", "data")]
+    ("link", "real", "other", "order"),
+    [
+        ("obs", "year=6/obs", "obs/hour=3", 1),
+        ("obs", "year=6/obs", "obs/hour=3", -1),
+        ("seed=1/in", "data", "data", -1),
+    ],
 )
 def test_a_file_has_the_same_partitions_through_a_link(
     simulation, tmp_path, link, real, other, order
@@ -223,6 +229,38 @@ def test_a_file_has_the_same_partitions_through_a_link(
     for folder in [link, other][::order]:
         simulation.ingest(tmp_path / folder)
     assert outcome(simulation) == (4, RESULT)
+
+
+@pytest.mark.parametrize(("link", "real"), [("day={}/radar", "r{}"), ("day={}", "a={}/day=9")])
+def test_a_partition_that_leads_to_a_link_gives_its_column(simulation, tmp_path, link, real):
+    for day, rows in TABLE.groupby("day"):
+        (target := tmp_path / real.format(day)).mkdir(parents=True)
+        rows.drop(columns="day").to_parquet(target / "a.parquet")
+        (given := tmp_path / link.format(day)).parent.mkdir(exist_ok=True)
+        given.symlink_to(target)
+        simulation.ingest(given)
+    assert outcome(simulation) == (4, RESULT)
+
+
+def test_a_namesake_in_the_parent_folder_makes_no_file_count_again(simulation, tmp_path):
+    (tmp_path / "day").mkdir()
+    TABLE.to_parquet(tmp_path / "day/a.parquet")
+    TABLE[:1].to_parquet(tmp_path / "a.parquet")
+    first = simulation.ingest(tmp_path / "day")
+    _, own = simulation._sender().jobs_of_files(listing.tables(tmp_path), 100, 1, Parts())
+    assert [own()] == first
+
+
+@pytest.mark.filterwarnings("ignore::stratus.SkippedFilesWarning")
+def test_a_file_that_was_changed_and_converted_is_a_conflict_through_its_parent(
+    simulation, tmp_path
+):
+    (day := tmp_path / "day").mkdir()
+    simulation.observe(TABLE.assign(t=1), "a.csv")
+    TABLE.to_csv(day / "a.csv", index=False)
+    TABLE.to_parquet(day / "a.parquet")
+    with pytest.raises(stratus.ConflictError, match="move"):
+        simulation.ingest(tmp_path)
 
 
 def test_a_file_that_was_changed_and_converted_is_a_conflict(simulation, tmp_path):

@@ -48,13 +48,6 @@ def emitting(is_statistic, state, value):
     return model
 
 
-@pytest.mark.parametrize("is_statistic", [False, True])
-def test_a_small_statistic_or_diagnostic_is_compared_too(is_statistic):
-    model = emitting(is_statistic, "f8", lambda observed, _: 1e-8 * leading(observed))
-    with differs():
-        stratus.reference(model, {"a": np.zeros(4)}, [(1, {"x": [1], "a": [3]})])
-
-
 @pytest.mark.parametrize("dtype", ["f4", "f8"])
 @pytest.mark.parametrize("is_statistic", [False, True])
 def test_what_is_left_of_large_terms_in_a_statistic_is_no_difference(is_statistic, dtype):

@@ -95,7 +95,9 @@ class Layout:
         candidates = list(self._candidates(lines))
         if (header := max(candidates, key=count, default=None)) and count(header):
             for above in candidates[: candidates.index(header)]:
-                if 2 * count(above) > count(header) and self._begins_table(above, lines):
+                if 2 * count(above) > count(header) and self._begins_table(
+                    above, lines[: header.lines]
+                ):
                     raise InvalidError(
                         f"{self._source.path} has a table at line {above.lines}, and another "
                         f"header at line {header.lines}. Save each table as a file of its own."
@@ -112,11 +114,12 @@ class Layout:
 
     def _begins_table(self, header: _Header, lines: list[str]) -> bool:
         """Whether numbers follow a record that names more than a site's place and time."""
-        with contextlib.suppress(csv.Error, StopIteration, ValueError):
-            row = next(filter(None, _records(lines[header.lines :], header.separator, True)))
-            cells = dict(zip(self._named(header.cells), row, strict=True))
-            measured = cells.keys() & {*self._usable} - _OF_A_SITE
-            return any(re.match(r"\s*[-+]?[.,]?\d", cells[name]) for name in measured)
+        names = self._named(header.cells)
+        measured = [at for at, it in enumerate(names) if it in {*self._usable} - _OF_A_SITE]
+        with contextlib.suppress(csv.Error):
+            rows = _records(lines[header.lines :], header.separator, True)
+            cells = (row[at] for row in rows if len(row) == len(names) for at in measured)
+            return any(re.match(r"\s*[-+]?[.,]?\d", it) for it in cells)
         return False
 
     def _candidates(self, lines: list[str]) -> Iterator[_Header]:

@@ -1,7 +1,7 @@
 """Tags and the retention. A script that runs again frees nothing that its first run kept later.
 
-What such a script would free is put off until it does something new. By then it has repeated every
-call of its first run.
+What such a script would free is put off until it runs past the commits that it found. By then
+it has repeated every call of its first run.
 """
 
 import contextlib
@@ -23,16 +23,19 @@ class Keeper:
         self._name: str = description["name"]
         self._old_tags: dict[str, int] = dict(description["tags"])
         self._old_retention: int | None = description["retention"]
-        #: The tags that `untag` has left, and whether the script has set each again since.
-        self._left_tags: dict[str, bool] = {}
+        #: The tags that `untag` has left, and the commit that the script has given each since.
+        self._left_tags: dict[str, int | None] = {}
         self._put_off_retention: int | None = None
 
     def repeated_tag(self, name: str, iteration: int | None) -> int | None:
         """The commit that the script's first run tagged here, if it moved the tag on later."""
         if name not in self._left_tags or not self._place.has_passed(iteration):
             return None
-        self._left_tags[name] = True
-        return self._place.commit if iteration is None else iteration
+        commit = self._place.newest if iteration is None else iteration
+        if self._old_tags[name] < commit <= self._place.commit:
+            return None
+        self._left_tags[name] = commit
+        return commit
 
     def tag(self, name: str, iteration: int) -> None:
         if name in self._left_tags and iteration != self._old_tags[name]:
@@ -41,8 +44,8 @@ class Keeper:
         self._transport.change("PUT", self._tag_path(name), {"iteration": iteration})
 
     def untag(self, name: str) -> None:
-        if self._place.may_be_behind and self._old_tags.get(name, -1) >= self._place.commit:
-            self._left_tags[name] = False
+        if self._place.may_be_behind and name in self._old_tags:
+            self._left_tags[name] = None
             self._warn(f"the tag {name!r}")
         else:
             self._delete(name)
@@ -52,18 +55,26 @@ class Keeper:
         if self._place.may_be_behind and asked is not None and (kept is None or asked < kept):
             self._put_off_retention, asked = asked, kept
             self._warn("its longer retention")
-        self._transport.change("PUT", f"{self._path}/retention", {"retention": asked})
+        self._put_retention(asked)
 
-    def catch_up(self) -> None:
-        """Frees what was put off, if the script has done something new."""
-        if self._place.is_repeating:
+    def catch_up(self, until: int) -> None:
+        """Does what was put off, if a run to `until` is new. Later changes by others stand."""
+        has_work = self._left_tags or self._put_off_retention is not None
+        if not has_work or until <= self._place.old_commit:
             return
-        for name, is_set_again in self._left_tags.copy().items():
-            if not is_set_again:
+        status = self._transport.json("GET", self._path)
+        for name, commit in self._left_tags.copy().items():
+            is_unchanged = status["tags"].get(name) == self._old_tags[name]
+            if is_unchanged and commit is None:
                 self._delete(name)
-        self._left_tags.clear()
-        if (asked := self._put_off_retention) is not None:
-            self.set_retention(asked)
+            elif is_unchanged and commit is not None and commit >= status["oldest"]:
+                self.tag(name, commit)
+        if self._put_off_retention is not None and status["retention"] == self._old_retention:
+            self._put_retention(self._put_off_retention)
+        self._left_tags, self._put_off_retention = {}, None
+
+    def _put_retention(self, iterations: int | None) -> None:
+        self._transport.change("PUT", f"{self._path}/retention", {"retention": iterations})
 
     def _delete(self, name: str) -> None:
         with contextlib.suppress(errors.NotFoundError):
@@ -77,6 +88,6 @@ class Keeper:
     def _warn(self, kept: str) -> None:
         warnings.warn(
             f"This script is repeating an earlier part of {self._name}, which keeps {kept} until "
-            f"the script does something new. To free it now, use `cluster.open({self._name!r})`.",
+            f"the script runs further. To free it now, use `cluster.open({self._name!r})`.",
             stacklevel=4,
         )

@@ -43,7 +43,7 @@ class Listing:
         first: dict[Path, InputFile] = {}
         found = [first.setdefault(_in_real_folder(file.path), file) for file in found]
         _check_names(found)
-        claims: dict[str, Path] = {}
+        claims: dict[str, InputFile] = {}
         self.files = [it if it.aliases else _with_aliases(it, claims) for it in found]
 
     def _files(self, source: str | os.PathLike[str]) -> list[InputFile]:
@@ -131,7 +131,7 @@ def _check_names(files: Iterable[InputFile]) -> None:
             )
 
 
-def _with_aliases(file: InputFile, claims: dict[str, Path]) -> InputFile:
+def _with_aliases(file: InputFile, claims: dict[str, InputFile]) -> InputFile:
     ways = absolute(file.path).parts, _in_real_folder(file.path).parts
     endings = {"/".join(parts[start:]): None for parts in ways for start in range(1, len(parts))}
     aliases = tuple(it for it in endings if it != file.name)

@@ -45,8 +45,10 @@ class ScriptPlace:
         self.has_looked = self.lacks_initial = False
         #: The commit that a rule gave from before the first input, which is yet to be sent again.
         self._spun_up_to: int | None = None
-        self._old_commit = committed(description)
+        self.old_commit = committed(description)
         self._has_run = False
+        #: Whether the history has answered one of its rules.
+        self._has_followed = False
         self.has_cycles: bool = description["has_cycles"]
 
     @property
@@ -58,7 +60,12 @@ class ScriptPlace:
     def may_be_behind(self) -> bool:
         """Whether this may be a script that runs again, and has later commits yet to pass."""
         is_again = self.is_repeating and (self._has_begun or self._is_from_first)
-        return self._is_at_start and is_again and self.commit < self._old_commit
+        return self._is_at_start and is_again and self.commit < self.old_commit
+
+    @property
+    def newest(self) -> int:
+        """What the script means by the newest commit."""
+        return self.commit if self._has_run else self.old_commit
 
     @property
     def _has_begun(self) -> bool:
@@ -75,7 +82,7 @@ class ScriptPlace:
         if iteration is None:
             return self._has_run or self._is_from_first
         # After a run, the first run got that run's commit when it asked for the newest.
-        return iteration <= self.commit or (self._has_run and iteration == self._old_commit)
+        return iteration <= self.commit or (self._has_run and iteration == self.old_commit)
 
     def check_sending(self, is_new: Callable[[], bool]) -> None:
         """Raises if a program was answered as a script that runs again, and is none."""
@@ -109,7 +116,9 @@ class ScriptPlace:
         """The answer to a run with a rule from this place, if the history has its last commit."""
         self._has_had_rule = self._has_run = True
         resent = self._resent.copy()
-        is_resending = resent and (self.has_cycles or (self._is_at_start and not self.has_looked))
+        has_cycles_left = self.has_cycles and max(resent, default=0) + 1 < self._old_batches
+        is_under_way = self._has_followed or has_cycles_left or until < self.old_commit
+        is_resending = resent and (is_under_way or (self._is_at_start and not self.has_looked))
         if not (self.is_repeating and (is_resending or self._is_from_first)):
             return None
         status = get("")
@@ -120,7 +129,7 @@ class ScriptPlace:
         has_input = self.commit == self._first_commit or self.commit + 1 in resent.values()
         for commit in _history(get, "commits", self.commit + has_input, min(until, last) + 1):
             if (is_met := stop.is_met(commit["statistics"])) or commit["iteration"] == until:
-                self.commit = commit["iteration"]
+                self.commit, self._has_followed = commit["iteration"], True
                 self._met = (stop, self.commit) if is_met else None
                 has_skipped = not resent and status["first_sequence"] < self._old_batches
                 self._spun_up_to = self.commit if has_skipped and status["has_cycles"] else None

@@ -262,7 +262,7 @@ class Sender:
         divide = partial(self._divisions, sizes=sizes, parts=parts)
         for listed, under, sent, free in bounded_map(divide, files, threads):
             # Files claim in the order of their listing, so that all clients agree.
-            file = next((it for it in sent if listed.claim(it.name)), None)
+            file = next((it for it in sent if self._claim(listed, it.name, sizes, parts)), None)
             if file and not (
                 self._is_old or file.name == listed.name or listed.may_be_sent_as(file.name)
             ):
@@ -288,7 +288,7 @@ class Sender:
         if (original := file.original) and not self.find(file.name):
             if self._was_sent(original, sizes, parts):
                 file = original
-            elif self.find(original.name) and not self._was_sent(
+            elif self._may_have_been_sent(original, parts) and not self._was_sent(
                 replace(file, original=None), sizes, parts
             ):
                 raise errors.ConflictError(
@@ -319,6 +319,22 @@ class Sender:
             own = sent[0] if sent else under(file.name)
             return self._has_rows(own.known, own.rows_of_known())
         return False
+
+    def _may_have_been_sent(self, file: InputFile, parts: Parts) -> bool:
+        """Whether a batch has a file's name, or another of its names and as many rows."""
+        others = filter(None, map(self.find, parts.possible_aliases(file)))
+        sizes = {it.file_rows or it.ack.sent_rows for it in others}
+        return bool(self.find(file.name) or (sizes and self._rows(file).count in sizes))
+
+    def _claim(self, file: InputFile, name: str, sizes: Sizes, parts: Parts) -> bool:
+        """Takes a stored batch that has a file's rows, unless another file with them has."""
+        if not file.claim(name):
+            with contextlib.suppress(errors.ConflictError):
+                other = division(self._rows(file.claims[name]), name, sizes, self.find, parts)
+                if self._has_rows(other.known, other.rows_of_known()):
+                    return False
+            file.claims[name] = file
+        return True
 
     def _stored_names(self, file: InputFile, aliases: Iterable[str]) -> list[str]:
         """The names to compare a file with, the longest first, if a batch has one of `aliases`."""

@@ -43,7 +43,7 @@ class InputFile:
     #: The CSV file beside it, if it is a Parquet file. They are one table.
     original: "InputFile | None" = None
     #: Which file has taken each stored batch for its own. The files of one listing share it.
-    claims: dict[str, Path] = field(default_factory=dict, compare=False, repr=False)
+    claims: dict[str, "InputFile"] = field(default_factory=dict, compare=False, repr=False)
 
     @classmethod
     def of(cls, given: str | os.PathLike[str], inside: Path | None = None) -> Self:
@@ -57,8 +57,8 @@ class InputFile:
         is_csv = CSV_ENDING.search(path.name) or (
             is_stated and not PARQUET_ENDING.search(path.name)
         )
-        names = _with_partitions(absolute(path).parents[len(own) - 1], own)
-        name = max(names, key=lambda it: it.count("="))
+        name, real = _with_partitions(absolute(path).parents[len(own) - 1], own)
+        name = real if real.endswith(f"/{name}") else name
         return cls(path, name, replace(options, path=path) if is_csv else None)
 
     def __fspath__(self) -> str:
@@ -84,7 +84,7 @@ class InputFile:
 
     def claim(self, name: str) -> bool:
         """Takes the stored batch `name` for this file's, unless another file has taken it."""
-        return self.claims.setdefault(name, self.path) == self.path
+        return self.claims.setdefault(name, self).path == self.path
 
     def unclaimed_name(self) -> str:
         """Its name, or a longer one if the batch under that is another file's. It claims it."""
@@ -102,14 +102,8 @@ class InputFile:
 
 
 def _with_partitions(folder: Path, own: tuple[str, ...]) -> list[str]:
-    """A path within a folder, from the outermost partition: as it was given, and as it really is.
-
-    The given way begins at its last link, or at the partitions just above one that is a partition.
-    """
-    above = next(filter(os.path.islink, (folder, *folder.parents)), Path())
-    while "=" in above.name:
-        above = above.parent
-    ways = folder.parts[len(above.parts) :], Path(os.path.realpath(folder)).parts
+    """A path within a folder, from the outermost partition: as given, and behind any links."""
+    ways = folder.parts, Path(os.path.realpath(folder)).parts
     return [_from_partition(way, own) for way in ways]
 
 

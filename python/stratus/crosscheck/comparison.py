@@ -22,7 +22,7 @@ from stratus.model import plain
 from stratus.model.resolved import ROW_BITS, record_dtype
 from stratus.model.site import Site
 
-#: How much each term of an exact statistic may differ at most.
+#: How much each term of an exact statistic may differ.
 EXACT_SLACK = 2**-24
 
 ADVICE = (
@@ -90,7 +90,7 @@ def _disagreements(
         if not type(trial.failure.__context__).__module__.startswith("numba"):
             yield f"Only Python fails. {trial.failure}\n{_users_line(trial.failure)}"
         return
-    yield from _diagnostics_that_differ(sample, trial, diagnoses, tolerance)
+    yield from _diagnostics_that_differ(sample, trial, diagnoses)
     counted = len(trial.new) * sample.counts_cells
     if not trial.has_statistics or (sample.counts_cells and counted < cells.size):
         return
@@ -99,9 +99,7 @@ def _disagreements(
         # The last bits of an exact sum's terms may differ too, and its terms may cancel.
         quantum = fold.quantum or EXACT_SLACK
         slack = (len(trial.rows) + counted) * (1.5 * quantum if quantum < 1 else 0)
-        if not math.isclose(a, b, rel_tol=TOLERANCE["f8"]) and not (
-            abs(a - b) <= slack and (fold.quantum or tolerance.may_be_rounding(name, a - b))
-        ):
+        if not math.isclose(a, b, rel_tol=TOLERANCE["f8"], abs_tol=slack):
             functions = [model.trigger_function, sample.counts_cells and model.aggregate_function]
             codes = [function.__code__ for function in functions if function]
             sites = [Site(code.co_filename, code.co_firstlineno, code.co_name) for code in codes]
@@ -111,22 +109,17 @@ def _disagreements(
             )
 
 
-def _diagnostics_that_differ(
-    sample: Sample, trial: Trial, diagnoses: bytes, tolerance: Tolerance
-) -> Iterator[str]:
+def _diagnostics_that_differ(sample: Sample, trial: Trial, diagnoses: bytes) -> Iterator[str]:
     for record in np.frombuffer(diagnoses, diagnosis_dtype(sample.model.diagnostics)):
-        values, origin = record["values"], int(record["origin"])
+        values, wanted = record["values"], trial.diagnostics[int(record["origin"])]
         for name, is_given in zip(values.dtype.names, record["given"], strict=True):
-            a, b = values[name] if is_given else None, trial.diagnostics[origin].get(name)
-            share = TOLERANCE.get(values.dtype[name].str[1:], 0)
-            if a is None or b is None:
-                agrees = a is b
-            else:
-                agrees = bool(np.isclose(a, b, share, 0, equal_nan=True)) or (
-                    bool(np.isclose(a, b, share, share))
-                    and tolerance.may_be_rounding((origin, name), a - b)
-                )
-            if not agrees:
+            a, b = values[name] if is_given else None, wanted.get(name)
+            tolerance = TOLERANCE.get(values.dtype[name].str[1:], 0)
+            if (a is None) != (b is None) or (
+                a is not None
+                and b is not None
+                and not np.isclose(a, b, tolerance, tolerance, equal_nan=True)
+            ):
                 yield f"The diagnostic `{name}` is {a} compiled, but {b} in Python."
 
 

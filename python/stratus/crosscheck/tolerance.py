@@ -1,4 +1,4 @@
-"""Decides whether a compiled value is plain Python's, but for rounding.
+"""Decides whether a cell's compiled value is plain Python's, but for rounding.
 
 The last bit of a `math` function may differ, and later arithmetic can magnify that. So each field
 has a tolerance of its own, and the size of another field alone excuses nothing.
@@ -6,7 +6,6 @@ has a tolerance of its own, and the size of another field alone excuses nothing.
 
 import contextlib
 import math
-from collections.abc import Iterator
 from functools import cached_property
 from typing import Any
 
@@ -14,7 +13,7 @@ import numpy as np
 
 from stratus.crosscheck.deadline import OutOfTime, time_limit
 from stratus.crosscheck.sample import Sample
-from stratus.crosscheck.trial import Emitted, Trial
+from stratus.crosscheck.trial import Trial
 from stratus.model import vectors
 from stratus.model.plain import Index
 from stratus.model.resolved import record_dtype
@@ -30,12 +29,10 @@ MAX_MAGNIFIED = 1e-3
 NUDGES, NUDGING_LIMIT_S = 8, 3.0
 #: A difference is rounding if it is at most this many times the change that those bits make.
 NUDGE_MARGIN = 16
-#: The same for a statistic or a diagnostic, whose terms may be far larger than what the bits move.
-EMITTED_MARGIN = 1024
 
 
 class Tolerance:
-    """The tolerances of one trial."""
+    """The tolerances of one trial's cells."""
 
     def __init__(self, sample: Sample, trial: Trial) -> None:
         self._sample, self._trial = sample, trial
@@ -63,30 +60,6 @@ class Tolerance:
         is_small = difference <= max(NOISE * largest, MAX_MAGNIFIED * own)
         return is_small and difference <= NUDGE_MARGIN * self._changes[name]
 
-    def may_be_rounding(self, what: Emitted, difference: float) -> bool:
-        """Whether a small difference may be the remainder of larger terms that cancel.
-
-        Their size shows when the input's last bits change. If nothing changes, it is not known.
-        """
-        change = self._emitted_changes.get(what)
-        return not change or abs(difference) <= EMITTED_MARGIN * change
-
-    @cached_property
-    def _emitted_changes(self) -> dict[Emitted, float]:
-        again = [it.emitted() for it in self._nudged(rows_too=True)]
-        return {
-            what: _largest(np.array([it.get(what, value) - value for it in again], float))
-            for what, value in self._trial.emitted().items()
-        }
-
-    def _nudged(self, *, rows_too: bool) -> Iterator[Trial]:
-        limited = time_limit(self._sample.compiled.files, NUDGING_LIMIT_S)
-        with contextlib.suppress(OutOfTime):
-            for seed in range(NUDGES):
-                again = self._trial.nudged(np.random.default_rng(seed), rows_too=rows_too)
-                limited(again.run)
-                yield again
-
     @cached_property
     def _sizes(self) -> dict[str, float]:
         """The largest old or new value of each field of floats."""
@@ -99,11 +72,15 @@ class Tolerance:
     def _changes(self) -> dict[str, float]:
         """How far each field's new values move in Python, if the state's last bits are changed."""
         changes = dict.fromkeys(self._sizes, 0.0)
-        for again in self._nudged(rows_too=False):
-            both = again.new.keys() & self._trial.new.keys()
-            a, b = (self._joined([it.new[at] for at in both]) for it in (again, self._trial))
-            for name, most in changes.items():
-                changes[name] = max(most, _largest(a[name] - b[name]))
+        limited = time_limit(self._sample.compiled.files, NUDGING_LIMIT_S)
+        with contextlib.suppress(OutOfTime):
+            for seed in range(NUDGES):
+                again = self._trial.nudged(np.random.default_rng(seed))
+                limited(again.run)
+                both = again.new.keys() & self._trial.new.keys()
+                a, b = (self._joined([it.new[at] for at in both]) for it in (again, self._trial))
+                for name, most in changes.items():
+                    changes[name] = max(most, _largest(a[name] - b[name]))
         return changes
 
     def _joined(self, cells: list[Any]) -> np.ndarray:

@@ -16,8 +16,6 @@ from stratus.model import Model, plain
 from stratus.model.plain import Index
 
 Box = tuple[slice, ...]
-#: The name of a statistic, or a row's origin and the name of a diagnostic.
-Emitted = str | tuple[int, str]
 
 
 class Window:
@@ -53,14 +51,10 @@ class Window:
         """A copy in which each float has moved by a few of its last bits."""
         parts = [(box, cells.copy()) for box, cells in self.parts]
         for _, cells in parts:
-            _nudge(cells, random)
+            for values in (cells[name] for name in cells.dtype.names or ()):
+                if values.dtype.kind == "f":
+                    values *= 1 + random.integers(-4, 5, values.shape) * np.finfo(values.dtype).eps
         return Window(self.shape, parts)
-
-
-def _nudge(records: np.ndarray, random: np.random.Generator, but: Sequence[str] = ()) -> None:
-    for values in (records[name] for name in records.dtype.names or () if name not in but):
-        if values.dtype.kind == "f":
-            values *= 1 + random.integers(-4, 5, values.shape) * np.finfo(values.dtype).eps
 
 
 def within(box: Box, index: Index) -> Index | None:
@@ -107,7 +101,6 @@ class Trial(plain.Step):
         self._ranges = [range(side.start, side.stop) for side in region]
         #: What each cell received, before any rounding.
         self.unrounded: dict[Index, list[dict[str, Any]]] = defaultdict(list)
-        self._diagnosed: dict[Emitted, float] = {}
         #: The cells that were aggregated before the time was up or the model failed.
         self.new: dict[Index, np.void] = {}
         #: The first failure, and that of each cell. A cell may fail only because a trial has
@@ -121,10 +114,6 @@ class Trial(plain.Step):
         if all(map(operator.contains, self._ranges, index)):
             super().receive(index, values)
             self.unrounded[index].append(values)
-
-    def diagnose(self, origin: int, name: str, value: float, dtype: str) -> None:
-        super().diagnose(origin, name, value, dtype)
-        self._diagnosed[origin, name] = value
 
     def run(self) -> None:
         try:
@@ -143,26 +132,18 @@ class Trial(plain.Step):
             self.failed_cells[index] = failure
             self.failure = self.failure or failure
 
-    def nudged(self, random: np.random.Generator, *, rows_too: bool) -> "Trial":
-        """A new trial like this one, on a state with other last bits. Rows keep their places."""
-        rows = self.rows.copy()
-        if rows_too:
-            _nudge(rows, random, but=self.grid.axes)
+    def nudged(self, random: np.random.Generator) -> "Trial":
+        """A new trial like this one, on a state with other last bits."""
         return Trial(
             self.model,
             self.grid,
             self.cells.nudged(random),
             self.iteration,
             region=self.region,
-            rows=rows,
+            rows=self.rows,
             chosen=list(self.new),
             batch_reach=self.batch_reach,
         )
-
-    def emitted(self) -> dict[Emitted, float]:
-        """Each statistic, and each diagnostic before it is rounded."""
-        statistics = zip(self.model.statistics, self.statistic_values(), strict=True)
-        return self._diagnosed | dict(statistics)
 
     def by_cell(self, counts_cells: bool) -> Iterator["Trial"]:
         """The same results as trials of one cell each, those that Python computed first."""

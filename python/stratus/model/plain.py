@@ -152,11 +152,12 @@ class _Emit:
 
     def diagnostics(self, /, **values: Any) -> None:
         declared = self._step.model.diagnostics
-        fields = vectors.flattened(declared)
+        fields, given = vectors.flattened(declared), self._step.diagnostics[self._origin]
         for name, value in _members(values, declared).items():
             value = value.item() if isinstance(value, np.generic | np.ndarray) else value
             number = float(value) if fields[name].startswith("f") else operator.index(value)
-            self._step.diagnose(self._origin, name, number, fields[name])
+            with np.errstate(over="ignore"):
+                given[name] = np.dtype(fields[name]).type(number)
 
 
 class Step:
@@ -194,10 +195,6 @@ class Step:
 
     def receive(self, index: Index, values: dict[str, Any]) -> None:
         self.received[index].append(_checked(values, self.resolved.lanes))
-
-    def diagnose(self, origin: int, name: str, value: float, dtype: str) -> None:
-        with np.errstate(over="ignore"):
-            self.diagnostics[origin][name] = np.dtype(dtype).type(value)
 
     def count(self, /, **values: float) -> None:
         for name, quanta in _checked(values, self.model.statistics).items():

@@ -167,7 +167,7 @@ def write(frame: pd.DataFrame, path: Path) -> None:
             dtype = {"f": "f4", "i": "i8", "u": "i8", "b": "i4"}.get(others[column].dtype.kind)
             if dtype == "f4" and not units and _has_long_integers(others[column].dropna()):
                 dtype = "i8"
-            elif dtype == "f4" and not units and abs(others[column]).max() >= 2**24:
+            elif dtype == "f4" and not units and (abs(others[column].dropna()) >= 2**24).any():
                 # Such as seconds since 1970, of which 32 bits would lose whole minutes.
                 dtype = "f8"
             _put(file, f"MetaData/{name}", others[column].to_numpy(), dtype, units)

@@ -65,8 +65,9 @@ def _index(dataset: Any, dimension: Any) -> pd.Index:
 
 def with_usual_columns(frame: pd.DataFrame) -> pd.DataFrame:
     """Finds the columns that a batch also takes from an index, or in another letter case."""
-    absent = {"kind", "qc", "height", *DIRECTION} - {*frame.columns, *frame.index.names}
-    spelt = {spelt_like(name, [*map(str, frame.columns)]): name for name in absent}
+    absent = {"qc", *DIRECTION} - {*frame.columns, *frame.index.names}
+    numbers = [*map(str, frame.select_dtypes("number").columns)]
+    spelt = {spelt_like(name, numbers): name for name in absent}
     frame = frame.rename(columns=spelt)
     levels = {*frame.index.names} & {*_UNITS, *DIRECTION, "time", "kind"} - {*frame.columns}
     return frame.reset_index(sorted(levels, key=str)) if levels else frame
