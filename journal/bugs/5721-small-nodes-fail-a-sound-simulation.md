@@ -1,6 +1,6 @@
 # 5721. Small nodes that join mark a sound, running simulation as failed
 
-Status: current
+Status: open
 
 **Who found it.** An outside test of the core.
 
@@ -15,3 +15,5 @@ With large new nodes (`--control`) it reaches 300. Beside three large nodes, thr
 **Fix.** Such a failure now says that more memory was needed, so the leader pauses the run and tries again, as for [a large step](3725-lost-large-nodes-fail-a-sound-simulation.md). The planner still does not know that size, so a block that stays on two small nodes stays paused.
 
 **Test.** `test_a_model_that_only_absent_nodes_could_compile_pauses_its_run`.
+
+**Still open.** In the case that showed it, the run no longer fails, but had not ended after 150 s. On two large nodes and four small ones it also stands still, before this change as after it: three small ones are marked late, and the fourth waits for data with no word of memory. The cause of that wait is not known. `test_a_model_runs_on_the_nodes_that_can_compile_it` is expected to fail. Marking the small nodes late would let one user's model take them from the forecast too.
