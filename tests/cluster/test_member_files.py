@@ -208,6 +208,13 @@ def test_a_state_whose_levels_are_reversed_is_not_written(experiment):
     files.write(state.assign_coords(z=np.linspace(1, 0.1, SHAPE[0])))
 
 
+def test_a_state_whose_columns_were_exchanged_is_not_written(experiment):
+    files = MemberFiles(experiment.paths)
+    state = stratus.reference(letkf(5, 1, experiment.fields), files, until=0)
+    with pytest.raises(stratus.InvalidError, match="x is not in its grid's order"):
+        files.write(state.isel(x=[0, 2, 1, *range(3, SHAPE[2])]))
+
+
 def test_eta_levels_that_were_sorted_are_not_written(experiment):
     files = MemberFiles(experiment.paths)
     grid = files.grid.replace(levels=np.geomspace(1, 0.1, SHAPE[0]), vertical={"long_name": "eta"})

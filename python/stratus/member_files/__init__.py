@@ -179,6 +179,10 @@ def _horizontal_grid(state: Any) -> Grid:
     """Where a state's columns are, by the coordinates that its simulation gave it."""
     if not {"y", "x"} <= state.sizes.keys():
         raise InvalidError(f"The state needs the dimensions y and x, but has {dict(state.sizes)}.")
+    for axis in state.indexes.keys() & {"y", "x"}:
+        steps = np.diff(state[axis])
+        if (steps * state[axis].attrs.get("spacing", steps[:1]) <= 0).any():
+            raise InvalidError(f"The state's {axis} is not in its grid's order. Sort it back.")
     coordinates = {
         name: {"values": state[name].values, "attributes": state[name].attrs}
         for name in ("y", "x", "crs")
