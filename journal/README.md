@@ -426,3 +426,4 @@ These decisions explain today's design.
 - [5400](5400-every-node-times-the-commits.md) Every node times the commits
 - [5401](5401-the-leads-about-operations-were-tried.md) The leads about operations were tried
 - [5402](5402-a-second-look-at-the-limits-of-access.md) A second look at the limits of access
+- [5500](5500-leads-about-files-and-the-filter.md) Leads about files and the filter

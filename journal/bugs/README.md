@@ -927,6 +927,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [5502](5502-a-fork-dropped-a-file-for-one-outside-its-partition.md) A fork dropped a file for one outside its partition
 - [5503](5503-a-linear-reflectivity-was-taken-for-dbz.md) A linear reflectivity was taken for dBZ
 - [5504](5504-a-missing-flag-of-ioda-passed-a-rejected-row.md) A missing flag of IODA passed a rejected row
+- [5505](5505-exchanged-columns-were-written-into-the-member-files.md) Exchanged columns were written into the member files
 
 ## 1fa55793: a third set of outside tests
 
@@ -980,3 +981,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [5747](5747-link-loses-its-partition.md) A file reached through a link loses its partition: it is dropped, refused, or gets another value (regression)
 - [5748](5748-converted-file-through-other-folder.md) A converted CSV file still counts twice through another folder, and an unrelated one is refused (5702)
 - [5749](5749-namesake-makes-file-count-twice.md) A subfolder's file counts twice, if the parent folder has another file of the same name
+- [5750](5750-rerun-drops-tag-of-earlier-commit.md) A script that tags a commit before the one it has run to loses both when it runs again
+- [5751](5751-cross-check-refuses-sound-diagnostics.md) The cross-check now refuses sound models, for the last bits of a diagnostic or statistic (regression)
+- [5752](5752-small-table-variants.md) Rows above a second CSV header still vanish; `write` takes `HEIGHT` in km for metres, and newly fails on two tables
+- [5753](5753-hangs-after-slow-flush.md) A founder whose first election times out says that it has restarted, and a new cluster never starts
