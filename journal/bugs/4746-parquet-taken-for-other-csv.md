@@ -1,6 +1,6 @@
 # 4746. Regression (9cedb507): a new Parquet file is refused or silently dropped, if another folder's CSV file had its stem
 
-Status: current
+Status: open
 
 **Who found it.** An outside check of a fix.
 
@@ -16,4 +16,4 @@ Status: current
 
 **Fix.** The CSV file takes the Parquet file's place only if the simulation has its rows, under any of its names.
 
-**Later.** 5702 made other rows a conflict, and has the test.
+**Later.** 5702 made other rows a conflict, since they may be a corrected file, so the refusal is back. `test_a_converted_file_is_known_by_its_originals_rows` is among the known issues.

@@ -1,6 +1,6 @@
 # 5743. A script that runs again moves its tag to the newest commit, and the tagged one is lost (regression)
 
-Status: open
+Status: current
 
 **Who found it.** An outside check of a fix.
 
@@ -13,6 +13,8 @@ Status: open
 - The opposite error is c-a-job-cannot-move-tag. Both would go if the *move* were put off too, and made in `catch_up` (before the new run is asked for), or if the ambiguous call raised.
 - Control: the script names the commit by its own number (cases 1 to 3).
 
-**What was tried.** Up to its first run such a script makes the very calls of the job in 5700, which must move the tag. Passing the call over lost that job's commit, and raising would stop every such job. So the calls do what they say, as in 1fa55793. Untried: move the tag, keep the old commit under a second name, and move back if a repeated run follows.
+**Fix.** Up to its first run such a script makes the very calls of the job in 5700, which must move the tag. So the move is made, and the old commit gets a second name. A repeated run moves the tag back, and a new one frees the old commit.
 
-**Test.** `test_a_script_that_tags_the_newest_commit_first_can_run_again`, among the known issues.
+**Test.** `test_a_script_that_tags_the_newest_commit_first_can_run_again`.
+
+**Cost.** A job that moves a tag and never runs keeps one more commit.

@@ -12,6 +12,6 @@ Status: current
 - Cause: python/stratus/client/keeping.py:56 `catch_up` neither checks that `place.commit` has reached the old commit, nor that the tag or retention is still what it saw. 4: script_place.py:69.
 - Control: no late file, no other client, and no look at `committed`.
 
-**Fix.** Only a run past the old commits ends the wait, and what others have changed meanwhile stands. Case 4 stays open with 5743.
+**Fix.** Only a run past the old commits ends the wait, and what others have changed meanwhile stands. A look at `committed` no longer ends the protection.
 
 **Test.** `test_late_input_and_later_changes_undo_nothing_that_is_kept`.

@@ -344,6 +344,18 @@ def test_a_script_that_prints_its_progress_gets_its_rules_commits_again(cluster,
     assert [*script()] == [*script()]
 
 
+@pytest.mark.filterwarnings("ignore:This script is repeating")
+def test_a_script_that_tags_the_newest_commit_first_can_run_again(cluster, name):
+    for _ in range(2):
+        sim = halving(cluster, name)
+        for cycle in range(2):
+            sim.observe({"x": [cycle]})
+            sim.untag("background")
+            sim.tag("background", sim.committed)
+            sim.run(10 * (cycle + 1))
+    assert sim.status()["tags"] == {"background": 10}
+
+
 def test_a_threshold_of_32_bits_means_the_same_to_the_client_and_the_node():
     assert stratus.Below("miss", np.float32(0.1)).is_met({"miss": 0.1})
 

@@ -9,7 +9,6 @@ import pytest
 import stratus
 from client.test_superobs import GRID, SITE, volume
 from cluster import test_table_files as files
-from cluster.test_scripts_again import halving
 from known_issues.marks import defect, open_bug
 from model.test_cross_check_scope import differs, emitting, leading
 from stratus import radar
@@ -59,21 +58,6 @@ def test_a_file_draws_the_same_numbers_on_small_nodes(cluster, name, tmp_path):
         assert digests[0] == digests[1]
 
 
-@open_bug("lost data", "P4")
-@pytest.mark.filterwarnings("ignore:This script is repeating")
-def test_a_script_that_tags_the_newest_commit_first_can_run_again(cluster, name):
-    """A repeated script frees its tagged commit, if it tags the newest one before it runs."""
-    for _ in range(2):
-        sim = halving(cluster, name)
-        for cycle in range(2):
-            sim.observe({"x": [cycle]})
-            sim.untag("background")
-            sim.tag("background", sim.committed)
-            sim.run(10 * (cycle + 1))
-    with defect():
-        assert sim.status()["tags"] == {"background": 10}
-
-
 @open_bug("wrong answer", "P91")
 def test_a_file_that_was_sent_through_a_link_counts_once(cluster, name, tmp_path):
     """A file that was ingested through a link counts again through its real folder."""
@@ -93,3 +77,15 @@ def test_a_small_statistic_is_compared_too():
     model = emitting(True, "f8", lambda observed, _: 1e-8 * leading(observed))
     with defect(pytest.fail.Exception), differs():
         stratus.reference(model, {"a": np.zeros(4)}, [(1, {"x": [1], "a": [3]})])
+
+
+@open_bug("other", "P91")
+@pytest.mark.filterwarnings("ignore::stratus.SkippedFilesWarning")
+def test_a_converted_file_is_known_by_its_originals_rows(cluster, name, tmp_path):
+    """A new Parquet file is refused beside a CSV file whose name another folder has used."""
+    sim = cluster.simulation(name, files.model, files.initial, grid=files.grid)
+    sim.observe(files.TABLE[:2], "a.csv")
+    files.TABLE[2:].to_csv(tmp_path / "a.csv", index=False)
+    files.TABLE[2:].to_parquet(tmp_path / "a.parquet")
+    with defect(stratus.ConflictError, "move"):
+        assert [ack.id for ack in sim.ingest(tmp_path)] == ["a.parquet"]

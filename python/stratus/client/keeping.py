@@ -2,6 +2,9 @@
 
 What such a script would free is put off until it runs past the commits that it found. By then
 it has repeated every call of its first run.
+
+Before its first run it looks like a job that only moves a tag. So that move is made, but the old
+commit gets a second name until a run shows which it is.
 """
 
 import contextlib
@@ -25,6 +28,8 @@ class Keeper:
         self._old_retention: int | None = description["retention"]
         #: The tags that `untag` has left, and the commit that the script has given each since.
         self._left_tags: dict[str, int | None] = {}
+        #: The old and new commits of the tags that were moved before the first run.
+        self._early_moves: dict[str, tuple[int, int]] = {}
         self._put_off_retention: int | None = None
 
     def repeated_tag(self, name: str, iteration: int | None) -> int | None:
@@ -38,7 +43,11 @@ class Keeper:
         return commit
 
     def tag(self, name: str, iteration: int) -> None:
-        if name in self._left_tags and iteration != self._old_tags[name]:
+        if name in self._left_tags and iteration != (old := self._old_tags[name]):
+            if self._place.may_be_behind and not self._place.has_run:
+                self._delete(f"{name}.before")
+                self.tag(f"{name}.before", old)
+                self._early_moves[name] = old, iteration
             self._delete(name)
         self._left_tags.pop(name, None)
         self._transport.change("PUT", self._tag_path(name), {"iteration": iteration})
@@ -59,6 +68,13 @@ class Keeper:
 
     def catch_up(self, until: int) -> None:
         """Does what was put off, if a run to `until` is new. Later changes by others stand."""
+        while self._early_moves:
+            name, (old, new) = self._early_moves.popitem()
+            if until <= self._place.old_commit:
+                self._delete(name)
+                self.tag(name, old)
+                self._old_tags[name], self._left_tags[name] = old, new
+            self._delete(f"{name}.before")
         has_work = self._left_tags or self._put_off_retention is not None
         if not has_work or until <= self._place.old_commit:
             return
@@ -68,6 +84,8 @@ class Keeper:
             if is_unchanged and commit is None:
                 self._delete(name)
             elif is_unchanged and commit is not None and commit >= status["oldest"]:
+                if commit != self._old_tags[name]:
+                    self._delete(name)
                 self.tag(name, commit)
         if self._put_off_retention is not None and status["retention"] == self._old_retention:
             self._put_retention(self._put_off_retention)

@@ -46,7 +46,7 @@ class ScriptPlace:
         #: The commit that a rule gave from before the first input, which is yet to be sent again.
         self._spun_up_to: int | None = None
         self.old_commit = committed(description)
-        self._has_run = False
+        self.has_run = False
         #: Whether the history has answered one of its rules.
         self._has_followed = False
         self.has_cycles: bool = description["has_cycles"]
@@ -59,13 +59,13 @@ class ScriptPlace:
     @property
     def may_be_behind(self) -> bool:
         """Whether this may be a script that runs again, and has later commits yet to pass."""
-        is_again = self.is_repeating and (self._has_begun or self._is_from_first)
+        is_again = self.is_repeating and (self._has_begun or not self.lacks_initial)
         return self._is_at_start and is_again and self.commit < self.old_commit
 
     @property
     def newest(self) -> int:
         """What the script means by the newest commit."""
-        return self.commit if self._has_run else self.old_commit
+        return self.commit if self.has_run else self.old_commit
 
     @property
     def _has_begun(self) -> bool:
@@ -80,9 +80,9 @@ class ScriptPlace:
         if not (self.may_be_behind and (self._has_begun or iteration is not None)):
             return False
         if iteration is None:
-            return self._has_run or self._is_from_first
-        # After a run, the first run got that run's commit when it asked for the newest.
-        return iteration <= self.commit or (self._has_run and iteration == self.old_commit)
+            return self.has_run or self._is_from_first
+        # A script that has asked for the newest commit got an earlier one in its first run.
+        return iteration <= self.commit or (self.has_run and self.has_looked)
 
     def check_sending(self, is_new: Callable[[], bool]) -> None:
         """Raises if a program was answered as a script that runs again, and is none."""
@@ -102,7 +102,7 @@ class ScriptPlace:
 
     def note_run(self, status: dict[str, Any], until: int, stop: Below | None) -> None:
         """The cluster was asked for a run, and answered with this status."""
-        self._has_run = True
+        self.has_run = True
         self.is_repeating &= committed(status) >= min(until, status["until"])
         if not stop and until > self.commit:
             has_input = any(self.commit < it <= until for it in self._resent.copy().values())
@@ -114,7 +114,7 @@ class ScriptPlace:
 
     def finished_run(self, get: Get, until: int, stop: Below) -> dict[str, Any] | None:
         """The answer to a run with a rule from this place, if the history has its last commit."""
-        self._has_had_rule = self._has_run = True
+        self._has_had_rule = self.has_run = True
         resent = self._resent.copy()
         has_cycles_left = self.has_cycles and max(resent, default=0) + 1 < self._old_batches
         is_under_way = self._has_followed or has_cycles_left or until < self.old_commit
