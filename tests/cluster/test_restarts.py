@@ -1,6 +1,7 @@
 """Stopping, killing and restarting nodes costs time, and nothing else."""
 
 import shutil
+import signal
 import subprocess
 import sys
 import threading
@@ -283,3 +284,24 @@ def test_a_lazy_dataset_outlives_repeated_restarts_of_the_cluster_within_one_rea
         expected = sim.run(3).load()
         monkeypatch.setattr(lease, "pin", pin_and_restart)
         assert_same_bits(sim.read(3), expected)
+
+
+def test_a_drain_does_not_wait_for_an_iteration_that_takes_hours():
+    model = stratus.Model(state={"n": "f8", "t": "f8"}, cross_check=False)
+
+    @model.aggregate
+    def aggregate(cell, total):
+        if cell.n > 0:
+            for _ in range(100_000_000):
+                cell.t = 3.9 * cell.t * (1 - cell.t)
+        cell.n += 1
+
+    initial = {"n": np.zeros((200, 200)), "t": np.full((200, 200), 0.3)}
+    with stratus.LocalCluster(3, threads=1) as cluster:
+        simulation, leaving = cluster.simulation("slow", model, initial), cluster.nodes[1]
+        first = simulation.run(1).load()
+        simulation.run(2, wait=False)
+        leaving.signal(signal.SIGTERM)
+        eventually(lambda: not leaving.running)
+        assert leaving.returncode == 0
+        assert_same_bits(simulation.read(), first)

@@ -13,11 +13,15 @@ use crate::{Cause, Error, Format, Holders, Ledger, Member, NodeHealth, Run};
 impl Ledger {
     /// Whether `node` has no part in an open iteration, and all the data has enough copies without it.
     pub fn is_dispensable(&self, node: NodeId) -> bool {
-        let is_absent = |run: &Run| run.open.iter().all(|it| it.absent.contains(&node));
-        self.runs.values().all(|run| is_absent(run) || self.is_stranded(run))
+        !self.has_steps(node)
             && self.values_that_need(node).next().is_none()
             && !self.keeps_others_apart(node)
             && !self.lacks_successors(node)
+    }
+
+    /// Whether an open iteration may be waiting for `node`.
+    pub fn has_steps(&self, node: NodeId) -> bool {
+        self.runs.values().any(|run| !run.does_without(node) && !self.is_stranded(run))
     }
 
     /// Whether so many machines are down that the others could not keep what the cluster promises
