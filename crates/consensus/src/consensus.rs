@@ -170,8 +170,8 @@ impl Consensus {
         self.0.runtime.spawn(Arc::clone(&self.0).declare_lost(code, voters)).await?
     }
 
-    /// A test of whether this node is the only voter of its log, and has elected itself again since
-    /// its first term. If the disk is an old copy, its log has then forked, and may look newer than
+    /// A test of whether this node is the only voter of its log, and has elected itself again after
+    /// a restart. If the disk is an old copy, its log has then forked, and may look newer than
     /// the real one. The test does not keep consensus alive.
     pub fn has_gone_on_alone(&self) -> impl Fn() -> bool + Send + Sync + use<> {
         let host = Arc::downgrade(&self.0);
@@ -180,7 +180,8 @@ impl Consensus {
                 return false;
             };
             let (log, id) = (&voter.me.log, voter.me.peers.id);
-            log.membership().voter_ids().eq([id])
+            !voter.me.has_founded
+                && log.membership().voter_ids().eq([id])
                 && log.last().is_some_and(|last| last.leader_id.term > 1)
         }
     }
