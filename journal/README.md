@@ -427,3 +427,4 @@ These decisions explain today's design.
 - [5401](5401-the-leads-about-operations-were-tried.md) The leads about operations were tried
 - [5402](5402-a-second-look-at-the-limits-of-access.md) A second look at the limits of access
 - [5500](5500-leads-about-files-and-the-filter.md) Leads about files and the filter
+- [5600](5600-the-fate-of-what-was-known.md) The fate of what was known
