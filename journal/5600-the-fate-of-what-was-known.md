@@ -21,7 +21,7 @@ The fates come from reading the entries beside the present documents. The tests 
 | K7 | A backup without `stratus restore` | impossible | It looks like a power cut. Listed | [4205](4205-waits-and-losses-that-no-rule-removes.md), [5002](5002-a-second-reading-of-the-voters-limits.md) |
 | K8 | One damaged file stopped a restore | fixed | What cannot be recomputed has two copies, and pages are read before the restore ends | [4400](bugs/4400-one-damaged-file-stopped-a-restore.md), [3323](bugs/3323-a-restore-ended-before-it-had-its-history.md) |
 | K9 | Gaps in what is archived | partly fixed | Commits before a `set_aside` and the service's files are safe. A restore still lacks the last seconds, which P82 does not cover | [3206](bugs/3206-archive-forgot-commits-before-set-aside.md), [4734](bugs/4734-upgraded-archive-lacks-tag.md), [3405](bugs/3405-repeated-cycles-lost-files.md) |
-| K10 | Slurm's scratch disks; SIGINT in a drain | open: no record | None for SIGINT. A lone job has nowhere to put its data, and says so. Only faults of handovers were fixed | [3650](bugs/3650-two-slurm-jobs-handed-over-to-each-other.md), [3651](bugs/3651-a-slurm-job-that-could-not-hand-over-exited-with-0.md), [5403](bugs/5403-a-slurm-job-stopped-while-its-successor-started.md) |
+| K10 | Slurm's scratch disks; SIGINT in a drain | open: no record | SIGINT in a drain still exits with 0, which P51 takes for a disk that may be discarded. A lone job has nowhere to put its data, and says so. Only faults of handovers were fixed | [3650](bugs/3650-two-slurm-jobs-handed-over-to-each-other.md), [3651](bugs/3651-a-slurm-job-that-could-not-hand-over-exited-with-0.md), [5403](bugs/5403-a-slurm-job-stopped-while-its-successor-started.md) |
 | K11 | Three flipped bits around a release | breaks no promise | Two damaged copies are promised, and a scenario tries every pair | [4301](4301-limits-of-redundancy-and-of-timeouts.md), [5104](5104-a-second-look-at-four-limits.md) |
 
 ## Wrong answers
@@ -37,7 +37,7 @@ The fates come from reading the entries beside the present documents. The tests 
 | K18 | Cut or miscoded radar files | partly fixed | Cut sweeps and visible lost codes are refused. Cuts between sweeps, formats with no checksums, and both cases of trees remain | [3508](bugs/3508-lost-codes-and-cut-volumes.md), [3521](3521-defaults-that-stay.md) |
 | K19 | Pitfalls of `assign` | partly fixed | A repeat with no id counts once. No record for `at=t` or for unlabelled members, which the reference states | [3013](bugs/3013-a-script-that-ran-again-changed-the-result-or-stopped.md) |
 | K20 | A large `initial` was only sampled | fixed | Every cell is compared | [3013](bugs/3013-a-script-that-ran-again-changed-the-result-or-stopped.md) |
-| K21 | The cross-check is a sample | open: no record | None for its time, its 125 cells or `cluster.open`. Other gaps were closed. Two tighter tolerances refused sound models, and were undone | [3007](bugs/3007-a-pass-of-the-cross-check-said-more-than-was-compared.md), [4510](bugs/4510-the-cross-check-passed-any-small-statistic-or-diagnostic.md) |
+| K21 | The cross-check is a sample | open: no record | Its time, its 125 cells and `cluster.open` are as before. Other gaps were closed. Two tighter tolerances refused sound models, and were undone | [3007](bugs/3007-a-pass-of-the-cross-check-said-more-than-was-compared.md), [4510](bugs/4510-the-cross-check-passed-any-small-statistic-or-diagnostic.md) |
 | K22 | Silent defaults | partly fixed | Comments, totals, -999, old files and outages are handled. Quanta, dates with no zone, skipped notes, folded velocities and units stay | [3511](bugs/3511-silent-defaults-of-tables.md), [5725](bugs/5725-csv-rows-and-codes-pass-silently.md), [3402](bugs/3402-cycles-had-the-wrong-files-or-dates.md), [3521](3521-defaults-that-stay.md) |
 
 ## Waits
@@ -117,16 +117,16 @@ The fates come from reading the entries beside the present documents. The tests 
 | K73 | The checker's excuses | partly fixed | A conflict needs an overlapping run. The other four were judged sound, and stay | [4302](4302-a-review-of-faults-and-checks.md), [5204](5204-a-second-review-of-faults-and-checks.md) |
 | K74 | The default sum and rows with nulls were untested | fixed | The power cuts use that sum, and the radar tests keep every row | [4302](4302-a-review-of-faults-and-checks.md), [5204](5204-a-second-review-of-faults-and-checks.md) |
 | K75 | A lax expected failure; skipped tests | partly fixed | Each accepts only its own error, though two tests of memory may also pass. The slow tests and those that need `unshare` are as before | [4302](4302-a-review-of-faults-and-checks.md), [5204](5204-a-second-review-of-faults-and-checks.md) |
-| K76 | Sweeps and audits that were not run | open: no record | None for this tree. The refused candidate had audits of `disk`, `shared` and upgrades | [1960](1960-the-audit-of-release-0-3.md) |
+| K76 | Sweeps and audits that were not run | open: no record | Only the refused candidate had audits of `disk`, `shared` and upgrades | [1960](1960-the-audit-of-release-0-3.md) |
 
 ## Tests that failed now and then
 
 | | what it was | fate | what changed, and what remains | entries |
 |---|---|---|---|---|
 | K77 | A compressed batch outgrew the node | fixed | Each buffer is reserved before it is made | [3000](bugs/3000-decoding-a-table-took-three-times-what-it-reserved.md) |
-| K78 | A rescue was refused under load | open: no record | None of a new staging. Another cause of that refusal was fixed, with a unit test | [1862](1862-racks-at-48-nodes-and-fresh-seeds.md), [3719](bugs/3719-rescue-refused-for-an-old-log.md) |
-| K79 | A forwarder took 130 of 128 MiB | open: no record | None since the fix of a likely cause | [1401](bugs/1401-responses-to-reads-had-no-account.md) |
-| K80 | Readings through kills and a restart | open: no record | None since the fix of a likely cause | [1403](bugs/1403-expiry-waits-for-repair.md) |
-| K81 | A fold's hot block stayed whole | open: no record | None for that test. The planner's cases were examined alone | [1402](bugs/1402-fine-cuts-can-gain-nothing.md), [5203](5203-a-faulty-processor-and-a-hot-block.md) |
+| K78 | A rescue was refused under load | open: no record | It was not staged again. Another cause of that refusal was fixed, with a unit test | [1862](1862-racks-at-48-nodes-and-fresh-seeds.md), [3719](bugs/3719-rescue-refused-for-an-old-log.md) |
+| K79 | A forwarder took 130 of 128 MiB | open: no record | A likely cause had been fixed, and the test is unchanged | [1401](bugs/1401-responses-to-reads-had-no-account.md) |
+| K80 | Readings through kills and a restart | open: no record | A likely cause had been fixed, and the test is unchanged | [1403](bugs/1403-expiry-waits-for-repair.md) |
+| K81 | A fold's hot block stayed whole | open: no record | The test is unchanged. The planner's cases were examined alone | [1402](bugs/1402-fine-cuts-can-gain-nothing.md), [5203](5203-a-faulty-processor-and-a-hot-block.md) |
 | K82 | The client's memory; forty users | partly fixed | The first had been fixed already. No record for the second | [1801](1801-member-files-and-one-member.md), [371](371-what-forty-users-take-from-the-forecast.md) |
-| K83 | Scenarios that depend on their seeds | open: no record |  | [1412](bugs/1412-two-false-signs-of-slowness.md), [1670](bugs/1670-a-rack-that-moved-with-a-disk.md) |
+| K83 | Scenarios that depend on their seeds | open: no record | The earlier entries have all that is known | [1412](bugs/1412-two-false-signs-of-slowness.md), [1670](bugs/1670-a-rack-that-moved-with-a-disk.md) |
