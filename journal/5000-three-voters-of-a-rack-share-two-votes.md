@@ -13,7 +13,7 @@ An entry must be on three disks (P44) and outside the large rack (P79). No plain
 | **a3 is a fifth voter, and the majority a1, a2, a3 does not count** | Chosen |
 | The same at all times | Calm clusters would change for no gain in what is promised |
 
-Every quorum is still a majority of five, so all the arguments about old disks stand. Every quorum of the four voters is still one. A rack has two votes as before, and any two of three machines cast them.
+Every quorum is still a majority of five, so all the arguments about old disks stand. Every majority of the four voters is still one, though a wide quorum now takes four. A rack has two votes as before, and any two of three machines cast them.
 
 **How.** 4205 expected this to need a second commit rule in the Raft library. It needs none: the leader's transport holds back the acknowledgment of a trio's voter until the library reports that another voter has flushed the entry.
 The trio is recorded in the membership, since b and c must know after the rack's loss that they have every commit. They then go on after one declaration, as they did with two votes of four.
@@ -28,5 +28,6 @@ The coordinator at first also allowed a trio beside two voters that were both do
 and `test_racks_of_4_1_and_1_outlast_a_small_rack_then_a_voter_and_then_the_large_rack`. Two scenarios that required two voters in the large rack now require that it is no majority.
 The simulated operator no longer removes lost machines for want of seats (K67). It requires instead that any machine may fail, unless that leaves one rack.
 
-**Cost.** While a trio lasts, a restart of the whole cluster needs four of its five voters, where it needed three of four. Its acknowledgments wait for c, as every commit did before.
+**Cost.** Two failures at once beside the lost rack now count if a3 is one of them: [5754](bugs/5754-trio-two-disks-need-rescue.md) and [5755](bugs/5755-trio-restart-of-one-hangs.md) are open.
+While a trio lasts, a restart of the whole cluster needs four of its five voters, where it needed three of four. Its acknowledgments wait for c, as every commit did before.
 If the rack is destroyed and b then returns, b's old log names only two of the three. A declaration of just those must be followed by another, and the command says so.

@@ -10,3 +10,8 @@ Base: a3 has no vote, one `declare-lost` works, and the run goes on (1 of 1). fi
 By the code, base refuses for 3 of the 10 pairs of the five running machines, and fix2 for 6.
 
 Cause: the dead b keeps the fifth seat (ledger/src/members/votes.rs, `third_of_a_rack`), so {a1, a3, b} passes `can_commit` (consensus/src/quorum.rs:158, campaign.rs:211), although b never acknowledged an entry of this membership.
+
+**Not fixed, and no fix was tried.** One would have to record that b's acknowledgments do not count, as in the second option of [5000](../5000-three-voters-of-a-rack-share-two-votes.md). Then c's disk alone would need an operator when b is only off.
+The trio stays, since without it any one failure stopped commits. `stratus remove` of b ends the risk.
+
+**Test.** `test_racks_of_4_1_and_1_outlast_two_disks_after_a_small_rack_was_lost`, expected to fail.

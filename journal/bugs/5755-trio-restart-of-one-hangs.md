@@ -10,3 +10,7 @@ Base goes on unaided (1 of 1). fix2 confirms nothing in 45 s and asks for `decla
 The window is the time until a3 is demoted, about 9 s. With SIGKILL of a3 it did not show.
 
 Cause: consensus/src/quorum.rs:156: an unproven voter needs wide(5) = 4, where wide(4) = 3. So "every quorum of the four voters is still one" (5000) is false for the wide quorum {a1, a2, c}.
+
+**Not fixed.** With a trio the wait is needed: a1, a3 and b may have committed, and a1 may have been rolled back since. It is the wait of any five voters of which two are silent. The trio stays, since without it any one failure stopped commits.
+
+**Test.** `test_racks_of_4_1_and_1_outlast_a_restart_beside_two_silent_voters`, expected to fail.
