@@ -42,9 +42,19 @@ class Expected:
     keep_every: int | None
     digests: list[str]
     tags: dict[str, int] = field(default_factory=dict)
+    #: Earlier commits were beyond the retention at a pruning. Going back does not bring them back.
+    pruned_before: int = 0
+
+    def oldest(self, last):
+        retained = 0 if self.retention is None else last - self.retention
+        return min(max(retained, self.pruned_before), last)
+
+    def note_pruning(self):
+        self.pruned_before = self.oldest(len(self.digests) - 1)
 
     def go_back(self, last):
         del self.digests[last + 1 :]
+        self.pruned_before = min(self.pruned_before, last)
         self.tags = {tag: k for tag, k in self.tags.items() if k <= last}
 
 
@@ -132,6 +142,8 @@ class History:
     def prune(self):
         persistently(self.cluster.archive.prune, 0)
         self.deleted.clear()
+        for it in self.living:
+            it.note_pruning()
 
     def delete(self):
         self.cluster.archive.wait()
@@ -155,7 +167,9 @@ class History:
                 assert last == (len(it.digests) - 1 if at is None else at)
                 it.go_back(last)
                 self.living.append(it)
-        assert not pruning or not pruning.exception()
+        if pruning:
+            assert not pruning.exception()
+            it.note_pruning()
 
     def restart(self):
         self._start_again()
@@ -288,9 +302,8 @@ def check(checker, folder, reported, files, living):
     for it in (it for it in living if reported[it.name] is not None):
         last, sim = restored[it.name], checker.open(it.name)
         assert (last >= reported[it.name], sim.identity) == (True, it.identity)
-        oldest = 0 if it.retention is None else max(0, last - it.retention)
         multiples = range(0, last, it.keep_every) if it.keep_every else []
-        for k in {last, oldest, *multiples[-2:], *sim.status()["tags"].values()}:
+        for k in {last, it.oldest(last), *multiples[-2:], *sim.status()["tags"].values()}:
             assert sim.read(k).stratus_digest == it.digests[k]
     # The copy may have been made in the middle of a manifest.
     assert not [it for it in checker.archive.verify().problems if "/history/" not in it]
