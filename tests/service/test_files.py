@@ -16,11 +16,31 @@ import pyarrow.parquet as pq
 import pytest
 
 import stratus
+from client import radar_files
 from cluster.cases import assert_same_bits, eventually, nudging
 from service.running import CASE, ITERATIONS, JOB, Service, bad_file, check
 from stratus.service.faults import NotNowError
 from stratus.service.reading import Readers, UnreadableError
 
+RADAR_JOB = f"""
+import numpy as np
+import stratus
+from stratus.client import batches
+
+batches.MAX_ROWS, batches.rows_for_any_node = 100, lambda _: 100
+grid = stratus.Grid.around(*{radar_files.SITE[:2]}, shape=(4, 40, 40), spacing=1000)
+model = stratus.Model(dict(n="f8"), dict(dbz="f4"), dict(n=stratus.Sum(1)), reach=0, lifetime=1)
+initial = dict(n=np.zeros(grid.shape))
+
+@model.trigger
+def trigger(obs, state, emit):
+    for cell in stratus.nearby(obs):
+        emit(*cell, n=1.0)
+
+@model.aggregate
+def aggregate(cell, total):
+    cell.n += total.n
+"""
 KINDS_JOB = """
 import numpy as np
 from stratus.models import Kind, letkf
@@ -234,3 +254,16 @@ def test_the_service_outlasts_a_watched_folder_that_is_away(cluster, name, tmp_p
         away.rename(service.inbox)
         service.deliver("a.parquet", CASE.batch(0))
         eventually(lambda: any("a.parquet" in it.stratus_inputs for it in service.analyses()))
+
+
+def test_a_divided_volume_with_missing_gates_is_known_when_it_comes_again(cluster, name, tmp_path):
+    (dbz := np.full((36, 10), 30.0))[::3] = np.nan
+    wind = ("time", "range"), np.ones(dbz.shape)
+    radar_files.cfradial1(dbz, VEL=wind).to_netcdf(volume := tmp_path / "volume.nc")
+    service = Service(cluster, tmp_path, name, "--every", "1s", "--deadline", "600s", "--renamed")
+    (tmp_path / "job.py").write_text(RADAR_JOB)
+    for cycle in 1, 2:
+        service.deliver(volume.name, volume.read_bytes())
+        service.run("--until", cycle * ITERATIONS)
+    assert [ack.rows for ack in cluster.open(name).batches()] == [60, 70, 70, 40]
+    assert not [*service.inbox.glob("rejected/*")]

@@ -1,6 +1,7 @@
 """Lost cycles are repeated from the journal's record, and for its own simulation alone."""
 
 import contextlib
+import os
 import shutil
 import sqlite3
 from concurrent.futures import ThreadPoolExecutor
@@ -168,6 +169,17 @@ def test_a_file_that_has_changed_in_taken_does_not_count_under_its_old_id(office
     assert (office.inputs(), "changed" in office.reason("a.parquet")) == ([[]], True)
 
 
+def test_a_file_that_was_replaced_before_it_could_move_is_kept_as_it_counted(office):
+    office.deliver("a.parquet", [1], 1)
+    os.mkfifo(office.inbox / "taken")
+    office.run(1)
+    (office.inbox / "taken").unlink()
+    office.deliver("a.parquet", [2], 2)
+    office.run(2)
+    assert office.totals() == [1, 1]
+    assert_repeats_alike(office, 2)
+
+
 def test_lost_cycles_wait_while_the_disk_of_taken_is_away(office):
     office.deliver("a.parquet", [7], 1)
     office.run(1)
@@ -255,14 +267,22 @@ def test_another_simulation_with_the_same_identity_is_refused(office, is_just_up
     assert office.totals() == [1, 1]
 
 
-def test_cycles_that_were_repeated_by_hand_without_a_file_are_published_again(office):
-    office.deliver("bad.parquet", [1000], 2)
-    office.deliver("good.parquet", [1], 4)
-    office.run(4)
-    office.lose_all_cycles()
-    (office.inbox / "taken/bad.parquet").unlink()
-    office.sim.run(3)
-    office.run(4)
+def test_cycles_that_were_repeated_by_hand_without_a_file_are_published_again(folder, tmp_path):
+    with stratus.LocalCluster(2, threads=1) as old, stratus.LocalCluster(2, threads=1) as new:
+        old.archive.set(folder)
+        office = Office(old, "forecast", tmp_path)
+        office.deliver("bad.parquet", [1000], 2)
+        office.deliver("good.parquet", [1], 4)
+        office.run(4)
+        old.archive.wait()
+        (office.inbox / "taken/bad.parquet").unlink()
+        new.archive.restore(folder, at={"forecast": 1})
+        new.open("forecast").run(3)
+        office.where = new.dir
+        office.run(4)
+        office.where = old.dir
+        with pytest.raises(stratus.ConflictError, match="is not the simulation"):
+            office.run(4)
     assert (office.totals(), office.inputs()) == ([0, 0, 0, 1], [[], [], [], ["good.parquet"]])
 
 
@@ -284,7 +304,10 @@ def test_the_service_waits_while_its_simulation_is_undeleted(bucket, gateway, tm
     assert len(service.analyses()) == 2
 
 
-def test_a_result_that_may_have_spoilt_the_state_is_made_again_after_a_restore(folder, tmp_path):
+@pytest.mark.parametrize("is_file_blamed", [False, True])
+def test_a_result_that_may_have_spoilt_the_state_is_made_again_after_a_restore(
+    folder, tmp_path, is_file_blamed
+):
     with stratus.LocalCluster(2, threads=1) as old:
         old.archive.set(folder)
         office = Office(old, "forecast", tmp_path)
@@ -294,12 +317,15 @@ def test_a_result_that_may_have_spoilt_the_state_is_made_again_after_a_restore(f
         office.deliver("good.parquet", [1], 4)
         with pytest.raises(stratus.ModelError, match=r"forecast/2.*Restore"):
             office.run(4, forecast=None)
+        if is_file_blamed:
+            office.sim.set_aside("good.parquet")
+            office.run(4, forecast=None)
         old.archive.wait()
     with stratus.LocalCluster(2, threads=1) as new:
         new.archive.restore(folder, at={"forecast": 1})
         office.where = new.dir
         office.run(4, forecast=counting_forecast(office, "cp"))
-    assert office.totals() == [0, 16, 16, 17]
+    assert office.totals() == ([0, *[-8 * 9999] * 3] if is_file_blamed else [0, 16, 16, 17])
 
 
 def test_repeated_cycles_wait_for_a_slow_publisher(office):

@@ -49,12 +49,17 @@ class FileSender:
         self._simulation, self._name, self._booking = simulation, name, booking
         self._sender = simulation._sender(booking)
 
-    def parts_as_sent(self, first: Ack, table: Any) -> Parts:
-        """A file, divided as it was when it got this first batch."""
-        parts = _cut({0: table}, first.sent_rows or len(table) or 1)
-        ids = (part_id(self._name, start) for start in parts)
-        is_divided = first.sent_rows == self._sender.small_rows or all(map(self._sender.find, ids))
-        return parts if is_divided else {0: table}
+    def parts_as_sent(self, first: Ack, recorded_rows: int | None, table: Any) -> Parts:
+        """A file, divided as it was when it got this first batch.
+
+        A volume's batch lacks the unusable gates, so only the `recorded_rows` say where it ended.
+        """
+        for rows in filter(None, [first.sent_rows, recorded_rows]):
+            parts = _cut({0: table}, rows)
+            ids = (part_id(self._name, start) for start in parts)
+            if rows == self._sender.small_rows or all(map(self._sender.find, ids)):
+                return parts
+        return {0: table}
 
     def send(self, parts: Parts) -> list[Ack]:
         """Sends the parts that the simulation lacks, cut smaller if need be.

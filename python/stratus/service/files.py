@@ -119,7 +119,7 @@ class Files:
         """Deletes the copies of the files that the archive has, or all if there is no archive."""
         safe = safe_commit(self._simulation.status())
         for file in self._journal.copied_files():
-            if file.first <= safe:
+            if file.first <= safe and self._leave_in_taken(file):
                 self._release(file)
 
     def finish_interrupted(self) -> None:
@@ -133,11 +133,25 @@ class Files:
             elif file and file.origin == sent.origin and self._simulation.batch(sent.name):
                 self._finish(file, sent)
 
+    def _leave_in_taken(self, file: SentFile) -> bool:
+        """Gives taken/ a file that has counted but never moved. Returns whether the copy may go."""
+        copy = self._copies.path(file.copy or "", file.name)
+        if file.has_moved or not self._journal.has_batch(file.name):
+            return True
+        try:
+            if copy.exists() and not self._inbox.has_taken(file.name):
+                self._inbox.add_taken(copy)
+        except OSError as error:
+            log.warning("%a cannot be put in taken/ yet: %s", file.name, error)
+            return False
+        return True
+
     def _finish(self, file: Arrival, sent: SentFile) -> None:
         """Moves a file that has counted, whatever the present options would say of it."""
         try:
             if hash_of(file.path) == sent.hash and not file.has_changed():
                 self._inbox.mark_taken(file.path, self._copies.path(sent.copy or "", sent.name))
+                self._journal.mark_moved(sent.copy)
                 metrics.taken_files.inc()
         except OSError as error:
             self._refuse(file, error, str(error))
@@ -164,7 +178,9 @@ class Files:
                 self._inbox.mark_taken(file.path, copy)
             else:
                 self._inbox.add_taken(copy)
-        if not status["is_archived"]:
+        if status["is_archived"]:
+            self._journal.mark_moved(sent.copy)
+        else:
             self._release(sent)
         metrics.taken_files.inc()
         log.info("%s: %d rows from iteration %d", name, len(table), sent.first)
@@ -188,7 +204,8 @@ class Files:
         booking = CycleBooking(cycle.first, invalid=settings.invalid, room_until=room_until)
         sender = FileSender(self._simulation, name, booking)
         if known := self._simulation.batch(name):
-            acks = sender.send(sender.parts_as_sent(known, table))
+            _, spans = self._journal.file_of(name, known.first_iteration)
+            acks = sender.send(sender.parts_as_sent(known, spans.get(0), table))
             self._record(sent := replace(sent, first=known.first_iteration))
         else:
             self._check_age(date_s, cycle)

@@ -98,6 +98,9 @@ class Inbox:
         is_a_name = paths[0].name == name and len(os.fsencode(name)) <= MAX_NAME_BYTES
         return next((it for it in paths if is_a_name and it.is_file()), None)
 
+    def has_taken(self, name: str) -> bool:
+        return (self._folder / "taken" / name).is_file()
+
     def mark_taken(self, path: Path, copy: Path) -> None:
         """Moves a file to taken/. A link gives way to a `copy` of what it led to."""
         if path.is_symlink():

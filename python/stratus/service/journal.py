@@ -55,6 +55,8 @@ _TO_FORMAT_3 = """
 alter table forecasts add column hash text;
 alter table forecasts add column is_evicted integer not null default 0;
 alter table forecasts add column suspected_at integer;
+alter table simulation add column rewind_count integer not null default 0;
+alter table files add column has_moved integer not null default 0;
 """
 #: The script that brings a journal from each format to the next. `user_version` has its format.
 _MIGRATIONS = [
@@ -98,6 +100,8 @@ class SentFile:
     #: The options with which it was read.
     invalid: str
     csv: dict[str, Any]
+    #: Whether it has reached taken/, while there is a copy.
+    has_moved: bool = False
 
 
 @dataclass(frozen=True)
@@ -141,7 +145,7 @@ class Journal:
         return next(iter(self._run("select name, identity from simulation")), None)
 
     def begin(self, name: str, identity: str) -> None:
-        self._run("insert into simulation values (?, ?, 0, null)", name, identity)
+        self._run("insert into simulation values (?, ?, 0, null, 0)", name, identity)
 
     def origin(self) -> str | None:
         """The simulation's first digest and its seed, once those are known."""
@@ -149,6 +153,13 @@ class Journal:
 
     def set_origin(self, origin: str) -> None:
         self._run("update simulation set origin = ?", origin)
+
+    def rewind_count(self) -> int:
+        """How often the simulation had been restored to a chosen commit, when it was last seen."""
+        return self._run("select rewind_count from simulation")[0][0]
+
+    def set_rewind_count(self, count: int) -> None:
+        self._run("update simulation set rewind_count = ?", count)
 
     def save(self, cycle: Cycle) -> None:
         self._run(
@@ -257,8 +268,8 @@ class Journal:
         return name, {start: sizes[start] for start, at in sorted(parts.values()) if at == first}
 
     def add_file(self, file: SentFile) -> None:
-        row = *astuple(file)[:-1], json.dumps(file.csv)
-        self._run("replace into files values (?, ?, ?, ?, ?, ?, ?, ?, ?)", *row)
+        row = *astuple(file)[:-2], json.dumps(file.csv), file.has_moved
+        self._run("replace into files values (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)", *row)
 
     def file(self, name: str) -> SentFile | None:
         return next(iter(self._files("name = ?", name)), None)
@@ -269,6 +280,9 @@ class Journal:
 
     def has_copy(self, key: str) -> bool:
         return bool(self._files("copy = ?", key))
+
+    def mark_moved(self, key: str | None) -> None:
+        self._run("update files set has_moved = 1 where copy = ?", key)
 
     def release_copy(self, key: str | None) -> None:
         self._run("update files set copy = null where copy = ?", key)
@@ -290,6 +304,15 @@ class Journal:
 
     def suspect_forecasts(self, rewind_count: int) -> None:
         self._run("update forecasts set suspected_at = ?", rewind_count)
+
+    def clear_suspicion(self, commit: int, rewind_count: int) -> None:
+        """Of a simulation that is sound again, only what a restore has given up stays suspect."""
+        self._run(
+            "update forecasts set suspected_at = null "
+            "where suspected_at is not null and (first <= ? or suspected_at >= ?)",
+            commit,
+            rewind_count,
+        )
 
     def forget_evictions(self) -> None:
         self._run("update forecasts set is_evicted = 0 where is_evicted")
@@ -313,7 +336,7 @@ class Journal:
 
     def _files(self, condition: str, *values: Any) -> list[SentFile]:
         rows = self._run(f"select * from files where {condition}", *values)
-        return [replace(SentFile(*row), csv=json.loads(row[-1])) for row in rows]
+        return [replace(SentFile(*row), csv=json.loads(row[-2])) for row in rows]
 
     def _run_each(self, statement: str, rows: list[Any]) -> None:
         with self._lock, self._database:

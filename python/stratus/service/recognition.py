@@ -9,9 +9,6 @@ from stratus.service.journal import Cycle, Journal
 from stratus.service.publishing import described
 from stratus.service.settings import Settings
 
-#: How the identities of storage format 9 end.
-SHARED_ENDING = "-" + "0" * 16
-
 
 def refusal(settings: Settings) -> ConflictError:
     """What is said of another simulation."""
@@ -27,10 +24,12 @@ def check_history(simulation: Simulation, journal: Journal, settings: Settings) 
         raise refusal(settings)
     status = simulation.status()
     if changed := _first_changed(simulation, journal, status["committed"]):
-        is_sure = status["rewind_count"] or not simulation.identity.endswith(SHARED_ENDING)
-        if not (journal.origin() and is_sure):
+        # Unless it has just been restored to a chosen commit, it may be an abandoned history.
+        if not journal.origin() or status["rewind_count"] <= journal.rewind_count():
             raise refusal(settings)
         journal.rewind(changed.first - 1, status["batch_count"])
+    if status["rewind_count"] != journal.rewind_count():
+        journal.set_rewind_count(status["rewind_count"])
 
 
 def _first_changed(simulation: Simulation, journal: Journal, commit: int) -> Cycle | None:

@@ -44,7 +44,10 @@ class Session:
     def run(self) -> None:
         """Returns after the last cycle."""
         self._publisher.follow(self._simulation, self._status)
+        if not self._status["failure"]:
+            self._journal.clear_suspicion(self._status["committed"], self._status["rewind_count"])
         self._record_batches()
+        self._record_set_aside()
         self._files.finish_interrupted()
         cycle = self._catch_up()
         with self._intake:
@@ -202,6 +205,14 @@ class Session:
         acks = self._simulation.batches(self._journal.recorded())
         while page := list(itertools.islice(acks, PAGE_BATCHES)):
             self._journal.record(page)
+
+    def _record_set_aside(self) -> None:
+        """Notes what an operator has set aside at the last failure, for when that is repeated."""
+        status = self._status
+        if status["set_aside_count"]:
+            for ack in self._simulation.history(status["committed"]).batches:
+                if ack.is_set_aside:
+                    self._journal.set_aside([ack.id], ack.end(status["model"]["lifetime"]))
 
     def _measure(self, cycle: Cycle, seconds: float) -> None:
         log.info("%s: iteration %d is committed, after %.3f s", cycle.date(), cycle.until, seconds)
