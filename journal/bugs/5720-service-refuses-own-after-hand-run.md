@@ -6,10 +6,10 @@ Status: current
 
 **How it showed.** A file was taken back with `restore --at`, and the operator ran its cycle by hand. The service then said that this was another simulation.
 
-**Cause.** It required the published digest at the newest commit. Only the shared identities of storage format 9 need that check.
+**Cause.** It required the published digest at the newest commit, even after such a restore.
 
-**Fix.** The identity and the origin decide, unless the identity is such a one and no commit was ever chosen in a restore. Every cycle back to the last that agrees is published again.
+**Fix.** After a restore to a chosen commit, the identity and the origin decide. Every cycle back to the last that agrees is published again. See also 5305.
 
 **Test.** `test_cycles_that_were_repeated_by_hand_without_a_file_are_published_again`.
 
-**Cost.** A simulation of format 9 that is run by hand after a return to a backup is still refused, since nothing tells it from another cluster's with the same first guess.
+**Cost.** A simulation that is run by hand, with other inputs, after a return to a backup is still refused. Nothing tells it from an abandoned history.

@@ -212,7 +212,7 @@ class Session:
         if status["set_aside_count"]:
             for ack in self._simulation.history(status["committed"]).batches:
                 if ack.is_set_aside:
-                    self._journal.set_aside([ack.id], ack.end(status["model"]["lifetime"]))
+                    self._journal.set_aside([ack.id], int(ack.end(status["model"]["lifetime"])))
 
     def _measure(self, cycle: Cycle, seconds: float) -> None:
         log.info("%s: iteration %d is committed, after %.3f s", cycle.date(), cycle.until, seconds)
