@@ -12,3 +12,6 @@ Somebody who wrote none of them checked the arguments of [4107](4107-two-waits-f
 | K30, a run that fits no node | The pause that P120 promises. More machines do not help if rows crowd at one cell, so the manual now names the ways out | `test_rows_that_one_node_would_have_to_hold_pause_their_run` now also goes on by a fork |
 | K45, a read on full disks | It stays open. No design serves every such read, but its scenario would fit the memory of all nodes together, so "no fix" is too strong. A second kind of replay was again not built | Its scenario still fails |
 | K33, two waits of 10 s | Each ends by itself while the fault lasts, which is what P28 promises | By reading only |
+
+The tests of K71 are strict again: the test of broken chains renews no lease, and four scenarios of `leases.rs` run on tight disks.
+Those of K72 are as [4302](4302-a-review-of-faults-and-checks.md) left them, which is short of their first form. Each allowance is for a cause that is no bug: an anchor that lacks a copy must keep the one before it, and the simulator makes one flush in fifty slow. That verdict is by reading.

@@ -1,6 +1,6 @@
 # 5731. Beside a run with a slow iteration, only the first large batch gets room
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the core.
 
@@ -11,3 +11,9 @@ Status: open
 With quick iterations (`--control`), each takes about 3 s.
 
 **Cause.** coordinator/request_turns.rs ends a turn after about 23 s. overstays.rs `must_restart` allows 20 s * 2^restarts, and forgets `since` whenever the turn ends. So after one restart, its 40 s are never reached.
+
+**Fix.** The requests' turn does not run out while a slow run still has the memory. The waits for one iteration also add up, so a client that gives up and asks again gets there too.
+
+**Test.** `each_request_that_waits_gets_the_memory_of_a_run_whose_iteration_takes_hours`.
+
+Each further batch still waits twice as long, up to one iteration, or the run would never commit ([4107](../4107-two-waits-for-room-that-stay.md)).

@@ -1,6 +1,6 @@
 # 5741. A user cannot read the forecast's newest commit while *another* user reads commits that she once opened
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the core.
 
@@ -12,3 +12,7 @@ Status: open
 
 **Cause.** crates/ledger/src/data/retention.rs `take_lease`: `lease.user = lease.user.take().or(user)` keeps the first user for the lease's life, whoever renews it.
 By reading, `charged_span_bytes` then also counts Bo's reading against Ada's `disk_bytes`.
+
+**Fix.** A lease counts against the ordinary user who renewed it last. On a forecast, the room is no longer judged for each user ([5101](../5101-room-for-a-lease-is-decided-when-it-is-granted.md)).
+
+**Test.** `a_lease_counts_against_the_user_who_goes_on_reading`.

@@ -174,3 +174,24 @@ fn users_cannot_take_the_room_for_which_leases_on_the_forecast_were_granted() {
     (0..5).for_each(|_| it.cycle(1));
     assert!(has_room_to_run(&it));
 }
+
+#[test]
+fn a_lease_counts_against_the_user_who_goes_on_reading() {
+    let mut it = with_stored(OWN + 1);
+    assert!((1..=OWN).all(|k| is_granted(&mut it, Some("ada"), k)));
+    assert!(is_granted(&mut it, Some("bob"), 1) && is_granted(&mut it, Some("ada"), OWN + 1));
+}
+
+#[test]
+fn an_anchor_that_a_lease_keeps_is_durable_data_while_the_head_stands_at_an_anchor() {
+    let mut it = Forecast::new(1);
+    leave_room_for(&mut it, 60);
+    assert!(is_granted(&mut it, None, 0));
+    it.cycle(0);
+    let with_lease = it.cluster.ledger().durable_bytes();
+    it.cluster.apply_decision(Decision::EndLease(it.sim, 0));
+    assert_eq!(
+        with_lease - it.cluster.ledger().durable_bytes(),
+        3 * it.simulation().commit_bytes()
+    );
+}

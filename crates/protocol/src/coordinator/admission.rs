@@ -409,6 +409,9 @@ impl Admission {
                 tracing::info!(sim, "restarting a run that has overstayed its turn");
                 self.preempted.push(claim.id);
             }
+            if is_in_the_way && self.overstays.has_overstayed(claim.run) {
+                self.requests.postpone(claim.priority, now);
+            }
         }
     }
 

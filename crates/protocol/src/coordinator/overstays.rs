@@ -21,6 +21,8 @@ pub(super) struct Overstays(BTreeMap<Key, Record>);
 struct Record {
     /// Since when another run has been waiting for this run's memory.
     since: Option<Time>,
+    /// How long others have waited before that, for the same iteration.
+    earlier: Duration,
     restarts: u32,
     /// The run's newest commit, and when it was first seen.
     progress: (Iteration, Time),
@@ -28,7 +30,12 @@ struct Record {
 
 impl Record {
     fn new(run: &Run, now: Time) -> Record {
-        Record { since: None, restarts: run.overstays, progress: (run.done, now) }
+        Record {
+            since: None,
+            earlier: Duration::ZERO,
+            restarts: run.overstays,
+            progress: (run.done, now),
+        }
     }
 }
 
@@ -43,7 +50,7 @@ impl Overstays {
                 if now < record.progress.1 + MEMORY_TURN {
                     record.restarts = 0;
                 }
-                record.progress = (run.done, now);
+                (record.progress, record.earlier) = ((run.done, now), Duration::ZERO);
             }
             self.0.insert(key(run), record);
         }
@@ -67,14 +74,17 @@ impl Overstays {
     /// Records whether `run` keeps another run waiting, and returns whether to restart it now.
     pub fn must_restart(&mut self, run: &Run, is_in_the_way: bool, now: Time) -> bool {
         if !is_in_the_way {
-            self.0.entry(key(run)).and_modify(|record| record.since = None);
+            self.0.entry(key(run)).and_modify(|record| {
+                record.earlier += now - record.since.take().unwrap_or(now).max(record.progress.1);
+            });
             return false;
         }
         let record = self.0.entry(key(run)).or_insert(Record::new(run, now));
         let allowed = MEMORY_TURN.saturating_mul(2u32.saturating_pow(record.restarts));
-        let is_over = now - *record.since.get_or_insert(now) >= allowed;
+        let is_over = record.earlier + (now - *record.since.get_or_insert(now)) >= allowed;
         if is_over {
-            (record.since, record.restarts) = (None, record.restarts + 1);
+            (record.since, record.earlier) = (None, Duration::ZERO);
+            record.restarts += 1;
         }
         is_over
     }

@@ -39,6 +39,13 @@ impl RequestTurns {
         }
     }
 
+    /// Records that a run of this priority has yet to leave its memory, so the turn has not begun.
+    pub fn postpone(&mut self, priority: i32, now: Time) {
+        if let Some(turn) = self.0.get_mut(&priority).filter(|turn| now < turn.ends) {
+            turn.began = now;
+        }
+    }
+
     /// Whether a request of a higher priority than this waits.
     pub fn outrank(&self, priority: i32, now: Time) -> bool {
         self.0.iter().any(|(&other, turn)| other > priority && now < turn.wanted_until)

@@ -197,6 +197,26 @@ fn runs_take_turns_although_requests_interrupt_each_turn() {
 }
 
 #[test]
+fn each_request_that_waits_gets_the_memory_of_a_run_whose_iteration_takes_hours() {
+    for period_s in [1, 4] {
+        let mut scene = scene_for_one_run(0, 0);
+        scene.world.set_times(SECOND / 100, 100 * SECOND);
+        start_experiment(&mut scene);
+        for allowed_s in [20, 40, 80] {
+            scene.world.until("the run opens", |world| open_runs(world) == 1);
+            let gets_room = |_| {
+                scene.world.ask_for_room(scene.follower(), 0);
+                (0..period_s * 100).any(|_| {
+                    scene.world.pass(SECOND / 100);
+                    open_runs(&scene.world) == 0
+                })
+            };
+            assert!((0..allowed_s + 5).any(gets_room), "{period_s} {allowed_s}");
+        }
+    }
+}
+
+#[test]
 fn runs_whose_iterations_are_longer_than_a_turn_all_commit() {
     each_seed(|seed| {
         let mut scene = scene_for_one_run(seed, 0);
