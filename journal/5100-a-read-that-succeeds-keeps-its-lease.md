@@ -30,10 +30,12 @@ Only the last was built.
 ## The rules
 
 - A read succeeds only if the leader has answered a request that the node sent in the last 40 s. That is checked when the read ends.
+- That rule alone stopped all reads when no disk could be written, and at the survivor of a pair, as an outside check found. But no lease ends with no leader. So a read also succeeds if half of the voters have said in that time that they know none (`reads_go_on_for_as_long_as_no_leader_could_end_their_lease`).
+- The same check found a read that succeeded while the ledger refused its renewal for room. A read of a pinned commit now always renews it (`a_read_renews_an_administrators_pin_although_its_reader_could_take_none`).
 - An absence begins when a member falls silent, is partitioned, departs or restarts. It prolongs every lease that was in use then.
 - If absences could prolong a lease one after another, one flapping node would keep all leases for ever. So a prolonged lease is marked in the ledger, and a read under it waits for its renewal.
 - A lease lasts 67 s, not 65, so that a node which is cut off just before the end is missed in time.
 
-**Cost.** After 40 s with no leader a node answers 503, where it used to serve stored commits for ever. `if_stored=true` renews nothing, and is still served.
+**Cost.** After 40 s in a minority a node answers 503, where it used to serve stored commits for ever. `if_stored=true` renews nothing, and is still served.
 
 `a_lease_lasts_a_minute_after_a_read_at_a_node_that_was_cut_off` required a read to succeed 135 s into a cut. That case now reads after 35 s, in a cut that outlasts the lease, and the lease must end sooner after a kill.

@@ -30,4 +30,4 @@ Near their shared limit, ordinary users get 503 while the forecast is pinned.
 On disks with no room for even one span, a reader of an expired commit still holds up the forecast. Every retained commit must be readable there (P58), `sim.read` pins, and a pin lasts (P6).
 When it is asked for, a pin that will be kept for hours looks like one that is dropped at once. So one of P6, P58 and P61 has to give way, and a wait loses nothing. It is a known issue, with a test.
 
-The same wait follows if a forecast's inputs grow beyond those of its busiest cycle, if machines are lost, or if readers keep several commits alive over plain HTTP with no pin.
+The same wait follows if a forecast's inputs grow beyond those of its busiest cycle, if machines are lost, or if readers keep several commits alive over plain HTTP with no pin of their own.

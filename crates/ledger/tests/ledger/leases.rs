@@ -195,3 +195,14 @@ fn an_anchor_that_a_lease_keeps_is_durable_data_while_the_head_stands_at_an_anch
         3 * it.simulation().commit_bytes()
     );
 }
+
+#[test]
+fn a_read_renews_an_administrators_pin_although_its_reader_could_take_none() {
+    let mut it = with_room_for_cycles(4.5);
+    it.cycle(1);
+    assert!(is_granted(&mut it, Some("bob"), 49) && is_granted(&mut it, None, 99));
+    assert!(!is_granted(&mut it, Some("ada"), 99));
+    let read = Command::RenewLease { sim: it.sim, iteration: 99, user: Some("ada".into()) };
+    it.cluster.command(read).unwrap();
+    assert_eq!(it.simulation().leases[&99].renewed, it.cluster.ledger().index);
+}

@@ -2,7 +2,7 @@
 //!
 //! A read of a stored commit does not wait for its renewal, so an election does not delay it. The
 //! leader in turn prolongs leases through the first moments of a node's absence. A node that has been
-//! without a leader for longer serves no read that would have to renew a lease. One absence after
+//! cut off from it for longer serves no read that would have to renew a lease. One absence after
 //! another must not prolong a lease for ever, so a read under a prolonged lease does wait.
 
 use std::cell::RefCell;
@@ -40,16 +40,25 @@ async fn confirm(
     requester: &Requester,
     (sim, iterations): (SimId, &[Iteration]),
 ) -> Result<(), Error> {
-    let answered = cx.peers.leader_tracker.answered_call_at();
-    if answered.is_none_or(|at| cx.rt.now() >= at + MAX_LEADERLESS_READING) {
-        sync(cx).await?;
+    let tracker = &cx.peers.leader_tracker;
+    let is_recent = |at| cx.rt.now() < at + MAX_LEADERLESS_READING;
+    // No lease ends while there is no leader, and the next one gives each its whole time.
+    let is_leaderless = || tracker.is_leaderless(&cx.ledger().voters, is_recent);
+    let renewals = async {
+        if !tracker.answered_call_at().is_some_and(is_recent) {
+            sync(cx).await?;
+        }
+        for &k in iterations.iter().filter(|&&k| has_lease(cx, sim, k, |it| it.is_prolonged)) {
+            // A refusal means that this reader has no lease to lose.
+            let renewal = propose(&cx.peers, requester, take_lease(requester, sim, k));
+            with_leader_timeout(cx, renewal).await?.ok();
+        }
+        Ok(())
+    };
+    if is_leaderless() {
+        return Ok(());
     }
-    for &k in iterations.iter().filter(|&&k| has_lease(cx, sim, k, |it| it.is_prolonged)) {
-        // A refusal means that this reader has no lease to lose.
-        let renewal = propose(&cx.peers, requester, take_lease(requester, sim, k));
-        with_leader_timeout(cx, renewal).await?.ok();
-    }
-    Ok(())
+    renewals.await.or_else(|error| if is_leaderless() { Ok(()) } else { Err(error) })
 }
 
 fn has_lease(cx: &Gateway, sim: SimId, iteration: Iteration, counts: fn(&Lease) -> bool) -> bool {

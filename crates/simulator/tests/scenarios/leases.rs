@@ -589,3 +589,17 @@ fn a_series_renews_the_lease_of_each_of_its_commits() {
         assert!(scene.simulation().leases.keys().eq(&[1, 2, 3]));
     });
 }
+
+#[test]
+fn reads_go_on_for_as_long_as_no_leader_could_end_their_lease() {
+    each_seed(|seed| {
+        for machines in [2, 4] {
+            let mut scene = Scene::new(seed, machines, |_| {});
+            pin(&mut scene, None);
+            let hosts = scene.world.hosts();
+            hosts[machines / 2..].iter().for_each(|&host| scene.world.kill(host));
+            scene.world.pass(100 * SECOND);
+            assert!(serves_the_start(&mut scene, hosts[0]));
+        }
+    });
+}
