@@ -88,3 +88,17 @@ fn an_upload_ends_once_another_node_has_recorded_its_batch() {
         scene.world.recover();
     });
 }
+
+#[test]
+fn a_slow_upload_does_not_wait_for_peers_whose_links_are_far_slower() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 4 + seed as usize % 2, |_| {});
+        let (gateway, batch) = (scene.follower(), batch_for_slow_links(&mut scene, 70_000));
+        let sound = [Some(gateway), scene.world.leader(), Some(scene.last_follower())];
+        for host in scene.world.hosts().into_iter().filter(|&it| !sound.contains(&Some(it))) {
+            scene.world.set_slowness(host, Slowness { link_byte: SECOND / 2000, ..Slowness::NONE });
+        }
+        let reply = scene.world.call_once(gateway, batch, 120 * SECOND);
+        assert!(matches!(reply, Some(Ok(_))), "{reply:?}");
+    });
+}
