@@ -9,8 +9,9 @@ Status: current
 **Cause.** Seats are filled greedily, in three orders ([4304](4304-a-ranking-left-a-seat-empty.md)). Each gave the fifth seat to a machine that kept both others out.
 One rack could then have three of five votes, so the leader fell back to two for a rack. The ledger's own count used a fourth order, which put draining machines first.
 
-**Fix.** Among up to eleven candidates every set is tried, and a larger one is taken if as many of its machines stay. The ledger counts with those that stay first, as the leader does.
+**Fix.** In a cluster of up to twelve machines every set is tried, and a larger one is taken if as many of its machines stay. The ledger counts with those that stay first, as the leader does.
+The first fix counted candidates instead of machines. The leader lists some twice, so it could pass the limit where the ledger did not (seeds 1799506143898591 and 1799506143898646 at c6423ffa).
 
-**Cost.** Only with partial labels and under seven seats, a review tries up to about 1,250 sets. With more candidates the greedy orders still decide.
+**Cost.** Only with partial labels and under seven seats, a review tries up to about 2,500 sets. In larger clusters the greedy orders still decide.
 
 **Test.** `a_machine_that_joins_beside_three_drains_takes_no_seats_away`.

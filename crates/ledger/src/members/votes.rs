@@ -16,8 +16,8 @@ use crate::{Ledger, Member};
 /// Six voters can restart together without two, seven cannot split evenly, and more would slow every
 /// entry.
 const MAX_VOTERS: usize = 7;
-/// Every choice among this many candidates can be tried at each review of the voters.
-const MAX_SEARCHED: usize = 11;
+/// Every choice among this many machines can be tried at each review of the voters.
+const MAX_SEARCHED: usize = 12;
 
 impl Ledger {
     /// How many voters suit the machines with a member that `counts`: one for each, up to seven, as
@@ -82,9 +82,10 @@ impl Ledger {
         (chosen, staying): (usize, usize),
     ) -> Option<Vec<NodeId>> {
         let has_labels = ranked.iter().any(|it| it.location.rack.is_some());
-        (has_labels && ranked.len() <= MAX_SEARCHED).then_some(())?;
+        (has_labels && !self.has_enrolled(MAX_SEARCHED + 1)).then_some(())?;
+        let machines = Vec::from_iter(ranked.iter().unique_by(|it| it.machine_id).map(|it| it.id));
         let sizes = (chosen + 1..=MAX_VOTERS).rev();
-        sizes.flat_map(|size| ranked.iter().map(|it| it.id).combinations(size)).find(|set| {
+        sizes.flat_map(|size| machines.iter().copied().combinations(size)).find(|set| {
             self.count_staying(set) >= staying
                 && (1..set.len()).all(|at| self.may_vote_beside(set[at], &set[..at], per_label))
                 && !self.is_lopsided(set)

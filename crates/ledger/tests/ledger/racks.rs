@@ -146,6 +146,9 @@ fn a_machine_that_joins_beside_three_drains_takes_no_seats_away() {
     }
     let ledger = cluster.ledger();
     let ranked = [2, 3, 5, 6, 0, 1, 4].map(|node| ledger.member(NodeId(node)));
-    assert_eq!(ledger.fill_seats(&ranked, 2), [2, 3, 5, 6, 1, 4].map(NodeId));
+    // The leader's list has a machine once for each node, and a voter that is down twice.
+    for listed in [ranked.to_vec(), ranked.repeat(2)] {
+        assert_eq!(ledger.fill_seats(&listed, 2), [2, 3, 5, 6, 1, 4].map(NodeId));
+    }
     assert_eq!(ledger.voters_for(|_| true), 6);
 }
