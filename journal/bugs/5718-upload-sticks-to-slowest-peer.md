@@ -1,6 +1,6 @@
 # 5718. An upload that goes one copy at a time waits for the one peer with a bad link
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the core.
 
@@ -12,3 +12,18 @@ Status: open
 
 **Cause.** crates/protocol/src/transfer/upload.rs:93-94 and 133-144: after shedding, `at_once` is 1 for as long as any byte moves, so the copy in flight is never hedged, however slow its receiver is.
 Shedding also keeps the *last* node asked, and `candidates` sorts suspects and late nodes last.
+
+**Fix.** A copy that has gone alone for 45 s is hedged again. A peer whose call failed is then asked again too, without waiting for the slow copy to end.
+
+| rule | 1 Mbit/s on every link: acknowledged within 110 s | one bad peer |
+|---|---|---|
+| one copy at a time | 9 of 9, in 63 to 74 s | no answer in 100 s |
+| the hedges never end | 5 of 6, in 67 to 105 s | about 30 s |
+| two copies at a time | 8 of 9, in 67 to 100 s | 30 to 41 s |
+| hedge again if the node's rate of sending falls to a fifth | 15 of 15, in 61 to 107 s | no answer in 100 s, in six runs of six. Why is not known |
+| hedge again after 30 s | 5 of 6, in 63 to 80 s | 34 to 74 s |
+| **hedge again after 45 s** | 8 of 8, in 59 to 78 s | 35 to 85 s |
+
+**Cost.** One bad peer can still delay a slow upload by 45 s, which 1fa55793 did not suffer. Hedges on a full link lose connections, and each lost copy begins again. Only copies that resume would end this conflict.
+
+**Test.** `a_slow_upload_does_not_wait_for_peers_whose_links_are_far_slower`.
