@@ -22,7 +22,7 @@ Shedding also keeps the *last* node asked, and `candidates` sorts suspects and l
 | two copies at a time | 8 of 9, in 67 to 100 s | 30 to 41 s |
 | hedge again if the node's rate of sending falls to a fifth | 15 of 15, in 61 to 107 s | no answer in 100 s, in six runs of six. Why is not known |
 | hedge again after 30 s | 5 of 6, in 63 to 80 s | 34 to 74 s |
-| **hedge again after 45 s** | 8 of 8, in 59 to 78 s | 35 to 85 s |
+| **hedge again after 45 s** | 8 of 8, in 59 to 78 s | 35 to 87 s |
 
 **Cost.** One bad peer can still delay a slow upload by 45 s, which 1fa55793 did not suffer. Hedges on a full link lose connections, and each lost copy begins again. Only copies that resume would end this conflict.
 

@@ -269,3 +269,26 @@ fn drains_and_joins_end_although_short_runs_keep_making_new_commits() {
         }
     });
 }
+
+/// Whether a drain ends while another voter is down, perhaps after the two have exchanged addresses.
+fn drain_ends_beside_a_down_voter(has_its_address: bool) -> bool {
+    let (mut scene, [leaving, down]) = (Scene::new(0, 6, |_| {}), [1, 2].map(HostId));
+    [leaving, down].into_iter().for_each(|host| scene.world.kill(host));
+    if has_its_address {
+        scene.world.swap_addresses(leaving, down);
+    }
+    scene.world.start(leaving);
+    scene.world.pass(30 * SECOND);
+    scene.world.drain(leaving);
+    let is_draining = |world: &mut World| world.ledger().members.iter().any(|it| it.draining);
+    scene.world.until("it begins", is_draining);
+    scene.world.pass(120 * SECOND);
+    !is_draining(&mut scene.world)
+}
+
+#[test]
+#[should_panic(expected = "the drain has not ended")]
+fn a_drain_ends_on_a_node_that_has_the_address_of_a_voter_that_is_down() {
+    assert!(drain_ends_beside_a_down_voter(false));
+    assert!(drain_ends_beside_a_down_voter(true), "the drain has not ended");
+}
