@@ -11,7 +11,6 @@ Status: current
 - Cause: 1fa55793's `kinds.adapted` turned an object column of vectors into a `list` before `default_id` hashed it (as one run of numbers). That loop is gone, and
   `Sender._as_in_format_9` (python/stratus/client/sending.py:172) calls today's `adapted`, so the former id is hashed as objects and matches nothing.
   In the same way (any model with kinds), a dict whose Series or DataArrays are in different orders counts twice: the former id is made after `paired_by_label`, which 1fa55793 lacked.
-  /work/notes/t-client/a4.py has the matrix: run it with each release on one folder.
 
 **Fix.** The former id is made from unpaired columns, with vectors as lists. Of 66 forms of a table under three models, sent by 1fa55793 and again after the upgrade, none counts twice. One is a conflict that names both ids.
 

@@ -11,7 +11,7 @@ Status: current
 If she asks the same of an ordinary simulation (`--control`), she waits, and its longest gap is 2 s.
 
 **Cause.** crates/http/src/routes/diagnostics.rs:65-67 takes a `Readable` simulation through the owner's path for inputs. That uses the *simulation's* priority: inputs.rs:141 (`ask_for_room`), `for_upload`, `await_turn` and `decode`.
-By reading, she thus also gets the forecast's share of uploads, no pacing, and unbounded decoders (t-core-forecasts-decoders-pass-memory).
+By reading, she thus also gets the forecast's share of uploads, no pacing, and unbounded decoders (5712).
 
 **Fix.** An upload has its simulation's priority only if its sender may change that simulation.
 

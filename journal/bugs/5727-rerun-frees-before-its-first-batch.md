@@ -8,7 +8,7 @@ Status: current
 - How: `sim = cluster.simulation(name, model, initial); sim.set_retention(5); sim.run(10)` (spin-up); `sim.set_retention(None); sim.run(300)`. The second run expires all old commits for good, with no warning.
   So does a clean-up `untag("best")` at the top. Also on 1fa55793.
 - Cause: python/stratus/client/script_place.py:60 `is_behind` needs `has_begun`. At that point the script cannot be told from a one-off program; the reverse error is
-  t-client-tag-returns-but-tags-nothing. Raising, where the two cannot be told apart, would lose nothing in either.
+  5700. Raising, where the two cannot be told apart, would lose nothing in either.
 
 **Fix.** A handle that was given the first state may be a repeat from its first call. What it frees is put off, and is carried out when it sends new input or asks for a new iteration.
 

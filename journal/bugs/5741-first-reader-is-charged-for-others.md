@@ -7,7 +7,7 @@ Status: current
 **Harm:** crash or hang (429 for as long as the other reads). Plain use, no fault. The refusal is new with ce91f7c9.
 **Promise:** P3; guarantees.md limits a user's own leases.
 
-**How it showed.** As in t-core-user-cannot-read-forecasts-series. Ada opens commits 30 and 60, Bo opens them too, and Ada closes hers. Bo goes on opening them. From 70 to 130 s later, Ada's `sim.read()` is refused with
+**How it showed.** As in 5730. Ada opens commits 30 and 60, Bo opens them too, and Ada closes hers. Bo goes on opening them. From 70 to 130 s later, Ada's `sim.read()` is refused with
 "ada has leases on other commits": twice of twice. If Bo opens them first (`--control`), she is served.
 
 **Cause.** crates/ledger/src/data/retention.rs `take_lease`: `lease.user = lease.user.take().or(user)` keeps the first user for the lease's life, whoever renews it.

@@ -4,7 +4,7 @@ Status: current
 
 **Who found it.** An outside check of a fix.
 
-- Harm: lost data. Promises: P4, P38. Right on released; wrong on base and fix1.
+- Harm: lost data. Promises: P4, P38. Right on 1fa55793; wrong on 7bbb2b74 and 70547126.
 - How: 1. `sim = cluster.simulation(name, model, initial); sim.ingest(folder)` (no new file); `sim.untag("prev"); sim.tag("prev"); sim.run(sim.committed + 100)`.
   `tag` returns 0, the tag stays where it was, and the newest commit expires. This is the one case, `(True, None)`, that the fix's test leaves out.
   2. The job begins with a fixed spin-up, `sim.run(10)`, then `untag("prev"); tag("prev", sim.committed)`. `tag` returns 110, and the tag stays at 10, also after the job has run on.

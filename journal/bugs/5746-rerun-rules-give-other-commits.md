@@ -4,7 +4,7 @@ Status: current
 
 **Who found it.** An outside check of a fix.
 
-- Harm: wrong answer. Promises: P99, P100. Cases 1 and 2 are right on base, wrong on fix1 (5726's fix) and released. Case 3 is right only on released.
+- Harm: wrong answer. Promises: P99, P100. Cases 1 and 2 are right on 7bbb2b74, wrong on 70547126 (5726's fix) and 1fa55793. Case 3 is right only on 1fa55793.
 - How: 1. `observe; for rule in coarse, medium, fine: run(50, stop=rule); print(sim.committed)`, then a forecast of 10 more. The second run gives [8, 31, 31] for [8, 15, 21], and runs on to 41; the third to 51.
   The handle follows the history for its first rule and then jumps, because of a `print`. (models.md's "or whose `committed` was read" covers this by its letter.)
   2. `print(sim.committed); observe; run(10, stop=unmet); run(30)` is a `ConflictError` the second time.

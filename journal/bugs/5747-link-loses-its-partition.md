@@ -6,9 +6,9 @@ Status: current
 
 - Harm: lost data and wrong answer. Promises: P91, P17, P22; formats.md "A folder such as `day=3` ... is always a part of the id, and gives its files the column `day`".
 - How: 1. `lake/day=3/radar -> /mnt/r3`, `lake/day=4/radar -> /mnt/r4`; a daily job ingests `lake/day=N/radar`. Both files are now `a.parquet`: day 4 is a `ConflictError`, or is silently dropped if
-  its readings are equal; a model that needs `day` refuses both. Right on base; wrong on fix1 and released.
-  2. `lake/day=3 -> /mnt/site=1/run=2`: `ingest("lake/day=3")` is refused, "the column 'day' is missing". Right on base **and** released.
-  3. `lake/day=3 -> /mnt/year=1/day=200`: the rows silently get day 200, and `ingest("lake")` then counts them again with day 3. Right on base **and** released.
+  its readings are equal; a model that needs `day` refuses both. Right on 7bbb2b74; wrong on 70547126 and 1fa55793.
+  2. `lake/day=3 -> /mnt/site=1/run=2`: `ingest("lake/day=3")` is refused, "the column 'day' is missing". Right on 7bbb2b74 **and** released.
+  3. `lake/day=3 -> /mnt/year=1/day=200`: the rows silently get day 200, and `ingest("lake")` then counts them again with day 3. Right on 7bbb2b74 **and** released.
   4 (all three builds; 5701 is not whole): the link is *inside* the given folder. `in/latest -> mnt/day=3`; `ingest("in"); ingest("mnt")` counts twice. So does `lake/year=1/obs -> mnt` with `ingest("lake"); ingest("mnt")`.
 - Cause: python/stratus/client/table_files.py:109 cuts the given way at its last link; :61 takes whichever way has more `=`, even if the given folder is itself a partition.
   4 is not in the script, since the second call cannot know the first's name.

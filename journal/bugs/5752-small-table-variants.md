@@ -5,8 +5,8 @@ Status: current
 **Who found it.** An outside check of a fix.
 
 - Harm: wrong answer (1, 2); a refusal (3, 4). Promise: P133 for 1. All are rare.
-- How: 1 (5725 is not whole). Two joined CSV files, where the first table's *first* row has an empty or NaN reading: its rows are silently dropped, as on base.
-  2 (new). `observations.write` with a column `HEIGHT` that has `units="km"` writes 3 m for 3 km. On base it was not taken for the height.
+- How: 1 (5725 is not whole). Two joined CSV files, where the first table's *first* row has an empty or NaN reading: its rows are silently dropped, as on 7bbb2b74.
+  2 (new). `observations.write` with a column `HEIGHT` that has `units="km"` writes 3 m for 3 km. On 7bbb2b74 it was not taken for the height.
   3 (regression). A text column `QC` ("good", "bad") is an `InvalidError`. 4 (regression). An extra `Float64` column that is all NA is a `TypeError` in IODA.
 - Cause: 1: python/stratus/client/csv_layout.py:116 looks at one row. 2, 3: observations/tables.py `with_usual_columns` renames after `as_frame` has converted units, and whatever the type. 4: ioda.py:167 compares `pd.NA`.
 - Control: a full first row, `height`, and no such columns.

@@ -6,7 +6,7 @@ Status: open
 Harm: crash or hang (refused). Promise: P56 ("goes on serving what it has"); with `--pair`, P68 (a lazy Dataset outlives any node). A regression of 277b7652. Journal 5100 says that no promise asks for such reads; neither promise was changed.
 
 Three nodes whose writes fail (RLIMIT_FSIZE 0). An open Dataset of a stored, tagged commit, with `retention=None`, is read 65 s later.
-Base and the release serve it. fix2 blocks for ten times `timeout_s` (ten minutes by default) and raises UnavailableError. Control passes.
-`--pair`: the same after one node of two is killed; base and the release serve it.
+7bbb2b74 and the release serve it. 52c8c391 blocks for ten times `timeout_s` (ten minutes by default) and raises UnavailableError. Control passes.
+`--pair`: the same after one node of two is killed; 7bbb2b74 and the release serve it.
 
 Cause: protocol/src/gateway/leases.rs:44 (`confirm`) demands a `sync` for every read, also of commits that need no lease (tagged, `keep_every`, `retention=None`). Python's `Lease._read` tries `if_stored` only in its first 5 s, and not after a 503.

@@ -16,7 +16,7 @@ FLOATS = [
         "($f and $f)",
         "($f, $f, $i, $f)[$n]",
     ),
-    *("math.sqrt($p)", "math.fabs($f)", "math.copysign($f, $p - 1.37)", "math.ldexp($s, -$n)"),
+    *("math.sqrt($p)", "math.fabs($f)", "math.copysign($f, $p - 1.37)", "math.ldexp($s, -int($n))"),
     *(
         "coarse($s ** 2)",
         "coarse($s ** 3)",
