@@ -423,6 +423,8 @@ These decisions explain today's design.
 - [5104](5104-a-second-look-at-four-limits.md) A second look at the limits that were said to stay
 - [5203](5203-a-faulty-processor-and-a-hot-block.md) A block that is computed once, and one that stays whole
 - [5204](5204-a-second-review-of-faults-and-checks.md) A second review of the faults and checks
+- [5310](5310-leads-and-sweeps-of-the-archive.md) Leads and sweeps of the archive
+- [5311](5311-leads-and-sweeps-of-the-service.md) Leads and sweeps of the cycling service
 - [5400](5400-every-node-times-the-commits.md) Every node times the commits
 - [5401](5401-the-leads-about-operations-were-tried.md) The leads about operations were tried
 - [5402](5402-a-second-look-at-the-limits-of-access.md) A second look at the limits of access

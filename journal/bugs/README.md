@@ -895,6 +895,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 
 - [5102](5102-three-users-filled-the-pool.md) Three users could fill the pool of all (K42)
 - [5103](5103-a-slow-run-took-nearly-all-the-time.md) A run with slow iterations took nearly all of the time (K29)
+- [5105](5105-a-leased-anchor-was-not-durable-data.md) An anchor that a lease kept was left out of the durable data
 
 ## 1fa55793: slow links, and what seeds found
 
@@ -903,12 +904,17 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [5202](5202-the-simulator-damaged-an-evicted-commit.md) The simulator tried to damage a commit that had no copies
 - [5205](5205-a-fourth-copy-stayed-for-good.md) With partial labels, a fourth copy stayed for good
 - [5206](5206-the-simulator-did-not-send-again.md) The simulator took a right refusal for a lack of progress
+- [5207](5207-a-drain-at-a-down-voters-address.md) A node at the address of a voter that is down cannot drain
 
 ## 1fa55793: random histories of the archive and the service
 
 - [5300](5300-a-late-tag-on-a-predecessor-was-not-archived.md) A late tag on a commit from before a `set_aside` of format 9 was lost in a restore
 - [5301](5301-an-evicted-result-changed-analyses.md) Analyses changed because the service had deleted a result of `--forecast`
 - [5302](5302-a-failure-that-can-be-tried-nowhere.md) A failure that can be tried nowhere holds up the cycles
+- [5303](5303-a-file-that-never-moved-was-lost.md) A file that had counted was lost, if it was replaced before it could move
+- [5304](5304-a-divided-volume-was-rejected-when-it-came-again.md) A divided radar volume was rejected when it came again
+- [5305](5305-the-service-accepted-an-abandoned-history.md) The service accepted the history that a restore had given up
+- [5306](5306-an-operators-set-aside-was-not-recorded.md) The service did not notice that its operator had ended a stop with `set_aside`
 
 ## 1fa55793: the status, launchers and compilers
 
@@ -928,6 +934,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [5503](5503-a-linear-reflectivity-was-taken-for-dbz.md) A linear reflectivity was taken for dBZ
 - [5504](5504-a-missing-flag-of-ioda-passed-a-rejected-row.md) A missing flag of IODA passed a rejected row
 - [5505](5505-exchanged-columns-were-written-into-the-member-files.md) Exchanged columns were written into the member files
+- [5506](5506-a-random-model-gave-ldexp-a-numpy-integer.md) A random model gave `ldexp` a NumPy integer
 
 ## 1fa55793: a third set of outside tests
 
@@ -985,3 +992,11 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [5751](5751-cross-check-refuses-sound-diagnostics.md) The cross-check now refuses sound models, for the last bits of a diagnostic or statistic (regression)
 - [5752](5752-small-table-variants.md) Rows above a second CSV header still vanish; `write` takes `HEIGHT` in km for metres, and newly fails on two tables
 - [5753](5753-hangs-after-slow-flush.md) A founder whose first election times out says that it has restarted, and a new cluster never starts
+- [5754](5754-trio-two-disks-need-rescue.md) With a trio, two destroyed disks need a rescue, where one declare-lost did on 7bbb2b74
+- [5755](5755-trio-restart-of-one-hangs.md) With a trio, the restart of one voter stops a cluster that went on before
+- [5756](5756-full-disks-stop-reads.md) Nodes that cannot write stop serving stored commits after 40 s
+- [5757](5757-read-succeeds-but-renews-nothing.md) A pinned commit expires under a reader whose reads all succeed, with no fault
+- [5758](5758-service-accepts-abandoned-branch.md) The service accepts the replaced cluster, and publishes a file that was taken back
+- [5759](5759-old-suspicion-deletes-forecasts.md) A stop that was mended with set_aside makes a later restore delete sound results of --forecast
+- [5760](5760-set-aside-by-hand-is-forgotten.md) After a return to a backup, the service exits again for a file that its owner had set aside
+- [5761](5761-second-bad-file-on-cold-start.md) After a cold start, two bad files in a row stop all cycles, and good files are blamed
