@@ -77,13 +77,13 @@ The fates come from reading the entries beside the present documents. The tests 
 | K43 | Small nodes passed `--memory` | partly fixed | The audit held in seven runs of seven. A run that only just fits a busy node can still pass it. Listed | [4000](4000-requests-borrow-the-memory-of-runs.md), [4006](bugs/4006-a-run-ignored-the-requests-that-held-its-memory.md), [5406](bugs/5406-a-lone-run-leaves-a-busy-process-too-little.md) |
 | K44 | Memory that was not counted | fixed | Decoders, compilers, the archive and all reads reserve it first | [4010](bugs/4010-a-lone-helper-grew-beside-a-full-pool.md), [5401](bugs/5401-a-compiler-grew-before-it-was-measured.md), [5402](bugs/5402-some-responses-to-reads-were-not-counted.md), [5712](bugs/5712-forecasts-decoders-pass-memory.md), [5713](bugs/5713-lone-decoder-passes-memory.md) |
 | K45 | 503 for a large cone on full disks | open | A replay in the memory of all nodes was weighed twice, and not built. Listed | [4107](4107-two-waits-for-room-that-stay.md), [5104](5104-a-second-look-at-four-limits.md) |
-| K46 | Leases ended on tight disks | partly fixed | None is ended for room, but a replay may still wait for a run. The new rules brought two regressions, [5756](bugs/5756-full-disks-stop-reads.md) and [5757](bugs/5757-read-succeeds-but-renews-nothing.md), and a listed wait of the forecast | [3609](bugs/3609-a-lease-ends-on-tight-disks.md), [4100](4100-a-lease-is-never-ended-for-room.md), [5100](5100-a-read-that-succeeds-keeps-its-lease.md), [5101](5101-room-for-a-lease-is-decided-when-it-is-granted.md) |
+| K46 | Leases ended on tight disks | partly fixed | None is ended for room, but a replay may still wait for a run. The new rules brought two regressions that are mended, [5756](bugs/5756-full-disks-stop-reads.md) and [5757](bugs/5757-read-succeeds-but-renews-nothing.md), and a listed wait of the forecast | [3609](bugs/3609-a-lease-ends-on-tight-disks.md), [4100](4100-a-lease-is-never-ended-for-room.md), [5100](5100-a-read-that-succeeds-keeps-its-lease.md), [5101](5101-room-for-a-lease-is-decided-when-it-is-granted.md) |
 | K47 | One user's small batches kept out another's | fixed | An owner may hold only as many as stay free. The cluster's limit stays | [4009](bugs/4009-one-users-small-batches-kept-out-anothers.md) |
 | K48 | `set_aside` hid diagnostics and ended URLs | fixed | The simulation keeps its record and its instance | [3200](3200-set-aside-keeps-the-simulation.md), [3202](bugs/3202-commits-before-set-aside-seemed-expired.md) |
 | K49 | A restored fork's options; running a recalled copy | fixed | Manifests have the options, and a copy cannot be changed | [3322](bugs/3322-manifests-lacked-the-origin-and-the-stop.md), [3321](bugs/3321-copies-outlived-the-right-to-read.md) |
 | K50 | A false quarantine; a hot block left whole | breaks no promise | The first had been fixed already. A split would lose time, or gain under half a millisecond | [4301](4301-limits-of-redundancy-and-of-timeouts.md), [5203](5203-a-faulty-processor-and-a-hot-block.md) |
 | K51 | Missed targets of speed | open | The refused candidate met that of a cycle, but its speed work was not taken | [3000](3000-what-the-refused-candidate-holds.md), [1871](1871-the-figures-of-0-3-0.md) |
-| K52 | Four stale statements | open: no record | Those about voters and rivals are not in today's pages. P64 still counts five exceptions for six, and the reference still denies that a resent share is compared | [1411](1411-one-accounting-for-the-new-data.md) |
+| K52 | Four stale statements | fixed | None is in today's pages | [1411](1411-one-accounting-for-the-new-data.md) |
 
 ## Limits that followed a failing run
 
