@@ -25,3 +25,15 @@ The same method, on a machine of 32 cores, with three runs each. Every answer wa
 
 No cost shows, and the CPU time was 0.955 times as much. 6e6e6bac has the fixes that were not timed above. b85ee339 adds one pool for runs and requests,
 reserved leases, the digests of halos, the rule for joining, and the compiler's windows. These too were timed together. Later fixes were not timed.
+
+## Reads, turns and repeated uploads
+
+The same method, with three runs each. Every answer was right.
+
+| commit | a cycle in each run, s | median |
+|---|---|---|
+| 7bbb2b74 | 3.86, 4.26, 4.20 | 4.20 |
+| d26d446a | 4.32, 4.10, 4.77 | 4.32 |
+
+The median is 2.9% longer, and the CPU time 3.6%. The ranges overlap, and the slowest run waited much longer for its host's cores than the others.
+The fixes numbered from 5000 were timed together, and not singly.

@@ -430,3 +430,4 @@ These decisions explain today's design.
 - [5402](5402-a-second-look-at-the-limits-of-access.md) A second look at the limits of access
 - [5500](5500-leads-about-files-and-the-filter.md) Leads about files and the filter
 - [5600](5600-the-fate-of-what-was-known.md) The fate of what was known
+- [5601](5601-seeds-that-still-fail.md) Seeds that still fail

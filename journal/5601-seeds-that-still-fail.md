@@ -1,0 +1,11 @@
+# 5601. Seeds that still fail
+
+Status: open
+
+Fresh seeds on d26d446a: 3 of 2,100 failed in the simulator, and 1 of 5,000 in the consensus simulation. No cause has been established, and no fix tried.
+
+| seed | what failed |
+|---|---|
+| consensus 1799511902 | The founder's first copy was restored beside an empty disk. An old voter then led, with 340 of 379 commands. It fails on 7bbb2b74 too |
+| 1799510171222813 | A node is listed for a block that it lacks |
+| 1799510317240606, 1799510491619204 | A drain never ends. They may be 5207 again |
