@@ -1,0 +1,13 @@
+# 6706. After one kill, five plain cycling scripts fail in their first cycle every time that they are started
+
+Status: open
+
+**Who found it.** An outside test of the client.
+Harm: crash or hang. Promise: P99; tutorial.md "You can always run a script again". Regression since 1fa55793: no.
+**How it showed.** Each has six cycles, the default retention, and is killed in the fifth. Each succeeds if it is not killed.
+1. `run(n); untag("an"); tag("an", n)`, killed between the last two: `ExpiredError` for commit 50.
+2. `run(n); tag(f"c{k}", n); untag(f"c{k - 2}")`, which keeps the last two analyses: the same.
+3. `run(n); tag("bg", n); run(n + 5); untag("bg")`, killed while the tag is held: `ConflictError`.
+4. `run(n, wait=False); wait(n); tag(f"c{k}")`: `ConflictError`. So is `tag("start")` before the first `run`.
+5. `state = run(n); assign({"t": state.t + 1}, id=...)`: `ExpiredError`, though that id is acknowledged.
+**Cause.** 1 to 3: python/stratus/client/keeping.py `repeated_tag` passes over only a tag that the handle found and has untagged. 4: simulation.py `tag` relies on `_reached`, which only a waiting `run` sets. 5: `assign` hashes the cells before it looks the id up.
