@@ -53,8 +53,12 @@ groups:
           summary: "No node reaches a leader, so nothing can commit."
           action: "Start the voters. Their /v1/health says what they wait for."
 
+      # With no leader the nodes are not reported, and the last count stands.
+      - record: stratus:nodes_out_of_service
+        expr: max(sum by (instance) (stratus_nodes{status=~"late|down"})) or stratus:nodes_out_of_service
+
       - alert: StratusNodeOutOfService
-        expr: max(sum by (instance) (stratus_nodes{status=~"late|down"})) > 0
+        expr: stratus:nodes_out_of_service > 0
         for: 10m
         labels: { severity: warning }
         annotations:

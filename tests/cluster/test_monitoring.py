@@ -40,7 +40,7 @@ def test_only_a_reader_sees_that_a_forecast_is_stalled_and_others_that_they_cann
         admin.ok("POST", "/v1/simulations/tornado/run", {"until": 10**9})
         cluster.nodes[1].kill()
         eventually(lambda: series(admin)[stalled] >= 2, 60)
-        assert [it.send("GET", "/metrics").status for it in (prometheus, eve)] == [503, 503]
+        assert series(prometheus) == series(eve) == {"stratus_leader_reachable": 0}
         cluster.nodes[1].start()
         eventually(lambda: series(admin)[stalled] == 0, 120)
         cluster.open("tornado").cancel()

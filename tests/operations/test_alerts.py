@@ -148,6 +148,7 @@ def test_lost_nodes(cluster, prometheus):
     assert "StratusNoLeader" not in prometheus.ever_fired()
     third.kill()
     prometheus.await_alert("StratusNoLeader")
+    assert prometheus.query('ALERTS{alertname="StratusNodeOutOfService", alertstate="firing"}')
 
 
 def test_disks_that_are_nearly_reserved(cluster, prometheus):

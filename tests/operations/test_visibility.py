@@ -31,9 +31,7 @@ def test_metrics_show_the_forecast_and_the_loss_of_the_leader(cluster):
     assert f'stratus_build_info{{version="{stratus.__version__}"}} 1' in healthy
     for node in cluster.nodes[1:]:
         node.kill()
-    with pytest.raises(urllib.error.HTTPError, match="503") as refusal:
-        scrape()
-    refusal.value.close()
+    assert [it for it in scrape().splitlines() if it[0] != "#"] == ["stratus_leader_reachable 0"]
     headers["Authorization"] = f"Bearer {cluster.token}"
     eventually(lambda: "stratus_leader_reachable 0" in scrape())
     assert 'stratus_nodes{status="up"} 0' in (leaderless := scrape())

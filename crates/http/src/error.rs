@@ -35,7 +35,7 @@ pub(crate) enum Kind {
 }
 
 /// A cause that a client can act on. One cause may come with several kinds.
-#[derive(Clone, Copy, Debug, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Code {
     /// The same data may be accepted in smaller requests.
@@ -128,7 +128,8 @@ impl IntoResponse for Error {
             _ => None,
         };
         let advice = advice.map(|(name, value)| [(name, HeaderValue::from_static(value))]);
-        (status, advice, Json(json!({"error": self}))).into_response()
+        (status, advice, self.code.map(axum::Extension), Json(json!({"error": self})))
+            .into_response()
     }
 }
 

@@ -42,10 +42,12 @@ class Viewers:
     def _sees_simulation(self, token: str) -> bool:
         with self._connect(token) as cluster:
             _, page = cluster._transport.send(Request("GET", "/metrics"))
-        families = text_string_to_metric_families(page.decode())
+        families = {it.name: it.samples for it in text_string_to_metric_families(page.decode())}
+        if families.keys() == {"stratus_leader_reachable"}:
+            raise errors.UnavailableError("No leader confirms the token.")
         # Other families label any simulation of a high priority "forecast", for every token.
-        families = (it for it in families if it.name == "stratus_simulation_committed")
-        return any(it.labels.get("simulation") == self._name for f in families for it in f.samples)
+        samples = families.get("stratus_simulation_committed", [])
+        return any(it.labels.get("simulation") == self._name for it in samples)
 
 
 def serve_metrics(address: str, certificate: Path | None, viewers: Viewers) -> None:
