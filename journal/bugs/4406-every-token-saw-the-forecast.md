@@ -1,6 +1,6 @@
 # 4406. Every token saw the forecast's name and progress (K40)
 
-Status: current
+Status: superseded by [6502](6502-alerts-did-not-see-a-default-forecast.md)
 
 **Who found it.** An outside test of the cycling service.
 

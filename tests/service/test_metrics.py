@@ -55,12 +55,15 @@ def test_tokens_cross_no_network_unencrypted(cluster, name, tmp_path):
         )
 
 
-def test_only_readers_see_a_forecasts_progress(cluster, name, tmp_path):
-    Service(cluster, tmp_path, name, "--every", "1s").run("--until", 1)
+@pytest.mark.parametrize("readers", [(), ("--reader", "ada")])
+def test_any_token_sees_a_forecasts_progress_unless_readers_are_named(
+    cluster, name, tmp_path, readers
+):
+    Service(cluster, tmp_path, name, "--every", "1s", *readers).run("--until", 1)
     with connect(cluster.dir, cluster.create_token(name, "read")) as other:
         eventually(lambda: name.encode() in cluster._transport.send(Request("GET", "/metrics"))[1])
         _, page = other._transport.send(Request("GET", "/metrics"))
-    assert f'"{name}"'.encode() not in page
+    assert (f'"{name}"'.encode() in page) == (not readers)
 
 
 def test_a_late_cycle_in_which_a_file_is_set_aside_is_shown_as_late(cluster, name, tmp_path):
