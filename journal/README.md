@@ -431,3 +431,4 @@ These decisions explain today's design.
 - [5500](5500-leads-about-files-and-the-filter.md) Leads about files and the filter
 - [5600](5600-the-fate-of-what-was-known.md) The fate of what was known
 - [5601](5601-seeds-that-still-fail.md) Seeds that still fail
+- [6500](6500-tags-change-at-once.md) Tags change at once, and only the freeing waits

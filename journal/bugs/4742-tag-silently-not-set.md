@@ -1,6 +1,6 @@
 # 4742. Regression (5d65cb64): an extended script's `tag` returns without tagging, and the commit expires
 
-Status: current
+Status: superseded by [6500](../6500-tags-change-at-once.md)
 
 **Who found it.** An outside check of a fix.
 

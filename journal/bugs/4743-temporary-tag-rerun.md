@@ -1,6 +1,6 @@
 # 4743. Regression (5d65cb64): a script that tags a commit, reads it and untags it can no longer run again
 
-Status: current
+Status: superseded by [6500](../6500-tags-change-at-once.md)
 
 **Who found it.** An outside check of a fix.
 

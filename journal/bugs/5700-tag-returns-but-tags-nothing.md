@@ -1,6 +1,6 @@
 # 5700. `tag` returns as if it had tagged, but sends nothing, and the commit expires (regression)
 
-Status: current
+Status: superseded by [6500](../6500-tags-change-at-once.md)
 
 **Who found it.** An outside test of the clients.
 

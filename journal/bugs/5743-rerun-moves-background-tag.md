@@ -1,6 +1,6 @@
 # 5743. A script that runs again moves its tag to the newest commit, and the tagged one is lost (regression)
 
-Status: current
+Status: superseded by [6500](../6500-tags-change-at-once.md)
 
 **Who found it.** An outside check of a fix.
 

@@ -1,6 +1,6 @@
 # 5744. An hourly job's `tag` still returns as if it had tagged, and the commit expires (5700 is not whole)
 
-Status: current
+Status: superseded by [6500](../6500-tags-change-at-once.md)
 
 **Who found it.** An outside check of a fix.
 

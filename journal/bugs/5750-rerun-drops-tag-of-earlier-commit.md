@@ -1,6 +1,6 @@
 # 5750. A script that tags a commit before the one it has run to loses both when it runs again
 
-Status: current
+Status: superseded by [6500](../6500-tags-change-at-once.md)
 
 **Who found it.** An outside check of a fix.
 

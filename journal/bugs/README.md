@@ -1007,3 +1007,5 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [6704](6704-a-late-file-makes-a-rerun-destroy-kept-commits.md) One late file makes a script that runs again destroy the commits that it had kept
 - [6705](6705-a-put-off-untag-undoes-a-later-tag.md) An `untag` or `set_retention` that has returned undoes another client's later call, and commits are lost
 - [6706](6706-killed-scripts-that-can-never-go-on.md) After one kill, five plain cycling scripts fail in their first cycle every time that they are started
+- [6501](6501-prometheus-saw-no-node-in-an-outage.md) With no leader, Prometheus took running nodes for dead
+- [6502](6502-alerts-did-not-see-a-default-forecast.md) The alerts did not see a forecast that was started with no `--reader`

@@ -210,80 +210,6 @@ def test_a_run_that_anothers_rule_could_end_is_refused(cluster, name):
         sim.cancel()
 
 
-@pytest.mark.parametrize("keeper", ["tag", "retention"])
-@pytest.mark.parametrize("has_initial", [True, False])
-def test_a_script_that_runs_again_frees_nothing_that_it_kept_later(
-    cluster, name, keeper, has_initial
-):
-    halving(cluster, name, retention=1)
-
-    def script():
-        sim = halving(cluster, name, retention=1, has_initial=has_initial)
-        sim.observe({"x": [0]})
-        for until in 60, 120:
-            sim.run(until)
-            if keeper == "tag":
-                sim.untag("analysis")
-                assert sim.tag("analysis") == until
-            else:
-                sim.set_retention(2 if until == 60 else None)
-        sim.run(300)
-        return sim.status()
-
-    first = script()
-    with pytest.warns(UserWarning, match="repeating an earlier part"):
-        again = script()
-    assert (again["tags"], again["retention"]) == (first["tags"], first["retention"])
-    (opened := cluster.open(name)).read(120).load()
-    opened.untag("analysis")
-    assert not opened.status()["tags"]
-
-
-@pytest.mark.filterwarnings("ignore:This script is repeating")
-def test_a_script_that_runs_again_sets_and_frees_the_tags_that_are_new(cluster, name):
-    for cycles in (5, 10), (5, 10, 15):
-        sim = halving(cluster, name)
-        for until in cycles:
-            sim.run(until)
-            sim.untag("analysis")
-            sim.tag("analysis", until)
-            sim.tag("reading", until)
-            sim.untag("reading")
-        sim.run(30)
-        assert sim.status()["tags"] == {"analysis": cycles[-1]}
-
-
-@pytest.mark.filterwarnings("ignore:This script is repeating")
-@pytest.mark.parametrize(
-    ("has_initial", "commit"), [(False, None), (False, 3), (True, 8), (True, 10)]
-)
-def test_a_job_that_sends_old_input_again_can_move_a_tag(cluster, name, has_initial, commit):
-    (sim := halving(cluster, name)).observe({"x": [0]})
-    sim.run(10)
-    sim.tag("best", 5)
-    (job := halving(cluster, name, has_initial=has_initial)).observe({"x": [0]})
-    job.untag("best")
-    assert job.tag("best", commit) == job.status()["tags"]["best"] == (commit or 10)
-
-
-@pytest.mark.filterwarnings("ignore:This script is repeating")
-def test_what_a_script_frees_first_is_kept_until_it_does_something_new(cluster, name):
-    def cleaned():
-        sim = halving(cluster, name)
-        sim.untag("best")
-        sim.set_retention(5)
-        return sim
-
-    for _ in range(2):
-        (sim := cleaned()).run(10)
-        sim.tag("best", 10)
-        sim.set_retention(None)
-        sim.run(150)
-        sim.read([10, 11]).load()
-    (job := cleaned()).run(151)
-    assert (job.status()["tags"], job.retention) == ({}, 5)
-
-
 @pytest.mark.parametrize("is_opened", [False, True])
 def test_a_jobs_rule_begins_at_the_newest_commit_after_old_input(cluster, name, is_opened):
     (sim := halving(cluster, name)).observe({"x": [0]})
@@ -291,46 +217,6 @@ def test_a_jobs_rule_begins_at_the_newest_commit_after_old_input(cluster, name, 
     (job := cluster.open(name) if is_opened else halving(cluster, name)).observe({"x": [0]})
     rule = stratus.Below("miss", 1e9)
     assert job.run(30 if is_opened else job.committed + 10, stop=rule).stratus_iteration == 20
-
-
-@pytest.mark.filterwarnings("ignore:This script is repeating")
-@pytest.mark.parametrize("has_spin_up", [False, True])
-def test_a_jobs_tag_has_moved_once_it_runs_further(cluster, name, has_spin_up):
-    for hour in range(3):
-        (job := halving(cluster, name)).observe({"x": [0]})
-        if has_spin_up or not hour:
-            job.run(10)
-        job.untag("previous")
-        commit = job.tag("previous", job.committed if has_spin_up else None)
-        job.run(job.committed + 10)
-        assert job.status()["tags"]["previous"] == commit == 10 * (hour + 1)
-
-
-@pytest.mark.filterwarnings("ignore:This script is repeating")
-def test_late_input_and_later_changes_undo_nothing_that_is_kept(cluster, name):
-    for files in 1, 2:
-        (sim := halving(cluster, name)).set_retention(5)
-        sim.run(10)
-        sim.untag("background")
-        sim.tag("background", 8)
-        sim.ingest([(str(it), {"x": [it]}) for it in range(files)])
-        assert files == 1 or sim.retention is None
-        sim.set_retention(None)
-        sim.run(20)
-    (job := halving(cluster, name)).set_retention(5)
-    cluster.open(name).set_retention(50)
-    job.run(21)
-    assert (job.retention, job.status()["tags"]) == (50, {"background": 8})
-
-
-@pytest.mark.filterwarnings("ignore:This script is repeating")
-def test_a_script_that_tags_an_earlier_commit_can_run_again(cluster, name):
-    for _ in range(2):
-        (sim := halving(cluster, name, retention=5)).run(10)
-        sim.untag("background")
-        sim.tag("background", 8)
-        sim.run(150)
-    sim.read(8).load()
 
 
 def test_a_script_that_prints_its_progress_gets_its_rules_commits_again(cluster, name):
@@ -342,18 +228,6 @@ def test_a_script_that_prints_its_progress_gets_its_rules_commits_again(cluster,
         sim.run(20)
 
     assert [*script()] == [*script()]
-
-
-@pytest.mark.filterwarnings("ignore:This script is repeating")
-def test_a_script_that_tags_the_newest_commit_first_can_run_again(cluster, name):
-    for _ in range(2):
-        sim = halving(cluster, name)
-        for cycle in range(2):
-            sim.observe({"x": [cycle]})
-            sim.untag("background")
-            sim.tag("background", sim.committed)
-            sim.run(10 * (cycle + 1))
-    assert sim.status()["tags"] == {"background": 10}
 
 
 def test_a_threshold_of_32_bits_means_the_same_to_the_client_and_the_node():

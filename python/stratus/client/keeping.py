@@ -1,19 +1,23 @@
 """Tags and the retention. A script that runs again frees nothing that its first run kept later.
 
-What such a script would free is put off until it runs past the commits that it found. By then
-it has repeated every call of its first run.
-
-Before its first run it looks like a job that only moves a tag. So that move is made, but the old
-commit gets a second name until a run shows which it is.
+Such a script can make the very calls of a new job, so nothing here relies on telling them apart.
+Tags change at once. But a commit that had a tag when the handle was made gets a hold, which is a
+tag of this module's, in place of its last one. A shorter retention is put off. Both end when the
+handle runs past the commits that it found, since it has then repeated every call of its first run.
 """
 
 import contextlib
+import re
 import warnings
 from typing import Any
 
 from stratus import errors
 from stratus.client.script_place import ScriptPlace
 from stratus.client.transport import Transport, segment
+from stratus.client.waiting import committed
+
+#: A hold's name has its commit, and the one that was then the newest.
+HOLD = re.compile(r"stratus:holds-\d+-at-\d+")
 
 
 class Keeper:
@@ -24,88 +28,109 @@ class Keeper:
     ) -> None:
         self._transport, self._path, self._place = transport, path, place
         self._name: str = description["name"]
-        self._old_tags: dict[str, int] = dict(description["tags"])
+        tags: dict[str, int] = description["tags"]
+        self._holds = set(filter(HOLD.fullmatch, tags))
+        #: The holds from before the simulation last ran on.
+        self._ended_holds = {it for it in self._holds if it != self._hold_of(tags[it])}
+        self._kept = {commit for name, commit in tags.items() if name not in self._ended_holds}
+        self._untagged: set[str] = set()
+        #: The tags that the script has repeated after their commits had expired.
+        self._expired_tags: dict[str, int] = {}
         self._old_retention: int | None = description["retention"]
-        #: The tags that `untag` has left, and the commit that the script has given each since.
-        self._left_tags: dict[str, int | None] = {}
-        #: The old and new commits of the tags that were moved before the first run.
-        self._early_moves: dict[str, tuple[int, int]] = {}
-        self._put_off_retention: int | None = None
+        #: The retention that was put off, and the `retention_changes` of that moment.
+        self._put_off: tuple[int, int] | None = None
 
-    def repeated_tag(self, name: str, iteration: int | None) -> int | None:
-        """The commit that the script's first run tagged here, if it moved the tag on later."""
-        if name not in self._left_tags or not self._place.has_passed(iteration):
-            return None
-        commit = self._place.newest if iteration is None else iteration
-        if self._old_tags[name] < commit <= self._place.commit:
-            return None
-        self._left_tags[name] = commit
-        return commit
+    def meant(self, iteration: Any) -> Any:
+        """`iteration`, or the expired commit that this script has given that name."""
+        is_tag = isinstance(iteration, str)
+        return self._expired_tags.get(iteration, iteration) if is_tag else iteration
 
-    def tag(self, name: str, iteration: int) -> None:
-        if name in self._left_tags and iteration != (old := self._old_tags[name]):
-            if self._place.may_be_behind and not self._place.has_run:
-                self._delete(f"{name}.before")
-                self.tag(f"{name}.before", old)
-                self._early_moves[name] = old, iteration
-            self._delete(name)
-        self._left_tags.pop(name, None)
-        self._transport.change("PUT", self._tag_path(name), {"iteration": iteration})
+    def default_commit(self, name: str, reached: int | None) -> int:
+        """The newest commit, or else the one that a script that runs again has got to."""
+        status, place = self._status(), self._place
+        own = max(place.commit, reached or 0) if place.may_keep_later else reached
+        is_moving = name in self._untagged and place.may_keep_later and place.has_run
+        if own is not None and (is_moving or status["tags"].get(name) == own):
+            return own
+        return committed(status)
+
+    def tag(self, name: str, commit: int) -> None:
+        self._expired_tags.pop(name, None)
+        try:
+            self._put(name, commit)
+        except errors.ExpiredError:
+            if not (self._place.may_keep_later and commit <= self._place.commit):
+                raise
+            self._expired_tags[name] = commit
+            self._warn(f"whose commit {commit} has expired, and cannot get the tag {name!r}.")
+        else:
+            self._release({self._hold_of(commit)} - {name})
 
     def untag(self, name: str) -> None:
-        if self._place.may_be_behind and name in self._old_tags:
-            self._left_tags[name] = None
-            self._warn(f"the tag {name!r}")
-        else:
-            self._delete(name)
+        if self._place.may_keep_later and not HOLD.fullmatch(name):
+            self._release(self._ended_holds)
+            tags = self._status()["tags"]
+            if (commit := tags.pop(name, None)) in self._kept and commit not in tags.values():
+                self._hold(commit)
+        self._untagged.add(name)
+        self._expired_tags.pop(name, None)
+        self._delete(name)
 
     def set_retention(self, asked: int | None) -> None:
-        kept, self._put_off_retention = self._old_retention, None
-        if self._place.may_be_behind and asked is not None and (kept is None or asked < kept):
-            self._put_off_retention, asked = asked, kept
-            self._warn("its longer retention")
-        self._put_retention(asked)
+        kept, self._put_off = self._old_retention, None
+        if self._place.may_keep_later and asked is not None and (kept is None or asked < kept):
+            self._put_off = asked, self._put_retention(kept)["retention_changes"]
+            self._warn(f"which keeps its longer retention until it runs further. {self._advice}")
+        else:
+            self._put_retention(asked)
 
     def catch_up(self, until: int) -> None:
-        """Does what was put off, if a run to `until` is new. Later changes by others stand."""
-        while self._early_moves:
-            name, (old, new) = self._early_moves.popitem()
-            if until <= self._place.old_commit:
-                self._delete(name)
-                self.tag(name, old)
-                self._old_tags[name], self._left_tags[name] = old, new
-            self._delete(f"{name}.before")
-        has_work = self._left_tags or self._put_off_retention is not None
-        if not has_work or until <= self._place.old_commit:
+        """Frees what was kept, if a run to `until` is new. Another's later retention stands."""
+        if until <= self._place.old_commit or not self._place.is_at_start:
             return
-        status = self._transport.json("GET", self._path)
-        for name, commit in self._left_tags.copy().items():
-            is_unchanged = status["tags"].get(name) == self._old_tags[name]
-            if is_unchanged and commit is None:
-                self._delete(name)
-            elif is_unchanged and commit is not None and commit >= status["oldest"]:
-                if commit != self._old_tags[name]:
-                    self._delete(name)
-                self.tag(name, commit)
-        if self._put_off_retention is not None and status["retention"] == self._old_retention:
-            self._put_retention(self._put_off_retention)
-        self._left_tags, self._put_off_retention = {}, None
+        self._release(self._holds)
+        if put_off := self._put_off:
+            retention, changes = put_off
+            if self._status()["retention_changes"] == changes:
+                self._put_retention(retention)
+            self._put_off = None
 
-    def _put_retention(self, iterations: int | None) -> None:
-        self._transport.change("PUT", f"{self._path}/retention", {"retention": iterations})
+    def _hold_of(self, commit: int) -> str:
+        return f"stratus:holds-{commit}-at-{self._place.old_commit}"
+
+    def _hold(self, commit: int) -> None:
+        self._holds.add(hold := self._hold_of(commit))
+        try:
+            self._put(hold, commit)
+        except errors.CapacityError as refusal:
+            refusal.add_note(f"This script may tag commit {commit} again. {self._advice}")
+            raise
+
+    def _release(self, holds: set[str]) -> None:
+        for hold in holds & self._holds:
+            self._delete(hold)
+
+    def _status(self) -> dict[str, Any]:
+        return self._transport.json("GET", self._path)
+
+    def _put_retention(self, iterations: int | None) -> dict[str, Any]:
+        return self._transport.change("PUT", f"{self._path}/retention", {"retention": iterations})
+
+    def _put(self, name: str, commit: int) -> None:
+        self._transport.change("PUT", self._tag_path(name), {"iteration": commit})
 
     def _delete(self, name: str) -> None:
         with contextlib.suppress(errors.NotFoundError):
             self._transport.change("DELETE", self._tag_path(name))
-        self._left_tags.pop(name, None)
-        self._old_tags.pop(name, None)
+        self._holds.discard(name)
 
     def _tag_path(self, name: str) -> str:
         return f"{self._path}/tags/{segment(name)}"
 
-    def _warn(self, kept: str) -> None:
-        warnings.warn(
-            f"This script is repeating an earlier part of {self._name}, which keeps {kept} until "
-            f"the script runs further. To free it now, use `cluster.open({self._name!r})`.",
-            stacklevel=4,
-        )
+    @property
+    def _advice(self) -> str:
+        return f"To free it now, use `cluster.open({self._name!r})`."
+
+    def _warn(self, rest: str) -> None:
+        message = f"This script is repeating an earlier part of {self._name}, {rest}"
+        warnings.warn(message, stacklevel=4)

@@ -33,9 +33,9 @@ class ScriptPlace:
         self._first_commit: int = description["first"]
         #: The commit that the script has got to.
         self.commit = self._first_commit
-        self._is_at_start = is_at_start and committed(description) > self._first_commit
+        self.is_at_start = is_at_start and committed(description) > self._first_commit
         #: Whether all that the handle has done was done before.
-        self.is_repeating = self._old_batches > 0 or self._is_at_start
+        self.is_repeating = self._old_batches > 0 or self.is_at_start
         #: The first iteration of each batch that was sent again, by its sequence.
         self._resent: dict[int, int] = {}
         #: The last rule that was met and its commit, unless any input has come since.
@@ -46,7 +46,7 @@ class ScriptPlace:
         #: The commit that a rule gave from before the first input, which is yet to be sent again.
         self._spun_up_to: int | None = None
         self.old_commit = committed(description)
-        self.has_run = False
+        self.has_run = self._has_run_further = self._has_resent = False
         #: Whether the history has answered one of its rules.
         self._has_followed = False
         self.has_cycles: bool = description["has_cycles"]
@@ -60,12 +60,13 @@ class ScriptPlace:
     def may_be_behind(self) -> bool:
         """Whether this may be a script that runs again, and has later commits yet to pass."""
         is_again = self.is_repeating and (self._has_begun or not self.lacks_initial)
-        return self._is_at_start and is_again and self.commit < self.old_commit
+        return self.is_at_start and is_again and self.commit < self.old_commit
 
     @property
-    def newest(self) -> int:
-        """What the script means by the newest commit."""
-        return self.commit if self.has_run else self.old_commit
+    def may_keep_later(self) -> bool:
+        """As `may_be_behind`, but also if new input has come with the old, as a late file does."""
+        is_again = self.is_at_start and self._has_resent and self.commit < self.old_commit
+        return (self.may_be_behind or is_again) and not self._has_run_further
 
     @property
     def _has_begun(self) -> bool:
@@ -73,16 +74,7 @@ class ScriptPlace:
 
     @property
     def _is_from_first(self) -> bool:
-        return self._is_at_start and not (self.has_looked or self.lacks_initial)
-
-    def has_passed(self, iteration: int | None) -> bool:
-        """Whether a repeated script names a commit that it has got to. `None` is the newest."""
-        if not (self.may_be_behind and (self._has_begun or iteration is not None)):
-            return False
-        if iteration is None:
-            return self.has_run or self._is_from_first
-        # A script that has asked for the newest commit got an earlier one in its first run.
-        return iteration <= self.commit or (self.has_run and self.has_looked)
+        return self.is_at_start and not (self.has_looked or self.lacks_initial)
 
     def check_sending(self, is_new: Callable[[], bool]) -> None:
         """Raises if a program was answered as a script that runs again, and is none."""
@@ -95,6 +87,7 @@ class ScriptPlace:
 
     def note_input(self, ack: Ack, *, is_booked: bool) -> None:
         """A batch or an assignment was sent, for the first time or again."""
+        self._has_resent |= ack.sequence < self._old_batches
         self.is_repeating &= ack.sequence < self._old_batches
         if self.is_repeating and ack.sequence not in self._resent:
             self._resent[ack.sequence], self._met = ack.first_iteration, None
@@ -103,6 +96,7 @@ class ScriptPlace:
     def note_run(self, status: dict[str, Any], until: int, stop: Below | None) -> None:
         """The cluster was asked for a run, and answered with this status."""
         self.has_run = True
+        self._has_run_further |= min(until, status["until"]) > self.old_commit
         self.is_repeating &= committed(status) >= min(until, status["until"])
         if not stop and until > self.commit:
             has_input = any(self.commit < it <= until for it in self._resent.copy().values())
@@ -118,7 +112,7 @@ class ScriptPlace:
         resent = self._resent.copy()
         has_cycles_left = self.has_cycles and max(resent, default=0) + 1 < self._old_batches
         is_under_way = self._has_followed or has_cycles_left or until < self.old_commit
-        is_resending = resent and (is_under_way or (self._is_at_start and not self.has_looked))
+        is_resending = resent and (is_under_way or (self.is_at_start and not self.has_looked))
         if not (self.is_repeating and (is_resending or self._is_from_first)):
             return None
         status = get("")
@@ -148,7 +142,7 @@ class ScriptPlace:
             return None
         later = (it["first_iteration"] for it in _history(get, "batches", end, count))
         if (entry := next(later, None)) is None:
-            return None if until < newest and not self._is_at_start else newest
+            return None if until < newest and not self.is_at_start else newest
         if not status["has_cycles"] and (not resent or newest + 1 in (entry, *later)):
             return None
         return min(newest, entry - 1)
