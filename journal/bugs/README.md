@@ -1009,3 +1009,11 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [6706](6706-killed-scripts-that-can-never-go-on.md) After one kill, five plain cycling scripts fail in their first cycle every time that they are started
 - [6501](6501-prometheus-saw-no-node-in-an-outage.md) With no leader, Prometheus took running nodes for dead
 - [6502](6502-alerts-did-not-see-a-default-forecast.md) The alerts did not see a forecast that was started with no `--reader`
+- [6707](6707-an-opened-job-gets-an-old-commit-from-its-rule.md) A job from `cluster.open` that resends a static batch gets the first cycle's commit from its stop rule, and runs nothing
+- [6708](6708-rules-differ-again-if-workers-send-the-batches.md) A script with stop rules gets other commits the second time, if another handle sends its batches
+- [6709](6709-a-latest-link-within-a-partition.md) A link to a sibling partition loses that partition, and the next day's file is dropped
+- [6710](6710-replaced-cluster-with-a-waiting-file.md) The service still accepts the replaced cluster, and publishes a file that was taken back before its cycle
+- [6711](6711-retained-commit-cannot-be-tagged-after-restore.md) After a restore from the archive, a commit within the retention cannot be tagged
+- [6712](6712-verify-calls-an-upgraded-archive-damaged.md) The first `verify` after an upgrade calls a sound archive damaged
+- [6713](6713-url-from-before-a-set-aside-of-the-release.md) After an upgrade, a URL from before a `set_aside` of 1fa55793 still calls its retained commit expired
+- [6714](6714-room-until-a-past-iteration-says-the-disks-are-full.md) On a fork with `keep_every`, a `room_until` before its first commit gets 503 for full disks
