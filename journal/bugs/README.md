@@ -1017,3 +1017,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [6712](6712-verify-calls-an-upgraded-archive-damaged.md) The first `verify` after an upgrade calls a sound archive damaged
 - [6713](6713-url-from-before-a-set-aside-of-the-release.md) After an upgrade, a URL from before a `set_aside` of 1fa55793 still calls its retained commit expired
 - [6714](6714-room-until-a-past-iteration-says-the-disks-are-full.md) On a fork with `keep_every`, a `room_until` before its first commit gets 503 for full disks
+- [6715](6715-an-hourly-job-stands-still-in-silence.md) A job that runs its stop rule and then sends new input gets the first commit for ever, with no error
+- [6716](6716-a-met-rule-differs-again-after-a-booking.md) A met rule that is repeated after a booking gives another commit when the script runs again
+- [6717](6717-a-tag-cannot-be-moved-at-the-quota.md) A job can no longer move a tag unless the quota has room for one more
+- [6718](6718-half-sent-csv-counts-and-is-rejected-after-upgrade.md) After an upgrade, a CSV file that was half sent counts and is rejected too, and a restore then loses it
+- [6719](6719-set-aside-by-hand-is-forgotten-after-a-run.md) The service still misses an operator's `set_aside`, if the operator also finishes the cycle

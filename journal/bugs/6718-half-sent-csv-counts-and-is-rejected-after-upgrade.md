@@ -1,0 +1,13 @@
+# 6718. After an upgrade, a CSV file that was half sent counts and is rejected too, and a restore then loses it
+
+Status: open
+
+**Who found it.** An outside test of the operator's tools.
+Harm: wrong answer, lost data. Promise: P167, P172, P83. Regression since 1fa55793: yes.
+
+**How it showed.** The service of 1fa55793 gets SIGTERM between the parts of a large CSV file that has one -999. After the upgrade the service sends the other parts, so the file counts whole.
+It then moves the file to `rejected/`, with the advice to give `--csv-missing`. A mended copy under another name would count again.
+After a return to a backup, `taken/` lacks the file, and the published analyses are replaced by ones without it (total 0, not 2,499,001). Control: -998.
+
+**Cause.** `Files.send_again` (python/stratus/service/files.py) reads the file with `_CSV_OF_FIRST_JOURNALS`, but does not move it. `finish_interrupted` moves only files that have a row in `files`, which an old journal lacks.
+`_take` then reads it by the new rules, and `_refuse` rejects it without asking whether its batch counts. By reading, the same happens to a small file that was acknowledged and not yet moved, and to a radar volume that is now read otherwise.
