@@ -310,3 +310,50 @@ def test_jedis_missing_integer_needs_no_fill_value(tmp_path):
     with netCDF4.Dataset(path, "a") as file:
         file.createVariable("PreQC/t", "i4", "Location")[:] = [-2147483643, 0]
     assert read(path).qc.tolist() == [9, 0]
+
+
+def ioda_with_units(path, metadata, **attributes):
+    """`metadata` has each variable's values and units."""
+    ioda(path, {f"MetaData/{k}": v for k, (v, _) in metadata.items()} | {"ObsValue/t": [1, 2]})
+    with netCDF4.Dataset(path, "a") as file:
+        file.setncatts(attributes)
+        for name, (_, units) in metadata.items():
+            file[f"MetaData/{name}"].setncatts({"units": units} if units else {})
+    return read(path)
+
+
+@pytest.mark.parametrize("units", ["radians", "degrees_north", "Degrees North", "1", None])
+def test_iodas_angles_are_read_in_degrees(tmp_path, units):
+    angles = {"latitude": 35, "longitude": -97, "beamAzimuthAngle": 90, "beamTiltAngle": 30}
+    stored = np.radians if units == "radians" else np.array
+    table = ioda_with_units(
+        tmp_path / "a.nc", {name: (stored([it, it]), units) for name, it in angles.items()}
+    )
+    found = table[["latitude", "longitude", "north", "up"]]
+    np.testing.assert_allclose(found, [[35, -97, 0, 0.5]] * 2, atol=1e-5)
+
+
+@pytest.mark.parametrize("offsets", [([-1.5, 2], None), ([-1.5, 2], "hours"), ([-90, 120], "min")])
+def test_a_bare_time_of_ioda_counts_from_the_files_date_or_is_no_date(tmp_path, offsets):
+    table = ioda_with_units(tmp_path / "a.nc", {"time": offsets}, date_time=2018041500)
+    assert [*map(str, table.time)] == ["2018-04-14 22:30:00", "2018-04-15 02:00:00"]
+    table = ioda_with_units(tmp_path / "a.nc", {"time": offsets})
+    assert table.time_offset.tolist() == offsets[0]
+    with pytest.raises(stratus.InvalidError, match="no column `time`"):
+        write(table, tmp_path / "out")
+    dates = [0, 0], "seconds since 2026-05-01"
+    table = ioda_with_units(tmp_path / "a.nc", {"time": offsets, "dateTime": dates}, date_time="?")
+    assert (table.time == "2026-05-01").all()
+    assert "time_offset" not in table
+
+
+def test_a_dataset_of_two_dimensions_is_written_with_a_row_for_each_value(tmp_path):
+    table = xr.Dataset(PLAIN | {"kind": "t", "value": (("scan", "pixel"), [[1.0, 2], [3, 4]])})
+    write(table.assign(latitude=("scan", [35, 36])), tmp_path / "out.nc")
+    found = read(tmp_path / "out.nc")
+    assert (found.value.tolist(), found.latitude.tolist()) == ([1, 2, 3, 4], [35, 35, 36, 36])
+
+
+def test_columns_of_different_lengths_are_refused(tmp_path):
+    with pytest.raises(stratus.InvalidError, match="do not form a table"):
+        write(PLAIN | {"value": [1, 2, 3]}, tmp_path / "out.nc")

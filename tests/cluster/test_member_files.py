@@ -197,6 +197,12 @@ def test_departures_go_by_a_tables_units_and_packing(cluster, name):
         found = observations.departures(sim, form)
         np.testing.assert_allclose(found[["omb", "height", "value"]], [[1, 3000, 31]], rtol=1e-5)
     assert observations.departures(sim, table.assign_coords(row=[7])).index.tolist() == [7]
+    swath = table.squeeze().assign(
+        height=("level", [3.0, 4.0], {"units": "km"}),
+        value=(("scan", "level"), [[310, 420], [330, 440]], {"scale_factor": 0.1}),
+    )
+    found = observations.departures(sim, swath)[["omb", "height"]]
+    np.testing.assert_allclose(found.T, [[1, 2, 3, 4], [3000, 4000] * 2], rtol=1e-5)
 
 
 def test_a_state_whose_levels_are_reversed_is_not_written(experiment):

@@ -10,6 +10,9 @@ _SITES = (
     ("stationLatitude", "stationLongitude"),
     ("station_latitude", "station_longitude"),
 )
+#: The units in which the columns that describe a beam are needed.
+UNITS = dict.fromkeys([*_SITES[0], *_SITES[1], "beamAzimuthAngle", "beamTiltAngle"], "degrees")
+UNITS["gateRange"] = "m"
 #: A nearer gate's place says too little of its bearing.
 _MIN_DISTANCE_M = 1000
 _MAX_ERROR_DEGREES = 20

@@ -8,7 +8,7 @@ import pandas as pd
 
 from stratus.errors import InvalidError
 from stratus.models.letkf import OPERATOR_FAILED
-from stratus.observations.tables import as_frame
+from stratus.observations.tables import as_frame, stacked
 
 if TYPE_CHECKING:
     from stratus.client.simulation import Simulation
@@ -26,7 +26,7 @@ def departures(simulation: "Simulation", table: Any, iteration: Any = None) -> p
         prediction; and `status`, which is DART's code for what the filter does with the row.
     """
     added: dict[str, Any] = {"iteration": simulation.committed if iteration is None else iteration}
-    frame = as_frame(table)
+    frame = as_frame(table := stacked(table))
     if isinstance(table, dict):
         aligned = (
             name for name, it in table.items() if isinstance(it, pd.Series) or not np.ndim(it)

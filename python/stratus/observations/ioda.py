@@ -11,9 +11,9 @@ import xarray as xr
 
 from stratus.decoding import FILLS, PACKING, decoded
 from stratus.netcdf import open_netcdf
-from stratus.observations.beams import with_beams
+from stratus.observations import beams
 from stratus.observations.tables import floats, members
-from stratus.units import conversion
+from stratus.units import conversion, in_seconds
 
 #: The columns that have another name in `MetaData`, and their units there.
 _METADATA = {
@@ -29,6 +29,9 @@ _METADATA = {
 }
 _COLUMNS = {name: column for column, (name, _) in _METADATA.items()}
 _COLUMNS |= {"datetime": "time", "air_pressure": "pressure", "altitude": "height"}
+#: These are converted if their units are of the right kind. Converters spell the usual ones freely.
+_USUAL_UNITS = dict.fromkeys(["latitude", "longitude"], "degrees") | {"nyquist": "m s-1"}
+_USUAL_UNITS |= beams.UNITS
 _GROUPS = {"value": "ObsValue", "qc": "PreQC", "omb": "ombg", "oma": "oman"}
 #: JEDI's code for each of DART's.
 _EFFECTIVE_QC = {0: 0, 1: 1, 2: 0, 3: 1, 4: 15, 5: 14, 6: 11, 7: 19, 8: 15}
@@ -62,6 +65,8 @@ def read(path: Path) -> pd.DataFrame:
         stated = {_COLUMNS.get(name, name) for name in metadata}
         observed = ({"height", "pressure"} - stated) & groups["ObsValue"].keys()
         places = _places(metadata | {name: groups["ObsValue"][name] for name in observed})
+        if "time" in metadata and "dateTime" not in metadata:
+            places |= _dated(places.pop("time"), metadata["time"], getattr(file, "date_time", None))
         parts = [_rows(name, groups, file, places) for name in groups["ObsValue"]]
     empty = pd.DataFrame({"kind": pd.array([], "str"), "value": [], "variance": []})
     empty = empty.assign(**{column: it.values.ravel()[:0] for column, it in places.items()})
@@ -74,7 +79,7 @@ def read(path: Path) -> pd.DataFrame:
         rows["background"] = rows["hx"]
     if "QualityMarker" in rows:
         rows["qc"] = rows.get("qc", rows["QualityMarker"]).fillna(rows["QualityMarker"])
-    return with_beams(rows.reset_index(drop=True))
+    return beams.with_beams(rows.reset_index(drop=True))
 
 
 def _values(variable: Any) -> np.ndarray:
@@ -115,9 +120,25 @@ def _places(variables: dict[str, Any]) -> dict[str, _Metadata]:
             if (factor := conversion(units, _METADATA[column][1])) is None:
                 raise ValueError(f"MetaData/{name} is in {units}")
             values = values * factor
+        elif column in _USUAL_UNITS and units:
+            factor = conversion(units, _USUAL_UNITS[column])
+            values = values if factor is None or factor == 1 else values * factor
         if column == name or column not in variables or column == "time":
             columns[column] = _Metadata(variable.dimensions[: values.ndim], values)
     return columns
+
+
+def _dated(time: _Metadata, variable: Any, origin: Any) -> dict[str, _Metadata]:
+    """The first layout's `time` is in hours from the file's `date_time`, which is YYYYMMDDHH."""
+    if time.values.dtype.kind not in "iuf":
+        return {"time": time}
+    if origin is None:
+        return {"time_offset": time}
+    seconds = in_seconds(time.values.astype("f8"), getattr(variable, "units", "") or "hours")
+    digits = str(origin).isdigit()
+    start = pd.to_datetime(str(origin), format="%Y%m%d%H" if digits else "ISO8601", utc=True)
+    dates = start.tz_localize(None).to_datetime64() + np.rint(seconds).astype("m8[s]")
+    return {"time": time._replace(values=dates)}
 
 
 def _rows(

@@ -30,6 +30,23 @@ def as_frame(table: Any) -> pd.DataFrame:
     """
     if isinstance(table, str | os.PathLike):
         raise InvalidError(f"{table!r} is not a table. Use `stratus.observations.read` for a file.")
+    try:
+        return _frame(stacked(table))
+    except InvalidError:
+        raise
+    except ValueError as error:
+        raise InvalidError(f"These columns do not form a table: {error}") from error
+
+
+def stacked(table: Any) -> Any:
+    """A Dataset whose values have several dimensions, as in a swath, with a row for each value."""
+    has_values = hasattr(table, "data_vars") and "value" in table
+    dims = table["value"].dims if has_values else ()
+    along = [str(it) for it in dims if not MEMBER_NAME.fullmatch(str(it))]
+    return table.stack({"_".join(along): along}, create_index=False) if len(along) > 1 else table
+
+
+def _frame(table: Any) -> pd.DataFrame:
     if not isinstance(table, Mapping):
         return table.to_pandas() if hasattr(table, "to_pandas") else pd.DataFrame(table)
     given = {name: table[name] for name in getattr(table, "variables", table)}
