@@ -185,16 +185,19 @@ def furuno(path, dbz, vr, version):
     return path
 
 
-def uf(path, fields, order=">", frame="I"):
+def uf(path, fields, order=">", frame="I", nyquist_m_s=None):
     """A field is (name, km to the first gate, metres more to its centre, gate length, codes)."""
     rays, content = len(fields[0][-1]), b""
     for ray in range(rays):
         at, index, data = 49 + 2 * len(fields), b"", b""
         for name, *geometry, codes in fields:
             index += struct.pack(f"{order}2sh", name.encode(), at)
-            data += struct.pack(f"{order}6h26x", at + 19, 100, *geometry, len(codes[ray]))
+            more = [100 * nyquist_m_s, 0] if nyquist_m_s and name.startswith("V") else []
+            at += 19 + len(more)
+            header = at, 100, *geometry, len(codes[ray]), *more
+            data += struct.pack(f"{order}6h26x{len(more)}h", *header)
             data += codes[ray].astype(f"{order}i2").tobytes()
-            at += 19 + len(codes[ray])
+            at += len(codes[ray])
         record = struct.pack(f"{order}2s9h16x", b"UF", at - 1, 46, 46, 46, 1, 1, ray + 1, 1, 1)
         record += struct.pack(f"{order}13h2x", -33, -30, 0, -70, -15, 0, 150, 20, 6, 1, 12, 0, 0)
         azimuth = round(64 * (ray + 0.5) * 360 / rays)

@@ -102,12 +102,19 @@ def test_a_code_that_a_converter_has_lost_is_refused(dbz, vr, shown, tmp_path):
         radar.read(write.odim(tmp_path / "volume", [moments], CONVERTED), GRID)
 
 
-def test_uf_that_stops_in_its_last_sweep_is_read_only_on_request(tmp_path):
-    path = write.uf(tmp_path / "volume", [("DZ", 0, 250, 500, codes(4000, 4000, "i2"))])
+def uf_sweeps(path):
+    """The bytes of each of a volume's two sweeps."""
+    write.uf(path, [("DZ", 0, 250, 500, codes(4000, 4000, "i2"))])
     first, second = path.read_bytes(), bytearray(path.read_bytes())
     size = len(first) // 36
     for start in range(0, len(second), size):
         struct.pack_into(">h", second, start + 22, 2)
+    return first, second
+
+
+def test_uf_that_stops_in_its_last_sweep_is_read_only_on_request(tmp_path):
+    first, second = uf_sweeps(path := tmp_path / "volume")
+    size = len(first) // 36
     path.write_bytes(first + second)
     assert len(radar.read(path, GRID).table) == 72 * 40
     path.write_bytes(first + second[:-size])

@@ -86,6 +86,34 @@ def test_a_moment_from_another_file_has_the_gaps_of_that_file(tmp_path):
         radar.read(tree, GRID)
 
 
+@pytest.mark.parametrize(("own", "added"), [ODIM[0], ODIM[0][::-1]], ids=["VRADH", "DBZH"])
+def test_a_computed_moment_of_another_file_is_refused_while_it_shows_a_code(own, added, tmp_path):
+    codes = np.tile(np.array([255] * 5 + [0] * 25 + [*range(100, 110)], "u1"), (36, 1))
+    paths = (write.odim(tmp_path / it["quantity"], [[(it, codes)]]) for it, _ in (own, added))
+    tree, other = (xradar.io.open_odim_datatree(str(it)).load() for it in paths)
+    moment = other[name := f"sweep_0/{added[0]['quantity']}"].drop_encoding()
+    tree[name] = moment
+    with pytest.raises(stratus.InvalidError, match="Set those to NaN"):
+        radar.read(tree, GRID, superob=2000)
+    tree[name] = moment.where(codes > 0)
+    assert len(polar(tree).dropna()) == 360
+
+
+@pytest.mark.parametrize("kind", ["uf", "nexradlevel2"])
+def test_a_tree_has_its_files_nyquist_velocity_unless_it_states_one(kind, tmp_path):
+    if kind == "uf":
+        fields = [("DZ", 0, 0, 500, DBZ), ("VR", 0, 0, 500, VR)]
+        path = write.uf(tmp_path / "volume", fields, nyquist_m_s=26)
+    else:
+        path = write.nexrad(tmp_path / "volume", NEXRAD)
+    tree = getattr(xradar.io, f"open_{kind}_datatree")(str(path)).load()
+    found, expected = (radar.read(it, GRID, superob=2000) for it in (tree, path))
+    assert {*found.table["nyquist"].to_pylist()} == {26}
+    np.testing.assert_allclose(found.table["value"], expected.table["value"], rtol=1e-6)
+    tree["sweep_0/nyquist_velocity"] = 52.0
+    assert {*radar.read(tree, GRID, superob=2000).table["nyquist"].to_pylist()} == {52}
+
+
 def test_pyart_unfolds_an_opened_volume(tmp_path):
     wind = np.rint(35 * np.sin(np.radians(np.arange(5, 360, 10))))[:, None]
     folded = np.where(np.arange(40) < 30, 129 + 2 * ((wind + 26) % 52 - 26), 0)

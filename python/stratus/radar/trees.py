@@ -19,7 +19,7 @@ from numpy.typing import NDArray
 
 from stratus.errors import InvalidError
 from stratus.radar import files
-from stratus.radar.formats import cfradial
+from stratus.radar.formats import cfradial, odim_codes
 from stratus.radar.quantities import REFLECTIVITY, VELOCITY, find
 from stratus.radar.volume import Moment, Sweep, Values, Volume, signed
 
@@ -47,9 +47,13 @@ def opened(tree: xr.DataTree, reflectivity: str | None, velocity: str | None) ->
         sweeps = []
         for node in cfradial.sweep_nodes(tree):
             for sweep in cfradial.sweeps(node, tree):
+                added = []
                 for chosen, kind in (velocity, VELOCITY), (reflectivity, REFLECTIVITY):
                     if name := find(sweep, chosen, kind):
-                        sweep = _checked(sweep, name, kind, open_file(_file_of(node, name, kind)))
+                        original = _original(sweep, open_file(_file_of(node, name, kind)))
+                        sweep = _checked(sweep, name, kind, original)
+                        added += [] if _source(name, kind, original) else [name]
+                _require_no_codes(sweep, added)
                 sweeps.append(sweep)
         yield replace(volume, sweeps=sweeps)
 
@@ -82,16 +86,26 @@ def _parts(*nodes: xr.DataTree) -> list[Any]:
     return [part for node in nodes for part in (node, *node.variables.values())]
 
 
-def _checked(sweep: Sweep, name: str, kind: tuple[str, ...], file: Volume) -> Sweep:
-    """The sweep with the file's directions, and with the file's gaps in the moment `name`."""
+def _original(sweep: Sweep, file: Volume) -> Sweep:
     original = next((it for it in file.sweeps if set(sweep.numbers) & set(it.numbers)), None)
     if original is None or original.start > sweep.start + _ROUNDING_OF_TIMES:
         raise _refusal("it has a sweep that its file does not have")
     if len({tuple(moment.range_m[:2]) for moment in original.moments.values()}) > 1:
         raise _refusal("the moments of one of its sweeps have different gates, but share one range")
-    # A new variable takes the gaps of the file's own reflectivity or velocity.
-    source = name if name in original.moments else find(original, None, kind)
-    if source is None:
+    return original
+
+
+def _source(name: str, kind: tuple[str, ...], original: Sweep) -> str | None:
+    """A new variable takes the gaps of the file's own reflectivity or velocity."""
+    return name if name in original.moments else find(original, None, kind)
+
+
+def _checked(sweep: Sweep, name: str, kind: tuple[str, ...], original: Sweep) -> Sweep:
+    """The sweep with the file's directions, and with the file's gaps in the moment `name`."""
+    # xradar leaves out the Nyquist velocity of most formats.
+    if np.isnan(sweep.nyquist_m_s):
+        sweep = replace(sweep, nyquist_m_s=original.nyquist_m_s)
+    if (source := _source(name, kind, original)) is None:
         return replace(sweep, moments=sweep.moments | {name: _added(sweep, name, kind)})
     moment, stored = sweep.moments[name], original.moments[source]
     if source == name:
@@ -115,6 +129,20 @@ def _added(sweep: Sweep, name: str, kind: tuple[str, ...]) -> Moment:
     if not np.isnan(values.measured).any():
         raise _refusal(f"neither {name} nor its file says which of its gates are empty")
     return replace(sweep.moments[name], decode=lambda: values)
+
+
+def _require_no_codes(sweep: Sweep, added: list[str]) -> None:
+    """A quantity from another tree may have NaN for one of its codes, and a value for the other."""
+    checked = odim_codes.checked(sweep, added)
+    for name in added:
+        try:
+            checked.moments[name].decode()
+        except NotImplementedError:
+            raise InvalidError(
+                f"Cannot read this DataTree: {name}, which its file lacks, has one value in many "
+                "gates that seem to be empty. Set those to NaN, or take it from a tree of "
+                "`stratus.radar.open_volume`."
+            ) from None
 
 
 def _rays(sweep: Sweep, original: Sweep, has_data: NDArray[np.bool_]) -> NDArray[np.intp]:
