@@ -101,6 +101,11 @@ def opened(source: Any, model: Declaration, axes: Sequence[str] = ()) -> Any:
                 f"xarray has scaled `{name}` by the model's attributes, though its cells were not "
                 "packed. Give the path, or open it with `mask_and_scale=False`."
             )
+        if field.dtype == bool and field.encoding.get("dtype") == declared.get("dtype") == "bool":
+            raise InvalidError(
+                f"xarray has turned `{name}` into booleans by the model's attribute `dtype`. "
+                "Give the path instead."
+            )
         # A model's attributes describe its cells, and do not say how they are stored.
         coding, is_unchanged = coding_of(field), field.dtype == vectors.item_of(model.state[name])
         for key in coding:
@@ -371,6 +376,9 @@ def _open_zarr(path: StrPath, fields: Sequence[str], options: dict[str, Any]) ->
         # xarray needs names for the dimensions of every array, and Zarr does not.
         return _unnamed_arrays(path, zarr.open_group(store, mode="r"), fields), False
     for name in dataset.variables.keys() & {*fields}:
+        if dataset[name].dtype == bool and is_commit(dataset):
+            # No option of `open_dataset` keeps it from heeding an attribute `dtype`.
+            dataset[name] = xr.backends.ZarrStore.open_group(export or store).get_variables()[name]
         field = dataset.variables[name]
         # Zarr 2 has one fill value for missing cells and absent chunks, and 0 is its default.
         if "fill_value" not in field.encoding and coding_of(field) == {"_FillValue": 0}:
