@@ -17,6 +17,7 @@ import stratus
 from cluster.cases import eventually
 from service.office import MAX_ROWS, PERSISTENCE, Fault, Office
 from service.running import ITERATIONS, Service
+from stratus.client import assignment
 from stratus.service import Settings
 from stratus.service.forecast import Forecasts
 from stratus.service.journal import Cycle, Journal
@@ -64,6 +65,54 @@ def test_a_forecast_that_is_not_deterministic_is_repeated_alike(office):
     office.run(4)
     np.savez(guess, n=np.zeros(8))
     assert_repeats_alike(office, 4)
+
+
+def lose_a_cycle_whose_forecast_cannot_be_repeated(office):
+    """Returns the file of the kept result, and its bytes."""
+    np.savez(guess := office.root / "guess.npz", n=np.ones(8))
+    office.settings["forecast"] = f'cp {guess} "$STRATUS_OUTPUT"'
+    office.run(2)
+    np.savez(guess, n=np.zeros(8))
+    office.lose_all_cycles()
+    return (kept := office.inbox / ".stratus/forecasts/2/guess.npz"), kept.read_bytes()
+
+
+def send_the_result_again(office):
+    settings = Settings(office.name, office.inbox, 1, 1, 1, forecast=office.settings["forecast"])
+    with contextlib.closing(Journal(office.journal)) as journal:
+        Forecasts(office.sim, settings, journal).send_again("forecast/2", 2)
+
+
+@pytest.mark.parametrize("refusal", [stratus.ConflictError, stratus.NotFoundError, stratus.Error])
+def test_a_kept_result_outlasts_a_refusal_that_is_not_about_its_values(office, refusal):
+    lose_a_cycle_whose_forecast_cannot_be_repeated(office)
+    with (
+        mock.patch.object(assignment, "send", side_effect=refusal("refused")),
+        pytest.raises(stratus.Error, match="refused"),
+    ):
+        send_the_result_again(office)
+    office.run(2)
+    assert (office.totals(), office.analyses("superseded")) == ([0, 8], [])
+
+
+def test_a_kept_result_stays_if_someone_has_run_its_iteration(office):
+    kept, contents = lose_a_cycle_whose_forecast_cannot_be_repeated(office)
+    office.sim.run(2)
+    send_the_result_again(office)
+    assert ([*office.sim.batches()], kept.read_bytes()) == ([], contents)
+
+
+@pytest.mark.parametrize("trouble", ["a_second_file", "no_record"])
+def test_a_kept_result_that_cannot_be_used_is_moved_and_not_deleted(office, trouble):
+    kept, contents = lose_a_cycle_whose_forecast_cannot_be_repeated(office)
+    if trouble == "a_second_file":
+        kept.with_name("notes.txt").touch()
+    else:
+        with contextlib.closing(sqlite3.connect(office.journal)) as database, database:
+            database.execute("delete from forecasts")
+    office.run(2)
+    moved = office.inbox.glob(".stratus/unused-forecasts/2-*/guess.npz")
+    assert (office.inputs()[1], [it.read_bytes() for it in moved]) == (["forecast/2"], [contents])
 
 
 def run_until_the_disk_is_short(office, forecast):

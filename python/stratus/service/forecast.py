@@ -39,6 +39,8 @@ _OF_THE_CLUSTER = (
     errors.ModelError,
     sqlite3.Error,
 )
+#: Of Stratus's own errors, only these show that a result is of no use.
+_OF_THE_RESULT = errors.InvalidError, commands.CommandError
 
 log = logging.getLogger(__name__)
 
@@ -82,19 +84,29 @@ class Forecasts:
         self._simulation.run(first - 1, progress=False)
         if not self._result(id).exists():
             self._clear(first)
+        elif not any(it.id == id and it.start_digest for it in self._journal.forecasts(first)):
+            self._move_away(id, "the journal does not say which analysis it was made from")
         wanted = self._wanted(id, cycle)
         if self._is_taken_back(wanted):
             self._discard(self._result(id))
             wanted = replace(wanted, is_evicted=False, suspected_at=None)
         required = wanted.hash if wanted.is_evicted and self._guard.exists() else None
         for left in reversed(range(MAX_REPEATS)):
+            is_kept = self._is_kept(wanted)
             try:
                 return self._provide(wanted, cycle, None, required)
             except (*_OF_THE_CLUSTER, errors.CapacityError):
                 raise
             except Exception as error:
-                if is_the_machines(error):
+                is_conflict = isinstance(error, errors.ConflictError)
+                if is_conflict and "has already started" in str(error):
+                    return self._go_without(id, cycle, error)
+                if is_conflict or is_the_machines(error):
                     raise NotNowError(f"{id} cannot be assigned now: {error}") from error
+                if isinstance(error, errors.Error) and not isinstance(error, _OF_THE_RESULT):
+                    raise
+                if is_kept:
+                    self._move_away(id, error)
                 self._discard(self._result(id))
                 if not left and required:
                     raise self._refusal(id, cycle, error) from error
@@ -114,6 +126,9 @@ class Forecasts:
         new = Forecast(id, cycle.first, cycle.date_s, start["digest"])
         return next((it for it in self._journal.forecasts(cycle.first) if it == new), new)
 
+    def _is_kept(self, wanted: Forecast) -> bool:
+        return wanted in self._journal.forecasts(wanted.first) and self._result(wanted.id).exists()
+
     def _is_taken_back(self, forecast: Forecast) -> bool:
         """Whether a restore to a chosen commit has followed the finding of a spoilt state."""
         count = forecast.suspected_at
@@ -124,7 +139,7 @@ class Forecasts:
     ) -> None:
         """Assigns a result, which must have any `required` hash."""
         result = self._result(id := wanted.id)
-        if wanted not in self._journal.forecasts(cycle.first) or not result.exists():
+        if not self._is_kept(wanted):
             durable.make_folder(self._folder)
             self._discard(result)
             self._journal.add_forecast(wanted)
@@ -148,10 +163,20 @@ class Forecasts:
         )
 
     def _give_up(self, id: str, cycle: Cycle, error: Exception) -> None:
+        self._go_without(id, cycle, error)
+        self._discard(self._result(id))
+
+    def _go_without(self, id: str, cycle: Cycle, error: Exception) -> None:
         log.error("iteration %d goes on without a forecast: %s", cycle.first, error)
         metrics.failed_commands.inc()
         self._journal.forget_batches([id])
-        self._discard(self._result(id))
+
+    def _move_away(self, id: str, reason: object) -> None:
+        """Leaves a kept result to the operator, who may be able to mend what is wrong with it."""
+        folder = durable.make_folder(self._folder.with_name("unused-forecasts"))
+        target = folder / f"{self._result(id).name}-{secrets.token_hex(4)}"
+        durable.move(self._result(id), target)
+        log.error("%s cannot be used again, and has moved to %s: %s", id, target, reason)
 
     def _assigned(self, first: int) -> list[Forecast]:
         return [it for it in self._journal.forecasts(first) if self._simulation.batch(it.id)]
