@@ -1,9 +1,10 @@
 """Open bugs of the cycling service."""
 
+import shutil
+
 from known_issues.marks import defect, open_bug
 from service.office import Office
-from service.running import ITERATIONS, Service
-from service.test_inputs import COLD_START
+from service.test_cold_start import SEEDED, Cycles
 
 
 @open_bug("crash or hang", "P168")
@@ -21,13 +22,12 @@ def test_cycles_go_on_although_a_trial_fits_nowhere(cluster, name, tmp_path):
 
 
 @open_bug("crash or hang", "P168")
-def test_two_bad_files_in_a_row_are_set_aside_after_a_cold_start(cluster, name, tmp_path):
-    """The service exits and blames the state, since no file has any effect on the first guess."""
-    service = Service(cluster, tmp_path, name, "--every", "1s", "--deadline", "600s", "--renamed")
-    (tmp_path / "job.py").write_text(COLD_START)
-    for cycle, value in enumerate([1.0, 1e30], 1):
-        service.deliver(f"{cycle}.parquet", {"x": [0.0], "v": [value]})
-        service.run("--until", cycle * ITERATIONS)
-    service.deliver("3.parquet", {"x": [0.0], "v": [1e30]})
+def test_two_bad_files_in_a_row_are_set_aside_though_the_spin_up_is_gone(cluster, name, tmp_path):
+    """No state is left that tells a bad file from a spoilt state, so the service exits."""
+    cycles = Cycles(cluster, name, tmp_path)
+    cycles(SEEDED, "seed good", retention=1)
+    shutil.rmtree(cycles.service.exports)
+    cycles.service.exports.mkdir()
+    cycles(SEEDED, "good bad", retention=1)
     with defect(match="passes on commit 0"):
-        service.run("--until", 3 * ITERATIONS)
+        cycles(SEEDED, "bad")

@@ -11,7 +11,6 @@ import xarray as xr
 import stratus
 from cluster.cases import eventually
 from service.office import MAX_ROWS, PERSISTENCE, Office, summing
-from service.running import ITERATIONS, Service
 from stratus.service.failures import Inquiry
 from stratus.service.settings import Settings
 from stratus.service.site import opened
@@ -254,29 +253,3 @@ def test_a_file_that_counted_but_did_not_move_is_moved_even_if_no_cycle_is_left(
     (office.inbox / "taken").unlink()
     office.run(1, until=0, name_time=name_time)
     assert [path.name for path in office.inbox.glob("taken/*")] == ["a.parquet"]
-
-
-COLD_START = """
-import numpy as np
-import stratus
-
-model = stratus.Model({"rain": "f8"}, {"v": "f4"}, {"v": stratus.Sum(1)}, reach=0, lifetime=1)
-initial = {"rain": np.zeros(8)}
-
-@model.trigger
-def trigger(obs, state, emit):
-    emit(int(obs.x), v=obs.v * state.interpolate(obs).rain)
-
-@model.aggregate
-def aggregate(cell, total):
-    cell.rain = 1 + total.v
-"""
-
-
-def test_a_bad_file_is_not_cleared_by_a_state_on_which_it_has_no_effect(cluster, name, tmp_path):
-    service = Service(cluster, tmp_path, name, "--every", "1s", "--deadline", "600s", "--renamed")
-    (tmp_path / "job.py").write_text(COLD_START)
-    for cycle, value in enumerate([1.0, 1e30], 1):
-        service.deliver(f"{cycle}.parquet", {"x": [0.0], "v": [value]})
-        service.run("--until", cycle * ITERATIONS)
-    assert [ack.is_set_aside for ack in cluster.open(name).batches()] == [False, True]

@@ -5,6 +5,8 @@ earlier states too. Otherwise the state is at fault, which setting batches aside
 """
 
 import bisect
+import enum
+import functools
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
@@ -23,6 +25,17 @@ MAX_SEARCHED = 1000
 
 #: An assignment, or all the batches of one file.
 Input = list[Ack]
+
+
+class Outcome(enum.Enum):
+    """What an input does alone on some state."""
+
+    FAILS = enum.auto()
+    PASSES = enum.auto()
+    #: Any file passes where it has no effect, as on a cold start. That proves nothing.
+    NO_EFFECT = enum.auto()
+    #: The state cannot be read.
+    UNKNOWN = enum.auto()
 
 
 class Inquiry:
@@ -112,34 +125,87 @@ class Inquiry:
             cycle = self._journal.last_through(newest - 1)
             states |= {cycle.until: self._analyses.link(cycle)} if cycle else {}
         first = {k: it for k, it in first_state.find(self._settings).items() if k < self._oldest}
+        unaffected: dict[int, Path | None] = {}
         for commit, export in (states | first).items():
-            if commit < max(newest, began) and self._passes(suspect, start, commit, export):
-                ids = [it.id for it in others if it.first_iteration > commit][-MAX_NAMED:]
-                raise self._stop(
-                    suspect,
-                    f"But it passes on commit {commit}, so the state has been spoilt since. The "
-                    f"latest inputs were {ids}. Restore a commit from before the bad one.",
-                )
+            if commit < max(newest, began):
+                outcome = self._outcome(suspect, start, commit, export)
+                if outcome is Outcome.PASSES:
+                    raise self._spoilt(suspect, commit, others)
+                if outcome is Outcome.NO_EFFECT:
+                    unaffected[commit] = export
+        # A spoilt state must not cost one file after another, so a second file needs more proof.
+        if unaffected and self._follows_a_culprit(suspect):
+            commit = min(unaffected)
+            self._check_warm_states(suspect, start, commit, unaffected[commit], others)
+
+    def _check_warm_states(
+        self, suspect: Input, start: int, cold: int, export: Path | None, others: list[Ack]
+    ) -> None:
+        """Raises unless a suspect that has no effect on commit `cold` fails on a sound state.
+
+        That is the first state on which it has an effect, if other files have counted since. Or it
+        is what the model makes of `cold` with no input.
+        """
+        commit, outcome = self._first_effect(suspect, start, cold)
+        later = [it for it in others if it.first_iteration > commit]
+        if outcome is Outcome.PASSES:
+            raise self._spoilt(suspect, commit, others)
+        if outcome is Outcome.FAILS and any(
+            it.rows and not (it.is_assignment or it.is_set_aside) for it in later
+        ):
+            return
+        earlier = max(start - self._settings.iterations, self._oldest, cold)
+        if self._outcome(suspect, earlier, cold, export) is not Outcome.FAILS:
+            raise self._spoilt(suspect, cold, others)
+
+    def _first_effect(self, suspect: Input, start: int, cold: int) -> tuple[int, Outcome]:
+        """The first analysis after commit `cold` on which an input fails or has an effect."""
+        states: list[tuple[int, Path | None]] = []
+        for cycle in (it for it in self._journal.cycles_after(cold) if it.until < start):
+            if cycle.until >= self._oldest:
+                states.append((cycle.until, None))
+            elif self._analyses and (link := self._analyses.link(cycle)).exists():
+                states.append((cycle.until, link))
+            else:
+                # The input might have passed on this one, so later failures prove nothing.
+                break
+        outcome = functools.cache(lambda n: self._outcome(suspect, start, *states[n]))
+
+        def has_effect(number: int) -> bool:
+            return outcome(number) in (Outcome.FAILS, Outcome.PASSES)
+
+        # An exponential search, since a spin-up is short and there may be years of analyses.
+        end = 1
+        while end < len(states) and not has_effect(end - 1):
+            end *= 2
+        found = bisect.bisect_left(range(min(end, len(states))), True, end // 2, key=has_effect)
+        if found == len(states):
+            return cold, Outcome.NO_EFFECT
+        return states[found][0], outcome(found)
+
+    def _spoilt(self, suspect: Input, commit: int, others: list[Ack]) -> errors.ModelError:
+        ids = [it.id for it in others if it.first_iteration > commit][-MAX_NAMED:]
+        return self._stop(
+            suspect,
+            f"But it passes on commit {commit}, so the state has been spoilt since. The "
+            f"latest inputs were {ids}. Restore a commit from before the bad one.",
+        )
 
     def _fails(self, inputs: Sequence[Input]) -> bool:
         """Whether the iteration fails with only these inputs."""
         return not self._trial(inputs, self._failed - 1, None)
 
-    def _passes(self, suspect: Input, start: int, commit: int, export: Path | None) -> bool:
-        """Whether an input's iterations so far pass with it alone, from the cells of `commit`.
-
-        Any file passes where it has no effect, as on a cold start. That clears it only if the file
-        before it was blamed too, so that a spoilt state cannot cost one file after another.
-        """
+    def _outcome(self, suspect: Input, start: int, commit: int, export: Path | None) -> Outcome:
+        """Tries the iterations after `start` with one input alone, from the cells of `commit`."""
         try:
             state = export or (None if commit == start else self._simulation.read(commit))
             if not (digest := self._trial([suspect], start, state)):
-                return False
-            return self._follows_a_culprit(suspect) or digest != self._trial([], start, state)
+                return Outcome.FAILS
+            return Outcome.NO_EFFECT if digest == self._trial([], start, state) else Outcome.PASSES
         except (errors.InvalidError, errors.ExpiredError):
             # This raises if it is the handle that has expired.
             self._simulation.status()
-            return False
+            return Outcome.UNKNOWN
 
     def _trial(self, inputs: Sequence[Input], start: int, state: Any) -> str | None:
         """The digest after a run from `start` with these inputs and any other `state`, if any."""
