@@ -14,5 +14,5 @@ Each silent default was examined. Those that a file's content can show to be dou
 | UF that is cut between sweeps, or in a first sector, is whole | It is byte for byte a valid shorter volume |
 | IRIS, UF and Furuno are not checked for flipped bits | They have no checksums |
 | A gap that was filled in xradar's tree is emptied again | After arithmetic, a filled gap cannot be told from a code. The tree of `open_volume` keeps it |
-| A quantity that the file lacks is trusted | Only its author knows its gaps. One with no NaN at all is refused |
+| A quantity that the file lacks is trusted | Only its author knows its gaps. One with no NaN at all is refused, and so is one that [shows a code](bugs/6305-an-added-quantity-kept-its-code.md) |
 | A velocity counts though its gate has no echo | Such velocities are often sound, since the thresholds differ. Some British volumes have noise there, which only the user can tell and mask in the tree |

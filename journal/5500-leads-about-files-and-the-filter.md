@@ -19,5 +19,7 @@ Outside tests of the readers and of the filter ended with suspicions. This is wh
 One table with kinds and directions was saved as CSV in 576 ways: four separators, three letter cases of the header, with and without spaces, three line endings,
 with and without quoted line breaks, and four compressions. All gave one digest on three nodes.
 
-Seen once each, and not pursued: IODA with latitudes in radians or a bare `time` in hours, a tree of UF with no Nyquist velocity, a field with the attribute
-`dtype="bool"` that its export changes, and a divided file that has lost its last batches and is sent through its parent folder.
+Three more were bugs: IODA with latitudes in radians or a bare `time` in hours ([6301](bugs/6301-ioda-radians-and-bare-times.md)), a tree of UF with no Nyquist velocity
+([6302](bugs/6302-a-tree-had-no-nyquist-velocity.md)), and a field with the attribute `dtype="bool"` ([6303](bugs/6303-an-attribute-made-an-export-boolean.md)).
+
+Seen once, and not pursued: a divided file that has lost its last batches and is sent through its parent folder.

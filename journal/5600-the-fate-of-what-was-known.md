@@ -33,12 +33,12 @@ The fates come from reading the entries beside the present documents. The tests 
 | K14 | A wrong halo in the next commit | fixed | Receipts carry the digests that a step read | [4300](bugs/4300-a-wrong-halo-entered-the-next-commit.md) |
 | K15 | A faulty processor with no twin | breaks no promise | Processors are trusted, as the README says | [4301](4301-limits-of-redundancy-and-of-timeouts.md), [5203](5203-a-faulty-processor-and-a-hot-block.md) |
 | K16 | Stop rules in a script that runs again | fixed | A handle follows its script through the history. That took several attempts | [3012](bugs/3012-stop-rules-gave-other-commits-and-ended-other-runs.md), [4500](bugs/4500-a-stop-rule-gave-the-newest-commit-to-a-script-that-ran-again.md), [5726](bugs/5726-rule-returns-an-old-commit.md), [5746](bugs/5746-rerun-rules-give-other-commits.md) |
-| K17 | Exports that xarray had opened | partly fixed | Lazy arrays are checked. In a loaded array, a wrong chunk cannot be told from an edit | [3014](bugs/3014-an-export-that-xarray-had-opened-was-not-checked.md), [4502](bugs/4502-lazy-arrays-of-an-export-were-not-checked.md) |
-| K18 | Cut or miscoded radar files | partly fixed | Cut sweeps and visible lost codes are refused. Cuts between sweeps, formats with no checksums, and both cases of trees remain | [3508](bugs/3508-lost-codes-and-cut-volumes.md), [3521](3521-defaults-that-stay.md) |
+| K17 | Exports that xarray had opened | partly fixed | Lazy arrays are checked. In a loaded array, a wrong chunk cannot be told from an edit, so no further fix is possible | [3014](bugs/3014-an-export-that-xarray-had-opened-was-not-checked.md), [4502](bugs/4502-lazy-arrays-of-an-export-were-not-checked.md), [6300](6300-what-no-reader-can-tell.md) |
+| K18 | Cut or miscoded radar files | partly fixed | Cut sweeps and visible lost codes are refused, also in a quantity that was added to a tree. Cuts between sweeps, flipped values and filled gaps have the bytes of sound input. The first is listed | [3508](bugs/3508-lost-codes-and-cut-volumes.md), [3521](3521-defaults-that-stay.md), [6305](bugs/6305-an-added-quantity-kept-its-code.md), [6300](6300-what-no-reader-can-tell.md) |
 | K19 | Pitfalls of `assign` | partly fixed | A repeat with no id counts once. No record for `at=t` or for unlabelled members, which the reference states | [3013](bugs/3013-a-script-that-ran-again-changed-the-result-or-stopped.md) |
 | K20 | A large `initial` was only sampled | fixed | Every cell is compared | [3013](bugs/3013-a-script-that-ran-again-changed-the-result-or-stopped.md) |
 | K21 | The cross-check is a sample | open: no record | Its time, its 125 cells and `cluster.open` are as before. Other gaps were closed. Two tighter tolerances refused sound models, and were undone | [3007](bugs/3007-a-pass-of-the-cross-check-said-more-than-was-compared.md), [4510](bugs/4510-the-cross-check-passed-any-small-statistic-or-diagnostic.md) |
-| K22 | Silent defaults | partly fixed | Comments, totals, -999, old files and outages are handled. Quanta, dates with no zone, skipped notes, folded velocities and units stay | [3511](bugs/3511-silent-defaults-of-tables.md), [5725](bugs/5725-csv-rows-and-codes-pass-silently.md), [3402](bugs/3402-cycles-had-the-wrong-files-or-dates.md), [3521](3521-defaults-that-stay.md) |
+| K22 | Silent defaults | partly fixed | Comments, totals, -999, old files and outages are handled. Quanta, dates with no zone, skipped notes, folded velocities and units stay. They break no promise, and no reader can tell them from sound input | [3511](bugs/3511-silent-defaults-of-tables.md), [5725](bugs/5725-csv-rows-and-codes-pass-silently.md), [3402](bugs/3402-cycles-had-the-wrong-files-or-dates.md), [3521](3521-defaults-that-stay.md), [6300](6300-what-no-reader-can-tell.md) |
 
 ## Waits
 
@@ -100,7 +100,7 @@ The fates come from reading the entries beside the present documents. The tests 
 | K61 | Readers got no turn | fixed | A window has one after 5 s | [4000](4000-requests-borrow-the-memory-of-runs.md), [4006](bugs/4006-a-run-ignored-the-requests-that-held-its-memory.md) |
 | K62 | The client may hold over two members | open: no record | The guide to ensembles still allows 80 MB, or eight copies | [1801](1801-member-files-and-one-member.md) |
 | K63 | The README allowed an excess of memory | fixed | It allows none, and names the rest of K43 as a bug | [4000](4000-requests-borrow-the-memory-of-runs.md), [5406](bugs/5406-a-lone-run-leaves-a-busy-process-too-little.md) |
-| K64 | Lost codes of ODIM were values | partly fixed | A file is refused if the code shows in its values, and is otherwise trusted | [3508](bugs/3508-lost-codes-and-cut-volumes.md) |
+| K64 | Lost codes of ODIM were values | partly fixed | A file is refused if the code shows in its values, and is otherwise trusted, since a sound file can have the same bytes. Listed | [3508](bugs/3508-lost-codes-and-cut-volumes.md), [6300](6300-what-no-reader-can-tell.md) |
 
 ## Loosened checks
 

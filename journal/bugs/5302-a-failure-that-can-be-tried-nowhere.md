@@ -15,6 +15,8 @@ Status: open
 | Set files aside until the iteration passes | `set_aside` cannot be undone, so good files would be lost |
 | Exempt trials from quotas | It breaks P61, and full disks have no room to give |
 | Run `reference` on tiles | It has no notion of a part of a grid, and statistics, stages and random numbers depend on the whole |
-| Lend the failed run's reserved room to its fork | It needs a new kind of reservation in the ledger. This is the one to try next |
+| Lend the failed run's reserved room to its fork | It needs a new kind of reservation in the ledger. This is the one to try next. It does not help where the quota of simulations is the limit |
+| Set all the cycle's files aside, and send them again one at a time under new ids | The failed iteration has started, so they would join later analyses. An id would no longer be its file's name, on which counting once rests |
+| Keep the trial's cells in mapped files | `reference` and its kernels allocate their own arrays, and the service's disk need not hold a state either |
 
 **Test.** `test_a_failure_that_can_be_tried_nowhere_waits_for_room`. `test_cycles_go_on_although_a_trial_fits_nowhere` is expected to fail.

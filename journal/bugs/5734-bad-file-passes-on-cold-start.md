@@ -12,4 +12,4 @@ Status: current
 
 **Test.** `test_a_bad_file_is_not_cleared_by_a_state_on_which_it_has_no_effect`.
 
-**Cost.** One more trial. On a spoilt state, a good file that has no effect on any sound state is set aside. After a cold start, two bad files in a row still stop the service, which `test_two_bad_files_in_a_row_are_set_aside_after_a_cold_start` shows.
+**Cost.** One more trial. On a spoilt state, a good file that has no effect on any sound state is set aside. For two bad files in a row, see [5761](5761-second-bad-file-on-cold-start.md).

@@ -1022,3 +1022,9 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [6717](6717-a-tag-cannot-be-moved-at-the-quota.md) A job can no longer move a tag unless the quota has room for one more
 - [6718](6718-half-sent-csv-counts-and-is-rejected-after-upgrade.md) After an upgrade, a CSV file that was half sent counts and is rejected too, and a restore then loses it
 - [6719](6719-set-aside-by-hand-is-forgotten-after-a-run.md) The service still misses an operator's `set_aside`, if the operator also finishes the cycle
+- [6300](6300-a-refusal-deleted-a-kept-forecast.md) Any refusal deleted the kept result of a forecast
+- [6301](6301-ioda-radians-and-bare-times.md) IODA's radians were degrees, and its bare times were dates of 1970
+- [6302](6302-a-tree-had-no-nyquist-velocity.md) A tree of UF or NEXRAD had no Nyquist velocity
+- [6303](6303-an-attribute-made-an-export-boolean.md) The attribute `dtype="bool"` turned an export's cells into 0 and 1
+- [6304](6304-swaths-and-folders-gave-bare-errors.md) A Dataset of two dimensions, and a folder that cannot be made, gave bare errors
+- [6305](6305-an-added-quantity-kept-its-code.md) A quantity that was added to a tree kept a code as a measurement (K18)
