@@ -1028,3 +1028,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [6303](6303-an-attribute-made-an-export-boolean.md) The attribute `dtype="bool"` turned an export's cells into 0 and 1
 - [6304](6304-swaths-and-folders-gave-bare-errors.md) A Dataset of two dimensions, and a folder that cannot be made, gave bare errors
 - [6305](6305-an-added-quantity-kept-its-code.md) A quantity that was added to a tree kept a code as a measurement (K18)
+- [6306](6306-a-slow-forecast-keeps-the-archive-from-memory.md) A slow forecast that fills the memory stops the archiving of other simulations

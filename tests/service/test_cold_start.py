@@ -2,8 +2,10 @@
 
 import pytest
 
-from service.running import ITERATIONS, Service
+from service.running import Service
 
+#: Commits expire only from one anchor to the next.
+ITERATIONS = 50
 #: The model makes its own rain.
 COLD_START = """
 import numpy as np
@@ -50,16 +52,17 @@ class Cycles:
     def __init__(self, cluster, name, root):
         self.cluster, self.name, self.count = cluster, name, 0
         self.job = root / "job.py"
-        self.service = Service(cluster, root, name, "--every", "1s", "--deadline", "600s")
+        options = "--every", "1s", "--deadline", "600s", "--renamed", "--iterations", ITERATIONS
+        self.service = Service(cluster, root, name, *options)
 
-    def __call__(self, job, files, retention=100):
+    def __call__(self, job, files, retention=1000):
         """Returns which of all the files so far are set aside."""
         self.job.write_text(job)
         for kind in files.split():
             self.count += 1
             x, value = map(float, ROWS[kind])
             self.service.deliver(f"{self.count}-{kind}.parquet", {"x": [x], "v": [value]})
-            self.service.run("--renamed", "--until", self.count * ITERATIONS)
+            self.service.run("--until", self.count * ITERATIONS)
             self.cluster.open(self.name).set_retention(retention)
         return [ack.is_set_aside for ack in self.cluster.open(self.name).batches()]
 
@@ -77,7 +80,7 @@ def test_two_bad_files_in_a_row_are_set_aside_after_a_cold_start(cycles):
     assert cycles(COLD_START, "good bad bad") == [False, True, True]
 
 
-@pytest.mark.parametrize("retention", [1, 100])
+@pytest.mark.parametrize("retention", [1, 1000])
 def test_bad_files_in_a_row_are_set_aside_once_a_warm_state_has_taken_a_file(cycles, retention):
     found = cycles(SEEDED, "far seed good bad bad", retention)
     assert found == [False, False, False, True, True]
