@@ -1029,3 +1029,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [6304](6304-swaths-and-folders-gave-bare-errors.md) A Dataset of two dimensions, and a folder that cannot be made, gave bare errors
 - [6305](6305-an-added-quantity-kept-its-code.md) A quantity that was added to a tree kept a code as a measurement (K18)
 - [6306](6306-a-slow-forecast-keeps-the-archive-from-memory.md) A slow forecast that fills the memory stops the archiving of other simulations
+- [6720](6720-write-drops-heights-in-another-letter-case.md) `observations.write` silently drops a column `Height`, and a boolean `QC`
+- [6721](6721-archive-put-back-from-a-snapshot.md) After the archive's folder returns to a snapshot, every later commit is reported as archived, and none can be restored
+- [6722](6722-results-that-the-release-deleted-change-analyses.md) After an upgrade, a return to a backup replaces published analyses, where the service should exit and change nothing
+- [6723](6723-slurm-successor-on-machines-that-are-down.md) A Slurm job still stops while its successor starts, if the successor's machines are listed as down
+- [6724](6724-drain-waits-for-a-reader.md) After disks were replaced, a drain never ends while a reader keeps an old commit open

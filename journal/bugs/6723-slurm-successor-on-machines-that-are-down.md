@@ -1,0 +1,11 @@
+# 6723. A Slurm job still stops while its successor starts, if the successor's machines are listed as down
+
+Status: open
+
+**Who found it.** An outside test of the operator's tools.
+Harm: crash or hang (the only copies stay on released machines). Promise: P187. Regression since 1fa55793: no.
+
+**How it showed.** With the stand-in for Slurm. A job runs on n1 to n3. Its successor on n4 and n5 is killed, and is queued again on the same machines, as after preemption. The first job ends just after the new one has recorded them.
+It says "Stopping" and exits with 0, and the successor does not come up. Control: the successor has n6 and n7, and the job hands over.
+
+**Cause.** The fix 5403 is incomplete. `Deployment.await_successors` (python/stratus/launch/deployment.py) returns once the starting machines are members of any status. `has_others` then counts only those that are present.
