@@ -1,6 +1,6 @@
 # 5714. An observation's random numbers depend on the smallest node's memory
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the core.
 
@@ -12,6 +12,10 @@ Status: open
 
 **Cause.** The counter has the row's number in its *batch* (python/stratus/model/random_numbers.py, `of_observation`), and `ingest` cuts batches by whether a node has refused one (client/division.py, `Sizes.must_be_small`).
 
-**Not fixed.** Three ways were weighed, and none built. A counter without the row's number changes every stored model's results. Dividing all files at the small size changes the results of released scripts on large nodes. Refusing to divide for a model that draws needs a mark that stored models lack. Stating a `batch_rows` that the smallest node takes gives the same numbers everywhere.
+**Fix.** A node notes whether a new module's trigger asks for row numbers, and a simulation's description says so. For such a model, `ingest` and the service always cut files at the size that any node takes, which depends on the model alone. The mark belongs to the module, so it is right for `cluster.open` and for a fork with another model.
 
-**Test.** `test_a_file_draws_the_same_numbers_on_small_nodes`, among the known issues.
+**Other ways.** A counter without the row's number changes every stored model's results, and gives equal rows equal numbers. Dividing small for all models would ignore `batch_rows` for no gain. Refusing to divide would stop scripts on small nodes.
+
+**Test.** tests/cluster/test_drawing_files.py.
+
+**Cost.** With default `batch_rows`, a drawing model of over seven fields gets more batches on large nodes, and other numbers than 1fa55793 gave there. A module that an earlier release stored has no mark, so its simulation divides as it did. A fork with `model=` gets the mark.

@@ -34,30 +34,6 @@ def test_superobservations_that_an_earlier_release_sent_count_once(cluster, name
         assert len([*sim.batches()]) == 1
 
 
-@open_bug("wrong answer", "P107")
-def test_a_file_draws_the_same_numbers_on_small_nodes(cluster, name, tmp_path):
-    """`obs.random()` gives other numbers for a file that small nodes have had divided."""
-    names = [f"v{it}" for it in range(10)]
-    model = stratus.Model({"t": "f8"}, dict.fromkeys(names, "f8"), {"drawn": stratus.Sum()})
-    model.trigger(lambda obs, state, emit: emit(0, drawn=obs.random()))
-
-    @model.aggregate
-    def aggregate(cell, total):
-        cell.t = total.drawn
-
-    pd.DataFrame(0.0, range(240_000), ["x", *names]).to_parquet(tmp_path / "a.parquet")
-
-    def digest(nodes):
-        sim = nodes.simulation(name, model, {"t": [0, 0]})
-        sim.ingest(tmp_path)
-        return sim.run(1).stratus_digest
-
-    with stratus.LocalCluster(3, threads=1, memory="128MiB") as small:
-        digests = digest(small), digest(cluster)
-    with defect():
-        assert digests[0] == digests[1]
-
-
 @open_bug("wrong answer", "P91")
 def test_a_file_that_was_sent_through_a_link_counts_once(cluster, name, tmp_path):
     """A file that was ingested through a link counts again through its real folder."""

@@ -118,7 +118,7 @@ class Sizes(NamedTuple):
     asked: int
     #: What any node takes. It depends only on the model, so all clients agree on it.
     small: int
-    #: Whether a node has refused a larger batch.
+    #: Whether a node has refused a larger batch, or all clusters must divide files alike.
     must_be_small: bool = False
 
     @property

@@ -134,6 +134,8 @@ class Sender:
         self._labels = Labels.from_metadata(description["metadata"])
         #: The most rows in a batch that any node takes.
         self.small_rows = batches.rows_for_any_node(self._fields)
+        #: Whether files always get such batches, since random numbers depend on their division.
+        self.divides_small: bool = description["model"]["reads_row_numbers"]
 
     def prepare(self, observations: Any, id: str | None) -> Batch:
         """Encodes a table. The body may refer to the table's memory."""

@@ -66,15 +66,20 @@ class FileSender:
 
         Raises `ConflictError`, and adds nothing, if it has other rows under any of their ids.
         """
+        parts = self._smaller(parts) if self._sender.divides_small else parts
         try:
             return self._complete(parts)
         except errors.Error as refusal:
             if not batches.is_too_large(refusal):
                 raise
-            new = {start: it for start, it in parts.items() if not self._find(start)}
-            if len(smaller := _cut(new, self._sender.small_rows)) == len(new):
+            if len(smaller := self._smaller(parts)) == len(parts):
                 raise
-        return self._complete(dict(sorted((parts | smaller).items())))
+        return self._complete(smaller)
+
+    def _smaller(self, parts: Parts) -> Parts:
+        """The same rows, with the new parts cut so that any node takes them."""
+        new = {start: it for start, it in parts.items() if not self._find(start)}
+        return dict(sorted((parts | _cut(new, self._sender.small_rows)).items()))
 
     def _complete(self, parts: Parts) -> list[Ack]:
         new = {start: it for start, it in parts.items() if not self._find(start)}

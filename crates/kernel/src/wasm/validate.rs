@@ -58,6 +58,15 @@ pub(crate) fn check_module(module: &[u8]) -> Result<(), String> {
     }
 }
 
+/// Whether a module imports `row`.
+pub(crate) fn reads_row_numbers(module: &[u8]) -> bool {
+    let imports = Parser::new(0).parse_all(module).find_map(|payload| match payload {
+        Ok(Payload::ImportSection(imports)) => Some(imports.into_imports()),
+        _ => None,
+    });
+    imports.into_iter().flatten().take(MAX_IMPORTS).flatten().any(|import| import.name == "row")
+}
+
 fn check_size(list: &str, bytes: Range<usize>) -> Result<(), String> {
     match bytes.len() <= MAX_LIST_BYTES {
         true => Ok(()),

@@ -16,6 +16,9 @@ pub struct StoredModule {
     /// The size of its native code on the node that checked it, or 0 if that is unknown.
     #[serde(with = "crate::since_format_7")]
     pub native_bytes: u64,
+    /// Whether its results depend on how rows are divided into batches. False if that is unknown.
+    #[serde(with = "crate::since_format_10")]
+    pub reads_row_numbers: bool,
 }
 
 impl PartialEq for StoredModule {
@@ -29,9 +32,10 @@ impl Definition {
     /// Takes the module and its source lines out of the model, as the contents of a file. Gives
     /// `None` if the model has no module.
     pub fn take_module(&mut self) -> Option<Bytes> {
+        let reads_row_numbers = stratus_kernel::reads_row_numbers(&self.model);
         let module = Some(std::mem::take(&mut self.model.module)).filter(|it| !it.is_empty())?;
         let (hash, bytes) = (XxHash3_128::oneshot(&module), module.len() as u64);
-        self.stored_module = Some(StoredModule { hash, bytes, native_bytes: 0 });
+        self.stored_module = Some(StoredModule { hash, bytes, native_bytes: 0, reads_row_numbers });
         let contents = (module, std::mem::take(&mut self.model.source));
         Some(postcard::to_stdvec(&contents).expect("bytes and strings can be encoded").into())
     }
