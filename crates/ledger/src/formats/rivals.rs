@@ -67,6 +67,7 @@ impl Ledger {
                 fingerprint,
                 is_resent,
                 aliases: Vec::new(),
+                source: 0,
             });
         }
         let booking = Booking::default();

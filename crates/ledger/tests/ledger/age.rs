@@ -88,6 +88,7 @@ impl Forecast {
             fingerprint: u64::MAX,
             is_resent: false,
             aliases: Vec::new(),
+            source: 0,
         };
         let (sim, parcel, acked_by) = (self.sim, self.upload_id(), self.acked_by());
         Command::AddParcel(Box::new(Manifest {
