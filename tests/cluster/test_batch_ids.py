@@ -211,7 +211,7 @@ def test_a_half_sent_file_of_0_2_0_is_finished_with_any_batch_rows(
 def test_two_clients_that_finish_a_file_in_two_ways_count_no_row_twice(simulation, tmp_path):
     write_uneven(path := tmp_path / "a.parquet")
     total, parts = half_sent(simulation, path, [0]), Parts()
-    parts.update(simulation.batches)
+    parts.update(simulation._batches_as_json)
     late = list(simulation._sender().jobs_of_files([InputFile.of(path)], 700, 1, parts))
     simulation.ingest(path, batch_rows=1000)
     for job in late:

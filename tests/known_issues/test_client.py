@@ -3,7 +3,6 @@
 import contextlib
 
 import numpy as np
-import pandas as pd
 import pytest
 
 import stratus
@@ -12,6 +11,8 @@ from cluster import test_table_files as files
 from known_issues.marks import defect, open_bug
 from model.test_cross_check_scope import differs, emitting, leading
 from stratus import radar
+from stratus.client import listing
+from stratus.client.division import Parts
 
 
 @open_bug("wrong answer", "P175")
@@ -35,16 +36,19 @@ def test_superobservations_that_an_earlier_release_sent_count_once(cluster, name
 
 
 @open_bug("wrong answer", "P91")
-def test_a_file_that_was_sent_through_a_link_counts_once(cluster, name, tmp_path):
-    """A file that was ingested through a link counts again through its real folder."""
+def test_a_file_that_two_clients_send_at_once_counts_once(cluster, name, tmp_path):
+    """A file counts twice if two clients send it at once, one through a link in its folder."""
     for folder in "real", "in":
         (tmp_path / folder).mkdir()
     files.TABLE.to_parquet(tmp_path / "real/a.parquet")
     (tmp_path / "in/latest").symlink_to(tmp_path / "real")
     sim = cluster.simulation(name, files.model, files.initial, grid=files.grid)
+    (late,) = sim._sender().jobs_of_files(listing.tables(tmp_path / "real"), 100, 1, Parts())
     first = sim.ingest(tmp_path / "in")
+    with contextlib.suppress(stratus.ConflictError):
+        late()
     with defect():
-        assert sim.ingest(tmp_path / "real") == first
+        assert [*sim.batches()] == first
 
 
 @open_bug("other", "P128")

@@ -235,4 +235,4 @@ def _send_scan(simulation: "Simulation", file: "InputFile", dropped: Counter[str
         lead = f"{file.path} does not end in .parquet or .csv, so it was taken for a radar volume."
         raise InvalidError(f"{lead} {error}") from error
     dropped.update(gates.dropped)
-    return simulation._sender().send_file(file, gates.table)
+    return simulation._sender().send_file(file, gates.table, simulation._parts)

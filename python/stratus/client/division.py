@@ -17,6 +17,7 @@ from typing import Any, NamedTuple
 import pyarrow as pa
 
 from stratus.client.batches import ANY_NODE_BYTES, MAX_BYTES
+from stratus.client.file_marks import FileMark
 from stratus.client.history import Ack
 from stratus.client.table_files import InputFile, Rows, reading
 from stratus.errors import ConflictError, InvalidError
@@ -30,8 +31,15 @@ class Known:
 
     ack: Ack
     fingerprint: str
-    #: The rows of the divided file that it begins, or 0 if that is not known.
-    file_rows: int = 0
+    mark: FileMark
+
+    def is_from(self, file: InputFile) -> bool:
+        """Whether it was read from this very file, which may have changed since."""
+        return self.mark.real_path == FileMark.of(file.path).real_path
+
+    def begins_file_of(self, rows: int) -> bool:
+        """Whether the file that it begins had so many rows."""
+        return self.mark.has_rows(rows) if self.mark.rows else self.ack.sent_rows == rows
 
 
 #: Looks a batch up by its id.
@@ -39,17 +47,21 @@ Find = Callable[[str], Known | None]
 
 
 class Parts:
-    """A simulation's batches whose ids are paths or `name#first_row`. Threads may share it."""
+    """A simulation's batches that are files or their parts. Threads may share it."""
 
     def __init__(self) -> None:
         self._rows: dict[str, dict[int, int]] = {}
         self._paths: set[str] = set()
+        self._ids_by_real_path: dict[int, dict[str, None]] = {}
         #: All the batches with lower sequences have been read.
         self.next_sequence = 0
 
-    def update(self, batches_from: Callable[[int], Iterable[Ack]]) -> None:
+    def update(self, batches_from: Callable[[int], Iterable[dict[str, Any]]]) -> None:
         """Reads the batches that were added since the last call."""
-        for ack in batches_from(self.next_sequence):
+        for answer in batches_from(self.next_sequence):
+            ack = Ack.from_json(answer)
+            if real_path := FileMark.from_json(answer).real_path:
+                self._ids_by_real_path.setdefault(real_path, {})[ack.id] = None
             if ack.sent_rows and (match := _PART_ID.fullmatch(ack.id)):
                 self._rows.setdefault(match[1], {})[int(match[2])] = ack.sent_rows
             if "/" in ack.id:
@@ -59,6 +71,15 @@ class Parts:
     def possible_aliases(self, file: InputFile) -> list[str]:
         """Those of a file's other names that a batch may have."""
         return [name for name in file.aliases if "/" not in name or name in self._paths]
+
+    def linked_ids(self, file: InputFile) -> list[str]:
+        """The ids that a file got through links, of which its own path shows nothing."""
+        ids = self._ids_by_real_path.get(FileMark.of(file.path).real_path, {}).copy()
+        return [it for it in ids if it not in (file.name, *file.aliases) and file.may_be_linked(it)]
+
+    def possible_ids(self, file: InputFile) -> list[str]:
+        """All the ids that a file's first batch may have."""
+        return [file.name, *self.possible_aliases(file), *self.linked_ids(file)]
 
     def of(self, name: str) -> dict[int, int]:
         """The sizes of a file's parts, by their first rows."""
@@ -142,7 +163,7 @@ def division(source: Rows, name: str, sizes: Sizes, find: Find, parts: Parts) ->
     if (
         known
         and (rows := known.ack.sent_rows)
-        and (stored or known.file_rows == total or rows in (total, sizes.asked, sizes.small))
+        and (stored or known.mark.has_rows(total) or rows in (total, sizes.asked, sizes.small))
     ):
         span_rows = rows
     max_bytes = ANY_NODE_BYTES if sizes.must_be_small else MAX_BYTES

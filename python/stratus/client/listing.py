@@ -41,7 +41,8 @@ class Listing:
         found = [file for source in given for file in self._files(source)]
         # A file that is reached through two of the given folders has one name, and so counts once.
         first: dict[Path, InputFile] = {}
-        found = [first.setdefault(_in_real_folder(file.path), file) for file in found]
+        listed = {_in_real_folder(file.path) for file in found}
+        found = [first.setdefault(_real_among(file.path, listed), file) for file in found]
         _check_names(found)
         claims: dict[str, InputFile] = {}
         self.files = [it if it.aliases else _with_aliases(it, claims) for it in found]
@@ -119,6 +120,12 @@ def _is_folder(path: Path) -> bool:
 
 def _in_real_folder(path: Path) -> Path:
     return Path(os.path.realpath(path.parent)) / path.name
+
+
+def _real_among(path: Path, listed: set[Path]) -> Path:
+    """A link to a file stands for that file, if that is listed too."""
+    real = Path(os.path.realpath(path))
+    return real if real in listed else _in_real_folder(path)
 
 
 def _check_names(files: Iterable[InputFile]) -> None:

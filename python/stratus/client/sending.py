@@ -21,6 +21,7 @@ from stratus.client.column_types import usable_types
 from stratus.client.columns import with_ranges_applied
 from stratus.client.connections import body_bytes
 from stratus.client.division import Division, Known, Parts, Sizes, division
+from stratus.client.file_marks import FileMark
 from stratus.client.history import Ack
 from stratus.client.iterations import first_iteration, positive
 from stratus.client.members import Labels
@@ -89,8 +90,8 @@ class Batch:
     former_ids: tuple[FormerId, ...] = ()
     #: The ids under which another client may send it, and which no batch had.
     aliases: tuple[str, ...] = ()
-    #: As in `Known`.
-    file_rows: int = 0
+    #: What its acknowledgment is to keep, such as a `FileMark`.
+    source: int = 0
 
     def copied(self) -> "Batch":
         """The same batch, in memory that its caller cannot change."""
@@ -108,7 +109,7 @@ class Handle:
     #: Is given a batch's id before its upload.
     sending: Callable[[str], None]
     sent: Callable[[Ack, batches.Pieces], None]
-    batches_from: Callable[[int], Iterable[Ack]]
+    batches_from: Callable[[int], Iterable[dict[str, Any]]]
 
 
 class Sender:
@@ -209,17 +210,17 @@ class Sender:
         """Sends a table that the simulation may have already."""
         return _naming(id, partial(self._send_table, id, table, self.find(id)))
 
-    def send_file(self, file: InputFile, table: Any) -> Ack:
+    def send_file(self, file: InputFile, table: Any, parts: Parts) -> Ack:
         """Sends the table of a file, which may have been sent through another folder."""
         while True:
-            stored = self._stored_names(file, file.aliases)
+            parts.update(self._handle.batches_from)
+            stored = self._stored_names(file, parts)
             sent = (name for name in stored if self._has_rows(self.find(name), table))
             id = next(filter(file.claim, sent), None) or file.unclaimed_name()
-            free = self._free_names(file, stored)
+            free, source = self._free_names(file, stored), FileMark.of(file.path).source
+            send = partial(self._send_table, id, table, self.find(id), aliases=free, source=source)
             with contextlib.suppress(OvertakenError):
-                return _naming(
-                    id, partial(self._send_table, id, table, self.find(id), aliases=free)
-                )
+                return _naming(id, send)
 
     def find(self, id: str) -> Known | None:
         """The batch with this id, if the simulation has it."""
@@ -228,9 +229,7 @@ class Sender:
             answer = self._transport.json("GET", path, kind="acknowledgment")
         except errors.NotFoundError:
             return None
-        return Known(
-            Ack.from_json(answer), answer["fingerprint"], int(answer.get("source", "0"), 16)
-        )
+        return Known(Ack.from_json(answer), answer["fingerprint"], FileMark.from_json(answer))
 
     def jobs_of_pairs(self, pairs: Iterable[Any], *, copy: bool) -> Iterator[Job]:
         """With `copy`, each table is read before the next is asked for, which may change it."""
@@ -266,7 +265,9 @@ class Sender:
             # Files claim in the order of their listing, so that all clients agree.
             file = next((it for it in sent if self._claim(listed, it.name, sizes, parts)), None)
             if file and not (
-                self._is_old or file.name == listed.name or listed.may_be_sent_as(file.name)
+                self._is_old
+                or file.name in (listed.name, *parts.linked_ids(listed))
+                or listed.may_be_sent_as(file.name)
             ):
                 raise errors.ConflictError(
                     f"{file.name} has the rows of {listed.path}, and may be its old id. If so, "
@@ -298,7 +299,7 @@ class Sender:
                     f"{file.path} may be that table. If it is a new one, move {original.path} away."
                 )
         rows, sent = self._rows(file), []
-        stored = self._stored_names(file, parts.possible_aliases(file))
+        stored = self._stored_names(file, parts)
         for name in stored:
             # Another file may have that name.
             with contextlib.suppress(errors.ConflictError):
@@ -307,14 +308,25 @@ class Sender:
                     sent.append(found)
         under = cache(lambda name: division(rows, name, sizes, self.find, parts))
         if not sent:
+            self._check_not_cut_short(rows, [it for it in stored if it != file.name])
             # Its requests are made on this thread. A conflict comes again if the name is used.
             with contextlib.suppress(errors.ConflictError):
                 under(file.name)
         return file, under, sent, self._free_names(file, stored)
 
+    def _check_not_cut_short(self, rows: Rows, names: list[str]) -> None:
+        """Raises if this very file's first rows are stored, but its other batches no longer fit."""
+        for known in filter(None, map(self.find, names)):
+            whole = Division(rows, known.ack.id, known.ack.id, known, starts=[0])
+            is_its = known.is_from(rows.file) and 0 < known.ack.sent_rows <= rows.count
+            if is_its and self._has_rows(known, whole.rows_of_known()):
+                raise errors.ConflictError(
+                    f"{rows.file.path} has fewer rows than were sent, as {known.ack.id}."
+                )
+
     def _was_sent(self, file: InputFile, sizes: Sizes, parts: Parts) -> bool:
         """Whether the simulation has a file's first rows, under any of its names."""
-        if not any(map(self.find, [file.name, *parts.possible_aliases(file)])):
+        if not any(map(self.find, parts.possible_ids(file))):
             return False
         _, under, sent, _ = self._divisions(file, sizes, parts)
         with contextlib.suppress(errors.ConflictError):
@@ -323,10 +335,12 @@ class Sender:
         return False
 
     def _may_have_been_sent(self, file: InputFile, parts: Parts) -> bool:
-        """Whether a batch has a file's name, or another of its names and as many rows."""
-        others = filter(None, map(self.find, parts.possible_aliases(file)))
-        sizes = {it.file_rows or it.ack.sent_rows for it in others}
-        return bool(self.find(file.name) or (sizes and self._rows(file).count in sizes))
+        """Whether a batch has a file's name, or another of its names and its path or size."""
+        count = cache(lambda: self._rows(file).count)
+        return any(
+            it.ack.id == file.name or it.is_from(file) or it.begins_file_of(count())
+            for it in filter(None, map(self.find, parts.possible_ids(file)))
+        )
 
     def _claim(self, file: InputFile, name: str, sizes: Sizes, parts: Parts) -> bool:
         """Takes a stored batch that has a file's rows, unless another file with them has."""
@@ -338,12 +352,15 @@ class Sender:
             file.claims[name] = file
         return True
 
-    def _stored_names(self, file: InputFile, aliases: Iterable[str]) -> list[str]:
-        """The names to compare a file with, the longest first, if a batch has one of `aliases`."""
+    def _stored_names(self, file: InputFile, parts: Parts) -> list[str]:
+        """The names to compare, if a file has a stored alias: the longest first, links last."""
+        aliases: Iterable[str] = parts.possible_aliases(file)
         if not self._may_have_shorter_ids:
             aliases = filter(file.may_be_sent_as, aliases)
         stored = list(filter(self.find, aliases))
-        return sorted([*stored, file.name], key=len, reverse=True) if stored else []
+        linked = list(filter(self.find, parts.linked_ids(file)))
+        names = [*sorted([*stored, file.name], key=len, reverse=True), *linked]
+        return names if stored or linked else []
 
     def _free_names(self, file: InputFile, stored: list[str]) -> tuple[str, ...]:
         """The file's other names that no batch has: the nearest, as many as a request holds."""
@@ -362,7 +379,8 @@ class Sender:
     def _jobs_of_file(self, file: Division, aliases: tuple[str, ...]) -> Iterator[Job]:
         before: Future[Ack] = Future()
         may_be_known = file.known is not None or bool(file.gaps)
-        first = {"aliases": aliases, "file_rows": file.rows.count if file.starts[1:] else 0}
+        mark = FileMark.of(file.rows.file.path, file.rows.count if file.starts[1:] else 0)
+        first = {"aliases": aliases, "source": mark.source}
         for start, table in file.batches():
             id = f"{file.name}#{start}" if start else file.first_id
             if start == 0:
@@ -400,7 +418,7 @@ class Sender:
         path = f"{self._path}/batches/{segment(batch.id)}?{self._booking.query()}"
         if aliases := [it for it in batch.aliases if it != batch.id]:
             path += "&" + urlencode({"aliases": "\n".join(aliases)})
-        path += f"&source={batch.file_rows:016x}" if batch.file_rows else ""
+        path += f"&source={batch.source:016x}" if batch.source else ""
         is_large = body_bytes(batch.body) >= MIN_LARGE_BODY_BYTES
         nearby = self._transport.nearby() if is_large else ()
         request = Request("POST", path, batch.body, kind="batch", preferred=nearby)

@@ -78,6 +78,17 @@ class InputFile:
         is_id = len(os.fsencode(alias)) <= _MAX_ID_BYTES and not _NOT_IN_IDS.search(alias)
         return is_id and any(f"/{alias}".endswith(f"/{it}") for it in self._shortest_names)
 
+    def may_be_linked(self, id: str) -> bool:
+        """Whether an id that was given through a link to the same file means the same table.
+
+        Links of two names, or in two partitions such as `day=3` and `day=4`, are two tables that
+        share their storage, as under git-annex.
+        """
+        other, real = replace(self, name=id), InputFile.of(os.path.realpath(self.path))
+        own = self.partitions().items() - real.partitions().items()
+        links = {self.path.name, id.rpartition("/")[2]} - {real.path.name}
+        return len(links) < 2 and all(other.partitions().get(key, it) == it for key, it in own)
+
     @cached_property
     def _shortest_names(self) -> list[str]:
         return _with_partitions(absolute(self.path).parent, (self.path.name,))
