@@ -52,6 +52,27 @@ def test_two_tables_that_share_their_storage_both_count(simulation, tmp_path, re
     assert outcome(simulation) == (8, RESULT)
 
 
+@pytest.mark.parametrize(
+    ("link", "given", "lake"),
+    [
+        ("year=6/latest", "year=6/latest", "year=6"),
+        ("year=6/latest", "year=6", "mnt"),
+        ("in/latest", "in", "mnt"),
+    ],
+)
+def test_a_link_that_moves_from_one_partition_to_the_next_gives_each(
+    simulation, tmp_path, link, given, lake
+):
+    TABLE.to_parquet(tmp_path / lake, partition_cols=["day"], basename_template="{i}.parquet")
+    acks = []
+    for day in 1, 2:
+        latest = linked(tmp_path / link, tmp_path / lake / f"day={day}")
+        acks += simulation.ingest(tmp_path / given)
+        latest.unlink()
+    assert simulation.ingest(tmp_path / lake) == acks
+    assert outcome(simulation) == (4, RESULT)
+
+
 def test_a_new_file_at_the_path_of_a_linked_one_counts(simulation, tmp_path, real):
     simulation.ingest(linked(tmp_path / "in/latest", real.parent).parent)
     TABLE.assign(t=0.25).to_parquet(real)

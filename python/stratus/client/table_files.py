@@ -59,6 +59,7 @@ class InputFile:
         )
         name, real = _with_partitions(absolute(path).parents[len(own) - 1], own)
         name = real if real.endswith(f"/{name}") else name
+        name = _with_linked_partitions(absolute(path), name)
         return cls(path, name, replace(options, path=path) if is_csv else None)
 
     def __fspath__(self) -> str:
@@ -116,6 +117,17 @@ def _with_partitions(folder: Path, own: tuple[str, ...]) -> list[str]:
     """A path within a folder, from the outermost partition: as given, and behind any links."""
     ways = folder.parts, Path(os.path.realpath(folder)).parts
     return [_from_partition(way, own) for way in ways]
+
+
+def _with_linked_partitions(path: Path, name: str) -> str:
+    """Adds the partitions that a link below the innermost one leads into, as `latest` may."""
+    inner = next((it for it in path.parents if "=" in it.name), path.anchor)
+    *folders, own = name.split("/")
+    known = [*folders, *Path(os.path.realpath(inner)).parts]
+    keys = {it.partition("=")[0] for it in known if "=" in it}
+    real = _with_partitions(path.parent, (own,))[1].split("/")[:-1]
+    linked = [it for it in real if "=" in it and it.partition("=")[0] not in keys]
+    return "/".join([*folders, *linked, own])
 
 
 def _from_partition(way: tuple[str, ...], own: tuple[str, ...]) -> str:
