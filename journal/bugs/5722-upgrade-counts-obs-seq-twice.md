@@ -1,6 +1,6 @@
 # 5722. After the upgrade from 1fa55793, a script that runs again counts every DART sequence and every table of superobservations twice
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the clients.
 
@@ -15,4 +15,6 @@ Status: open
 
 **Fix, for sequences.** The former ids include those without the two columns. Test: `test_a_dart_sequence_is_found_under_its_id_of_format_9`.
 
-**Still open, for radar.** Where a fix changed a volume's rows, nothing that is stored ties the new table to the old. Only the old, wrong reader would give the old id. Refusing every radar table with no id would stop each job that goes on after the upgrade. The changelog has the upgrade step. Test: `test_superobservations_that_an_earlier_release_sent_count_once`, among the known issues.
+**Fix, for radar.** Nothing that is stored ties a volume's new rows to its old ones. Only the old, wrong readers would give the old id, and only for a table that the script has not filtered or joined. So the call is a conflict, as P175 allows, if it may be a repeat: the simulation or fork has a default id of 1fa55793 with the same booking, which this handle has not sent again. This release marks its own default ids in their `source`. Test: tests/cluster/test_old_tables.py.
+
+**Cost.** A job that sent radar tables with no id must give ids to go on with the same simulation, which is an upgrade step. New simulations are not affected. The client knows such a table by its columns, so one that a script has rebuilt, or plain gates in pandas, are still only covered by that step.

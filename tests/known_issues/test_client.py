@@ -6,33 +6,11 @@ import numpy as np
 import pytest
 
 import stratus
-from client.test_superobs import GRID, SITE, volume
 from cluster import test_table_files as files
 from known_issues.marks import defect, open_bug
 from model.test_cross_check_scope import differs, emitting, leading
-from stratus import radar
 from stratus.client import listing
 from stratus.client.division import Parts
-
-
-@open_bug("wrong answer", "P175")
-def test_superobservations_that_an_earlier_release_sent_count_once(cluster, name, monkeypatch):
-    """After an upgrade, a radar table with no id counts again if it is now read otherwise."""
-    monkeypatch.setattr("stratus.client.sending.is_from_earlier_release", lambda _: True)
-    model = stratus.Model(
-        {"t": "f4"}, {"value": "f4"}, kinds={"reflectivity": 0, "radial_velocity": 0}
-    )
-    model.trigger(lambda obs, state, emit: None)
-    model.aggregate(lambda cell, total: None)
-    sim = cluster.simulation(name, model, {"t": 0}, grid=GRID)
-    scan = volume(40.0, 1.0)
-    scan["sweep_0"]["elevation"].values[:] = 60
-    table = radar.read(scan, GRID, site=SITE, superob=2000).table
-    sim.observe(table, "rows-eab0765a6ec0f7fb4adc310900a03a3f")
-    with contextlib.suppress(stratus.ConflictError):
-        sim.observe(table)
-    with defect():
-        assert len([*sim.batches()]) == 1
 
 
 @open_bug("wrong answer", "P91")

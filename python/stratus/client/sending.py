@@ -25,6 +25,7 @@ from stratus.client.file_marks import FileMark
 from stratus.client.history import Ack
 from stratus.client.iterations import first_iteration, positive
 from stratus.client.members import Labels
+from stratus.client.old_tables import PRESENT_SOURCE, OldTables, is_from_radar
 from stratus.client.stored_model import is_from_earlier_release
 from stratus.client.table_files import InputFile, Rows
 from stratus.client.transport import MIN_LARGE_BODY_BYTES, Request, Transport, segment
@@ -92,6 +93,8 @@ class Batch:
     aliases: tuple[str, ...] = ()
     #: What its acknowledgment is to keep, such as a `FileMark`.
     source: int = 0
+    #: Whether an earlier release may have sent it under a default id that cannot be made again.
+    may_be_read_otherwise: bool = False
 
     def copied(self) -> "Batch":
         """The same batch, in memory that its caller cannot change."""
@@ -110,6 +113,7 @@ class Handle:
     sending: Callable[[str], None]
     sent: Callable[[Ack, batches.Pieces], None]
     batches_from: Callable[[int], Iterable[dict[str, Any]]]
+    old_tables: OldTables
 
 
 class Sender:
@@ -181,7 +185,13 @@ class Sender:
             former.append(FormerId(old_id, is_ambiguous=not is_covered))
         if spelt := spelt_values(columns):
             former.insert(0, FormerId(default_id(columns) + suffix, is_ambiguous=False))
-        return Batch(default_id(columns | spelt) + suffix, body, tuple(former))
+        is_doubtful = (
+            bool(self._may_have_shorter_ids) and not file and is_from_radar(whole, columns)
+        )
+        id = default_id(columns | spelt) + suffix
+        return Batch(
+            id, body, tuple(former), source=PRESENT_SOURCE, may_be_read_otherwise=is_doubtful
+        )
 
     def _as_in_format_9(self, file: InputFile | None, table: Any) -> Any:
         """The table from which the ids of storage format 9 were made. Raises if it gave none."""
@@ -203,6 +213,8 @@ class Sender:
             ack = known.ack
         else:
             ack = self._sent_by_old_release(batch) or self._upload(batch)
+        if self._may_have_shorter_ids and batch.source == PRESENT_SOURCE:
+            self._handle.old_tables.sent.add(ack.id)
         self._handle.sent(ack, batch.body)
         return ack
 
@@ -446,6 +458,9 @@ class Sender:
         """The acknowledgment that an earlier release got for this table, under its default id."""
         stored = ((it, known) for it in batch.former_ids if (known := self.find(it.id)))
         former, old = next(stored, (None, None))
+        if not old and batch.may_be_read_otherwise and not self.find(batch.id):
+            suffix = self._booking.id_suffix()
+            self._handle.old_tables.check_new(batch.id, suffix, self._handle.batches_from)
         if not former or not old or self.find(batch.id):
             return None
         if former.is_ambiguous:
