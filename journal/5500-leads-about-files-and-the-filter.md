@@ -22,4 +22,4 @@ with and without quoted line breaks, and four compressions. All gave one digest 
 Three more were bugs: IODA with latitudes in radians or a bare `time` in hours ([6301](bugs/6301-ioda-radians-and-bare-times.md)), a tree of UF with no Nyquist velocity
 ([6302](bugs/6302-a-tree-had-no-nyquist-velocity.md)), and a field with the attribute `dtype="bool"` ([6303](bugs/6303-an-attribute-made-an-export-boolean.md)).
 
-Seen once, and not pursued: a divided file that has lost its last batches and is sent through its parent folder.
+So was a divided file that has lost its last batches and is sent through its parent folder ([6400](bugs/6400-a-cut-file-counted-again-through-its-parent.md)).

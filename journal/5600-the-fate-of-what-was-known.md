@@ -2,7 +2,7 @@
 
 Status: current
 
-At 1fa55793 the project knew of 83 bugs, limits and weak checks, which other entries call K1 to K83. Of these, 20 are fixed, 31 are partly fixed, 11 are impossible to fix, 8 break no promise, and 13 are open.
+At 1fa55793 the project knew of 83 bugs, limits and weak checks, which other entries call K1 to K83. Of these, 20 are fixed, 31 are partly fixed, 12 are impossible to fix, 8 break no promise, and 12 are open.
 
 The fates come from reading the entries beside the present documents. The tests that they name were looked up, and doubtful rows were followed into the code. Nothing was run.
 *Impossible* means that the promises ask for opposite things in cases that the nodes cannot tell apart. *Listed* means that the [known issues](../docs/known-issues.md) have it.
@@ -28,16 +28,16 @@ The fates come from reading the entries beside the present documents. The tests 
 
 | | what it was | fate | what changed, and what remains | entries |
 |---|---|---|---|---|
-| K12 | A miscompiled model of 0.2.0 ran on | partly fixed | `run` warns. The model still runs, since a module does not show what its source meant | [3015](bugs/3015-a-miscompiled-model-ran-on-in-silence.md) |
+| K12 | A miscompiled model of 0.2.0 ran on | impossible | `run` warns. The model still runs, since a module does not show what its source meant | [3015](bugs/3015-a-miscompiled-model-ran-on-in-silence.md), [6401](6401-what-remains-of-k12-k19-and-k21.md) |
 | K13 | An analysis with part of a file | fixed | One entry acknowledges all the parts | [3406](bugs/3406-part-of-a-file-counted.md), [3410](3410-the-service-keeps-a-record.md) |
 | K14 | A wrong halo in the next commit | fixed | Receipts carry the digests that a step read | [4300](bugs/4300-a-wrong-halo-entered-the-next-commit.md) |
 | K15 | A faulty processor with no twin | breaks no promise | Processors are trusted, as the README says | [4301](4301-limits-of-redundancy-and-of-timeouts.md), [5203](5203-a-faulty-processor-and-a-hot-block.md) |
 | K16 | Stop rules in a script that runs again | fixed | A handle follows its script through the history. That took several attempts | [3012](bugs/3012-stop-rules-gave-other-commits-and-ended-other-runs.md), [4500](bugs/4500-a-stop-rule-gave-the-newest-commit-to-a-script-that-ran-again.md), [5726](bugs/5726-rule-returns-an-old-commit.md), [5746](bugs/5746-rerun-rules-give-other-commits.md) |
 | K17 | Exports that xarray had opened | partly fixed | Lazy arrays are checked. In a loaded array, a wrong chunk cannot be told from an edit, so no further fix is possible | [3014](bugs/3014-an-export-that-xarray-had-opened-was-not-checked.md), [4502](bugs/4502-lazy-arrays-of-an-export-were-not-checked.md), [6300](6300-what-no-reader-can-tell.md) |
 | K18 | Cut or miscoded radar files | partly fixed | Cut sweeps and visible lost codes are refused, also in a quantity that was added to a tree. Cuts between sweeps, flipped values and filled gaps have the bytes of sound input. The first is listed | [3508](bugs/3508-lost-codes-and-cut-volumes.md), [3521](3521-defaults-that-stay.md), [6305](bugs/6305-an-added-quantity-kept-its-code.md), [6300](6300-what-no-reader-can-tell.md) |
-| K19 | Pitfalls of `assign` | partly fixed | A repeat with no id counts once. No record for `at=t` or for unlabelled members, which the reference states | [3013](bugs/3013-a-script-that-ran-again-changed-the-result-or-stopped.md) |
+| K19 | Pitfalls of `assign` | partly fixed | A repeat with no id counts once. Nothing tells what else `at=t` or unlabelled members might mean | [3013](bugs/3013-a-script-that-ran-again-changed-the-result-or-stopped.md), [6401](6401-what-remains-of-k12-k19-and-k21.md) |
 | K20 | A large `initial` was only sampled | fixed | Every cell is compared | [3013](bugs/3013-a-script-that-ran-again-changed-the-result-or-stopped.md) |
-| K21 | The cross-check is a sample | open: no record | Its time, its 125 cells and `cluster.open` are as before. Other gaps were closed. Two tighter tolerances refused sound models, and were undone | [3007](bugs/3007-a-pass-of-the-cross-check-said-more-than-was-compared.md), [4510](bugs/4510-the-cross-check-passed-any-small-statistic-or-diagnostic.md) |
+| K21 | The cross-check is a sample | partly fixed | Its time, its 125 cells and `cluster.open` are as before, since only a sample can be compared. Other gaps were closed. Two tighter tolerances refused sound models, and were undone | [3007](bugs/3007-a-pass-of-the-cross-check-said-more-than-was-compared.md), [4510](bugs/4510-the-cross-check-passed-any-small-statistic-or-diagnostic.md), [6401](6401-what-remains-of-k12-k19-and-k21.md) |
 | K22 | Silent defaults | partly fixed | Comments, totals, -999, old files and outages are handled. Quanta, dates with no zone, skipped notes, folded velocities and units stay. They break no promise, and no reader can tell them from sound input | [3511](bugs/3511-silent-defaults-of-tables.md), [5725](bugs/5725-csv-rows-and-codes-pass-silently.md), [3402](bugs/3402-cycles-had-the-wrong-files-or-dates.md), [3521](3521-defaults-that-stay.md), [6300](6300-what-no-reader-can-tell.md) |
 
 ## Waits

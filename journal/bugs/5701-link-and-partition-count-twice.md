@@ -12,6 +12,6 @@ Status: current
   different partitions by the folder that is given. sending.py:296 then drops each alias with fewer `=`. In 2 and 3, a `=` on the link's side is no partition of the file at all.
   In case 1 `ingest("obs/day=3")` also lacks the column `year`, and `observe(path)` gives the file two default ids (one on 1fa55793).
 
-**Fix.** A file takes the partitions behind a link too (see 5747, which leaves case 3 open), and is compared under the names of both ways.
+**Fix.** A file takes the partitions behind a link too (see 5747 for case 3), and is compared under the names of both ways.
 
 **Test.** `test_a_file_has_the_same_partitions_through_a_link`.

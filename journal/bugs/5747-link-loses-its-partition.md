@@ -1,6 +1,6 @@
 # 5747. A file reached through a link loses its partition: it is dropped, refused, or gets another value (regression)
 
-Status: current
+Status: open
 
 **Who found it.** An outside check of a fix.
 
@@ -18,4 +18,10 @@ Status: current
 
 **Test.** `test_a_partition_that_leads_to_a_link_gives_its_column`.
 
-**Cost.** Case 3 of 5701 is open again, with case 4 here: the second call cannot know of the link. `test_a_file_that_was_sent_through_a_link_counts_once` is among the known issues.
+**Fix of case 4, and of case 3 of 5701.** The second call cannot know of the link, so the first records it. A file's first batch keeps 40 bits of a hash of the file's real path in its `source`, and a file is also compared with the batches that have its hash. The rows must still be equal. Two links with names of their own, or in `day=3` and `day=4`, stay two tables: git-annex and DVC link all equal files to one. A node grouped batches into parcels by their `source` too, so that has moved into each batch.
+
+**Test.** tests/cluster/test_linked_files.py.
+
+**Cost.** A batch of an earlier release has no such hash, which is an upgrade step.
+
+**Still open.** If the two calls overlap, the file can count twice. The call through the real folder has looked before the other's batch came, and cannot name that id among its aliases (4730). A node finds batches only by id, and a second index is a change of the stored tables. Giving the linked file an id from its real path would make the files of two links clash. `test_a_file_that_two_clients_send_at_once_counts_once` is among the known issues.

@@ -1,8 +1,15 @@
 # 6709. A link to a sibling partition loses that partition, and the next day's file is dropped
 
-Status: open
+Status: current
 
-**Who found it.** An outside test of the client.
-Harm: lost data. Promise: P134, P17; formats.md "A folder such as `day=3` ... is always a part of the id". Regression since 1fa55793: no.
-**How it showed.** `lake/year=2026/latest` points to `day=3`, and the next day to `day=4`. A daily job ingests `latest`. Both files get the id `year=2026/latest/part-0.parquet`, so day 4 gets day 3's acknowledgment if its readings are equal, and never counts. It is near the known issue about links, but needs no second way to the file.
-**Cause.** python/stratus/client/table_files.py `InputFile.of` takes the real way only if it ends with the given name. Since 5747 the given name begins at the outer partition and holds the link's own name, so it never does.
+**Who found it.** An outside test of the clients.
+
+**How it showed.** `year=2026/latest` led to `day=3`, and then to `day=4`. Both days' files got the id `year=2026/latest/part-0.parquet`, so the second was a conflict, or was dropped if its readings were equal. Promises: P134, P17.
+
+**Cause.** A file took the partitions of its real path only if that ended with its given name (5747), and never those behind a link inside the given folder.
+
+**Fix.** A name gains the partitions that a link below its innermost partition leads into, unless it has their keys: `year=2026/latest/day=3/part-0.parquet`. Taking the real path instead would give one id to the files of two links, to `a/day=3` and `b/day=3`.
+
+**Test.** `test_a_link_that_moves_from_one_partition_to_the_next_gives_each`.
+
+**Cost.** Such files get longer ids. Their old ids are still among their aliases. If the link is replaced by a plain copy, the copy lacks the partition and is another file.

@@ -1034,3 +1034,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [6722](6722-results-that-the-release-deleted-change-analyses.md) After an upgrade, a return to a backup replaces published analyses, where the service should exit and change nothing
 - [6723](6723-slurm-successor-on-machines-that-are-down.md) A Slurm job still stops while its successor starts, if the successor's machines are listed as down
 - [6724](6724-drain-waits-for-a-reader.md) After disks were replaced, a drain never ends while a reader keeps an old commit open
+- [6400](6400-a-cut-file-counted-again-through-its-parent.md) A file that had lost its last batches counted again through its parent folder
