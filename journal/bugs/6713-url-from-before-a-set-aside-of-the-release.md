@@ -9,3 +9,7 @@ Harm: other. Promise: P7, P11 (what is left of K48). Regression since 1fa55793: 
 `sim.read(19)` and a new `sim.url(19)` work. Control: the present release sets the batch aside, and the URL works.
 
 **Cause.** The commit belongs to a predecessor. Of the HTTP routes, only `recall` and `fork` ask `Ledger::predecessor_with` (http/src/routes/recall.rs, definitions.rs); the Zarr route does not.
+
+**Why it stays.** No fix was tried. That URL had already ended in the release, and only the Python client asks for the predecessor.
+
+**Test.** Among the known issues.

@@ -219,6 +219,15 @@ def test_a_jobs_rule_begins_at_the_newest_commit_after_old_input(cluster, name, 
     assert job.run(30 if is_opened else job.committed + 10, stop=rule).stratus_iteration == 20
 
 
+def test_a_job_that_sends_the_first_batch_again_goes_on_from_the_newest_cycle(cluster, name):
+    halving(cluster, name)
+    for hour in range(3):
+        (job := cluster.open(name)).observe({"x": [3]}, id="climate")
+        assert job.run(job.committed + 100, stop=SETTLED).iteration == 8 + 8 * hour
+        job.observe({"x": [hour]})
+        job.run(job.committed + 100, stop=SETTLED)
+
+
 def test_a_script_that_prints_its_progress_gets_its_rules_commits_again(cluster, name):
     def script():
         (sim := halving(cluster, name)).observe({"x": [0]})

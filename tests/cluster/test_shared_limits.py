@@ -7,6 +7,7 @@ import pytest
 
 import stratus
 from cluster.cases import Case, counting, eventually, nudging
+from stratus.service.dividing import CycleBooking
 
 MODEL, ROW = counting(reach=0, lifetime=1), {"z": [0], "y": [1], "x": [1], "t": [1.0]}
 
@@ -74,3 +75,9 @@ def test_a_users_metadata_leaves_room_for_the_forecasts_fork_after_a_small_node_
         create(cluster, "within-the-reserve", attributes=notes)
         with pytest.raises(stratus.CapacityError, match="of each node's memory"):
             [create(cluster, f"beyond-{number}", attributes=notes) for number in range(2)]
+
+
+def test_no_room_is_needed_to_reach_an_iteration_before_a_forks_first(cluster, name):
+    (parent := create(cluster, name, keep_every=3)).run(13)
+    sender = parent.fork(f"{name}-fork")._sender(CycleBooking(room_until=10))
+    assert sender.send(sender.prepare(ROW, "late")).first_iteration == 14

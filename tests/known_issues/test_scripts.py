@@ -1,7 +1,7 @@
 """Open bugs of scripts that run again."""
 
 import stratus
-from cluster.test_scripts_again import halving
+from cluster.test_scripts_again import SETTLED, halving
 from known_issues.marks import defect, open_bug
 
 
@@ -24,3 +24,18 @@ def test_a_script_goes_on_after_it_was_ended_between_a_tag_and_its_removal(clust
         outcome = refusal
     with defect():
         assert outcome == 20
+
+
+@open_bug("wrong answer", "P68")
+def test_cycles_give_their_commits_again_although_another_handle_sends(cluster, name):
+    """If another handle sends its batches, a repeated script's rules give the newest commit."""
+
+    def script():
+        sim = halving(cluster, name)
+        for cycle in range(2):
+            cluster.open(name).observe({"x": [cycle]})
+            yield int(sim.run(100, stop=SETTLED).iteration)
+
+    assert [*script()] == [8, 16]
+    with defect():
+        assert [*script()] == [8, 16]

@@ -111,7 +111,9 @@ class ScriptPlace:
         self._has_had_rule = self.has_run = True
         resent = self._resent.copy()
         has_cycles_left = self.has_cycles and max(resent, default=0) + 1 < self._old_batches
-        is_under_way = self._has_followed or has_cycles_left or until < self.old_commit
+        is_job = self.has_looked and not self.is_at_start
+        is_under_way = self._has_followed or until < self.old_commit
+        is_under_way |= has_cycles_left and not is_job
         is_resending = resent and (is_under_way or (self.is_at_start and not self.has_looked))
         if not (self.is_repeating and (is_resending or self._is_from_first)):
             return None

@@ -169,12 +169,23 @@ impl Ledger {
                     self.recover_acknowledged();
                     self.uncount_predecessors();
                     self.sort_abandoned_blocks();
+                    self.begin_stretches_again();
                     Format::V10
                 }
                 Format::V10 => unreachable!("no format is later"),
             };
             self.locate_members();
             self.recount_in_full();
+        }
+    }
+
+    /// The parts that format 9 wrote lack the second copies that their manifest will promise.
+    fn begin_stretches_again(&mut self) {
+        for id in Vec::from_iter(self.simulations.keys().copied()) {
+            let sim = self.simulations.get_mut(&id).expect("it was just listed");
+            if let Some(stretch) = sim.watermark.as_mut().and_then(|it| it.pending.as_mut()) {
+                stretch.parts.remaining.extend(0..stretch.parts.count);
+            }
         }
     }
 }

@@ -1,10 +1,12 @@
 //! The stretches of an archive, and what their watermark holds back.
 
 use stratus_ledger::{
-    ArchiveConfig, ArchiveMode, ArchiveStep, Command, Error, Pruned, Resource, Stretch, Watermark,
+    ArchiveConfig, ArchiveMode, ArchiveStep, Command, Error, Format, Pruned, Resource, Stretch,
+    Watermark,
 };
 
 use crate::age::Forecast;
+use crate::cluster::Cluster;
 use crate::quotas::{adas, commit_and_seal, limit_disk, used};
 
 impl Forecast {
@@ -121,4 +123,19 @@ fn commits_that_wait_for_the_archive_pause_a_run_at_its_owners_quota() {
     it.write_catalog();
     it.write(&stretch);
     assert!((0..100).all(|_| commit_and_seal(&mut it)));
+}
+
+#[test]
+fn an_upgrade_writes_the_parts_of_a_pending_stretch_again() {
+    let old = Cluster { format: Some(Format::V9), ..Cluster::default() };
+    let mut forecast = Forecast::in_cluster(old.with_nodes(3), 100);
+    forecast.set_archive("/a", ArchiveMode::Writing).unwrap();
+    let (sim, Stretch { begun_at, parts, .. }) = (forecast.sim, forecast.begin());
+    forecast.step(ArchiveStep::PartWritten { sim, begun_at, part: 0 });
+    let remaining = |it: &Forecast| it.watermark().pending.clone().unwrap().parts.remaining;
+    assert_ne!(remaining(&forecast), parts.remaining);
+
+    forecast.cluster.format = None;
+    forecast.write_catalog();
+    assert_eq!(remaining(&forecast), parts.remaining);
 }

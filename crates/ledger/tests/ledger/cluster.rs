@@ -12,8 +12,8 @@ use stratus_planner::NodeId;
 pub struct Cluster {
     pub log: Log,
     pub feeder: Feeder,
-    /// Whether entries are written as 0.2.0 wrote them.
-    pub is_old: bool,
+    /// The format of its entries, if that is an earlier one.
+    pub format: Option<Format>,
 }
 
 impl Cluster {
@@ -50,8 +50,11 @@ impl Cluster {
     }
 
     pub fn append(&mut self, entry: &Entry) -> Vec<CommandResult> {
-        let old = || Format::V6.scope(|| postcard::to_stdvec(entry)).unwrap().into();
-        let bytes = if self.is_old { old() } else { entry.encode() };
+        let bytes = match self.format {
+            Some(Format::V6) => Format::V6.scope(|| postcard::to_stdvec(entry)).unwrap().into(),
+            Some(format) => format.encode(entry),
+            None => entry.encode(),
+        };
         self.feeder.appended(&bytes);
         self.log.append(bytes).1
     }

@@ -106,13 +106,13 @@ fn a_fork_can_be_repeated_after_its_retention_or_its_parents_has_changed() {
 
 #[test]
 fn a_repeated_fork_that_the_previous_release_refused_is_refused_when_its_log_is_replayed() {
-    let old = Cluster { is_old: true, ..Cluster::default() };
+    let old = Cluster { format: Some(stratus_ledger::Format::V6), ..Cluster::default() };
     let mut forecast = Forecast::in_cluster(old.with_nodes(3), 1);
     fork(&mut forecast, &[], |_| {}).unwrap();
     let sim = made(&forecast).id;
     forecast.cluster.command(Command::SetRetention { sim, retention: 7 }).unwrap();
     assert!(matches!(fork(&mut forecast, &[], |_| {}), Err(Error::Conflict(_))));
-    forecast.cluster.is_old = false;
+    forecast.cluster.format = None;
     fork(&mut forecast, &[], |_| {}).unwrap();
 }
 
