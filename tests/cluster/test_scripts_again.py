@@ -228,6 +228,26 @@ def test_a_job_that_sends_the_first_batch_again_goes_on_from_the_newest_cycle(cl
         job.run(job.committed + 100, stop=SETTLED)
 
 
+def test_a_job_whose_rule_has_passed_over_waiting_input_cannot_send_more(cluster, name):
+    def job(hour):
+        (sim := halving(cluster, name)).run(1000, stop=SETTLED)
+        sim.observe({"x": [hour]})
+
+    job(0)
+    job(0)
+    with pytest.raises(stratus.ConflictError, match="gave this program commit 1,"):
+        job(1)
+
+
+def test_a_met_rule_outlasts_a_later_booking_in_both_runs(cluster, name):
+    for _ in range(2):
+        (sim := halving(cluster, name)).observe({"x": [0]})
+        sim.run(100, stop=SETTLED)
+        sim.run(10)
+        sim.observe({"x": [1]}, at=20)
+        assert sim.run(100, stop=SETTLED).iteration == 8
+
+
 def test_a_script_that_prints_its_progress_gets_its_rules_commits_again(cluster, name):
     def script():
         (sim := halving(cluster, name)).observe({"x": [0]})

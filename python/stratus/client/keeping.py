@@ -71,7 +71,8 @@ class Keeper:
             self._release(self._ended_holds)
             tags = self._status()["tags"]
             if (commit := tags.pop(name, None)) in self._kept and commit not in tags.values():
-                self._hold(commit)
+                self._holds.add(hold := self._hold_of(commit))
+                self._put(hold, commit)
         self._untagged.add(name)
         self._expired_tags.pop(name, None)
         self._delete(name)
@@ -98,14 +99,6 @@ class Keeper:
     def _hold_of(self, commit: int) -> str:
         return f"stratus:holds-{commit}-at-{self._place.old_commit}"
 
-    def _hold(self, commit: int) -> None:
-        self._holds.add(hold := self._hold_of(commit))
-        try:
-            self._put(hold, commit)
-        except errors.CapacityError as refusal:
-            refusal.add_note(f"This script may tag commit {commit} again. {self._advice}")
-            raise
-
     def _release(self, holds: set[str]) -> None:
         for hold in holds & self._holds:
             self._delete(hold)
@@ -117,7 +110,12 @@ class Keeper:
         return self._transport.change("PUT", f"{self._path}/retention", {"retention": iterations})
 
     def _put(self, name: str, commit: int) -> None:
-        self._transport.change("PUT", self._tag_path(name), {"iteration": commit})
+        try:
+            self._transport.change("PUT", self._tag_path(name), {"iteration": commit})
+        except errors.CapacityError as refusal:
+            if self._holds:
+                refusal.add_note(f"This script holds a commit that it untags. {self._advice}")
+            raise
 
     def _delete(self, name: str) -> None:
         with contextlib.suppress(errors.NotFoundError):

@@ -78,7 +78,8 @@ class ScriptPlace:
 
     def check_sending(self, is_new: Callable[[], bool]) -> None:
         """Raises if a program was answered as a script that runs again, and is none."""
-        if self._spun_up_to is not None and self.may_be_behind and not self._resent and is_new():
+        has_skipped = self._spun_up_to is not None and self.is_repeating and not self._resent
+        if has_skipped and (self.may_be_behind or self.commit == self._spun_up_to) and is_new():
             raise ConflictError(
                 f"A stop rule gave this program commit {self._spun_up_to}, as a script that runs "
                 "again, but its next input is new. To go on from the newest commit, use "
@@ -90,8 +91,9 @@ class ScriptPlace:
         self._has_resent |= ack.sequence < self._old_batches
         self.is_repeating &= ack.sequence < self._old_batches
         if self.is_repeating and ack.sequence not in self._resent:
-            self._resent[ack.sequence], self._met = ack.first_iteration, None
+            self._resent[ack.sequence] = ack.first_iteration
             self.commit = max(self.commit, 0 if is_booked else ack.first_iteration - 1)
+            self._met = self._met if ack.first_iteration > self.commit + 1 else None
 
     def note_run(self, status: dict[str, Any], until: int, stop: Below | None) -> None:
         """The cluster was asked for a run, and answered with this status."""
