@@ -1,6 +1,6 @@
 # 6716. A met rule that is repeated after a booking gives another commit when the script runs again
 
-Status: current
+Status: open
 
 **Who found it.** An outside test of the client.
 Harm: wrong answer. Promise: P99, P101. Regression since 1fa55793: yes.
@@ -10,3 +10,5 @@ Harm: wrong answer. Promise: P99, P101. Regression since 1fa55793: yes.
 **Fix.** As in the ledger, only input for the next iteration ends a met rule.
 
 **Test.** `test_a_met_rule_outlasts_a_later_booking_in_both_runs`.
+
+One case stays, among the known issues: a rule that only the history has answered is unknown to the ledger. If the script then runs on and repeats the rule, it gets the newest commit, which meets the rule too. No fix was tried.

@@ -8,7 +8,7 @@ import stratus
 from archive.forecast import CYCLE, Forecast, rows
 from archive.gateway import error
 from archive.test_restore import local_cluster
-from cluster.cases import eventually
+from cluster.cases import Case, eventually, nudging
 from cluster.test_rescue import ask
 
 
@@ -70,6 +70,29 @@ def test_a_restore_at_a_pruned_tag_keeps_its_state_when_the_tag_is_removed(origi
     with local_cluster(2) as cluster:
         assert cluster.archive.restore(copy) == {"tagged": 90}
         original[1]["tagged"].check(cluster.open("tagged").read(), 90)
+
+
+def test_a_retained_commit_can_be_tagged_after_a_restore_and_outlasts_a_prune(folder):
+    with local_cluster(2) as cluster:
+        cluster.archive.set(folder)
+        sim = cluster.simulation("late", nudging(), Case().initial, retention=100)
+        sim.observe(Case().batch(0), at=170)
+        digest = sim.run(180).stratus_digest
+        sim.run(200)
+        cluster.archive.wait()
+    with local_cluster(2) as cluster:
+        cluster.archive.restore(folder)
+        with pytest.raises(stratus.ExpiredError):
+            cluster.open("late").tag("gone", 99)
+        (sim := cluster.open("late")).tag("storm", 180)
+        sim.run(500)
+        eventually(lambda: sim.status()["oldest"] == 400)
+        cluster.archive.wait()
+        cluster.archive.prune(0)
+        assert cluster.archive.verify().problems == []
+    with local_cluster(2) as cluster:
+        cluster.archive.restore(folder)
+        assert cluster.open("late").read("storm").load().stratus_digest == digest
 
 
 def test_a_tag_that_is_older_than_the_archive_can_be_restored_and_continued(original, copy):

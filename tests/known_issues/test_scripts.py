@@ -39,3 +39,15 @@ def test_cycles_give_their_commits_again_although_another_handle_sends(cluster, 
     assert [*script()] == [8, 16]
     with defect():
         assert [*script()] == [8, 16]
+
+
+@open_bug("wrong answer", "P68")
+def test_a_rule_that_the_history_has_answered_gives_its_commit_after_a_new_run(cluster, name):
+    """A rule that was first met in a script's second run gives a later commit when repeated."""
+    for _ in range(2):
+        (sim := halving(cluster, name)).observe({"x": [0]})
+        sim.run(100, stop=SETTLED)
+    assert sim.run(100, stop=(coarse := stratus.Below("miss", 1))).iteration == 8
+    sim.run(15)
+    with defect():
+        assert sim.run(100, stop=coarse).iteration == 8

@@ -359,7 +359,8 @@ impl Ledger {
                      export it if it is wanted, and then untag it"
                 )));
             }
-            if let Some(k) = self.first_only_archived(sim).filter(|_| self.format() >= Format::V10)
+            if let Some(k) =
+                self.next_only_archived(sim, 0).filter(|_| self.format() >= Format::V10)
             {
                 return Err(Error::Conflict(format!(
                     "commit {k} of {name:?} is kept by its retention or `keep_every`, and is only \

@@ -74,13 +74,17 @@ impl Ledger {
         promised
     }
 
-    /// The first promised commit that only the archive has.
-    pub(super) fn first_only_archived(&self, sim: &Simulation) -> Option<Iteration> {
+    /// The first promised commit that only the archive has, from `start` on.
+    pub(crate) fn next_only_archived(
+        &self,
+        sim: &Simulation,
+        start: Iteration,
+    ) -> Option<Iteration> {
         let lineage = &sim.watermark.as_ref().filter(|_| !sim.succession.is_superseded)?.lineage;
         let mut promised = self.promised(sim);
         // A longer retention does not bring back what had expired before, or was pruned.
         promised.from = promised.from.max(lineage.oldest());
-        let first = promised.next(sim.first_commit);
+        let first = promised.next(sim.first_commit.max(start));
         std::iter::successors(Some(first), |k| Some(promised.next(k + 1)))
             .take_while(|&k| k < sim.oldest())
             .find(|&k| sim.has_expired(k) && self.predecessor_with(sim.id, k).is_none())
