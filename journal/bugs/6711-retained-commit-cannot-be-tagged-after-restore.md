@@ -10,6 +10,6 @@ Harm: other (a commit that its owner wants to keep is left to `prune`). Promise:
 
 **Cause.** `Ledger::tag` (ledger/src/data/retention.rs) asks `check_retained`, which knows only the disks. `Ledger::promised` has the commit, and `earlier_tags` could hold the tag.
 
-**Fix.** Any promised commit that the archive has can be tagged, as the tags that a restore brings back are. `prune` already keeps those. A fork with `later_batches` still needs a commit on the disks.
+**Fix.** Any promised commit that the archive has can be tagged, as the tags that a restore brings back are. `prune` already keeps those. The call no longer waits for copies on the disks, which also made the repeat of a restored tag hang. A fork with `later_batches` still needs a commit on the disks.
 
 **Test.** `test_a_retained_commit_can_be_tagged_after_a_restore_and_outlasts_a_prune`.

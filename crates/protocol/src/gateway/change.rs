@@ -28,6 +28,7 @@ pub(super) async fn respond(
                 error => error,
             })?,
     };
+    let tagged = tagged.filter(|&(sim, k)| !cx.ledger().is_tagged_in_archive(sim, k));
     if let Some((sim, iteration)) = tagged {
         let holder = cx.ledger().predecessor_with(sim, iteration).map_or(sim, |it| it.id);
         read::await_copies(cx, holder, iteration).await?;
