@@ -128,3 +128,23 @@ def test_a_rescues_report_has_every_kept_commit_that_no_survivor_holds():
         eventually(lambda: sim.status()["oldest"] == 50)
         found = ask(cluster, cluster.nodes[0], "POST", "/v1/rescue/found", {"survivors": []})
         assert found["simulations"][0]["lost_commits"] == [[0, 0], [20, 20], [40, 40], [50, 53]]
+
+
+def test_nothing_is_called_archived_after_the_folder_has_gone_back(folder, tmp_path_factory):
+    saved = tmp_path_factory.mktemp("saved")
+    with local_cluster(2) as cluster:
+        cluster.archive.set(folder)
+        sim = cluster.simulation("late", nudging(), Case().initial)
+        for until in 10, 20:
+            early = {*folder.glob("*/*/history/**/*")}
+            sim.run(until)
+            cluster.archive.wait()
+        later = [it for it in folder.glob("*/*/history/**/*") if it not in early]
+        moved = {it: it.rename(saved / str(number)) for number, it in enumerate(later)}
+        sim.run(30)
+        eventually(lambda: cluster.archive.status()["error"] or sim.status()["archived"] > 20)
+        assert sim.status()["archived"] == 20
+        assert "had gone back" in cluster.archive.status()["error"]
+        for place, file in moved.items():
+            file.rename(place)
+        eventually(lambda: sim.status()["archived"] == 30)

@@ -103,9 +103,17 @@ impl Folder {
         Ok(manifest)
     }
 
-    /// Writes the manifest of the next stretch.
+    /// Writes the manifest of the next stretch. No restore could reach one that follows a gap.
     pub async fn append(&self, manifest: &Manifest) -> Result<()> {
         let number = self.lineage.stretches;
+        if number > self.lineage.pruned.stretches {
+            let last = self.manifest_path(number - 1);
+            if let Some(None) = unless_damaged(self.store.find_json::<Manifest>(&last).await)? {
+                let why = "is missing, as if the archive had gone back. Put the later files back, \
+                           or run `stratus archive unset` and choose an empty location";
+                return Err(self.store.damaged(&last, why));
+            }
+        }
         self.store.put_json(&self.manifest_path(number), manifest).await?;
         self.write_count(number).await
     }
