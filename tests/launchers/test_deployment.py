@@ -235,9 +235,17 @@ def test_of_two_jobs_that_end_together_one_gets_the_whole_cluster(submit):
 
 
 @pytest.mark.usefixtures("direct_signals")
-def test_a_job_that_ends_while_its_successor_starts_hands_over_to_it(submit, monkeypatch):
+@pytest.mark.parametrize("was_killed", [False, True])
+def test_a_job_that_ends_while_its_successor_starts_hands_over_to_it(
+    submit, monkeypatch, was_killed
+):
     monkeypatch.setattr(deployment, "STARTING_S", 600, raising=False)
-    first, second, ask = running(submit, 1, 2), submit(3, 4), Deployment._members
+    first = running(submit, 1, 2, *[5] * was_killed)
+    if was_killed:
+        running(submit, 3, 4).stop()
+        nodes = first.join().status
+        eventually(lambda: [it["status"] for it in nodes()["nodes"]].count("down") == 2)
+    second, ask = submit(3, 4), Deployment._members
     first.join().simulation("kept", nudging(), Case().initial).run(2)
 
     def start_after_the_first_look(self):
