@@ -357,3 +357,11 @@ def test_a_dataset_of_two_dimensions_is_written_with_a_row_for_each_value(tmp_pa
 def test_columns_of_different_lengths_are_refused(tmp_path):
     with pytest.raises(stratus.InvalidError, match="do not form a table"):
         write(PLAIN | {"value": [1, 2, 3]}, tmp_path / "out.nc")
+
+
+def test_no_flag_or_height_is_dropped_for_its_letter_case(tmp_path):
+    observations.write(PLAIN | {"QC": [True, False]}, path := tmp_path / "obs_seq.out")
+    assert observations.read(path)["qc"].tolist() == [1, 0]
+    level = {name: it for name, it in PLAIN.items() if name not in ("height", "pressure")}
+    with pytest.raises(stratus.InvalidError, match="'Height' 'height', in m"):
+        observations.write(level | {"Height": [3.0, 4]}, path)

@@ -83,7 +83,14 @@ def _index(dataset: Any, dimension: Any) -> pd.Index:
 def with_usual_columns(frame: pd.DataFrame) -> pd.DataFrame:
     """Finds the columns that a batch also takes from an index, or in another letter case."""
     absent = {"qc", *DIRECTION} - {*frame.columns, *frame.index.names}
-    numbers = [*map(str, frame.select_dtypes("number").columns)]
+    numbers = [*map(str, frame.select_dtypes(["number", "bool"]).columns)]
+    if not {"height", "pressure"} & {*frame.columns, *frame.index.names}:
+        for name in "height", "pressure":
+            if other := spelt_like(name, numbers):
+                raise InvalidError(
+                    f"Call the column {other!r} {name!r}, in {_UNITS[name]}, if it is the vertical "
+                    "position. Otherwise give it another name."
+                )
     spelt = {spelt_like(name, numbers): name for name in absent}
     frame = frame.rename(columns=spelt)
     levels = {*frame.index.names} & {*_UNITS, *DIRECTION, "time", "kind"} - {*frame.columns}
