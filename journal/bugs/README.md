@@ -1035,3 +1035,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [6723](6723-slurm-successor-on-machines-that-are-down.md) A Slurm job still stops while its successor starts, if the successor's machines are listed as down
 - [6724](6724-drain-waits-for-a-reader.md) After disks were replaced, a drain never ends while a reader keeps an old commit open
 - [6400](6400-a-cut-file-counted-again-through-its-parent.md) A file that had lost its last batches counted again through its parent folder
+- [6725](6725-forgotten-node-of-the-release-is-called-off.md) Beside a voter that still runs 1fa55793, the health check says to start it, and `declare-lost` ends with a traceback
