@@ -1036,3 +1036,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [6724](6724-drain-waits-for-a-reader.md) After disks were replaced, a drain never ends while a reader keeps an old commit open
 - [6400](6400-a-cut-file-counted-again-through-its-parent.md) A file that had lost its last batches counted again through its parent folder
 - [6725](6725-forgotten-node-of-the-release-is-called-off.md) Beside a voter that still runs 1fa55793, the health check says to start it, and `declare-lost` ends with a traceback
+- [6307](6307-a-mended-file-brought-back-the-bad-one.md) A mended file of the same name brought back the one that was taken back

@@ -2,9 +2,13 @@
 
 import shutil
 
+import pytest
+
+import stratus
 from known_issues.marks import defect, open_bug
 from service.office import Office
 from service.test_cold_start import SEEDED, Cycles
+from service.test_repeats import take_back_before_its_cycle
 
 
 @open_bug("crash or hang", "P168")
@@ -31,3 +35,13 @@ def test_two_bad_files_in_a_row_are_set_aside_though_the_spin_up_is_gone(cluster
     cycles(SEEDED, "good bad", retention=1)
     with defect(match="passes on commit 0"):
         cycles(SEEDED, "bad")
+
+
+@open_bug("wrong answer", "P173")
+def test_a_replaced_cluster_is_refused_though_its_bad_file_was_mended(tmp_path):
+    """The mended file has the bad one's name and cycle, so the bad one is published."""
+    (folder := tmp_path / "archive").mkdir()
+    with stratus.LocalCluster(2, threads=1) as old, stratus.LocalCluster(2, threads=1) as new:
+        office = take_back_before_its_cycle(old, new, folder, tmp_path, "mended_file")
+        with defect(pytest.fail.Exception), pytest.raises(stratus.ConflictError):
+            office.run(3)

@@ -395,3 +395,49 @@ def test_parts_that_alternated_before_drafts_existed_keep_their_order(office):
             office.sim.observe(table.slice(row, 1), name + ending)
     office.run(1)
     assert_repeats_alike(office, 1)
+
+
+def take_back_before_its_cycle(old, new, folder, root, what):
+    """Replaces the old cluster, which has a bad input for cycle 2. Returns to it after cycle 3."""
+    old.archive.set(folder)
+    office = Office(old, "forecast", root)
+    np.savez(guess := root / "guess.npz", n=np.full(8, 1000.0))
+    if what == "forecast":
+        office.settings["forecast"] = f'cp {guess} "$STRATUS_OUTPUT"'
+    else:
+        office.deliver("a.parquet", [1000], 2)
+    office.run_until(1, lambda: office.totals() and [*office.sim.batches()])
+    office.run(1)
+    old.archive.wait()
+    if what == "forecast":
+        shutil.rmtree(office.inbox / ".stratus/forecasts/2")
+        np.savez(guess, n=np.zeros(8))
+    elif what != "nothing":
+        (office.inbox / "taken/a.parquet").unlink()
+    if what == "mended_file":
+        office.deliver("a.parquet", [0], 2)
+    new.archive.restore(folder, at={"forecast": 1})
+    office.where = new.dir
+    office.run(3)
+    assert office.totals() == [0] + [1000 * (what == "nothing")] * 2
+    office.where = old.dir
+    return office
+
+
+def test_a_file_that_is_taken_back_gives_way_to_a_mended_one_of_its_name(folder, tmp_path):
+    with stratus.LocalCluster(2, threads=1) as old, stratus.LocalCluster(2, threads=1) as new:
+        office = take_back_before_its_cycle(old, new, folder, tmp_path, "mended_file")
+    assert office.inputs() == [[], ["a.parquet"], []]
+
+
+@pytest.mark.parametrize("what", ["file", "forecast", "nothing"])
+def test_a_replaced_cluster_is_refused_if_it_holds_what_was_taken_back(folder, tmp_path, what):
+    with stratus.LocalCluster(2, threads=1) as old, stratus.LocalCluster(2, threads=1) as new:
+        office = take_back_before_its_cycle(old, new, folder, tmp_path, what)
+        before = office.analyses()
+        if what == "nothing":
+            office.run(3)
+        else:
+            with pytest.raises(stratus.ConflictError, match="taken back"):
+                office.run(3)
+    assert office.analyses() == before

@@ -247,9 +247,13 @@ class Files:
         """After a restore to a chosen commit, taken/ decides, so that a file can be taken back."""
         taken = self._inbox.find(name)
         if sent and sent.copy and (own := self._copies.path(sent.copy, name)).exists():
+            is_rewound = sent.rewind_count < self._simulation.status()["rewind_count"]
+            if is_rewound and sent.has_moved and not self._inbox.has_taken(name):
+                # A file of this name in the watched folder is a new one, such as a mended version.
+                return taken
             if taken:
                 return own
-            if sent.rewind_count >= self._simulation.status()["rewind_count"]:
+            if not is_rewound:
                 self._inbox.add_taken(own)
                 return own
         return taken

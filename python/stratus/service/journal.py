@@ -278,6 +278,12 @@ class Journal:
         """The files of which the service keeps a copy."""
         return self._files("copy is not null")
 
+    def given_up_files(self, rewind_count: int) -> list[SentFile]:
+        """The files that were sent before so many restores to a chosen commit, and do not count."""
+        return self._files(
+            "rewind_count < ? and name not in (select id from batches)", rewind_count
+        )
+
     def has_copy(self, key: str) -> bool:
         return bool(self._files("copy = ?", key))
 
