@@ -1,6 +1,6 @@
 # 6718. After an upgrade, a CSV file that was half sent counts and is rejected too, and a restore then loses it
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the operator's tools.
 Harm: wrong answer, lost data. Promise: P167, P172, P83. Regression since 1fa55793: yes.
@@ -11,3 +11,8 @@ After a return to a backup, `taken/` lacks the file, and the published analyses 
 
 **Cause.** `Files.send_again` (python/stratus/service/files.py) reads the file with `_CSV_OF_FIRST_JOURNALS`, but does not move it. `finish_interrupted` moves only files that have a row in `files`, which an old journal lacks.
 `_take` then reads it by the new rules, and `_refuse` rejects it without asking whether its batch counts. By reading, the same happens to a small file that was acknowledged and not yet moved, and to a radar volume that is now read otherwise.
+
+**Fix.** A waiting file whose batch the journal has, with no record of the file, is read by the old rules. It then moves to `taken/`, and is recorded with those options.
+A radar volume that is now read otherwise was not tried, and this does not cover it.
+
+**Test.** `test_a_csv_file_that_counted_under_the_first_journal_moves_to_taken`.

@@ -288,6 +288,17 @@ def test_a_csv_file_of_the_first_journal_is_read_again_as_it_was(office):
     assert_repeats_alike(office, 1)
 
 
+def test_a_csv_file_that_counted_under_the_first_journal_moves_to_taken(office):
+    (office.inbox / "a.csv").write_text("x,v\n0,1\n5,-999\n")
+    office.run(1, csv={"missing": []})
+    with contextlib.closing(sqlite3.connect(office.journal)) as database, database:
+        database.execute("delete from files")
+    (office.inbox / "taken/a.csv").rename(office.inbox / "a.csv")
+    office.run(2)
+    assert (office.totals(), [*office.inbox.glob("rejected/*")]) == ([-998] * 2, [])
+    assert_repeats_alike(office, 2)
+
+
 def test_another_clusters_simulation_of_the_same_name_and_id_is_refused(tmp_path):
     with stratus.LocalCluster(2, threads=1) as old:
         (office := Office(old, "forecast", tmp_path)).run(1)

@@ -168,12 +168,14 @@ class Files:
         if is_new_link and (other := self._journal.name_of(file.origin, hash_of(copy), name)):
             log.info("%s is another name for %s, which counts once", name, other)
             return self._inbox.mark_taken(file.path, copy)
-        table = self._read(copy, self._settings.csv)
+        # A file that has counted under the first journals must not be rejected by later rules.
+        is_old = self._journal.has_batch(name) and not self._journal.file(name)
+        table = self._read(copy, csv := self._old_csv() if is_old else self._settings.csv)
         with open_cycle() as cycle:
             if cycle is None or file.has_changed():
                 return None
             status = self._simulation.status()
-            sent = self._send(file, copy, table, cycle, status)
+            sent = self._send(file, copy, table, csv, cycle, status)
             if not file.has_changed():
                 self._inbox.mark_taken(file.path, copy)
             else:
@@ -186,7 +188,13 @@ class Files:
         log.info("%s: %d rows from iteration %d", name, len(table), sent.first)
 
     def _send(
-        self, file: Arrival, copy: Path, table: Any, cycle: Cycle, status: dict[str, Any]
+        self,
+        file: Arrival,
+        copy: Path,
+        table: Any,
+        csv: dict[str, Any],
+        cycle: Cycle,
+        status: dict[str, Any],
     ) -> SentFile:
         settings, name, date_s = self._settings, file.path.name, self._date(file)
         sent = SentFile(
@@ -198,7 +206,7 @@ class Files:
             cycle.first,
             status["rewind_count"],
             settings.invalid,
-            settings.csv,
+            csv,
         )
         room_until = settings.room_until(cycle.until, status["retention"])
         booking = CycleBooking(cycle.first, invalid=settings.invalid, room_until=room_until)
@@ -235,13 +243,16 @@ class Files:
         """Without a record, which the first journals lack, the file is trusted."""
         if sent and hash_of(copy) != sent.hash:
             raise errors.InvalidError("Its file has been changed since it was taken.")
-        stated = {key: it for key, it in self._settings.csv.items() if it is not None}
         try:
-            return self._read(copy, sent.csv if sent else _CSV_OF_FIRST_JOURNALS | stated)
+            return self._read(copy, sent.csv if sent else self._old_csv())
         except UnreadableError as error:
             if sent:
                 raise NotNowError(f"{copy.name} was read before, but not now: {error}") from error
             raise
+
+    def _old_csv(self) -> dict[str, Any]:
+        stated = {key: it for key, it in self._settings.csv.items() if it is not None}
+        return _CSV_OF_FIRST_JOURNALS | stated
 
     def _source(self, name: str, sent: SentFile | None) -> Path | None:
         """After a restore to a chosen commit, taken/ decides, so that a file can be taken back."""
