@@ -9,5 +9,6 @@ Status: current
 **Cause.** The service still had its own copy, and took the waiting file for a sign that nothing had been taken back.
 
 **Fix.** After such a restore, the copy of a file that had reached `taken/` is used only while the file is there.
+The first form of the fix failed in one run of twenty. A kill between the move and its record gives that failure, so a service that starts now records such a move.
 
 **Test.** `test_a_file_that_is_taken_back_gives_way_to_a_mended_one_of_its_name`.

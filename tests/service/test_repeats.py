@@ -418,6 +418,9 @@ def take_back_before_its_cycle(old, new, folder, root, what):
     else:
         office.deliver("a.parquet", [1000], 2)
     office.run_until(1, lambda: office.totals() and [*office.sim.batches()])
+    # The kill may come between a file's move and the record of that.
+    with contextlib.closing(sqlite3.connect(office.journal)) as database, database:
+        database.execute("update files set has_moved = 0")
     office.run(1)
     old.archive.wait()
     if what == "forecast":

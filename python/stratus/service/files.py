@@ -132,6 +132,8 @@ class Files:
                 self._release(sent)
             elif file and file.origin == sent.origin and self._simulation.batch(sent.name):
                 self._finish(file, sent)
+            elif not sent.has_moved and self._inbox.has_taken(sent.name):
+                self._journal.mark_moved(sent.copy)
 
     def _leave_in_taken(self, file: SentFile) -> bool:
         """Gives taken/ a file that has counted but never moved. Returns whether the copy may go."""
