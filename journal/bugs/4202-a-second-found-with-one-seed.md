@@ -14,3 +14,4 @@ A founder that leads alone says so in every message. It and a node with no later
 If both have lost the record too, and no seed knows better, they hold exactly what a new cluster holds.
 
 **Tests.** In `test_old_disks.py`, `test_founding_again_with_one_seed_makes_no_second_cluster` and `test_a_permission_that_a_rollback_in_place_brings_back_founds_no_cluster`.
+What stays is listed, with `test_founding_again_on_two_machines_with_no_record_makes_no_second_cluster`, which is expected to fail. Refusing it would refuse every founder that restarts before its first join.

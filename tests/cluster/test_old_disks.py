@@ -236,28 +236,35 @@ def test_the_founders_first_copy_and_an_empty_folder_make_no_second_cluster(foun
         assert_same_bits(simulation.read(3), before)
 
 
+def found_again_with_one_seed(cluster, tmp_path, unaware):
+    """Grows `cluster`, commits, and then starts only the founder's first copy and an empty node 1.
+
+    The `unaware` nodes have also lost what their cluster folder recorded.
+    """
+    (founder,) = cluster.nodes
+    copy_folder(founder, tmp_path / "alone")
+    (tmp_path / "cluster").mkdir(0o700)
+    for file in filter(Path.is_file, cluster.dir.iterdir()):
+        shutil.copy(file, tmp_path / "cluster")
+    emptied, *_ = [cluster.add_node() for _ in range(4)]
+    cluster.wait()
+    committed = commit_and_cut_power(cluster)
+    put_back(founder, tmp_path / "alone")
+    emptied.wipe()
+    subprocess.run([binary.path(), "found", founder.dir], check=True)
+    founder.arguments += ["--join", emptied.address]
+    for index in unaware:
+        cluster.nodes[index].arguments += ["--cluster", tmp_path / "cluster"]
+    start((founder, emptied))
+    return committed
+
+
 @pytest.mark.filterwarnings("ignore:One machine cannot keep two copies")
-@pytest.mark.parametrize("unaware", ["founder", "seed"])
+@pytest.mark.parametrize("unaware", [0, 1], ids=["founder", "seed"])
 def test_founding_again_with_one_seed_makes_no_second_cluster(unaware, tmp_path):
-    """The `unaware` machine has also lost what its cluster folder recorded."""
     with stratus.LocalCluster(1, threads=1) as cluster:
-        (founder,) = cluster.nodes
-        copy_folder(founder, tmp_path / "alone")
-        (tmp_path / "cluster").mkdir(0o700)
-        for file in filter(Path.is_file, cluster.dir.iterdir()):
-            shutil.copy(file, tmp_path / "cluster")
-        emptied, *others = [cluster.add_node() for _ in range(4)]
-        cluster.wait()
-        simulation, before = commit_and_cut_power(cluster)
-        put_back(founder, tmp_path / "alone")
-        emptied.wipe()
-        subprocess.run([binary.path(), "found", founder.dir], check=True)
-        founder.arguments += ["--join", emptied.address]
-        (founder if unaware == "founder" else emptied).arguments += [
-            "--cluster",
-            tmp_path / "cluster",
-        ]
-        start((founder, emptied))
+        simulation, before = found_again_with_one_seed(cluster, tmp_path, [unaware])
+        founder, emptied, *others = cluster.nodes
         eventually(lambda: "two copies" in complaint(founder) or founder.health() == 200)
         for node in emptied, founder:
             assert_unavailable(cluster, node)

@@ -15,6 +15,7 @@ from cluster.voting import (
     commit_and_cut_power,
     complaint,
     copy_folder,
+    cut_power,
     put_back,
     start,
     voting,
@@ -89,6 +90,21 @@ def await_retirement(node):
     """Waits until the node has replaced its log by a marker. It abstains meanwhile."""
     eventually(lambda: "voter=None" in node.log.read_text())
     eventually(lambda: node.health() == 200)
+
+
+def test_a_former_voters_old_copy_is_retired_although_it_names_none_of_the_voters(tmp_path):
+    with stratus.LocalCluster(3, threads=1) as cluster:
+        first = list(cluster.nodes)
+        copy_folder(old := first[1], tmp_path / "old")
+        for node in first:
+            move_vote(cluster, node, cluster.add_node(node.machine))
+            await_retirement(node)
+        cut_power(cluster.nodes)
+        put_back(old, tmp_path / "old")
+        old.arguments += ["--join", first[0].address]
+        retirements = old.log.read_text().count("voter=None")
+        start(cluster.nodes)
+        eventually(lambda: old.log.read_text().count("voter=None") > retirements)
 
 
 def test_a_retired_voter_in_a_backup_does_not_help_an_old_disk_to_lead(tmp_path):

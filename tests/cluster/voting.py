@@ -117,3 +117,17 @@ def copy_folder(node, to):
 def put_back(node, copy):
     node.wipe()
     shutil.copytree(copy, node.dir)
+
+
+def goes_on_unaided(cluster, node, advice="declare-lost"):
+    """Whether `node` confirms a change before its health check has `advice`."""
+
+    def outcome():
+        try:
+            with stratus.connect(node.url, cluster.token, discover=False, timeout_s=3) as client:
+                client.open("cycle").cancel()
+        except stratus.UnavailableError:
+            return advice in complaint(node) and "waits"
+        return "goes on"
+
+    return eventually(outcome) == "goes on"

@@ -1,32 +1,13 @@
 """Open bugs in who votes, and in rescues."""
 
+import pytest
+
 import stratus
 from cluster.cases import eventually, nudging
+from cluster.test_old_disks import found_again_with_one_seed
 from cluster.test_rescue import rescue
-from cluster.voting import (
-    CASE,
-    complaint,
-    cut_power,
-    declaration,
-    declare_lost,
-    start,
-    voting,
-)
+from cluster.voting import CASE, complaint, cut_power, goes_on_unaided, start
 from known_issues.marks import defect, open_bug
-
-
-def goes_on_unaided(cluster, node, advice="declare-lost"):
-    """Whether `node` confirms a change before its health check has `advice`."""
-
-    def outcome():
-        try:
-            with stratus.connect(node.url, cluster.token, discover=False, timeout_s=3) as client:
-                client.open("cycle").cancel()
-        except stratus.UnavailableError:
-            return advice in complaint(node) and "waits"
-        return "goes on"
-
-    return eventually(outcome) == "goes on"
 
 
 @open_bug("crash or hang", "P25, P42")
@@ -66,34 +47,16 @@ def test_a_rescue_keeps_the_commits_that_its_only_survivor_had_missed():
             assert left == (6, 1)
 
 
-def lose_a_small_rack_and_two_voters(cluster):
-    """Stops two of the large rack's three voters at once, and returns them."""
-    cluster.simulation("cycle", nudging(), CASE.initial)
-    cluster.nodes[4].wipe()
-    eventually(lambda: sum(node.running for node in voting(cluster)) == 4)
-    cut_power(stopped := voting(cluster)[:2])
-    return stopped
-
-
-@open_bug("crash or hang", "P25, P44")
-def test_racks_of_4_1_and_1_outlast_two_disks_after_a_small_rack_was_lost():
-    """Until a destroyed small rack is removed, two more destroyed voters need a rescue."""
-    with stratus.LocalCluster(6, racks=list("aaaabc"), threads=1) as cluster:
-        *_, lost, outside = cluster.nodes
-        for node in (gone := lose_a_small_rack_and_two_voters(cluster)):
-            node.wipe()
-        assert not declare_lost(cluster, outside, *declaration(outside, lost, *gone))
-        has_gone_on = goes_on_unaided(cluster, outside, "refusing")
-        with defect():
-            assert has_gone_on
-
-
-@open_bug("crash or hang", "P25, P28")
-def test_racks_of_4_1_and_1_outlast_a_restart_beside_two_silent_voters():
-    """With a small rack down, a voter that restarts just as another falls silent stops commits."""
-    with stratus.LocalCluster(6, racks=list("aaaabc"), threads=1) as cluster:
-        restarted, _ = lose_a_small_rack_and_two_voters(cluster)
-        restarted.start()
-        has_gone_on = goes_on_unaided(cluster, cluster.nodes[5])
-        with defect():
-            assert has_gone_on
+@open_bug("lost data", "P2, P48, P54")
+@pytest.mark.filterwarnings("ignore:One machine cannot keep two copies")
+def test_founding_again_on_two_machines_with_no_record_makes_no_second_cluster(tmp_path):
+    """`stratus found` on the founder's first copy forks the log if the cluster folder is as old."""
+    with stratus.LocalCluster(1, threads=1) as cluster:
+        found_again_with_one_seed(cluster, tmp_path, unaware=[0, 1])
+        emptied = cluster.nodes[1]
+        eventually(lambda: emptied.health() == 200)
+        with (
+            stratus.connect(emptied.url, cluster.token, discover=False) as client,
+            defect(stratus.NotFoundError),
+        ):
+            client.open("cycle")

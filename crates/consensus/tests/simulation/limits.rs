@@ -2,6 +2,7 @@
 
 use stratus_consensus::Status;
 
+use crate::disk::Image;
 use crate::world::{DEMOTION_MS, NODES, WATCH_MS, World};
 
 /// The ways in which a node can come back without its log.
@@ -247,4 +248,40 @@ fn two_old_voters_are_beyond_the_model() {
     world.commit();
     old.into_iter().for_each(|(node, image)| world.swap_disk(node, image));
     world.heal();
+}
+
+/// The first two voters have been retired. The second is back on an old copy, and knows no other.
+fn former_voter_on_an_old_copy() -> (World, Option<Image>) {
+    let mut world = World::founded(0, 2);
+    let first_copy = world.copy_disk(0);
+    world.settle();
+    let old = world.copy_disk(1);
+    world.wanted = vec![2, 3];
+    world.settle();
+    (0..2).for_each(|node| world.await_retirement(node));
+    world.cut_all_power();
+    world.swap_disk(1, old);
+    world.heal();
+    world.run_for(WATCH_MS);
+    assert!(matches!(world.status(1), Some(Status::Waiting(_))));
+    (world, first_copy)
+}
+
+#[test]
+fn the_founders_first_copy_is_harmless_once_a_former_voters_old_copy_has_joined() {
+    let (mut world, first_copy) = former_voter_on_an_old_copy();
+    world.await_retirement(1);
+    world.swap_disk(0, first_copy);
+    world.heal();
+    world.run_for(WATCH_MS);
+    world.await_retirement(0);
+}
+
+#[test]
+#[should_panic(expected = "lost: term")]
+fn an_old_copy_that_has_reached_no_member_and_a_second_one_are_beyond_the_model() {
+    let (mut world, first_copy) = former_voter_on_an_old_copy();
+    world.swap_disk(0, first_copy);
+    world.heal();
+    world.run_for(WATCH_MS);
 }
