@@ -28,6 +28,6 @@ The coordinator at first also allowed a trio beside two voters that were both do
 and `test_racks_of_4_1_and_1_outlast_a_small_rack_then_a_voter_and_then_the_large_rack`. Two scenarios that required two voters in the large rack now require that it is no majority.
 The simulated operator no longer removes lost machines for want of seats (K67). It requires instead that any machine may fail, unless that leaves one rack.
 
-**Cost.** Two failures at once beside the lost rack now count if a3 is one of them: [5754](bugs/5754-trio-two-disks-need-rescue.md) and [5755](bugs/5755-trio-restart-of-one-hangs.md) are open.
+**Cost.** Two failures at once beside the lost rack now count if a3 is one of them: [5754](bugs/5754-trio-two-disks-need-rescue.md) and [5755](bugs/5755-trio-restart-of-one-hangs.md), which [6001](6001-the-silent-voter-beside-a-trio-is-a-reserve.md) ended, with the next cost too.
 While a trio lasts, a restart of the whole cluster needs four of its five voters, where it needed three of four. Its acknowledgments wait for c, as every commit did before.
 If the rack is destroyed and b then returns, b's old log names only two of the three. A declaration of just those must be followed by another, and the command says so.

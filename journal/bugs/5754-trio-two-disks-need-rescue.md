@@ -1,6 +1,6 @@
 # 5754. With a trio, two destroyed disks need a rescue, where one declare-lost did on 7bbb2b74
 
-Status: open
+Status: current
 
 **Who found it.** An outside check of a fix.
 Harm: crash or hang (the cluster refuses to go on; no lost data shown). Promises: P25, P44. A regression of dd6d72b9, not among the costs in journal 5000.
@@ -11,7 +11,6 @@ By the code, 7bbb2b74 refuses for 3 of the 10 pairs of the five running machines
 
 Cause: the dead b keeps the fifth seat (ledger/src/members/votes.rs, `third_of_a_rack`), so {a1, a3, b} passes `can_commit` (consensus/src/quorum.rs:158, campaign.rs:211), although b never acknowledged an entry of this membership.
 
-**Not fixed, and no fix was tried.** One would have to record that b's acknowledgments do not count, as in the second option of [5000](../5000-three-voters-of-a-rack-share-two-votes.md). Then c's disk alone would need an operator when b is only off.
-The trio stays, since without it any one failure stopped commits. `stratus remove` of b ends the risk.
+**Fix.** b counts only as a fourth vote, so a2 and c have every commit, and go on after one declaration. [6001](../6001-the-silent-voter-beside-a-trio-is-a-reserve.md) has the argument and the cost.
 
-**Test.** `test_racks_of_4_1_and_1_outlast_two_disks_after_a_small_rack_was_lost`, expected to fail.
+**Test.** `test_racks_of_4_1_and_1_outlast_two_disks_after_a_small_rack_was_lost`.

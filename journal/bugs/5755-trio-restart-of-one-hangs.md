@@ -1,6 +1,6 @@
 # 5755. With a trio, the restart of one voter stops a cluster that went on before
 
-Status: open
+Status: current
 
 **Who found it.** An outside check of a fix.
 Harm: crash or hang. Promises: P25, P28, P42. A regression of dd6d72b9. Journal 5000 names this cost only for "a restart of the whole cluster".
@@ -11,6 +11,6 @@ The window is the time until a3 is demoted, about 9 s. With SIGKILL of a3 it did
 
 Cause: consensus/src/quorum.rs:156: an unproven voter needs wide(5) = 4, where wide(4) = 3. So "every quorum of the four voters is still one" (5000) is false for the wide quorum {a1, a2, c}.
 
-**Not fixed.** With a trio the wait is needed: a1, a3 and b may have committed, and a1 may have been rolled back since. It is the wait of any five voters of which two are silent. The trio stays, since without it any one failure stopped commits.
+**Fix.** b counts only as a fourth vote, so c and any two of the trio are a wide quorum. [6001](../6001-the-silent-voter-beside-a-trio-is-a-reserve.md) has the argument and the cost.
 
-**Test.** `test_racks_of_4_1_and_1_outlast_a_restart_beside_two_silent_voters`, expected to fail.
+**Test.** `test_racks_of_4_1_and_1_outlast_a_restart_beside_two_silent_voters`.

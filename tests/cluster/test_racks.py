@@ -7,7 +7,15 @@ import pytest
 
 import stratus
 from cluster.cases import Case, assert_same_bits, eventually, nudging, observe
-from cluster.voting import assert_unavailable, voting, wait_for_one_declaration
+from cluster.voting import (
+    assert_unavailable,
+    cut_power,
+    declaration,
+    declare_lost,
+    goes_on_unaided,
+    voting,
+    wait_for_one_declaration,
+)
 from formats import contents, recording
 from stratus.status import render
 
@@ -140,3 +148,28 @@ def test_racks_of_4_1_and_1_outlast_a_small_rack_then_a_voter_and_then_the_large
             node.wipe()
         wait_for_one_declaration(cluster, outside, *trio)
         assert_same_bits(sim.run(5), case.expected(nudging(), sent, 5))
+
+
+def lose_a_small_rack_and_two_voters(cluster):
+    """Stops two of the large rack's three voters at once, and returns them."""
+    cluster.simulation("cycle", nudging(), Case().initial)
+    cluster.nodes[4].wipe()
+    eventually(lambda: sum(node.running for node in voting(cluster)) == 4)
+    cut_power(stopped := voting(cluster)[:2])
+    return stopped
+
+
+def test_racks_of_4_1_and_1_outlast_two_disks_after_a_small_rack_was_lost():
+    with stratus.LocalCluster(6, racks=list("aaaabc"), threads=1) as cluster:
+        *_, lost, outside = cluster.nodes
+        for node in (gone := lose_a_small_rack_and_two_voters(cluster)):
+            node.wipe()
+        assert not declare_lost(cluster, outside, *declaration(outside, lost, *gone))
+        assert goes_on_unaided(cluster, outside, "refusing")
+
+
+def test_racks_of_4_1_and_1_outlast_a_restart_beside_two_silent_voters():
+    with stratus.LocalCluster(6, racks=list("aaaabc"), threads=1) as cluster:
+        restarted, _ = lose_a_small_rack_and_two_voters(cluster)
+        restarted.start()
+        cluster.open("cycle").cancel()

@@ -5,23 +5,53 @@
 //! loss could take commits. So the membership marks the three as a *trio*, which is no quorum by
 //! itself. Every quorum is still a majority, and each entry is also outside the rack.
 //!
-//! Marks take effect only in a set of five voters with three of them. A leader never changes the trio
-//! of the present voters, so a trio begins and ends in a joint change, as any other set of voters does.
+//! The voter that was silent when the trio began is its *reserve*, and counts only as a fourth vote.
+//! Any two quorums then share two voters, as they did among four. So three voters can restart, and
+//! the reserve with two more disks has no commit that the others lack.
+//!
+//! Marks take effect only in a set of five voters with three in the trio. A leader never changes the
+//! trio or the reserve of the present voters, so both begin and end in a joint change.
 
 use std::collections::BTreeSet;
 
 use crate::types::{Membership, VoterId};
 
-/// The trio of `voters`, if these are marked. It is empty if they have none.
-pub(crate) fn among(
-    voters: &BTreeSet<VoterId>,
-    is_marked: impl Fn(&VoterId) -> bool,
-) -> BTreeSet<VoterId> {
-    let marked = BTreeSet::from_iter(voters.iter().copied().filter(is_marked));
-    if (marked.len(), voters.len()) == (3, 5) { marked } else { BTreeSet::new() }
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Mark {
+    Trio,
+    Reserve,
 }
 
-/// The trio of one of the sets of `membership`.
-pub(crate) fn of(membership: &Membership, voters: &BTreeSet<VoterId>) -> BTreeSet<VoterId> {
-    among(voters, |id| membership.get_node(id).is_some_and(|at| at.is_marked))
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct Trio {
+    pub voters: BTreeSet<VoterId>,
+    pub reserve: Option<VoterId>,
+}
+
+impl Trio {
+    /// The trio of `voters`, if they have these marks.
+    pub fn among(
+        voters: &BTreeSet<VoterId>,
+        mark_of: impl Fn(&VoterId) -> Option<Mark> + Copy,
+    ) -> Option<Self> {
+        let with = |mark| voters.iter().copied().filter(move |id| mark_of(id) == Some(mark));
+        let trio = Self { voters: with(Mark::Trio).collect(), reserve: with(Mark::Reserve).next() };
+        ((trio.voters.len(), voters.len()) == (3, 5)).then_some(trio)
+    }
+
+    /// The trio of one of the sets of `membership`.
+    pub fn of(membership: &Membership, voters: &BTreeSet<VoterId>) -> Option<Self> {
+        Self::among(voters, |id| membership.get_node(id)?.mark)
+    }
+
+    pub fn marks(&self) -> impl Iterator<Item = (VoterId, Mark)> {
+        let reserve = self.reserve.map(|id| (id, Mark::Reserve));
+        self.voters.iter().map(|&id| (id, Mark::Trio)).chain(reserve)
+    }
+
+    /// Whether a `majority` of the five voters is a quorum.
+    pub fn accepts(&self, majority: &BTreeSet<VoterId>) -> bool {
+        *majority != self.voters
+            && majority.iter().filter(|&&id| Some(id) != self.reserve).count() >= 3
+    }
 }

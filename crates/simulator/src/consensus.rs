@@ -3,7 +3,8 @@
 //! An entry commits only while its leader reaches a majority of the voters. A replaced leader may
 //! still believe that it leads, and any prefix of its proposals may still commit. A voter that
 //! stays silent becomes a learner, which is still configured but counts in no majority. Three
-//! of five voters that may be in one rack are a trio, which is no majority by itself.
+//! of five voters that may be in one rack are a trio, which is no majority by itself. The voter
+//! that was silent beside it counts only as a fourth.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
@@ -39,6 +40,8 @@ pub(crate) struct Consensus {
     racks: BTreeSet<BTreeSet<String>>,
     /// The voters that share two votes, if any do.
     trio: Vec<HostId>,
+    /// The voter outside the trio that was silent last.
+    reserve: Option<HostId>,
     election_at: Duration,
     /// The last time at which there was no leader, or faults may have kept a node from it.
     pub leaderless_at: Duration,
@@ -98,7 +101,8 @@ impl Consensus {
     }
 
     fn is_majority(&self, counts: impl Fn(HostId, &Voter) -> bool) -> bool {
-        2 * self.count_votes(&counts) > self.all_votes()
+        let is_full_vote = |host, it: &Voter| Some(host) != self.reserve && counts(host, it);
+        2 * self.count_votes(is_full_vote) > self.all_votes()
             && self.count_votes(|host, it| !self.trio.contains(&host) && counts(host, it)) > 0
     }
 
@@ -480,6 +484,18 @@ impl World {
         }
     }
 
+    fn mark_trio(&mut self) {
+        let mut others = self.voting_hosts();
+        let trio = self.trio_among(&others);
+        others.retain(|it| !trio.is_empty() && !trio.contains(it));
+        let consensus = &mut self.consensus;
+        let is_silent = |it: &HostId| consensus.voters[it].silent_since.is_some();
+        let former = consensus.reserve.filter(|it| others.contains(it));
+        consensus.reserve = former.into_iter().chain(others).find(is_silent).or(former);
+        self.marks.extend(trio.first().map(|_| "three voters shared two votes"));
+        consensus.trio = trio;
+    }
+
     /// The three of five `voting` hosts that may be in one rack, unless other three may be too.
     fn trio_among(&self, voting: &[HostId]) -> Vec<HostId> {
         let inside = |rack: &BTreeSet<String>| {
@@ -628,8 +644,7 @@ impl World {
             self.change_voters(leader);
         }
         if !self.consensus.wanted.is_empty() {
-            self.consensus.trio = self.trio_among(&self.voting_hosts());
-            self.marks.extend(self.consensus.trio.first().map(|_| "three voters shared two votes"));
+            self.mark_trio();
         }
         if self.confirmed_leader() != Some(leader) {
             return;

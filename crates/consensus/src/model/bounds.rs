@@ -10,6 +10,8 @@ pub struct Rules {
     pub to: Set,
     /// The nodes that are marked for a trio.
     pub marked: Set,
+    /// The node that is marked as its reserve.
+    pub reserve: Set,
     pub max_term: u8,
     pub max_candidacies: u8,
     pub max_rollbacks: u8,
@@ -39,6 +41,8 @@ pub enum Flaw {
     NoAdmission,
     /// A trio's acknowledgments count at once.
     TrioCommitsAlone,
+    /// A reserve's acknowledgment counts as a third.
+    ReserveCommits,
     /// A different disk at a voter's address is treated as if the voter were declared lost.
     AddressIdentifiesVoter,
 }

@@ -85,6 +85,74 @@ fn a_trio_goes_on_alone_once_both_other_voters_are_declared_lost() {
 }
 
 #[test]
+fn two_disks_of_a_trio_may_be_lost_after_that_of_its_reserve() {
+    for survivor in RACK {
+        let mut world = with_a_trio(0);
+        let lost = RACK.into_iter().chain([SILENT]).filter(|&it| it != survivor);
+        lost.for_each(|node| world.swap_disk(node, None));
+        world.wanted.pop();
+        world.heal_after_one_declaration();
+    }
+}
+
+#[test]
+fn two_of_a_trio_and_the_voter_outside_may_restart_though_one_disk_is_old() {
+    for silent in RACK {
+        let rest = Vec::from_iter(RACK.into_iter().chain([OUTSIDE]).filter(|&it| it != silent));
+        for &old in &rest {
+            let mut world = with_a_trio(0);
+            let image = world.copy_disk(old);
+            world.commit();
+            world.cut_all_power();
+            world.swap_disk(old, image);
+            rest.iter().for_each(|&node| world.start(node));
+            world.commit();
+        }
+    }
+}
+
+/// A trio whose reserve has only been cut off, so that it is proven as soon as it is heard.
+fn with_a_proven_reserve() -> World {
+    let mut world = World::new(0, 4);
+    world.racks.insert(RACK.map(|it| it.to_string()).into());
+    world.isolate(&[SILENT]);
+    world.wanted.push(4);
+    world.until("a third voter", |world| world.status(4) == Some(Status::Following));
+    world.commit();
+    world
+}
+
+#[test]
+fn a_reserve_is_no_third_vote() {
+    for [leader, other] in [[0, 1], [0, OUTSIDE], [OUTSIDE, 0], [SILENT, 0]] {
+        let mut world = with_a_proven_reserve();
+        world.heal();
+        // The entries that the reserve missed are sent again only when that call has timed out.
+        world.run_for(5000);
+        make_leader(&mut world, leader);
+        world.isolate(&[leader, other, if leader == SILENT { OUTSIDE } else { SILENT }]);
+        world.assert_stalls();
+        assert_eq!(world.missing_voters(other).len(), 2);
+        world.heal();
+    }
+}
+
+#[test]
+fn a_reserve_is_a_fourth_vote_and_the_voter_that_is_then_silent_takes_its_place() {
+    for mut world in [with_a_trio, |_| with_a_proven_reserve()].into_iter().map(|it| it(0)) {
+        world.cut_power(OUTSIDE);
+        world.assert_stalls();
+        world.network.heal();
+        world.start(SILENT);
+        world.commit();
+        world.run_for(DEMOTION_MS);
+        world.cut_all_power();
+        [0, 1, SILENT].into_iter().for_each(|node| world.start(node));
+        world.commit();
+    }
+}
+
+#[test]
 fn a_trio_ends_when_its_voters_turn_out_to_be_in_different_racks() {
     let mut world = with_a_trio(0);
     world.racks.clear();
