@@ -12,6 +12,6 @@ One rack could then have three of five votes, so the leader fell back to two for
 **Fix.** In a cluster of up to twelve machines every set is tried, and a larger one is taken if as many of its machines stay. The ledger counts with those that stay first, as the leader does.
 The first fix counted candidates instead of machines. The leader lists some twice, so it could pass the limit where the ledger did not (seeds 1799506143898591, 1799506143898646 and 1799507925312146 at c6423ffa).
 
-**Cost.** Only with partial labels and under seven seats, a review tries up to about 2,500 sets. In larger clusters the greedy orders still decide.
+**Cost.** Only with partial labels and under seven seats, a review tries up to about 2,500 sets. In larger clusters the greedy orders decided until [6002](6002-partial-labels-left-seats-empty-on-many-machines.md).
 
 **Test.** `a_machine_that_joins_beside_three_drains_takes_no_seats_away`.

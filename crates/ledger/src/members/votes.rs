@@ -11,13 +11,17 @@ use itertools::Itertools;
 use stratus_planner::{Location, NodeId};
 
 use super::possible_racks::{MIN_RACKS, Outlook, most_in_one_rack, possible_racks};
+use super::voter_search::{self, Limits};
 use crate::{Ledger, Member};
 
 /// Six voters can restart together without two, seven cannot split evenly, and more would slow every
 /// entry.
 const MAX_VOTERS: usize = 7;
-/// Every choice among this many machines can be tried at each review of the voters.
-const MAX_SEARCHED: usize = 12;
+
+/// The most of so many `voters` that a possible rack may have.
+fn rack_limit(voters: usize) -> usize {
+    (voters / 2).max(2)
+}
 
 impl Ledger {
     /// How many voters suit the machines with a member that `counts`: one for each, up to seven, as
@@ -74,7 +78,7 @@ impl Ledger {
     }
 
     /// The most of `ranked` that may vote together, if they are more than `chosen` and `staying` of
-    /// them stay. With partial labels no order is sure to find them, so every set is tried.
+    /// them stay. With partial labels no order is sure to find them, so they are [searched for](voter_search).
     fn larger_choice(
         &self,
         ranked: &[&Member],
@@ -82,13 +86,11 @@ impl Ledger {
         (chosen, staying): (usize, usize),
     ) -> Option<Vec<NodeId>> {
         let has_labels = ranked.iter().any(|it| it.location.rack.is_some());
-        (has_labels && !self.has_enrolled(MAX_SEARCHED + 1)).then_some(())?;
-        let machines = Vec::from_iter(ranked.iter().unique_by(|it| it.machine_id).map(|it| it.id));
-        let sizes = (chosen + 1..=MAX_VOTERS).rev();
-        sizes.flat_map(|size| machines.iter().copied().combinations(size)).find(|set| {
-            self.count_staying(set) >= staying
-                && (1..set.len()).all(|at| self.may_vote_beside(set[at], &set[..at], per_label))
-                && !self.is_lopsided(set)
+        has_labels.then_some(())?;
+        let machines = Vec::from_iter(ranked.iter().unique_by(|it| it.machine_id).copied());
+        (chosen + 1..=MAX_VOTERS).rev().find_map(|size| {
+            let limits = Limits { size, staying, per_label, per_rack: rack_limit(size) };
+            voter_search::find(&machines, limits)
         })
     }
 
@@ -133,7 +135,7 @@ impl Ledger {
     }
 
     fn is_lopsided_in(&self, voters: &[NodeId], outlook: Outlook) -> bool {
-        self.most_votes(voters, outlook) > (voters.len() / 2).max(2)
+        self.most_votes(voters, outlook) > rack_limit(voters.len())
     }
 
     fn most_votes(&self, voters: &[NodeId], outlook: Outlook) -> usize {

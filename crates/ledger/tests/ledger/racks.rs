@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use itertools::Itertools;
 use stratus_ledger::Command;
 use stratus_planner::NodeId;
 
@@ -135,12 +136,7 @@ fn with_partial_labels_no_ranking_fills_fewer_seats_than_the_ledger_counts() {
 
 #[test]
 fn a_machine_that_joins_beside_three_drains_takes_no_seats_away() {
-    let mut cluster = Cluster::default();
-    for (n, rack) in (0..).zip([Some("a"), None, Some("b"), Some("c"), None, None, Some("a")]) {
-        let Command::Join(mut join) = cluster.join_command(n.into(), n, n) else { unreachable!() };
-        join.rack = rack.map(String::from);
-        cluster.command(Command::Join(join)).unwrap();
-    }
+    let mut cluster = partly_labelled("a.bc..a");
     for node in [0, 1, 4] {
         cluster.command(Command::Drain(NodeId(node))).unwrap();
     }
@@ -151,4 +147,38 @@ fn a_machine_that_joins_beside_three_drains_takes_no_seats_away() {
         assert_eq!(ledger.fill_seats(&listed, 2), [2, 3, 5, 6, 1, 4].map(NodeId));
     }
     assert_eq!(ledger.voters_for(|_| true), 6);
+}
+
+/// Machines in the order of their names. A dot has no label, and any other character is one.
+fn partly_labelled(labels: &str) -> Cluster {
+    let mut cluster = Cluster::default();
+    for (n, label) in (0..).zip(labels.chars()) {
+        let Command::Join(mut join) = cluster.join_command(n.into(), n, n) else { unreachable!() };
+        join.rack = (label != '.').then(|| label.into());
+        cluster.command(Command::Join(join)).unwrap();
+    }
+    cluster
+}
+
+#[test]
+fn with_partial_labels_on_many_machines_no_larger_set_could_vote() {
+    for places in (0..14).combinations(4).step_by(7) {
+        let mut labels = ['.'; 14];
+        places.iter().zip("abca".chars()).for_each(|(&at, label)| labels[at] = label);
+        let labels = String::from_iter(labels);
+        let cluster = partly_labelled(&labels);
+        let ledger = cluster.ledger();
+        let may_vote = |set: &[NodeId]| {
+            (1..set.len()).all(|at| ledger.may_vote_beside(set[at], &set[..at], 2))
+                && !ledger.is_lopsided(set)
+        };
+        for candidates in [0..14, 0..10, 2..12, 4..14] {
+            let nodes = candidates.map(NodeId);
+            let ranked = Vec::from_iter(nodes.clone().map(|it| ledger.member(it)));
+            let seats = ledger.fill_seats(&ranked, 2);
+            let larger = (seats.len() + 1..=7).flat_map(|size| nodes.clone().combinations(size));
+            assert!(may_vote(&seats), "{labels}");
+            assert_eq!(larger.into_iter().find(|it| may_vote(it)), None, "{labels}: {seats:?}");
+        }
+    }
 }
