@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
+use super::disk_space::MAX_COPIES;
 use super::settings::SLACK_DIVISOR;
 use crate::{
     ANCHOR_INTERVAL, Error, FOR_EVER, Format, Iteration, Ledger, Member, Run, SimId, Simulation,
@@ -180,22 +181,29 @@ impl Ledger {
     /// An error unless `sim` has the space for its next added `checkpoint`.
     fn check_space_to_reach(&self, sim: &Simulation, checkpoint: Iteration) -> Result<(), Error> {
         self.check_quota_for_unarchived(sim, checkpoint)?;
-        let adds_only_readings = sim.is_exchanged(checkpoint) && !sim.is_pinned(checkpoint);
-        match adds_only_readings && self.format() >= Format::V10 && self.has_space_for_readings(sim)
-        {
-            true => Ok(()),
-            false => self.check_space(sim.commit_bytes() - sim.reserved_checkpoint_bytes()),
+        let bytes = sim.commit_bytes() - sim.reserved_checkpoint_bytes();
+        if self.format() < Format::V10 {
+            return self.check_space(bytes);
         }
+        if !self.has_space_for_readings(sim) {
+            let commits = sim.until.saturating_sub(sim.committed.unwrap_or(0)).min(ANCHOR_INTERVAL);
+            return self.check_space(bytes + commits * sim.sealed_reading_bytes() / MAX_COPIES);
+        }
+        let adds_only_readings = sim.is_exchanged(checkpoint) && !sim.is_pinned(checkpoint);
+        if adds_only_readings { Ok(()) } else { self.check_space(bytes) }
     }
 
     /// Whether the readings up to the next anchor fit. They may use half of the disks' slack, because
     /// batches that have taken all other space expire only if the run goes on.
     fn has_space_for_readings(&self, sim: &Simulation) -> bool {
-        let (copies, usable) = (self.copies_wanted() as u64, self.usable_bytes());
-        let unneeded = sim.reserved_checkpoint_bytes() * copies;
+        // Readings stay for good, so they get a third copy also on a machine that is late now.
+        let (wanted, usable) = (self.copies_wanted() as u64, self.usable_bytes());
+        let copies = if self.has_machines(3, Member::is_staying) { MAX_COPIES } else { wanted };
+        let reserved = self.reserved_bytes(0) + (copies - wanted) * self.lasting_bytes();
+        let expiring = sim.anchors.range(..sim.oldest_due()).count() as u64 * sim.commit_bytes();
+        let unneeded = (sim.reserved_checkpoint_bytes() + expiring) * copies;
         let coming = ANCHOR_INTERVAL * sim.sealed_reading_bytes();
-        let excess =
-            (self.reserved_bytes(0).saturating_add(coming) - unneeded).saturating_sub(usable);
+        let excess = (reserved.saturating_add(coming) - unneeded).saturating_sub(usable);
         let first = sim.recorders.iter().map(|it| it.first).min().unwrap_or(0);
         let recorded =
             sim.committed.unwrap_or(0).saturating_sub(first) * sim.sealed_reading_bytes();

@@ -93,6 +93,47 @@ fn earlier_readings_do_not_pause_the_run_that_makes_the_batches_expire() {
     send(&mut forecast).unwrap();
 }
 
+/// A run with a probe, on disks with room for the readings of about 230 commits. None are sealed.
+fn run_with_unsealed_readings(until: u64) -> Forecast {
+    let mut forecast = on_disks(&[40.0; 3]);
+    let sim = forecast.sim;
+    forecast.cluster.command(Command::AddProbe(sim, crate::probes::of(1 << 12).into())).unwrap();
+    let states = 8 * forecast.simulation().commit_bytes();
+    let bytes = (states + 230 * forecast.simulation().reading_bytes() as u64) * 10 / 9;
+    for node in forecast.acked_by() {
+        forecast.cluster.command(Command::SetDiskCapacity(node, bytes)).unwrap();
+    }
+    forecast.cluster.command(Command::Run { sim, until }).unwrap();
+    forecast
+}
+
+fn last_commit(forecast: &mut Forecast) -> u64 {
+    while crate::quotas::commit_and_seal(forecast) && forecast.simulation().committed < Some(250) {}
+    forecast.simulation().committed.unwrap()
+}
+
+#[test]
+fn a_run_pauses_before_its_readings_outgrow_the_disks_however_late_they_are_sealed() {
+    let mut forecast = run_with_unsealed_readings(1000);
+    assert_eq!(last_commit(&mut forecast), 199);
+    let refusal = forecast.cluster.ledger().check_space_to_run(forecast.simulation());
+    assert!(refusal.unwrap_err().lacks_room());
+    assert_eq!(last_commit(&mut run_with_unsealed_readings(210)), 210);
+}
+
+#[test]
+fn a_late_machine_makes_no_room_for_readings() {
+    let mut forecast = run_with_unsealed_readings(1000);
+    let paused_at = last_commit(&mut forecast);
+    let late = forecast.acked_by()[2].node;
+    for cause in [Cause::Slow, Cause::Disk] {
+        forecast.cluster.apply_decision(Decision::Health(late, NodeHealth::Degraded(cause)));
+        let ledger = forecast.cluster.ledger();
+        let head = ledger.head(forecast.sim).unwrap().1;
+        assert_eq!(ledger.last_with_space(head, paused_at + 1), paused_at);
+    }
+}
+
 #[test]
 fn untagging_frees_the_batches_that_only_the_tag_kept() {
     let mut forecast = Forecast::new(1);
