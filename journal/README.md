@@ -420,6 +420,7 @@ These decisions explain today's design.
 - [5002](5002-a-second-reading-of-the-voters-limits.md) A second reading of the voters' limits
 - [5100](5100-a-read-that-succeeds-keeps-its-lease.md) A read that succeeds keeps its lease
 - [5101](5101-room-for-a-lease-is-decided-when-it-is-granted.md) The room for a lease on a forecast is decided when it is granted
+- [6201](6201-a-second-look-at-readers-on-tight-disks.md) A second look at readers who hold up a forecast
 - [5104](5104-a-second-look-at-four-limits.md) A second look at the limits that were said to stay
 - [5203](5203-a-faulty-processor-and-a-hot-block.md) A block that is computed once, and one that stays whole
 - [5204](5204-a-second-review-of-faults-and-checks.md) A second review of the faults and checks

@@ -1002,6 +1002,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [5761](5761-second-bad-file-on-cold-start.md) After a cold start, two bad files in a row stop all cycles, and good files are blamed
 - [6000](6000-a-former-voters-old-copy-was-never-retired.md) The consensus simulation never retired a former voter's old copy
 - [6002](6002-partial-labels-left-seats-empty-on-many-machines.md) With partial labels on over 12 machines, seats stayed empty
+- [6200](6200-readings-outgrew-the-disks-unseen.md) A run's readings outgrew the disks, and the run did not pause
 - [6700](6700-a-rerun-reads-another-commit-under-its-tag.md) A script that runs again reads and exports a later cycle's commit under the tag that it has just set
 - [6701](6701-moving-a-tag-replaces-the-users-before-tag.md) Moving the tag `qc` deletes the user's own tag `qc.before`, and its commit expires
 - [6702](6702-a-run-takes-back-a-confirmed-tag.md) A `run` to an existing commit silently moves a confirmed tag back, also one that another client has set
