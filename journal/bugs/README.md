@@ -1034,3 +1034,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [6722](6722-results-that-the-release-deleted-change-analyses.md) After an upgrade, a return to a backup replaces published analyses, where the service should exit and change nothing
 - [6723](6723-slurm-successor-on-machines-that-are-down.md) A Slurm job still stops while its successor starts, if the successor's machines are listed as down
 - [6724](6724-drain-waits-for-a-reader.md) After disks were replaced, a drain never ends while a reader keeps an old commit open
+- [6100](6100-sigint-in-a-drain-exited-with-0.md) SIGINT during a drain ended a node with status 0 (K10)

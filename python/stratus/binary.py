@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 import sysconfig
 from pathlib import Path
 
@@ -10,6 +11,8 @@ from stratus.errors import LaunchError
 NAME = "stratus-node"
 # The exit status of a node that was asked to drain and could not: its folder is still needed.
 NOT_DRAINED = 3
+# How `subprocess` reports a node that SIGINT has stopped, and that knew of no drain.
+INTERRUPTED = -signal.SIGINT
 
 
 def path() -> Path:

@@ -109,4 +109,4 @@ def test_a_node_works_and_stops_while_nobody_reads_its_log(tmp_path):
         fill()
         node.signal(signal.SIGINT)
         eventually(lambda: not node.running, 60)
-        assert node.returncode == 0
+        assert node.returncode == -signal.SIGINT

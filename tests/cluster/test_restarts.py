@@ -12,6 +12,7 @@ import pytest
 
 import stratus
 from cluster.cases import Case, assert_same_bits, eventually, nudging, observe
+from cluster.voting import await_demotion
 from fuzz import extremes
 from stratus import binary
 from stratus.client import lease
@@ -188,6 +189,40 @@ def test_a_node_that_has_not_joined_does_not_claim_to_be_drained():
         with pytest.warns(UserWarning, match="without draining"):
             node.stop(drain=True)
         assert node.returncode == binary.NOT_DRAINED
+
+
+@pytest.mark.parametrize("is_ordered", [False, True], ids=["signalled", "ordered"])
+def test_a_drain_that_is_interrupted_says_to_keep_the_folder(is_ordered):
+    with stratus.LocalCluster(6, threads=1) as cluster:
+        # With half of the machines down, a drain waits for them.
+        for voters in 5, 4:
+            await_demotion(cluster, cluster.nodes[voters].kill, voters=voters)
+        cluster.nodes[3].kill()
+        eventually(lambda: [it["status"] for it in cluster.status()["nodes"]].count("down") == 3)
+        leaving = cluster.nodes[2]
+        admin = stratus.connect(leaving.url, cluster.token, discover=False)
+        if is_ordered:
+            admin.drain(leaving.id)
+            admin.simulations()
+        else:
+            leaving.signal(signal.SIGTERM)
+            eventually(lambda: "draining" in leaving.log.read_text())
+        leaving.stop()
+        assert leaving.returncode == binary.NOT_DRAINED
+        assert "Keep this node's folder" in leaving.log.read_text()
+
+
+def test_a_node_that_has_not_heard_of_its_drain_does_not_claim_to_be_drained():
+    with stratus.LocalCluster(3, threads=1) as cluster:
+        leaving = cluster.nodes[2]
+        id = leaving.id
+        leaving.kill()
+        cluster.drain(id)
+        for node in cluster.nodes:
+            node.kill()
+        leaving.start()
+        leaving.stop()
+        assert leaving.returncode == -signal.SIGINT
 
 
 def leading(cluster):

@@ -1,6 +1,7 @@
 """What jobs leave to each other in the cluster folder. These need neither Slurm nor Ray."""
 
 import os
+import signal
 import socket
 import subprocess
 import sys
@@ -259,6 +260,28 @@ def test_a_job_that_cannot_hand_over_fails_and_names_its_machines(submit):
     said = []
     assert not leave_under_slurm(first, said.append)
     assert "m1, m2, m3" in said[-1]
+
+
+def test_a_job_whose_node_is_killed_in_its_drain_fails(submit, monkeypatch):
+    _, job = running(submit, 1, 2, 3), running(submit, 4)
+    ((node, thread),) = job.nodes
+
+    def drain_and_kill(*_):
+        node._process.send_signal(signal.SIGSTOP)
+        node.stop(drain=True)
+        node._process.kill()
+        thread.join()
+
+    monkeypatch.setattr(slurm, "_signal_step", drain_and_kill)
+    assert not leave_under_slurm(job, (said := []).append)
+    assert "scratch folders of m4. Keep" in said[-1]
+
+
+def test_a_node_that_is_interrupted_is_not_restarted(submit):
+    ((node, thread), _) = running(submit, 1, 2).nodes
+    (process := node._process).send_signal(signal.SIGINT)
+    eventually(lambda: not thread.is_alive() or node._process is not process)
+    assert node._process is process
 
 
 @pytest.mark.usefixtures("direct_signals")

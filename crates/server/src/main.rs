@@ -13,6 +13,7 @@ mod logs;
 mod private;
 mod reference;
 mod run;
+mod stopping;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -94,9 +95,6 @@ fn main() -> ExitCode {
     };
     match outcome {
         Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            logs::write_last(&format!("stratus-node: {error:#}\n"));
-            run::exit_code(&error)
-        }
+        Err(error) => stopping::end_with(&error),
     }
 }

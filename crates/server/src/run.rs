@@ -4,13 +4,13 @@ use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::process::{Command, ExitCode};
+use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use stratus_node::{Handle, MembersFolder, Quit};
-use tokio::signal::unix::{Signal, SignalKind, signal};
+use stratus_node::MembersFolder;
 
+use crate::stopping::Signals;
 use crate::{cluster_folder, founding, http_listener, logs, private};
 
 /// How to run a node.
@@ -73,23 +73,7 @@ const DRAINED_FILE: &str = "drained";
 /// How long it waits for that file to be flushed. The cluster no longer needs its disk.
 const DRAINED_FILE_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// The exit status of a node that could not drain. It lets a supervisor tell this from a crash.
-const NOT_DRAINED: u8 = 3;
-
-#[derive(Debug, thiserror::Error)]
-#[error("not drained: it had not joined. Keep this node's folder, because the cluster may need it")]
-struct NotJoined;
-
-pub fn exit_code(error: &anyhow::Error) -> ExitCode {
-    let is_undrained = error.is::<NotJoined>()
-        || matches!(
-            error.downcast_ref(),
-            Some(Quit::CannotDrain | Quit::NoRoom { .. } | Quit::NoLeader | Quit::TooManyDown)
-        );
-    if is_undrained { NOT_DRAINED.into() } else { ExitCode::FAILURE }
-}
-
-/// Runs a node until it is drained, is interrupted, or cannot go on.
+/// Runs a node until it is drained. Any other end is an error.
 pub fn run(options: Options) -> Result<()> {
     // After `restart`, tools such as `ps` would show the name `exe`.
     #[cfg(target_os = "linux")]
@@ -155,7 +139,7 @@ async fn serve(options: Options) -> Result<()> {
         }
         never = stratus_http::serve(http_listener.listener, handle.clone(), http_listener.config) => match never {},
         () = handle.must_restart() => match restart()? {},
-        outcome = signals.obey(&handle) => outcome?,
+        why = signals.obey(&handle) => return Err(why.into()),
     }
     tracing::info!("stopped");
     Ok(())
@@ -175,42 +159,4 @@ fn restart() -> std::io::Result<Infallible> {
     let mut words = std::env::args_os();
     let mut command = Command::new(stratus_node::isolation::running_program()?);
     Err(command.arg0(words.next().unwrap_or_default()).args(words).exec())
-}
-
-struct Signals {
-    terminate: Signal,
-    interrupt: Signal,
-}
-
-impl Signals {
-    fn listen() -> Result<Self> {
-        let terminate = signal(SignalKind::terminate())?;
-        Ok(Self { terminate, interrupt: signal(SignalKind::interrupt())? })
-    }
-
-    /// Starts a drain on SIGTERM, and returns when the node should stop at once.
-    async fn obey(mut self, handle: &Handle) -> Result<(), NotJoined> {
-        loop {
-            tokio::select! {
-                _ = self.interrupt.recv() => return Ok(()),
-                _ = self.terminate.recv() => {}
-            }
-            // A node that has not joined cannot hand over its data, and may never join.
-            if !handle.ready() {
-                return Err(NotJoined);
-            }
-            tracing::info!("draining; SIGINT stops the node at once");
-            handle.drain();
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_drain_beside_too_many_down_machines_is_no_crash() {
-        assert_eq!(exit_code(&Quit::TooManyDown.into()), NOT_DRAINED.into());
-    }
 }

@@ -157,6 +157,7 @@ def _leave(
             say("Handing over to the other nodes.")
         else:
             say("Stopping. The data stays on disk.")
+        leavers = deployment.running(machines) if drain and deployment.has_answered else set()
         # A step that is still starting misses a signal.
         while step.poll() is None:
             _signal_step(step_id, "TERM" if drain else "INT")
@@ -165,9 +166,9 @@ def _leave(
     deployment.leave(machines)
     # The step has the highest status of its tasks, which may be that of a machine lost long ago.
     status = step.poll()
-    if drain and status and (status == binary.NOT_DRAINED or not deployment.has_leader()):
+    if drain and status and (status == binary.NOT_DRAINED or not deployment.have_left(leavers)):
         if deployment.has_answered:
-            why = "could not hand over: that needs two other machines with room for the data"
+            why = "could not hand over: one has failed, or no two other machines have room"
         else:
             why, machines = "did not join", deployment.machines()
         say(
@@ -190,7 +191,8 @@ def supervise(deployment: Deployment, scratch: str, founder: str) -> int:
     supervisor = Supervisor(arguments, found=machine == founder, is_forming=deployment.is_forming)
     signal.signal(signal.SIGTERM, lambda *_: supervisor.stop(drain=True))
     signal.signal(signal.SIGINT, lambda *_: supervisor.stop(drain=False))
-    return supervisor.run()
+    # Slurm would record a plain stop as a failed step.
+    return 0 if (status := supervisor.run()) == binary.INTERRUPTED else status
 
 
 def _expanded(scratch: str, machine: str) -> str:

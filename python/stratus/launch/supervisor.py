@@ -35,6 +35,7 @@ class Supervisor:
         make_private(dir)
         self._guard = ProcessGroupGuard()
         self._stopping = threading.Event()
+        self._is_to_drain = False
         self._lock = threading.RLock()
         # Every other node waits for the founder, so a port that stays taken is reported early.
         for option in ("--listen", "--http") if found else ():
@@ -51,6 +52,8 @@ class Supervisor:
             status = self._process.wait()
             if time.monotonic() - started > MAX_BACKOFF_S:
                 backoff_s = 0.1
+            if status == binary.INTERRUPTED:
+                return binary.NOT_DRAINED if self._is_to_drain else status
             if status in (0, binary.NOT_DRAINED) or self._stopping.wait(backoff_s):
                 return status
             backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
@@ -62,6 +65,7 @@ class Supervisor:
         """Signals the node to stop, and does not restart it."""
         with self._lock:
             self._stopping.set()
+            self._is_to_drain |= drain
             self._process.send_signal(signal.SIGTERM if drain else signal.SIGINT)
 
     def _spawn(self) -> subprocess.Popen[bytes]:
