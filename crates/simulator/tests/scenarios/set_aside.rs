@@ -137,3 +137,30 @@ fn what_was_set_aside_leaves_the_disks_with_the_commit_before_it() {
         scene.world.until("no parcel is left", |it| it.ledger().parcels.is_empty());
     });
 }
+
+/// Most blocks have the same cells without the batch, so a restart finds two codings of each.
+#[test]
+fn a_restart_keeps_the_blocks_that_replaced_those_of_the_failed_iteration() {
+    each_seed(|seed| {
+        for newest in 5..9 {
+            let mut scene = Scene::new(seed, 3, |_| {});
+            let (sim, hosts) = (scene.sim, scene.world.hosts());
+            scene.world.run(sim, 4).unwrap();
+            let bad = with_last_value(scene.rows(1), POISON);
+            scene.world.observe(sim, "bad", bad).unwrap();
+            scene.world.run(sim, newest).unwrap_err();
+            scene.world.pass(SECOND);
+            scene.world.call(Request::SetAside { sim, ids: vec!["bad".into()] }).unwrap();
+            scene.world.run(sim, newest).unwrap();
+            for _ in 0..2 {
+                hosts.iter().for_each(|&host| scene.world.kill(host));
+                scene.world.heal();
+                scene.world.until("all are back", |world| {
+                    world.audit_holders();
+                    hosts.iter().all(|&host| world.is_ready(host))
+                });
+                assert!(scene.world.ledger().has_copies(scene.simulation().state(newest), 2));
+            }
+        }
+    });
+}

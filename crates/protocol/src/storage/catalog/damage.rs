@@ -12,6 +12,7 @@ use crate::{BlockId, Name};
 pub(crate) fn on_corruption(cx: &Rc<LocalStore>, disk_name: &[u8]) {
     let Ok((name, _)) = postcard::from_bytes::<(Name, u8)>(disk_name) else { return };
     cx.catalog.borrow_mut().arriving.remove(&name);
+    cx.catalog.borrow_mut().later_codings.retain(|(.., it)| it != disk_name);
     let is_damaged = |entry: &Entry| entry.has_disk_name(name, disk_name);
     if cx.catalog.borrow().withdrawn.get(&name).is_some_and(is_damaged) {
         // Any other record of this name is still being written.

@@ -22,7 +22,7 @@ pub(super) use damage::{drop_all_wrong_blocks, lose, suspect_stopped_runs};
 pub(crate) use damage::{drop_wrong_blocks, on_corruption};
 pub(super) use entry::Entry;
 pub use inventory::StoredRecords;
-pub(crate) use recover::{recover, recover_deferred};
+pub(crate) use recover::{choose_codings, recover, recover_deferred};
 pub(super) use release::release_suspects;
 pub(crate) use release::{release_abandoned, release_leftovers, release_surplus, release_unwanted};
 pub(super) use states::Change;
@@ -44,6 +44,8 @@ pub(crate) struct Catalog {
     pub(super) withdrawn: BTreeMap<Name, Entry>,
     /// The records that their second holders have yet to request. Their payloads stay in memory.
     awaited: BTreeSet<Name>,
+    /// The records that the start found beside an earlier coding, until [`choose_codings`].
+    later_codings: Vec<recover::Found>,
     last_serial: u64,
     /// Whether the deferred records that were on the disk at the start have been added.
     is_complete: bool,
@@ -256,12 +258,15 @@ impl Catalog {
             cx.notify(name);
         } else {
             entry.serial = self.next_serial();
+            let past_len = entry.label.past_len;
+            self.later_codings.retain(|(it, label, ..)| (*it, label.past_len) != (name, past_len));
         }
         if breaks_promise {
             cx.must_rejoin.set(true);
             cx.fault_detected.notify();
         }
         match state {
+            State::Absent if change == Change::Reconsider => {}
             State::Absent => self.free_pages(cx, name, &entry),
             State::Withdrawn => drop(self.withdrawn.insert(name, entry)),
             State::Writing | State::Flushed => {

@@ -3,11 +3,14 @@
 use std::cmp::Reverse;
 use std::rc::Rc;
 
-use super::{Catalog, Change, Entry};
+use super::{Catalog, Change, Entry, later};
 use crate::message::RecordMeta;
 use crate::storage::LocalStore;
 use crate::storage::slices::{Slices, take_slices};
 use crate::{Effect, Name, RecoveredRecord};
+
+/// A record on the disk: its name, label, size and name there.
+pub(super) type Found = (Name, RecordMeta, u64, Vec<u8>);
 
 /// Fills the catalog from what was found on the disk.
 pub(crate) fn recover(cx: &Rc<LocalStore>, mut found: Vec<RecoveredRecord>) {
@@ -21,28 +24,13 @@ pub(crate) fn recover(cx: &Rc<LocalStore>, mut found: Vec<RecoveredRecord>) {
             _ => cx.rt.emit(Effect::Release(disk_name)),
         }
     }
-    records.sort_by_key(|&(name, ..)| name);
-    for codings in records.chunk_by_mut(|a, b| a.0 == b.0) {
-        let labels = Vec::from_iter(codings.iter().map(|(_, label, ..)| label));
-        let preference = coding_preference(&labels);
-        codings.sort_by_key(|(_, label, ..)| preference(label));
-    }
     let mut catalog = cx.catalog.borrow_mut();
-    let mut unsupported = Vec::new();
-    for (name, label, bytes, disk_name) in records {
-        if catalog.label(name).is_none() && catalog.supports(name, &label) {
-            catalog.apply(cx, name, Entry::inherited(label, bytes), Change::Adopt);
+    for record in catalog.adopt(cx, records) {
+        let (name, label, ..) = &record;
+        if catalog.label(*name).is_some_and(|adopted| adopted.stored_at < label.stored_at) {
+            catalog.later_codings.push(record);
         } else {
-            unsupported.push((name, label, bytes, disk_name));
-        }
-    }
-    for (name, label, bytes, disk_name) in unsupported {
-        let is_only = catalog.label(name).is_none() && !catalog.withdrawn.contains_key(&name);
-        if is_only && cx.config.has_bad_pages {
-            // What this difference was coded against may only be hidden.
-            catalog.add_withdrawn(cx, name, label, bytes);
-        } else {
-            cx.rt.emit(Effect::Release(disk_name));
+            catalog.reject(cx, record);
         }
     }
     for (name, slices, is_complete) in copies_in_slices {
@@ -51,6 +39,32 @@ pub(crate) fn recover(cx: &Rc<LocalStore>, mut found: Vec<RecoveredRecord>) {
             catalog.keep_slices(cx, name, slices);
         }
         catalog.withdraw_slices(cx, name, slices);
+    }
+}
+
+/// Replaces each abandoned record by a later coding of the same cells, if the start found one. The
+/// start could not choose, since it had no ledger. The other later codings are released.
+pub(crate) fn choose_codings(cx: &Rc<LocalStore>) {
+    let (ledger, mut catalog) = (cx.ledger(), cx.catalog.borrow_mut());
+    let is_abandoned = |name, label: &RecordMeta| ledger.is_abandoned(name, label.stored_at);
+    let mut records = std::mem::take(&mut catalog.later_codings);
+    for name in Vec::from_iter(records.iter().map(|&(name, ..)| name)) {
+        let chain = catalog.chains.starting_at(name);
+        if chain.first().is_some_and(|it| is_abandoned(name, &it.label))
+            && chain.iter().all(Entry::is_flushed)
+        {
+            records.extend(chain.iter().enumerate().map(|(at, Entry { label, bytes, .. })| {
+                (later(name, at), label.clone(), *bytes, label.disk_name(later(name, at)))
+            }));
+            catalog.change_from(cx, name, Change::Reconsider);
+        }
+    }
+    let abandoned = records.extract_if(.., |(name, label, ..)| is_abandoned(*name, label));
+    for (name, label, bytes, _) in abandoned {
+        catalog.apply(cx, name, Entry::new(label, bytes), Change::Release);
+    }
+    for record in catalog.adopt(cx, records) {
+        catalog.reject(cx, record);
     }
 }
 
@@ -84,6 +98,36 @@ pub(crate) fn recover_deferred(cx: &Rc<LocalStore>, mut found: Vec<RecoveredReco
 }
 
 impl Catalog {
+    /// Adds the best record of each name whose chain is here, and returns the others.
+    fn adopt(&mut self, cx: &LocalStore, mut records: Vec<Found>) -> Vec<Found> {
+        records.sort_by_key(|&(name, ..)| name);
+        for codings in records.chunk_by_mut(|a, b| a.0 == b.0) {
+            let labels = Vec::from_iter(codings.iter().map(|(_, label, ..)| label));
+            let preference = coding_preference(&labels);
+            codings.sort_by_key(|(_, label, ..)| preference(label));
+        }
+        let mut others = Vec::new();
+        for (name, label, bytes, disk_name) in records {
+            if self.label(name).is_none() && self.supports(name, &label) {
+                self.apply(cx, name, Entry::inherited(label, bytes), Change::Adopt);
+                self.change_withdrawn(cx, name, Change::Release);
+            } else {
+                others.push((name, label, bytes, disk_name));
+            }
+        }
+        others
+    }
+
+    fn reject(&mut self, cx: &LocalStore, (name, label, bytes, disk_name): Found) {
+        let is_only = self.label(name).is_none() && !self.withdrawn.contains_key(&name);
+        if is_only && cx.config.has_bad_pages {
+            // What this difference was coded against may only be hidden.
+            self.add_withdrawn(cx, name, label, bytes);
+        } else {
+            cx.rt.emit(Effect::Release(disk_name));
+        }
+    }
+
     /// Adds a record that the start did not find, unless it is being written again. Of two codings,
     /// the one that depends on fewer other records stays.
     pub(in crate::storage) fn add_withdrawn(

@@ -29,6 +29,8 @@ pub enum Change {
     ReadAgain,
     /// It is damaged or could not be written, or the same is true of a record in its chain.
     Lose,
+    /// It leaves the catalog and keeps its pages, while its chain is chosen again before the first join.
+    Reconsider,
     /// Nothing needs it.
     Release,
 }
@@ -50,6 +52,7 @@ impl State {
             (Writing, Change::FailRead | Change::Lose) => (Absent, false),
             (Flushed, Change::FailRead) => (Withdrawn, true),
             (Flushed, Change::Lose) => (Absent, true),
+            (Flushed, Change::Reconsider) => (Absent, false),
             (Withdrawn, Change::ReadAgain) => (Flushed, false),
             (Withdrawn, Change::Lose) => (Absent, false),
             (_, Change::Release) => (Absent, false),
