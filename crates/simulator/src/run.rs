@@ -20,6 +20,8 @@ use crate::wrong_bits::TrustedStepWasWrong;
 
 /// An idle period that is longer than any time for which a node caches data.
 const QUIET: Duration = Duration::from_secs(70);
+/// The size to which the operator enlarges the disks. All the clients' work fits.
+const AMPLE_BYTES: u64 = 1 << 34;
 
 /// A run in which every promise was kept.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -208,6 +210,9 @@ impl World {
         self.has_all_its_voters()
             || self.racks_need_a_lost_voter()
                 && self.consensus.is_as_wanted()
+                && self
+                    .voters_beyond_the_seats()
+                    .is_some_and(|third_of_a_rack| third_of_a_rack <= 1)
                 && self.hosts().into_iter().all(may_fail)
     }
 
@@ -328,7 +333,6 @@ impl World {
 
     /// Handles a refusal for lack of disk space, which lasts until an operator enlarges the disks.
     pub(crate) fn lacks_space(&mut self) {
-        const AMPLE_BYTES: u64 = 1 << 34;
         self.marks.insert("new work was refused for lack of space");
         if self.clients.has_operator {
             self.pace.disk_bytes = AMPLE_BYTES;
@@ -360,13 +364,17 @@ impl World {
 
     /// Whether every machine has one voter, up to seven, as far as its rack allows.
     pub fn has_all_its_voters(&self) -> bool {
+        self.consensus.is_whole() && self.voters_beyond_the_seats() == Some(0)
+    }
+
+    /// It is `None` if a seat of the machines that stay is empty, or a machine has two voters.
+    fn voters_beyond_the_seats(&self) -> Option<usize> {
         let machines: BTreeSet<_> = self.hosts().into_iter().map(|it| self[it].machine).collect();
         let expected = machines.len().min(seats_in_racks(self.ledger(), Member::is_staying));
         let voting: BTreeSet<_> =
             self.consensus.voters_with_disks().map(|it| self[it].machine).collect();
-        self.consensus.is_whole()
-            && self.consensus.voters_with_disks().count() == expected
-            && voting.len() == expected
+        let has_one_each = self.consensus.voters_with_disks().count() == voting.len();
+        voting.len().checked_sub(expected).filter(|_| has_one_each)
     }
 
     /// Requires a response from every node, since client failover would hide a broken node.
@@ -382,9 +390,10 @@ impl World {
 
     fn exercise_all(&mut self) {
         for sim in self.simulations() {
+            let were_small = self.ledger().members.iter().any(|it| it.disk_bytes < AMPLE_BYTES);
             let mut outcome = self.exercise(sim);
             // No client repeats a request that could never fit, but the operator has now been told.
-            if outcome.as_ref().is_err_and(is_for_lack_of_space) {
+            if were_small && outcome.as_ref().is_err_and(is_for_lack_of_space) {
                 self.until("the disks are larger", |world| {
                     let mut working =
                         world.ledger().members.iter().filter(|it| it.is_schedulable());
