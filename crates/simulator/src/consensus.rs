@@ -276,9 +276,13 @@ impl World {
                     let mut own = ledger.members.iter().filter(|other| other.machine == *machine);
                     own.any(|other| other.address == it.address || !other.is_alive())
                 };
+                let has_successor_at = |at: SocketAddr| {
+                    let mut own = ledger.members.iter().filter(|other| other.machine == it.machine);
+                    own.any(|other| other.address == at && other.is_alive())
+                };
                 !it.is_alive()
                     && configured.iter().all(|(at, machine)| {
-                        machine.as_ref() != Some(&it.machine)
+                        (machine.as_ref() != Some(&it.machine) || has_successor_at(*at))
                             && (*at != it.address || machine.as_ref().is_some_and(has_its_member))
                     })
             };

@@ -421,8 +421,13 @@ impl World {
             Promise::Progress.require(lacks_room, format_args!("{id} gave up a drain that fits"));
             self.lacks_space();
         } else if outcome == Err(Quit::TooManyDown) {
+            let has_learner = self.configured_voters() > self.voting_hosts().len();
             let is_right = self.process(id).is_some_and(|it| {
-                it.node.id().is_some_and(|me| it.node.ledger().lacks_successors(me))
+                let ledger = it.node.ledger();
+                it.node.id().is_some_and(|me| {
+                    ledger.lacks_successors(me)
+                        || ledger.has_vote_for_a_down_machine(me) && !has_learner
+                })
             });
             Promise::Progress.require(is_right, format_args!("{id} gave up, though enough run"));
         } else if let (Err(_), Some(process)) = (&outcome, &self[id.host].process) {

@@ -42,6 +42,16 @@ impl Ledger {
                 && !self.has_the_third_label(node)
     }
 
+    /// Whether `node` has one of the fewest votes that there may be, and only a machine that is down
+    /// could take it. Such a machine can do so only if it is still a learner.
+    pub fn has_vote_for_a_down_machine(&self, node: NodeId) -> bool {
+        let floor = self.min_voters(|it| it.id != node);
+        self.members.alive() < self.members.len()
+            && self.voters.len() <= floor
+            && self.voters.contains(&self.member(node).address)
+            && self.voters_for(|it| it.id != node && it.is_alive()) < floor
+    }
+
     /// Whether new batches have their third machine only until `node`, or all that drain, have left.
     pub fn do_batches_need(&self, node: NodeId) -> bool {
         self.has_machines(3, Member::is_alive) && self.leaves_two_running_of(4, node)

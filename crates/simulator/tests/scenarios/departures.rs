@@ -287,8 +287,38 @@ fn drain_ends_beside_a_down_voter(has_its_address: bool) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "the drain has not ended")]
 fn a_drain_ends_on_a_node_that_has_the_address_of_a_voter_that_is_down() {
     assert!(drain_ends_beside_a_down_voter(false));
     assert!(drain_ends_beside_a_down_voter(true), "the drain has not ended");
+}
+
+#[test]
+fn a_voter_drains_although_its_machines_former_node_is_listed_at_another_voters_address() {
+    each_seed(|seed| {
+        let (mut scene, [leaving, other]) = (Scene::new(seed, 6, |_| {}), [1, 2].map(HostId));
+        scene.world.swap_addresses(leaving, other);
+        scene.world.replace_disk(leaving, None);
+        for host in [leaving, other] {
+            scene.world.start(host);
+            scene.world.until("it has joined", |it| it.is_ready(host));
+        }
+        scene.world.pass(30 * SECOND);
+        drain_together(&mut scene, &[leaving], |_| {});
+    });
+}
+
+#[test]
+fn a_drain_is_given_up_if_only_machines_that_are_down_could_take_the_fourth_vote() {
+    each_seed(|seed| {
+        let mut scene = scene_on(seed, 9, Racks::of(&[1; 9]));
+        [7, 8].into_iter().for_each(|host| switch_off(&mut scene, HostId(host)));
+        drain_together(&mut scene, &[4, 5, 6].map(HostId), |_| {});
+        let leaving = HostId(seed as usize % 4);
+        scene.world.drain(leaving);
+        scene.world.until("it stops", |it| !it.is_ready(leaving));
+        scene.world.until("it is back", |it| it.is_ready(leaving));
+        assert_eq!((scene.world.ledger().members.len(), scene.world.voting_hosts().len()), (6, 4));
+        scene.world.start(HostId(8));
+        drain_together(&mut scene, &[leaving], |_| {});
+    });
 }
