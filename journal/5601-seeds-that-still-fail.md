@@ -7,5 +7,5 @@ Fresh seeds on d26d446a: 3 of 2,400 failed in the simulator, and 1 of 5,000 in t
 | seed | what failed |
 |---|---|
 | consensus 1799511902 | The founder's first copy was restored beside an empty disk. An old voter then led, with 340 of 379 commands. It fails on 7bbb2b74 too |
-| 1799510171222813 | A node is listed for a block that it lacks |
-| 1799510317240606, 1799510491619204 | A drain never ends. They may be 5207 again |
+| 1799510171222813 | A node is listed for a block that it lacks. Fixed: [6101](bugs/6101-a-restart-dropped-blocks-after-a-set-aside.md) |
+| 1799510317240606, 1799510491619204 | A drain never ends. Fixed: [6103](bugs/6103-a-drain-waited-for-ever-for-a-fourth-voter.md) and [6102](bugs/6102-a-former-node-kept-a-draining-voters-seat.md) |

@@ -433,3 +433,4 @@ These decisions explain today's design.
 - [5601](5601-seeds-that-still-fail.md) Seeds that still fail
 - [6500](6500-tags-change-at-once.md) Tags change at once, and only the freeing waits
 - [6300](6300-what-no-reader-can-tell.md) What no reader can tell (K17, K18, K22, K64)
+- [6104](6104-a-second-reading-of-two-checks.md) A second reading of two of the simulator's checks

@@ -1035,3 +1035,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [6723](6723-slurm-successor-on-machines-that-are-down.md) A Slurm job still stops while its successor starts, if the successor's machines are listed as down
 - [6724](6724-drain-waits-for-a-reader.md) After disks were replaced, a drain never ends while a reader keeps an old commit open
 - [6100](6100-sigint-in-a-drain-exited-with-0.md) SIGINT during a drain ended a node with status 0 (K10)
+- [6101](6101-a-restart-dropped-blocks-after-a-set-aside.md) After a set-aside, a restart dropped committed blocks
+- [6102](6102-a-former-node-kept-a-draining-voters-seat.md) A machine's former node kept the seat of a voter that drained
+- [6103](6103-a-drain-waited-for-ever-for-a-fourth-voter.md) A drain waited for ever for a fourth voter
