@@ -1040,3 +1040,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [6400](6400-a-cut-file-counted-again-through-its-parent.md) A file that had lost its last batches counted again through its parent folder
 - [6725](6725-forgotten-node-of-the-release-is-called-off.md) Beside a voter that still runs 1fa55793, the health check says to start it, and `declare-lost` ends with a traceback
 - [6307](6307-a-mended-file-brought-back-the-bad-one.md) A mended file of the same name brought back the one that was taken back
+- [6100](6100-sigint-in-a-drain-exited-with-0.md) SIGINT during a drain ended a node with status 0 (K10)
+- [6101](6101-a-restart-dropped-blocks-after-a-set-aside.md) After a set-aside, a restart dropped committed blocks
+- [6102](6102-a-former-node-kept-a-draining-voters-seat.md) A machine's former node kept the seat of a voter that drained
+- [6103](6103-a-drain-waited-for-ever-for-a-fourth-voter.md) A drain waited for ever for a fourth voter
