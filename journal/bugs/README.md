@@ -1044,3 +1044,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [6101](6101-a-restart-dropped-blocks-after-a-set-aside.md) After a set-aside, a restart dropped committed blocks
 - [6102](6102-a-former-node-kept-a-draining-voters-seat.md) A machine's former node kept the seat of a voter that drained
 - [6103](6103-a-drain-waited-for-ever-for-a-fourth-voter.md) A drain waited for ever for a fourth voter
+- [6726](6726-cycles-of-50-let-readings-outgrow-the-disks.md) Run in cycles of 50, a simulation's readings still outgrow the disks, and every node then fails every few seconds
