@@ -130,3 +130,11 @@ The fates come from reading the entries beside the present documents. The tests 
 | K81 | A fold's hot block stayed whole | open: no record | The test is unchanged. The planner's cases were examined alone | [1402](bugs/1402-fine-cuts-can-gain-nothing.md), [5203](5203-a-faulty-processor-and-a-hot-block.md) |
 | K82 | The client's memory; forty users | partly fixed | The first had been fixed already. No record for the second | [1801](1801-member-files-and-one-member.md), [371](371-what-forty-users-take-from-the-forecast.md) |
 | K83 | Scenarios that depend on their seeds | open: no record | The earlier entries have all that is known | [1412](bugs/1412-two-false-signs-of-slowness.md), [1670](bugs/1670-a-rack-that-moved-with-a-disk.md) |
+
+## Later changes, and the outside scripts
+
+K10's SIGINT is fixed ([6100](bugs/6100-sigint-in-a-drain-exited-with-0.md)), and so are the regressions of K25 and K56 ([6001](6001-the-silent-voter-beside-a-trio-is-a-reserve.md)). The rest of K4 is listed.
+K40's default reader is back ([6502](bugs/6502-alerts-did-not-see-a-default-forecast.md)). K78 to K82 each passed 20 runs of 20, and K83 passed 20 seeds, at commits before 6e6e6bac.
+
+At af4a8c1f, 263 of the 265 scripts that showed the bugs of 1fa55793 pass. That of four or six labelled machines after a power cut is K26.
+That of a late cycle cannot run, since it reads the service's metrics with no token, which another script forbids.

@@ -2,7 +2,7 @@
 
 Status: open
 
-Fresh seeds on d26d446a: 3 of 2,400 failed in the simulator, and 1 of 5,000 in the consensus simulation. No cause has been established, and no fix tried.
+Fresh seeds on d26d446a: 3 of 2,400 failed in the simulator, and 1 of 5,000 in the consensus simulation.
 
 | seed | what failed |
 |---|---|

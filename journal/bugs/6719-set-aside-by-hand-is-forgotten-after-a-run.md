@@ -9,3 +9,5 @@ Harm: other (cycles stop until an operator repeats the order). Promise: P172. Re
 After a return to a backup, the service exits for the same file again. Control: no `run` by hand.
 
 **Cause.** The fix 5306 is incomplete. `Session._record_set_aside` (python/stratus/service/session.py) looks only at the batches of the newest commit's history, although `set_aside_count` says that there are others.
+
+**Test.** Among the known issues. No fix was tried.

@@ -1045,3 +1045,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [6102](6102-a-former-node-kept-a-draining-voters-seat.md) A machine's former node kept the seat of a voter that drained
 - [6103](6103-a-drain-waited-for-ever-for-a-fourth-voter.md) A drain waited for ever for a fourth voter
 - [6726](6726-cycles-of-50-let-readings-outgrow-the-disks.md) Run in cycles of 50, a simulation's readings still outgrow the disks, and every node then fails every few seconds
+- [6503](6503-a-test-depended-on-the-processor.md) A test of the cross-check depended on the processor
+- [6504](6504-a-run-is-refused-while-all-disks-fail.md) While all disks fail, a run can be refused for good
+- [6505](6505-seeds-about-voters.md) Three seeds break the simulator's checks of the voters

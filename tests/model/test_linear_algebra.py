@@ -74,8 +74,11 @@ def test_a_model_that_depends_on_the_signs_of_eigenvectors_is_refused(monkeypatc
     assert (vectors.max(axis=1) > -vectors.min(axis=1)).all()
 
 
-def test_an_inverse_that_differs_from_numpys_is_refused():
-    hilbert = 1 / (1 + np.add.outer(np.arange(11), np.arange(11)))
+def test_an_inverse_that_differs_from_numpys_is_refused(monkeypatch):
+    lapack = np.linalg._umath_linalg
+    invert = lapack.inv
+    monkeypatch.setattr(lapack, "inv", lambda a, **options: invert(a, **options) * 1.0001)
+    hilbert = 1 / (1 + np.add.outer(np.arange(5), np.arange(5)))
     with pytest.raises(stratus.ModelError, match="differs from plain Python"):
         on_matrices(lambda a: np.linalg.inv(a), hilbert[None])
 
