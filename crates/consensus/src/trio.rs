@@ -14,13 +14,8 @@
 
 use std::collections::BTreeSet;
 
+pub(crate) use crate::location::Mark;
 use crate::types::{Membership, VoterId};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Mark {
-    Trio,
-    Reserve,
-}
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) struct Trio {

@@ -48,7 +48,7 @@ class Keeper:
     def default_commit(self, name: str, reached: int | None) -> int:
         """The newest commit, or else the one that a script that runs again has got to."""
         status, place = self._status(), self._place
-        own = max(place.commit, reached or 0) if place.may_keep_later else reached
+        own = max(place.commit, reached or 0) if place.is_at_start else reached
         is_moving = name in self._untagged and place.may_keep_later and place.has_run
         if own is not None and (is_moving or status["tags"].get(name) == own):
             return own
