@@ -1048,3 +1048,12 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [6503](6503-a-test-depended-on-the-processor.md) A test of the cross-check depended on the processor
 - [6504](6504-a-run-is-refused-while-all-disks-fail.md) While all disks fail, a run can be refused for good
 - [6505](6505-seeds-about-voters.md) Three seeds break the simulator's checks of the voters
+- [6727](6727-archive-gone-back-beside-an-idle-simulation.md) An archive that has returned to a snapshot is still called current, if the simulation that lost files is idle
+- [6728](6728-good-files-are-set-aside-on-a-spoilt-state.md) The service sets one good file after another aside, and goes on publishing a spoilt state
+- [6729](6729-slurm-job-waits-for-a-lost-machine.md) A cancelled Slurm job is killed before it hands over, if its successor has just lost a machine
+- [6730](6730-tag-in-a-rehearsal-is-pruned.md) A cluster that was restored with `--read-only` confirms a tag that nothing keeps
+- [6731](6731-an-interrupted-rerun-loses-the-last-analysis.md) A script that is killed while it runs again loses its tagged commit at the next run
+- [6732](6732-a-rerun-loses-its-background-again.md) A script that tags its background reads the forecast under that tag when it runs again (5743 is back)
+- [6733](6733-a-rerun-that-rotates-tags-removes-both.md) A finished script that rotates two tags removes both when it runs again, and fails each time
+- [6734](6734-a-linked-file-loses-its-partition.md) A link in `day=4` to a file of `day=3` is left out if their parent is ingested
+- [6735](6735-iodas-date-with-no-hour.md) IODA's `date_time` with no hour silently gives another day
