@@ -36,8 +36,10 @@ pub enum Format {
     V7,
     /// What folders of storage format 9 have.
     V9,
-    /// What this release writes.
+    /// What folders of storage format 10 have.
     V10,
+    /// What this release writes.
+    V11,
 }
 
 thread_local! {
@@ -47,7 +49,7 @@ thread_local! {
 
 impl Format {
     /// The format of new entries.
-    pub const CURRENT: Format = Format::V10;
+    pub const CURRENT: Format = Format::V11;
 
     /// The format that is being encoded or decoded.
     #[inline]
@@ -128,6 +130,10 @@ field_in_formats! {
     /// Marks a field that format 10 added.
     since_format_10, Format::V10..
 }
+field_in_formats! {
+    /// Marks a field that format 11 added.
+    since_format_11, Format::V11..
+}
 
 impl Ledger {
     /// The format of the entry that is being applied, or else of the last one. A change to what an
@@ -172,7 +178,8 @@ impl Ledger {
                     self.begin_stretches_again();
                     Format::V10
                 }
-                Format::V10 => unreachable!("no format is later"),
+                Format::V10 => Format::V11,
+                Format::V11 => unreachable!("no format is later"),
             };
             self.locate_members();
             self.recount_in_full();
@@ -226,7 +233,7 @@ mod tests {
     #[test]
     fn replays_from_snapshots_of_any_age_and_format_agree() {
         let (mut log, mut entries, mut snapshots) = (Log::default(), Vec::new(), Vec::new());
-        let formats = [Format::V6, Format::V7, Format::V9, Format::V10];
+        let formats = [Format::V6, Format::V7, Format::V9, Format::V10, Format::V11];
         for format in formats.into_iter().flat_map(|format| [format; 2]) {
             snapshots.push(log.snapshot());
             if log.ledger().format() == Format::V6 {
