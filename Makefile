@@ -20,8 +20,8 @@ endif
 APT_INSTALL = $(if $(filter 0,$(shell id -u)),,sudo) env DEBIAN_FRONTEND=noninteractive \
 	sh -c 'apt-get update && apt-get install -y --no-install-recommends "$$@"' -
 
-# A test may start a dozen nodes, so there is one test process for every four cores.
-TEST_PROCESSES ?= $(shell echo $$(( ($$(nproc) + 7) / 4 )))
+# A test may start a dozen nodes, so each test process has about three cores of its own.
+TEST_PROCESSES ?= $(shell echo $$(( ($$(nproc) + 1) / 3 > 1 ? ($$(nproc) + 1) / 3 : 1 )))
 # Some of these fill memory on purpose, so they run after the other tests, and fewer at a time.
 KNOWN_ISSUES = $(BIN)/pytest tests/known_issues -m known_issue -rxX -n $$(( ($(TEST_PROCESSES) + 1) / 2 ))
 
@@ -66,7 +66,8 @@ demo: setup
 bench: setup
 	$(BIN)/python -m bench $(ARGS)
 
-## The fault tests that run for minutes, and 2,000 random models. It needs minio or micromamba.
+PROPERTY_TESTED = codec grid http kernel planner rpc
+## The fault tests that run for minutes, new seeds for the property tests, and 2,000 random models. It needs minio or micromamba.
 soak: random-models .venv/bin/minio
 	cargo run --locked --profile soak -p stratus-simulator -- --seeds 10000
 	STRATUS_SEEDS=10000 STRATUS_FIRST_SEED=$$(date +%s) cargo simulate-consensus random_faults
@@ -74,7 +75,8 @@ soak: random-models .venv/bin/minio
 	STRATUS_SEEDS=500 STRATUS_FIRST_SEED=$$(date +%s) cargo simulate-consensus a_seed_replays
 	cargo test --locked -p stratus-consensus --lib larger_models -- --ignored --nocapture
 	cargo test --locked --profile soak -p stratus-ledger -- --ignored --nocapture
-	$(BIN)/pytest -m soak $(ARGS)
+	PROPTEST_RNG_SEED=$$(date +%s) cargo test --locked $(PROPERTY_TESTED:%=-p stratus-%)
+	$(BIN)/pytest -m "soak or hypothesis" --hypothesis-profile fresh $(ARGS)
 
 # The S3 server of the archive's tests. Debian has none, so it comes from conda-forge.
 .venv/bin/minio: | $(BIN)/uv

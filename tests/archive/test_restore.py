@@ -17,7 +17,7 @@ import xarray as xr
 
 import stratus
 from archive.forecast import CYCLE, GAUGES, Forecast, facts, rows
-from cluster.cases import assert_same_bits, eventually
+from cluster.cases import assert_same_bits, eventually, settle
 from model.test_stages import mixing, problem
 
 SECOND = np.timedelta64(1, "s")
@@ -52,7 +52,7 @@ def test_every_disk_is_lost_and_the_forecast_continues_on_other_nodes(kind, requ
             forecast.send(13)
             sim.set_readers("bob")
             cluster.revoke_token("eve")
-            cluster.archive.wait()
+            settle(cluster)
             assert sim.status()["oldest"] == 450
             forecast.check(sim.read(137), 137)
             before, trial = [facts(sim), facts(fork)], fork.read().load()

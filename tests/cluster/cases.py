@@ -8,8 +8,11 @@ import numpy as np
 
 import stratus
 from stratus import Sum, nearby
+from stratus.status import has_its_voters
 
 AXES = ("z", "y", "x")
+#: Commits expire an anchor at a time, and anchors are at most this many iterations apart.
+ANCHOR_INTERVAL = 50
 
 
 @cache
@@ -98,10 +101,35 @@ def assert_same_bits(state, expected):
         np.testing.assert_array_equal(got.view(bits), wanted.view(bits), err_msg=field)
 
 
-def eventually(condition, timeout_s=300):
+def eventually(condition, timeout_s=300, period_s=0.05):
     """Waits for `condition` to give something true, and returns that."""
     deadline = time.monotonic() + timeout_s
     while not (result := condition()):
         assert time.monotonic() < deadline, "the condition never came true"
-        time.sleep(0.05)
+        time.sleep(period_s)
     return result
+
+
+def pending_work(cluster):
+    """What the cluster has yet to do in the background."""
+    status, archive = cluster.status(), cluster.archive.status()
+    if status["leader"] is None:
+        return ["an election"]
+    work = {
+        "copies": status["lacking_copies"],
+        "votes": not has_its_voters(status),
+        "the archive": archive["mode"] == "writing" and not archive["is_current"],
+    }
+    for sim in status["simulations"]:
+        if sim["committed"] is not None and sim["retention"] is not None:
+            past_retention = sim["committed"] - sim["retention"] - sim["oldest"]
+            work[f"the expiry of {sim['name']}"] = past_retention >= ANCHOR_INTERVAL
+    return [name for name, is_pending in work.items() if is_pending]
+
+
+def settle(cluster):
+    """Waits until no copy, vote, expiry or archive work is pending, before a test looks at it."""
+    try:
+        eventually(lambda: not pending_work(cluster))
+    except AssertionError:
+        raise AssertionError(f"still pending: {pending_work(cluster)}") from None

@@ -8,8 +8,8 @@ import ctypes
 import os
 import re
 import signal
-import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -36,10 +36,7 @@ def clean(cluster):
         cluster.open(described["name"]).delete()
 
 
-def until(condition):
-    while not (found := condition()):
-        time.sleep(0.02)
-    return found
+until = partial(eventually, period_s=0.02)
 
 
 def running_steps(node) -> list[int]:

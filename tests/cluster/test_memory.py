@@ -22,6 +22,7 @@ import pytest
 import stratus
 from audit.network import Network
 from bench import costly_models
+from cluster.cases import eventually
 from http_api import bombs
 from http_api.client import Client
 from stratus import binary
@@ -173,8 +174,7 @@ def test_a_step_waits_for_the_memory_of_another_users_step(cluster):
     his = user(cluster, "bob").simulation("his", wide, slow, periodic=True)
     hers = user(cluster, "alice").simulation("hers", wide, quick, periodic=True)
     his.run(1, wait=False)
-    while not any(node.get("memory", {}).get("steps") for node in cluster.status()["nodes"]):
-        time.sleep(0.05)
+    eventually(lambda: any(it.get("memory", {}).get("steps") for it in cluster.status()["nodes"]))
     with contextlib.suppress(stratus.UnavailableError):
         hers.run(1, timeout_s=3)
     cluster.simulation("forecast", wide, quick, periodic=True, priority=1).run(1)
@@ -195,10 +195,7 @@ def test_a_large_workspace_is_freed_when_its_step_ends(cluster):
     initial = {field: np.zeros((16, 16, 16)) for field in fields}
     cluster.simulation("wide", wide, initial, periodic=True).run(1)
     # A step takes about 120 MiB. A node's backup step may end after the commit.
-    deadline = time.monotonic() + 30
-    while max(map(resident_mib, cluster.nodes)) > 80:
-        assert time.monotonic() < deadline
-        time.sleep(0.05)
+    eventually(lambda: max(map(resident_mib, cluster.nodes)) <= 80, timeout_s=30)
 
 
 def test_an_ensemble_with_a_lookup_table_runs_a_few_members_at_a_time(cluster):
@@ -621,8 +618,7 @@ def test_a_large_batch_is_not_repaired_onto_a_small_node_that_joined_later():
         lost.wipe()
         lost.start()
         cluster.wait()
-        while cluster.status()["lacking_copies"]:
-            time.sleep(0.1)
+        await_copies(cluster)
         assert max(map(peak_rss_mib, small)) <= 128
 
 
@@ -648,8 +644,7 @@ def counted(cluster, rows, side=64):
 
 
 def await_copies(cluster):
-    while cluster.status()["lacking_copies"]:
-        time.sleep(0.1)
+    eventually(lambda: not cluster.status()["lacking_copies"])
 
 
 def test_a_small_node_takes_keeps_and_gives_the_third_copy_of_a_large_batch_in_slices():
@@ -666,8 +661,7 @@ def test_a_small_node_takes_keeps_and_gives_the_third_copy_of_a_large_batch_in_s
         # Two more machines keep a majority of the voters. Then the small node has the only copy.
         for _ in range(2):
             cluster.add_node()
-        while sum(node["voter"] for node in cluster.status()["nodes"]) < 5:
-            time.sleep(0.1)
+        eventually(lambda: sum(node["voter"] for node in cluster.status()["nodes"]) >= 5)
         for node in cluster.nodes[:2]:
             node.kill()
         for node in cluster.nodes[:2]:
@@ -901,8 +895,11 @@ def test_compilers_and_decoders_take_their_memory_from_the_pool(cluster):
 def test_the_ledger_takes_its_memory_from_the_pool(cluster):
     attributes = {"note": "a" * 1_000_000}
     Client(cluster.url, cluster.token).simulation("long", metadata={"attributes": attributes})
-    while any(it.get("memory", {}).get("ledger", 0) < 1e6 for it in cluster.status()["nodes"]):
-        time.sleep(0.05)
+    eventually(
+        lambda: all(
+            it.get("memory", {}).get("ledger", 0) >= 1e6 for it in cluster.status()["nodes"]
+        )
+    )
 
 
 @pytest.mark.parametrize(("rows", "is_paused"), [(220_000, False), (1_000_000, True)])

@@ -106,8 +106,7 @@ def test_a_large_batch_is_archived_once_a_run_has_made_room(tmp_path):
         sim.run(1)
         large = start_endless_run(cluster, 6800)
         cluster.archive.set(tmp_path)
-        while not any(tmp_path.rglob("*.parquet")):
-            time.sleep(0.1)
+        eventually(lambda: any(tmp_path.rglob("*.parquet")))
         large.wait(large.committed + 2)
         require_peak(cluster.nodes, 256)
 

@@ -18,6 +18,7 @@ import pytest
 
 import stratus
 from audit.network import Network
+from cluster.cases import eventually
 from cluster.test_memory import (
     as_arrow,
     batch,
@@ -123,8 +124,7 @@ def test_uploads_that_stop_halfway_do_not_add_up_at_a_small_holder():
         table, small = pa.table(batch(1_000_000, 500)), cluster.nodes[0]
         before_mib = resident_mib(small)
         posts = [threads.submit(post_batch, cluster, n, table, 1 + n) for n in range(4)]
-        while network.stalled < 3:
-            time.sleep(0.1)
+        eventually(lambda: network.stalled >= 3)
         grown_mib, network.is_stalling = resident_mib(small) - before_mib, False
         assert {post.result()[0] for post in posts} == {200}
         # Each of the three has left 21 MiB, unless the holder has dropped it.
@@ -146,8 +146,7 @@ def test_a_small_gateway_takes_no_cone_whose_other_fields_do_not_fit():
         sim.run(12, wait=False)
         sim.wait(12)
         path = "/v1/simulations/forecast/iterations/2/cells?low=0,0&high=490,490&field=f0"
-        while send(cluster, "GET", f"{path}&if_stored=true")[0] == 200:
-            time.sleep(0.1)
+        eventually(lambda: send(cluster, "GET", f"{path}&if_stored=true")[0] != 200)
         assert send(cluster, "GET", path) == (200, np.full((490, 490), 2.0).tobytes())
         assert peak_rss_mib(cluster.nodes[0]) <= 128
 

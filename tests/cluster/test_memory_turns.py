@@ -13,6 +13,7 @@ import pyarrow as pa
 import pytest
 
 import stratus
+from cluster.cases import eventually
 from cluster.test_memory import (
     as_arrow,
     counting,
@@ -135,8 +136,7 @@ def test_small_batches_are_refused_before_they_fill_a_node_and_taken_again_once_
         assert post("forecast", "new")[0] == post("s1", "large", ones(30_000))[0] == 200
         assert stations[0].run(1).t[1, 1] == taken[0]
         stations[0].run(60)
-        while post("s0", "new")[0] != 200:
-            time.sleep(0.2)
+        eventually(lambda: post("s0", "new")[0] == 200, period_s=0.2)
 
 
 def test_a_cell_that_depends_on_the_whole_state_is_computed_on_full_disks(tmp_path, monkeypatch):

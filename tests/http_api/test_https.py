@@ -4,12 +4,12 @@ import contextlib
 import json
 import ssl
 import subprocess
-import time
 
 import pytest
 import trustme
 
 import stratus
+from cluster.cases import eventually
 from http_api.client import Client
 from stratus import binary
 
@@ -32,8 +32,7 @@ def log_in(url, folder, ca):
     trust = ssl.create_default_context(cafile=ca)
     trust.verify_flags |= ssl.VERIFY_X509_STRICT
     client = Client(url, (folder / "token").read_text().strip(), trust)
-    while client.send("GET", "/v1/health").status != 200:
-        time.sleep(0.05)
+    eventually(lambda: client.send("GET", "/v1/health").status == 200)
     return client.ok("GET", "/v1/whoami")["name"]
 
 

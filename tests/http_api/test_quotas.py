@@ -4,7 +4,6 @@ import base64
 import contextlib
 import itertools
 import resource
-import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
@@ -14,6 +13,7 @@ import pyarrow as pa
 import pytest
 
 import stratus
+from cluster.cases import eventually
 from http_api.client import SHAPE, Client, arrow, definition, model, table
 
 CELL_BYTES = 12
@@ -135,8 +135,7 @@ def test_runs_retention_tags_and_batches_count_against_the_disk(cluster, admin, 
     # The batch reserves 150 bytes for each of the 100 commits until it expires.
     assert 0 <= records - 100 * 150 < STATE_BYTES
     ada.run(path, 300)
-    while used(ada, "disk_bytes") > 16 * state + module:
-        time.sleep(0.05)
+    eventually(lambda: used(ada, "disk_bytes") <= 16 * state + module)
     ada.ok("POST", f"{path}/run", {"until": 50_000})
     assert_refused(ada.send("PUT", f"{path}/retention", {"retention": None}), "disk_bytes")
 
@@ -197,8 +196,7 @@ def test_old_batch_ids_count_against_the_disk(user):
     with ThreadPoolExecutor(32) as pool:
         list(pool.map(lambda n: ada.ok("POST", f"{path}/batches/{n:0200}", rows), range(2500)))
     ada.run(path, 200)
-    while used(ada, "disk_bytes") > empty + 4_000_000:
-        time.sleep(0.05)
+    eventually(lambda: used(ada, "disk_bytes") <= empty + 4_000_000)
     assert used(ada, "disk_bytes") > empty + 3 * 200 * 1000
 
 
@@ -325,8 +323,7 @@ def test_a_user_within_the_default_limit_runs_while_a_machine_is_down():
         shape = [1000, int(0.8 * limit) // (11 * CELL_BYTES) // 1000]
         ada.ok("PUT", "/v1/simulations/empty", definition(shape=shape, retention=0))
         cluster.nodes[-1].kill()
-        while all(node["status"] != "down" for node in cluster.status()["nodes"]):
-            time.sleep(0.1)
+        eventually(lambda: any(node["status"] == "down" for node in cluster.status()["nodes"]))
         ada.run(path, 100)
         assert ada.ok("GET", "/v1/users/ada/limits")["limits"]["disk_bytes"]["limit"] == limit
 

@@ -3,6 +3,7 @@
 import time
 from pathlib import Path
 
+from cluster.cases import eventually
 from http_api.client import arrow, table
 
 
@@ -27,8 +28,7 @@ def test_small_batches_share_a_decoder_only_within_their_simulation(cluster, adm
 
     # A decoder lives for only a moment, and a round tells nothing unless the first outlives it.
     for _ in range(30):
-        while children(pid):
-            time.sleep(0.05)
+        eventually(lambda: not children(pid))
         first, again, other = after_a_batch(ours), after_a_batch(ours), after_a_batch(theirs)
         if first and first <= other:
             break

@@ -1,0 +1,36 @@
+"""Keeps the test processes from disturbing each other, and fixes the seeds of property tests."""
+
+import os
+
+import hypothesis
+import pytest
+
+from stratus.local import shares
+
+#: What a cluster with no `disk=` may use. A share of the free space would differ from run to run.
+DISK_BYTES = 16 << 30
+
+# `make soak` draws new examples, with `--hypothesis-profile fresh`.
+hypothesis.settings.register_profile("fresh", derandomize=False)
+hypothesis.settings.register_profile("fixed", derandomize=True, database=None)
+hypothesis.settings.load_profile("fixed")
+
+
+def pytest_configure(config: pytest.Config) -> None:
+    if worker := getattr(config, "workerinput", None):
+        take_a_share(int(worker["workerid"].removeprefix("gw")), worker["workercount"])
+
+
+def take_a_share(index: int, count: int) -> None:
+    """Gives this process, and all that it starts, a share of the machine.
+
+    Failure detectors use real time, so on shared cores another test's load looks like a fault.
+    """
+    cores = sorted(os.sched_getaffinity(0))
+    # A process that replaces a crashed one has a higher index.
+    start, end = (len(cores) * (index % count + it) // count for it in (0, 1))
+    for thread in os.listdir("/proc/self/task"):  # noqa: PTH208
+        os.sched_setaffinity(int(thread), cores[start : max(end, start + 1)])
+    shares.MEMORY_FRACTION /= count
+    free_share = shares.disk_bytes
+    shares.disk_bytes = lambda nodes, folder: min(free_share(nodes, folder), DISK_BYTES // nodes)
