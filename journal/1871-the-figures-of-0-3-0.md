@@ -56,4 +56,4 @@ So the planner gives large nodes twins although links are free. We guess that th
 | A client that wrote member files once held 178 MB, where two members have 160 | 91 MB were in use. glibc kept the rest in the arenas of the threads that fetched ahead | it fetches ahead only if that fits, and peaks at 113 MB. Mapping every read's array gave 119 MB and keeps the overlap, but changes all reads |
 | A node of 128 MiB reached 145 beside 18 readers, on 25ce261b | probably that of 1900, whose fix came later | 117 to 124 MiB in three runs under like load |
 | A node of 64 MiB with a full ledger once answered 429 to a large batch, at a load of over 200 | by elimination, its decoder ran for long enough to be measured, and did not fit | open. It did not recur in three runs, and the test is unchanged |
-| Simulator seed 1799439576860495 waited in vain | three unlabelled machines were removed, and a rack was destroyed before copies had moved. An acknowledged piece was lost | open. 5d581335 made the harness wait and called this a limit; both are undone. A removal should probably take effect only once copies have moved. 3,999 other fresh seeds passed, on 223f3884 and 207f84da |
+| Simulator seed 1799439576860495 waited in vain | three unlabelled machines were removed, and a rack was destroyed before copies had moved. An acknowledged piece was lost | fixed by [3106](bugs/3106-a-third-just-after-a-removal.md): a removal takes effect only once copies have moved. 5d581335 made the harness wait and called this a limit; both are undone. 3,999 other fresh seeds passed, on 223f3884 and 207f84da |

@@ -1,6 +1,6 @@
 # 1913. A third of the names, just after a removal
 
-Status: replaced. The harness's wait and the limit are undone, and the loss is open ([1871](1871-the-figures-of-0-3-0.md)).
+Status: replaced. The harness's wait and the limit are undone, and [3106](bugs/3106-a-third-just-after-a-removal.md) has ended the loss.
 
 **How it showed.** In seed 1799439576860495 of 207f84da, a run waited for an assignment whose three holders had all lost power.
 

@@ -12,6 +12,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
+use itertools::Itertools;
 use stratus_protocol::ledger::{Entry, Member, NodeHealth};
 use stratus_protocol::{Event, Ledger, Log, NodeId, Term, WantedVoter};
 
@@ -176,19 +177,29 @@ pub(crate) fn seats_in_racks(ledger: &Ledger, counts: impl Fn(&Member) -> bool) 
     if is_limited { ledger.voters_for(counts) } else { MAX_VOTERS }
 }
 
-/// Whether seven machines that `count` can vote with no more than three in any third of the names.
+/// Whether seven machines that `count` can vote with no more than three in any third of the names,
+/// without taking a seat from those that stay.
 fn thirds_seat_all(ledger: &Ledger, counts: impl Fn(&Member) -> bool) -> bool {
-    let mut machines = BTreeMap::<_, bool>::new();
+    let mut machines = BTreeMap::<_, Option<bool>>::new();
     for member in ledger.members.iter() {
-        *machines.entry((member.machine.len(), &member.machine)).or_default() |= counts(member);
+        let stays = machines.entry((member.machine.len(), &member.machine)).or_default();
+        *stays = (*stays).max(counts(member).then(|| member.is_staying()));
     }
-    let (third, mut seats) = (machines.len() / 3, Vec::new());
-    for (place, _) in machines.into_values().enumerate().filter(|&(_, counts)| counts) {
-        if seats.iter().filter(|&&other| place - other < third).count() < MAX_VOTERS / 2 {
-            seats.push(place);
+    let places = |stays| machines.values().positions(move |&it| it == Some(stays));
+    let fit = |seats: &[usize]| {
+        let mut fours = seats.iter().sorted().tuple_windows();
+        fours.all(|(first, _, _, last)| last - first >= machines.len() / 3)
+    };
+    let fill = |mut seats: Vec<usize>| {
+        for place in places(true) {
+            if seats.len() < MAX_VOTERS && fit(&[&seats[..], &[place]].concat()) {
+                seats.push(place);
+            }
         }
-    }
-    seats.len() >= MAX_VOTERS
+        seats.len()
+    };
+    let mut others = places(false).combinations(MAX_VOTERS - fill(Vec::new()));
+    others.any(|seats| fit(&seats) && fill(seats) == MAX_VOTERS)
 }
 
 impl World {

@@ -11,15 +11,16 @@ use itertools::Itertools;
 use stratus_planner::{Location, NodeId};
 
 use super::possible_racks::{MIN_RACKS, Outlook, most_in_one_rack, possible_racks};
+use super::seats_by_name;
 use super::voter_search::{self, Limits};
 use crate::{Ledger, Member};
 
 /// Six voters can restart together without two, seven cannot split evenly, and more would slow every
 /// entry.
-const MAX_VOTERS: usize = 7;
+pub(super) const MAX_VOTERS: usize = 7;
 
 /// The most of so many `voters` that a possible rack may have.
-fn rack_limit(voters: usize) -> usize {
+pub(super) fn rack_limit(voters: usize) -> usize {
     (voters / 2).max(2)
 }
 
@@ -58,6 +59,11 @@ impl Ledger {
             if self.is_lopsided(&most) { self.first_voters(order, per_rack, 2) } else { most }
         };
         let best = fill(ranked);
+        if ranked.iter().all(|it| it.location.rack.is_none()) {
+            let chosen = Vec::from_iter(best.iter().map(|&it| self.member(it)));
+            let better = seats_by_name::improve(&chosen, ranked);
+            return better.map_or(best, |voters| voters.iter().map(|it| it.id).collect());
+        }
         if best.len() == MAX_VOTERS || ranked.iter().all(|it| it.location.rack.is_some()) {
             return best;
         }

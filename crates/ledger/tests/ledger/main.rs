@@ -19,3 +19,4 @@ mod probes;
 mod quotas;
 mod racks;
 mod run_space;
+mod seats;
