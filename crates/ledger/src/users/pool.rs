@@ -76,7 +76,11 @@ impl Ledger {
             let advice = "or wait for the readers of expired commits";
             return Err(Error::Unavailable(format!("{message}, {advice}")));
         }
-        Err(Error::TooLarge(message))
+        Err(match is_disk {
+            true => self
+                .refusal_for_lack_of((wanted - with_all_machines).saturating_mul(4) / 3, message),
+            false => Error::TooLarge(message),
+        })
     }
 
     /// How much of the other users' floors is unused, unless `more` is within the floor of `user`.

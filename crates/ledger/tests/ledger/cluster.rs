@@ -80,6 +80,8 @@ impl Cluster {
             threads: 1,
             memory_bytes: 1 << 40,
             disk_bytes: 1 << 40,
+            // No disk is below its budget then, whatever capacity a test gives it.
+            budget_bytes: 0,
             version: String::new(),
             disk_works: true,
             holdings: Holdings { as_of: self.ledger().index, ..Holdings::default() },

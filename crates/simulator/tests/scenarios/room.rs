@@ -554,3 +554,37 @@ fn leases_on_replayed_commits_that_fill_the_disks_stop_neither_the_run_nor_a_rea
         }
     });
 }
+
+#[test]
+fn only_the_disks_budgets_refuse_work_for_good() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |it| it.retention = 1000);
+        let (sim, host) = (scene.sim, scene.follower());
+        // Other programs leave room for the simulation as it is, and for no further anchor.
+        let bytes = scene.world.ledger().reserved_bytes(0) * 10 / 27 + 1;
+        let resize = |world: &mut World, bytes| {
+            world.set_budgets(1 << 30, bytes);
+            world.until("the ledger knows", |world| {
+                world.ledger().members.iter().all(|member| member.disk_bytes == bytes)
+            });
+        };
+        resize(&mut scene.world, bytes);
+        let definition = scene.world.definition(sim);
+        let create = Request::Create { name: "second".into(), definition };
+        let refusal = scene.world.call_once(host, create, 30 * SECOND);
+        assert!(matches!(&refusal, Some(Err(it)) if it.lacks_room()), "{refusal:?}");
+        scene
+            .world
+            .call_once(host, Request::Run { sim, until: 200 }, 30 * SECOND)
+            .unwrap()
+            .unwrap();
+        scene.world.call(Request::Wait { sim, iteration: 49 }).unwrap();
+        resize(&mut scene.world, 1 << 30);
+        scene.world.call(Request::Wait { sim, iteration: 200 }).unwrap();
+
+        let mut scene = Scene::with_disk(seed, 3, bytes, |it| it.retention = 1000);
+        let run = Request::Run { sim: scene.sim, until: 200 };
+        let refusal = scene.world.call_once(scene.follower(), run, 30 * SECOND);
+        assert!(matches!(refusal, Some(Err(Error::TooLarge(_)))), "{refusal:?}");
+    });
+}
