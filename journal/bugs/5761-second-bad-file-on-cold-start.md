@@ -1,6 +1,6 @@
 # 5761. After a cold start, two bad files in a row stop all cycles, and good files are blamed
 
-Status: open
+Status: superseded by [7600](../7600-one-sound-state.md)
 
 **Who found it.** An outside check of a fix.
 Harm: other (cycles stop). A variant that fix 5734 misses. Its journal entry admits it under "Cost".

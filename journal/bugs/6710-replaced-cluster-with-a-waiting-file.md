@@ -1,6 +1,6 @@
 # 6710. The service still accepts the replaced cluster, and publishes a file that was taken back before its cycle
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the operator's tools.
 Harm: wrong answer. Promise: P173, P83. Regression since 1fa55793: no.
@@ -11,9 +11,9 @@ The service is then started with its earlier `--cluster`, whose nodes have boote
 **Cause.** The fix 5305 is incomplete. `check_history` (python/stratus/service/recognition.py) compares `rewind_count` only if a published digest differs. Here the replaced cluster is merely behind, and holds the batch for its next iteration.
 The function then lowers the journal's `rewind_count`. By reading, a return to a backup of that moment does the same. The journal has forgotten the batch (`Files.send_again`), where it could record that it was taken back.
 
-**Fix.** In part. A simulation with fewer such restores than the journal has seen is refused if it holds a file that the journal has given up, or a result of `--forecast` with other values.
-To refuse every lower count would refuse sound backups, and the same simulation after `archive unset`, which resets the count.
+**Fix.** Every simulation with fewer such restores than the journal has seen is refused, until the operator gives `--accept-older` once.
+The first fix looked for the inputs that had been taken back. It missed a file that was mended under the same name, since the journal keeps one record for each name.
 
-**What stays open.** If a mended file has counted under the bad one's name, the journal has only the mended one's record. It would have to keep each batch's fingerprint.
+**Cost.** A sound backup needs the flag too. So does `archive unset`, which resets the count, unless the service closes a cycle in the same session.
 
-**Test.** `test_a_replaced_cluster_is_refused_if_it_holds_what_was_taken_back`. `test_a_replaced_cluster_is_refused_though_its_bad_file_was_mended` is expected to fail.
+**Test.** `test_a_replaced_cluster_is_refused_until_it_is_accepted`.

@@ -13,6 +13,7 @@ After a return to a backup, `taken/` lacks the file, and the published analyses 
 `_take` then reads it by the new rules, and `_refuse` rejects it without asking whether its batch counts. By reading, the same happens to a small file that was acknowledged and not yet moved, and to a radar volume that is now read otherwise.
 
 **Fix.** A waiting file whose batch the journal has, with no record of the file, is read by the old rules. It then moves to `taken/`, and is recorded with those options.
-A radar volume that is now read otherwise was not tried, and this does not cover it.
+A radar volume that is now read otherwise needed two more rules. A refused file whose name has counted moves to `taken/`, unless its recorded hash, the file in `taken/` or a table's rows show that it is another file.
+If only a part has counted and the rest cannot be made, the service exits and names the file. A restore that would read such a volume otherwise is stopped by the fix of 6722.
 
-**Test.** `test_a_csv_file_that_counted_under_the_first_journal_moves_to_taken`.
+**Test.** `test_a_csv_file_that_counted_under_the_first_journal_moves_to_taken`, `test_a_volume_that_counted_and_is_now_read_otherwise_is_never_rejected`, `test_a_file_that_counted_is_not_rejected_under_other_options`.

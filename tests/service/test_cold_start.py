@@ -1,5 +1,7 @@
 """What is blamed for a failure, if observations have no effect on the first guess."""
 
+import shutil
+
 import pytest
 
 from service.running import Service
@@ -81,16 +83,28 @@ def test_two_bad_files_in_a_row_are_set_aside_after_a_cold_start(cycles):
 
 
 @pytest.mark.parametrize("retention", [1, 1000])
-def test_bad_files_in_a_row_are_set_aside_once_a_warm_state_has_taken_a_file(cycles, retention):
-    found = cycles(SEEDED, "far seed good bad bad", retention)
-    assert found == [False, False, False, True, True]
+def test_bad_files_in_a_row_are_set_aside_once_a_warm_state_is_tagged(cycles, retention):
+    cycles(SEEDED, "seed", retention)
+    cycles.cluster.open(cycles.name).tag("sound-state", ITERATIONS)
+    shutil.rmtree(cycles.service.exports)
+    cycles.service.exports.mkdir()
+    assert cycles(SEEDED, "good good bad bad", retention) == [False, False, False, True, True]
 
 
-@pytest.mark.parametrize(
-    ("files", "sound"), [("spoiling", 0), ("far far seed spoiling far", 3 * ITERATIONS)]
-)
-def test_a_state_that_is_spoilt_after_a_cold_start_costs_no_second_file(cycles, files, sound):
-    cycles(SEEDED, f"{files} good", retention=1)
-    with pytest.raises(AssertionError, match=rf"passes on commit {sound},.*spoiling\.parquet"):
-        cycles(SEEDED, "good", retention=1)
-    assert not cycles(SEEDED, "")[-1]
+def test_a_file_that_no_sound_state_can_judge_stops_the_service_until_one_is_tagged(cycles):
+    cycles(SEEDED, "seed")
+    with pytest.raises(AssertionError, match=r"no effect on commit 0.*tag it `sound-state`"):
+        cycles(SEEDED, "bad")
+    assert cycles(SEEDED, "") == [False, False]
+    cycles.cluster.open(cycles.name).tag("sound-state", ITERATIONS)
+    assert cycles(SEEDED, "good") == [False, True, False]
+
+
+@pytest.mark.parametrize("files", ["spoiling", "spoiling far", "far seed spoiling far"])
+def test_a_state_that_is_spoilt_after_a_cold_start_costs_no_file(cycles, files):
+    cycles(SEEDED, files, retention=1)
+    for _ in range(2):
+        with pytest.raises(AssertionError, match=r"spoilt.*spoiling\.parquet.*estore"):
+            cycles(SEEDED, "good", retention=1)
+    assert not any(cycles(SEEDED, ""))
+    assert len(cycles.service.analyses()) == len(files.split())

@@ -208,19 +208,31 @@ def test_a_file_whose_sum_overflows_is_found_among_good_ones(office, trials):
 
 
 def test_a_failure_that_can_be_tried_nowhere_waits_for_room(cluster, office):
-    cluster.set_limits(office.name, simulations=1)
     office.memory_factor = 2**60
-    for hour, value in enumerate([1e30, 1e30, 2], 1):
+    office.run(1)
+    cluster.set_limits(office.name, simulations=1)
+    for hour, value in enumerate([1e30, 1e30, 2], 2):
         office.deliver(f"{hour}.parquet", [value], hour)
-    (log := office.root / "log").touch()
     with ThreadPoolExecutor() as pool:
-        running = pool.submit(office.run, 3)
+        running = pool.submit(office.run, 4)
         try:
-            eventually(lambda: "sim.set_aside(['2.parquet'])" in log.read_text())
+            eventually(lambda: "sim.set_aside(['2.parquet'])" in (office.root / "log").read_text())
+            assert not any(ack.is_set_aside for ack in office.sim.batches())
         finally:
             cluster.set_limits(office.name, simulations=2)
         running.result()
-    assert office.totals() == [0, 0, 2]
+    assert office.totals() == [0, 0, 0, 2]
+
+
+def test_the_first_guess_is_tagged_if_it_cannot_be_copied(office):
+    office.sim.set_retention(1)
+    (office.inbox / ".stratus/first-state.zarr").write_text("in the way")
+    office.deliver("bad.parquet", [-9999], 1)
+    office.deliver("good.parquet", [1], 4)
+    with pytest.raises(stratus.ModelError, match=r"passes on commit 0.*bad\.parquet"):
+        office.run(4, iterations=50, until=151, export=None)
+    assert office.sim.status()["tags"] == {"sound-state": 0}
+    assert not office.sim.batch("good.parquet").is_set_aside
 
 
 def test_bad_files_are_set_aside_in_one_cycle_after_another(office, trials):

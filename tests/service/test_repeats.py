@@ -15,19 +15,12 @@ import pytest
 
 import stratus
 from cluster.cases import eventually
-from service.office import MAX_ROWS, PERSISTENCE, Fault, Office
+from service.office import PERSISTENCE, Fault, Office
 from service.running import ITERATIONS, Service
 from stratus.client import assignment
 from stratus.service import Settings
 from stratus.service.forecast import Forecasts
 from stratus.service.journal import Cycle, Journal
-
-FIRST_JOURNAL = """
-create table simulation (name text not null, id integer not null);
-create table cycles (first integer not null, until integer primary key, date_s integer not null,
-    is_closed integer not null, digest text, inputs text, is_due integer not null default 1);
-create table batches (id text primary key, first integer, sequence integer);
-"""
 
 
 @pytest.fixture
@@ -258,47 +251,6 @@ def test_another_name_is_refused(office):
         office.run(1)
 
 
-def test_a_journal_of_the_first_format_goes_on_from_the_middle_of_a_file(office):
-    values = [1, 10, 100] * MAX_ROWS
-    table = pq.read_table(office.deliver("a.parquet", values, 1))
-    office.sim.observe(table.slice(0, MAX_ROWS), "a.parquet", at=1)
-    office.journal.unlink()
-    with contextlib.closing(sqlite3.connect(office.journal)) as database, database:
-        database.executescript(FIRST_JOURNAL)
-        database.execute("insert into simulation values (?, ?)", [office.name, office.sim.id])
-        database.execute(
-            "insert into cycles values (1, 1, ?, 0, null, null, 1)", [office.date_s(1)]
-        )
-        parts = [(f"a.parquet#{n * MAX_ROWS}", 1, 2**62 + n) for n in (1, 2)]
-        database.executemany("insert into batches values (?, ?, ?)", [("a.parquet", 1, 0), *parts])
-    with contextlib.closing(Journal(office.journal)) as journal:
-        assert journal.simulation() == (office.name, f"{office.sim.id}-{0:016x}")
-    office.adopt_simulation()
-    office.run(2)
-    assert office.totals() == [sum(values)] * 2
-    assert_repeats_alike(office, 2)
-
-
-def test_a_csv_file_of_the_first_journal_is_read_again_as_it_was(office):
-    (office.inbox / "a.csv").write_text("station,x,v\n#1,0,10\nB2,0,1\nC3,5,-999\n")
-    office.run(1, csv={"notes": "keep", "missing": []})
-    assert office.totals() == [-988]
-    with contextlib.closing(sqlite3.connect(office.journal)) as database, database:
-        database.execute("delete from files")
-    assert_repeats_alike(office, 1)
-
-
-def test_a_csv_file_that_counted_under_the_first_journal_moves_to_taken(office):
-    (office.inbox / "a.csv").write_text("x,v\n0,1\n5,-999\n")
-    office.run(1, csv={"missing": []})
-    with contextlib.closing(sqlite3.connect(office.journal)) as database, database:
-        database.execute("delete from files")
-    (office.inbox / "taken/a.csv").rename(office.inbox / "a.csv")
-    office.run(2)
-    assert (office.totals(), [*office.inbox.glob("rejected/*")]) == ([-998] * 2, [])
-    assert_repeats_alike(office, 2)
-
-
 def test_another_clusters_simulation_of_the_same_name_and_id_is_refused(tmp_path):
     with stratus.LocalCluster(2, threads=1) as old:
         (office := Office(old, "forecast", tmp_path)).run(1)
@@ -438,20 +390,31 @@ def take_back_before_its_cycle(old, new, folder, root, what):
     return office
 
 
-def test_a_file_that_is_taken_back_gives_way_to_a_mended_one_of_its_name(folder, tmp_path):
-    with stratus.LocalCluster(2, threads=1) as old, stratus.LocalCluster(2, threads=1) as new:
-        office = take_back_before_its_cycle(old, new, folder, tmp_path, "mended_file")
-    assert office.inputs() == [[], ["a.parquet"], []]
-
-
-@pytest.mark.parametrize("what", ["file", "forecast", "nothing"])
-def test_a_replaced_cluster_is_refused_if_it_holds_what_was_taken_back(folder, tmp_path, what):
+@pytest.mark.parametrize("what", ["file", "mended_file", "forecast", "nothing"])
+def test_a_replaced_cluster_is_refused_until_it_is_accepted(folder, tmp_path, what):
     with stratus.LocalCluster(2, threads=1) as old, stratus.LocalCluster(2, threads=1) as new:
         office = take_back_before_its_cycle(old, new, folder, tmp_path, what)
         before = office.analyses()
-        if what == "nothing":
+        assert what != "mended_file" or office.inputs() == [[], ["a.parquet"], []]
+        with pytest.raises(stratus.ConflictError, match=r"taken back.*--accept-older"):
             office.run(3)
-        else:
-            with pytest.raises(stratus.ConflictError, match="taken back"):
-                office.run(3)
+        assert office.sim.committed == 1
+        if what == "nothing":
+            office.run(2, accepts_older=True)
+            office.run(3)
     assert office.analyses() == before
+
+
+def test_a_set_aside_is_repeated_although_its_cycle_was_finished_by_hand(office):
+    office.deliver("bad.parquet", [-9999], 1)
+    office.deliver("good.parquet", [1], 2)
+    with pytest.raises(stratus.ModelError):
+        office.run(2)
+    office.sim.set_aside("good.parquet")
+    office.sim.run(4)
+    office.run(5, until=4)
+    digest = office.sim.status()["digest"]
+    office.lose_all_cycles()
+    office.run(5, until=2)
+    assert office.sim.batch("good.parquet").is_set_aside
+    assert office.sim.run(4).stratus_digest == digest

@@ -78,6 +78,9 @@ _folder = click.Path(exists=True, file_okay=False, writable=True, path_type=Path
     type=click.Path(exists=True, dir_okay=False, path_type=Path),
     help="A certificate and its key, which --metrics needs beyond this machine.",
 )
+@click.option(
+    "--accept-older", is_flag=True, help="Once: go on with a history from before a `restore --at`."
+)
 @click.option("--until", type=click.IntRange(1), help="End after this iteration.  [default: never]")
 @csv_options
 @login.where("A cluster folder, or some nodes' URLs.")
@@ -108,6 +111,7 @@ def cycle(model_file: str, folder: Path, every: float, **given: Any) -> None:
         max_age_s=given["max_age"],
         invalid="drop" if given["drop_invalid"] else "raise",
         members=_members(given["members"]),
+        accepts_older=given["accept_older"],
         until=given["until"] or math.inf,
         **{it: given[it] for it in ("name_time", "backlog", "csv", "export", "notify", "forecast")},
     )

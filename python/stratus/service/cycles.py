@@ -14,7 +14,6 @@ from stratus.model import Model
 from stratus.service import recognition
 from stratus.service.failures import Inquiry
 from stratus.service.faults import NotNowError
-from stratus.service.journal import Journal
 from stratus.service.session import Session
 from stratus.service.settings import Settings
 from stratus.service.site import Site, opened
@@ -63,12 +62,15 @@ def _keep_trying(
     connect: Callable[[], Cluster], define: Define, site: Site, model: Model | None
 ) -> None:
     retried: set[int] = set()
+    accepts_older = site.settings.accepts_older
     while True:
         try:
             with connect() as cluster:
                 # Only cycles free room, so a request must not wait for it.
                 cluster._transport.waits_for_room = False
-                simulation = _open(cluster, define, site.settings, site.journal)
+                simulation = _open(cluster, define, site, accepts_older)
+                # The operator has vouched for this simulation, and for none that replaces it.
+                accepts_older = False
                 try:
                     return Session(simulation, site).run()
                 except errors.ModelError:
@@ -120,8 +122,9 @@ def _import_lazy_modules() -> None:
     xr.Dataset({"cells": ("x", [0.0])}).to_zarr({}, consolidated=False)
 
 
-def _open(cluster: Cluster, define: Define, settings: Settings, journal: Journal) -> Simulation:
+def _open(cluster: Cluster, define: Define, site: Site, accepts_older: bool) -> Simulation:
     """The journal's simulation, through a handle that expires if the simulation goes back."""
+    settings, journal = site.settings, site.journal
     if not (known := journal.simulation()):
         simulation = define(cluster, True)
         journal.begin(simulation.name, simulation.identity)
@@ -136,5 +139,5 @@ def _open(cluster: Cluster, define: Define, settings: Settings, journal: Journal
     if found.status()["status"] == "restoring":
         raise NotNowError(f"{settings.name} is being restored")
     simulation = define(cluster, False)._fenced()
-    recognition.check_history(simulation, journal, settings)
+    recognition.check_history(simulation, journal, settings, accepts_older)
     return simulation

@@ -1,21 +1,20 @@
 """Finds out, by trials, what has made the model fail.
 
-A failure that names a batch shows only where the model noticed. The batch is blamed if it fails on
-earlier states too. Otherwise the state is at fault, which setting batches aside cannot mend.
+A failure that names a batch shows only where the model noticed. A file is blamed only if it fails
+on the sound state too. Otherwise the state may be at fault, which setting files aside cannot mend.
 """
 
 import bisect
 import enum
-import functools
 from collections.abc import Sequence
-from pathlib import Path
 from typing import Any
 
 from stratus import errors
 from stratus.client.history import Ack
 from stratus.client.simulation import Simulation
-from stratus.service import first_state
+from stratus.service import sound_state
 from stratus.service.site import Site
+from stratus.service.sound_state import State
 from stratus.service.trials import Trials
 
 #: A message names at most this many inputs.
@@ -28,13 +27,13 @@ Input = list[Ack]
 
 
 class Outcome(enum.Enum):
-    """What an input does alone on some state."""
+    """What some files do by themselves on a state."""
 
     FAILS = enum.auto()
     PASSES = enum.auto()
     #: Any file passes where it has no effect, as on a cold start. That proves nothing.
     NO_EFFECT = enum.auto()
-    #: The state cannot be read.
+    #: The state cannot be read, or the model fails on it with no input.
     UNKNOWN = enum.auto()
 
 
@@ -48,6 +47,7 @@ class Inquiry:
         status = simulation.status()
         self._failure: dict[str, Any] = status["failure"]
         self._failed, self._oldest = self._failure["iteration"], status["oldest"]
+        self._sound = sound_state.find(status, site.settings)
         self._lifetime = status["model"]["lifetime"]
         acks = simulation.history(self._oldest).batches
         self._acks = [it for it in acks if it.first_iteration <= self._failed]
@@ -63,8 +63,8 @@ class Inquiry:
     def culprit(self) -> Input | None:
         """The input to set aside, or `None` if the failure does not repeat.
 
-        Raises `ModelError` if it repeats, but no input that can be set aside is its cause.
-        Raises `CapacityError` if only a trial could tell, and none fits.
+        Raises `ModelError` if it repeats, but no input that can be set aside is proved its cause.
+        Raises `CapacityError` if no trial fits.
         """
         assignments, files = self._assignments, self._files
         decided = self._journal.set_aside_from(self._failed)
@@ -73,115 +73,71 @@ class Inquiry:
         named = next((it for it in files if self._failure["batch"] in (a.id for a in it)), None)
         try:
             return self._culprit_by_trials(named)
-        except errors.CapacityError:
-            if not named:
-                raise
-        # With no room for a trial, the failure is believed, but not for one cycle after another.
-        if self._follows_a_culprit(named):
-            why = "So did the file before it. Make room for a fork, in which to try it."
-            raise errors.CapacityError(str(self._stop(named, why)))
-        return named
-
-    def _follows_a_culprit(self, suspect: Input) -> bool:
-        """Whether the last batch before those of its cycle has been set aside."""
-        began = suspect[0].first_iteration
-        first = min(it.sequence for it in self._acks if it.first_iteration == began)
-        return any(it.is_set_aside for it in self._simulation.batches(max(first - 1, 0), first))
+        except errors.CapacityError as refusal:
+            why = f"Make room for a fork, in which to find the cause: {refusal}"
+            raise errors.CapacityError(str(self._stop(named, why))) from refusal
 
     def _culprit_by_trials(self, named: Input | None) -> Input | None:
         assignments, files = self._assignments, self._files
         if not named and not self._fails(assignments + files):
             return None
         if assignments and (self._fails(assignments) or not self._fails(files)):
+            if self._fails([]):
+                raise self._stop(None, "It fails with no input too.")
             return assignments[-1]
-        suspect = named
-        if not suspect:
-            counts = range(len(files))
-            count = bisect.bisect_left(
-                counts, True, key=lambda n: self._fails(assignments + files[:n])
-            )
-            if not count:
-                raise self._stop(None, "It fails with no observations too.")
-            if not self._fails([*assignments, suspect := files[count - 1]]):
-                # It is one file too many, as when a sum overflows.
-                return suspect
-        self._check_states(suspect)
-        return suspect
+        suspects = [named] if named else self._failing_files()
+        self._require_proof(suspects)
+        return suspects[-1]
 
-    def _check_states(self, suspect: Input) -> None:
-        """Raises if the suspect passes alone, on a state from before some other input."""
-        began = suspect[0].first_iteration - 1
+    def _failing_files(self) -> list[Input]:
+        """A file that fails alone. Or several, of which the last is one too many, as for a sum."""
+        assignments, files = self._assignments, self._files
+        counts = range(len(files))
+        count = bisect.bisect_left(counts, True, key=lambda n: self._fails(assignments + files[:n]))
+        if not count:
+            raise self._stop(None, "It fails with no observations too.")
+        last = files[count - 1]
+        return [last] if self._fails([*assignments, last]) else files[:count]
+
+    def _require_proof(self, suspects: list[Input]) -> None:
+        """Raises unless the files fail on the sound state, or if they pass on a later one."""
+        suspect, sound = suspects[-1], self._sound
+        began = min(it[0].first_iteration for it in suspects) - 1
         start = max(began, self._oldest)
+        others = self._earlier_inputs(suspect)
+        newest = max((it.first_iteration for it in others), default=0)
+        states = dict.fromkeys([State(start), State(self._oldest)])
+        exports = self._analyses if newest <= self._oldest else None
+        if exports and (cycle := self._journal.last_through(newest - 1)):
+            states[State(cycle.until, exports.link(cycle))] = None
+        for state in states:
+            is_worth_trying = (sound.commit if sound else -1) < state.commit < max(newest, began)
+            if is_worth_trying and self._outcome(suspects, start, state) is Outcome.PASSES:
+                raise self._spoilt(suspect, state.commit, others)
+        if not sound:
+            raise self._unproved(suspect, "no state is known to be sound", others)
+        outcome = self._outcome(suspects, start, sound)
+        if outcome is Outcome.PASSES:
+            raise self._spoilt(suspect, sound.commit, others)
+        if outcome is Outcome.UNKNOWN:
+            raise self._unproved(suspect, f"it cannot be tried on commit {sound.commit}", others)
+        if outcome is Outcome.NO_EFFECT and not self._fails_after_spin_up(suspects, start, sound):
+            raise self._unproved(suspect, f"it has no effect on commit {sound.commit}", others)
+
+    def _fails_after_spin_up(self, suspects: list[Input], start: int, sound: State) -> bool:
+        """Whether the files fail on what the model makes of a state in one cycle with no input."""
+        earlier = max(start - self._settings.iterations, self._oldest, sound.commit)
+        return earlier < start and self._outcome(suspects, earlier, sound) is Outcome.FAILS
+
+    def _earlier_inputs(self, suspect: Input) -> list[Ack]:
+        """The latest inputs that have had a part in the state that the suspect has read."""
         acks = self._simulation.batches(max(suspect[0].sequence - MAX_SEARCHED, 0))
         begun = (it for it in acks if it.first_iteration <= self._failed and it not in suspect)
-        others = [
+        return [
             it
             for it in begun
             if it.lifetime != 0 and (it.is_assignment or it.first_iteration < self._failed)
         ]
-        newest = max((it.first_iteration for it in others), default=0)
-        states: dict[int, Path | None] = dict.fromkeys([start, self._oldest])
-        if self._analyses and newest <= self._oldest:
-            cycle = self._journal.last_through(newest - 1)
-            states |= {cycle.until: self._analyses.link(cycle)} if cycle else {}
-        first = {k: it for k, it in first_state.find(self._settings).items() if k < self._oldest}
-        unaffected: dict[int, Path | None] = {}
-        for commit, export in (states | first).items():
-            if commit < max(newest, began):
-                outcome = self._outcome(suspect, start, commit, export)
-                if outcome is Outcome.PASSES:
-                    raise self._spoilt(suspect, commit, others)
-                if outcome is Outcome.NO_EFFECT:
-                    unaffected[commit] = export
-        # A spoilt state must not cost one file after another, so a second file needs more proof.
-        if unaffected and self._follows_a_culprit(suspect):
-            commit = min(unaffected)
-            self._check_warm_states(suspect, start, commit, unaffected[commit], others)
-
-    def _check_warm_states(
-        self, suspect: Input, start: int, cold: int, export: Path | None, others: list[Ack]
-    ) -> None:
-        """Raises unless a suspect that has no effect on commit `cold` fails on a sound state.
-
-        That is the first state on which it has an effect, if other files have counted since. Or it
-        is what the model makes of `cold` with no input.
-        """
-        commit, outcome = self._first_effect(suspect, start, cold)
-        later = [it for it in others if it.first_iteration > commit]
-        if outcome is Outcome.PASSES:
-            raise self._spoilt(suspect, commit, others)
-        if outcome is Outcome.FAILS and any(
-            it.rows and not (it.is_assignment or it.is_set_aside) for it in later
-        ):
-            return
-        earlier = max(start - self._settings.iterations, self._oldest, cold)
-        if self._outcome(suspect, earlier, cold, export) is not Outcome.FAILS:
-            raise self._spoilt(suspect, cold, others)
-
-    def _first_effect(self, suspect: Input, start: int, cold: int) -> tuple[int, Outcome]:
-        """The first analysis after commit `cold` on which an input fails or has an effect."""
-        states: list[tuple[int, Path | None]] = []
-        for cycle in (it for it in self._journal.cycles_after(cold) if it.until < start):
-            if cycle.until >= self._oldest:
-                states.append((cycle.until, None))
-            elif self._analyses and (link := self._analyses.link(cycle)).exists():
-                states.append((cycle.until, link))
-            else:
-                # The input might have passed on this one, so later failures prove nothing.
-                break
-        outcome = functools.cache(lambda n: self._outcome(suspect, start, *states[n]))
-
-        def has_effect(number: int) -> bool:
-            return outcome(number) in (Outcome.FAILS, Outcome.PASSES)
-
-        # An exponential search, since a spin-up is short and there may be years of analyses.
-        end = 1
-        while end < len(states) and not has_effect(end - 1):
-            end *= 2
-        found = bisect.bisect_left(range(min(end, len(states))), True, end // 2, key=has_effect)
-        if found == len(states):
-            return cold, Outcome.NO_EFFECT
-        return states[found][0], outcome(found)
 
     def _spoilt(self, suspect: Input, commit: int, others: list[Ack]) -> errors.ModelError:
         ids = [it.id for it in others if it.first_iteration > commit][-MAX_NAMED:]
@@ -191,17 +147,30 @@ class Inquiry:
             f"latest inputs were {ids}. Restore a commit from before the bad one.",
         )
 
+    def _unproved(self, suspect: Input, reason: str, others: list[Ack]) -> errors.ModelError:
+        return self._stop(
+            suspect,
+            f"But {reason}, so nothing shows whether the file is bad or the state is spoilt. "
+            f"The latest inputs were {[it.id for it in others[-MAX_NAMED:]]}. If one of them is "
+            "bad, restore a commit from before it. If a commit is sound and observations have an "
+            f"effect on it, tag it `{sound_state.TAG}`, and files will be tried on that.",
+        )
+
     def _fails(self, inputs: Sequence[Input]) -> bool:
         """Whether the iteration fails with only these inputs."""
         return not self._trial(inputs, self._failed - 1, None)
 
-    def _outcome(self, suspect: Input, start: int, commit: int, export: Path | None) -> Outcome:
-        """Tries the iterations after `start` with one input alone, from the cells of `commit`."""
+    def _outcome(self, suspects: list[Input], start: int, state: State) -> Outcome:
+        """Tries the iterations after `start` with only these files, from the cells of `state`."""
         try:
-            state = export or (None if commit == start else self._simulation.read(commit))
-            if not (digest := self._trial([suspect], start, state)):
+            cells = state.export or (
+                None if state.commit == start else self._simulation.read(state.commit)
+            )
+            if not (without := self._trial([], start, cells)):
+                return Outcome.UNKNOWN
+            if not (digest := self._trial(suspects, start, cells)):
                 return Outcome.FAILS
-            return Outcome.NO_EFFECT if digest == self._trial([], start, state) else Outcome.PASSES
+            return Outcome.NO_EFFECT if digest == without else Outcome.PASSES
         except (errors.InvalidError, errors.ExpiredError):
             # This raises if it is the handle that has expired.
             self._simulation.status()

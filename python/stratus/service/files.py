@@ -6,7 +6,7 @@ A file is taken, or bad, or waits. It is bad only if its own name or bytes were 
 import logging
 import sqlite3
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import AbstractContextManager
 from dataclasses import replace
 from pathlib import Path
@@ -82,7 +82,7 @@ class Files:
         sent = self._journal.file(name)
         if not (source := self._source(name, sent)):
             self._inbox.explain(name, "The cluster has lost this batch, and taken/ lacks its file.")
-            return self._journal.forget_batches([part_id(name, it) for it in spans])
+            return self._forget_lost(name, spans)
         if not sent:
             # In the first journals, the parts of two files may alternate. They keep that order.
             ids = {start: part_id(name, start) for start in spans}
@@ -96,11 +96,17 @@ class Files:
             log.warning("%s is late, since someone else has run iteration %d", name, first)
             self._inbox.put_back(copy)
         except (errors.InvalidError, errors.ConflictError) as refusal:
+            if id != name and self._simulation.batch(name):
+                raise errors.ConflictError(
+                    f"Only a part of {name} counts, and the rest cannot be made as it was: "
+                    f"{refusal}\nTo go on with that part, move {source} elsewhere. To take it "
+                    f"back, also restore a commit from before iteration {first}."
+                ) from refusal
             self._inbox.explain(name, f"The cluster has lost this batch. {refusal}")
         finally:
             self._copies.remove(copy.parent.name)
         self._journal.add_batches(acks)
-        self._journal.forget_batches([] if acks else [part_id(name, it) for it in spans])
+        self._forget_lost(name, {} if acks else spans)
 
     def tables(self, acks: list[Ack]) -> list[tuple[Ack, Any]]:
         """The rows of batches that the simulation has. Raises `InvalidError` if a file is gone."""
@@ -134,6 +140,10 @@ class Files:
                 self._finish(file, sent)
             elif not sent.has_moved and self._inbox.has_taken(sent.name):
                 self._journal.mark_moved(sent.copy)
+
+    def _forget_lost(self, name: str, starts: Iterable[int]) -> None:
+        ids = (part_id(name, start) for start in starts)
+        self._journal.forget_batches([id for id in ids if not self._simulation.batch(id)])
 
     def _leave_in_taken(self, file: SentFile) -> bool:
         """Gives taken/ a file that has counted but never moved. Returns whether the copy may go."""
@@ -303,23 +313,39 @@ class Files:
 
     def _refuse(self, file: Arrival, error: Exception, reason: str) -> None:
         """Rejects a file, or has it wait. An error that any file would meet is raised again."""
-        patience_s = PATIENCE * self._settings.settle_s
+        name, patience_s = file.path.name, PATIENCE * self._settings.settle_s
         if _is_the_clusters(file, error):
             raise error
         if file.has_changed():
             return None
         if isinstance(error, UnreadableError) and file.unchanged_s < patience_s:
-            log.warning("%a cannot be read, and may still be being written", file.path.name)
+            log.warning("%a cannot be read, and may still be being written", name)
             file.retry_s = file.seen_s + patience_s
             return None
         if _is_the_files(error):
             try:
-                return self._inbox.reject(file.path, reason)
+                if not self._has_counted(file, error):
+                    return self._inbox.reject(file.path, reason)
+                log.warning("%a has counted, though it would be refused now: %a", name, reason)
+                return self._inbox.mark_taken(file.path, file.path)
             except OSError as failure:
-                reason = f"{reason} It cannot be moved to rejected/: {failure}"
-        log.warning("%a stays, and will be tried again: %a", file.path.name, reason)
+                reason = f"{reason} It cannot be moved: {failure}"
+        log.warning("%a stays, and will be tried again: %a", name, reason)
         metrics.failed_uploads.inc()
         file.retry_s = time.monotonic() + min(RETRY_S, self._settings.period_s)
+
+    def _has_counted(self, file: Arrival, refusal: Exception) -> bool:
+        """Whether a batch has this file's name, and nothing shows that it was another file's."""
+        name = file.path.name
+        is_text = name == name.encode(errors="replace").decode()
+        if not (is_text and self._journal.has_batch(name) and self._simulation.batch(name)):
+            return False
+        if sent := self._journal.file(name):
+            return sent.hash == hash_of(file.path)
+        if self._inbox.has_taken(name) and (taken := self._inbox.find(name)):
+            return hash_of(taken) == hash_of(file.path)
+        # A table's rows are its own. Those of a radar volume also depend on the release.
+        return not (isinstance(refusal, errors.ConflictError) and InputFile.of(file.path).is_table)
 
 
 def _is_the_clusters(file: Arrival, error: Exception) -> bool:

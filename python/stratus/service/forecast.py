@@ -18,6 +18,7 @@ from stratus.member_files import MemberFiles
 from stratus.service import commands, metrics
 from stratus.service.copies import safe_commit
 from stratus.service.faults import NotNowError, is_the_machines
+from stratus.service.guard import Guard
 from stratus.service.journal import Cycle, Forecast, Journal
 from stratus.service.settings import Settings
 
@@ -51,8 +52,7 @@ class Forecasts:
     def __init__(self, simulation: Simulation, settings: Settings, journal: Journal) -> None:
         self._simulation, self._settings, self._journal = simulation, settings, journal
         self._folder = settings.records.absolute() / "forecasts"
-        #: While this file exists, only the same cells may replace a result that was evicted.
-        self._guard = self._folder.with_name("keep-analyses")
+        self._guard = Guard(settings.records, journal)
 
     def date_of(self, cycle: Cycle) -> int | None:
         """The date of the first guess that the simulation has for a cycle, if it has one."""
@@ -109,7 +109,11 @@ class Forecasts:
                     self._move_away(id, error)
                 self._discard(self._result(id))
                 if not left and required:
-                    raise self._refusal(id, cycle, error) from error
+                    reason = f"{id} was deleted to make room, and cannot be made again: {error}"
+                    raise self._guard.refusal(cycle, reason) from error
+                if not left and self._guard.keeps_earlier(cycle):
+                    reason = f"{id} cannot be made again: {error}"
+                    raise self._guard.refusal(cycle, reason) from error
                 if not left:
                     self._give_up(id, cycle, error)
 
@@ -154,13 +158,6 @@ class Forecasts:
             simulation._transport, path, cells, hash, cycle.first, None, False, room_until
         )
         self._journal.add_batches([ack] if ack else [])
-
-    def _refusal(self, id: str, cycle: Cycle, error: Exception) -> errors.ConflictError:
-        return errors.ConflictError(
-            f"The analyses from {cycle.date()} on would change, since {id} was deleted to make "
-            f"room, and cannot be made again: {error}. Restore the archive, or a later backup. "
-            f"Or to publish other analyses in their place, remove {self._guard}"
-        )
 
     def _give_up(self, id: str, cycle: Cycle, error: Exception) -> None:
         self._go_without(id, cycle, error)
@@ -247,11 +244,7 @@ class Forecasts:
             self._evict(evicted)
 
     def _evict(self, results: list[Path]) -> None:
-        if not self._guard.exists():
-            # Its removal has given up all the results that were evicted until then.
-            self._journal.forget_evictions()
-            self._guard.touch()
-            durable.flush(self._guard.parent)
+        self._guard.create()
         self._journal.evict_forecasts([ID_PREFIX + it.name for it in results])
         for result in results:
             self._discard(result)

@@ -58,11 +58,20 @@ alter table forecasts add column suspected_at integer;
 alter table simulation add column rewind_count integer not null default 0;
 alter table files add column has_moved integer not null default 0;
 """
+_TO_FORMAT_4 = """
+alter table simulation add column is_just_upgraded integer not null default 0;
+-- While `keep-analyses` exists, the analyses up to this commit are not replaced by others.
+alter table simulation add column guarded_through integer not null default 0;
+-- The journal has all that was set aside before this commit.
+alter table simulation add column set_aside_through integer not null default 0;
+update simulation set is_just_upgraded = 1;
+"""
 #: The script that brings a journal from each format to the next. `user_version` has its format.
 _MIGRATIONS = [
     _FIRST_TABLES + _TO_FORMAT_1,
     "alter table simulation add column origin text;",
     _TO_FORMAT_3,
+    _TO_FORMAT_4,
 ]
 #: Above every iteration.
 _NEVER = 1 << 62
@@ -145,7 +154,9 @@ class Journal:
         return next(iter(self._run("select name, identity from simulation")), None)
 
     def begin(self, name: str, identity: str) -> None:
-        self._run("insert into simulation values (?, ?, 0, null, 0)", name, identity)
+        self._run(
+            "insert into simulation (name, identity, recorded) values (?, ?, 0)", name, identity
+        )
 
     def origin(self) -> str | None:
         """The simulation's first digest and its seed, once those are known."""
@@ -159,7 +170,26 @@ class Journal:
         return self._run("select rewind_count from simulation")[0][0]
 
     def set_rewind_count(self, count: int) -> None:
+        """If the count falls, the next restore still comes after all that is recorded."""
+        self._run("update files set rewind_count = ?1 where rewind_count > ?1", count)
+        self._run("update forecasts set suspected_at = ?1 where suspected_at > ?1", count)
         self._run("update simulation set rewind_count = ?", count)
+
+    def is_just_upgraded(self) -> bool:
+        """Whether the cycles are an earlier release's, and have yet to be guarded."""
+        return bool(self._run("select 1 from simulation where is_just_upgraded"))
+
+    def guard_all_cycles(self) -> None:
+        last = "select coalesce(max(until), 0) from cycles"
+        self._run(f"update simulation set is_just_upgraded = 0, guarded_through = ({last})")
+
+    def guarded_through(self) -> int:
+        """The last commit whose cycle an earlier release began, or 0 once that is not guarded."""
+        return self._run("select guarded_through from simulation")[0][0]
+
+    def forget_guarded(self) -> None:
+        self._run("update forecasts set is_evicted = 0 where is_evicted")
+        self._run("update simulation set guarded_through = 0")
 
     def save(self, cycle: Cycle) -> None:
         self._run(
@@ -191,7 +221,8 @@ class Journal:
     def rewind(self, commit: int, batch_count: int) -> None:
         """Notes that the later cycles are yet to be computed, and so may come out differently."""
         self._run("update cycles set is_due = 1 where until > ?", commit)
-        self._run("update simulation set recorded = min(recorded, ?)", batch_count)
+        lowered = "recorded = min(recorded, ?), set_aside_through = min(set_aside_through, ?)"
+        self._run(f"update simulation set {lowered}", batch_count, commit)
 
     def published(self, cycle: Cycle) -> tuple[str | None, str | None]:
         """The digest and the hash of the inputs that were last published for a cycle."""
@@ -238,6 +269,13 @@ class Journal:
     def set_aside(self, ids: list[str], iteration: int) -> None:
         self._run_each("replace into set_aside values (?, ?)", [(id, iteration) for id in ids])
 
+    def set_aside_through(self) -> int:
+        """The commit after which the journal may lack what others have set aside."""
+        return self._run("select set_aside_through from simulation")[0][0]
+
+    def set_set_aside_through(self, commit: int) -> None:
+        self._run("update simulation set set_aside_through = ?", commit)
+
     def set_aside_from(self, iteration: int) -> set[str]:
         """The batches that were found to make this iteration fail."""
         return {
@@ -278,12 +316,6 @@ class Journal:
         """The files of which the service keeps a copy."""
         return self._files("copy is not null")
 
-    def given_up_files(self, rewind_count: int) -> list[SentFile]:
-        """The files that were sent before so many restores to a chosen commit, and do not count."""
-        return self._files(
-            "rewind_count < ? and name not in (select id from batches)", rewind_count
-        )
-
     def has_copy(self, key: str) -> bool:
         return bool(self._files("copy = ?", key))
 
@@ -319,9 +351,6 @@ class Journal:
             commit,
             rewind_count,
         )
-
-    def forget_evictions(self) -> None:
-        self._run("update forecasts set is_evicted = 0 where is_evicted")
 
     def forecasts(self, first: int) -> list[Forecast]:
         """The results that were made for an iteration, oldest first."""

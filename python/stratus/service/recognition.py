@@ -3,10 +3,7 @@
 Its identity is not enough, since the simulations of storage format 9 share theirs between clusters.
 """
 
-from collections.abc import Iterator
-
 from stratus.client.simulation import Simulation
-from stratus.client.transport import segment
 from stratus.errors import ConflictError
 from stratus.service.journal import Cycle, Journal
 from stratus.service.publishing import described
@@ -21,7 +18,9 @@ def refusal(settings: Settings) -> ConflictError:
     )
 
 
-def check_history(simulation: Simulation, journal: Journal, settings: Settings) -> None:
+def check_history(
+    simulation: Simulation, journal: Journal, settings: Settings, accepts_older: bool
+) -> None:
     """Refuses another simulation. Has the cycles that someone has repeated published again."""
     if journal.origin() not in (None, _origin(simulation)):
         raise refusal(settings)
@@ -31,27 +30,14 @@ def check_history(simulation: Simulation, journal: Journal, settings: Settings) 
         if not journal.origin() or status["rewind_count"] <= journal.rewind_count():
             raise refusal(settings)
         journal.rewind(changed.first - 1, status["batch_count"])
-    if status["rewind_count"] < journal.rewind_count():
-        for id in _taken_back(simulation, journal, status["committed"]):
-            raise ConflictError(
-                f"This cluster's {settings.name} still has {id}, which has been taken back since. "
-                "Use the cluster that replaced it, or restore a commit from before that input."
-            )
+    if status["rewind_count"] < journal.rewind_count() and not accepts_older:
+        raise ConflictError(
+            f"This cluster's {settings.name} is from before a restore to a chosen commit, so it "
+            "may still have an input that was taken back. Use the cluster that replaced it. Or if "
+            "it has no such input, as after `stratus archive unset`, give --accept-older once."
+        )
     if status["rewind_count"] != journal.rewind_count():
         journal.set_rewind_count(status["rewind_count"])
-
-
-def _taken_back(simulation: Simulation, journal: Journal, commit: int) -> Iterator[str]:
-    """The inputs that the simulation has, though they went with a restore to a chosen commit."""
-    for file in journal.given_up_files(journal.rewind_count()):
-        if (ack := simulation.batch(file.name)) and not ack.is_set_aside:
-            yield file.name
-    for cycle in journal.cycles_after(commit):
-        for forecast in journal.forecasts(cycle.first):
-            if forecast.hash and simulation.batch(forecast.id):
-                held = simulation._get(f"/acknowledgments/{segment(forecast.id)}")
-                if held.get("source", forecast.hash) != forecast.hash:
-                    yield forecast.id
 
 
 def _first_changed(simulation: Simulation, journal: Journal, commit: int) -> Cycle | None:

@@ -7,7 +7,7 @@ import time
 from dataclasses import replace
 
 from stratus.client.simulation import Simulation
-from stratus.service import first_state, forecast, metrics, recognition
+from stratus.service import forecast, metrics, recognition, sound_state
 from stratus.service.files import Files
 from stratus.service.intake import Intake
 from stratus.service.journal import Cycle
@@ -29,6 +29,7 @@ class Session:
     def __init__(self, simulation: Simulation, site: Site) -> None:
         self._simulation, self._settings = simulation, site.settings
         self._journal, self._publisher = site.journal, site.publisher
+        self._guard = site.guard
         self._files = Files(simulation, site)
         self._intake = Intake(
             self._files, site.inbox, site.settings.settle_s, simulation.is_ordered
@@ -47,7 +48,6 @@ class Session:
         if not self._status["failure"]:
             self._journal.clear_suspicion(self._status["committed"], self._status["rewind_count"])
         self._record_batches()
-        self._record_set_aside()
         self._files.finish_interrupted()
         cycle = self._catch_up()
         with self._intake:
@@ -145,8 +145,9 @@ class Session:
         is_past = settings.backlog == "each" and cycle.date_s < settings.last_due(time.time())
         self._keep_up(cycle, is_past)
         self._wait_until(cycle.date_s + settings.cut_off_s)
-        # While the cluster is away, the cycle stays open.
-        self._simulation.status()
+        # While the cluster is away, the cycle stays open. `archive unset` lowers this count.
+        if (count := self._simulation.status()["rewind_count"]) < self._journal.rewind_count():
+            self._journal.set_rewind_count(count)
         if not self._forecasts.date_of(cycle):
             self._intake.open(cycle := self._skip_backlog(cycle))
         allowed_s, self._skipped_s = max(settings.deadline_s, self._skipped_s * CATCH_UP_SHARE), 0
@@ -191,28 +192,44 @@ class Session:
         """No analysis is published before the journal has its inputs, whoever has sent them."""
         self._recognise(commit)
         self._record_batches()
+        self._record_set_aside(commit)
+        self._check_guarded(commit)
         self._publisher.publish_through(commit)
 
+    def _check_guarded(self, commit: int) -> None:
+        """Raises if an analysis of an earlier release has come out otherwise this time."""
+        due = self._journal.due_through(min(commit, self._journal.guarded_through()))
+        for cycle in filter(self._guard.keeps_earlier, due):
+            (made,) = self._simulation._commits(cycle.until, cycle.until + 1)
+            if made["digest"] != self._journal.published(cycle)[0]:
+                raise self._guard.refusal(
+                    cycle,
+                    "they were begun before an upgrade, and a file is gone or is read otherwise "
+                    "now, or --forecast gives other values",
+                )
+
     def _recognise(self, commit: int) -> None:
-        """Keeps the first state, once the simulation is known to be the journal's."""
+        """Keeps a sound state, once the simulation is known to be the journal's."""
         if not self._is_recognised:
             recognition.learn_origin(self._simulation, commit, self._journal, self._settings)
             if self._journal.origin():
                 self._is_recognised = True
-                first_state.keep(self._simulation, self._settings)
+                sound_state.keep(self._simulation, self._settings)
 
     def _record_batches(self) -> None:
         acks = self._simulation.batches(self._journal.recorded())
         while page := list(itertools.islice(acks, PAGE_BATCHES)):
             self._journal.record(page)
 
-    def _record_set_aside(self) -> None:
-        """Notes what an operator has set aside at the last failure, for when that is repeated."""
-        status = self._status
+    def _record_set_aside(self, commit: int) -> None:
+        """Notes what an operator has set aside, for when its failure is repeated."""
+        status, since = self._simulation.status(), self._journal.set_aside_through()
         if status["set_aside_count"]:
-            for ack in self._simulation.history(status["committed"]).batches:
+            first = next(self._simulation._commits(since, None))
+            for ack in self._simulation.batches(first["sequences"][0]):
                 if ack.is_set_aside:
                     self._journal.set_aside([ack.id], int(ack.end(status["model"]["lifetime"])))
+        self._journal.set_set_aside_through(commit)
 
     def _measure(self, cycle: Cycle, seconds: float) -> None:
         log.info("%s: iteration %d is committed, after %.3f s", cycle.date(), cycle.until, seconds)

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from stratus import durable
 from stratus.errors import ConflictError
 from stratus.service.copies import Copies
+from stratus.service.guard import Guard
 from stratus.service.inbox import Inbox
 from stratus.service.journal import Journal
 from stratus.service.publishing import Publisher
@@ -21,6 +22,7 @@ class Site:
 
     settings: Settings
     journal: Journal
+    guard: Guard
     inbox: Inbox
     copies: Copies
     readers: Readers
@@ -40,6 +42,7 @@ def opened(settings: Settings) -> Iterator[Site]:
         readers = stack.enter_context(contextlib.closing(Readers()))
         journal = stack.enter_context(contextlib.closing(Journal(records / "journal.sqlite")))
         durable.flush(records)
+        (guard := Guard(records, journal)).cover_upgrade()
         (copies := Copies(records)).remove_all_but([it.copy or "" for it in journal.copied_files()])
         publisher = stack.enter_context(contextlib.closing(Publisher(settings, journal)))
-        yield Site(settings, journal, Inbox(settings.folder), copies, readers, publisher)
+        yield Site(settings, journal, guard, Inbox(settings.folder), copies, readers, publisher)
