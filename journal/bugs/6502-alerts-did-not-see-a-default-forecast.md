@@ -1,6 +1,6 @@
 # 6502. The alerts did not see a forecast that was started with no `--reader`
 
-Status: current
+Status: superseded by [7601](7601-the-service-showed-every-user-its-progress.md)
 
 **Who found it.** A rerun of the outside tests of an earlier release.
 

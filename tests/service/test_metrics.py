@@ -9,7 +9,7 @@ import pytest
 
 from cluster.cases import eventually, nudging
 from service.running import CASE, Service, inputs
-from stratus import connect
+from stratus import AccessError, connect
 from stratus.client.transport import Request
 from stratus.local import ports
 from stratus.service.metrics_server import Viewers
@@ -56,14 +56,19 @@ def test_tokens_cross_no_network_unencrypted(cluster, name, tmp_path):
 
 
 @pytest.mark.parametrize("readers", [(), ("--reader", "ada")])
-def test_any_token_sees_a_forecasts_progress_unless_readers_are_named(
+def test_only_prometheus_sees_a_forecasts_progress_unless_readers_are_named(
     cluster, name, tmp_path, readers
 ):
+    def is_shown(viewer):
+        return f'"{name}"'.encode() in viewer._transport.send(Request("GET", "/metrics"))[1]
+
     Service(cluster, tmp_path, name, "--every", "1s", *readers).run("--until", 1)
-    with connect(cluster.dir, cluster.create_token(name, "read")) as other:
-        eventually(lambda: name.encode() in cluster._transport.send(Request("GET", "/metrics"))[1])
-        _, page = other._transport.send(Request("GET", "/metrics"))
-    assert (f'"{name}"'.encode() in page) == (not readers)
+    tokens = (cluster.create_token(it, "read") for it in (name, f"prometheus:{name}"))
+    with connect(cluster.dir, next(tokens)) as other, connect(cluster.dir, next(tokens)) as monitor:
+        eventually(lambda: is_shown(cluster))
+        assert (is_shown(other), is_shown(monitor)) == (False, not readers)
+        with pytest.raises(AccessError):
+            monitor.open(name)
 
 
 def test_a_late_cycle_in_which_a_file_is_set_aside_is_shown_as_late(cluster, name, tmp_path):

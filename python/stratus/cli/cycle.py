@@ -38,9 +38,9 @@ _folder = click.Path(exists=True, file_okay=False, writable=True, path_type=Path
     "--reader",
     "readers",
     multiple=True,
-    default=["*:metrics"],
+    default=["prometheus:metrics"],
     show_default=True,
-    help="A reader of a new simulation, or '*'. The default shows every token its metrics alone.",
+    help="A reader of a new simulation, or '*'. USER:metrics sees its metrics alone.",
 )
 @click.option("--cut-off", type=Duration(), help="Wait this long after a cycle's date for files.")
 @click.option("--deadline", type=Duration(), help="From cut-off to commit.  [default: the period]")
