@@ -1057,3 +1057,5 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [6733](6733-a-rerun-that-rotates-tags-removes-both.md) A finished script that rotates two tags removes both when it runs again, and fails each time
 - [6734](6734-a-linked-file-loses-its-partition.md) A link in `day=4` to a file of `day=3` is left out if their parent is ingested
 - [6735](6735-iodas-date-with-no-hour.md) IODA's `date_time` with no hour silently gives another day
+- [7601](7601-the-service-showed-every-user-its-progress.md) By default the service showed every user its forecast's name and progress
+- [7602](7602-cleared-scratch-folders.md) A site that clears scratch folders between Slurm jobs took commits with it

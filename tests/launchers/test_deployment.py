@@ -1,6 +1,7 @@
 """What jobs leave to each other in the cluster folder. These need neither Slurm nor Ray."""
 
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -15,6 +16,7 @@ import pytest
 
 import stratus
 from cluster.cases import Case, eventually, nudging
+from stratus.client.archive import Archive
 from stratus.client.transport import Transport
 from stratus.launch import deployment, slurm, supervisor
 from stratus.launch.deployment import Deployment
@@ -259,6 +261,50 @@ def test_a_job_that_ends_while_its_successor_starts_hands_over_to_it(
     assert leave_under_slurm(first, (said := []).append)
     assert said == ["Handing over to the other nodes."]
     assert second.join().open("kept").run(4).stratus_iteration == 4
+
+
+@pytest.mark.usefixtures("direct_signals")
+def test_a_job_does_not_wait_for_a_machine_that_its_successor_can_do_without(submit, monkeypatch):
+    monkeypatch.setattr(deployment, "STARTING_S", 600)
+    first, second = running(submit, 1, 2), submit(3, 4, 5)
+    second.start(but=["m5"])
+    cluster = second.deployment.await_joining(["m3", "m4"], lambda: None)
+    cluster.simulation("kept", nudging(), Case().initial).run(2)
+    impatient = SimpleNamespace(**vars(time) | {"sleep": lambda _: pytest.fail("it waits")})
+    monkeypatch.setattr(deployment, "time", impatient)
+    assert leave_under_slurm(first)
+    assert cluster.open("kept").run(4).stratus_iteration == 4
+
+
+@pytest.mark.usefixtures("direct_signals")
+def test_the_archive_has_all_that_the_last_job_leaves_in_scratch(submit, tmp_path, monkeypatch):
+    job, said, ask = running(submit, 1, 2), [], Archive.status
+    (folder := tmp_path / "archive").mkdir()
+    (cluster := job.join()).archive.set(folder)
+    cluster.archive.wait()
+    away = folder.rename(tmp_path / "away")
+    digest = cluster.simulation("kept", nudging(), Case().initial).run(2).stratus_digest
+
+    def return_after_the_first_look(self):
+        status = ask(self)
+        if away.exists():
+            away.rename(folder)
+        return status
+
+    monkeypatch.setattr(Archive, "status", return_after_the_first_look)
+    assert leave_under_slurm(job, said.append)
+    assert "the archive has it all" in said[0]
+    shutil.rmtree(tmp_path / "scratch")
+    with stratus.LocalCluster(2, threads=1) as new:
+        new.archive.restore(folder, read_only=True)
+        assert new.open("kept").read(2).stratus_digest == digest
+
+
+@pytest.mark.parametrize("words", [["start"], ["script", "--nodes", "2"]])
+def test_no_scratch_folder_is_chosen_for_the_operator(words, tmp_path):
+    command = [sys.executable, "-m", "stratus", "slurm", *words, "--cluster", tmp_path / "cluster"]
+    done = subprocess.run(command, capture_output=True, text=True)
+    assert ("Missing option '--scratch'" in done.stderr, [*tmp_path.iterdir()]) == (True, [])
 
 
 @pytest.mark.usefixtures("direct_signals")

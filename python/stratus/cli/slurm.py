@@ -6,15 +6,15 @@ import sys
 import click
 
 from stratus.cli import login
-from stratus.launch.deployment import DEFAULT_PORT, DEFAULT_SCRATCH, Deployment
+from stratus.launch.deployment import DEFAULT_PORT, Deployment
 from stratus.launch.racks import read_racks
 
 _folder = login.where("The cluster folder, which every machine must be able to read.")
 _scratch = click.option(
     "--scratch",
-    default=DEFAULT_SCRATCH,
-    show_default=True,
-    help="A folder on each machine's own disk. $VARIABLES are expanded there.",
+    required=True,
+    help="A folder on each machine's own disk that outlasts the job, which /tmp and /var/tmp "
+    "often do not. $VARIABLES are expanded there.",
 )
 _command = click.argument("command", nargs=-1, type=click.UNPROCESSED)
 

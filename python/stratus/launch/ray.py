@@ -9,7 +9,7 @@ from typing import Any
 from stratus.client.cluster import Cluster
 from stratus.errors import LaunchError
 from stratus.folder import StrPath, make_private
-from stratus.launch.deployment import DEFAULT_PORT, DEFAULT_SCRATCH, Deployment, resolve
+from stratus.launch.deployment import DEFAULT_PORT, Deployment, resolve
 from stratus.launch.racks import read_racks
 from stratus.launch.supervisor import Supervisor
 
@@ -19,6 +19,7 @@ try:
 except ImportError as error:
     raise LaunchError("Ray is not installed. Install Stratus with its `ray` extra.") from error
 
+DEFAULT_SCRATCH = "/var/tmp"
 LOOK_FOR_MACHINES_EVERY_S = 2.0
 STOP_TIMEOUT_S = 30.0
 

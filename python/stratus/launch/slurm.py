@@ -44,6 +44,7 @@ _SCRIPT = """\
 
 # --cluster: a folder that every machine can read. It holds the cluster's secrets.
 # --scratch: a disk of each machine's own. Two copies on one shared disk are one copy.
+#   If your site clears it between jobs, keep the data with `stratus archive set`.
 # Add `--interface ib0` to choose a network, and `-- COMMAND` to run a job and then stop.
 exec {stratus} slurm start --cluster {cluster} --scratch {scratch}{command}
 """
@@ -149,14 +150,16 @@ def _leave(
     say: Callable[[str], None],
 ) -> bool:
     """Ends the nodes. Returns false if they were to hand over, and the cluster still needs them."""
-    if step.poll() is None:
-        deployment.await_successors(machines)
     with deployment.turn_to_leave():
+        if step.poll() is None:
+            deployment.await_successors(machines)
         drain = step.poll() is None and deployment.has_others(machines)
         if drain and deployment.has_answered:
             say("Handing over to the other nodes.")
+        elif step.poll() is None and not drain and deployment.await_archive():
+            say("Stopping. The data stays on disk, and the archive has it all.")
         else:
-            say("Stopping. The data stays on disk.")
+            say("Stopping. The data stays in the scratch folders, and is lost if they are cleared.")
         leavers = deployment.running(machines) if drain and deployment.has_answered else set()
         # A step that is still starting misses a signal.
         while step.poll() is None:
