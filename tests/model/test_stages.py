@@ -110,9 +110,44 @@ def test_a_bad_declaration_is_refused():
         stratus.Model({"t": "f8"}).stage(lambda cell, total, state: None)
 
 
-def test_defining_a_stage_again_as_a_notebook_does_is_reported():
+def after_one_iteration(model):
+    return float(stratus.reference(model, {"t": [0.0]}, until=1, compiled=False).t[0])
+
+
+GROW = "@model.stage\ndef grow(cell):\n    cell.t += {}\n"
+MAKER = "def adding(n):\n    def add(cell):\n        cell.t += n\n    return add\n"
+
+
+def test_a_stage_that_a_notebook_defines_again_keeps_its_place():
     notebook = {"model": stratus.Model({"t": "f8"})}
-    cell = "@model.stage\ndef grow(cell):\n    cell.t += 1"
-    exec(cell, notebook)
-    with pytest.warns(UserWarning, match="two stages named `grow`"):
+    for cell in GROW.format(1), GROW.format("cell.t").replace("grow", "double"), GROW.format(3):
         exec(cell, notebook)
+    assert after_one_iteration(notebook["model"]) == 6
+
+
+@pytest.mark.parametrize(
+    ("cell", "total"),
+    [
+        ("model.stage(one); model.stage(one)", 2),
+        ("for n in 1, 2: model.stage(adding(n))", 3),
+        ("model.stage(adding(5))", 5),
+        ("model.stage(lambda cell: setattr(cell, 't', cell.t + 4))", 4),
+    ],
+)
+def test_a_cell_that_cannot_replace_its_stages_is_refused_when_it_runs_again(cell, total):
+    notebook = {"model": stratus.Model({"t": "f8"})}
+    exec(MAKER + "one = adding(1)", notebook)
+    exec(cell, notebook)
+    with pytest.raises(ModelError, match="already has a stage"):
+        exec(cell, notebook)
+    assert after_one_iteration(notebook["model"]) == total
+    exec("model.stage(one, again=True)", notebook)
+    assert after_one_iteration(notebook["model"]) == total + 1
+
+
+@pytest.mark.parametrize(
+    "script", [GROW.format(1) * 2, MAKER + "model.stage(adding(1)); model.stage(adding(1))"]
+)
+def test_a_script_that_defines_a_stage_twice_is_refused(script):
+    with pytest.raises(ModelError, match="again=True"):
+        exec(script, {"model": stratus.Model({"t": "f8"})})

@@ -18,6 +18,7 @@ from stratus.model.compiled import CompiledModel, cache_key, compile_model
 from stratus.model.compiler.abi import ABSOLUTE_VERSION, VERSION
 from stratus.model.fast_path import FastPath, examine
 from stratus.model.folds import Fold, Ordered, Sum
+from stratus.model.redefinition import Stage, present_run, with_stage
 from stratus.model.resolved import MAX_REACH, Margin, ResolvedModel
 
 DTYPES = ("f4", "f8", "i4", "i8")
@@ -97,7 +98,7 @@ class Model:
         self.scratch = _fields("scratch", scratch or {}, reserved=(*AXES, "iteration", *self.state))
         self.missing_state += _may_be_missing(scratch or {}, self.scratch)
         self.substeps = stages.checked_substeps(substeps)
-        self.stages: tuple[stages.Stage, ...] = ()
+        self.stages: tuple[Stage, ...] = ()
         #: Set in the models that `sweeps` makes: 0 for the aggregate's, and from 1 for the stages'.
         self._sweep: int | None = None
         self.reach = _reach("reach", reach)
@@ -133,22 +134,26 @@ class Model:
         self.aggregate_function = signatures.AGGREGATE.checked(function)
         return function
 
-    def stage(self, function: Any = None, *, neighbours: Reach | None = None) -> Any:
+    def stage(
+        self, function: Any = None, *, neighbours: Reach | None = None, again: bool = False
+    ) -> Any:
         """Decorates `stage(cell, state)`, a sweep that comes before the trigger and the aggregate.
 
         Stages run in the order in which they are added. Each reads what the one before wrote.
+        A stage that is defined again, as in a notebook, replaces the first or is refused.
 
         Args:
             neighbours: How far the stage reads `state`. The default is the model's `neighbours`.
+            again: Whether to add it, and replace nothing, although a stage has its name.
         """
         if function is None:
-            return functools.partial(self.stage, neighbours=neighbours)
-        if len(self.stages) == stages.MAX_STAGES:
-            raise ModelError(f"A model may have {stages.MAX_STAGES} stages. Use `substeps`.")
+            return functools.partial(self.stage, neighbours=neighbours, again=again)
         reach = None if neighbours is None else _reach("neighbours", neighbours)
-        stage = stages.Stage(signatures.STAGE.checked(function), reach)
-        stages.warn_if_redefined(stage, self.stages)
-        self.stages += (stage,)
+        stage = Stage(signatures.STAGE.checked(function), reach, present_run())
+        changed = (*self.stages, stage) if again else with_stage(self.stages, stage)
+        if len(changed) > stages.MAX_STAGES:
+            raise ModelError(f"A model may have {stages.MAX_STAGES} stages. Use `substeps`.")
+        self.stages = changed
         return function
 
     @property

@@ -6,10 +6,8 @@
 import copy
 import dataclasses
 import hashlib
-import warnings
-from collections.abc import Callable
 from numbers import Integral
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
@@ -25,25 +23,10 @@ if TYPE_CHECKING:
 MAX_STAGES, MAX_SUBSTEPS = 16, 1 << 16
 
 
-class Stage(NamedTuple):
-    function: Callable[..., Any]
-    #: How far it reads, or `None` for the model's `neighbours`.
-    neighbours: int | tuple[int, ...] | None
-
-
 def checked_substeps(substeps: Any) -> int:
     if not (isinstance(substeps, Integral) and 1 <= int(substeps) <= MAX_SUBSTEPS):
         raise ModelError(f"substeps must be from 1 to {MAX_SUBSTEPS}, not {substeps!r}.")
     return int(substeps)
-
-
-def warn_if_redefined(stage: Stage, earlier: tuple[Stage, ...]) -> None:
-    """Running a notebook's cell again would otherwise add its stage twice, with no sign."""
-    code = stage.function.__code__
-    same_name = [it for it in earlier if it.function.__code__.co_qualname == code.co_qualname]
-    if code.co_name != "<lambda>" and any(it.function.__code__ is not code for it in same_name):
-        message = f"The model now has two stages named `{code.co_name}`, and runs both."
-        warnings.warn(f"{message} To replace a stage, make the model again.", stacklevel=3)
 
 
 def sweeps(model: "Model") -> list["Model"]:
@@ -51,7 +34,7 @@ def sweeps(model: "Model") -> list["Model"]:
     last = copy.copy(model)
     last.state, last.scratch, last.stages, last._sweep = model.state | model.scratch, {}, (), 0
     found = []
-    for number, (function, neighbours) in enumerate(model.stages, 1):
+    for number, (function, neighbours, _) in enumerate(model.stages, 1):
         sweep = copy.copy(last)
         sweep.transition, sweep.diagnostics, sweep.reach, sweep.read = {}, {}, 0, 0
         sweep.kinds = {}
