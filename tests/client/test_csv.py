@@ -57,6 +57,7 @@ def read(tmp_path):
         CLEAN.replace("station", '"station\r\n(WMO)"'),
         CLEAN.replace(",", ", ").replace("\n", ', "a, b"\n'),
         HEADER + "# checked\n" + FIRST + "# so, too\n" + SECOND,
+        CLEAN.replace(",-", ",\N{MINUS SIGN}"),
         CLEAN.replace("-3\n", "-3.0\n").replace("12.25", "+1.225E1"),
         with_times("2026-05-01 14:00:00+02:00", "2026-05-13T06:00:00.000Z"),
     ],
@@ -121,6 +122,7 @@ def test_a_spreadsheets_days_become_seconds_since_1970(read):
         (FIRST + SECOND, "has no header"),
         ("Title\n" + CLEAN + "\n" + FIRST.replace("12.25", "M"), "line 6: 'M' in column `t`"),
         (CLEAN.replace("-3\n", "3.5\n"), "line 3: '3.5' in column `n` is not a plain whole"),
+        (CLEAN.replace("12.25", '"1,012.25"'), "line 2: .* between thousands"),
         (CLEAN.replace("05-13", "02-30"), "line 3: .* is not a valid date"),
         (CLEAN.replace("06:00", "06:00+02"), "line 3: .* in the form of the column's first"),
         (CLEAN + "00124,2026-05-01T12:00,45", "line 4: .* 6 columns, but this row into 3"),
@@ -154,6 +156,27 @@ def test_a_code_is_read_as_its_columns_cells_are(read):
     assert read(content, decimal=",", missing=["-999,9"])["t"] == [12.25, None]
     assert read(content, decimal=",", missing=[])["t"] == [12.25, -999.9]
     assert read(content.replace("12,25", "-950"), decimal=",")["t"] == [-950, -999.9]
+
+
+@pytest.mark.parametrize("form", ["minutes", "days since 1899-12-30", "%Y%m%d%H"])
+def test_a_code_among_times_is_missing_in_any_spelling(read, form):
+    content, times = with_times("2026050112" if "%" in form else "5", "-999.0"), {"time": form}
+    assert read(content, times=times, missing=[-999])["time"][1] is None
+    with pytest.raises(stratus.InvalidError, match=r"line 3: '?-999"):
+        read(content, times=times)
+
+
+def test_a_code_is_known_in_fortrans_spellings_and_in_32_bits(read):
+    content = CLEAN.replace("-3\n", "1.0E+36\n").replace("-0.75", "-999.900024")
+    rows = read(content.replace("12.25", "-.990"), missing=["1E36", -999.9, "-.99"])
+    assert (rows["t"], rows["n"][1]) == ([None, None], None)
+
+
+def test_empty_lines_are_not_among_the_rows_that_are_skipped(read):
+    content = (HEADER + "-,UTC,deg,deg,K,1\n" + FIRST + SECOND).replace("\n", "\r\r\n")
+    assert read(content, skip_after_header=1) == ROWS
+    with pytest.raises(stratus.InvalidError, match="line 5: this row has numbers"):
+        read(content, skip_after_header=2)
 
 
 def test_a_longitude_is_no_code(read):

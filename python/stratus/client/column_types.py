@@ -8,6 +8,7 @@ from stratus.grid import Grid
 ColumnType = str | tuple[str, ...]
 #: A direction by the compass, which a model with kinds gets along the grid's axes.
 DIRECTION = ("east", "north", "up")
+SHORT_NAMES = {"lat": "latitude", "lon": "longitude"}
 #: The metadata of an Arrow column whose nulls mark rows of another kind, and not mistakes.
 SPARSE = {b"stratus_nulls": b"other rows"}
 
@@ -33,5 +34,15 @@ def takes_levels(grid: Grid) -> bool:
 
 def spelt_like(name: str, names: Collection[str]) -> str | None:
     """`name` if it is among `names`, or else the only one that differs just in its letter case."""
-    alike = [it for it in names if it.lower() == name.lower()]
+    alike = [it for it in names if str(it).lower() == name.lower()]
     return name if name in names else alike[0] if len(alike) == 1 else None
+
+
+def degree_columns(names: Collection[str], grid: Grid) -> dict[str, str]:
+    """A table's own names for `latitude` and `longitude`, if it has both and they can place it."""
+    found = {
+        name: own
+        for short, name in SHORT_NAMES.items()
+        if (own := spelt_like(name, names) or spelt_like(short, names))
+    }
+    return found if grid.crs and len(found) == len(SHORT_NAMES) else {}

@@ -12,7 +12,6 @@ import tempfile
 from collections.abc import Iterable, Mapping
 from functools import partial
 
-import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv
@@ -26,6 +25,7 @@ from stratus.errors import InvalidError
 BLOCK_BYTES = 4 << 20
 #: What files often have for a missing value.
 _USUAL_CODES = (-99.9, -99.99, -999, -999.9, -999.99, -9999, -9999.9, -99999, -888888, -999999)
+_NUMBER = r"^[-+\x{{2212}}]?(\d+{0}?\d*|{0}\d+)([eE][-+]?\d+)?$"
 #: The first cell of a row that may be a comment, or a spreadsheet's sum of the other rows.
 _NOTE = r"(?i)^\s*(#|((grand |sub)?totals?|sum|mean|average):?\s*$)"
 
@@ -62,16 +62,15 @@ class _Reader:
         self._parsers: dict[str, text_values.Parser] = {}
         #: The first row in which a column has one of the usual codes.
         self._suspects: dict[tuple[str, float], int] = {}
+        #: The usual codes near which a column has other values too.
+        self._plausible: set[tuple[str, float]] = set()
         self._rows = 0
 
     def table(self) -> pa.Table:
         """The whole file, which is thereby checked before any of it is sent."""
         table = _spooled(map(self._converted, self._layout.blocks(BLOCK_BYTES)))
         for (name, code), row in self._suspects.items():
-            chunks = table[table.schema.names.index(name)].chunks
-            numbers = (it.to_numpy(zero_copy_only=False) for it in chunks)
-            others = (it[~np.isin(it, np.array(_USUAL_CODES).astype(it.dtype))] for it in numbers)
-            if not any((abs(it / code - 1) < 0.5).any() for it in others):
+            if (name, code) not in self._plausible:
                 raise self._at(
                     row,
                     f"{code:g} in column `{name}` is far from its other values. If it stands for "
@@ -110,6 +109,8 @@ class _Reader:
     def _values(self, name: str, text: pa.Array) -> pa.Array:
         kinds = own if isinstance(own := self._types[name], tuple) else ()
         text = _without(pc.utf8_trim_whitespace(text), pa.array([*self._missing - {*kinds}]))
+        if self._codes and not kinds:
+            text = pc.if_else(self._is_code(text, str(own)), None, text)
         if text.null_count == len(text):
             return pa.nulls(len(text))
         if name not in self._parsers:
@@ -121,17 +122,31 @@ class _Reader:
         except ValueError as error:
             row = text_values.first_refused(text, self._parsers[name])
             raise self._refusal(name, self._rows + row, text[row].as_py()) from error
-        if kinds or pa.types.is_timestamp(values.type):
-            return values
-        numbers = values.cast(pa.float64(), safe=False)
-        if self._source.missing is None:
-            for code in numbers.filter(pc.is_in(numbers, pa.array(_USUAL_CODES))).unique():
-                if name != "longitude" or code.as_py() < -360:
-                    row = self._rows + pc.index(numbers, code).as_py()
-                    self._suspects.setdefault((name, code.as_py()), row)
-        if not self._codes:
-            return values
-        return pc.if_else(pc.is_in(numbers, pa.array(self._codes)), None, values)
+        if self._source.missing is None and not (kinds or pa.types.is_timestamp(values.type)):
+            # A code stands in the file's own units.
+            numbers = self._numbers(text) if name in self._times else values
+            self._note_usual_codes(name, numbers.cast(pa.float64(), safe=False))
+        return values
+
+    def _numbers(self, text: pa.Array) -> pa.Array:
+        """The cells' numbers, with null for any other text."""
+        mark = self._source.decimal
+        is_number = pc.match_substring_regex(text, _NUMBER.format(re.escape(mark)))
+        return text_values.numbers(pc.if_else(is_number, text, None), "f8", mark)
+
+    def _is_code(self, text: pa.Array, dtype: str) -> pa.Array:
+        """Which cells are a stated code in any spelling, and to their field's precision."""
+        kind = pa.float32() if dtype == "f4" else pa.float64()
+        return pc.is_in(self._numbers(text).cast(kind), pa.array(self._codes).cast(kind))
+
+    def _note_usual_codes(self, name: str, numbers: pa.Array) -> None:
+        low = numbers.filter(pc.less(numbers, max(_USUAL_CODES) / 2))
+        others = low.filter(pc.invert(pc.is_in(low, pa.array(_USUAL_CODES)))).to_numpy()
+        for code in _USUAL_CODES if len(low) else ():
+            if (abs(others / code - 1) < 0.5).any() or (name == "longitude" and code >= -360):
+                self._plausible.add((name, code))
+            elif (row := pc.index(numbers, float(code)).as_py()) >= 0:
+                self._suspects.setdefault((name, code), self._rows + row)
 
     def _parser(self, name: str, first: str) -> text_values.Parser:
         dtype, decimal = self._types[name], self._source.decimal
@@ -157,7 +172,7 @@ class _Reader:
                 f"{advice('times', '%d/%m/%Y %H:%M', name)}. For a number, state its units: "
                 "'seconds', or a spreadsheet's 'days since 1899-12-30'."
             )
-        elif re.fullmatch(r"[+-]?[\d.\s]*,\d+", value) and self._source.decimal != ",":
+        elif re.fullmatch(r"[+-]?[\d.,\s]*,[\d.]+", value) and self._source.decimal != ",":
             cause = (
                 f"has a comma. If that is a decimal mark, give {advice('decimal', ',')}. "
                 "Remove any mark between thousands."

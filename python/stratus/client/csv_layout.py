@@ -17,7 +17,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv
 
-from stratus.client.column_types import spelt_like
+from stratus.client.column_types import SHORT_NAMES, spelt_like
 from stratus.csv_options import Csv, advice
 from stratus.errors import InvalidError
 from stratus.grid import AXES
@@ -26,7 +26,7 @@ SEPARATORS = ",;\t|"
 #: The header is looked for in this many lines.
 HEADER_LINES = 200
 _PADDED_BLOCK_ROWS = 50_000
-_SHORT_NAMES = {"lat": "latitude", "lon": "longitude"}
+_NUMBER = re.compile(r"\s*[-+]?[.,]?\d")
 _COMPRESSIONS = {"gzip": rb"\x1f\x8b", "bz2": rb"BZh\d1AY", "zstd": rb"\x28\xb5\x2f\xfd"}
 #: What a title may say of all the rows below it.
 _OF_A_SITE = {*AXES, "latitude", "longitude", "height", "time"}
@@ -37,6 +37,8 @@ class _Header(NamedTuple):
     lines: int
     separator: str
     cells: list[str]
+    #: The last row that is skipped, if it would be data were empty lines counted as rows.
+    doubtful: list[str]
 
 
 class Layout:
@@ -46,18 +48,24 @@ class Layout:
         self._source, self._usable = source, usable
         with self._text() as text:
             head = list(itertools.islice(text, HEADER_LINES))
-        self._above, self._separator, cells = self._find_header(head)
+        self._above, self._separator, cells, doubtful = self._find_header(head)
         for theirs in source.columns.values():
             if spelt_like(theirs.strip(), cells) is None:
                 raise InvalidError(f"{source.path} has no column {theirs!r}. It has {cells}.")
         #: The name of each column, in the simulation's spelling if it uses that column.
         self.names = self._named(cells)
+        used = [it for name, it in zip(self.names, doubtful, strict=False) if name in usable]
+        if 2 * sum(bool(_NUMBER.match(it)) for it in used) > len(used):
+            raise InvalidError(
+                f"{source.path}, line {self._above}: this row has numbers, but would be skipped, "
+                "since `skip_after_header` counts no empty lines. Lower that, or remove them."
+            )
         padded = re.compile(rf'{re.escape(self._separator)} +"[^"\s{re.escape(self._separator)}]')
         self._is_padded = self._separator == " " or any(map(padded.search, head[self._above :]))
 
     def ours(self, name: str) -> str:
         """The simulation's spelling of a name in an option."""
-        return spelt_like(name, self._usable) or _SHORT_NAMES.get(name.lower(), name)
+        return spelt_like(name, self._usable) or SHORT_NAMES.get(name.lower(), name)
 
     def blocks(self, block_bytes: int) -> Iterator[pa.RecordBatch]:
         """The rows that are not empty, as text. There is at least one block."""
@@ -119,11 +127,11 @@ class Layout:
         with contextlib.suppress(csv.Error):
             rows = _records(lines[header.lines :], header.separator, True)
             cells = (row[at] for row in rows if len(row) == len(names) for at in measured)
-            return any(re.match(r"\s*[-+]?[.,]?\d", it) for it in cells)
+            return any(map(_NUMBER.match, cells))
         return False
 
     def _candidates(self, lines: list[str]) -> Iterator[_Header]:
-        spellings = [*self._usable, *_SHORT_NAMES, *self._source.columns.values()]
+        spellings = [*self._usable, *SHORT_NAMES, *self._source.columns.values()]
         known = {name.strip().lower() for name in spellings}
         for at, separator in itertools.product(
             range(len(lines)), self._source.separator or SEPARATORS
@@ -132,8 +140,15 @@ class Layout:
             with contextlib.suppress(csv.Error):
                 cells = [cell.strip() for cell in next(records)]
                 if not known.isdisjoint(map(str.lower, cells)):
-                    list(itertools.islice(records, self._source.skip_after_header))
-                    yield _Header(at + records.line_num, separator, cells)
+                    below, count = records.line_num, self._source.skip_after_header
+                    skipped = list(itertools.islice(filter(_is_filled, records), count))
+                    is_spread = records.line_num > below + count
+                    yield _Header(
+                        at + records.line_num,
+                        separator,
+                        cells,
+                        skipped[-1] if is_spread and skipped else [],
+                    )
 
     def _named(self, cells: list[str]) -> list[str]:
         """The names of a header's columns. Letter case counts only where it tells two apart."""
@@ -146,7 +161,7 @@ class Layout:
         names = [(displaced | stated).get(it, it or f"column {n}") for n, it in enumerate(cells, 1)]
         absent = [name for name in self._usable if name not in names]
         loose = {name.lower(): name for name in absent}
-        loose |= {short: name for short, name in _SHORT_NAMES.items() if name in absent}
+        loose |= {short: name for short, name in SHORT_NAMES.items() if name in absent}
         if any("longitude" in (name, loose.get(name.lower())) for name in names):
             # Beside a longitude, `X` is an easting and not a number of cells.
             loose = {key: name for key, name in loose.items() if name not in AXES}
@@ -226,6 +241,10 @@ def _records(lines: Iterable[str], separator: str, is_padded: bool, strict: bool
     if separator == " ":
         lines = (line.replace("\t", " ").strip() + "\n" for line in lines)
     return csv.reader(lines, delimiter=separator, skipinitialspace=is_padded, strict=strict)
+
+
+def _is_filled(cells: list[str]) -> bool:
+    return bool("".join(cells).strip())
 
 
 def _has_line_break(text: pa.Array) -> bool:

@@ -47,6 +47,7 @@ def is_iso_date(text: str) -> bool:
 
 def numbers(text: pa.Array, dtype: str, decimal: str = ".") -> pa.Array:
     """The numbers for a field of this type. An integer may be written as 12.0."""
+    text = pc.replace_substring(text, "\N{MINUS SIGN}", "-")
     if decimal != ".":
         # A point then separates thousands, or the decimal mark was stated wrongly.
         if pc.any(pc.match_substring(text, ".")).as_py():
