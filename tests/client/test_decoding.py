@@ -118,7 +118,7 @@ PIXEL = {"t": (("y", "x"), [[1.0]])}
         ({"y": ("y", [35.0], NORTH), "x": ("x", [10.0], EAST)}, "[yx]"),
         ({"y": ("y", [35.0], {"standard_name": "latitude"})}, "y"),
         ({"y": ("y", [35.0], {"spacing": 1.0})}, "y"),
-        ({"lat": (("y", "x"), [[35.0]]), "lon": (("y", "x"), [[10.0]])}, "lat|lon"),
+        ({"nav_y": (("y", "x"), [[35.0]], NORTH), "nav_x": (("y", "x"), [[10.0]], EAST)}, "nav_."),
     ],
 )
 def test_places_are_not_taken_for_numbers_of_cells(places, column):

@@ -217,3 +217,71 @@ def test_zeros_of_zarr_2_do_not_become_missing(tmp_path):
         Initial(tmp_path, model, None, None).all_cells()
     for advised in group["t"][...], dask.array.from_zarr(tmp_path, "t"):
         assert Initial({"t": advised}, model, None, None).all_cells()["t"].tolist() == [0, 1]
+
+
+@pytest.mark.parametrize("as_coordinates", [False, True])
+@pytest.mark.parametrize("names", ["yx", ("northing", "easting"), ("lat", "lon")])
+def test_a_dimension_takes_its_axis_from_a_variable_along_it(names, as_coordinates):
+    wanted, is_geographic = np.arange(9.0).reshape(3, 3), "lat" in names
+    state = xr.Dataset({"t": (("nx", "ny"), wanted.T)})
+    for name, axis, first in zip(names, "yx", (10.0, 20.0), strict=True):
+        labels = {} if is_geographic else {"standard_name": f"projection_{axis}_coordinate"}
+        state[name] = f"n{axis}", first + np.arange(3), labels
+    state = state.set_coords(list(names)) if as_coordinates else state
+    grid = (source := load(state)).grid
+    assert (grid.origin, bool(grid.crs)) == ((10, 20), is_geographic)
+    assert np.array_equal(source.all_cells()["t"], wanted)
+    assert np.array_equal(load(state.isel(nx=[2, 1, 0]), grid).all_cells()["t"], wanted)
+    with pytest.raises(stratus.InvalidError, match="but the grid has it at"):
+        load(state, grid.replace(origin=(10, 21)))
+
+
+def by_degrees(centre):
+    """A field that names its mapping, and has latitudes and longitudes in place of y and x."""
+    state = projected(centre=centre, units="km")
+    north, east = (it.astype("f4") for it in load(state).grid.latitude_longitude())
+    return state.drop_vars(["y", "x"]).assign(lat=(("y", "x"), north), lon=(("y", "x"), east))
+
+
+def test_a_named_mapping_is_used_with_the_degrees_or_refused():
+    grid = load(state := by_degrees(100)).grid
+    assert [*grid.origin, *grid.spacing] == pytest.approx([99e3, 99e3, 1e3, 1e3], abs=1)
+    load(state, grid)
+    with pytest.raises(stratus.InvalidError, match="lies elsewhere"):
+        load(by_degrees(600), grid)
+    with pytest.raises(stratus.InvalidError, match="no coordinates in it"):
+        load(state.drop_vars(["lat", "lon"]))
+    with pytest.raises(stratus.InvalidError, match="uneven in its grid mapping"):
+        load(state.isel(x=[0, 2, 1]))
+
+
+@pytest.mark.parametrize(("units", "factor"), [("rad", 1), ("microradian", 1e6)])
+@pytest.mark.parametrize("kind", ["coordinate", "angular_coordinate"])
+def test_a_satellites_angles_are_multiplied_by_its_height(kind, units, factor):
+    def disk(longitude):
+        mapping = {"grid_mapping_name": "geostationary", "perspective_point_height": 35_786_000.0}
+        mapping |= {"longitude_of_projection_origin": longitude, "sweep_angle_axis": "x"}
+        state = projected(mapping | {"latitude_of_projection_origin": 0.0})
+        for axis in "yx":
+            labels = {"units": units, "standard_name": f"projection_{axis}_{kind}"}
+            state[axis] = axis, 0.15 * factor * state[axis].values, labels
+        return state.rename(y="line", x="column")
+
+    grid = load(disk(-75.0)).grid
+    assert grid.spacing == pytest.approx([0.15 * 35_786_000] * 2)
+    assert middle(disk(-75.0)) == pytest.approx((0, -75))
+    with pytest.raises(stratus.InvalidError, match="its projection differs"):
+        load(disk(-137.0), grid)
+
+
+def test_a_store_that_has_only_zarrs_keys_has_no_manifest():
+    class LikeIcechunk(zarr.storage.MemoryStore):
+        async def get(self, key, *arguments, **options):
+            if not key.endswith("zarr.json") and "/c/" not in key:
+                raise LookupError(key)
+            return await super().get(key, *arguments, **options)
+
+    state = xr.Dataset({"t": (("y", "x"), np.ones((2, 2)))})
+    state.to_zarr(zarr.storage.MemoryStore(content := {}), consolidated=False)
+    lazy = xr.open_zarr(LikeIcechunk(content, read_only=True), consolidated=False, zarr_format=3)
+    assert (load(lazy).all_cells()["t"] == 1).all()

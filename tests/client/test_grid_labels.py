@@ -1,11 +1,13 @@
 """A grid keeps what a state's labels say, and no label of a state or a batch is passed over."""
 
 import numpy as np
+import pyarrow as pa
 import pytest
 import xarray as xr
 
 import stratus
 from stratus import Grid
+from stratus.client import batches
 from stratus.client.columns import model_table
 from stratus.client.initial import Initial
 
@@ -74,3 +76,40 @@ def test_a_batchs_vertical_labels_count():
         model_table(mast.assign(latitude=35.0, longitude=-97.0), AXES, GRID)
     with pytest.raises(stratus.InvalidError, match="only numbers its rows"):
         model_table(mast.rename(row="z").assign(y=0, x=0), AXES, Grid((2, 1, 1), levels=[0, 10]))
+
+
+PLANE = Grid.around(35, -97, shape=(9, 9), spacing=1000)
+
+
+def forms(dataset, folder):
+    """A Dataset, and the same rows as a DataFrame, a dict, Parquet and CSV."""
+    frame = dataset.to_dataframe().reset_index()
+    frame.to_parquet(folder / "a.parquet")
+    frame.to_csv(folder / "a.csv")
+    return dataset, frame, dict(frame), folder / "a.parquet", folder / "a.csv"
+
+
+def cells_of(table, grid=PLANE):
+    body = b"".join(batches.encode(table, dict.fromkeys(grid.axes, "f4"), grid))
+    rows = pa.ipc.open_stream(body).read_all()
+    return [np.rint(rows[axis]).tolist() for axis in grid.axes]
+
+
+@pytest.mark.parametrize("names", [("latitude", "longitude"), ("lat", "lon"), ("LAT", "Longitude")])
+def test_cells_and_degrees_must_agree_in_every_row_and_form(names, tmp_path):
+    degrees = zip(names, PLANE.latitude_longitude([4], [5, 6]), strict=True)
+    cut = xr.Dataset({name: (("y", "x"), values) for name, values in degrees})
+    for table in cut, *forms(cut.assign_coords(y=[4], x=[5, 6]), tmp_path):
+        assert cells_of(table) == [[4, 4], [5, 6]]
+    for table in forms(cut.rename(y="row", x="column"), tmp_path):
+        assert cells_of(table) == [[4, 4], [5, 6]]
+    for table in forms(cut.assign_coords(y=[4], x=[5, 7]), tmp_path):
+        with pytest.raises(stratus.InvalidError, match="In row 1, `x` is 7, but"):
+            cells_of(table)
+
+
+def test_z_must_agree_with_the_height_beside_it():
+    row = {"latitude": [35], "longitude": [-97], "height": [2000], "y": [1], "x": [1]}
+    assert cells_of(row | {"z": [2]}, GRID) == [[2], [1], [1]]
+    with pytest.raises(stratus.InvalidError, match="`z` is 0, but"):
+        cells_of(row | {"z": [0]}, GRID)

@@ -17,7 +17,7 @@ import numpy as np
 import pyarrow as pa
 
 from stratus.client.batch_ids import default_id
-from stratus.client.column_types import spelt_like, usable_types
+from stratus.client.column_types import degree_columns, spelt_like, usable_types
 from stratus.client.columns import (
     PLACE,
     as_dataset,
@@ -89,7 +89,7 @@ def _is_ready(file: InputFile, content: bytes | None, fields: Collection[str], g
     # A node would take Parquet's durations for plain integers, and knows only some decimals.
     needs_cast = any(pa.types.is_duration(it) or pa.types.is_decimal(it) for it in used)
     names = {*schema.names}
-    is_placed = "x" in names and ("z" in names or "z" not in grid.axes)
+    is_placed = {*grid.axes} <= names and not degree_columns(names, grid)
     return is_placed and names.isdisjoint(vector_sizes(fields)) and not needs_cast
 
 

@@ -11,7 +11,7 @@ import numpy as np
 import pyarrow as pa
 
 from stratus.client import altitudes, coordinates, members
-from stratus.client.column_types import takes_levels
+from stratus.client.column_types import degree_columns, takes_levels
 from stratus.decoding import CODING, decoded, is_labelled, without_range, without_stale_range
 from stratus.errors import InvalidError
 from stratus.grid import AXES, TOLERANCE, Grid
@@ -42,6 +42,7 @@ def model_table(observations: Any, fields: Collection[str], grid: Grid) -> pa.Ta
     for name in columns.keys() & {*PLACE, *VERTICAL}:
         if _has_objects(columns[name]):
             columns[name] = _array(name, columns[name], _is_integer(name, fields))
+    _check_agreement(columns, fields, grid)
     if "z" not in grid.axes and "x" not in columns:
         # Beside a longitude on a flat grid, it is a station's elevation.
         columns.pop("z", None)
@@ -58,6 +59,36 @@ def model_table(observations: Any, fields: Collection[str], grid: Grid) -> pa.Ta
         lengths = ", ".join(f"{name} has {len(array)}" for name, array in arrays.items())
         raise InvalidError(f"A batch's columns must be equally long, but {lengths}.")
     return pa.Table.from_arrays(list(arrays.values()), list(arrays))
+
+
+def _check_agreement(columns: Mapping[str, Any], fields: Collection[str], grid: Grid) -> None:
+    """Refuses a table that has both cells and degrees, unless they give the same places."""
+    if "x" not in columns or not (names := degree_columns(columns, grid)):
+        return
+    for axis in columns.keys() & grid.axes:
+        _check_units(axis, columns[axis], grid)
+    # A model's own `height` may have any meaning.
+    is_altitude = "z" in grid.axes and not grid.vertical and "height" in columns.keys() - {*fields}
+    try:
+        place = [floats(it, columns[it], "degrees") for it in names.values()]
+        wanted = grid.horizontal_cells(*place)
+        if is_altitude and columns.get("z") is not None:
+            wanted["z"] = grid.vertical_cells(floats("height", columns["height"], "m"), **wanted)
+        given = {axis: floats(axis, columns[axis]) for axis in wanted if axis in columns}
+    except InvalidError:
+        return
+    for axis, length, wraps in zip(grid.axes, grid.shape, grid.periodic, strict=True):
+        if axis not in given or given[axis].shape != wanted[axis].shape:
+            continue
+        apart = np.nan_to_num(given[axis] - wanted[axis], posinf=0, neginf=0)
+        apart = (apart + length / 2) % length - length / 2 if wraps else apart
+        if (is_elsewhere := abs(apart) > 0.5 + TOLERANCE).any():
+            row, others = is_elsewhere.argmax(), ["height"] if axis == "z" else [*names.values()]
+            raise InvalidError(
+                f"In row {row}, `{axis}` is {given[axis][row]:g}, but {others} give cell "
+                f"{wanted[axis][row]:.1f}. Drop the columns that are not its place. `z`, `y` and "
+                "`x` may be row numbers that xarray or pandas has added."
+            )
 
 
 def _positions(columns: dict[str, Any], grid: Grid) -> dict[str, Any]:
@@ -163,17 +194,30 @@ def _physical_meaning(axis: str, column: Any, units: str | None, grid: Grid) -> 
 
 def named_columns(observations: Any, fields: Collection[str], grid: Grid) -> dict[str, Any]:
     if hasattr(observations, "to_dataframe") and hasattr(observations, "coords"):
-        return flattened(as_dataset(observations), fields, grid)
+        dataset = as_dataset(observations)
+        names = degree_columns([k for k, v in dataset.variables.items() if v.ndim], grid).values()
+        if names and "x" in dataset.variables:
+            _check_agreement(flattened(dataset, [*grid.axes, *names], grid), fields, grid)
+        return flattened(dataset, fields, grid)
     pairs = column_pairs(observations)
     for name, count in Counter(name for name, _ in pairs).items():
         if count > 1 and name in (*fields, *PLACE, *VERTICAL):
             raise InvalidError(f"The batch has two columns named `{name}`.")
     if isinstance(observations, Mapping):
-        return paired_by_label(dict(pairs), fields)
-    index: Any = getattr(observations, "index", None)
-    # A level such as `x` may have a grid's coordinates, and not cells.
-    levels = {*getattr(index, "names", ())} & {*fields, *PLACE, *VERTICAL} - {*AXES}
-    return {name: index.get_level_values(name) for name in levels} | dict(pairs)
+        columns = paired_by_label(dict(pairs), fields)
+    else:
+        index: Any = getattr(observations, "index", None)
+        # A level such as `x` may have a grid's coordinates, and not cells.
+        named = {it for it in getattr(index, "names", ()) if isinstance(it, str)} - {*AXES}
+        levels = named & {*fields, *PLACE, *VERTICAL, *degree_columns(named, grid).values()}
+        columns = {name: index.get_level_values(name) for name in levels} | dict(pairs)
+    return columns | _long_names(columns, grid)
+
+
+def _long_names(columns: Mapping[str, Any], grid: Grid) -> dict[str, Any]:
+    """The `latitude` and `longitude` of a table that has no cells, and names them otherwise."""
+    names = {} if "x" in columns else degree_columns(columns, grid)
+    return {name: columns[own] for name, own in names.items() if name != own}
 
 
 def paired_by_label(columns: dict[str, Any], fields: Collection[str]) -> dict[str, Any]:
@@ -238,6 +282,8 @@ def flattened(dataset: Any, fields: Collection[str], grid: Grid) -> dict[str, An
     for name, size in vector_sizes(fields).items():
         if name in dataset.variables:
             dataset = dataset.drop_vars(name).assign(members.columns(name, dataset[name], size))
+    renamed = _long_names(dataset.variables, grid)
+    dataset = dataset.assign({name: it.to_base_variable() for name, it in renamed.items()})
     # A dimension without coordinates gives positions in cells, unless there are longitudes.
     placed = "x" not in dataset.variables and "longitude" in dataset.variables
     known = {*dataset.variables, *(() if placed else dataset.dims)}

@@ -1,5 +1,6 @@
 """Reads the coordinates of labelled arrays, and aligns the arrays with a grid."""
 
+import functools
 import re
 from collections.abc import Collection, Mapping, Sequence
 from typing import Any
@@ -17,16 +18,38 @@ _LATITUDES = {"lat", "latitude", "xlat", "degrees_north", "degree_north"}
 _LONGITUDES = {"lon", "longitude", "xlong", "degrees_east", "degree_east"}
 #: The units of a true longitude and of a rotated one.
 _DEGREES = ("degrees_east", "degrees")
+#: The labels of a coordinate that is an axis's own, whatever the projection.
+_OWN = {
+    "z": {"z"},
+    "y": {"y", "projection_y_coordinate", "projection_y_angular_coordinate", "grid_latitude"},
+    "x": {"x", "projection_x_coordinate", "projection_x_angular_coordinate", "grid_longitude"},
+}
 #: The names, standard names and units that identify each axis.
 _LABELS = {
     "z": _HEIGHTS | {"level", "lev", "plev", "depth", "pressure", "air_pressure", "bottom_top"},
-    "y": _LATITUDES | {"y", "projection_y_coordinate", "grid_latitude", "south_north"},
-    "x": _LONGITUDES | {"x", "projection_x_coordinate", "grid_longitude", "west_east"},
+    "y": _LATITUDES | _OWN["y"] | {"south_north"},
+    "x": _LONGITUDES | _OWN["x"] | {"west_east"},
 }
 #: The names of dimensions that are never an axis of a grid.
 _NO_AXIS = re.compile(r"(?i)(valid_)?times?|members?|ensemble|reali[sz]ation")
 #: In the encoding of a commit's z: whether that rises (1) or falls (-1) along the grid.
 DIRECTION_KEY = "stratus_direction"
+
+
+def with_places(fields: Mapping[str, Any], source: Any) -> dict[str, Any]:
+    """The fields, with their Dataset's other variables as coordinates if those are places."""
+    places = {
+        name: it.variable
+        for name, it in getattr(source, "data_vars", {}).items()
+        if name not in fields
+        and (_axes_named(it) if it.ndim == 1 else _labels(it) & (_LATITUDES | _LONGITUDES))
+    }
+    return {
+        name: field.assign_coords({k: v for k, v in places.items() if {*v.dims} <= {*field.dims}})
+        if places and hasattr(field, "coords")
+        else field
+        for name, field in fields.items()
+    }
 
 
 def with_grid_axes(fields: Mapping[str, Any]) -> dict[str, Any]:
@@ -43,8 +66,11 @@ def described_grid(
 ) -> Grid | None:
     """The grid that the fields' coordinates describe. An axis with none counts in cells."""
     axes = AXES[-len(shape) :]
-    fields = {k: _by_auxiliaries(v, True, crs is None) for k, v in fields.items()}
+    fields = {k: _in_metres(_by_auxiliaries(v, True, crs is None), crs) for k, v in fields.items()}
     found = {a: v[a] for v in reversed(list(fields.values())) for a in axes if _has(v, a)}
+    lacking = [n for axis, n in zip(axes, shape, strict=True) if axis not in {*found, "z"}]
+    if crs is not None and len(shape) > 1 and max(lacking, default=1) > 1:
+        found |= _projected(fields, crs)
     if not found:
         return None
     if "y" not in found or "x" not in found:
@@ -91,6 +117,7 @@ def fitted(name: str, field: Any, grid: Grid, box: Sequence[slice], crs: Any) ->
     """Reorders a DataArray to match a box of the grid. Its coordinates must be the box's."""
     has_altitudes = bool(grid.crs or grid.levels) and not grid.vertical and grid.heights is None
     field = _by_auxiliaries(field, has_altitudes, grid.units["x"] == "degrees_east")
+    field = _in_metres(field, crs or grid.crs)
     centres = {a: c[side] for (a, c), side in zip(grid.coordinates().items(), box, strict=True)}
     for axis, spacing in zip(grid.axes, grid.mean_spacing, strict=True):
         if not _has(field, axis):
@@ -135,6 +162,55 @@ def _by_auxiliaries(field: Any, altitude: bool, geographic: bool) -> Any:
         if is_place:
             found[axis] = along.assign_attrs(original_name=along.name).variable
     return field.assign_coords(found) if found else field
+
+
+def _in_metres(field: Any, crs: Any) -> Any:
+    """CF gives a geostationary y and x as angles. PROJ's are those times the satellite's height."""
+    for axis in "yx" if crs else "":
+        is_angle = _has(field, axis) and conversion(split_units(field[axis])[1] or "m", "rad")
+        if is_angle and crs.is_projected and (height := _cf(crs).get("perspective_point_height")):
+            metres = _centres(field[axis], "rad") * height
+            field = field.assign_coords({axis: (axis, metres, {"units": "m"})})
+    return field
+
+
+@functools.lru_cache(1)
+def _cf(crs: Any) -> dict[str, Any]:
+    return crs.to_cf()
+
+
+def _projected(fields: Mapping[str, Any], crs: Any) -> dict[str, Any]:
+    """The y and x that follow from a projection, and from the first field that has degrees."""
+    import xarray as xr
+
+    advice = "Give it `y` and `x`, or give `grid=`. To count in cells, drop the grid mapping."
+    planes = (it for it in fields.values() if {"y", "x"} <= {*getattr(it, "dims", ())})
+    if (field := next((it for it in planes if _degrees(it)), None)) is None:
+        raise InvalidError(f"The state has a grid mapping, but no coordinates in it. {advice}")
+    found, plane = {}, Grid((1, 1), projection=crs)
+    for axis, other in "yx", "xy":
+        line = (it.isel({other: field.sizes[other] // 2}) for it in _degrees(field))
+        at = plane.horizontal_cells(*line)[axis]
+        at = np.unwrap(at, period=360) if crs.is_geographic else at
+        even, step = np.linspace(at[0], at[-1], len(at), retstep=True)
+        # Degrees of 32 bits are too coarse for the usual tolerance.
+        if len(at) > 1 and not (abs(at - even) < abs(step) / 10).all():
+            raise InvalidError(f"The state's degrees are uneven in its grid mapping. {advice}")
+        found[axis] = xr.DataArray(even, dims=axis, name=axis)
+    return found
+
+
+def _degrees(field: Any) -> list[Any]:
+    """A field's latitudes and longitudes by y and x, if it has both."""
+    planes = [c for c in field.coords.values() if c.dims and {*c.dims} <= {"y", "x"}]
+    planes.sort(key=lambda it: -it.ndim)
+    found = [[c for c in planes if _labels(c) & it][:1] for it in (_LATITUDES, _LONGITUDES)]
+    if not all(found):
+        return []
+    return [
+        c.expand_dims({a: field.sizes[a] for a in "yx" if a not in c.dims}).transpose("y", "x")
+        for (c,) in found
+    ]
 
 
 def has_geographic_axes(field: Any) -> bool:
@@ -266,7 +342,14 @@ def _renamed(name: str, field: Any, known: dict[Any, str]) -> Any:
             f"Field `{name}` has the dimensions {field.dims}. Rename them to z, y and x, "
             "and select one value of any other."
         )
+    own = {
+        dim: along.variable
+        for dim, axis in axes.items()
+        for along in _auxiliaries(field, dim)
+        if _labels(along) & _OWN[axis] and not (dim in field.coords and _axes_named(field[dim]))
+    }
     field = field.drop_vars([a for a in AXES if a in field.coords and a not in axes])
+    field = field.assign_coords(own) if own else field
     for dim in field.dims:
         if dim in field.coords:
             # Keep the old name, which may be the only sign that this axis is a latitude.
@@ -275,15 +358,27 @@ def _renamed(name: str, field: Any, known: dict[Any, str]) -> Any:
 
 
 def axis_of(field: Any, dim: Any) -> str | None:
-    """The axis of the grid that a dimension's name or attributes identify, if any."""
+    """The axis of the grid that a dimension's labels identify, or else the variables along it."""
     if dim in AXES:
         return dim
-    coordinate = field[dim]
+    if own := _axes_named(field[dim]):
+        return own[0]
+    # Stations have both a latitude and a longitude along one dimension, which is then no axis.
+    named = {axis for along in _auxiliaries(field, dim) for axis in _axes_named(along)}
+    return named.pop() if len(named) == 1 and not _NO_AXIS.fullmatch(str(dim)) else None
+
+
+def _axes_named(coordinate: Any) -> list[str]:
     if (stated := str(coordinate.attrs.get("axis", "")).lower()) in AXES:
-        return stated
+        return [stated]
     if "positive" in coordinate.attrs:
-        return "z"
-    return next((axis for axis in AXES if _labels(coordinate) & _LABELS[axis]), None)
+        return ["z"]
+    return [axis for axis in AXES if _labels(coordinate) & _LABELS[axis]]
+
+
+def _auxiliaries(field: Any, dim: Any) -> list[Any]:
+    others = field.coords.variables.items()
+    return [field[name] for name, it in others if it.dims == (dim,) and name != dim]
 
 
 def _labels(coordinate: Any) -> set[str]:
@@ -328,28 +423,24 @@ def _check_corners(name: str, field: Any, grid: Grid, box: Sequence[slice], crs:
 
     With different projections, equal values of y and x are different places.
     """
-    corners = field.isel(y=[0, -1], x=[0, -1])
-    latitude, longitude = (
-        next((c for c in corners.coords.values() if _labels(c) & labels and c.dims), None)
-        for labels in (_LATITUDES, _LONGITUDES)
-    )
-    rows, columns = (np.array([side.start, side.stop - 1]) for side in box[-2:])
+    # The middle counts too, since the corners of a satellite's image lie off the Earth.
+    at = {axis: np.array([0, field.sizes[axis] // 2, field.sizes[axis] - 1]) for axis in "yx"}
+    corners = field.isel(at)
+    rows, columns = (side.start + at[axis] for axis, side in zip("yx", box[-2:], strict=True))
     if crs is not None and _has(field, "y") and _has(field, "x"):
         own = Grid(grid.shape[-2:], origin=grid.origin[-2:], spacing=grid.spacing[-2:])
-        places = own.replace(projection=crs).latitude_longitude(rows, columns)
+        places: Sequence[Any] = own.replace(projection=crs).latitude_longitude(rows, columns)
         if not _lie_at(places, grid, rows, columns):
             raise InvalidError(
                 f"Field `{name}` lies elsewhere than the grid: its projection differs. "
                 "Interpolate it to the grid, or leave out `grid=` to use its own."
             )
-    if latitude is None or longitude is None or (crs is not None and latitude.ndim < 2):
-        return
-    sizes = {"y": 2, "x": 2}
-    places = latitude.variable.set_dims(sizes), longitude.variable.set_dims(sizes)
-    if not _lie_at(places, grid, rows, columns):
+        if not any(it.ndim > 1 and _labels(it) & _LATITUDES for it in corners.coords.values()):
+            return
+    if (places := _degrees(corners)) and not _lie_at(places, grid, rows, columns):
         raise InvalidError(
-            f"Field `{name}` lies elsewhere than the grid, by its `{latitude.name}` and "
-            f"`{longitude.name}`. Interpolate it to the grid, correct its grid mapping, or drop "
+            f"Field `{name}` lies elsewhere than the grid, by its `{places[0].name}` and "
+            f"`{places[1].name}`. Interpolate it to the grid, correct its grid mapping, or drop "
             "those coordinates."
         )
 

@@ -289,7 +289,8 @@ class Initial:
         return list(map(read, vectors.member_names(name, declared)))
 
     def _prepared(self, source: Any, shape: Sequence[int] | None, *, may_copy: bool) -> _Given:
-        whole, split = fields.plain(source, self._model), dict[str, Any]()
+        whole = coordinates.with_places(fields.plain(source, self._model), source)
+        split: dict[str, Any] = {}
         if self._exports:
             self._exports.check(source, whole)
         fills = {name: fields.zarr_fill(field) for name, field in whole.items()}
