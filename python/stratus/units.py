@@ -3,6 +3,7 @@
 import functools
 import math
 import re
+from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
@@ -75,6 +76,27 @@ def conversion(units: str, wanted: str) -> float | None:
     # UDUNITS takes a plain number for an angle in radians.
     is_same_kind = ("rad" in source.definition) == ("rad" in target.definition)
     return float(one) if zero == 0 and is_same_kind else None
+
+
+def affine_conversion(units: str, wanted: str) -> tuple[float, float] | None:
+    """The factor and then the offset from `units` to `wanted`, if they measure the same."""
+    try:
+        zero, one = _parsed(str(units)).convert(np.array([0.0, 1.0]), _parsed(str(wanted)))
+    except ValueError:
+        return None
+    return (1 if math.isclose(one - zero, 1) else float(one - zero)), float(zero)
+
+
+def check_like_fields(table: Any, fields: Mapping[str, Mapping[str, Any]]) -> None:
+    """Raises if a column is labelled with other units than the state's field of its name."""
+    columns = table.to_dataset() if is_labelled(table) and getattr(table, "name", None) else table
+    for name in fields.keys() & {*columns} if isinstance(columns, Mapping) else ():
+        own, wanted = split_units(columns[name])[1], fields[name].get("units")
+        if own and wanted and affine_conversion(own, wanted) not in (None, (1, 0)):
+            raise InvalidError(
+                f"Column `{name}` is in {own}, but the state's `{name}` is in {wanted}. Convert "
+                "it. If the model expects that difference, drop the column's `units`."
+            )
 
 
 def in_seconds(values: NDArray[np.float64], units: str) -> NDArray[np.float64]:

@@ -186,7 +186,7 @@ def test_a_damaged_file_is_named(tmp_path, content, message):
         read(tmp_path / "bad")
 
 
-def ioda(path, variables, **attributes):
+def ioda(path, variables, options=None, **attributes):
     with netCDF4.Dataset(path, "w") as file:
         file.createDimension("Location", 2)
         file.createDimension("Level", 2)
@@ -194,7 +194,7 @@ def ioda(path, variables, **attributes):
         for name, values in (place | variables).items():
             file.createVariable(name, "f4", ("Location", "Level")[: np.ndim(values)])[:] = values
             file[name].setncatts(attributes)
-    return read(path)
+    return read(path, **options or {})
 
 
 def test_ioda_gives_profiles_their_levels_and_applies_no_valid_range(tmp_path):
@@ -314,12 +314,13 @@ def test_jedis_missing_integer_needs_no_fill_value(tmp_path):
 
 def ioda_with_units(path, metadata, **attributes):
     """`metadata` has each variable's values and units."""
-    ioda(path, {f"MetaData/{k}": v for k, (v, _) in metadata.items()} | {"ObsValue/t": [1, 2]})
+    variables = {f"MetaData/{k}": v for k, (v, _) in metadata.items()} | {"ObsValue/t": [1, 2]}
+    ioda(path, variables, options := {"azimuths": "north"})
     with netCDF4.Dataset(path, "a") as file:
         file.setncatts(attributes)
         for name, (_, units) in metadata.items():
             file[f"MetaData/{name}"].setncatts({"units": units} if units else {})
-    return read(path)
+    return read(path, **options)
 
 
 @pytest.mark.parametrize("units", ["radians", "degrees_north", "Degrees North", "1", None])
@@ -365,3 +366,58 @@ def test_no_flag_or_height_is_dropped_for_its_letter_case(tmp_path):
     level = {name: it for name, it in PLAIN.items() if name not in ("height", "pressure")}
     with pytest.raises(stratus.InvalidError, match="'Height' 'height', in m"):
         observations.write(level | {"Height": [3.0, 4]}, path)
+
+
+@pytest.mark.parametrize("date", [20180415, "201804150000", 2018041500.0, "2018-04-15T00:00Z"])
+def test_iodas_date_is_read_by_its_number_of_digits(tmp_path, date):
+    offsets = {"time": ([-1.5, 2], "hours from analysis time")}
+    table = ioda_with_units(tmp_path / "a.nc", offsets, date_time=date)
+    assert [*map(str, table.time)] == ["2018-04-14 22:30:00", "2018-04-15 02:00:00"]
+    with pytest.raises(stratus.InvalidError, match="not of the form YYYYMMDDHH"):
+        ioda_with_units(tmp_path / "a.nc", offsets, date_time=201804150)
+
+
+def test_azimuths_that_no_radars_place_explains_are_refused_until_they_are_stated(tmp_path):
+    beams = {"MetaData/beamAzimuthAngle": [90, 0], "MetaData/beamTiltAngle": [0, 0]}
+    with pytest.raises(stratus.InvalidError, match="where its azimuths count from"):
+        ioda(path := tmp_path / "a.nc", beams | {"ObsValue/radialVelocity": [1, 2]})
+    table = read(path, azimuths="east")
+    np.testing.assert_allclose(table[["north", "east"]], np.eye(2), atol=1e-6)
+    table = table.drop(columns=["beamAzimuthAngle", "beamTiltAngle"]).assign(time=0, variance=1)
+    write(table, path)
+    np.testing.assert_allclose(read(path)[["north", "east"]], np.eye(2), atol=1e-6)
+
+
+@pytest.mark.parametrize(
+    ("units", "factor", "offset"),
+    [
+        ("degC", 1, 273.15),
+        ("C", 1, 273.15),
+        ("hPa", 100, 0),
+        ("g/kg", 0.001, 0),
+        ("km/h", 1 / 3.6, 0),
+    ],
+)
+def test_values_in_other_units_are_refused_until_the_user_chooses(tmp_path, units, factor, offset):
+    groups = dict.fromkeys(["ObsValue/t", "ObsError/t", "hofx0_1/t"], (1, 2))
+    with pytest.raises(stratus.InvalidError, match=f"ObsValue/t is in {units}"):
+        ioda(path := tmp_path / "a.nc", groups, units=units)
+    assert read(path, units="file").value.tolist() == [1, 2]
+    row = read(path, units="SI").iloc[1]
+    wanted = [2 * factor + offset, 2 * factor + offset, (2 * factor) ** 2]
+    assert [row.value, row.hx[0], row.variance] == pytest.approx(wanted)
+
+
+@pytest.mark.parametrize("name", ["a.nc", "obs_seq.out"])
+def test_folded_velocities_in_a_file_of_observations_are_refused(tmp_path, name):
+    azimuth = np.radians(np.arange(0.5, 360))
+    place = {"latitude": 35 + np.cos(azimuth) / 9, "longitude": -97 + np.sin(azimuth) / 9}
+    place |= {"height": 500.0, "radar_latitude": 35, "radar_longitude": -97, "radar_altitude": 0}
+    rows = place | {"east": np.sin(azimuth), "north": np.cos(azimuth), "up": 0.0, "nyquist": 16.0}
+    rows |= {"kind": "DOPPLER_RADIAL_VELOCITY", "time": 0, "variance": 4.0}
+    write(rows | {"value": (true := 25 * np.sin(azimuth))}, path := tmp_path / name)
+    assert len(read(path)) == 360
+    write(rows | {"value": (true + 16) % 32 - 16}, path)
+    with pytest.raises(stratus.InvalidError, match="folded at 16 m/s"):
+        read(path)
+    assert len(read(path, folded="keep")) == 360

@@ -16,7 +16,7 @@ import pandas as pd
 from stratus.durable import replacing
 from stratus.errors import InvalidError
 from stratus.folder import StrPath, local_path
-from stratus.observations import ioda, obs_seq
+from stratus.observations import beams, ioda, obs_seq
 from stratus.observations.departures import departures
 from stratus.observations.tables import as_frame, dates, with_usual_columns, with_wind_directions
 
@@ -26,13 +26,36 @@ _NETCDF_STARTS = (b"\x89HDF", b"CDF")
 _NETCDF_SUFFIXES = (".nc", ".nc4", ".h5", ".hdf", ".hdf5", ".ioda")
 
 
-def read(path: StrPath) -> pd.DataFrame:
-    """Reads an IODA file, or one of DART's observation sequences as text or binary."""
+def read(
+    path: StrPath,
+    *,
+    units: Literal["SI", "file"] | None = None,
+    azimuths: Literal["north", "east"] | None = None,
+    folded: Literal["raise", "keep"] = "raise",
+) -> pd.DataFrame:
+    """Reads an IODA file, or one of DART's observation sequences as text or binary.
+
+    Args:
+        units: Whether IODA's values in units such as degC or hPa are converted to K and Pa, or
+            stay as the file has them. Such a file needs one or the other.
+        azimuths: Where IODA's azimuths count from, if no position of the radar shows that.
+        folded: What becomes of a file whose radial velocities show folds.
+    """
+    for name, given, choices in (
+        ("units", units or "SI", ("SI", "file")),
+        ("azimuths", azimuths or "north", ("north", "east")),
+        ("folded", folded, ("raise", "keep")),
+    ):
+        if given not in choices:
+            raise InvalidError(f"`{name}` is {choices[0]!r} or {choices[1]!r}, not {given!r}.")
     file = local_path(path)
     try:
         with file.open("rb") as stream:
             is_netcdf = stream.read(4).startswith(_NETCDF_STARTS)
-        return with_wind_directions(ioda.read(file) if is_netcdf else obs_seq.read(file))
+        rows = ioda.read(file, units, azimuths) if is_netcdf else obs_seq.read(file)
+        if folded == "raise":
+            beams.require_unfolded(rows)
+        return with_wind_directions(rows)
     except (OSError, RuntimeError, ValueError) as error:
         raise InvalidError(f"Cannot read {path}: {error}") from error
 

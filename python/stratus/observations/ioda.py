@@ -13,7 +13,7 @@ from stratus.decoding import FILLS, PACKING, decoded
 from stratus.netcdf import open_netcdf
 from stratus.observations import beams
 from stratus.observations.tables import floats, members
-from stratus.units import conversion, in_seconds
+from stratus.units import affine_conversion, conversion, in_seconds
 
 #: The columns that have another name in `MetaData`, and their units there.
 _METADATA = {
@@ -37,6 +37,10 @@ _GROUPS = {"value": "ObsValue", "qc": "PreQC", "omb": "ombg", "oma": "oman"}
 _EFFECTIVE_QC = {0: 0, 1: 1, 2: 0, 3: 1, 4: 15, 5: 14, 6: 11, 7: 19, 8: 15}
 #: The groups that have one member's values, for each column of vectors.
 _MEMBERS = {"hx": re.compile(r"hofx0?_(\d+)"), "analysis": re.compile(r"hofx1_(\d+)")}
+#: The units that the stock operators predict.
+_SI_UNITS = ("K", "Pa", "m s-1")
+#: The attribute by which a file that Stratus wrote says where its azimuths count from.
+_AZIMUTHS = "stratus_azimuths"
 _FILLS = {"f4": np.float32(-3.3687953e38), "i4": -2147483643, "i8": -9223372036854775801}
 _FILLS["f8"] = -3.3687953e38
 
@@ -46,7 +50,7 @@ class _Metadata(NamedTuple):
     values: np.ndarray
 
 
-def read(path: Path) -> pd.DataFrame:
+def read(path: Path, units: str | None, azimuths: beams.Azimuths | None) -> pd.DataFrame:
     """A row for each value that is not missing, in the order of the locations."""
     with open_netcdf(path) as file:
         groups: dict[str, Any] = defaultdict(dict, {k: v.variables for k, v in file.groups.items()})
@@ -67,7 +71,11 @@ def read(path: Path) -> pd.DataFrame:
         places = _places(metadata | {name: groups["ObsValue"][name] for name in observed})
         if "time" in metadata and "dateTime" not in metadata:
             places |= _dated(places.pop("time"), metadata["time"], getattr(file, "date_time", None))
-        parts = [_rows(name, groups, file, places) for name in groups["ObsValue"]]
+        parts = [
+            _in_si_units(_rows(name, groups, file, places), getattr(it, "units", ""), units)
+            for name, it in groups["ObsValue"].items()
+        ]
+        azimuths = azimuths or getattr(file, _AZIMUTHS, None)
     empty = pd.DataFrame({"kind": pd.array([], "str"), "value": [], "variance": []})
     empty = empty.assign(**{column: it.values.ravel()[:0] for column, it in places.items()})
     rows = pd.concat([it for it in parts if len(it)] or [empty]).sort_index(kind="stable")
@@ -79,7 +87,7 @@ def read(path: Path) -> pd.DataFrame:
         rows["background"] = rows["hx"]
     if "QualityMarker" in rows:
         rows["qc"] = rows.get("qc", rows["QualityMarker"]).fillna(rows["QualityMarker"])
-    return beams.with_beams(rows.reset_index(drop=True))
+    return beams.with_beams(rows.reset_index(drop=True), azimuths)
 
 
 def _values(variable: Any) -> np.ndarray:
@@ -134,9 +142,15 @@ def _dated(time: _Metadata, variable: Any, origin: Any) -> dict[str, _Metadata]:
         return {"time": time}
     if origin is None:
         return {"time_offset": time}
-    seconds = in_seconds(time.values.astype("f8"), getattr(variable, "units", "") or "hours")
-    digits = str(origin).isdigit()
-    start = pd.to_datetime(str(origin), format="%Y%m%d%H" if digits else "ISO8601", utc=True)
+    # Converters write units such as "hours from analysis time".
+    units = re.sub(r"\s+(from|relative to)\s.*", "", getattr(variable, "units", "") or "hours")
+    seconds = in_seconds(time.values.astype("f8"), units)
+    text, form = str(np.ravel(origin)[0]).strip().removesuffix(".0"), "ISO8601"
+    if text.isdigit():
+        if len(text) not in (8, 10, 12, 14):
+            raise ValueError(f"its date_time is {text}, and not of the form YYYYMMDDHH")
+        text, form = text.ljust(14, "0"), "%Y%m%d%H%M%S"
+    start = pd.to_datetime(text, format=form, utc=True)
     dates = start.tz_localize(None).to_datetime64() + np.rint(seconds).astype("m8[s]")
     return {"time": time._replace(values=dates)}
 
@@ -167,6 +181,28 @@ def _rows(
     return pd.DataFrame(columns, index=at[0])
 
 
+def _in_si_units(rows: pd.DataFrame, stated: str, choice: str | None) -> pd.DataFrame:
+    """One quantity's rows. A table has no units, so only the user knows which its model takes."""
+    # For UDUNITS, C is the coulomb, and any plain number is a mixing ratio.
+    own = {"C": "degC", "F": "degF"}.get(stated.strip(), stated)
+    kinds = (*_SI_UNITS, "kg kg-1") if "kg" in own else _SI_UNITS
+    wanted = next((it for it in kinds if own and affine_conversion(own, it)), None)
+    factor, offset = (wanted and affine_conversion(own, wanted)) or (1, 0)
+    if (factor, offset) == (1, 0) or choice == "file" or not len(rows):
+        return rows
+    if choice is None:
+        raise ValueError(
+            f"ObsValue/{rows['kind'].iloc[0]} is in {stated}, and a filter may expect {wanted}. "
+            'Give `units="SI"` to convert such values, or `units="file"` to keep them'
+        )
+    for name in map(str, rows):
+        if name == "value" or "hofx" in name.lower():
+            rows[name] = rows[name].astype("f8") * factor + offset
+        elif name in ("omb", "oma", "variance", "EffectiveError", "ObsBias"):
+            rows[name] *= factor ** (2 if name == "variance" else 1)
+    return rows
+
+
 def write(frame: pd.DataFrame, path: Path) -> None:
     """Each row is a location, at which the other kinds are missing."""
     by_kind = {group: floats(frame, name) for name, group in _GROUPS.items() if name in frame}
@@ -180,6 +216,7 @@ def write(frame: pd.DataFrame, path: Path) -> None:
     others["time"] = others["time"].to_numpy("M8[s]").astype("i8")
     with open_netcdf(path, "w") as file:
         file.setncatts({"_ioda_layout": "ObsGroup", "_ioda_layout_version": np.int32(0)})
+        file.setncattr(_AZIMUTHS, "north")
         file.createDimension("Location", len(frame))
         _put(file, "Location", np.arange(len(frame)), "i4")
         file.createGroup("ObsValue")
