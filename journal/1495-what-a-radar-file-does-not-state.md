@@ -1,6 +1,6 @@
 # 1495. A radar file that is incomplete, or has lost its codes
 
-Status: current
+Status: current for NEXRAD. For UF and ODIM, see [bug 7305](bugs/7305-radar-files-that-cannot-tell.md)
 
 ## NEXRAD and UF that end after a record
 

@@ -936,6 +936,17 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [5505](5505-exchanged-columns-were-written-into-the-member-files.md) Exchanged columns were written into the member files
 - [5506](5506-a-random-model-gave-ldexp-a-numpy-integer.md) A random model gave `ldexp` a NumPy integer
 
+## Readers of files, and stages
+
+- [7300](7300-folded-velocities-reverse-the-wind.md) Folded velocities reversed the wind
+- [7301](7301-a-stage-ran-twice.md) A stage that was defined again ran twice
+- [7302](7302-a-place-was-dropped-unread.md) One of two statements of a place was dropped unread
+- [7303](7303-sound-inputs-were-refused.md) Icechunk, GOES images, and `lat` and `lon` outside CSV were refused
+- [7304](7304-a-code-among-times-counted.md) A missing code among a CSV file's times counted, and an empty line was taken for the row of units
+- [7305](7305-radar-files-that-cannot-tell.md) ODIM's lost `undetect`, UF cut between sweeps, and rays in transition gave wrong rows
+- [7306](7306-azimuths-and-units-were-assumed.md) IODA's azimuths, and the units of observed values, were assumed
+- [7307](7307-a-wrong-old-filter-ran-on.md) `cluster.open` ran an old filter that is known to be wrong
+
 ## 1fa55793: a third set of outside tests
 
 - [5700](5700-tag-returns-but-tags-nothing.md) `tag` returns as if it had tagged, but sends nothing, and the commit expires (regression)

@@ -92,7 +92,8 @@ def check_like_fields(table: Any, fields: Mapping[str, Mapping[str, Any]]) -> No
     columns = table.to_dataset() if is_labelled(table) and getattr(table, "name", None) else table
     for name in fields.keys() & {*columns} if isinstance(columns, Mapping) else ():
         own, wanted = split_units(columns[name])[1], fields[name].get("units")
-        if own and wanted and affine_conversion(own, wanted) not in (None, (1, 0)):
+        is_comparable = own and wanted and is_labelled(columns[name])
+        if is_comparable and affine_conversion(str(own), str(wanted)) not in (None, (1, 0)):
             raise InvalidError(
                 f"Column `{name}` is in {own}, but the state's `{name}` is in {wanted}. Convert "
                 "it. If the model expects that difference, drop the column's `units`."

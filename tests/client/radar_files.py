@@ -18,7 +18,11 @@ ODIM_VRADH = ODIM_DBZH | {"quantity": "VRADH", "gain": 0.25}
 
 
 def polar(source, **options):
-    """The kept gates, with their bearing, ground distance and height above the antenna in km."""
+    """The kept gates, with their bearing, ground distance and height above the antenna in km.
+
+    Unless `unfold` is given, velocities are as they are stored.
+    """
+    options = {"unfold": False, "whole": True} | options
     table = radar.read(source, GRID, **options).table.to_pandas().astype("f8")
     north, east = table.y - 1000, table.x - 1000
     return table.assign(

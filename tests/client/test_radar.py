@@ -55,7 +55,7 @@ def test_odim_and_both_cfradials_give_the_same_observations(tmp_path):
     xradar.io.to_odim(volume.copy(), tmp_path / "odim.h5", source="NOD:usxsa", optional_how=True)
     xradar.io.to_cfradial2(volume.copy(), tmp_path / "cfradial2.nc")
     for name in ("odim.h5", "cfradial2.nc"):
-        found = columns(radar.read(tmp_path / name, OKLAHOMA))
+        found = columns(radar.read(tmp_path / name, OKLAHOMA, undetect=None))
         assert np.sort(found["dbz"]) == pytest.approx(np.sort(expected["dbz"]), abs=0.01)
         assert np.sort(found["x"]) == pytest.approx(np.sort(expected["x"]), abs=0.01)
 
@@ -92,8 +92,9 @@ def test_an_old_nexrad_file_gives_the_velocities_that_pyart_reads():
     path = pyart.testing.NEXRAD_ARCHIVE_MSG1_FILE
     theirs = pyart.io.read_nexrad_archive(path, linear_interp=False)
     dbz, vr = (theirs.fields[name]["data"] for name in ("reflectivity", "velocity"))
+    assert not vr[:, theirs.range["data"] < 0].count()
     grid = Grid.around(*CHICAGO[:2], shape=(30, 101, 101), spacing=1e4)
-    gates = radar.read(path, grid, site=CHICAGO)
+    gates = radar.read(path, grid, site=CHICAGO, unfold=False)
     assert len(gates.table) - gates.without_velocity == vr.count()
     ours, moving = columns(gates), ~vr.mask
     doppler = ours["ez"] > 0

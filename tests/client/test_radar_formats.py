@@ -69,8 +69,8 @@ def test_only_the_echo_is_kept_with_its_value_and_place(kind, tmp_path):
     make, *expected = FILES[kind]
     path = make(tmp_path / "volume")
     (tmp_path / "packed").write_bytes(gzip.compress(path.read_bytes()))
-    assert radar.read(path, GRID).site == pytest.approx(SITE)
-    for source in path, tmp_path / "packed", radar.open_volume(path):
+    assert radar.read(path, GRID, whole=True, unfold=False).site == pytest.approx(SITE)
+    for source in path, tmp_path / "packed", radar.open_volume(path, whole=True):
         assert only_gate(source, "dbz", "vr", "bearing", "km") == [30, *expected]
         assert only_gate(source, "up_km") == [expected[-1] * np.radians(0.5) + 0.007]
     assert not [it for it in psutil.Process().open_files() if str(tmp_path) in it.path]
@@ -129,7 +129,7 @@ def test_iris_that_ends_between_two_sweeps_is_refused(tmp_path):
     ids=["IRIS", "IRIS RHI", "UF"],
 )
 def test_real_files_have_the_values_that_pyart_reads(path, names, first_gates_m):
-    theirs, ours = pyart.io.read(path), radar.open_volume(path)["sweep_0"]
+    theirs, ours = pyart.io.read(path), radar.open_volume(path, whole=True)["sweep_0"]
     order = np.argsort(getattr(theirs, ours["DBZH"].dims[0])["data"], kind="stable")
     for name, field in names.items():
         expected = np.ma.filled(theirs.fields[field]["data"], np.nan)[order]
@@ -143,12 +143,12 @@ def test_uf_from_pyart_keeps_its_ranges(tmp_path):
     scan = pyart.io.read(pyart.testing.UF_FILE)
     scan.range["meters_to_center_of_first_gate"] = 2125
     pyart.io.write_uf(str(tmp_path / "scan"), scan)
-    assert radar.open_volume(tmp_path / "scan")["sweep_0/range"][0] == 2125
+    assert radar.open_volume(tmp_path / "scan", whole=True)["sweep_0/range"][0] == 2125
 
 
 def test_a_missing_iris_velocity_is_not_a_calm(tmp_path):
     path = write.iris(tmp_path / "raw", {2: echo(124, empty=(124,)), 3: echo(255)}, {0: 0, 1: 10})
-    gates = radar.read(path, GRID)
+    gates = radar.read(path, GRID, unfold=False)
     assert len(gates.table) == gates.without_velocity + 1 == 34 * 40 + 10
     assert polar(path).vr.max() == pytest.approx(25.4)
 

@@ -1,5 +1,6 @@
 """A gate is clear only if its format says so, and no code or share is taken for a measurement."""
 
+import gzip
 import struct
 
 import numpy as np
@@ -18,7 +19,7 @@ def codes(near, far, dtype="u1"):
 
 
 def rows(source, kind, **options):
-    table = radar.read(source, GRID, superob=2000, **options).table.to_pandas()
+    table = radar.read(source, GRID, superob=2000, whole=True, **options).table.to_pandas()
     return table[table.kind == kind]
 
 
@@ -48,7 +49,7 @@ def nexrad(far):
 )
 def test_only_a_measured_gap_is_clear_air(make, is_clear, tmp_path):
     path = make(tmp_path / "volume")
-    for source in path, (tree := radar.open_volume(path)):
+    for source in path, (tree := radar.open_volume(path, whole=True)):
         assert rows(source, "clear_air", clear_air=2000).empty != is_clear
         assert {*rows(source, "reflectivity").value} == {40}
     tree["sweep_0"].coords["no_echo"] = next(iter(tree["sweep_0"].data_vars.values())).isnull()
@@ -79,8 +80,8 @@ def test_no_mean_crosses_a_fold_though_the_file_states_no_nyquist_velocity(tmp_p
     gamic = write.gamic(tmp_path / "gamic", codes(144, 144), folded)
     plain = write.odim(tmp_path / "odim", [[(ODIM_DBZH, codes(144, 144)), (ODIM_VRADH, folded)]])
     for path, speed in (gamic, 12.6), (plain, 31.5):
-        np.testing.assert_allclose(abs(rows(path, "radial_velocity").value), speed)
-    assert {*rows(gamic, "radial_velocity").nyquist} == {12.7}
+        np.testing.assert_allclose(abs(rows(path, "radial_velocity", unfold=False).value), speed)
+    assert {*rows(gamic, "radial_velocity", unfold=False).nyquist} == {12.7}
     path = write.rainbow(tmp_path / "rainbow", codes(144, 0))
     path.write_bytes(path.read_bytes().replace(b"<pargroup>", b'<pargroup><dynv max="28"/>'))
     assert {*rows(path, "reflectivity").nyquist} == {28}
@@ -94,12 +95,25 @@ def test_an_unfolded_velocity_is_preferred(raw, tmp_path):
     assert {*rows(tmp_path / "volume", "radial_velocity").value} == {15}
 
 
-@pytest.mark.parametrize(("dbz", "vr", "shown"), [(254, 0, "95 dBZ"), (0, 254, "31.5 m/s")])
-def test_a_code_that_a_converter_has_lost_is_refused(dbz, vr, shown, tmp_path):
+@pytest.mark.parametrize(("dbz", "vr", "name"), [(254, 0, "DBZH"), (0, 254, "VRADH")])
+def test_a_code_that_a_converter_has_lost_is_refused(dbz, vr, name, tmp_path):
     lost = {"undetect": 255.0}
     moments = [(ODIM_DBZH | lost, codes(144, dbz)), (ODIM_VRADH | lost, codes(100, vr))]
-    with pytest.raises(stratus.InvalidError, match=f"as measurements of {shown}"):
-        radar.read(write.odim(tmp_path / "volume", [moments], CONVERTED), GRID)
+    moments[0][1][0, 0] = moments[1][1][0, 0] = 0
+    with pytest.raises(stratus.InvalidError, match=f"lost the `undetect` of {name}"):
+        radar.read(path := write.odim(tmp_path / "volume", [moments], CONVERTED), GRID)
+    assert len(radar.read(path, GRID, undetect={name: 254}).table) == 36 * 20
+
+
+def test_a_lost_code_that_is_a_usual_reflectivity_is_no_measurement(tmp_path):
+    """The source's `undetect` was -2000, which xradar has replaced. That number means -20 dBZ."""
+    what = ODIM_DBZH | {"gain": 0.01, "offset": 0.0, "nodata": -32768.0, "undetect": 32767.0}
+    path = write.odim(tmp_path / "volume", [[(what, codes(4000, -2000, "i2"))]], CONVERTED)
+    for read in radar.open_volume, lambda path: radar.read(path, GRID):
+        with pytest.raises(stratus.InvalidError, match="lost the `undetect` of DBZH"):
+            read(path)
+    assert len(radar.read(path, GRID, undetect=-2000).table) == 36 * 20
+    assert len(radar.read(path, GRID, undetect=None).table) == 36 * 40
 
 
 def uf_sweeps(path):
@@ -116,11 +130,23 @@ def test_uf_that_stops_in_its_last_sweep_is_read_only_on_request(tmp_path):
     first, second = uf_sweeps(path := tmp_path / "volume")
     size = len(first) // 36
     path.write_bytes(first + second)
-    assert len(radar.read(path, GRID).table) == 72 * 40
+    assert len(radar.read(path, GRID, whole=True).table) == 72 * 40
     path.write_bytes(first + second[:-size])
     with pytest.raises(stratus.InvalidError, match="lacks 10 degrees of its last sweep"):
         radar.read(path, GRID)
     assert len(radar.read(path, GRID, partial=True).table) == 71 * 40
+
+
+def test_uf_that_is_cut_between_two_sweeps_is_refused(tmp_path):
+    first, second = uf_sweeps(path := tmp_path / "volume")
+    path.write_bytes(first)
+    for options, complaint in ({}, "Nothing shows whether"), ({"sweeps": 2}, "1 of its 2 sweeps"):
+        with pytest.raises(stratus.InvalidError, match=complaint):
+            radar.read(path, GRID, **options)
+    assert len(radar.read(path, GRID, partial=True).table) == 36 * 40
+    for content, options in (first + second, {"sweeps": 2}), (gzip.compress(first + second), {}):
+        path.write_bytes(content)
+        assert len(radar.read(path, GRID, **options).table) == 72 * 40
 
 
 def test_cfradial_that_lacks_rays_that_it_lists_is_refused(tmp_path):

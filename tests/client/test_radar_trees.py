@@ -107,7 +107,7 @@ def test_a_tree_has_its_files_nyquist_velocity_unless_it_states_one(kind, tmp_pa
     else:
         path = write.nexrad(tmp_path / "volume", NEXRAD)
     tree = getattr(xradar.io, f"open_{kind}_datatree")(str(path)).load()
-    found, expected = (radar.read(it, GRID, superob=2000) for it in (tree, path))
+    found, expected = (radar.read(it, GRID, superob=2000, whole=True) for it in (tree, path))
     assert {*found.table["nyquist"].to_pylist()} == {26}
     np.testing.assert_allclose(found.table["value"], expected.table["value"], rtol=1e-6)
     tree["sweep_0/nyquist_velocity"] = 52.0
@@ -186,5 +186,5 @@ def test_odim_that_xradar_wrote_with_unpacked_codes_is_refused(tmp_path):
     what = {"quantity": "DBZH", "nodata": np.inf, "undetect": np.inf}
     dbz = np.resize(np.array([30, -327.68, -327.68], "f4"), (36, 40))
     how = {"how": {"_modification_program": "xradar"}}
-    with pytest.raises(stratus.InvalidError, match=r"as measurements of -327\.68 dBZ"):
+    with pytest.raises(stratus.InvalidError, match="lost the `undetect` of DBZH"):
         radar.read(write.odim(tmp_path / "volume", [[(what, dbz)]], how), GRID)

@@ -36,7 +36,8 @@ def test_superobs_average_each_moment_and_leave_out_folds():
     dbz[180:270] = np.nan
     vr = 10 * np.sin(azimuth) + 0 * gate
     vr[100, 70] = -24
-    gates = radar.read(volume(dbz, vr), GRID, site=SITE, superob=2000, clear_air=6000, outside=1)
+    options = {"superob": 2000, "clear_air": 6000, "outside": 1, "unfold": False}
+    gates = radar.read(volume(dbz, vr), GRID, site=SITE, **options)
     rows = dict(list(gates.table.to_pandas().groupby("kind")))
     winds, clear = rows["radial_velocity"], rows["clear_air"]
     assert (winds.gates.sum(), gates.dropped["aliased"]) == (vr.size - 1, 1)

@@ -17,6 +17,7 @@ import pytest
 
 import stratus
 from client import radar_files
+from client.test_radar_folds import DBZ, along, folded
 from cluster.cases import assert_same_bits, eventually, nudging
 from service.running import CASE, ITERATIONS, JOB, Service, bad_file, check
 from stratus.service.faults import NotNowError
@@ -267,3 +268,24 @@ def test_a_divided_volume_with_missing_gates_is_known_when_it_comes_again(cluste
         service.run("--until", cycle * ITERATIONS)
     assert [ack.rows for ack in cluster.open(name).batches()] == [60, 70, 70, 40]
     assert not [*service.inbox.glob("rejected/*")]
+
+
+def test_a_folded_volume_in_uf_is_unfolded_and_taken_only_if_files_are_renamed(
+    cluster, name, tmp_path
+):
+    fields = [("DZ", 0, 0, 500, DBZ), ("VR", 0, 0, 500, 100 * folded(along(25), 16))]
+    volume = radar_files.uf(tmp_path / "volume", fields, nyquist_m_s=16).read_bytes()
+    job = RADAR_JOB.replace("dbz=", 'ex="f4", vr=').replace("n=1.0", "n=obs.vr * obs.ex < 0")
+    options = "--every", "1s", "--deadline", "600s", "--settle", "0.05s"
+    service = Service(cluster, tmp_path, name, *options)
+    (tmp_path / "job.py").write_text(job.replace("batches.MAX_ROWS", "# "))
+    service.deliver("first", volume)
+    with service:
+        eventually(lambda: (service.inbox / "rejected/first").exists())
+    assert not [*cluster.open(name).batches()]
+    service.deliver("second", volume)
+    service.run(
+        "--renamed", "--until", (cluster.open(name).committed // ITERATIONS + 2) * ITERATIONS
+    )
+    assert sum(ack.rows for ack in cluster.open(name).batches()) > 10_000
+    assert not cluster.open(name).read().n.any()

@@ -13,6 +13,7 @@ import click
 from stratus.cli import login
 from stratus.cli.csv_options import csv_options
 from stratus.cli.duration import Duration
+from stratus.cli.radar_options import radar_options
 from stratus.cli.run import Job
 from stratus.client.cluster import Cluster, connect
 from stratus.errors import NotFoundError
@@ -83,6 +84,7 @@ _folder = click.Path(exists=True, file_okay=False, writable=True, path_type=Path
 )
 @click.option("--until", type=click.IntRange(1), help="End after this iteration.  [default: never]")
 @csv_options
+@radar_options
 @login.where("A cluster folder, or some nodes' URLs.")
 @login.credentials
 def cycle(model_file: str, folder: Path, every: float, **given: Any) -> None:
@@ -110,6 +112,7 @@ def cycle(model_file: str, folder: Path, every: float, **given: Any) -> None:
         is_renamed=given["renamed"],
         max_age_s=given["max_age"],
         invalid="drop" if given["drop_invalid"] else "raise",
+        radar=given["radar"],
         members=_members(given["members"]),
         accepts_older=given["accept_older"],
         until=given["until"] or math.inf,

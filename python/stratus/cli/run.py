@@ -16,6 +16,7 @@ from stratus.cli import login
 from stratus.cli.csv_options import csv_options
 from stratus.cli.login import DEFAULT_FOLDER
 from stratus.cli.paths import Export, Picture
+from stratus.cli.radar_options import radar_options
 from stratus.client.cluster import Cluster
 from stratus.errors import ConflictError, InvalidError
 from stratus.progress import bar
@@ -90,6 +91,8 @@ class Job:
 )
 @click.option("--drop-invalid", is_flag=True, help="Leave out bad rows, and count them by reason.")
 @csv_options
+@radar_options
+@click.option("--radar-whole", is_flag=True, help="The UF files are whole, which they cannot show.")
 @login.credentials
 def run(
     model_file: str,
@@ -106,6 +109,8 @@ def run(
     stop_below: tuple[str, float] | None,
     drop_invalid: bool,
     csv: dict[str, Any],
+    radar: dict[str, Any],
+    radar_whole: bool,
     **credentials: Any,
 ) -> None:
     """Run a model on Parquet, CSV or radar files, or folders of them.
@@ -129,7 +134,8 @@ def run(
             priority=priority,
             seed=seed,
         )
-        acks, refusals = _ingest(simulation, files, "drop" if drop_invalid else "raise")
+        radar |= {"whole": radar_whole}
+        acks, refusals = _ingest(simulation, files, "drop" if drop_invalid else "raise", radar)
         if until is None:
             # A file that is refused or gone now may have been taken before.
             newest = simulation.committed
@@ -167,7 +173,10 @@ def _cluster(
 
 
 def _ingest(
-    simulation: "Simulation", files: Sequence["InputFile"], invalid: Literal["raise", "drop"]
+    simulation: "Simulation",
+    files: Sequence["InputFile"],
+    invalid: Literal["raise", "drop"],
+    radar: dict[str, Any],
 ) -> tuple[list["Ack"], list[str]]:
     """Sends the files. Returns their acknowledgments, and the reason for each that is refused."""
     from stratus.bounded_map import bounded_map
@@ -187,7 +196,7 @@ def _ingest(
                 return simulation.ingest(
                     file, threads=PART_THREADS, invalid=invalid, progress=False
                 )
-            return [_send_scan(simulation, file, dropped)]
+            return [_send_scan(simulation, file, dropped, radar)]
         except (InvalidError, ConflictError) as refusal:
             if not goes_on:
                 raise
@@ -226,13 +235,19 @@ def _with_options(file: "InputFile", csv: dict[str, Any]) -> "InputFile":
     return replace(file, csv=file.csv and replace(file.csv, **csv), original=original)
 
 
-def _send_scan(simulation: "Simulation", file: "InputFile", dropped: Counter[str]) -> "Ack":
-    from stratus import radar
+def _send_scan(
+    simulation: "Simulation", file: "InputFile", dropped: Counter[str], radar: dict[str, Any]
+) -> "Ack":
+    from stratus.radar.gates import read_for
 
+    columns = [it["name"] for it in simulation._description["model"]["observation"]]
     try:
-        gates = radar.read(file.path, simulation.grid)
+        gates = read_for(columns, file.path, simulation.grid, **radar)
     except InvalidError as error:
         lead = f"{file.path} does not end in .parquet or .csv, so it was taken for a radar volume."
         raise InvalidError(f"{lead} {error}") from error
     dropped.update(gates.dropped)
+    if gates.unfolded or gates.ambiguous:
+        counts = f"{gates.unfolded:,} velocities, and left out {gates.ambiguous:,} as ambiguous"
+        click.echo(f"{file.name}: unfolded {counts}.")
     return simulation._sender().send_file(file, gates.table, simulation._parts)

@@ -31,6 +31,7 @@ from stratus.client.table_files import InputFile, Rows
 from stratus.client.transport import MIN_LARGE_BODY_BYTES, Request, Transport, segment
 from stratus.grid import Grid, for_kernel
 from stratus.time_axis import TimeAxis
+from stratus.units import check_like_fields
 
 #: Sends one batch.
 Job = Callable[[], Ack]
@@ -134,6 +135,7 @@ class Sender:
         self._is_old = is_from_earlier_release(description)
         # A fork has the ids of its parent, which may be older.
         self._may_have_shorter_ids = self._is_old or description["first"]
+        self._attributes = description["metadata"].get("fields", {})
         self._outside = description["model"]["outside"]
         self._kinds = [kind["name"] for kind in description["model"]["kinds"]]
         self._labels = Labels.from_metadata(description["metadata"])
@@ -156,6 +158,7 @@ class Sender:
         return batches.encode(table, self._fields, self._grid)
 
     def _adapted(self, table: Any) -> Any:
+        check_like_fields(table, self._attributes)
         if self._booking.invalid == "drop":
             table = with_ranges_applied(table, self._fields)
         return kinds.adapted(table, self._kinds, self._schema, self._grid)

@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any
 
 from stratus.errors import ConflictError, CrossCheckWarning
+from stratus.grid import grid_of
 
 if TYPE_CHECKING:
     from stratus.model import Model
@@ -72,10 +73,18 @@ def is_from_earlier_release(description: dict[str, Any]) -> bool:
 
 
 def warn_if_doubtful(description: dict[str, Any]) -> None:
-    """Warns before a run of a module that this compiler has not reproduced, and may not."""
+    """Warns before a run of a module that this compiler has not reproduced, and may not.
+
+    Raises if the description shows that the module is wrong.
+    """
     from stratus.model.compiler.abi import VERSION
 
     if description["model"]["interface"] < VERSION:
+        if fault := _fault_of_old_filter(description):
+            raise ConflictError(
+                f"{description['name']} has the stock filter of an earlier release, which {fault}. "
+                "It stays readable. Go on with `fork(name, model=model, later_batches=True)`."
+            )
         warnings.warn(
             f"An earlier release compiled the model of {description['name']}, and compiled some "
             "models wrongly. `cluster.simulation(name, model)` resumes only the sound ones.",
@@ -100,6 +109,19 @@ def _as_stored(model: "Model", existing: dict[str, Any]) -> "Model":
     earlier = copy.copy(model)
     earlier.trigger_function, earlier.aggregate_function = (it.of_format_9() for it in functions)
     return earlier
+
+
+def _fault_of_old_filter(description: dict[str, Any]) -> str | None:
+    model, grid = description["model"], grid_of(description)
+    names = {it["name"].partition("[")[0] for it in model["transition"] + model["observation"]}
+    if not {"squared", "about", "anomaly", "value", "variance"} <= names:
+        return None
+    axes = zip(grid.shape, grid.periodic, model["reach"]["emit"][-len(grid.shape) :], strict=True)
+    if any(is_periodic and size <= 2 * cells for size, is_periodic, cells in axes):
+        return "counts a row twice on so short a periodic axis"
+    if "ez" in names and grid.vertical and grid.units["z"] != "m":
+        return "takes levels in other units for heights in metres"
+    return None
 
 
 def _quanta(model: dict[str, Any]) -> dict[str, float]:

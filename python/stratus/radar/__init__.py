@@ -8,8 +8,8 @@ The columns are those of `stratus.models.storm`. A gate with reflectivity but no
 with a zero beam vector and a zero `vr`, so it says nothing about the wind. A gate with only a
 velocity has a null `dbz`, and is sent only to a model that declares `dbz` as "f4?".
 
-Velocities are taken as they are. To unfold, filter or calibrate a volume first, change the DataTree
-that `open_volume` returns, and pass that to `read`.
+Velocities are unfolded. To filter or calibrate a volume first, or to unfold it in another way,
+change the DataTree that `open_volume` returns, and pass that to `read`.
 """
 
 from stratus.radar.editing import open_volume

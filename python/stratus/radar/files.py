@@ -6,11 +6,13 @@ import os
 import re
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 from stratus.errors import InvalidError
 from stratus.radar.formats import cfradial, furuno, gamic, hdf5, iris, nexrad, odim, rainbow, uf
+from stratus.radar.formats.odim_codes import Undetect
 from stratus.radar.volume import Volume
 
 _READ = "NEXRAD Level II, CfRadial, ODIM, IRIS, GAMIC, Rainbow, Furuno and UF"
@@ -39,14 +41,23 @@ _READERS: dict[str, Callable[[Any], Volume]] = {
     "Rainbow": rainbow.read,
     "Furuno": furuno.read,
     "UF": uf.read,
-    "ODIM": odim.read,
     "GAMIC": gamic.read,
     "CfRadial": cfradial.read,
 }
 
 
+@dataclass(frozen=True)
+class Stated:
+    """What a user says of a file that cannot say it itself. `read` describes each."""
+
+    partial: bool = False
+    whole: bool = False
+    sweeps: int | None = None
+    undetect: Undetect = "usual"
+
+
 @contextmanager
-def opened(path: str | os.PathLike[str], *, partial: bool) -> Iterator[Volume]:
+def opened(path: str | os.PathLike[str], stated: Stated) -> Iterator[Volume]:
     """A file's volume. Moments are decoded within the block, so damage may show only there."""
     kind: str = "a radar volume"
     try:
@@ -57,14 +68,13 @@ def opened(path: str | os.PathLike[str], *, partial: bool) -> Iterator[Volume]:
             else:
                 kind, content = _content(Path(path))
                 kind, source = _container(kind, content, stack)
-                volume = _READERS[kind](source)
+                volume = (
+                    odim.read(source, stated.undetect) if kind == "ODIM" else _READERS[kind](source)
+                )
             if not any(sweep.moments for sweep in volume.sweeps):
                 raise NotImplementedError("it holds no sweeps of rays and gates")
-            if volume.lacking and not partial:
-                raise InvalidError(
-                    f"{path} lacks {volume.lacking}, so it is incomplete or still being written. "
-                    "To take the rays that it has, give `radar.read` the option `partial=True`."
-                )
+            if not stated.partial:
+                _require_whole(Path(path), volume, stated)
             yield volume
     except InvalidError:
         raise
@@ -78,11 +88,31 @@ def opened(path: str | os.PathLike[str], *, partial: bool) -> Iterator[Volume]:
         ) from error
 
 
+def _require_whole(path: Path, volume: Volume, stated: Stated) -> None:
+    count = len({sweep.numbers for sweep in volume.sweeps})
+    if volume.lacking or count < (stated.sweeps or 0):
+        lacking = volume.lacking or f"{(stated.sweeps or 0) - count} of its {stated.sweeps} sweeps"
+        raise InvalidError(
+            f"{path} lacks {lacking}, so it is incomplete or still being written. "
+            "To take the rays that it has, give `radar.read` the option `partial=True`."
+        )
+    # A compressed file marks its own end.
+    if volume.is_open_ended and not (stated.whole or stated.sweeps or _unpacker(path)):
+        raise InvalidError(
+            f"Nothing shows whether {path} is whole, since uncompressed UF does not mark its end. "
+            f"If it is, give `whole=True` or `sweeps={count}`; `--radar-whole` to `stratus run`; "
+            "or `--renamed` to the service, and have each file renamed once it is written."
+        )
+
+
+def _unpacker(path: Path) -> Any:
+    with path.open("rb") as file:
+        return _UNPACKERS.get(file.read(3))
+
+
 def _content(path: Path) -> tuple[str, bytes]:
     """Readers get bytes, so no library keeps the file open or shares it with the user's code."""
-    with path.open("rb") as file:
-        unpacker = _UNPACKERS.get(file.read(3), open)
-    with unpacker(path, "rb") as file:
+    with (_unpacker(path) or open)(path, "rb") as file:
         head = file.read(_HEAD_BYTES)
         kind = next((it for it, start in _SIGNATURES.items() if re.match(start, head, re.S)), None)
         if not head:

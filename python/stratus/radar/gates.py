@@ -3,10 +3,11 @@
 import math
 import os
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
-from typing import NamedTuple
+from dataclasses import dataclass, replace
+from pathlib import Path
+from typing import Any, Literal, NamedTuple
 
 import numpy as np
 import pandas as pd
@@ -16,9 +17,11 @@ import xarray as xr
 from stratus.errors import InvalidError
 from stratus.grid import Grid
 from stratus.radar import files, trees
+from stratus.radar.formats.odim_codes import Undetect
 from stratus.radar.placement import fixed_site, place
-from stratus.radar.quantities import REFLECTIVITY, VELOCITY, find, to_outward_m_s
+from stratus.radar.quantities import REFLECTIVITY, VELOCITY, find, is_named_unfolded, to_outward_m_s
 from stratus.radar.superobs import Averaging
+from stratus.radar.unfolding import Velocities, unfolded
 from stratus.radar.volume import Floats, Site, Sweep, Values, Volume, common_range_m
 
 _THREADS = 8
@@ -32,12 +35,16 @@ class Gates:
     dropped: dict[str, int]
     without_velocity: int
     site: Site
+    #: How many of the volume's velocities were unfolded, and how many were left out as ambiguous.
+    unfolded: int = 0
+    ambiguous: int = 0
 
     def __repr__(self) -> str:
         dropped = ", ".join(f"{count:,} {reason}" for reason, count in self.dropped.items())
         return (
             f"<Gates: {len(self.table):,} kept, {self.without_velocity:,} of them without "
-            f"velocity; dropped {dropped or 'none'}>"
+            f"velocity; dropped {dropped or 'none'}; {self.unfolded:,} velocities unfolded, "
+            f"{self.ambiguous:,} ambiguous>"
         )
 
 
@@ -48,7 +55,12 @@ def read(
     reflectivity: str | None = None,
     velocity: str | None = None,
     site: tuple[float, float, float] | None = None,
+    unfold: bool = True,
+    ambiguous: Literal["raise", "drop"] = "raise",
     partial: bool = False,
+    whole: bool = False,
+    sweeps: int | None = None,
+    undetect: Undetect = "usual",
     outside: int | Sequence[int] = 0,
     superob: float | None = None,
     clear_air: float | None = None,
@@ -61,7 +73,14 @@ def read(
         reflectivity: The variable that holds the reflectivity, if it has no usual name.
         velocity: The variable that holds the radial velocity, if it has no usual name.
         site: The antenna's latitude, longitude and altitude, if the file lacks them.
-        partial: Whether to take a NEXRAD file that lacks some rays, such as a volume in progress.
+        unfold: Whether the velocities may be folded. With `False`, all are taken as they are.
+        ambiguous: What becomes of a volume in which most velocities cannot be unfolded. A velocity
+            that cannot be is always left out.
+        partial: Whether to take a file that lacks some rays, such as a volume in progress.
+        whole: Whether the file is known to be whole. Uncompressed UF needs this, or `sweeps`.
+        sweeps: How many sweeps the file must have.
+        undetect: For ODIM whose converter has lost it: the stored number that means no echo, or
+            `None` if no gate has one. A dict gives it for each quantity.
         outside: How many cells beyond the grid's edges gates are kept, for a model that takes them.
         superob: The side in metres of the boxes in which each sweep's gates are averaged.
         clear_air: The side in metres of the boxes that count as 0 dBZ if they are clear.
@@ -69,18 +88,21 @@ def read(
     With `superob` or `clear_air`, the table is for an ensemble filter, like those of
     `stratus.observations`. Its kinds are `reflectivity`, `radial_velocity` and `clear_air`.
 
-    Gates are dropped as `no_echo`, `range_folded`, `velocity_only`, `no_direction`, `off_grid`
-    or `aliased`. With `clear_air`, a gap that the format does not call clear is `not_measured`.
+    Gates are dropped as `no_echo`, `range_folded`, `no_direction`, `off_grid` or `aliased`.
+    With `clear_air`, a gap that the format does not call clear is `not_measured`.
     """
     if grid.crs is None or len(grid.shape) != 3 or grid.vertical:
         raise InvalidError(
             "Radar gates need a projected grid of z, y and x, with heights for z: "
             "see `Grid.around`."
         )
+    if ambiguous not in ("raise", "drop"):
+        raise InvalidError(f'`ambiguous` is "raise" or "drop", not {ambiguous!r}.')
+    stated = files.Stated(partial, whole, sweeps, undetect)
     if isinstance(source, xr.DataTree):
-        opened = trees.opened(source, reflectivity, velocity)
+        opened = trees.opened(source, reflectivity, velocity, stated)
     else:
-        opened = files.opened(source, partial=partial)
+        opened = files.opened(source, stated)
     if not all(side is None or 1 < side < math.inf for side in (superob, clear_air)):
         raise InvalidError("`superob` and `clear_air` are the sides of boxes, in metres.")
     # Most of the time goes to geodesics, for which pyproj releases the GIL, so threads help.
@@ -92,16 +114,22 @@ def read(
             for it in volume.sweeps
         ]
         scans = [scan for scan in found if scan.reflectivity or scan.velocity]
+        winds = _Winds(scans, pool, unfold)
+        if ambiguous == "raise":
+            winds.require_most()
         if superob or clear_air:
-            return _observations(scans, pool, Averaging(grid, outside, antenna, superob, clear_air))
-        dropped: Counter[str] = Counter()
-        placing = [
-            pool.submit(place, *_gates(scan, dropped), antenna, grid, outside) for scan in scans
-        ]
-    tables, unplaced = zip(*(sweep.result() for sweep in placing), strict=True)
-    table = pa.concat_tables(tables)
-    beams = sum(np.abs(table[name].to_numpy()) for name in ("ez", "ey", "ex"))
-    return Gates(table, dict(+sum(unplaced, dropped)), int(np.sum(beams == 0)), antenna)
+            averaging = Averaging(grid, outside, antenna, superob, clear_air)
+            gates = _observations(scans, winds, pool, averaging)
+        else:
+            gates = _placed(scans, winds, pool, antenna, grid, outside)
+    return replace(gates, unfolded=winds.unfolded, ambiguous=winds.ambiguous)
+
+
+def read_for(columns: Collection[str], path: Path, grid: Grid, **options: Any) -> Gates:
+    """`read`, for a model with these columns. Folds matter only to one that takes `vr`."""
+    if "vr" not in columns:
+        options["unfold"] = False
+    return read(path, grid, **options)
 
 
 class _Scan(NamedTuple):
@@ -112,33 +140,88 @@ class _Scan(NamedTuple):
     velocity: str | None
 
 
-def _gates(scan: _Scan, dropped: Counter[str]) -> tuple[list[Floats], Floats, Floats]:
-    """A sweep's rays in the order of their azimuths, with each gate's reflectivity and velocity."""
-    sweep, *names = scan
-    range_m = common_range_m(sweep.moments[name] for name in names if name)
-    (dbz, folded, _), (vr, *_) = (_values(sweep, name, range_m) for name in names)
-    if scan.velocity:
-        vr *= to_outward_m_s(scan.velocity, sweep.moments[scan.velocity])
-    dropped.update(_unusable(dbz, vr, folded))
-    order = np.argsort(sweep.azimuth, kind="stable")
-    return [sweep.azimuth[order], sweep.elevation[order], range_m], dbz[order], vr[order]
+class _Winds:
+    """The velocities of the scans that have any, in m/s away from the radar, by their positions."""
+
+    def __init__(self, scans: list[_Scan], pool: ThreadPoolExecutor, unfold: bool) -> None:
+        self.as_measured: dict[int, Values] = {}
+        given = []
+        for number, (sweep, _, name) in enumerate(scans):
+            if name:
+                self.as_measured[number] = values = (moment := sweep.moments[name]).decode()
+                values.measured[...] *= to_outward_m_s(name, moment)
+                is_named = is_named_unfolded(name, moment)
+                given.append(Velocities(sweep, moment.range_m, values.measured, is_named))
+        found, self._settled, self._unsettled = (
+            unfolded(given, pool.map) if unfold else ([it.values for it in given], 0, 0)
+        )
+        #: They have NaN where they are ambiguous.
+        self.true = dict(zip(self.as_measured, found, strict=True))
+        pairs = [(it.values, true) for it, true in zip(given, found, strict=True)]
+        self._count = sum(np.count_nonzero(np.isfinite(it.values)) for it in given)
+        self.ambiguous = int(self._count - sum(np.count_nonzero(np.isfinite(it)) for it in found))
+        self.unfolded = int(sum(np.count_nonzero(abs(true - it) > 0) for it, true in pairs))
+
+    def require_most(self) -> None:
+        if self._unsettled > self._settled or (self.ambiguous and not self._settled):
+            raise InvalidError(
+                f"{self.ambiguous:,} of this volume's {self._count:,} velocities may be folded, "
+                "and their echoes are too small or too rough to tell. To leave those out, give "
+                '`ambiguous="drop"` or `--radar-ambiguous drop`. If no wind exceeds the Nyquist '
+                "velocity, or you have unfolded them, give `unfold=False` or `--radar-no-unfold`."
+            )
 
 
-def _observations(scans: list[_Scan], pool: ThreadPoolExecutor, averaging: Averaging) -> Gates:
+def _placed(
+    scans: list[_Scan],
+    winds: _Winds,
+    pool: ThreadPoolExecutor,
+    antenna: Site,
+    grid: Grid,
+    outside: int | Sequence[int],
+) -> Gates:
+    """A row for each gate."""
+    dropped, placing = Counter[str](), []
+    for number, (sweep, reflectivity, velocity) in enumerate(scans):
+        range_m = common_range_m(sweep.moments[it] for it in (reflectivity, velocity) if it)
+        dbz, folded, _ = _values(sweep, reflectivity, range_m)
+        measured = vr = np.full(dbz.shape, np.nan)
+        if velocity:
+            moment, values = sweep.moments[velocity], winds.as_measured[number]
+            measured = moment.resampled(values, range_m).measured
+            vr = moment.resampled(values._replace(measured=winds.true[number]), range_m).measured
+        neither = ~np.isfinite(dbz) & ~np.isfinite(measured)
+        reasons = {"range_folded": neither & folded, "no_echo": neither & ~folded}
+        reasons["aliased"] = ~np.isfinite(dbz) & ~np.isfinite(vr) & ~neither
+        dropped.update({reason: int(np.count_nonzero(it)) for reason, it in reasons.items()})
+        placing.append(pool.submit(place, sweep, range_m, dbz, vr, antenna, grid, outside))
+    tables, unplaced = zip(*(sweep.result() for sweep in placing), strict=True)
+    table = pa.concat_tables(tables)
+    beams = sum(np.abs(table[name].to_numpy()) for name in ("ez", "ey", "ex"))
+    return Gates(table, dict(+sum(unplaced, dropped)), int(np.sum(beams == 0)), antenna)
+
+
+def _observations(
+    scans: list[_Scan], winds: _Winds, pool: ThreadPoolExecutor, averaging: Averaging
+) -> Gates:
+    """A row for each box of each moment."""
     jobs = []
-    for sweep, *names in scans:
+    for number, (sweep, *names) in enumerate(scans):
         for kind, name in zip(("reflectivity", "radial_velocity"), names, strict=True):
             if name:
-                values = (moment := sweep.moments[name]).decode()
-                values.measured[...] *= (
-                    1 if kind == "reflectivity" else to_outward_m_s(name, moment)
+                moment = sweep.moments[name]
+                values = (
+                    moment.decode()
+                    if kind == "reflectivity"
+                    else winds.as_measured[number]._replace(measured=winds.true[number])
                 )
                 jobs.append(pool.submit(averaging.rows, sweep, kind, moment.range_m, values))
-    frames, dropped = zip(*(job.result() for job in jobs), strict=True)
+    frames, counts = zip(*(job.result() for job in jobs), strict=True)
+    dropped = sum(counts, Counter(aliased=winds.ambiguous)) - Counter(no_echo=winds.ambiguous)
     rows = pd.concat(frames)
     others = int((rows["kind"] != "radial_velocity").sum())
     table = pa.Table.from_pandas(rows, preserve_index=False)
-    return Gates(table, dict(sum(dropped, Counter[str]())), others, averaging.site)
+    return Gates(table, dict(dropped), others, averaging.site)
 
 
 def _require_moments(volume: Volume, reflectivity: str | None, velocity: str | None) -> None:
@@ -156,12 +239,3 @@ def _values(sweep: Sweep, name: str | None, range_m: Floats) -> Values:
         return sweep.moments[name].at(range_m)
     shape = len(sweep.azimuth), len(range_m)
     return Values(np.full(shape, np.nan), *np.zeros((2, *shape), bool))
-
-
-def _unusable(dbz: Floats, vr: Floats, folded: np.ndarray) -> dict[str, int]:
-    neither = ~np.isfinite(dbz) & ~np.isfinite(vr)
-    reasons = {
-        "range_folded": neither & folded,
-        "no_echo": neither & ~folded,
-    }
-    return {reason: int(np.count_nonzero(gates)) for reason, gates in reasons.items()}

@@ -11,12 +11,12 @@ import pyproj
 from stratus.client.column_types import SPARSE
 from stratus.errors import InvalidError
 from stratus.grid import Grid
-from stratus.radar.volume import Floats, Site, Volume
+from stratus.radar.volume import Floats, Site, Sweep, Volume
 
 _SCHEMA = pa.schema([(n, pa.float32()) for n in ("z", "y", "x", "ez", "ey", "ex", "vr")])
 _SCHEMA = _SCHEMA.append(pa.field("dbz", pa.float32(), metadata=SPARSE))
 # The standard model of refraction: a straight beam over an earth with 4/3 of the true radius.
-_EFFECTIVE_EARTH_RADIUS_M = 6_371_000 * 4 / 3
+EFFECTIVE_EARTH_RADIUS_M = 6_371_000 * 4 / 3
 _EARTH = pyproj.Geod(ellps="WGS84")
 #: More than the GPS fix of a parked radar wanders, and less than a beam is wide at 3 km.
 _MAX_WANDER_M = 50
@@ -58,16 +58,17 @@ def trace(site: Site, azimuth: Floats, elevation: Floats, range_m: Floats) -> Be
     """Follows the beam to each gate. Angles are in degrees."""
     elevation = np.radians(elevation)
     out_m, up_m = range_m * np.cos(elevation), range_m * np.sin(elevation)
-    arc = np.arctan2(out_m, _EFFECTIVE_EARTH_RADIUS_M + up_m)
-    height = np.hypot(out_m, _EFFECTIVE_EARTH_RADIUS_M + up_m) - _EFFECTIVE_EARTH_RADIUS_M
+    arc = np.arctan2(out_m, EFFECTIVE_EARTH_RADIUS_M + up_m)
+    height = np.hypot(out_m, EFFECTIVE_EARTH_RADIUS_M + up_m) - EFFECTIVE_EARTH_RADIUS_M
     start = np.full_like(arc, site.longitude), np.full_like(arc, site.latitude)
-    ground_m = arc * _EFFECTIVE_EARTH_RADIUS_M
+    ground_m = arc * EFFECTIVE_EARTH_RADIUS_M
     longitude, latitude, back = _EARTH.fwd(*start, azimuth, ground_m)
     return Beams(latitude, longitude, height + site.altitude, back + 180, elevation + arc, ground_m)
 
 
 def place(
-    rays: list[Floats],
+    sweep: Sweep,
+    range_m: Floats,
     dbz: Floats,
     vr: Floats,
     site: Site,
@@ -76,13 +77,14 @@ def place(
 ) -> tuple[pa.Table, Counter[str]]:
     """A sweep's gates that have a value and lie on the grid, and how many could not be placed.
 
-    `rays` holds each ray's azimuth, each ray's elevation and each gate's range.
+    The rays come in the order of their azimuths.
     """
-    measured = np.isfinite(dbz) | np.isfinite(vr)
-    aimed = np.isfinite(rays[0] + rays[1])[:, None]
+    measured, aimed = np.isfinite(dbz) | np.isfinite(vr), sweep.is_aimed(range_m)
     dropped = Counter(no_direction=int(np.count_nonzero(measured & ~aimed)))
-    ray, gate = np.nonzero(measured & aimed)
-    beams = trace(site, rays[0][ray], rays[1][ray], rays[2][gate])
+    order = np.argsort(sweep.azimuth, kind="stable")
+    at, gate = np.nonzero((measured & aimed)[order])
+    ray = order[at]
+    beams = trace(site, sweep.azimuth[ray], sweep.elevation[ray], range_m[gate])
     cells = grid.cells(*beams[:3])
     inside = grid.contains(cells, outside)
     dropped["off_grid"] += int(np.count_nonzero(~inside))

@@ -36,6 +36,11 @@ def find(sweep: Sweep, chosen: str | None, usual: tuple[str, ...]) -> str | None
     return None
 
 
+def is_named_unfolded(name: str, velocity: Moment) -> bool:
+    """Whether a velocity's name or standard name says that it has been unfolded."""
+    return not {name, velocity.attributes.get("standard_name")}.isdisjoint(_UNFOLDED)
+
+
 def to_outward_m_s(name: str, velocity: Moment) -> float:
     """The factor that gives a velocity in metres a second away from the radar."""
     units = velocity.attributes.get("units") or "m s-1"

@@ -10,14 +10,12 @@ import pandas as pd
 
 from stratus.grid import Grid
 from stratus.radar.placement import trace
-from stratus.radar.volume import Floats, Site, Sweep, Values
+from stratus.radar.volume import MIN_NYQUIST_M_S, Floats, Site, Sweep, Values
 
 #: The standard deviation of each kind's error.
 ERRORS = {"reflectivity": 5.0, "clear_air": 5.0, "radial_velocity": 2.0}
 #: A box is clear if no gate in it has more than this. Its value is then 0 dBZ.
 MAX_CLEAR_DBZ = 5.0
-#: No weather radar folds its velocities at less than this.
-MIN_NYQUIST_M_S = 3.0
 
 
 @dataclass(frozen=True)
@@ -34,16 +32,13 @@ class Averaging:
         self, sweep: Sweep, kind: str, range_m: Floats, values: Values
     ) -> tuple[pd.DataFrame, Counter[str]]:
         """The observations from one moment of a sweep, and how many gates were left out."""
-        has_value, is_aimed = (
-            np.isfinite(values.measured),
-            np.isfinite(sweep.azimuth + sweep.elevation),
-        )
+        has_value = np.isfinite(values.measured)
         is_used, gaps = has_value, "no_echo"
         if self.clear_air_m and kind == "reflectivity":
             # A ray that has no value at all may not have been transmitted.
             is_used = has_value | (values.clear & has_value.any(axis=1, keepdims=True))
             gaps = "not_measured"
-        ray, gate = np.nonzero(is_used & is_aimed[:, None])
+        ray, gate = np.nonzero(is_used & sweep.is_aimed(range_m))
         beams = trace(self.site, sweep.azimuth[ray], sweep.elevation[ray], range_m[gate])
         bearing, azimuth = np.radians(beams.bearing), np.radians(sweep.azimuth[ray])
         gates = pd.DataFrame(
@@ -73,7 +68,7 @@ class Averaging:
         site = {f"radar_{name}": float(value) for name, value in self.site._asdict().items()}
         shared = {
             "time": sweep.start.astype("M8[ms]"),
-            "nyquist": float(sweep.nyquist_m_s),
+            "nyquist": sweep.greatest_nyquist_m_s,
             **site,
         }
         return found.assign(
@@ -118,6 +113,6 @@ def _boxes(offsets_m: Floats, heights: pd.Series, side_m: float) -> Floats:
 
 def _fold_m_s(sweep: Sweep, velocities: pd.Series) -> float:
     """The Nyquist velocity. If none is stated, a sweep that has a fold shows it as its extreme."""
-    if 0 < sweep.nyquist_m_s < 1000:
-        return sweep.nyquist_m_s
+    if 0 < sweep.greatest_nyquist_m_s < 1000:
+        return sweep.greatest_nyquist_m_s
     return float(np.fmax(velocities.abs().max(), MIN_NYQUIST_M_S))

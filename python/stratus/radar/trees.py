@@ -19,7 +19,7 @@ from numpy.typing import NDArray
 
 from stratus.errors import InvalidError
 from stratus.radar import files
-from stratus.radar.formats import cfradial, odim_codes
+from stratus.radar.formats import cfradial
 from stratus.radar.quantities import REFLECTIVITY, VELOCITY, find
 from stratus.radar.volume import Moment, Sweep, Values, Volume, signed
 
@@ -32,7 +32,9 @@ _ROUNDING_OF_TIMES = np.timedelta64(5, "s")
 
 
 @contextmanager
-def opened(tree: xr.DataTree, reflectivity: str | None, velocity: str | None) -> Iterator[Volume]:
+def opened(
+    tree: xr.DataTree, reflectivity: str | None, velocity: str | None, stated: files.Stated
+) -> Iterator[Volume]:
     """A tree's volume, in which the moments that these choices name have the right gaps."""
     try:
         volume = cfradial.read(tree)
@@ -43,17 +45,20 @@ def opened(tree: xr.DataTree, reflectivity: str | None, velocity: str | None) ->
         return
     with ExitStack() as stack:
         # The user has chosen the tree's rays, so the file needs only those.
-        open_file = functools.cache(lambda it: stack.enter_context(files.opened(it, partial=True)))
+        stated = replace(stated, partial=True)
+        open_file = functools.cache(lambda it: stack.enter_context(files.opened(it, stated)))
         sweeps = []
         for node in cfradial.sweep_nodes(tree):
             for sweep in cfradial.sweeps(node, tree):
-                added = []
+                added, names = [], []
                 for chosen, kind in (velocity, VELOCITY), (reflectivity, REFLECTIVITY):
                     if name := find(sweep, chosen, kind):
                         original = _original(sweep, open_file(_file_of(node, name, kind)))
                         sweep = _checked(sweep, name, kind, original)
+                        names.append(name)
                         added += [] if _source(name, kind, original) else [name]
-                _require_no_codes(sweep, added)
+                for name in added:
+                    _require_no_code(sweep, name, [it for it in names if it != name])
                 sweeps.append(sweep)
         yield replace(volume, sweeps=sweeps)
 
@@ -103,8 +108,8 @@ def _source(name: str, kind: tuple[str, ...], original: Sweep) -> str | None:
 def _checked(sweep: Sweep, name: str, kind: tuple[str, ...], original: Sweep) -> Sweep:
     """The sweep with the file's directions, and with the file's gaps in the moment `name`."""
     # xradar leaves out the Nyquist velocity of most formats.
-    if np.isnan(sweep.nyquist_m_s):
-        sweep = replace(sweep, nyquist_m_s=original.nyquist_m_s)
+    if lacks_nyquist := np.isnan(sweep.greatest_nyquist_m_s):
+        sweep = replace(sweep, nyquist_m_s=original.greatest_nyquist_m_s)
     if (source := _source(name, kind, original)) is None:
         return replace(sweep, moments=sweep.moments | {name: _added(sweep, name, kind)})
     moment, stored = sweep.moments[name], original.moments[source]
@@ -113,6 +118,8 @@ def _checked(sweep: Sweep, name: str, kind: tuple[str, ...], original: Sweep) ->
     values = moment.decode()
     has_data = np.asarray(np.isfinite(values.measured).any(axis=1))
     rays = _rays(sweep, original, has_data)
+    if lacks_nyquist and kind is VELOCITY and np.ndim(original.nyquist_m_s):
+        sweep = replace(sweep, nyquist_m_s=np.take(original.nyquist_m_s, rays))
     return replace(
         sweep,
         azimuth=np.where(has_data, original.azimuth[rays], sweep.azimuth),
@@ -131,18 +138,18 @@ def _added(sweep: Sweep, name: str, kind: tuple[str, ...]) -> Moment:
     return replace(sweep.moments[name], decode=lambda: values)
 
 
-def _require_no_codes(sweep: Sweep, added: list[str]) -> None:
+def _require_no_code(sweep: Sweep, name: str, others: list[str]) -> None:
     """A quantity from another tree may have NaN for one of its codes, and a value for the other."""
-    checked = odim_codes.checked(sweep, added)
-    for name in added:
-        try:
-            checked.moments[name].decode()
-        except NotImplementedError:
+    moment = sweep.moments[name]
+    for other in others:
+        in_gaps = moment.decode().measured[np.isnan(sweep.moments[other].at(moment.range_m)[0])]
+        _, counts = np.unique(in_gaps[np.isfinite(in_gaps)], return_counts=True)
+        if counts.max(initial=0) > max(counts.sum() / 2, len(in_gaps) / 10):
             raise InvalidError(
                 f"Cannot read this DataTree: {name}, which its file lacks, has one value in many "
                 "gates that seem to be empty. Set those to NaN, or take it from a tree of "
                 "`stratus.radar.open_volume`."
-            ) from None
+            )
 
 
 def _rays(sweep: Sweep, original: Sweep, has_data: NDArray[np.bool_]) -> NDArray[np.intp]:

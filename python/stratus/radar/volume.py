@@ -8,6 +8,8 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 Floats = NDArray[np.float64]
+#: No weather radar folds its velocities at less than this.
+MIN_NYQUIST_M_S = 3.0
 
 
 class Site(NamedTuple):
@@ -52,7 +54,10 @@ class Moment:
 
     def at(self, range_m: Floats) -> Values:
         """The values of the gates that contain these ranges."""
-        values = self.decode()
+        return self.resampled(self.decode(), range_m)
+
+    def resampled(self, values: Values, range_m: Floats) -> Values:
+        """The same, for other values at this moment's gates."""
         if np.array_equal(range_m, self.range_m):
             return values
         count = len(self.range_m)
@@ -73,7 +78,20 @@ class Sweep:
     elevation: Floats
     moments: dict[str, Moment]
     start: np.datetime64
-    nyquist_m_s: float = np.nan
+    #: For all rays, or for each.
+    nyquist_m_s: float | Floats = np.nan
+    #: Which rays were measured while the antenna moved from one sweep to the next.
+    in_transition: bool | NDArray[np.bool_] = False
+
+    @property
+    def greatest_nyquist_m_s(self) -> float:
+        """NaN if no ray has a Nyquist velocity."""
+        return float(np.fmax.reduce(np.ravel(self.nyquist_m_s), dtype="f8", initial=np.nan))
+
+    def is_aimed(self, range_m: Floats) -> NDArray[np.bool_]:
+        """By ray and gate: whether the ray has a steady direction, and the gate lies along it."""
+        is_steady = np.isfinite(self.azimuth + self.elevation) & np.logical_not(self.in_transition)
+        return is_steady[:, None] & (range_m >= 0)
 
 
 @dataclass(frozen=True)
@@ -84,6 +102,8 @@ class Volume:
     positions: ArrayLike
     #: What the file's own headers show that it lacks, as when the radar is still scanning.
     lacking: str | None = None
+    #: Whether the bytes of a file that was cut short can be those of a whole one.
+    is_open_ended: bool = False
 
 
 def packed(

@@ -26,6 +26,7 @@ from stratus.model import vectors
 from stratus.model.definition import Model
 from stratus.model.rows import packed
 from stratus.time_axis import TimeAxis, is_time
+from stratus.units import check_like_fields
 
 
 @dataclass(frozen=True)
@@ -68,10 +69,14 @@ class Problem:
         given = [(_timing(it, number, invalid, axis), it[1]) for number, it in enumerate(batches)]
         assigned = [_assignment(it, axis) for it in assignments]
         described = vectors.described(model.observation, model.missing_observation)
+        attributes = {
+            it: source.attributes(it) | model.attributes.get(it, {}) for it in model.state
+        }
         for (ack, on_invalid), values in sorted(given, key=lambda it: it[0][0].sequence):
             if ack.is_assignment:
                 assigned += [] if ack.is_set_aside else [(ack, values, None)]
                 continue
+            check_like_fields(values, attributes)
             values = source.labels.aligned_table(values, vectors.flattened(model.observation))
             values = kinds.adapted(values, list(model.kinds), described, grid)
             table = _table(model, grid, ack.sequence, values)

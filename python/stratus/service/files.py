@@ -308,8 +308,9 @@ class Files:
         """Reads a copy as if it lay in the watched folder, whose name may be a partition."""
         file = InputFile.of(self._settings.folder / copy.name)
         options = file.csv and replace(file.csv, path=copy, **csv)
-        order = Order(replace(file, path=copy, csv=options), self._types, self._simulation.grid)
-        return self._readers.read(order)
+        radar = self._settings.radar | {"whole": self._settings.is_renamed}
+        copied = replace(file, path=copy, csv=options)
+        return self._readers.read(Order(copied, self._types, self._simulation.grid, radar))
 
     def _refuse(self, file: Arrival, error: Exception, reason: str) -> None:
         """Rejects a file, or has it wait. An error that any file would meet is raised again."""

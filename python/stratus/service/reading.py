@@ -13,7 +13,7 @@ import subprocess
 import sys
 import threading
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from multiprocessing.connection import Connection, Pipe
 from typing import Any
 
@@ -37,15 +37,17 @@ class Order:
     file: InputFile
     types: dict[str, ColumnType]
     grid: Grid
+    #: The options of `radar.read`.
+    radar: dict[str, Any] = field(default_factory=dict)
 
     def table(self) -> Any:
         """All of the file's rows."""
         if self.file.is_table:
             return Rows(self.file, self.types).table()
-        from stratus import radar
+        from stratus.radar.gates import read_for
 
         try:
-            return radar.read(self.file.path, self.grid).table
+            return read_for(self.types, self.file.path, self.grid, **self.radar).table
         except InvalidError as error:
             lead = "It does not end in .parquet or .csv, so it was taken for a radar volume."
             raise InvalidError(f"{lead} {error}") from error

@@ -42,6 +42,8 @@ class Settings:
     backlog: Literal["merge", "each"] = "merge"
     invalid: Literal["raise", "drop"] = "raise"
     csv: dict[str, Any] = field(default_factory=dict)
+    #: The options of `radar.read`.
+    radar: dict[str, Any] = field(default_factory=dict)
     export: Path | None = None
     notify: str | None = None
     forecast: str | None = None

@@ -17,10 +17,11 @@ from stratus.decoding import FILLS, decoded, without_stale_range
 from stratus.netcdf import LOCK
 from stratus.radar.formats import nexrad
 from stratus.radar.volume import Floats, Moment, Packing, Sweep, Values, Volume
-from stratus.units import in_units
+from stratus.units import conversion, in_units, split_units
 
 #: The masks by which a sweep of a tree says why its reflectivity has gaps.
 RANGE_FOLDED, NO_ECHO = "range_folded", "no_echo"
+IN_TRANSITION = "antenna_transition"
 _SITE_UNITS = {"latitude": "degrees", "longitude": "degrees", "altitude": "m"}
 _FROM_IRIS = (
     "xradar made it from IRIS (Sigmet), whose empty gates it may show as measurements. Give the "
@@ -126,10 +127,14 @@ def _sweep(rays: xr.Dataset, numbers: tuple[int, ...], is_nexrad: bool) -> Sweep
             }
             decode = partial(_values, rays, str(name), packing)
             moments[str(name)] = Moment(decode, range_m, packing, about)
-    speeds = np.ravel(rays.get("nyquist_velocity", np.nan)).astype("f8")
-    return Sweep(
-        numbers, azimuth, elevation, moments, _start(rays), np.fmax.reduce(speeds, initial=np.nan)
-    )
+    # xradar gives `None` if the file has none.
+    speeds = np.ravel(stated := rays.get("nyquist_velocity", np.nan)).astype("f8")
+    speeds *= conversion(split_units(stated)[1] or "m s-1", "m s-1") or 1
+    if speeds.shape != azimuth.shape:
+        speeds = np.fmax.reduce(speeds, initial=np.nan)
+    moving = np.ravel(rays.get(IN_TRANSITION, 0)) == 1
+    in_transition = moving if moving.shape == azimuth.shape else False
+    return Sweep(numbers, azimuth, elevation, moments, _start(rays), speeds, in_transition)
 
 
 def _start(rays: xr.Dataset) -> np.datetime64:

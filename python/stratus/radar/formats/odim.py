@@ -3,6 +3,8 @@
 An attribute may stand in the root, in a dataset or beside the data. The innermost one holds.
 """
 
+import functools
+from collections.abc import Callable
 from dataclasses import replace
 from typing import Any
 
@@ -26,12 +28,25 @@ from stratus.radar.volume import (
 _POLAR_OBJECTS = ("PVOL", "SCAN", "AZIM", "ELEV", "RAY")
 
 
-def read(file: Any) -> Volume:
+def read(file: Any, undetect: odim_codes.Undetect) -> Volume:
     if (kind := attributes("what", file).get("object", "PVOL")) not in _POLAR_OBJECTS:
         raise NotImplementedError(f"it holds a {kind} product, and not a radar's rays")
+    datasets = numbered(file, "dataset")
+
+    @functools.cache
+    def restored(*what: tuple[str, Any]) -> Packing:
+        """The packing of a quantity whose `undetect` is lost, which all its sweeps must show."""
+        stored = (
+            data["data"]
+            for dataset in datasets.values()
+            for data in numbered(dataset, "data").values()
+            if attributes("what", file, dataset, data).get("quantity") == dict(what)["quantity"]
+        )
+        return odim_codes.restored_packing(dict(what), undetect, stored)
+
     sweeps: list[Sweep] = []
-    for number, dataset in numbered(file, "dataset").items():
-        _add(sweeps, _sweep(file, dataset, number - 1))
+    for number, dataset in datasets.items():
+        _add(sweeps, _sweep(file, dataset, number - 1, restored))
     where = attributes("where", file)
     return Volume(sweeps, [where.get(name, np.nan) for name in ("lat", "lon", "height")])
 
@@ -54,38 +69,47 @@ def _add(sweeps: list[Sweep], new: Sweep) -> None:
     sweeps.append(new)
 
 
-def _sweep(file: Any, dataset: Any, number: int) -> Sweep:
+def _sweep(file: Any, dataset: Any, number: int, restored: Callable[..., Packing]) -> Sweep:
     parts = list(numbered(dataset, "data").values())
     what, where, how = (
         attributes(it, file, dataset, *parts[:1]) for it in ("what", "where", "how")
     )
     rays = int(where["nrays"])
     moments: dict[str, Moment] = {}
-    unsure, nyquist_m_s = set[str](), how.get("NI", np.nan)
+    nyquist_m_s = how.get("NI", np.nan)
     for data in parts:
-        name, moment, has_lost_codes = _moment(file, dataset, data, rays)
-        if moments.setdefault(name, moment) is moment and has_lost_codes:
-            unsure.add(name)
+        name, moment = _moment(file, dataset, data, rays, restored)
+        moments.setdefault(name, moment)
         if name in VELOCITY:
             nyquist_m_s = attributes("how", data).get("NI", nyquist_m_s)
     start: np.datetime64 = np.datetime64("NaT", "s")
     if len(digits := f"{what.get('startdate')}{what.get('starttime')}") == 14 and digits.isdigit():
         start = instant(int(digits[:4]), *(int(digits[at : at + 2]) for at in range(4, 14, 2)))
     angles = _azimuth(where, how, rays), _elevation(where, how, rays)
-    return odim_codes.checked(Sweep((number,), *angles, moments, start, nyquist_m_s), unsure)
+    return Sweep((number,), *angles, moments, start, nyquist_m_s)
 
 
-def _moment(file: Any, dataset: Any, data: Any, rays: int) -> tuple[str, Moment, bool]:
-    """A quantity's name and gates, and whether its `undetect` is not the code that it has."""
+def _moment(
+    file: Any, dataset: Any, data: Any, rays: int, restored: Callable[..., Packing]
+) -> tuple[str, Moment]:
+    """A quantity's name and gates."""
     what, where, how = (attributes(it, file, dataset, data) for it in ("what", "where", "how"))
     stored = data["data"]
     if stored.ndim != 2 or len(stored) != rays:
         raise ValueError(f"{stored.name} has the shape {stored.shape}, but there are {rays} rays")
-    packing, has_lost_codes = odim_codes.packing_of(what, how, stored.dtype)
-    if what["quantity"] in VELOCITY and stored.dtype.kind in "iu":
-        packing = _in_m_s(packing, stored.dtype, how)
     first_m = where.get("rstart", 0) * _rstart_unit_m(file) + where["rscale"] / 2
-    return what["quantity"], packed(stored, packing, first_m, where["rscale"]), has_lost_codes
+
+    def moment(packing: Packing) -> Moment:
+        if what["quantity"] in VELOCITY and stored.dtype.kind in "iu":
+            packing = _in_m_s(packing, stored.dtype, how)
+        return packed(stored, packing, first_m, where["rscale"])
+
+    stated = moment(odim_codes.stated_packing(what, stored.dtype))
+    if not odim_codes.is_lost(what, how, stored.dtype):
+        return what["quantity"], stated
+    # Only a quantity that is used needs its code.
+    coding = [(key, what[key]) for key in ("quantity", "gain", "offset", "nodata") if key in what]
+    return what["quantity"], replace(stated, decode=lambda: moment(restored(*coding)).decode())
 
 
 def _in_m_s(packing: Packing, kind: np.dtype, how: dict[str, Any]) -> Packing:

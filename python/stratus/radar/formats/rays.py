@@ -43,5 +43,8 @@ def _sweep(rays: list[Ray]) -> Sweep:
             padded[: len(row)] = row
         if stored.size:
             moments[name] = packed(stored, *layout, list(map(len, rows)))
-    azimuth, elevation = np.array([(ray.azimuth, ray.elevation) for ray in rays]).T
-    return Sweep((first.sweep,), azimuth, elevation, moments, first.time, first.nyquist_m_s)
+    # NEXRAD changes its pulse rate from one sector to the next.
+    azimuth, elevation, nyquist_m_s = np.transpose(
+        [(ray.azimuth, ray.elevation, ray.nyquist_m_s) for ray in rays]
+    )
+    return Sweep((first.sweep,), azimuth, elevation, moments, first.time, nyquist_m_s)

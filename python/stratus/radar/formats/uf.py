@@ -38,7 +38,7 @@ def read(content: bytes) -> Volume:
         else:
             rays.append(ray)
     lacking = _lacking(rays, modes) if is_whole else "a record of its last ray"
-    return replace(volume_of(rays), lacking=lacking)
+    return replace(volume_of(rays), lacking=lacking, is_open_ended=True)
 
 
 def _lacking(rays: list[Ray], modes: dict[int, int]) -> str | None:

@@ -1,0 +1,137 @@
+"""Joins a sweep's gates into echoes, within which the radial velocity has no fold.
+
+A radar knows a velocity only up to a multiple of twice its Nyquist velocity: a number of *turns*.
+Neighbouring gates have nearly the same velocity, so each pair of them votes for a difference in
+turns. In each round, every region joins the neighbour with which it has the most votes. That is
+Borůvka's algorithm for a spanning tree, so the weak and noisy borders count last.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from stratus.radar.volume import Floats, signed
+
+Integers = NDArray[np.int64]
+
+#: Two gates are neighbours across a gap of up to this much.
+_MAX_GAP_M, _MAX_GAP_DEGREES = 3000, 3
+#: In turns: the largest step within a run of gates, and the largest between gates that vote.
+_MAX_STEP, _MAX_VOTING_STEP = 1 / 8, 1 / 4
+#: A gate is noise if the cosine of the steps round it, as shares of a turn, is less on average.
+_MIN_COHERENCE, _SMOOTHING_PASSES = 0.5, 3
+
+
+class Field(NamedTuple):
+    """A sweep's gates that have a velocity, ray after ray."""
+
+    ray: Integers
+    gate: Integers
+    values: Floats
+    #: The positions of the two gates of each pair of neighbours.
+    pairs: Integers
+
+
+def field_of(values: Floats, azimuth: Floats, elevation: Floats, range_m: Floats) -> Field:
+    """Finds the neighbours among the gates of rays that come in any order."""
+    has_value = np.isfinite(values)
+    ray, gate = np.nonzero(has_value)
+    is_near = (np.diff(ray) == 0) & (np.diff(range_m[gate]) <= _limit(np.diff(range_m), _MAX_GAP_M))
+    along = np.flatnonzero(is_near)
+    aimed = np.flatnonzero(has_value.any(axis=1))
+    turn, climb = (abs(signed(np.diff(it[aimed]))).sum() for it in (azimuth, elevation))
+    order = aimed[np.argsort((elevation if climb > turn else azimuth % 360)[aimed], kind="stable")]
+
+    def apart(one: Integers, other: Integers) -> Floats:
+        return np.hypot(*(signed(it[one] - it[other]) for it in (azimuth, elevation)))
+
+    # The first ray comes again at the end, to close the circle.
+    order = np.append(order, order[:1])
+    limit = _limit(apart(order[:-2], order[1:-1]), _MAX_GAP_DEGREES)
+    positions = (np.cumsum(has_value).reshape(values.shape) - 1)[order].T[has_value[order].T]
+    one, other = positions[:-1], positions[1:]
+    is_beside = (gate[one] == gate[other]) & (one != other)
+    is_beside &= apart(ray[one], ray[other]) <= limit
+    pairs = np.hstack([[along, along + 1], [one[is_beside], other[is_beside]]])
+    return Field(ray, gate, values[has_value], pairs)
+
+
+def _limit(steps: Floats, gap: float) -> float:
+    return max(gap, 1.5 * float(np.median(steps))) if len(steps) else gap
+
+
+def without_noise(field: Field, period: Floats) -> Field:
+    """Leaves out gates among unrelated velocities, whose votes would add up to any speed."""
+    one, other = field.pairs
+    steps = (field.values[one] - field.values[other]) / period[one]
+
+    def around(to_one: Floats, to_other: Floats) -> NDArray:
+        return np.bincount(one, to_one, len(period)) + np.bincount(other, to_other, len(period))
+
+    neighbours, alike = around(*np.ones((2, len(one)))), np.cos(2 * np.pi * steps)
+    coherence = np.where(neighbours, around(alike, alike) / np.maximum(neighbours, 1), 1)
+    for _ in range(_SMOOTHING_PASSES):
+        coherence = (coherence + around(coherence[other], coherence[one])) / (neighbours + 1)
+    is_kept = coherence >= _MIN_COHERENCE
+    pairs = (np.cumsum(is_kept) - 1)[field.pairs[:, is_kept[one] & is_kept[other]]]
+    return Field(field.ray[is_kept], field.gate[is_kept], field.values[is_kept], pairs)
+
+
+def joined(field: Field, period: Floats) -> tuple[Integers, Integers]:
+    """Each gate's echo, and the turns to add to it. `period` has each gate's turn in m/s."""
+    if not len(period):
+        return np.zeros(0, "i8"), np.zeros(0, "i8")
+    shares = field.values / period
+    is_start = np.diff(field.ray, prepend=-1).astype(bool) | (np.diff(field.gate, prepend=0) != 1)
+    is_start |= abs(np.diff(shares, prepend=0)) > _MAX_STEP
+    run = np.cumsum(is_start) - 1
+    one, other = field.pairs
+    step = shares[one] - shares[other]
+    has_vote = (abs(step - np.rint(step)) < _MAX_VOTING_STEP) & (period[one] == period[other])
+    borders = np.array([run[one], run[other], np.rint(step), np.ones(len(step))], "i8")
+    borders, gates = borders[:, has_vote], np.bincount(run)
+    region, turns = np.arange(len(gates)), np.zeros(len(gates), "i8")
+    while True:
+        borders = _counted(borders, len(gates))
+        root, added = _roots(borders, np.bincount(region, gates, len(gates)))
+        if (root[region] == region).all():
+            return np.unique(region, return_inverse=True)[1][run], turns[run]
+        region, turns = root[region], turns + added[region]
+        one, other, difference, votes = borders
+        borders = np.array([root[one], root[other], difference + added[one] - added[other], votes])
+
+
+def _counted(borders: Integers, regions: int) -> Integers:
+    """Sums equal borders. Each has two regions, the second's turns less the first's, and votes."""
+    one, other, difference, votes = borders[:, borders[0] != borders[1]]
+    difference = np.where(one < other, difference, -difference)
+    most = abs(difference).max(initial=0)
+    shape = regions, regions, 2 * most + 1
+    keys = np.minimum(one, other), np.maximum(one, other), difference + most
+    distinct, at = np.unique(np.ravel_multi_index(keys, shape), return_inverse=True)
+    one, other, difference = np.unravel_index(distinct, shape)
+    return np.array([one, other, difference - most, np.bincount(at, votes)], "i8")
+
+
+def _roots(borders: Integers, gates: NDArray) -> tuple[Integers, Integers]:
+    """The region that each one ends up in if all join their best neighbours, and its new turns."""
+    one, other, difference, votes = borders
+    # A few gates of noise must not join two large regions.
+    strong = np.flatnonzero(4 * votes >= np.sqrt(np.minimum(gates[one], gates[other])))
+    ranked = strong[np.argsort(votes[strong], kind="stable")]
+    best = np.full(len(gates), -1)
+    for side in one, other:
+        np.maximum.at(best, side[ranked], np.arange(len(ranked)))
+    root, added = np.arange(len(gates)), np.zeros(len(gates), "i8")
+    joining = np.flatnonzero(best >= 0)
+    border = ranked[best[joining]]
+    is_second = other[border] == joining
+    root[joining] = np.where(is_second, one[border], other[border])
+    added[joining] = np.where(is_second, difference[border], -difference[border])
+    # Of two regions that choose each other, the first stays.
+    stays = joining[(root[root[joining]] == joining) & ~is_second]
+    root[stays], added[stays] = stays, 0
+    while (root[root] != root).any():
+        root, added = root[root], added + added[root]
+    return root, added

@@ -1,0 +1,149 @@
+"""Folded velocities are unfolded, left out or refused, and never taken as they are."""
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import stratus
+from client import radar_files as write
+from client.radar_files import GRID, ODIM_DBZH, ODIM_VRADH, SITE, polar
+from stratus import radar
+
+AZIMUTH = np.arange(360) + 0.5
+GATES = ("time", "range")
+
+
+def along(speed, gates=40):
+    """A west wind, by ray and gate."""
+    return speed * np.sin(np.radians(AZIMUTH))[:, None] * np.ones(gates)
+
+
+def folded(values, nyquist):
+    return (values + nyquist) % (2 * nyquist) - nyquist
+
+
+def stored(values, gain, zero, kind):
+    return np.rint(values / gain + zero).astype(kind)
+
+
+def odim(path, vr, nyquist=None):
+    moments = [(ODIM_DBZH, stored(0 * vr, 1, 124, "u1")), (ODIM_VRADH, stored(vr, 0.25, 128, "u1"))]
+    return write.odim(path, [moments], {"dataset1/how": {"NI": nyquist}})
+
+
+def tree(vr, nyquist, name="VEL", **others):
+    variables = {name: (GATES, vr), "nyquist_velocity": ("time", np.broadcast_to(nyquist, 360))}
+    volume = write.cfradial1(0 * vr + 30, **variables, **others)
+    return xr.DataTree(volume.drop_dims("sweep"))
+
+
+def cfradial(path, vr):
+    tree(vr, 16.0).to_netcdf(path)
+    return path
+
+
+DBZ = np.full((360, 40), 124, "u1")
+#: How to write each format, and its Nyquist velocity. IRIS and GAMIC turn anticlockwise.
+FORMATS = {
+    "ODIM": (lambda path, vr: odim(path, vr, 16.0), 16),
+    "ODIM with no Nyquist velocity": (odim, 16),
+    "CfRadial": (cfradial, 16),
+    "NEXRAD": (
+        lambda path, vr: write.nexrad(
+            path, [("REF", 250, 500, DBZ), ("VEL", 250, 500, stored(vr, 0.5, 129, "u1"))], 360
+        ),
+        26,
+    ),
+    "IRIS": (
+        lambda path, vr: write.iris(path, {2: DBZ, 3: stored(vr[::-1], 0.2, 128, "u1")}),
+        25.4,
+    ),
+    "GAMIC": (lambda path, vr: write.gamic(path, DBZ, stored(vr[::-1], 0.1, 128, "u1")), 12.7),
+    "UF": (
+        lambda path, vr: write.uf(
+            path, [("DZ", 0, 0, 500, DBZ), ("VE", 0, 0, 500, 100 * vr)], nyquist_m_s=8
+        ),
+        8,
+    ),
+    "Furuno": (
+        lambda path, vr: write.furuno(path, DBZ, stored(np.roll(vr, -90, 0), 0.01, 2**15, "u2"), 3),
+        16,
+    ),
+}
+
+
+@pytest.mark.parametrize("kind", FORMATS)
+def test_every_format_gives_the_true_wind(kind, tmp_path):
+    make, nyquist = FORMATS[kind]
+    path = make(tmp_path / "volume", folded(along(45), nyquist))
+    for source in path, radar.open_volume(path, whole=True):
+        gates = radar.read(source, GRID, whole=True)
+        np.testing.assert_allclose(gates.table["vr"], 45 * gates.table["ex"].to_numpy(), atol=0.7)
+        assert (gates.unfolded, gates.ambiguous) == ((abs(along(45)) > nyquist).sum(), 0)
+    rows = radar.read(path, GRID, whole=True, superob=2000).table.to_pandas()
+    rows = rows[rows.kind == "radial_velocity"]
+    np.testing.assert_allclose(rows.value, 45 * rows.east, atol=0.7)
+
+
+def velocities(source, **options):
+    return radar.read(source, GRID, **options).table["vr"].to_numpy()
+
+
+@pytest.mark.parametrize("name", ["VEL", "VRADDH"])
+@pytest.mark.parametrize("speed", [10, 45])
+def test_velocities_that_have_no_fold_keep_their_values(speed, name):
+    vr = along(speed) + np.random.default_rng(0).normal(0, 1, (360, 40))
+    assert np.array_equal(velocities(tree(vr, 16.0, name)), vr.astype("f4").ravel())
+
+
+def test_each_ray_folds_at_its_own_nyquist_velocity():
+    nyquist = np.repeat([21.0, 26, 30], 120)
+    found = velocities(tree(folded(along(40), nyquist[:, None]), nyquist))
+    np.testing.assert_allclose(found, along(40).ravel(), atol=1e-4)
+
+
+def test_a_storm_that_is_wholly_folded_is_placed_by_the_other_echoes():
+    true = along(25)
+    true[:, 10:] = np.nan
+    true[80:100, 25:35] = along(29)[80:100, 25:35]
+    found = velocities(tree(folded(true, 16), 16.0))
+    np.testing.assert_allclose(found, true[np.isfinite(true)], atol=1e-4)
+
+
+def test_folds_that_a_radars_own_unfolding_has_left_are_undone():
+    partly = np.where(AZIMUTH[:, None] < 180, folded(along(25), 16), along(25))
+    np.testing.assert_allclose(velocities(tree(partly, 16.0)), along(25).ravel(), atol=1e-4)
+
+
+def test_noise_is_left_out_and_misleads_nothing():
+    vr = folded(along(25, 100), 16)
+    vr[:, 40:] = np.random.default_rng(0).uniform(-16, 16, (360, 60))
+    gates = polar(tree(vr, 16.0), unfold=True).query("ez > 0")
+    assert len(gates.query("km > 22")) < 0.01 * 360 * 60
+    near = gates.query("km < 18")
+    assert len(near) > 0.99 * 360 * 36
+    np.testing.assert_allclose(near.vr, 25 * near.ex, atol=0.1)
+
+
+def test_a_lone_echo_that_may_be_folded_is_refused_until_the_user_chooses():
+    true = np.full((360, 40), np.nan)
+    true[80:100] = along(25)[80:100]
+    lone = tree(folded(true, 16), 16.0)
+    for options in {}, {"superob": 2000}:
+        with pytest.raises(stratus.InvalidError, match="800 of this volume's 800 velocities"):
+            radar.read(lone, GRID, **options)
+    gates = radar.read(lone, GRID, ambiguous="drop")
+    assert (len(gates.table), gates.without_velocity, gates.ambiguous) == (800, 800, 800)
+    assert radar.read(lone, GRID, ambiguous="drop", superob=2000).dropped["aliased"] == 800
+    assert velocities(lone, unfold=False).max() < 0
+
+
+def test_rays_in_transition_and_gates_behind_the_antenna_are_dropped(tmp_path):
+    moving = "time", (np.arange(36) < 2).astype("i1")
+    ranges = -750 + 500.0 * np.arange(40)
+    volume = write.cfradial1(np.full((36, 40), 30.0), antenna_transition=moving, range=ranges)
+    volume.to_netcdf(path := tmp_path / "volume")
+    for source in path, radar.open_volume(path):
+        for options in {}, {"superob": 2000}:
+            gates = radar.read(source, GRID, site=SITE, **options)
+            assert gates.dropped == {"no_direction": 36 * 40 - 34 * 38}
