@@ -18,3 +18,6 @@ Status: current
 **Test.** `tests/formats/test_stock_filter.py` has the hashes of the release's own modules.
 
 **Cost.** 170 lines of the old filter stay, in `models/letkf_of_format_9.py`.
+
+**Later.** The copy of the old filter, which existed only to be compiled and compared, is deleted. The service resumes through the stored module with `--stored-model`.
+It does not do so unasked, since it cannot tell an upgrade from an edit of the model. The test is `test_the_stored_model_goes_on_only_if_it_is_asked_for`.

@@ -11,8 +11,9 @@ import pytest
 
 import stratus
 from client import radar_files
+from cluster.cases import nudging
 from service.office import MAX_ROWS, Office
-from service.running import ITERATIONS, Service
+from service.running import CASE, ITERATIONS, JOB, Service, check
 from service.test_files import RADAR_JOB
 from service.test_repeats import assert_repeats_alike
 from stratus.service.journal import Journal
@@ -150,3 +151,19 @@ def test_a_file_that_counted_is_not_rejected_under_other_options(office):
     office.run(2, is_renamed=False)
     assert [*office.inbox.glob("rejected/*")] == []
     assert_repeats_alike(office, 2)
+
+
+def test_the_stored_model_goes_on_only_if_it_is_asked_for(cluster, name, tmp_path):
+    service = Service(cluster, tmp_path, name, "--every", "1s", "--deadline", "600s", "--renamed")
+    with pytest.raises(AssertionError, match="leave out --stored-model"):
+        service.run("--stored-model")
+    cluster.simulation(name, nudging(), CASE.initial)
+    (tmp_path / "job.py").write_text(JOB.replace("nudging()", "nudging(0, 1)"))
+    files = {"bad.parquet": CASE.batch(1) | {"t": np.full(400, 1e30)}, "a.parquet": CASE.batch(0)}
+    for file, contents in files.items():
+        service.deliver(file, contents)
+    with pytest.raises(AssertionError, match=r"(?s)another model.*Give --stored-model"):
+        service.run("--until", ITERATIONS)
+    service.run("--until", ITERATIONS, "--stored-model")
+    listed = check(service.analyses(), files)
+    assert [listed[it].is_set_aside for it in files] == [True, False]

@@ -16,7 +16,7 @@ from stratus.cli.duration import Duration
 from stratus.cli.radar_options import radar_options
 from stratus.cli.run import Job
 from stratus.client.cluster import Cluster, connect
-from stratus.errors import NotFoundError
+from stratus.errors import ConflictError, InvalidError, NotFoundError
 
 if TYPE_CHECKING:
     from stratus.client.simulation import Simulation
@@ -34,6 +34,9 @@ _folder = click.Path(exists=True, file_okay=False, writable=True, path_type=Path
 @click.option("--iterations", type=click.IntRange(1), help="In a cycle.  [default: the lifetime]")
 @click.option("--name", help="The simulation to create or resume.  [default: the file's name]")
 @click.option("--initial", metavar="PATH", help="For the first start.  [default: the file's]")
+@click.option(
+    "--stored-model", is_flag=True, help="Resume with the cluster's model, and not the file's."
+)
 @click.option("--priority", type=int, help="Higher goes first.")
 @click.option(
     "--reader",
@@ -123,7 +126,18 @@ def cycle(model_file: str, folder: Path, every: float, **given: Any) -> None:
     if given["metrics"]:
         _serve_metrics(settings.name, given)
     log_in = partial(login.log_in, given["where"], given["token_file"], given["ca"])
+    if given["stored_model"]:
+        return serve(log_in, partial(_open, settings.name), settings)
     serve(log_in, partial(_define, job, settings.name, given), settings, job.model)
+
+
+def _open(name: str, cluster: Cluster, is_first_start: bool) -> "Simulation":
+    try:
+        return cluster.open(name)
+    except NotFoundError:
+        if is_first_start:
+            raise InvalidError(f"There is no {name} yet, so leave out --stored-model.") from None
+        raise
 
 
 def _define(
@@ -140,7 +154,13 @@ def _define(
     }
     first["deadline_s"] = given["deadline"]
     options = {"grid": job.grid, "priority": given["priority"]} | (first if is_new else {})
-    return cluster.simulation(name, job.model, progress=False, **options)
+    try:
+        return cluster.simulation(name, job.model, progress=False, **options)
+    except ConflictError as conflict:
+        if "another model" not in str(conflict):
+            raise
+        advice = "Give --stored-model for the service to go on with the stored one."
+        raise ConflictError(f"{conflict}\n{advice}") from None
 
 
 def _members(pattern: str | None) -> tuple[Path, ...] | None:

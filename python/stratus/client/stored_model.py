@@ -1,7 +1,6 @@
 """Compiles a model so that the cluster can compare it with a stored one."""
 
 import contextlib
-import copy
 import math
 import warnings
 from collections.abc import Iterator
@@ -23,7 +22,6 @@ def compiled(model: "Model", ndim: int, existing: dict[str, Any] | None) -> dict
     """The JSON that is sent to a node. `existing` describes the simulation, if there is one."""
     if not (existing and existing["model"]["interface"]):
         return model.compile(ndim).to_json()
-    model = _as_stored(model, existing)
     made = model.compile(ndim, interface=existing["model"]["interface"]).to_json()
     stored, given = _quanta(existing["model"]), _quanta(made)
     if changed := [key for key, quantum in stored.items() if quantum and given.get(key) == 0]:
@@ -91,24 +89,6 @@ def warn_if_doubtful(description: dict[str, Any]) -> None:
             CrossCheckWarning,
             stacklevel=3,
         )
-
-
-def _as_stored(model: "Model", existing: dict[str, Any]) -> "Model":
-    """A stock model with the functions of the release that stored it, unless those were wrong."""
-    from stratus.model.compiler.abi import VERSION
-
-    functions: Any = model.trigger_function, model.aggregate_function
-    is_stock = all(hasattr(it, "of_format_9") for it in functions)
-    if existing["model"]["interface"] == VERSION or not is_stock:
-        return model
-    # On a periodic axis that is shorter than a row's reach, they counted the row twice.
-    reach = model.resolve(ndim := len(existing["shape"])).emit[-ndim:]
-    axes = zip(existing["shape"], existing["periodic"], reach, strict=True)
-    if any(is_periodic and size <= 2 * cells for size, is_periodic, cells in axes):
-        return model
-    earlier = copy.copy(model)
-    earlier.trigger_function, earlier.aggregate_function = (it.of_format_9() for it in functions)
-    return earlier
 
 
 def _fault_of_old_filter(description: dict[str, Any]) -> str | None:

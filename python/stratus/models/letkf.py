@@ -2,7 +2,6 @@
 
 import math
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
-from functools import partial
 from typing import Any
 
 import numpy as np
@@ -111,17 +110,10 @@ def letkf(
     model.made_for = grid
     deviation = INFLATION_DEVIATION if adaptive is True else float(adaptive)
     least = 0.0 if kinds else MIN_TAPER
-    of_trigger = members, names, list(used.values()), grid, bool(kinds)
-    of_aggregate = names, list(used.values()), grid, least, deviation, _names(positive)
-    trigger: Any = model.trigger(_trigger(*of_trigger))
-    aggregate: Any = model.aggregate(_aggregate(*of_aggregate))
-    # The earlier filter gave operators any vertical coordinate as a height in metres.
-    uses_heights = any(not isinstance(it.operator, str) for it in (kinds or {}).values())
-    if localisation.altitudes(grid)[1] == 1 or not uses_heights:
-        from stratus.models import letkf_of_format_9 as earlier
-
-        trigger.of_format_9 = partial(earlier.trigger, *of_trigger)
-        aggregate.of_format_9 = partial(earlier.aggregate, *of_aggregate)
+    model.trigger(_trigger(members, names, list(used.values()), grid, bool(kinds)))
+    model.aggregate(
+        _aggregate(names, list(used.values()), grid, least, deviation, _names(positive))
+    )
     return model
 
 
