@@ -20,3 +20,7 @@ Status: open
 | Keep the trial's cells in mapped files | `reference` and its kernels allocate their own arrays, and the service's disk need not hold a state either |
 
 **Test.** `test_a_failure_that_can_be_tried_nowhere_waits_for_room`. `test_cycles_go_on_although_a_trial_fits_nowhere` is expected to fail.
+
+**Later.** A failure is no longer believed untried ([7600](../7600-one-sound-state.md)). Before its first cycle the service now runs one trial in a fork, unless its own memory is enough, and refuses to start if that does not fit.
+The test is `test_a_service_with_no_room_for_a_trial_does_not_begin`. A later start is not refused, since only cycles free room.
+An idle fork would hold the room. But it would take that room from the forecast's own anchors and inputs, be archived, and count as a stopped forecast in the alerts. So the wait stays open if the room goes later.

@@ -207,6 +207,18 @@ def test_a_file_whose_sum_overflows_is_found_among_good_ones(office, trials):
     assert office.totals() == [0, MAX_ROWS + 3]
 
 
+def test_a_service_with_no_room_for_a_trial_does_not_begin(cluster, office):
+    cluster.set_limits(office.name, simulations=1)
+    office.memory_factor = 2**60
+    file = office.deliver("a.parquet", [1], 1)
+    with pytest.raises(stratus.InvalidError, match="nor in a fork"):
+        office.run(1)
+    assert (file.exists(), office.sim.committed, [*office.sim.batches()]) == (True, 0, [])
+    cluster.set_limits(office.name, simulations=2)
+    office.run(1)
+    assert (office.totals(), cluster.limits(office.name)["simulations"]["used"]) == ([1], 1)
+
+
 def test_a_failure_that_can_be_tried_nowhere_waits_for_room(cluster, office):
     office.memory_factor = 2**60
     office.run(1)

@@ -71,12 +71,14 @@ def _keep_trying(
                 simulation = _open(cluster, define, site, accepts_older)
                 # The operator has vouched for this simulation, and for none that replaces it.
                 accepts_older = False
+                trials = Trials(cluster, simulation, site, model)
+                # A forecast that has begun must go on, since only its cycles free room.
+                if not site.journal.last_closed():
+                    trials.require_room()
                 try:
                     return Session(simulation, site).run()
                 except errors.ModelError:
-                    if not _mend(
-                        simulation, site, Trials(cluster, simulation, site, model), retried
-                    ):
+                    if not _mend(simulation, site, trials, retried):
                         raise
         except PASSING as error:
             log.warning("trying again: %s", error)

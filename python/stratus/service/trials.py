@@ -34,6 +34,20 @@ class Trials:
         self._files = Files(simulation, site)
         self._forecasts = Forecasts(simulation, site.settings, site.journal)
 
+    def require_room(self) -> None:
+        """Raises unless a trial fits on this machine, or else one has just run in a fork."""
+        cells = self._simulation.read(commit := self._simulation.committed)
+        # A result of the outside forecast is as large as the state.
+        if self._model and _fits_in_memory(2 * cells.nbytes):
+            return
+        try:
+            self._in_fork(range(commit + 1, commit + 2), [], cells)
+        except errors.CapacityError as refusal:
+            raise errors.InvalidError(
+                "If a file makes the model fail, the service needs a trial to find it. That does "
+                f"not fit on this machine, nor in a fork: {refusal}"
+            ) from None
+
     def digest(
         self, iterations: range, kept: Sequence[Ack], without: list[str], state: Any
     ) -> str | None:
@@ -75,7 +89,7 @@ class Trials:
         assigned = [(it, self._forecasts.source(it.id)) for it in kept if it.is_assignment]
         tables = self._files.tables([it for it in kept if not it.is_assignment])
         size = cells.nbytes * (1 + len(assigned)) + sum(table.nbytes for _, table in tables)
-        if MEMORY_FACTOR * size > os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES"):
+        if not _fits_in_memory(size):
             raise MemoryError(f"it needs about {MEMORY_FACTOR * size} bytes of memory")
         (commit,) = simulation.history(start, start + 1).commits
         try:
@@ -94,3 +108,7 @@ class Trials:
         except errors.ModelError:
             return None
         return result.digests[-1]
+
+
+def _fits_in_memory(input_bytes: int) -> bool:
+    return MEMORY_FACTOR * input_bytes <= os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES")
