@@ -1070,3 +1070,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [6735](6735-iodas-date-with-no-hour.md) IODA's `date_time` with no hour silently gives another day
 - [7601](7601-the-service-showed-every-user-its-progress.md) By default the service showed every user its forecast's name and progress
 - [7602](7602-cleared-scratch-folders.md) A site that clears scratch folders between Slurm jobs took commits with it
+- [7603](7603-nfs-hides-a-files-growth.md) On NFS, the service could take the first part of a file for the whole

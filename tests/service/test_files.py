@@ -11,6 +11,7 @@ from types import SimpleNamespace
 
 import numpy as np
 import pandas as pd
+import psutil
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -22,6 +23,8 @@ from cluster.cases import assert_same_bits, eventually, nudging
 from service.running import CASE, ITERATIONS, JOB, Service, bad_file, check
 from stratus.service.faults import NotNowError
 from stratus.service.reading import Readers, UnreadableError
+from stratus.service.settings import Settings
+from stratus.service.site import opened
 
 RADAR_JOB = f"""
 import numpy as np
@@ -144,6 +147,21 @@ def test_a_file_whose_writer_pauses_counts_once_it_is_whole(cluster, name, tmp_p
         file.write(contents[999:])
         service.await_file("slow.parquet")
     assert [ack.rows for ack in cluster.open(name).batches()] == [400]
+
+
+@pytest.mark.parametrize("remedy", [{"is_renamed": True}, {"settle_s": 90}])
+def test_a_folder_on_nfs_needs_renaming_or_a_long_settling(tmp_path, monkeypatch, remedy):
+    (inbox := tmp_path / "share/scans").mkdir(parents=True)
+    (link := tmp_path / "scans").symlink_to(inbox)
+    mounts = {"/": "ext4", str(inbox.parent.resolve()): "nfs4"}
+    table = [SimpleNamespace(mountpoint=path, fstype=kind) for path, kind in mounts.items()]
+    monkeypatch.setattr(psutil, "disk_partitions", lambda **_: table)
+    hasty = Settings("forecast", link, 1, 1, 1)
+    with pytest.raises(stratus.InvalidError, match=r"on nfs4.*--renamed"), opened(hasty):
+        pass
+    assert not [*inbox.iterdir()]
+    with opened(Settings("forecast", link, 1, 1, 1, **remedy)) as site:
+        assert site.inbox.scan() == []
 
 
 def test_a_file_that_ingest_has_divided_counts_once(cluster, name, tmp_path):

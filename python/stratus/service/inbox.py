@@ -10,7 +10,10 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
+import psutil
+
 from stratus import durable
+from stratus.errors import InvalidError
 from stratus.service import metrics
 
 #: Programs give these endings to files that they are still writing.
@@ -22,6 +25,10 @@ MAX_REJECTED_NAME_BYTES = MAX_NAME_BYTES - 20
 MAX_TIMEOUTS = 2
 #: As many links as Linux follows.
 MAX_LINKS = 40
+#: On these kinds of file system, one machine does not see at once what another has written.
+CACHED = {"nfs", "nfs4", "cifs", "smb3", "afs", "fuse.sshfs", "fuse.rclone", "fuse.s3fs"}
+#: By default a writer keeps its pages for up to 30 s, and NFS then keeps the old size for 60 s.
+CACHE_S = 90.0
 
 log = logging.getLogger(__name__)
 
@@ -150,6 +157,19 @@ class Inbox:
                 if _is_offered(path) and os.path.realpath(path.parent) in own:
                     return True
         return False
+
+
+def check_settling(folder: Path, settle_s: float) -> None:
+    """Raises if a file in the folder could seem unchanged for this long while it is written."""
+    path = folder.resolve()
+    kinds = {Path(it.mountpoint): it.fstype for it in psutil.disk_partitions(all=True)}
+    kind = next((kinds[it] for it in (path, *path.parents) if it in kinds), None)
+    if kind in CACHED and settle_s < CACHE_S:
+        raise InvalidError(
+            f"{folder} is on {kind}, which can hide a file's growth, so a part could be taken for "
+            "the whole. Have each file renamed into the folder once it is written, and give "
+            f"--renamed. Or give --settle {CACHE_S:g}s, and each file waits that long."
+        )
 
 
 def _is_offered(path: Path) -> bool:

@@ -9,7 +9,7 @@ from stratus import durable
 from stratus.errors import ConflictError
 from stratus.service.copies import Copies
 from stratus.service.guard import Guard
-from stratus.service.inbox import Inbox
+from stratus.service.inbox import Inbox, check_settling
 from stratus.service.journal import Journal
 from stratus.service.publishing import Publisher
 from stratus.service.reading import Readers
@@ -32,6 +32,8 @@ class Site:
 @contextlib.contextmanager
 def opened(settings: Settings) -> Iterator[Site]:
     """The site, which no other service may use within the block."""
+    if not settings.is_renamed:
+        check_settling(settings.folder, settings.settle_s)
     records = durable.make_folder(settings.records)
     with contextlib.ExitStack() as stack:
         lock = stack.enter_context((records / "lock").open("w"))
