@@ -1,6 +1,8 @@
 """The service goes on from what an earlier release has left, and changes none of it unasked."""
 
 import contextlib
+import re
+import runpy
 import shutil
 import sqlite3
 from pathlib import Path
@@ -35,8 +37,8 @@ def turn_back(journal, to_format):
     """Leaves in a journal only what the release of 1fa55793 (0) or 7741e765 (3) recorded."""
     with contextlib.closing(sqlite3.connect(journal)) as database, database:
         for column in "is_just_upgraded", "guarded_through", "set_aside_through":
-            with contextlib.suppress(sqlite3.OperationalError):
-                database.execute(f"alter table simulation drop column {column}")
+            database.execute(f"alter table simulation drop column {column}")
+        database.execute("alter table files drop column radar")
         database.execute("pragma user_version=3")
         if to_format == 0:
             database.execute("delete from files")
@@ -167,3 +169,28 @@ def test_the_stored_model_goes_on_only_if_it_is_asked_for(cluster, name, tmp_pat
     service.run("--until", ITERATIONS, "--stored-model")
     listed = check(service.analyses(), files)
     assert [listed[it].is_set_aside for it in files] == [True, False]
+
+
+@pytest.mark.parametrize("is_upgraded", [False, True])
+def test_a_volume_is_read_again_with_the_options_of_its_time(cluster, name, tmp_path, is_upgraded):
+    service = Service(cluster, tmp_path, name, "--every", "1s", "--deadline", "600s", "--renamed")
+    text = RADAR_JOB.replace("dbz=", "vr=").replace("n=1.0", "n=obs.vr")
+    (job := tmp_path / "job.py").write_text(re.sub("batches.MAX.*", "", text))
+    noise = ("time", "range"), np.random.default_rng(0).uniform(-8, 8, (36, 10))
+    nyquist = "time", np.full(36, 8.0)
+    volume = radar_files.cfradial1(np.full((36, 10), 30.0), VEL=noise, nyquist_velocity=nyquist)
+    volume.to_netcdf(service.inbox / "volume.nc")
+    service.run("--until", ITERATIONS, "--radar-no-unfold")
+    digest, journal = (
+        cluster.open(name).status()["digest"],
+        service.inbox / ".stratus/journal.sqlite",
+    )
+    if is_upgraded:
+        turn_back(journal, 3)
+    cluster.open(name).delete()
+    made = runpy.run_path(job)
+    sim = cluster.simulation(name, made["model"], made["initial"], grid=made["grid"])
+    with contextlib.closing(sqlite3.connect(journal)) as database, database:
+        database.execute("update simulation set identity = ?", [sim.identity])
+    service.run("--until", ITERATIONS, "--radar-ambiguous", "drop")
+    assert (sim.status()["digest"], sim.read().n.values.any()) == (digest, True)

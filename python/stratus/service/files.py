@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterable
 from contextlib import AbstractContextManager
 from dataclasses import replace
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from stratus import errors
 from stratus.client.column_types import usable_types
@@ -32,11 +32,20 @@ PATIENCE = 30
 RETRY_S = 10.0
 #: The release that wrote those took every row and every number for data.
 _CSV_OF_FIRST_JOURNALS: dict[str, Any] = {"notes": "keep", "missing": ()}
+#: Releases that recorded no radar options took velocities as they were, and UF for whole.
+_RADAR_OF_EARLIER_JOURNALS = {"unfold": False, "whole": True}
 
 log = logging.getLogger(__name__)
 
 #: Gives the cycle that takes files, if any, and keeps it open within its block.
 OpenCycle = Callable[[], AbstractContextManager[Cycle | None]]
+
+
+class Options(NamedTuple):
+    """How a file is read."""
+
+    csv: dict[str, Any]
+    radar: dict[str, Any]
 
 
 class Files:
@@ -182,12 +191,13 @@ class Files:
             return self._inbox.mark_taken(file.path, copy)
         # A file that has counted under the first journals must not be rejected by later rules.
         is_old = self._journal.has_batch(name) and not self._journal.file(name)
-        table = self._read(copy, csv := self._old_csv() if is_old else self._settings.csv)
+        options = self._options_as_sent(None) if is_old else self._present_options()
+        table = self._read(copy, options)
         with open_cycle() as cycle:
             if cycle is None or file.has_changed():
                 return None
             status = self._simulation.status()
-            sent = self._send(file, copy, table, csv, cycle, status)
+            sent = self._send(file, copy, table, options, cycle, status)
             if not file.has_changed():
                 self._inbox.mark_taken(file.path, copy)
             else:
@@ -204,7 +214,7 @@ class Files:
         file: Arrival,
         copy: Path,
         table: Any,
-        csv: dict[str, Any],
+        options: Options,
         cycle: Cycle,
         status: dict[str, Any],
     ) -> SentFile:
@@ -218,7 +228,8 @@ class Files:
             cycle.first,
             status["rewind_count"],
             settings.invalid,
-            csv,
+            options.csv,
+            radar=options.radar,
         )
         room_until = settings.room_until(cycle.until, status["retention"])
         booking = CycleBooking(cycle.first, invalid=settings.invalid, room_until=room_until)
@@ -256,15 +267,22 @@ class Files:
         if sent and hash_of(copy) != sent.hash:
             raise errors.InvalidError("Its file has been changed since it was taken.")
         try:
-            return self._read(copy, sent.csv if sent else self._old_csv())
+            return self._read(copy, self._options_as_sent(sent))
         except UnreadableError as error:
             if sent:
                 raise NotNowError(f"{copy.name} was read before, but not now: {error}") from error
             raise
 
-    def _old_csv(self) -> dict[str, Any]:
+    def _present_options(self) -> Options:
+        settings = self._settings
+        return Options(settings.csv, settings.radar | {"whole": settings.is_renamed})
+
+    def _options_as_sent(self, sent: SentFile | None) -> Options:
+        """The recorded options. Those that are not recorded are an earlier release's."""
         stated = {key: it for key, it in self._settings.csv.items() if it is not None}
-        return _CSV_OF_FIRST_JOURNALS | stated
+        csv = sent.csv if sent else _CSV_OF_FIRST_JOURNALS | stated
+        radar = sent.radar if sent else None
+        return Options(csv, radar or self._settings.radar | _RADAR_OF_EARLIER_JOURNALS)
 
     def _source(self, name: str, sent: SentFile | None) -> Path | None:
         """After a restore to a chosen commit, taken/ decides, so that a file can be taken back."""
@@ -304,13 +322,13 @@ class Files:
                 f"allows {most_s:.0f} s."
             )
 
-    def _read(self, copy: Path, csv: dict[str, Any]) -> Any:
+    def _read(self, copy: Path, options: Options) -> Any:
         """Reads a copy as if it lay in the watched folder, whose name may be a partition."""
         file = InputFile.of(self._settings.folder / copy.name)
-        options = file.csv and replace(file.csv, path=copy, **csv)
-        radar = self._settings.radar | {"whole": self._settings.is_renamed}
-        copied = replace(file, path=copy, csv=options)
-        return self._readers.read(Order(copied, self._types, self._simulation.grid, radar))
+        copied = replace(
+            file, path=copy, csv=file.csv and replace(file.csv, path=copy, **options.csv)
+        )
+        return self._readers.read(Order(copied, self._types, self._simulation.grid, options.radar))
 
     def _refuse(self, file: Arrival, error: Exception, reason: str) -> None:
         """Rejects a file, or has it wait. An error that any file would meet is raised again."""

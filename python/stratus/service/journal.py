@@ -64,6 +64,7 @@ alter table simulation add column is_just_upgraded integer not null default 0;
 alter table simulation add column guarded_through integer not null default 0;
 -- The journal has all that was set aside before this commit.
 alter table simulation add column set_aside_through integer not null default 0;
+alter table files add column radar text not null default 'null';
 update simulation set is_just_upgraded = 1;
 """
 #: The script that brings a journal from each format to the next. `user_version` has its format.
@@ -111,6 +112,8 @@ class SentFile:
     csv: dict[str, Any]
     #: Whether it has reached taken/, while there is a copy.
     has_moved: bool = False
+    #: The options of `radar.read`, which earlier releases did not have.
+    radar: dict[str, Any] | None = None
 
 
 @dataclass(frozen=True)
@@ -306,8 +309,8 @@ class Journal:
         return name, {start: sizes[start] for start, at in sorted(parts.values()) if at == first}
 
     def add_file(self, file: SentFile) -> None:
-        row = *astuple(file)[:-2], json.dumps(file.csv), file.has_moved
-        self._run("replace into files values (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)", *row)
+        row = *astuple(file)[:-3], json.dumps(file.csv), file.has_moved, json.dumps(file.radar)
+        self._run("replace into files values (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)", *row)
 
     def file(self, name: str) -> SentFile | None:
         return next(iter(self._files("name = ?", name)), None)
@@ -371,7 +374,10 @@ class Journal:
 
     def _files(self, condition: str, *values: Any) -> list[SentFile]:
         rows = self._run(f"select * from files where {condition}", *values)
-        return [replace(SentFile(*row), csv=json.loads(row[-2])) for row in rows]
+        return [
+            replace(SentFile(*row), csv=json.loads(row[-3]), radar=json.loads(row[-1]))
+            for row in rows
+        ]
 
     def _run_each(self, statement: str, rows: list[Any]) -> None:
         with self._lock, self._database:
