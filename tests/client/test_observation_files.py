@@ -421,3 +421,16 @@ def test_folded_velocities_in_a_file_of_observations_are_refused(tmp_path, name)
     with pytest.raises(stratus.InvalidError, match="folded at 16 m/s"):
         read(path)
     assert len(read(path, folded="keep")) == 360
+
+
+@pytest.mark.parametrize("follows_gsi", [False, True])
+def test_beams_that_meet_at_one_radar_show_where_their_azimuths_count_from(tmp_path, follows_gsi):
+    azimuth = np.radians(np.arange(10.0, 130, 4))
+    beams = {"east": np.sin(azimuth), "north": np.cos(azimuth)}
+    rows = {"latitude": 35 + beams["north"] / 2, "longitude": 179.9 + beams["east"] * 0.61}
+    rows |= dict(zip(["north", "east"] if follows_gsi else beams, beams.values(), strict=True))
+    rows |= {"kind": "radialVelocity", "time": 0, "value": 1, "variance": 1, "up": 0.0}
+    write(rows, path := tmp_path / "a.nc")
+    with netCDF4.Dataset(path, "a") as file:
+        file.delncattr("stratus_azimuths")
+    np.testing.assert_allclose(read(path).east, beams["east"], atol=1e-6)

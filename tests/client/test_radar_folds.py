@@ -138,6 +138,18 @@ def test_a_lone_echo_that_may_be_folded_is_refused_until_the_user_chooses():
     assert velocities(lone, unfold=False).max() < 0
 
 
+@pytest.mark.parametrize(("high_hz", "low_hz"), [(1280, None), (426.7, 320)])
+def test_odims_pulse_rates_give_a_nyquist_velocity_that_it_does_not_state(
+    high_hz, low_hz, tmp_path
+):
+    (codes := np.zeros((360, 40), "u1"))[80:100] = 100
+    how = {"how": {"wavelength": 5.0, "highprf": high_hz, "lowprf": low_hz}}
+    path = write.odim(tmp_path / "volume", [[(ODIM_DBZH, codes), (ODIM_VRADH, codes)]], how)
+    np.testing.assert_allclose(radar.open_volume(path)["sweep_0/nyquist_velocity"], 16, atol=0.01)
+    with pytest.raises(stratus.InvalidError, match="may be folded"):
+        radar.read(path, GRID)
+
+
 def test_rays_in_transition_and_gates_behind_the_antenna_are_dropped(tmp_path):
     moving = "time", (np.arange(36) < 2).astype("i1")
     ranges = -750 + 500.0 * np.arange(40)

@@ -22,6 +22,8 @@ UNITS["gateRange"] = "m"
 #: A nearer gate's place says too little of its bearing.
 _MIN_DISTANCE_M = 1000
 _MAX_ERROR_DEGREES = 20
+#: With no radar's place, this many beams must come this nearly from one point.
+_MEETING_ROWS, _MEETING_DEGREES = 20, 5
 #: The radius of an Earth over which a refracted beam is straight.
 _EFFECTIVE_RADIUS_M = 6_371_000 * 4 / 3
 #: Folds are looked for within boxes of this azimuth and height, and must show in this many.
@@ -48,26 +50,44 @@ def with_beams(rows: pd.DataFrame, azimuths: Azimuths | None) -> pd.DataFrame:
 
 def _shown_azimuths(rows: pd.DataFrame) -> Azimuths:
     """The way of counting by which the beams point away from the radar."""
+    advice = 'Give `azimuths="north"`, or `azimuths="east"` if the file follows GSI'
+    both = (beams := floats(rows, "east") + 1j * floats(rows, "north")), 1j * beams.conj()
+    if names := next((it for it in _SITES if {*it} <= {*rows}), None):
+        errors = [_error_degrees(rows, it, *(floats(rows, n) for n in names)) for it in both]
+        if min(errors) > _MAX_ERROR_DEGREES:
+            raise ValueError(
+                f"its beams do not point away from its {' and '.join(names)}, whether their "
+                f"azimuths count from the north or from the east. {advice}"
+            )
+    if not names or np.isnan(errors[0]):
+        errors = [_error_degrees(rows, it, *_meeting_point(rows, it)) for it in both]
+        if not (min(errors) < _MEETING_DEGREES and max(errors) > _MAX_ERROR_DEGREES):
+            raise ValueError(f"no place of a radar shows where its azimuths count from. {advice}")
+    return "east" if errors[1] < errors[0] else "north"
+
+
+def _error_degrees(rows: pd.DataFrame, beams: np.ndarray, *radar: np.ndarray) -> float:
+    """How far beams, as east + i north, point from straight away from a latitude and longitude."""
     import pyproj
 
-    advice = 'Give `azimuths="north"`, or `azimuths="east"` if the file follows GSI'
-    latitude, longitude = next((it for it in _SITES if {*it} <= {*rows}), _SITES[0])
-    radar = floats(rows, longitude), floats(rows, latitude)
-    gate = floats(rows, "longitude"), floats(rows, "latitude")
-    _, back, distance_m = pyproj.Geod(ellps="WGS84").inv(*radar, *gate)
-    east, north = floats(rows, "east"), floats(rows, "north")
-    if not (is_telling := (distance_m > _MIN_DISTANCE_M) & (np.hypot(east, north) > 0.1)).any():
-        raise ValueError(
-            f"no {latitude} and {longitude} show where its azimuths count from. {advice}"
-        )
-    bearings = np.degrees([np.arctan2(east, north), np.arctan2(north, east)])
-    errors = abs((bearings - back) % 360 - 180)[:, is_telling].mean(axis=1)
-    if errors.min() > _MAX_ERROR_DEGREES:
-        raise ValueError(
-            f"its beams do not point away from its {latitude} and {longitude}, whether their "
-            f"azimuths count from the north or from the east. {advice}"
-        )
-    return "east" if errors.argmin() else "north"
+    gates = floats(rows, "longitude"), floats(rows, "latitude")
+    _, back, distance_m = pyproj.Geod(ellps="WGS84").inv(radar[1], radar[0], *gates)
+    errors = abs((90 - np.angle(beams, deg=True) - back) % 360 - 180)
+    is_telling = (distance_m > _MIN_DISTANCE_M) & (abs(beams) > 0.1)
+    return float(errors[is_telling].mean()) if is_telling.any() else np.nan
+
+
+def _meeting_point(rows: pd.DataFrame, beams: np.ndarray) -> np.ndarray:
+    """For each row, the latitude and longitude nearest to the lines of all beams."""
+    north, east = floats(rows, "latitude"), floats(rows, "longitude")
+    if (is_known := np.isfinite(north + east)).sum() < _MEETING_ROWS:
+        return np.full((2, len(rows)), np.nan)
+    north, east, beams = north[is_known], east[is_known], beams[is_known]
+    shrinking, first = np.cos(np.radians(north.mean())), east[0]
+    across = np.transpose([-beams.real, beams.imag * shrinking])
+    offsets = (across * np.transpose([north, (east - first + 180) % 360 - 180])).sum(axis=1)
+    found = np.linalg.lstsq(across, offsets)[0] + np.array([0, first])
+    return found[:, None] * np.ones(len(rows))
 
 
 def require_unfolded(rows: pd.DataFrame) -> None:

@@ -14,6 +14,7 @@ from stratus.radar.formats import odim_codes
 from stratus.radar.formats.hdf5 import attributes, numbered, own_attributes
 from stratus.radar.quantities import VELOCITY
 from stratus.radar.volume import (
+    MIN_NYQUIST_M_S,
     Floats,
     Moment,
     Packing,
@@ -76,7 +77,7 @@ def _sweep(file: Any, dataset: Any, number: int, restored: Callable[..., Packing
     )
     rays = int(where["nrays"])
     moments: dict[str, Moment] = {}
-    nyquist_m_s = how.get("NI", np.nan)
+    nyquist_m_s = how.get("NI", _nyquist_of_pulses_m_s(how))
     for data in parts:
         name, moment = _moment(file, dataset, data, rays, restored)
         moments.setdefault(name, moment)
@@ -87,6 +88,15 @@ def _sweep(file: Any, dataset: Any, number: int, restored: Callable[..., Packing
         start = instant(int(digits[:4]), *(int(digits[at : at + 2]) for at in range(4, 14, 2)))
     angles = _azimuth(where, how, rays), _elevation(where, how, rays)
     return Sweep((number,), *angles, moments, start, nyquist_m_s)
+
+
+def _nyquist_of_pulses_m_s(how: dict[str, Any]) -> float:
+    """The Nyquist velocity that follows from the wavelength, and from one or two pulse rates."""
+    given = (how.get(name, 0) for name in ("wavelength", "highprf", "lowprf"))
+    length_cm, high_hz, low_hz = (it if isinstance(it, int | float) else 0 for it in given)
+    rate_hz = high_hz * low_hz / (high_hz - low_hz) if 0 < low_hz < high_hz else high_hz
+    # Some files have the wavelength in metres.
+    return speed if (speed := length_cm * rate_hz / 400) >= MIN_NYQUIST_M_S else np.nan
 
 
 def _moment(
