@@ -91,10 +91,12 @@ class Office:
     def date_s(self, hour):
         return self.start_s + int(hour * PERIOD_S)
 
-    def deliver(self, name, values, hour, folder=None):
+    def deliver(self, name, values, hour, folder=None, x=0):
         """Writes a file whose rows have these values, as if just before `hour`."""
         (path := (folder or self.inbox) / name).unlink(missing_ok=True)
-        pq.write_table(pa.table({"x": np.zeros(len(values), "f4"), "v": np.float32(values)}), path)
+        pq.write_table(
+            pa.table({"x": np.full(len(values), x, "f4"), "v": np.float32(values)}), path
+        )
         os.utime(path, (self.date_s(hour) - 1,) * 2)
         return path
 
