@@ -1,6 +1,6 @@
 # 3100. Who counts, and what a rack is
 
-Status: current
+Status: current, except for partial labels ([7800](7800-labels-count-for-all-or-none.md))
 
 **Problem.** An outside test lost confirmed data in seven ways ([3101](bugs/3101-two-copies-while-two-drain.md) to [3106](bugs/3106-a-third-just-after-a-removal.md)), with two causes.
 The rules took a drain for done when it began. And copies, votes and the status each had their own idea of a rack, judged by pairs on today's places.

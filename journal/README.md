@@ -432,6 +432,7 @@ These decisions explain today's design.
 - [5402](5402-a-second-look-at-the-limits-of-access.md) A second look at the limits of access
 - [5500](5500-leads-about-files-and-the-filter.md) Leads about files and the filter
 - [5600](5600-the-fate-of-what-was-known.md) The fate of what was known
+- [7800](7800-labels-count-for-all-or-none.md) Labels count for all machines or for none
 - [5601](5601-seeds-that-still-fail.md) Seeds that still fail
 - [6500](6500-tags-change-at-once.md) Tags change at once, and only the freeing waits
 - [6300](6300-what-no-reader-can-tell.md) What no reader can tell (K17, K18, K22, K64)

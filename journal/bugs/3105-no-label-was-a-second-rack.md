@@ -1,6 +1,6 @@
 # 3105. A machine with no label counted as a second rack
 
-Status: current
+Status: replaced. Labels now count for all machines or for none ([7800](../7800-labels-count-for-all-or-none.md))
 
 **Who found it.** An outside test of membership, on real nodes.
 

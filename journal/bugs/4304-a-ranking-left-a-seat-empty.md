@@ -1,6 +1,6 @@
 # 4304. With partial labels, the leader's ranking left a seat empty
 
-Status: current
+Status: replaced. Labels now count for all machines or for none ([7800](../7800-labels-count-for-all-or-none.md))
 
 **Who found it.** The simulator, once labels changed among other faults.
 

@@ -1,6 +1,6 @@
 # 5201. With partial labels, a join took two seats away
 
-Status: current
+Status: replaced. Labels now count for all machines or for none ([7800](../7800-labels-count-for-all-or-none.md))
 
 **Who found it.** The simulator, with seeds 1799502885213216, 1799503529835966 and 1799504035796621 at 7bbb2b74.
 

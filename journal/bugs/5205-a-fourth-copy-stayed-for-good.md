@@ -1,6 +1,6 @@
 # 5205. With partial labels, a fourth copy stayed for good
 
-Status: current
+Status: replaced. Labels now count for all machines or for none ([7800](../7800-labels-count-for-all-or-none.md))
 
 **Who found it.** The simulator, with seed 1799503529835996 at 7bbb2b74.
 

@@ -1,6 +1,6 @@
 # 6002. With partial labels on over 12 machines, seats stayed empty
 
-Status: current
+Status: replaced. Labels now count for all machines or for none ([7800](../7800-labels-count-for-all-or-none.md))
 
 **Who found it.** The author of [5201](5201-a-join-took-two-seats-away.md), whose fix stopped at twelve machines.
 

@@ -75,6 +75,20 @@ def test_a_folder_keeps_its_racks_and_status_says_that_two_are_too_few(tmp_path)
         assert "Racks: 2 labelled. A rack cannot be lost: " in render(cluster.status())
 
 
+def test_labels_count_once_every_machine_has_one_and_then_no_node_joins_without():
+    with stratus.LocalCluster(4, racks=[*"abc", None], **SMALL) as cluster:
+        bare = cluster.nodes[3]
+        warning = f"labels protect nothing until every machine has one, and {bare.machine} has none"
+        assert warning in render(cluster.status())
+        bare.kill()
+        bare.rack = "d"
+        bare.start()
+        await_safety(cluster)
+        with pytest.raises(stratus.LaunchError, match="no rack label.*--rack NAME"):
+            cluster.add_node()
+        assert sorted(node["rack"] for node in cluster.status()["nodes"]) == list("abcd")
+
+
 @pytest.mark.parametrize("racks", [0, 4, 1.5, "abc", ["a", "b"]])
 def test_racks_that_do_not_fit_the_nodes_are_refused(racks):
     with pytest.raises(stratus.InvalidError, match="`racks` is a number from 1 to 3"):

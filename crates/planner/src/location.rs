@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 /// A machine's rack, and its place among the machines in the order of their names.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Location {
-    /// The number of the rack's label, if it has one.
+    /// The number of the rack's label, if the cluster's labels count.
     pub rack: Option<u32>,
     /// The place of the machine's name, on the scale of [`Location::RACK_WIDTH`].
     pub place: u32,

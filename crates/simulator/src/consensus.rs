@@ -172,8 +172,8 @@ fn count_machines(ledger: &Ledger, counts: impl Fn(&Member) -> bool) -> usize {
 /// How many of the members that `count` may vote. Only labels lower that, or thirds of three machines
 /// or more, and `scenarios/racks.rs` checks by how much.
 pub(crate) fn seats_in_racks(ledger: &Ledger, counts: impl Fn(&Member) -> bool) -> usize {
-    let has_labels = ledger.members.iter().any(|it| it.rack.is_some());
-    let is_limited = has_labels || ledger.has_enrolled(9) && !thirds_seat_all(ledger, &counts);
+    let is_limited =
+        ledger.do_labels_count() || ledger.has_enrolled(9) && !thirds_seat_all(ledger, &counts);
     if is_limited { ledger.voters_for(counts) } else { MAX_VOTERS }
 }
 

@@ -391,6 +391,7 @@ impl World {
             Effect::Ready => self.mark_ready(id),
             Effect::SaveEpochs(epochs) => self[id.host].epoch = epochs.latest(),
             Effect::Stop(Err(Quit::AbandonedHistory)) => self.refuse_folder(id),
+            Effect::Stop(Err(Quit::NoRackLabel)) => self.give_missing_label(id),
             Effect::Stop(outcome) => self.stop(id, outcome),
         }
     }

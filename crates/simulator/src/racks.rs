@@ -1,7 +1,10 @@
 //! Where the machines stand, and what their nodes are told of that.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
+use crate::check::Promise;
+use crate::ids::ProcessId;
 use crate::{HostId, World};
 
 /// The racks of a world. By default each machine stands alone, and has no label.
@@ -51,6 +54,28 @@ impl World {
     pub fn in_rack(&self, rack: usize) -> Vec<HostId> {
         let hosts = self.hosts().into_iter();
         hosts.filter(|&it| self.racks.rack_of(self[it].machine) == rack).collect()
+    }
+
+    /// The hosts whose machines have this position in the pattern of racks.
+    pub(crate) fn at_position(&self, position: usize) -> Vec<HostId> {
+        let hosts = self.hosts().into_iter();
+        hosts.filter(|&it| self.racks.position(self[it].machine) == Some(position)).collect()
+    }
+
+    /// Does what an operator does for a node that was refused for want of a label.
+    pub(crate) fn give_missing_label(&mut self, refused: ProcessId) {
+        let position = self.racks.position(self[refused.host].machine);
+        let position =
+            position.filter(|it| self.racks.unlabelled.remove(it)).unwrap_or_else(|| {
+                Promise::Progress.broken(format_args!("{refused} was refused, and lacks no label"))
+            });
+        self.marks.insert("a node with no label was refused");
+        for host in self.at_position(position) {
+            if self[host].process.is_some() {
+                self.kill(host);
+                self.after(Duration::from_secs(1), move |world| world.start(host));
+            }
+        }
     }
 
     /// Deals `machines` among a few racks at random, so that sizes are uneven and names say nothing.

@@ -11,6 +11,7 @@
 pub(crate) mod gauges;
 mod leases;
 pub(crate) mod model;
+pub(crate) mod partial_labels;
 pub(crate) mod plan;
 mod predecessors;
 pub(crate) mod rivals;
@@ -129,6 +130,10 @@ field_in_formats! {
 field_in_formats! {
     /// Marks a field that format 10 added.
     since_format_10, Format::V10..
+}
+field_in_formats! {
+    /// Marks a field that format 10 added and format 11 removed.
+    only_format_10, Format::V10..Format::V11
 }
 field_in_formats! {
     /// Marks a field that format 11 added.

@@ -4,7 +4,6 @@
 //! what still lacks a copy. A move is a fourth copy on the emptier node, after which the fullest
 //! holder gives up its own. Every node works out the moves from the ledger, and makes its own.
 
-use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
@@ -110,28 +109,6 @@ impl<'a> Balance<'a> {
 }
 
 impl Ledger {
-    /// With partial labels, four holders can span two racks although no three of them do. These are
-    /// such values, each with a node whose copy would let two of the four give up theirs.
-    pub fn moves_to_save_a_copy(&self) -> impl Iterator<Item = (NodeId, Name)> {
-        let has = |label| self.members.iter().any(|it| it.location.rack.is_some() == label);
-        let values = (has(true) && has(false)).then(|| self.durable_values()).into_iter().flatten();
-        let stuck = values.filter(|(_, holders)| {
-            holders.len() as u64 > MAX_COPIES
-                && holders.iter().all(|&it| self.member(it).keeps_copies())
-                && !self.has_enough_in_three(holders, None)
-        });
-        let balance = LazyCell::new(|| Balance::of(self));
-        stuck.filter_map(move |(name, holders)| {
-            let to = self.ring(name.scatter()).find(|it| {
-                it.is_schedulable()
-                    && self.has_memory_for(it.id, name)
-                    && !balance.lacks_room(it.id, name)
-                    && self.has_enough_in_three(&[&holders[..], &[it.id]].concat(), None)
-            });
-            Some((to?.id, name))
-        })
-    }
-
     /// Whether some three of `holders`, other than `without`, keep all the copies that a value needs.
     fn has_enough_in_three(&self, holders: &[NodeId], without: Option<NodeId>) -> bool {
         let keeps = |&node: &NodeId| Some(node) != without && self.member(node).keeps_copies();

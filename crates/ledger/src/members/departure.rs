@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 
 use stratus_planner::NodeId;
 
-use super::possible_racks::{Outlook, possible_racks};
+use super::possible_racks::Outlook;
 use crate::{Cause, Error, Format, Holders, Ledger, Member, NodeHealth, Run};
 
 impl Ledger {
@@ -33,8 +33,7 @@ impl Ledger {
         let others = Vec::from_iter(self.members.iter().filter(|it| it.id != node));
         let running = Vec::from_iter(others.iter().copied().filter(|it| it.is_alive()));
         let may_be_one_rack = |members: &[&Member]| {
-            let mut racks = possible_racks(members, Outlook::Now);
-            racks.any(|rack| members.iter().all(|it| rack.contains(it)))
+            !members.is_empty() && self.most_in_one_rack(members, Outlook::Now) == members.len()
         };
         self.leaves_two_running_of(5, node)
             || may_be_one_rack(&running)

@@ -1,17 +1,17 @@
-//! Every set of machines that may be one rack, by labels and names together.
+//! Every set of machines that may be one rack.
 //!
-//! A rack may have all the machines with one label, and unlabelled ones besides: either those within
-//! any third of the machines that are consecutive by name, or those that are that close to a machine
-//! with the label. Copies, votes and the status are all judged against these sets.
+//! Where [labels count](super::labels), a rack is all the machines with one label. Elsewhere it may be
+//! any third of the machines that are consecutive by name. Copies, votes and the status are all judged
+//! against these sets.
 //!
 //! When a machine leaves, those on either side of it become closer by name. So copies and votes are
 //! placed for the [outlook](Outlook::Soon) in which the machines that are down or draining have left.
 
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 use stratus_planner::Location;
 
-use crate::Member;
+use crate::formats::partial_labels::{self, NearRacks};
+use crate::{Format, Ledger, Member};
 
 /// With fewer racks, one of them has half of the votes.
 pub(super) const MIN_RACKS: u32 = 3;
@@ -25,13 +25,13 @@ pub struct Standing {
     /// How many of the machines before this one are down or draining.
     pub(super) leaving_before: u32,
     pub(super) is_leaving: bool,
-    /// The labels of the neighbours of a machine that has none.
-    pub(super) near_racks: Vec<u32>,
+    #[serde(with = "crate::formats::only_format_10")]
+    pub(crate) near_racks: NearRacks,
 }
 
 /// Which machines are taken to have left.
 #[derive(Clone, Copy, Debug)]
-pub(super) enum Outlook {
+pub(crate) enum Outlook {
     Now,
     /// The machine of this rank.
     Without(u32),
@@ -69,7 +69,7 @@ impl Standing {
     }
 
     /// Whether `other` is in the third of the machines that begins with this one.
-    pub(super) fn reaches(&self, other: &Standing, outlook: Outlook) -> bool {
+    pub(crate) fn reaches(&self, other: &Standing, outlook: Outlook) -> bool {
         let width = self.rack_size(outlook) + self.left_between(other, outlook);
         other.rank.checked_sub(self.rank).is_some_and(|distance| distance < width)
     }
@@ -77,24 +77,18 @@ impl Standing {
 
 /// A set of machines that may fail together.
 #[derive(Clone, Copy)]
-pub(super) struct Rack<'a> {
-    pub label: Option<u32>,
-    /// The first of its unlabelled machines. With none, it has the label's neighbours.
-    first: Option<&'a Standing>,
-    outlook: Outlook,
+pub(super) enum Rack<'a> {
+    Labelled(u32),
+    /// The third of the machines that begins with this one.
+    Third(&'a Standing, Outlook),
 }
 
 impl Rack<'_> {
-    pub fn contains(&self, member: &Member) -> bool {
-        match (member.location.rack, self.first) {
-            (Some(label), _) => self.label == Some(label),
-            (None, Some(first)) => first.reaches(&member.standing, self.outlook),
-            (None, None) => self.label.is_some_and(|it| member.standing.near_racks.contains(&it)),
+    pub fn contains(self, member: &Member) -> bool {
+        match self {
+            Rack::Labelled(label) => member.location.rack == Some(label),
+            Rack::Third(first, outlook) => first.reaches(&member.standing, outlook),
         }
-    }
-
-    pub fn count(&self, members: &[&Member]) -> usize {
-        members.iter().filter(|it| self.contains(it)).count()
     }
 }
 
@@ -103,21 +97,20 @@ pub(super) fn possible_racks<'a>(
     members: &[&'a Member],
     outlook: Outlook,
 ) -> impl Iterator<Item = Rack<'a>> {
-    let own = members.iter().flat_map(|it| it.location.rack.iter().chain(&it.standing.near_racks));
-    let mut labels = SmallVec::<[_; 8]>::from_iter(own.copied().map(Some));
-    labels.sort_unstable();
-    labels.dedup();
-    if labels.is_empty() {
-        labels.push(None);
-    }
-    labels.into_iter().flat_map(move |label| {
-        let unlabelled = members.iter().filter(|it| it.location.rack.is_none());
-        let firsts = unlabelled.map(|it| Some(&it.standing)).chain(label.map(|_| None));
-        firsts.map(move |first| Rack { label, first, outlook })
+    members.iter().enumerate().filter_map(move |(at, member)| match member.location.rack {
+        Some(label) if members[..at].iter().any(|it| it.location.rack == Some(label)) => None,
+        Some(label) => Some(Rack::Labelled(label)),
+        None => Some(Rack::Third(&member.standing, outlook)),
     })
 }
 
-/// The most of `members` that one rack may have.
-pub(super) fn most_in_one_rack(members: &[&Member], outlook: Outlook) -> usize {
-    possible_racks(members, outlook).map(|rack| rack.count(members)).max().unwrap_or(0)
+impl Ledger {
+    /// The most of `members` that one rack may have.
+    pub(super) fn most_in_one_rack(&self, members: &[&Member], outlook: Outlook) -> usize {
+        if self.format() < Format::V11 {
+            return partial_labels::most_in_one_rack(members, outlook);
+        }
+        let count = |rack: Rack<'_>| members.iter().filter(|it| rack.contains(it)).count();
+        possible_racks(members, outlook).map(count).max().unwrap_or(0)
+    }
 }

@@ -9,8 +9,8 @@ impl Ledger {
     /// Why the loss of some rack would lose data or stop work, if it would. `votes` counts the silent
     /// voters too. This visits every value.
     pub fn rack_risk(&self, votes: usize) -> Option<String> {
-        if self.members.iter().any(|it| it.rack.is_some() && it.location.rack.is_none()) {
-            return Some("labels count only from three racks on".into());
+        if let Some(reason) = self.why_labels_do_not_count() {
+            return Some(reason);
         }
         let members = Vec::from_iter(&self.members);
         let racks = || possible_racks(&members, Outlook::Now);

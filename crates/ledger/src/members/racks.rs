@@ -11,7 +11,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use smallvec::SmallVec;
 use stratus_planner::{Location, MachineId, NodeId, Zone};
 
-use super::possible_racks::{MIN_RACKS, Outlook, most_in_one_rack};
+use super::labels::number_labels;
+use super::possible_racks::Outlook;
+use crate::formats::partial_labels::note_near_racks;
 use crate::{Format, Holders, Ledger, Member, Placement, Standing};
 
 impl Ledger {
@@ -61,7 +63,7 @@ impl Ledger {
         if self.format() < Format::V10 {
             return members.iter().any(|a| members.iter().any(|b| a.location.is_apart(b.location)));
         }
-        most_in_one_rack(&members, outlook) < members.len()
+        self.most_in_one_rack(&members, outlook) < members.len()
     }
 
     fn spans_racks_with(&self, node: NodeId, others: &[NodeId], outlook: Outlook) -> bool {
@@ -78,14 +80,7 @@ impl Ledger {
             (!holders.is_empty() && !self.spans_racks(holders, outlook))
                 .then(|| candidates.clone().find(|&it| self.spans_racks_with(it, holders, outlook)))
         };
-        if let Some(node) = first(Outlook::Soon)? {
-            return Some(node);
-        }
-        // Unlabelled holders may need two more copies, under different labels.
-        let has_label = |&node: &NodeId| self.member(node).location.rack.is_some();
-        let labelled =
-            || candidates.clone().find(has_label).filter(|_| !holders.iter().any(has_label));
-        first(Outlook::Now)?.or_else(labelled)
+        first(Outlook::Soon)?.or_else(|| first(Outlook::Now)?)
     }
 
     /// Whether a block on these machines may be committed: they are two, and not under one label while
@@ -111,7 +106,7 @@ impl Ledger {
     /// or of those that are down or draining.
     pub(crate) fn locate_members(&mut self) {
         if self.format() >= Format::V9 {
-            let locations = locations(self.members.as_slice());
+            let locations = locations(self.members.as_slice(), self.format());
             self.members.set_locations(|member| locations[&member.machine_id].clone());
             self.members.set_ring(ring(self.members.as_slice()));
         }
@@ -123,7 +118,7 @@ pub fn is_one_rack<'a>(mut members: impl Iterator<Item = &'a Member>) -> bool {
     members.next().is_none_or(|first| members.all(|it| it.location.shares_rack(first.location)))
 }
 
-fn locations(members: &[Member]) -> BTreeMap<MachineId, (Location, Standing)> {
+fn locations(members: &[Member], format: Format) -> BTreeMap<MachineId, (Location, Standing)> {
     let staying = members.iter().filter(|it| it.is_staying()).map(|it| it.machine_id);
     let staying = BTreeSet::from_iter(staying);
     // A machine has the label that was last given to any of its nodes.
@@ -133,10 +128,7 @@ fn locations(members: &[Member]) -> BTreeMap<MachineId, (Location, Standing)> {
     let mut machines = Vec::from_iter(machines.into_values());
     machines.sort_by_cached_key(|it| (natural_key(&it.machine), &it.machine));
 
-    let labels = BTreeSet::from_iter(machines.iter().flat_map(|it| it.rack.as_deref()));
-    // Too few racks survive no loss, and are not worth fewer voters or a few overloaded machines.
-    let has_enough = labels.len() >= MIN_RACKS as usize;
-    let numbers = BTreeMap::from_iter(labels.into_iter().filter(|_| has_enough).zip(0..));
+    let numbers = number_labels(&machines, format);
     let (mut all, mut leaving_before) = (Vec::new(), 0);
     for (member, rank) in machines.iter().zip(0..) {
         let (machines, is_leaving) = (machines.len() as u32, !staying.contains(&member.machine_id));
@@ -145,18 +137,10 @@ fn locations(members: &[Member]) -> BTreeMap<MachineId, (Location, Standing)> {
         let rack = member.rack.as_deref().and_then(|label| numbers.get(label).copied());
         all.push((Location { rack, place: standing.places(rank) }, standing));
     }
-    note_near_racks(&mut all);
-    machines.iter().map(|it| it.machine_id).zip(all).collect()
-}
-
-fn note_near_racks(all: &mut [(Location, Standing)]) {
-    let labelled = Vec::from_iter(all.iter().filter_map(|(at, it)| Some((at.rack?, it.clone()))));
-    for (_, own) in all.iter_mut().filter(|(at, _)| at.rack.is_none()) {
-        let is_near =
-            |it: &Standing| own.reaches(it, Outlook::Soon) || it.reaches(own, Outlook::Soon);
-        let near = BTreeSet::from_iter(labelled.iter().filter(|it| is_near(&it.1)).map(|it| it.0));
-        own.near_racks = near.into_iter().collect();
+    if format < Format::V11 {
+        note_near_racks(&mut all);
     }
+    machines.iter().map(|it| it.machine_id).zip(all).collect()
 }
 
 /// Orders names with their numbers by value, so that `n9` precedes `n10`. Stored logs depend on this

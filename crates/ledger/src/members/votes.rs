@@ -4,15 +4,11 @@
 //! over half. Votes also move apart by name until no third of the machines has half, and no quarter
 //! has three.
 
-use std::cmp::max_by_key;
 use std::collections::BTreeSet;
 
-use itertools::Itertools;
 use stratus_planner::{Location, NodeId};
 
-use super::possible_racks::{MIN_RACKS, Outlook, most_in_one_rack, possible_racks};
-use super::seats_by_name;
-use super::voter_search::{self, Limits};
+use super::possible_racks::{MIN_RACKS, Outlook, possible_racks};
 use crate::{Ledger, Member};
 
 /// Six voters can restart together without two, seven cannot split evenly, and more would slow every
@@ -47,57 +43,22 @@ impl Ledger {
 
     fn seats(&self, per_rack: usize, counts: impl Fn(&Member) -> bool) -> usize {
         let mut listed = Vec::from_iter(self.members.iter().filter(|it| counts(it)));
-        listed.sort_by_key(|it| !it.is_staying());
+        listed.sort_by_key(|it| (!it.is_staying(), it.standing.rank));
         self.fill_seats(&listed, per_rack).len()
     }
 
-    /// The first of `ranked` that may vote together, unless others fill more seats. No label has more
-    /// than `per_rack` of them, and no possible rack has most of them.
+    /// The first of `ranked` that may vote together, unless others are [better](super::seats_by_name). No
+    /// label has more than `per_rack` of them, and no possible rack has most of them.
     pub fn fill_seats(&self, ranked: &[&Member], per_rack: usize) -> Vec<NodeId> {
-        let fill = |order: &[&Member]| {
-            let most = self.first_voters(order, per_rack, MAX_VOTERS / 2);
-            if self.is_lopsided(&most) { self.first_voters(order, per_rack, 2) } else { most }
-        };
-        let best = fill(ranked);
-        if ranked.iter().all(|it| it.location.rack.is_none()) {
-            let chosen = Vec::from_iter(best.iter().map(|&it| self.member(it)));
-            let better = seats_by_name::improve(&chosen, ranked);
-            return better.map_or(best, |voters| voters.iter().map(|it| it.id).collect());
+        let mut first = self.first_voters(ranked, per_rack, MAX_VOTERS / 2);
+        if self.is_lopsided(&first) {
+            first = self.first_voters(ranked, per_rack, 2);
         }
-        if best.len() == MAX_VOTERS || ranked.iter().all(|it| it.location.rack.is_some()) {
-            return best;
+        // Labelled racks do not overlap, so no other order fills more seats.
+        if self.do_labels_count() {
+            return first;
         }
-        // A machine with no label takes a seat from every rack that it may be in.
-        let mut packed = ranked.to_vec();
-        packed.sort_by_key(|it| (!it.is_staying(), it.location.rack.is_none(), it.standing.rank));
-        // The order in which `voters_for` counts, so that no ranking fills fewer seats than that.
-        let mut listed = ranked.to_vec();
-        listed.sort_by_key(|it| (!it.is_staying(), it.id));
-        let others = [packed, listed].map(|order| fill(&order));
-        let staying = self.count_staying(&others[1]);
-        let best = others.into_iter().fold(best, |best, it| max_by_key(it, best, Vec::len));
-        self.larger_choice(ranked, per_rack, (best.len(), staying)).unwrap_or(best)
-    }
-
-    fn count_staying(&self, nodes: &[NodeId]) -> usize {
-        nodes.iter().filter(|&&it| self.member(it).is_staying()).count()
-    }
-
-    /// The most of `ranked` that may vote together, if they are more than `chosen` and `staying` of
-    /// them stay. With partial labels no order is sure to find them, so they are [searched for](voter_search).
-    fn larger_choice(
-        &self,
-        ranked: &[&Member],
-        per_label: usize,
-        (chosen, staying): (usize, usize),
-    ) -> Option<Vec<NodeId>> {
-        let has_labels = ranked.iter().any(|it| it.location.rack.is_some());
-        has_labels.then_some(())?;
-        let machines = Vec::from_iter(ranked.iter().unique_by(|it| it.machine_id).copied());
-        (chosen + 1..=MAX_VOTERS).rev().find_map(|size| {
-            let limits = Limits { size, staying, per_label, per_rack: rack_limit(size) };
-            voter_search::find(&machines, limits)
-        })
+        self.better_voters_by_name(&first, ranked).unwrap_or(first)
     }
 
     fn first_voters(&self, order: &[&Member], per_label: usize, per_rack: usize) -> Vec<NodeId> {
@@ -145,7 +106,7 @@ impl Ledger {
     }
 
     fn most_votes(&self, voters: &[NodeId], outlook: Outlook) -> usize {
-        most_in_one_rack(&Vec::from_iter(voters.iter().map(|&it| self.member(it))), outlook)
+        self.most_in_one_rack(&Vec::from_iter(voters.iter().map(|&it| self.member(it))), outlook)
     }
 
     /// The names of each three or more machines of `members` that may be in one rack.

@@ -2,8 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use itertools::Itertools;
-use stratus_ledger::Command;
+use stratus_ledger::{Command, CommandResult, Decision, Error, Format, Ledger, NodeHealth};
 use stratus_planner::NodeId;
 
 use crate::age::Forecast;
@@ -110,33 +109,24 @@ fn a_join_waits_only_for_the_copies_that_fit_on_the_new_disks() {
     }
 }
 
-#[test]
-fn with_partial_labels_no_ranking_fills_fewer_seats_than_the_ledger_counts() {
-    for (machines, labels) in
-        [9, 12].into_iter().flat_map(|it| (0..1u32 << it).map(move |labels| (it, labels)))
-    {
-        let mut cluster = Cluster::default();
-        for n in 0..machines {
-            let Command::Join(mut join) = cluster.join_command(n.into(), n, n) else {
-                unreachable!()
-            };
-            join.rack = (labels >> n & 1 == 1).then(|| (n / 2).to_string());
-            cluster.command(Command::Join(join)).unwrap();
-        }
-        let ledger = cluster.ledger();
-        let (mut ranked, counted) =
-            (Vec::from_iter(ledger.members.iter()), ledger.voters_for(|_| true));
-        for _ in 0..machines {
-            ranked.rotate_left(1);
-            let seats = ledger.fill_seats(&ranked, ledger.votes_per_rack());
-            assert!(seats.len() >= counted, "{seats:?} of {counted}, with the labels {labels:b}");
-        }
-    }
+/// Machines in the order of their names. A dot has no label, and any other character is one.
+fn partly_labelled(format: Option<Format>, labels: &str) -> Cluster {
+    let mut cluster = Cluster { format, ..Cluster::default() };
+    (0..).zip(labels.chars()).for_each(|(n, label)| _ = join(&mut cluster, n, n, label).unwrap());
+    cluster
+}
+
+fn join(cluster: &mut Cluster, node: u16, machine: u16, label: char) -> CommandResult {
+    let Command::Join(mut join) = cluster.join_command(node.into(), node, machine) else {
+        unreachable!()
+    };
+    join.rack = (label != '.').then(|| label.into());
+    cluster.command(Command::Join(join))
 }
 
 #[test]
 fn a_machine_that_joins_beside_three_drains_takes_no_seats_away() {
-    let mut cluster = partly_labelled("a.bc..a");
+    let mut cluster = partly_labelled(None, "a.bc..a");
     for node in [0, 1, 4] {
         cluster.command(Command::Drain(NodeId(node))).unwrap();
     }
@@ -144,41 +134,65 @@ fn a_machine_that_joins_beside_three_drains_takes_no_seats_away() {
     let ranked = [2, 3, 5, 6, 0, 1, 4].map(|node| ledger.member(NodeId(node)));
     // The leader's list has a machine once for each node, and a voter that is down twice.
     for listed in [ranked.to_vec(), ranked.repeat(2)] {
-        assert_eq!(ledger.fill_seats(&listed, 2), [2, 3, 5, 6, 1, 4].map(NodeId));
+        assert_eq!(ledger.fill_seats(&listed, 2), ranked.map(|it| it.id));
     }
-    assert_eq!(ledger.voters_for(|_| true), 6);
-}
-
-/// Machines in the order of their names. A dot has no label, and any other character is one.
-fn partly_labelled(labels: &str) -> Cluster {
-    let mut cluster = Cluster::default();
-    for (n, label) in (0..).zip(labels.chars()) {
-        let Command::Join(mut join) = cluster.join_command(n.into(), n, n) else { unreachable!() };
-        join.rack = (label != '.').then(|| label.into());
-        cluster.command(Command::Join(join)).unwrap();
-    }
-    cluster
+    assert_eq!(ledger.voters_for(|_| true), 7);
 }
 
 #[test]
-fn with_partial_labels_on_many_machines_no_larger_set_could_vote() {
-    for places in (0..14).combinations(4).step_by(7) {
-        let mut labels = ['.'; 14];
-        places.iter().zip("abca".chars()).for_each(|(&at, label)| labels[at] = label);
-        let labels = String::from_iter(labels);
-        let cluster = partly_labelled(&labels);
-        let ledger = cluster.ledger();
-        let may_vote = |set: &[NodeId]| {
-            (1..set.len()).all(|at| ledger.may_vote_beside(set[at], &set[..at], 2))
-                && !ledger.is_lopsided(set)
-        };
-        for candidates in [0..14, 0..10, 2..12, 4..14] {
-            let nodes = candidates.map(NodeId);
-            let ranked = Vec::from_iter(nodes.clone().map(|it| ledger.member(it)));
-            let seats = ledger.fill_seats(&ranked, 2);
-            let larger = (seats.len() + 1..=7).flat_map(|size| nodes.clone().combinations(size));
-            assert!(may_vote(&seats), "{labels}");
-            assert_eq!(larger.into_iter().find(|it| may_vote(it)), None, "{labels}: {seats:?}");
+fn labels_count_from_the_entry_that_leaves_no_machine_without_one() {
+    for is_removed in [false, true] {
+        let mut cluster = partly_labelled(None, "a.cabcabc");
+        let (ledger, of_rack_a) = (cluster.ledger(), [0, 3, 6].map(NodeId));
+        assert!(ledger.members.iter().all(|it| it.location.rack.is_none()));
+        assert_eq!(ledger.copies_lacking(&of_rack_a, 3), 0);
+        let risk = "labels protect nothing until every machine has one, and machine-1 has none";
+        assert_eq!(ledger.rack_risk(7).unwrap(), risk);
+        if is_removed {
+            cluster.apply_decision(Decision::Health(NodeId(1), NodeHealth::Down));
+            cluster.command(Command::Remove(NodeId(1))).unwrap();
+        } else {
+            join(&mut cluster, 1, 1, 'b').unwrap();
         }
+        assert_eq!(cluster.ledger().copies_lacking(&of_rack_a, 3), 1);
     }
+}
+
+#[test]
+fn once_labels_count_a_node_with_none_is_refused_and_changes_nothing() {
+    let mut cluster = partly_labelled(None, "aabbcc");
+    let members = |cluster: &Cluster| format!("{:?}", cluster.ledger().members);
+    let before = members(&cluster);
+    for (node, machine) in [(6, 6), (6, 0), (0, 0)] {
+        assert!(matches!(join(&mut cluster, node, machine, '.'), Err(Error::Invalid(_))));
+        assert_eq!(members(&cluster), before);
+    }
+    // Two racks are too few to count, which is the way to give labels up.
+    for (node, label) in [(4, 'a'), (5, 'a'), (0, '.')] {
+        join(&mut cluster, node, node, label).unwrap();
+    }
+}
+
+#[test]
+fn a_node_that_has_the_label_of_its_machines_other_node_comes_back_as_it_was() {
+    let mut cluster = partly_labelled(Some(Format::V10), "abc");
+    join(&mut cluster, 3, 0, '.').unwrap();
+    cluster.format = None;
+    join(&mut cluster, 3, 0, '.').unwrap();
+    assert!(cluster.ledger().do_labels_count());
+}
+
+#[test]
+fn partial_labels_count_in_entries_of_format_10_and_in_no_later_one() {
+    let mut cluster = partly_labelled(Some(Format::V10), "aabbbcc.a");
+    // The machine with no label is next to one of rack a, and may be in any other rack too.
+    let lacking = |ledger: &Ledger| {
+        [[0, 1, 8], [0, 1, 7], [2, 3, 7], [0, 1, 2]]
+            .map(|it| ledger.copies_lacking(&it.map(NodeId), 3))
+    };
+    assert_eq!(lacking(cluster.ledger()), [1, 1, 1, 0]);
+    assert_eq!(lacking(&Ledger::decode(&cluster.ledger().encode()).unwrap()), [1, 1, 1, 0]);
+    cluster.format = None;
+    join(&mut cluster, 7, 7, '.').unwrap();
+    assert_eq!(lacking(cluster.ledger()), [0, 0, 0, 1]);
 }

@@ -41,27 +41,29 @@ fn confined(ledger: &Ledger) -> BTreeSet<Name> {
 }
 
 /// A number for each machine, and how many consecutive numbers a rack may cover. Something is promised
-/// for three labels or more on all machines, and for no labels on six machines or more.
+/// for three labels or more on all machines, and otherwise for six machines or more.
 fn places(ledger: &Ledger) -> Option<(BTreeMap<&str, usize>, usize)> {
-    let labels = BTreeSet::from_iter(ledger.members.iter().map(|it| &it.rack));
-    if labels.len() >= 3 && !labels.contains(&None) {
-        let place = |it: &Member| labels.iter().take_while(|&&label| *label != it.rack).count();
-        return Some((ledger.members.iter().map(|it| (&*it.machine, place(it))).collect(), 1));
+    let mut machines = BTreeMap::<_, Option<&String>>::new();
+    for member in ledger.members.iter() {
+        let label = machines.entry((member.machine.len(), member.machine.as_str())).or_default();
+        *label = label.or(member.rack.as_ref());
     }
-    let names =
-        BTreeSet::from_iter(ledger.members.iter().map(|it| (it.machine.len(), &it.machine)));
-    let width = names.len() / 3;
-    (width > 1 && labels.into_iter().all(Option::is_none))
-        .then(|| (names.into_iter().map(|(_, name)| name.as_str()).zip(0..).collect(), width))
+    let labels = BTreeSet::from_iter(machines.values());
+    if labels.len() >= 3 && !labels.contains(&None) {
+        let place = |own| labels.iter().take_while(|&&label| label != own).count();
+        return Some((machines.iter().map(|(&(_, name), it)| (name, place(it))).collect(), 1));
+    }
+    let width = machines.len() / 3;
+    (width > 1).then(|| (machines.keys().map(|&(_, name)| name).zip(0..).collect(), width))
 }
 
 fn is_excused(ledger: &Ledger, name: Name) -> bool {
     let Some(&holder) = ledger.holders(name).first() else { return true };
-    let (rack, mut members) = (&ledger.member(holder).rack, ledger.members.iter());
+    let (rack, mut members) = (ledger.member(holder).location.rack, ledger.members.iter());
     match (rack, name) {
         // Without labels, a takeover may put both copies of a commit on neighbours.
         (None, Name::Block(_)) => true,
-        (_, Name::Block(_)) => members.all(|it| it.rack == *rack || !it.is_schedulable()),
+        (_, Name::Block(_)) => members.all(|it| it.location.rack == rack || !it.is_schedulable()),
         _ => false,
     }
 }

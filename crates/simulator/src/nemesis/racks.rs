@@ -7,8 +7,8 @@ use super::{MAX_HOSTS, flap, later, on_machine_of, staying_machines};
 use crate::World;
 use crate::ids::HostId;
 
-/// The hosts of a rack whose loss is promised to stop no work: one of three labels or more, or else a
-/// third of the machines, consecutive by name. Three machines must be left, for three copies.
+/// The hosts of a rack whose loss is promised to stop no work: one of three labels or more on all
+/// machines, or else a third of them, consecutive by name. Three machines must be left, for three copies.
 pub(crate) fn choose_rack(world: &mut World) -> Option<Vec<HostId>> {
     let machines = BTreeSet::from_iter(world.hosts().into_iter().map(|it| world[it].machine));
     let labels = BTreeSet::from_iter(machines.iter().map(|&it| world.racks.label(it)));
@@ -16,7 +16,7 @@ pub(crate) fn choose_rack(world: &mut World) -> Option<Vec<HostId>> {
         let machine = world.pick(machines)?;
         world.in_rack(world.racks.rack_of(machine))
     } else {
-        (labels == BTreeSet::from([None]) && machines.len() >= 6).then_some(())?;
+        (machines.len() >= 6).then_some(())?;
         let machines = Vec::from_iter(machines);
         let third = world.pick(machines.windows(machines.len() / 3))?;
         world.hosts().into_iter().filter(|&it| third.contains(&world[it].machine)).collect()
@@ -46,7 +46,7 @@ pub(crate) fn afflict_rack(world: &mut World, rack: &[HostId]) {
             world.cut(&others, rack);
         }
         _ => {
-            let is_labelled = world.racks.label(world[rack[0]].machine).is_some();
+            let is_labelled = world.ledger().do_labels_count();
             world.marks.insert(match is_labelled {
                 true => "a labelled rack was destroyed",
                 false => "an unlabelled rack was destroyed",
@@ -78,11 +78,9 @@ pub(super) fn relabel(world: &mut World, host: HostId) {
         world.racks.unlabelled.insert(position);
     }
     world.marks.insert("a label changed");
-    for host in world.hosts() {
-        if world.racks.position(world[host].machine) == Some(position) {
-            world.kill(host);
-            later(world, move |world| world.start(host));
-        }
+    for host in world.at_position(position) {
+        world.kill(host);
+        later(world, move |world| world.start(host));
     }
 }
 

@@ -131,7 +131,6 @@ fn grown_from_three(seed: u64, racks: Racks) -> Scene {
         let host = scene.world.add_host(machine);
         scene.world.until("it has joined", |it| it.is_ready(host));
     }
-    await_safety(&mut scene);
     scene
 }
 
@@ -139,6 +138,7 @@ fn grown_from_three(seed: u64, racks: Racks) -> Scene {
 fn a_machine_goes_only_when_no_third_of_the_rest_has_all_copies() {
     each_seed(|seed| {
         let (mut scene, between) = (grown_from_three(seed, Racks::default()), HostId(3));
+        await_safety(&mut scene);
         let node = scene.member(between).id;
         if seed % 2 == 0 {
             scene.world.drain(between);
@@ -153,11 +153,18 @@ fn a_machine_goes_only_when_no_third_of_the_rest_has_all_copies() {
 }
 
 #[test]
-fn a_machine_that_lacks_its_label_is_no_second_rack() {
+fn labels_protect_only_once_the_last_machine_has_its_own() {
     each_seed(|seed| {
-        let mut racks = Racks::by_machine(vec![0, 0, 1, 0, 1, 1, 1, 2, 2, 2]);
-        racks.unlabelled.insert([0, 3][seed as usize % 2]);
+        let (mut racks, bare) =
+            (Racks::by_machine(vec![0, 0, 1, 0, 1, 1, 1, 2, 2, 2]), seed as usize % 2);
+        racks.unlabelled.insert([0, 3][bare]);
         let mut scene = grown_from_three(seed, racks);
+        scene.world.pass(30 * SECOND);
+        assert!(scene.world.rack_risk().unwrap().ends_with(["m0 has none", "m3 has none"][bare]));
+        scene.world.racks.unlabelled.clear();
+        scene.world.kill(HostId(2 * bare));
+        scene.world.start(HostId(2 * bare));
+        await_safety(&mut scene);
         scene.world.in_rack(0).into_iter().for_each(|host| scene.world.destroy(host));
         scene.world.run(scene.sim, 3).unwrap();
     });

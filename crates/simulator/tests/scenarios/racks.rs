@@ -141,14 +141,19 @@ fn without_labels_work_goes_on_without_any_third_of_the_names() {
 }
 
 #[test]
-fn labelled_and_unlabelled_racks_can_be_lost_in_one_cluster() {
+fn a_partly_labelled_cluster_goes_by_names_and_says_so() {
     each_seed(|seed| {
-        let mut racks = Racks::of(&[3, 3, 3, 3]);
-        racks.unlabelled = BTreeSet::from([1, 6, 7, 8, 11]);
+        let mut racks = Racks::by_machine(vec![0, 1, 2, 0, 1, 2, 0, 1, 2, 0, 1, 2]);
+        racks.unlabelled = BTreeSet::from([0, 1, 7]);
         let mut scene = scene_on(seed, 12, racks);
-        await_safety(&mut scene);
-        let lost = scene.world.in_rack(seed as usize % 4);
-        work_without(&mut scene, &lost);
+        scene.world.until("the votes are spread", |it| {
+            it.has_all_its_voters() && it.ledger().are_votes_spread(None)
+        });
+        let risk = scene.world.rack_risk().unwrap();
+        assert!(risk.starts_with("labels protect nothing until every machine has one"), "{risk}");
+        assert_eq!(scene.world.configured_voters(), 7);
+        let hosts = scene.world.hosts();
+        work_without(&mut scene, hosts.chunks(4).nth(seed as usize % 3).unwrap());
     });
 }
 
@@ -337,7 +342,7 @@ fn the_status_counts_on_no_machine_that_cannot_write() {
 }
 
 #[test]
-fn values_go_back_to_three_copies_after_some_machines_have_lost_their_labels() {
+fn machines_that_restart_without_their_labels_are_refused_until_they_have_them() {
     each_seed(|seed| {
         let mut scene = scene_on(seed, 9, Racks::by_machine(vec![0, 1, 3, 4, 5, 2, 6, 0, 1]));
         await_safety(&mut scene);
@@ -346,7 +351,12 @@ fn values_go_back_to_three_copies_after_some_machines_have_lost_their_labels() {
             scene.world.racks.unlabelled.insert(machine);
             scene.world.kill(host);
             scene.world.start(host);
-            scene.world.until("it is back", |it| it.is_ready(host));
+            // The simulated operator gives the label to a node that is refused.
+            scene.world.until("it is back", |it| {
+                assert!(it.ledger().do_labels_count());
+                it.is_ready(host)
+            });
+            assert_eq!(scene.world.racks.unlabelled, BTreeSet::new());
         }
         scene.world.pass(30 * SECOND);
         scene.world.check_disk_accounts();
