@@ -8,9 +8,13 @@ Status: current
 
 **Cause.** `can_spare` in `coordinator/voters.rs` took a node for a voter if any voter had its address. The machine that is down keeps its seat there.
 
-**Fix.** A voter at the node's address is not the node's if a member that is down, on another machine, has both that voter's address and its machine.
+**First fix.** A voter at the node's address was not the node's if a member that is down, on another machine, had both that voter's address and its machine.
+The drain still waited if the other machine had joined at a third address, and stopped before the consensus layer recorded that.
 Comparing machines alone would not be safe, since a silent voter whose disk has moved is still listed under its old machine.
 
-**Test.** `a_drain_ends_on_a_node_that_has_the_address_of_a_voter_that_is_down`.
+**Fix.** A node that asks to leave reports its voter's id, and the leader compares it with those of the membership. A voter with both the node's address and its machine counts as the node's too,
+because it may have been recruited since the report. If the node has not reported, any voter at its address does.
 
-**Cost.** None. By reading, the drain still waits if the other machine had joined at a third address, and stopped before the consensus layer recorded that.
+**Tests.** `a_drain_ends_on_a_node_that_has_the_address_of_a_voter_that_is_down`, and `a_drain_ends_at_the_recorded_address_of_a_voter_that_has_since_joined_at_another`.
+
+**Cost.** None.

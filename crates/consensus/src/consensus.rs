@@ -20,7 +20,7 @@ use crate::peers::{Transport, dial};
 use crate::proposals::Proposals;
 use crate::state_machine::StateMachine;
 use crate::status::Status;
-use crate::types::{Snapshot, SnapshotMeta, lock};
+use crate::types::{Snapshot, SnapshotMeta, VoterId, lock};
 
 /// A node's handle on consensus. It has no file, task or timer until a leader adds the node.
 #[derive(Clone)]
@@ -82,6 +82,15 @@ impl Consensus {
     pub fn name(&self) -> Option<String> {
         let Role::Voting(voter) = self.0.role() else { return None };
         Some(voter.me.name_of(voter.me.peers.id))
+    }
+
+    /// The id of this node's voter, if it has one. It is an error while the disk cannot tell.
+    pub fn voter_id(&self) -> Result<Option<VoterId>, Status> {
+        match self.0.role() {
+            Role::Idle { .. } => Ok(None),
+            Role::Voting(voter) => Ok(Some(voter.me.peers.id)),
+            Role::Absent(status) => Err(status),
+        }
     }
 
     /// The voters that this voter's log names, whether or not they respond.

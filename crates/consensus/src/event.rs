@@ -6,6 +6,8 @@ use std::sync::atomic::AtomicBool;
 use bytes::Bytes;
 use tokio::sync::{Mutex, mpsc};
 
+use crate::types::VoterId;
+
 /// The capacity of the event channel. When it is full, applying entries waits.
 const QUEUED_EVENTS: usize = 64;
 
@@ -36,10 +38,10 @@ pub enum Event {
     /// The sorted addresses of the voters that respond and have caught up, including the leader.
     /// There may be other voters, so this does not show which voter can safely be stopped.
     ReadyVoters(Vec<SocketAddr>),
-    /// The sorted addresses and machines of all members of the committed membership, responding or
-    /// not: the voters (old and new, during a change) and the learners. An address appears twice
+    /// The sorted addresses, machines and ids of all members of the committed membership, responding
+    /// or not: the voters (old and new, during a change) and the learners. An address appears twice
     /// while a lost disk and its replacement are both members. The number counts those that vote.
-    ConfiguredVoters(Vec<(SocketAddr, Option<String>)>, usize),
+    ConfiguredVoters(Vec<(SocketAddr, Option<String>, VoterId)>, usize),
 }
 
 /// Sends events in a valid order, although several tasks produce them.
@@ -57,7 +59,7 @@ struct Told {
     ended: u64,
     leader: Option<SocketAddr>,
     voters: Vec<SocketAddr>,
-    configured_voters: Vec<(SocketAddr, Option<String>)>,
+    configured_voters: Vec<(SocketAddr, Option<String>, VoterId)>,
     votes: usize,
 }
 
@@ -125,7 +127,7 @@ impl EventSender {
     pub async fn configured_voters(
         &self,
         term: u64,
-        mut configured_voters: Vec<(SocketAddr, Option<String>)>,
+        mut configured_voters: Vec<(SocketAddr, Option<String>, VoterId)>,
         votes: usize,
     ) {
         configured_voters.sort_unstable();

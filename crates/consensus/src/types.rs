@@ -42,6 +42,12 @@ impl VoterId {
     pub(crate) const FOUNDER: Self = Self { term: 0, serial: 1 };
 }
 
+impl From<VoterId> for u128 {
+    fn from(id: VoterId) -> u128 {
+        u128::from(id.term) << 64 | u128::from(id.serial)
+    }
+}
+
 impl fmt::Display for VoterId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}.{}", self.term, self.serial)

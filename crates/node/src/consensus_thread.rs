@@ -17,7 +17,7 @@ use bytes::Bytes;
 use stratus_consensus::{
     Config, Consensus, Event as ConsensusEvent, Folder, StateMachine, Transport,
 };
-use stratus_protocol::{Event, Log, Term};
+use stratus_protocol::{ConfiguredVoter, Event, Log, OwnVoter, Term, VoterId};
 use stratus_rpc::{Arrival, Inbound, Lane, Link, LinkError};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, oneshot};
@@ -174,6 +174,15 @@ impl Transport for Voters {
     }
 }
 
+/// The voter that this node has.
+pub(crate) fn own_voter(consensus: &Consensus) -> OwnVoter {
+    match consensus.voter_id() {
+        Ok(Some(id)) => OwnVoter::Is(VoterId(id.into())),
+        Ok(None) => OwnVoter::None,
+        Err(_) => OwnVoter::Unknown,
+    }
+}
+
 /// Converts a consensus event into a protocol event.
 pub(crate) fn event(news: ConsensusEvent) -> Event {
     match news {
@@ -184,7 +193,14 @@ pub(crate) fn event(news: ConsensusEvent) -> Event {
         ConsensusEvent::LostLeadership => Event::LostLeadership,
         ConsensusEvent::LeaderIs(leader) => Event::LeaderIs(leader),
         ConsensusEvent::ReadyVoters(voters) => Event::ReadyVoters(voters),
-        ConsensusEvent::ConfiguredVoters(voters, votes) => Event::ConfiguredVoters(voters, votes),
+        ConsensusEvent::ConfiguredVoters(voters, votes) => {
+            let voters = voters.into_iter().map(|(address, machine, id)| ConfiguredVoter {
+                address,
+                machine,
+                id: VoterId(id.into()),
+            });
+            Event::ConfiguredVoters(voters.collect(), votes)
+        }
     }
 }
 

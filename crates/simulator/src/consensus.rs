@@ -14,7 +14,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use itertools::Itertools;
 use stratus_protocol::ledger::{Entry, Member, NodeHealth};
-use stratus_protocol::{Event, Ledger, Log, NodeId, Term, WantedVoter};
+use stratus_protocol::{
+    ConfiguredVoter, Event, Ledger, Log, NodeId, OwnVoter, Term, VoterId, WantedVoter,
+};
 
 use crate::World;
 use crate::check::Promise;
@@ -70,7 +72,7 @@ struct Leadership {
     /// When the leader will step down, unless a majority confirms it first.
     ends_at: Duration,
     told_voters: Vec<SocketAddr>,
-    told_configured: Vec<(SocketAddr, Option<String>)>,
+    told_configured: Vec<ConfiguredVoter>,
     told_votes: usize,
 }
 
@@ -161,6 +163,10 @@ impl Consensus {
     pub fn voters_with_disks(&self) -> impl Iterator<Item = HostId> {
         self.voters.iter().filter(|(_, voter)| voter.has_disk).map(|(&host, _)| host)
     }
+}
+
+fn voter_id(host: HostId) -> VoterId {
+    VoterId(host.0 as u128)
 }
 
 /// The number of machines with a member that `counts`, capped at the seats for voters.
@@ -283,7 +289,7 @@ impl World {
             let enrolled = count_machines(ledger, |it| !is_leaving(it));
             let is_configured = |it: &Member| {
                 it.health != NodeHealth::Gone
-                    && configured.iter().any(|voter| voter.0 == it.address)
+                    && configured.iter().any(|voter| voter.address == it.address)
             };
             // Another machine's voter may have moved to the address of a machine that has none.
             let has_no_voter = |it: &Member| {
@@ -296,7 +302,7 @@ impl World {
                     own.any(|other| other.address == at && other.is_alive())
                 };
                 !it.is_alive()
-                    && configured.iter().all(|(at, machine)| {
+                    && configured.iter().all(|ConfiguredVoter { address: at, machine, .. }| {
                         (machine.as_ref() != Some(&it.machine) || has_successor_at(*at))
                             && (*at != it.address || machine.as_ref().is_some_and(has_its_member))
                     })
@@ -355,6 +361,7 @@ impl World {
             self.elect();
         }
         self.end_leaderships();
+        self.tell_own_voters();
         for voter in self.consensus.voters_with_disks().collect::<Vec<_>>() {
             let leader = self.leader().filter(|&leader| self.linked(leader, voter));
             let hint = leader.map(|leader| self[leader].address);
@@ -363,6 +370,21 @@ impl World {
                 process.leader_hint = hint;
                 let id = process.id;
                 self.tell(id, Event::LeaderIs(hint));
+            }
+        }
+    }
+
+    /// Tells the nodes that are leaving which voters they have. No others use that.
+    fn tell_own_voters(&mut self) {
+        for host in (0..self.hosts.len()).map(HostId) {
+            let has_voter = self.consensus.voters.get(&host).is_some_and(|it| it.has_disk);
+            let own = if has_voter { OwnVoter::Is(voter_id(host)) } else { OwnVoter::None };
+            let is_leaving = self[host].leaving;
+            if let Some(process) = self[host].process.as_mut().filter(|_| is_leaving)
+                && std::mem::replace(&mut process.own_voter, own) != own
+            {
+                let id = process.id;
+                self.tell(id, Event::OwnVoter(own));
             }
         }
     }
@@ -665,8 +687,11 @@ impl World {
             return;
         }
         let voters = Vec::from_iter(answering(self).into_iter().map(|host| self[host].address));
-        let located =
-            |(&host, it): (&HostId, &Voter)| (it.address, Some(format!("m{}", self[host].machine)));
+        let located = |(&host, it): (&HostId, &Voter)| ConfiguredVoter {
+            address: it.address,
+            machine: Some(format!("m{}", self[host].machine)),
+            id: voter_id(host),
+        };
         let configured = Vec::from_iter(self.consensus.voters.iter().map(located));
         let votes = self.consensus.all_votes();
         let leadership =

@@ -7,7 +7,7 @@ use std::time::Duration;
 use stratus_protocol::ledger::Crash;
 use stratus_protocol::ledger::{EpochId, NodeHealth};
 use stratus_protocol::{
-    Config, Counters, DiskId, Effect, Event, LsmConfig, Node, Quit, SimId, inspect,
+    Config, Counters, DiskId, Effect, Event, LsmConfig, Node, OwnVoter, Quit, SimId, inspect,
 };
 use stratus_store::{Disk, Entry, Failure, SimulatedDisk, Store};
 
@@ -75,6 +75,8 @@ pub(crate) struct Process {
     pub has_unseen_damage: bool,
     /// The last leader hint that consensus gave the process.
     pub leader_hint: Option<SocketAddr>,
+    /// What it was last told of its own voter.
+    pub own_voter: OwnVoter,
     pub contact: Contact,
     /// The log's last index when the process started.
     index_at_start: stratus_protocol::Index,
@@ -254,6 +256,7 @@ impl World {
             is_unlinked: false,
             has_unseen_damage: false,
             leader_hint: None,
+            own_voter: OwnVoter::Unknown,
             contact: Contact::default(),
             index_at_start: self.ledger().index,
             seeds: self.hosts.len(),

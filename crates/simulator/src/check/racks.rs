@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stratus_protocol::ledger::{Holders, Member};
+use stratus_protocol::ledger::Holders;
 use stratus_protocol::{Ledger, Name};
 
 use super::Promise;

@@ -300,6 +300,24 @@ fn a_drain_ends_on_a_node_that_has_the_address_of_a_voter_that_is_down() {
 }
 
 #[test]
+fn a_drain_ends_at_the_recorded_address_of_a_voter_that_has_since_joined_at_another() {
+    each_seed(|seed| {
+        let (mut scene, [leaving, down, third]) =
+            (Scene::new(seed, 7, |_| {}), [1, 2, 3].map(HostId));
+        let (node, recorded) = (scene.member(down).id, scene.member(down).address);
+        scene.world.swap_addresses(down, third);
+        scene.world.swap_addresses(leaving, third);
+        // It stops before the consensus layer has found it at its new address.
+        scene.world.start(down);
+        scene.world.until("it has joined", |it| it.ledger().member(node).address != recorded);
+        scene.world.kill(down);
+        [leaving, third].into_iter().for_each(|host| scene.world.start(host));
+        scene.world.pass(30 * SECOND);
+        drain_together(&mut scene, &[leaving], |_| {});
+    });
+}
+
+#[test]
 fn a_voter_drains_although_its_machines_former_node_is_listed_at_another_voters_address() {
     each_seed(|seed| {
         let (mut scene, [leaving, other]) = (Scene::new(seed, 6, |_| {}), [1, 2].map(HostId));
