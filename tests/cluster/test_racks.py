@@ -84,7 +84,7 @@ def test_labels_count_once_every_machine_has_one_and_then_no_node_joins_without(
         bare.rack = "d"
         bare.start()
         await_safety(cluster)
-        with pytest.raises(stratus.LaunchError, match="no rack label.*--rack NAME"):
+        with pytest.raises(stratus.LaunchError, match=r"no rack label.*--rack NAME"):
             cluster.add_node()
         assert sorted(node["rack"] for node in cluster.status()["nodes"]) == list("abcd")
 
