@@ -11,7 +11,7 @@
 pub(crate) mod gauges;
 mod leases;
 pub(crate) mod model;
-pub(crate) mod partial_labels;
+mod partial_labels;
 pub(crate) mod plan;
 mod predecessors;
 pub(crate) mod rivals;

@@ -10,7 +10,6 @@
 use serde::{Deserialize, Serialize};
 use stratus_planner::Location;
 
-use crate::formats::partial_labels::{self, NearRacks};
 use crate::{Format, Ledger, Member};
 
 /// With fewer racks, one of them has half of the votes.
@@ -25,8 +24,9 @@ pub struct Standing {
     /// How many of the machines before this one are down or draining.
     pub(super) leaving_before: u32,
     pub(super) is_leaving: bool,
-    #[serde(with = "crate::formats::only_format_10")]
-    pub(crate) near_racks: NearRacks,
+    /// The labels of the neighbours of a machine that has none.
+    #[serde(with = "crate::only_format_10")]
+    pub(crate) near_racks: Vec<u32>,
 }
 
 /// Which machines are taken to have left.
@@ -108,7 +108,7 @@ impl Ledger {
     /// The most of `members` that one rack may have.
     pub(super) fn most_in_one_rack(&self, members: &[&Member], outlook: Outlook) -> usize {
         if self.format() < Format::V11 {
-            return partial_labels::most_in_one_rack(members, outlook);
+            return Self::most_in_a_partly_labelled_rack(members, outlook);
         }
         let count = |rack: Rack<'_>| members.iter().filter(|it| rack.contains(it)).count();
         possible_racks(members, outlook).map(count).max().unwrap_or(0)

@@ -13,7 +13,6 @@ use stratus_planner::{Location, MachineId, NodeId, Zone};
 
 use super::labels::number_labels;
 use super::possible_racks::Outlook;
-use crate::formats::partial_labels::note_near_racks;
 use crate::{Format, Holders, Ledger, Member, Placement, Standing};
 
 impl Ledger {
@@ -138,7 +137,7 @@ fn locations(members: &[Member], format: Format) -> BTreeMap<MachineId, (Locatio
         all.push((Location { rack, place: standing.places(rank) }, standing));
     }
     if format < Format::V11 {
-        note_near_racks(&mut all);
+        Ledger::note_near_racks(&mut all);
     }
     machines.iter().map(|it| it.machine_id).zip(all).collect()
 }
