@@ -19,6 +19,7 @@ nav:
       - Tutorial: docs/tutorial.md
       - Writing models: docs/models.md
       - Client guide: docs/reference.md
+      - Running a script again: docs/running-again.md
       - Ensemble analysis: docs/ensembles.md
       - Input formats: docs/formats.md
       - Examples: examples/README.md

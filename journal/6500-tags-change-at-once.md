@@ -1,6 +1,6 @@
 # 6500. Tags change at once, and only the freeing waits
 
-Status: current
+Status: superseded by [7100](7100-scripts-say-what-they-mean.md)
 
 **The problem.** A script that runs again must not free what its first run kept later ([4709](bugs/4709-rerun-destroys-commits.md)). But it can make the very calls of a new job, whose tags must hold when they return.
 

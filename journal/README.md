@@ -435,6 +435,7 @@ These decisions explain today's design.
 - [7800](7800-labels-count-for-all-or-none.md) Labels count for all machines or for none
 - [5601](5601-seeds-that-still-fail.md) Seeds that still fail
 - [6500](6500-tags-change-at-once.md) Tags change at once, and only the freeing waits
+- [7100](7100-scripts-say-what-they-mean.md) A script says what it means, or is refused
 - [6300](6300-what-no-reader-can-tell.md) What no reader can tell (K17, K18, K22, K64)
 - [6401](6401-what-remains-of-k12-k19-and-k21.md) What remains of K12, K19 and K21
 - [6001](6001-the-silent-voter-beside-a-trio-is-a-reserve.md) The silent voter beside a trio is a reserve

@@ -1,5 +1,7 @@
 """A script that runs again gets what its first run got, and one client's call spoils no other's."""
 
+import contextlib
+import re
 import shutil
 import subprocess
 import sys
@@ -34,12 +36,25 @@ def halving(cluster, name, lifetime=8, *, has_initial=True, **options):
     return cluster.simulation(name, model, {"t": np.zeros(4)} if has_initial else None, **options)
 
 
+def scan(sim, x, at=None):
+    return sim.observe({"x": [x]}, id=f"scan-{x}-{at}", at=at)
+
+
+@contextlib.contextmanager
+def refused(cluster, name, edit):
+    """Requires a refusal that names this edit, and that nothing in the block changes anything."""
+    before = cluster.open(name).status()
+    with pytest.raises((stratus.ConflictError, stratus.ExpiredError), match=re.escape(edit)):
+        yield
+    assert cluster.open(name).status() == before
+
+
 @pytest.mark.parametrize("spin_up", [0, 2])
 def test_each_cycle_with_a_stop_rule_gives_its_own_commit_again(cluster, name, spin_up):
     def script(cycles):
         sim = halving(cluster, name)
         for cycle in range(cycles):
-            ack = sim.observe({"x": [cycle]})
+            ack = scan(sim, cycle)
             if spin_up:
                 sim.run(ack.first_iteration + spin_up)
             yield int(sim.run(1000, stop=SETTLED).iteration)
@@ -50,31 +65,43 @@ def test_each_cycle_with_a_stop_rule_gives_its_own_commit_again(cluster, name, s
 
 @pytest.mark.parametrize("send", ["observe", "assign"])
 def test_a_script_that_ended_before_a_run_gets_its_earlier_commits_again(cluster, name, send):
-    def script():
-        sim = halving(cluster, name)
-        sim.observe({"x": [0]})
-        assert sim.run(1000, stop=SETTLED).iteration == 8
+    def script(is_edited=False):
+        ack = scan(sim := halving(cluster, name), 0)
+        assert sim.run(1000, stop=SETTLED, after=ack if is_edited else None).iteration == 8
         getattr(sim, send)({"x": [1]} if send == "observe" else {"t": 0}, id="second")
         return sim
 
     script()
-    assert script().run(1000, stop=SETTLED).iteration == (16 if send == "observe" else 9)
+    with refused(cluster, name, "`after=ack`"):
+        script()
+    assert script(True).run(1000, stop=SETTLED).iteration == (16 if send == "observe" else 9)
 
 
 @pytest.mark.parametrize("is_fork", [False, True])
 def test_a_rule_before_the_first_batch_gives_its_commit_again(cluster, name, is_fork):
-    def script():
-        sim, base = halving(cluster, name), 0
+    base, last = (10, f"{name}-fork") if is_fork else (0, name)
+
+    def script(after=None):
+        sim = halving(cluster, name)
         if is_fork:
-            sim.observe({"x": [3]})
-            sim = sim.fork(f"{name}-fork", base := int(sim.run(10).iteration))
-        yield int(sim.run(base + 5, stop=SETTLED).iteration) - base
-        sim.observe({"x": [0]})
+            scan(sim, 3)
+            sim = sim.fork(last, int(sim.run(base).iteration))
+        yield int(sim.run(base + 5, stop=SETTLED, after=after).iteration) - base
+        scan(sim, 0)
         yield int(sim.run(1000, stop=SETTLED).iteration) - base
 
-    assert list(script()) == list(script()) == [1, 9]
-    opened = cluster.open(f"{name}-fork" if is_fork else name)
-    assert opened.run(1000, stop=SETTLED).iteration == 9 + 10 * is_fork
+    assert list(script()) == [1, 9]
+    with refused(cluster, last, f"`after={base}`"):
+        list(script())
+    assert list(script(base)) == [1, 9]
+    assert cluster.open(last).run(1000, stop=SETTLED).iteration == 9 + base
+
+
+def test_a_script_with_no_input_gives_its_commits_again(cluster, name):
+    for _ in range(2):
+        sim = halving(cluster, name)
+        commits = sim.run(50, stop=SETTLED), sim.run(5), sim.run(50, stop=stratus.Below("miss", 1))
+        assert [it.iteration for it in (*commits, sim.run(9))] == [1, 5, 5, 9]
 
 
 @pytest.mark.parametrize(
@@ -86,33 +113,37 @@ def test_cycles_on_a_fork_give_their_commits_again(cluster, name, options):
         parent.observe({"x": [x]}, id=id)
         parent.run(1000, stop=SETTLED)
 
-    def script():
+    def script(after=None):
         fork = parent.fork(f"{name}-fork", **options)
-        yield int(fork.run(1000, stop=SETTLED).iteration)
+        yield int(fork.run(1000, stop=SETTLED, after=after).iteration)
         for x in 2, 3:
-            fork.observe({"x": [x]})
+            scan(fork, x)
             yield int(fork.run(1000, stop=SETTLED).iteration)
 
-    first = list(script())
+    first, base = list(script()), options.get("iteration", 16)
     assert np.diff(first).tolist() == [8, 8]
-    assert list(script()) == first
+    with refused(cluster, f"{name}-fork", f"`after={base}`"):
+        list(script())
+    assert list(script(base)) == first
 
 
 def test_a_job_for_each_cycle_is_not_taken_for_a_script_that_runs_again(cluster, name):
-    for cycle in range(3):
+    def job(cycle, after=None):
         sim = halving(cluster, name)
-        assert sim.run(sim.committed + 100, stop=SETTLED).iteration == 1 + 8 * cycle
-        sim.observe({"x": [cycle]})
+        assert sim.run(sim.committed + 100, stop=SETTLED, after=after).iteration == 1 + 8 * cycle
+        scan(sim, cycle)
         sim.run(1000, stop=SETTLED)
-    (blind := halving(cluster, name)).run(1000, stop=SETTLED)
-    with pytest.raises(stratus.ConflictError, match="gave this program commit 1,"):
-        blind.observe({"x": [3]})
+
+    job(0)
+    for cycle in 1, 2:
+        with refused(cluster, name, '`after="newest"`'):
+            job(cycle)
+        job(cycle, "newest")
 
 
 def test_a_rule_that_reached_its_limit_does_so_again_after_the_script_ran_on(cluster, name):
     for _ in range(2):
-        sim = halving(cluster, name)
-        sim.observe({"x": [0]})
+        scan(sim := halving(cluster, name), 0)
         assert sim.run(5, stop=SETTLED).iteration == 5
         sim.run(30)
 
@@ -120,54 +151,105 @@ def test_a_rule_that_reached_its_limit_does_so_again_after_the_script_ran_on(clu
 def test_a_program_that_only_runs_takes_in_what_another_sends(cluster, name):
     assert halving(cluster, name).run(1000, stop=SETTLED).iteration == 1
     for cycle in range(2):
-        halving(cluster, name).observe({"x": [cycle]})
+        scan(halving(cluster, name), cycle)
         for _ in range(2):
-            assert halving(cluster, name).run(1000, stop=SETTLED).iteration == 9 + 8 * cycle
+            with refused(cluster, name, '`after="newest"`'):
+                halving(cluster, name).run(1000, stop=SETTLED)
+            state = halving(cluster, name).run(1000, stop=SETTLED, after="newest")
+            assert state.iteration == 9 + 8 * cycle
+
+
+def test_cycles_give_their_commits_again_although_another_handle_sends(cluster, name):
+    def script(is_edited=False):
+        sim = halving(cluster, name)
+        for cycle in range(2):
+            ack = scan(cluster.open(name), cycle)
+            yield int(sim.run(100, stop=SETTLED, after=ack if is_edited else None).iteration)
+
+    assert [*script()] == [8, 16]
+    with refused(cluster, name, "`after=ack`"):
+        list(script())
+    assert [*script(True)] == [8, 16]
 
 
 def test_cycles_with_two_rules_and_a_booking_give_their_commits_again(cluster, name):
-    def script():
-        sim = halving(cluster, name)
-        sim.observe({"x": [3]}, at=500)
+    def script(is_edited=False):
+        scan(sim := halving(cluster, name), 3, at=500)
         for cycle in range(3):
-            sim.observe({"x": [cycle]})
+            ack = scan(sim, cycle)
+            after = ack if is_edited else None
             for rule in stratus.Below("miss", 0.2), SETTLED:
-                sim.run(1000, stop=rule, wait=False)
-                yield int(sim.run(1000, stop=rule).iteration)
+                sim.run(1000, stop=rule, after=after, wait=False)
+                yield int(sim.run(1000, stop=rule, after=after).iteration)
 
-    assert list(script()) == list(script()) == [4, 8, 12, 16, 20, 24]
+    assert list(script()) == [4, 8, 12, 16, 20, 24]
+    with refused(cluster, name, "`after=ack`"):
+        list(script())
+    assert list(script(True)) == [4, 8, 12, 16, 20, 24]
 
 
 @pytest.mark.parametrize("is_reopened", [False, True])
 def test_a_batch_that_is_sent_in_every_cycle_hides_nobodys_new_one(cluster, name, is_reopened):
-    driver = halving(cluster, name)
-    driver.observe({"x": [3]}, id="climate")
+    scan(driver := halving(cluster, name), 3)
     driver.run(1000, stop=SETTLED)
     for cycle in range(3):
-        driver = cluster.open(name) if is_reopened else driver
-        driver.observe({"x": [3]}, id="climate")
-        cluster.open(name).observe({"x": [cycle]})
-        cluster.open(name).observe({"x": [cycle]}, at=500)
-        assert driver.run(1000, stop=SETTLED).iteration == 16 + 8 * cycle
+        scan(driver := cluster.open(name) if is_reopened else driver, 3)
+        scan(cluster.open(name), cycle)
+        scan(cluster.open(name), cycle, at=500)
+        with refused(cluster, name, '`after="newest"`'):
+            driver.run(1000, stop=SETTLED)
+        assert driver.run(1000, stop=SETTLED, after="newest").iteration == 16 + 8 * cycle
+
+
+def test_a_rule_does_not_pass_over_input_that_another_has_sent_and_run(cluster, name):
+    scan(driver := halving(cluster, name), 0)
+    driver.run(1000, stop=SETTLED)
+    scan(other := cluster.open(name), 1)
+    other.run(20)
+    with refused(cluster, name, '`after="newest"`'):
+        driver.run(1000, stop=SETTLED)
 
 
 def test_a_rule_is_met_anew_once_a_booking_has_entered(cluster, name):
-    def script():
+    def script(is_edited=False):
         sim = halving(cluster, name)
-        acks = [sim.observe({"x": [cycle]}, at=20 * cycle + 1) for cycle in range(3)]
-        for ack in acks:
+        for ack in [scan(sim, cycle, at=20 * cycle + 1) for cycle in range(3)]:
             sim.run(ack.first_iteration)
-            yield int(sim.run(100, stop=SETTLED).iteration)
+            yield int(sim.run(100, stop=SETTLED, after=ack if is_edited else None).iteration)
 
-    assert list(script()) == list(script()) == [8, 28, 48]
+    assert list(script()) == [8, 28, 48]
+    with refused(cluster, name, "`after=ack`"):
+        list(script())
+    assert list(script(True)) == [8, 28, 48]
 
 
 def test_a_rule_that_is_repeated_after_a_plain_run_gives_its_commit_in_both_runs(cluster, name):
     for _ in range(2):
-        sim = halving(cluster, name)
-        sim.observe({"x": [0]})
+        scan(sim := halving(cluster, name), 0)
         commits = sim.run(1000, stop=SETTLED), sim.run(9), sim.run(1000, stop=SETTLED)
         assert [it.iteration for it in commits] == [8, 9, 8]
+
+
+def test_a_rule_that_the_history_has_answered_gives_its_commit_after_a_new_run(cluster, name):
+    for _ in range(2):
+        scan(sim := halving(cluster, name), 0)
+        sim.run(100, stop=SETTLED)
+    assert sim.run(100, stop=(coarse := stratus.Below("miss", 1))).iteration == 8
+    sim.run(15)
+    assert sim.run(100, stop=coarse).iteration == 8
+
+
+def test_cycles_that_one_handle_repeats_do_not_all_get_the_last_commit(cluster, name):
+    def cell(is_edited=False):
+        for cycle in range(2):
+            acks = sim.ingest([(f"scan-{cycle}", {"x": [cycle]})])
+            yield int(sim.run(100, stop=SETTLED, after=acks if is_edited else None).iteration)
+
+    sim = halving(cluster, name)
+    assert [*cell()] == [8, 16]
+    with refused(cluster, name, "`after=ack`"):
+        list(cell())
+    assert [*cell(True)] == [8, 16]
 
 
 def test_old_batches_that_are_sent_with_a_new_one_do_not_hide_it_from_a_rule(cluster, name):
@@ -178,12 +260,18 @@ def test_old_batches_that_are_sent_with_a_new_one_do_not_hide_it_from_a_rule(clu
 
 
 def test_a_booking_from_before_a_rule_is_no_new_input(cluster, name):
-    sim = halving(cluster, name, lifetime=1)
-    for iteration in range(1, 12):
-        sim.observe({"x": [1]}, at=iteration)
-    for handle in sim, sim, cluster.open(name):
+    def script():
+        sim = halving(cluster, name, lifetime=1)
+        for iteration in range(1, 12):
+            scan(sim, 1, at=iteration)
+        return sim
+
+    for handle in (sim := script()), sim, cluster.open(name):
         assert handle.run(30, stop=SETTLED).iteration == 8
-    sim.observe({"x": [2]})
+    with refused(cluster, name, "`after=0`"):
+        script().run(30, stop=SETTLED)
+    assert script().run(30, stop=SETTLED, after=0).iteration == 8
+    scan(sim, 2)
     assert sim.run(30, stop=SETTLED).iteration == 10
 
 
@@ -193,7 +281,7 @@ def test_a_rule_after_a_cancel_ends_no_run_before_its_batch_has_entered(cluster,
         sim.wait(sim.committed + 20)
         sim.cancel()
         ack = sim.assign({"t": 0})
-        return ack.first_iteration > sim.committed + 1 and sim.observe({"x": [0]})
+        return ack.first_iteration > sim.committed + 1 and scan(sim, 0)
 
     sim = halving(cluster, name)
     ack = next(filter(None, (batch_behind_started_iterations() for _ in range(100))))
@@ -212,51 +300,85 @@ def test_a_run_that_anothers_rule_could_end_is_refused(cluster, name):
 
 @pytest.mark.parametrize("is_opened", [False, True])
 def test_a_jobs_rule_begins_at_the_newest_commit_after_old_input(cluster, name, is_opened):
-    (sim := halving(cluster, name)).observe({"x": [0]})
+    def script(sim, after=None):
+        scan(sim, 0)
+        return sim.run(30, stop=stratus.Below("miss", 1e9), after=after).stratus_iteration
+
+    sim = halving(cluster, name)
+    assert script(sim) == 1
     sim.run(20)
-    (job := cluster.open(name) if is_opened else halving(cluster, name)).observe({"x": [0]})
-    rule = stratus.Below("miss", 1e9)
-    assert job.run(30 if is_opened else job.committed + 10, stop=rule).stratus_iteration == 20
+    if is_opened:
+        with refused(cluster, name, '`after="newest"`'):
+            script(cluster.open(name))
+    else:
+        assert script(halving(cluster, name)) == 1
+    scan(sim, 1)
+    assert script(cluster.open(name) if is_opened else halving(cluster, name), "newest") == 21
 
 
 def test_a_job_that_sends_the_first_batch_again_goes_on_from_the_newest_cycle(cluster, name):
+    def job(hour, after=None):
+        scan(sim := cluster.open(name), 3)
+        assert sim.run(sim.committed + 100, stop=SETTLED, after=after).iteration == 8 + 8 * hour
+        scan(sim, hour)
+        sim.run(sim.committed + 100, stop=SETTLED)
+
     halving(cluster, name)
-    for hour in range(3):
-        (job := cluster.open(name)).observe({"x": [3]}, id="climate")
-        assert job.run(job.committed + 100, stop=SETTLED).iteration == 8 + 8 * hour
-        job.observe({"x": [hour]})
-        job.run(job.committed + 100, stop=SETTLED)
-
-
-def test_a_job_whose_rule_has_passed_over_waiting_input_cannot_send_more(cluster, name):
-    def job(hour):
-        (sim := halving(cluster, name)).run(1000, stop=SETTLED)
-        sim.observe({"x": [hour]})
-
     job(0)
-    job(0)
-    with pytest.raises(stratus.ConflictError, match="gave this program commit 1,"):
-        job(1)
+    for hour in 1, 2:
+        with refused(cluster, name, '`after="newest"`'):
+            job(hour)
+        job(hour, "newest")
+
+
+@pytest.mark.parametrize("first_call", [id, lambda sim: sim.run(1), lambda sim: scan(sim, 3)])
+def test_a_job_whose_rule_comes_before_its_input_advances(cluster, name, first_call):
+    def job(hour, after=None):
+        first_call(sim := halving(cluster, name))
+        commit = sim.run(1000, stop=SETTLED, after=after).stratus_iteration
+        sim.ingest([(str(x), {"x": [x]}) for x in range(hour + 1)], threads=1)
+        return commit
+
+    first = job(0)
+    for hour in 1, 2:
+        with refused(cluster, name, '`after="newest"`'):
+            job(hour)
+        assert job(hour, "newest") == first + 8 * hour
 
 
 def test_a_met_rule_outlasts_a_later_booking_in_both_runs(cluster, name):
-    for _ in range(2):
-        (sim := halving(cluster, name)).observe({"x": [0]})
-        sim.run(100, stop=SETTLED)
+    def script(is_edited=False):
+        ack = scan(sim := halving(cluster, name), 0)
+        sim.run(100, stop=SETTLED, after=(after := ack if is_edited else None))
         sim.run(10)
-        sim.observe({"x": [1]}, at=20)
-        assert sim.run(100, stop=SETTLED).iteration == 8
+        scan(sim, 1, at=20)
+        assert sim.run(100, stop=SETTLED, after=after).iteration == 8
+
+    script()
+    with refused(cluster, name, "`after=ack`"):
+        script()
+    script(True)
 
 
 def test_a_script_that_prints_its_progress_gets_its_rules_commits_again(cluster, name):
     def script():
-        (sim := halving(cluster, name)).observe({"x": [0]})
+        scan(sim := halving(cluster, name), 0)
         for below in 0.3, 0.1, 0.03:
             yield sim.run(50, stop=stratus.Below("miss", below)).stratus_iteration
             assert sim.committed
         sim.run(20)
 
-    assert [*script()] == [*script()]
+    assert [*script()] == [*script()] == [3, 5, 7]
+
+
+def test_after_counts_only_later_commits_and_needs_a_rule_that_can_end(cluster, name):
+    scan(sim := halving(cluster, name, step="2s"), 0)
+    for after, commit in (20, 21), (0, 8), (8, 9), (pd.Timedelta("20s"), 11):
+        assert sim.run(50, stop=SETTLED, after=after).iteration == commit
+    for options in {"after": 0}, {"stop": SETTLED, "after": 50}, {"stop": SETTLED, "after": []}:
+        with pytest.raises(stratus.InvalidError):
+            sim.run(50, **options)
+    assert sim.status()["until"] == 21
 
 
 def test_a_threshold_of_32_bits_means_the_same_to_the_client_and_the_node():

@@ -41,7 +41,6 @@ ROUTES = {
     ("POST", SIM + "/batches/{id}"): ("write", lambda: arrow(table())),
     ("PUT", SIM + "/batches/{id}"): ("write", lambda: arrow(table())),
     ("POST", SIM + "/cancel"): ("write", None),
-    ("PUT", SIM + "/has-cycles"): ("write", None),
     ("POST", SIM + "/fork"): ("write", lambda: {"name": "stolen"}),
     ("PUT", SIM + "/pieces/{index}"): ("write", lambda: b""),
     ("PUT", SIM + "/probes/{name}"): ("write", lambda: PROBE),

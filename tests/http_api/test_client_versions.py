@@ -28,7 +28,14 @@ def test_the_client_of_0_2_0_cannot_count_rows_again(admin, id, added):
     assert admin.ok("GET", f"{path}/history")["batches"] == []
 
 
-@pytest.mark.parametrize("stated", [{"User-Agent": "stratus-python"}, {"Stratus-Client": "2"}])
+@pytest.mark.parametrize(
+    "stated",
+    [
+        {"User-Agent": "stratus-python"},
+        {"Stratus-Client": "2"},
+        {"User-Agent": "stratus-python/0.2.0", "Stratus-Client": "4"},
+    ],
+)
 def test_a_client_that_states_an_old_version_is_refused_from_its_first_request(admin, stated):
     assert_told_to_upgrade(admin.send("GET", "/v1/nodes", **stated))
 

@@ -51,12 +51,17 @@ def test_the_tutorial_runs_and_can_be_run_again(tmp_path):
 
 
 def test_the_readme_runs(tmp_path):
-    run(as_script(DOCS.parent / "README.md"), tmp_path)
+    for _ in range(2):
+        run(as_script(DOCS.parent / "README.md"), tmp_path)
     assert (tmp_path / "readme.png").exists()
 
 
 def test_the_ensemble_guide_runs(tmp_path):
     run(as_script(DOCS / "ensembles.md"), tmp_path)
+
+
+def test_the_guide_to_running_again_runs(tmp_path):
+    run(as_script(DOCS / "running-again.md"), tmp_path)
 
 
 def test_the_reference_runs(tmp_path):

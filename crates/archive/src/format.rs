@@ -120,10 +120,6 @@ pub(crate) struct Manifest {
     /// The options that the simulation was forked with.
     pub origin: Option<Origin>,
     pub stop: Option<Stop>,
-    #[serde(default)]
-    pub has_cycles: bool,
-    #[serde(default)]
-    pub first_sequence: u64,
     /// The files of all the probes so far.
     pub probes: Vec<String>,
     pub states: Vec<State>,

@@ -88,8 +88,7 @@ impl Folder {
             kind,
             origin: None,
             stop: None,
-            has_cycles: false,
-            first_sequence: 0,
+            script_marks: Default::default(),
         })
     }
 
@@ -140,7 +139,6 @@ impl Folder {
         restore.set_aside = head.set_aside;
         restore.origin = head.origin;
         restore.stop = head.stop.filter(|it| it.iteration <= last);
-        (restore.has_cycles, restore.first_sequence) = (head.has_cycles, head.first_sequence);
         // Later stretches may have batches for the commits that follow.
         restore.lineage.stretches = self.lineage.stretches;
         self.add_history(&mut restore, index).await?;

@@ -40,8 +40,6 @@ struct Snapshot {
     set_aside: SetAside,
     origin: Option<Origin>,
     stop: Option<Stop>,
-    has_cycles: bool,
-    first_sequence: u64,
     recorders: Vec<Recorder>,
 }
 
@@ -74,8 +72,6 @@ impl Snapshot {
             set_aside: sim.succession.set_aside.below(stretch.sequences.end),
             origin: sim.origin,
             stop: sim.last_stop(),
-            has_cycles: sim.has_cycles,
-            first_sequence: sim.first_sequence,
             recorders: sim.recorders[..stretch.probes.end].to_vec(),
             stretch,
         };
@@ -176,8 +172,6 @@ impl<'a> Writer<'a> {
             set_aside: self.of.set_aside.clone(),
             origin: self.of.origin,
             stop: self.of.stop,
-            has_cycles: self.of.has_cycles,
-            first_sequence: self.of.first_sequence,
             probes: self.write_probes().await?,
             commits: self.commits().await?,
             states: states.iter().map(state).collect(),

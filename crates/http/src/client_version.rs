@@ -10,6 +10,8 @@ use crate::error::{Kind, Result};
 const HEADER: &str = "stratus-client";
 /// The oldest version that a node serves.
 const MIN_VERSION: u32 = 3;
+/// The oldest Python client that a node serves. Earlier ones need fields that the status lacks.
+const MIN_PYTHON_VERSION: u32 = 5;
 /// The oldest version whose ids for tables, which have this prefix, are today's.
 const TABLE_IDS: (u32, &str) = (4, "rows-");
 /// Version 2 states itself by this agent. Version 1, of Stratus 0.2.0, states nothing.
@@ -18,8 +20,11 @@ const HASH_DIGITS: usize = 32;
 
 /// Refuses any request of a client that states an old version.
 pub(crate) fn check(headers: &HeaderMap) -> Result<()> {
+    let agent = headers.get(header::USER_AGENT).map(|it| it.as_bytes());
+    let is_python = agent.is_some_and(|it| it.starts_with(AGENT_OF_VERSION_2.as_bytes()));
+    let oldest = if is_python { MIN_PYTHON_VERSION } else { MIN_VERSION };
     match stated(headers)? {
-        Some(version) if version < MIN_VERSION => Err(Kind::Conflict.with_message(
+        Some(version) if version < oldest => Err(Kind::Conflict.with_message(
             "this client is too old for the cluster; upgrade the client to the nodes' release",
         )),
         _ => Ok(()),

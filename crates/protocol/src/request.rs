@@ -79,12 +79,12 @@ pub enum Request {
     Run { sim: SimId, until: Iteration },
     /// As `Run`, but stop at the first commit that meets the rule.
     RunWithStop { sim: SimId, until: Iteration, rule: StopRule },
+    /// As `RunWithStop`, but every commit after `after` counts, and no other.
+    RunAfter { sim: SimId, until: Iteration, rule: StopRule, after: Iteration },
     /// Stop at the newest commit, and give up the iterations that are being computed.
     Cancel { sim: SimId },
     /// Let a simulation that failed try again.
     ClearFailure { sim: SimId },
-    /// Set [`has_cycles`](stratus_ledger::Simulation::has_cycles).
-    DeclareCycles { sim: SimId },
     /// Change how many iterations before the newest stay readable.
     SetRetention { sim: SimId, retention: u64 },
     /// Replace the users who may read a simulation, besides its owner.
@@ -135,6 +135,8 @@ pub enum Request {
     Readings { sim: SimId, probe: String, from: Iteration, limit: u64 },
     /// Keep a commit until it is untagged.
     Tag { sim: SimId, tag: String, iteration: Iteration },
+    /// Set a tag or move it forwards: [`Response::Iteration`] with the commit that it then names.
+    MoveTag { sim: SimId, tag: String, iteration: Iteration },
     /// Remove a tag.
     Untag { sim: SimId, tag: String },
     /// Start a new simulation from a commit: [`Response::Simulation`].
@@ -201,7 +203,7 @@ impl Request {
             SetRetention { .. } | SetReaders { .. } | Tag { .. } | Untag { .. } => true,
             Drain { .. } | Remove { .. } | Grant { .. } | Revoke { .. } | SetLimits { .. } => true,
             DiscardDraft { .. } | AddProbe { .. } | SetArchive(_) | Restore { .. } => true,
-            RestoreCluster(_) | SetAside { .. } | DeclareCycles { .. } => true,
+            RestoreCluster(_) | SetAside { .. } | RunAfter { .. } | MoveTag { .. } => true,
             Load { .. } | Observe { .. } | TakeLease { .. } | Release { .. } => false,
             RenewLease { .. } => false,
             Sync | Wait { .. } | Read { .. } | Commits { .. } | Batches { .. } => false,

@@ -142,7 +142,7 @@ def run(
             acks += [it for it in simulation.batches() if it.rows and it.first_iteration <= newest]
             until = max(ack.first_iteration for ack in acks) + (job.model.lifetime or 0) - 1
         stop = Below(*stop_below) if stop_below else None
-        until = int(simulation.run(until, stop=stop).stratus_iteration)
+        until = int(simulation.run(until, stop=stop, after=stop and "newest").stratus_iteration)
         state = simulation.read(until)
         click.echo(f"{simulation.name}: iteration {until} has digest {state.stratus_digest}.")
         if output:

@@ -36,14 +36,17 @@ def history(cluster: Cluster, name: str, start: int | None, stop: int | None) ->
 @click.argument("name")
 @click.argument("label", metavar="TAG")
 @click.option("--iteration", type=int, metavar="K", help="[default: newest]")
+@click.option("--move", is_flag=True, help="Move it here from an earlier commit.")
 @click.option("--remove", is_flag=True, help="Remove the tag instead.")
 @login.connected()
-def tag(cluster: Cluster, name: str, label: str, iteration: int | None, remove: bool) -> None:
+def tag(
+    cluster: Cluster, name: str, label: str, iteration: int | None, move: bool, remove: bool
+) -> None:
     """Name a commit, and keep it past the retention."""
     if remove:
         cluster.open(name).untag(label)
     else:
-        click.echo(f"{label} is iteration {cluster.open(name).tag(label, iteration)}.")
+        click.echo(f"{label} is iteration {cluster.open(name).tag(label, iteration, move=move)}.")
 
 
 @click.command()

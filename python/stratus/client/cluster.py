@@ -162,8 +162,8 @@ class Cluster:
     ) -> "Simulation":
         """Creates a simulation, or resumes the one of that name.
 
-        Running a script again changes nothing. Resuming with another model, grid or initial state
-        is a `ConflictError`.
+        The handle begins at the first commit, so that a script which runs again gets its first
+        results. Resuming with another model, grid or initial state is a `ConflictError`.
 
         Args:
             initial: An array or a number for each field; an xarray Dataset; the path of a Zarr or
@@ -233,14 +233,13 @@ class Cluster:
         with explaining_conflict(existing):
             description = self._transport.change("PUT", path, definition, kind="create")
         simulation = Simulation(self._transport, description, is_at_start=True)
-        simulation._place.lacks_initial = initial is None
         if source is not None and description["committed"] is None:
             simulation._load(source, part, is_fully_hashed(definition), progress)
         simulation._check_before_running(model)
         return simulation
 
     def open(self, name: str) -> "Simulation":
-        """An existing simulation. The cluster has its model, so none is needed here."""
+        """An existing simulation, from its newest commit on. The cluster has its model."""
         from stratus.client.simulation import Simulation
 
         description = self._transport.json("GET", f"/v1/simulations/{segment(name)}")

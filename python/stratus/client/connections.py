@@ -24,7 +24,7 @@ from stratus import __version__
 from stratus.client.trust import Trust
 
 #: Every request states these, so that a node can refuse a client that it would misunderstand.
-VERSION_HEADERS = {"Stratus-Client": "4", "User-Agent": f"stratus-python/{__version__}"}
+VERSION_HEADERS = {"Stratus-Client": "5", "User-Agent": f"stratus-python/{__version__}"}
 MAX_IDLE = 64
 AVOID_HEADER = "Stratus-Avoid"
 #: The statuses of a node that may succeed later, or whose request another node may serve.

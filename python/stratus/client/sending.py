@@ -110,8 +110,6 @@ class OvertakenError(errors.ConflictError):
 class Handle:
     """What a sender tells and asks the handle that it works for."""
 
-    #: Is given a batch's id before its upload.
-    sending: Callable[[str], None]
     sent: Callable[[Ack, batches.Pieces], None]
     batches_from: Callable[[int], Iterable[dict[str, Any]]]
     old_tables: OldTables
@@ -429,7 +427,6 @@ class Sender:
         return _naming(id, partial(self._send_table, id, table))
 
     def _upload(self, batch: Batch) -> Ack:
-        self._handle.sending(batch.id)
         path = f"{self._path}/batches/{segment(batch.id)}?{self._booking.query()}"
         if aliases := [it for it in batch.aliases if it != batch.id]:
             path += "&" + urlencode({"aliases": "\n".join(aliases)})

@@ -56,12 +56,9 @@ pub struct Restore {
     /// Where the last stop rule was met.
     #[serde(with = "crate::since_format_10")]
     pub stop: Option<Stop>,
-    /// What [`Simulation::has_cycles`] is to be.
-    #[serde(with = "crate::since_format_10")]
-    pub has_cycles: bool,
-    /// What [`Simulation::first_sequence`] is to be.
-    #[serde(with = "crate::since_format_10")]
-    pub first_sequence: u64,
+    /// What only entries of format 10 have: `has_cycles` and `first_sequence`.
+    #[serde(with = "crate::formats::only_format_10")]
+    pub script_marks: (bool, u64),
 }
 
 /// Where a simulation's last stop rule was met.
@@ -200,7 +197,7 @@ impl Simulation {
         }
         (self.first_commit, self.lsm.commits_end) = (restore.first_commit, restore.first_commit);
         self.base_statistics = std::mem::take(&mut restore.statistics);
-        (self.has_cycles, self.first_sequence) = (restore.has_cycles, restore.first_sequence);
+        (self.script_marks.has_cycles, self.script_marks.first_sequence) = restore.script_marks;
         match &restore.kind {
             Restored::Original(watermark, tags) => {
                 self.earlier_tags = tags.clone();

@@ -15,6 +15,7 @@ mod partial_labels;
 pub(crate) mod plan;
 mod predecessors;
 pub(crate) mod rivals;
+pub(crate) mod script_marks;
 
 use std::cell::Cell;
 

@@ -59,10 +59,19 @@ impl Simulation {
 
     /// Whether a commit with this summary meets the simulation's stop rule.
     pub(crate) fn stops_at(&self, summary: &Summary) -> bool {
-        self.stop_rule.is_some_and(|rule| {
-            let values = self.definition.model.statistic_values(&summary.statistics);
-            values.get(rule.statistic).is_some_and(|&value| value < rule.below)
-        })
+        self.stop_rule.is_some_and(|rule| self.meets(rule, summary))
+    }
+
+    fn meets(&self, rule: StopRule, summary: &Summary) -> bool {
+        let values = self.definition.model.statistic_values(&summary.statistics);
+        values.get(rule.statistic).is_some_and(|&value| value < rule.below)
+    }
+
+    fn check_rule(&self, rule: StopRule) -> Result<(), Error> {
+        if rule.statistic >= self.definition.model.statistics.len() || rule.below.is_nan() {
+            return Err(Error::Invalid("a stop rule needs a statistic and a threshold".into()));
+        }
+        Ok(())
     }
 
     /// Ends the run at the newest commit if that commit meets the stop rule.
@@ -120,9 +129,7 @@ impl Ledger {
         rule: StopRule,
     ) -> Result<Iteration, Error> {
         let sim = self.simulation(id)?;
-        if rule.statistic >= sim.definition.model.statistics.len() || rule.below.is_nan() {
-            return Err(Error::Invalid("a stop rule needs a statistic and a threshold".into()));
-        }
+        sim.check_rule(rule)?;
         let newest = sim.committed.unwrap_or(0);
         // The first commit has statistics only if it was restored.
         let record = sim.history.get(&newest).filter(|it| !it.summary.statistics.is_empty());
@@ -145,6 +152,68 @@ impl Ledger {
                 sim.name
             )));
         }
+        self.begin_rule(id, until, rule, stop_from)?;
+        if newest == until {
+            return Ok(until);
+        }
+        if !newest_counts {
+            return Ok(stop_from.clamp(newest + 1, until));
+        }
+        self.simulation_mut(id)?.apply_stop_rule(newest);
+        Ok(newest)
+    }
+
+    /// Runs up to `until`, or to the first commit after `after` that meets `rule`. Nothing changes
+    /// if that commit has been made. Returns the first commit that counts, as `run_with_stop` does.
+    pub(crate) fn run_after(
+        &mut self,
+        id: SimId,
+        until: Iteration,
+        rule: StopRule,
+        after: Iteration,
+    ) -> Result<Iteration, Error> {
+        let sim = self.simulation(id)?;
+        sim.check_rule(rule)?;
+        sim.check_restored()?;
+        if after >= until {
+            return Err(Error::Invalid(format!("no commit after {after} comes by {until}")));
+        }
+        let (first, newest) = (after.max(sim.first_commit) + 1, sim.committed.unwrap_or(0));
+        let listed = sim.history.range(first..).take_while(|&(&k, _)| k <= until);
+        // The ledger lists the recent commits with no gap, and of the older ones only a few.
+        let mut unchecked = first;
+        for ((&k, record), _) in listed.zip(first..).take_while(|&((&k, _), next)| k == next) {
+            if sim.meets(rule, &record.summary) {
+                return Ok(k);
+            }
+            unchecked = k + 1;
+        }
+        if unchecked > until {
+            return Ok(until);
+        }
+        if unchecked <= newest {
+            return Err(Error::Conflict(format!(
+                "iteration {unchecked} of {:?} has expired, so look for the rule's commit in its \
+                 history. If none up to {newest} meets the rule, give that as `after`",
+                sim.name
+            )));
+        }
+        // Another caller's run with this rule must not end before the commits that count for it.
+        let under_way = sim.stop_rule.filter(|&it| it == rule).map_or(0, |_| sim.stop_from);
+        self.begin_rule(id, until, rule, unchecked.max(under_way))?;
+        Ok(unchecked)
+    }
+
+    /// Asks for the iterations up to `until`, of which those from `stop_from` on may meet `rule`.
+    fn begin_rule(
+        &mut self,
+        id: SimId,
+        until: Iteration,
+        rule: StopRule,
+        stop_from: Iteration,
+    ) -> Result<(), Error> {
+        let sim = self.simulation(id)?;
+        let newest = sim.committed.unwrap_or(0);
         // Otherwise the rule would end somebody else's run, at a commit that depends on timing.
         if newest < sim.until.min(until) && sim.stop_rule != Some(rule) && sim.failure.is_none() {
             return Err(Error::Conflict(format!(
@@ -161,14 +230,9 @@ impl Ledger {
         }
         let sim = self.simulation_mut(id)?;
         (sim.stopped_at, sim.met_rule) = (None, None);
-        if newest == until {
-            return Ok(until);
+        if newest < until {
+            (sim.stop_rule, sim.stop_from) = (Some(rule), stop_from);
         }
-        (sim.stop_rule, sim.stop_from) = (Some(rule), stop_from);
-        if !newest_counts {
-            return Ok(stop_from.clamp(newest + 1, until));
-        }
-        sim.apply_stop_rule(newest);
-        Ok(newest)
+        Ok(())
     }
 }

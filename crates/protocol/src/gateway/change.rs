@@ -5,7 +5,7 @@ use std::rc::Rc;
 use super::{Gateway, check_name, create, find_batches, fork, lookup_or_sync, read, submit, sync};
 use crate::ledger::{Call, CallerId, Command, Member};
 use crate::request::ClientResult;
-use crate::{Error, Ledger, Request, Requester};
+use crate::{Error, Ledger, Request, Requester, Response};
 
 /// Handles a request for which [`Request::is_change`] is true.
 pub(super) async fn respond(
@@ -14,7 +14,9 @@ pub(super) async fn respond(
     request: Request,
 ) -> ClientResult {
     let tagged = match request {
-        Request::Tag { sim, iteration, .. } => Some((sim, iteration)),
+        Request::Tag { sim, iteration, .. } | Request::MoveTag { sim, iteration, .. } => {
+            Some((sim, iteration))
+        }
         _ => None,
     };
     let response = match requester.call {
@@ -27,6 +29,10 @@ pub(super) async fn respond(
                 Error::StaleCall(_) => Error::Unavailable("this node was behind; try again".into()),
                 error => error,
             })?,
+    };
+    let tagged = match response {
+        Response::Iteration(named) => tagged.map(|(sim, _)| (sim, named)),
+        _ => tagged,
     };
     let tagged = tagged.filter(|&(sim, k)| !cx.ledger().is_tagged_in_archive(sim, k));
     if let Some((sim, iteration)) = tagged {
@@ -59,7 +65,7 @@ async fn decide(cx: &Rc<Gateway>, call: &Requester, request: Request) -> ClientR
 async fn attempt(cx: &Rc<Gateway>, call: &Requester, request: Request) -> ClientResult {
     let adds_data = |ledger: &Ledger| match &request {
         Request::Create { name, .. } => ledger.named(name).is_none(),
-        other => matches!(other, Request::Fork(_) | Request::Tag { .. }),
+        other => matches!(other, Request::Fork(_) | Request::Tag { .. } | Request::MoveTag { .. }),
     };
     // One machine alone has no usable space, and a refusal for that would blame the disks.
     let check_machines = |ledger: &Ledger| match ledger.has_machines(2, Member::is_staying) {
@@ -84,12 +90,19 @@ async fn attempt(cx: &Rc<Gateway>, call: &Requester, request: Request) -> Client
         Request::Resume { sim } => Command::Resume(sim),
         Request::Run { sim, until } => Command::Run { sim, until },
         Request::RunWithStop { sim, until, rule } => Command::RunWithStop { sim, until, rule },
+        Request::RunAfter { sim, until, rule, after } => {
+            Command::RunAfter { sim, until, rule, after }
+        }
         Request::Cancel { sim } => Command::Cancel(sim),
         Request::SetRetention { sim, retention } => Command::SetRetention { sim, retention },
         Request::SetReaders { sim, readers } => Command::SetReaders { sim, readers },
         Request::Tag { sim, tag, iteration } => {
             check_name("tag", &tag)?;
             Command::Tag { sim, tag, iteration }
+        }
+        Request::MoveTag { sim, tag, iteration } => {
+            check_name("tag", &tag)?;
+            Command::MoveTag { sim, tag, iteration }
         }
         Request::AddProbe { sim, probe } => {
             check_name("probe's name", &probe.name)?;
@@ -100,7 +113,6 @@ async fn attempt(cx: &Rc<Gateway>, call: &Requester, request: Request) -> Client
         Request::Untag { sim, tag } => Command::Untag { sim, tag },
         Request::Delete { sim } => Command::Delete(sim),
         Request::ClearFailure { sim } => Command::ClearFailure(sim),
-        Request::DeclareCycles { sim } => Command::DeclareCycles(sim),
         Request::Drain { node } => Command::Drain(node),
         Request::Remove { node } => Command::Remove(node),
         Request::Grant { name, token } => Command::Grant { name, token },

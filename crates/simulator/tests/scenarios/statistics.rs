@@ -91,6 +91,36 @@ fn a_rule_that_is_asked_for_again_during_its_run_takes_in_a_new_batch() {
 }
 
 #[test]
+fn a_rule_after_a_commit_gives_the_same_commit_whenever_it_is_asked_for() {
+    each_seed(|seed| {
+        let (rule, stop) = rule_and_stop(seed);
+        let mut scene = Scene::new(seed, 3, |_| {});
+        let sim = scene.sim;
+        let first_to_count = |scene: &mut Scene, rule, until, after| match scene
+            .world
+            .call(Request::RunAfter { sim, until, rule, after })
+        {
+            Ok(Response::Iteration(first)) => first,
+            other => panic!("{other:?} is not an iteration"),
+        };
+        scene.observe("first");
+        assert_eq!(first_to_count(&mut scene, rule, UNTIL, 0), 1);
+        assert!(first_to_count(&mut scene, rule, UNTIL, 0) <= stop);
+        assert_eq!(await_stop(&mut scene), stop);
+
+        scene.observe("second");
+        assert_eq!(first_to_count(&mut scene, rule, UNTIL, 0), stop);
+        let never = StopRule { below: f64::MIN, ..rule };
+        assert_eq!(first_to_count(&mut scene, never, stop, 0), stop);
+        assert_eq!(scene.simulation().until, stop);
+
+        let always = StopRule { below: f64::MAX, ..rule };
+        assert_eq!(first_to_count(&mut scene, always, 2 * UNTIL, stop + 3), stop + 4);
+        assert_eq!(await_stop(&mut scene), stop + 4);
+    });
+}
+
+#[test]
 fn a_rule_cannot_end_a_run_that_was_asked_for_without_it() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 3, |_| {});

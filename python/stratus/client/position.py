@@ -1,0 +1,91 @@
+"""How far a handle's own calls have got in its simulation's history.
+
+A script that runs again and a new job can make the same calls, and need different answers. So
+nothing here tells them apart. A position depends only on the handle's calls and their results,
+which are the same in every run of a script. A call that could mean two things is refused.
+"""
+
+from typing import Any
+
+from stratus.client.history import Ack
+from stratus.client.waiting import committed
+from stratus.locks import ProcessLock
+from stratus.stop import Below
+
+_NOTING = ProcessLock()
+
+
+class Position:
+    """The position of a handle that found its simulation with this description.
+
+    Args:
+        is_at_start: Whether the handle is from a call that defines the simulation. It then begins
+            at the first commit, and otherwise at the newest.
+    """
+
+    def __init__(self, found: dict[str, Any], *, is_at_start: bool) -> None:
+        self._found, self.is_at_start = found, is_at_start
+        #: The latest commit that the handle has run to, or that precedes its unbooked input.
+        self.commit: int = found["first"] if is_at_start else committed(found)
+        #: The first commit that counts for a stop rule, if the handle's calls have given one.
+        self._rule_start: int | None = None
+        #: The last rule that was met since the last input, and its commit.
+        self._met: dict[Below, int] = {}
+        self._may_repeat = is_at_start and max(committed(found), found["until"]) > found["first"]
+        self._is_sending = self._has_booked = self._has_sent = self._has_repeated = False
+
+    @property
+    def is_behind(self) -> bool:
+        """Whether an earlier run of the same script may have gone further than this handle.
+
+        That ends when the handle runs past the commit that it found, or if all its input is new.
+        """
+        return self._may_repeat and (self._has_repeated or not self._has_sent)
+
+    def note_input(self, ack: Ack, *, is_booked: bool) -> None:
+        """A batch or an assignment was sent, for the first time or again."""
+        with _NOTING:
+            self._has_sent, self._met = True, {}
+            self._has_repeated |= ack.sequence < self._found["batch_count"]
+            self._has_booked |= is_booked
+            if not is_booked:
+                # Batches that are sent together may arrive in any order.
+                others = self._rule_start if self._is_sending else None
+                self._rule_start, self._is_sending = max(ack.first_iteration, others or 0), True
+                self.commit = max(self.commit, ack.first_iteration - 1)
+
+    def note_run(self, until: int) -> None:
+        """The handle has asked for the iterations up to `until`, with no rule."""
+        with _NOTING:
+            self._rule_start, self._is_sending = max(until, self._rule_start or 0), False
+
+    def note_cancel(self, newest: int) -> None:
+        """The handle has stopped the simulation at this commit."""
+        with _NOTING:
+            if not self._is_sending and self._rule_start is not None:
+                self._rule_start = min(self._rule_start, newest)
+
+    def note_commit(self, commit: int, met: Below | None = None) -> None:
+        """The handle has waited for this commit, at which the rule `met` may have ended a run."""
+        with _NOTING:
+            self.commit, self._is_sending = max(self.commit, commit), False
+            self._may_repeat &= commit <= committed(self._found)
+            self._has_repeated |= commit > self._found["first"]
+            self._met = {met: commit} if met else self._met
+            if self._rule_start is not None:
+                self._rule_start = max(self._rule_start, commit)
+
+    def rule_start(self, rule: Below, *, has_input: bool) -> int | None:
+        """The first commit that counts for a rule, unless the handle's calls leave that open.
+
+        Args:
+            has_input: Whether anybody has ever sent the simulation input.
+        """
+        start = self._rule_start
+        if start is None and self.is_at_start and not has_input:
+            start = self.commit
+        return None if start is None or self._has_booked else self._met.get(rule, start)
+
+    def has_passed(self, commit: int, rule: Below) -> bool:
+        """Whether the handle is beyond this commit, and has not just had it from this rule."""
+        return commit < self.commit and self._met.get(rule) != commit

@@ -1,0 +1,163 @@
+"""The calls that read a simulation's commits and its history."""
+
+import contextlib
+import json
+from collections.abc import Iterator
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+
+from stratus import errors
+from stratus.client.history import DEFAULT_COMMITS, Ack, History, listed
+from stratus.client.iterations import commit_at, selected, which
+from stratus.client.lease import DeferredLease, Lease, pin
+from stratus.client.simulation_base import SimulationBase
+from stratus.client.transport import Request
+from stratus.client.waiting import Limit, committed
+from stratus.folder import StrPath, local_path
+from stratus.time_axis import with_times
+
+if TYPE_CHECKING:
+    import xarray as xr
+
+    from stratus.client.state import State
+
+#: How long a call looks for the digest of an earlier commit, before it leaves the digest out.
+DIGEST_TIMEOUT_S = 5.0
+
+
+class Reading(SimulationBase):
+    """The part of `Simulation` that reads."""
+
+    def read(self, iteration: Any = None) -> "xr.Dataset":
+        """A commit, by number, time or tag or else the newest, as a lazy Dataset.
+
+        It stays that iteration however far the simulation runs. One that has been superseded is
+        recomputed and checked, so its first values take longer.
+
+        A slice, a range or a list gives those commits as one lazy Dataset, along `time` or else
+        `iteration`. Reading it costs at most one replay.
+        """
+        if isinstance(iteration, slice | range | list) or np.ndim(iteration) == 1:
+            from stratus.client.series import Series
+
+            if (status := self._transport.json("GET", self._path))["committed"] is None:
+                raise errors.NotFoundError(f"The initial state of {self.name} is not all loaded.")
+            return Series(
+                self._transport, status, selected(iteration, status, self.time_axis)
+            ).dataset()
+        return self._state(iteration).dataset()
+
+    def url(self, iteration: int | str | None = None) -> str:
+        """A commit's Zarr store, at a node that is up. Log in with `cluster.storage_options`."""
+        node, _, taken = pin(self._transport, self._path, self._which(iteration))
+        return node + taken["zarr"]
+
+    def export(
+        self,
+        path: StrPath,
+        iteration: int | str | None = None,
+        *,
+        overwrite: bool = False,
+        progress: bool | None = None,
+    ) -> Path:
+        """Writes a commit to a Zarr folder. A folder that already holds it is left alone.
+
+        With `overwrite` it replaces an earlier export, in one step, but never anything else.
+        """
+        path, iteration = local_path(path), self._meant(iteration)
+        try:
+            state = self._state(iteration)
+        except errors.ExpiredError:
+            # A script that runs again may have exported this commit before it expired.
+            if iteration is None or isinstance(iteration, str) or not path.exists():
+                raise
+            number, overwrite = commit_at(iteration, self.time_axis), False
+            state = self._deferred_state(number, self._digest(number, Limit(None)))
+            with contextlib.suppress(errors.ConflictError):
+                state.export(path, overwrite, progress)
+                return path
+            raise
+        state.export(path, overwrite, progress)
+        return path
+
+    def history(self, start: int | None = None, stop: int | None = None) -> History:
+        """Its commits from `start` to before `stop`, with their digests, statistics and inputs.
+
+        Without `start`, the last 10,000 of them. `batches` has those that took part in these
+        commits, and without `stop` also those that have yet to.
+        """
+        commits = list(self._commits(start, stop))
+        status, lifetime = self.status(), self._description["model"]["lifetime"]
+        acks: list[Ack] = []
+        if commits:
+            first = min(commit["sequences"][0] for commit in commits)
+            acks += self.batches(first, None if stop is None else commits[-1]["sequences"][1])
+        elif start and stop is None:
+            before = max(min(start - 1, committed(status)), 0)
+            for commit in self._commits(before, before + 1):
+                later = self.batches(commit["sequences"][0])
+                acks += (ack for ack in later if ack.end(lifetime) > start)
+        return History.of(commits, acks, lifetime, status["tags"])
+
+    def statistics(self, start: int | None = None, stop: int | None = None) -> "xr.Dataset":
+        """The exact sums that the model declares, for the iterations that `history` would list."""
+        import pandas as pd
+
+        names = [statistic["name"] for statistic in self._description["model"]["statistics"]]
+        sums = {
+            c["iteration"]: c["statistics"] for c in self._commits(start, stop) if c["iteration"]
+        }
+        iterations = pd.Index(list(sums), dtype="int64", name="iteration")
+        table = pd.DataFrame(list(sums.values()), iterations, names, dtype="float64")
+        return with_times(table.to_xarray(), None if "time" in names else self.time_axis)
+
+    def batches(self, start: int = 0, stop: int | None = None) -> Iterator[Ack]:
+        """The batches with sequences from `start` to before `stop`, fetched a page at a time."""
+        return map(Ack.from_json, self._batches_as_json(start, stop))
+
+    def _batches_as_json(self, start: int, stop: int | None = None) -> Iterator[dict[str, Any]]:
+        return listed(self._history_page, "batches", start, stop)
+
+    def _commits(self, start: int | None, stop: int | None) -> Iterator[dict[str, Any]]:
+        if start is None:
+            end = (self.status()["committed"] or 0) + 1
+            start = max(0, (end if stop is None else min(end, stop)) - DEFAULT_COMMITS)
+        return listed(self._history_page, "commits", start, stop)
+
+    def _digest(self, iteration: int, limit: Limit) -> str | None:
+        """A commit's digest. `None` if it is from before this fork began, or cannot be fetched."""
+        path = f"{self._path}/history?from_iteration={iteration}&commits=1&batches=0"
+        try:
+            timeout_s = limit.cut(DIGEST_TIMEOUT_S)
+            _, page = self._transport.send(Request("GET", path, kind="history"), timeout_s)
+        except errors.UnavailableError:
+            return None
+        return {it["iteration"]: it["digest"] for it in json.loads(page)["commits"]}.get(iteration)
+
+    def _meant(self, iteration: Any) -> Any:
+        """`iteration`, or the commit that this handle has given that tag."""
+        own = self._own_tags.get(iteration) if isinstance(iteration, str) else None
+        return iteration if own is None else own
+
+    def _resolve(self, iteration: Any) -> int:
+        if not isinstance(iteration := self._meant(iteration), str):
+            return commit_at(iteration, self.time_axis)
+        if (tagged := self.status()["tags"].get(iteration)) is not None:
+            return tagged
+        return pin(self._transport, self._path, self._which(iteration))[2]["iteration"]
+
+    def _which(self, iteration: Any) -> str:
+        return which(self._meant(iteration), self.time_axis)
+
+    def _state(self, iteration: int | str | None) -> "State":
+        from stratus.client.state import State
+
+        return State(self._description, Lease(self._transport, self._path, self._which(iteration)))
+
+    def _deferred_state(self, iteration: int, digest: str | None) -> "State":
+        from stratus.client.state import State
+
+        lease = DeferredLease(self._transport, self._path, iteration, digest)
+        return State(self._description, lease)

@@ -1,0 +1,150 @@
+"""The calls that ask for iterations, wait for them and stop them."""
+
+import importlib
+from collections.abc import Iterable
+from typing import TYPE_CHECKING, Any, Literal, overload
+
+from stratus import errors
+from stratus.client.checking import run_pending
+from stratus.client.iterations import commit_at
+from stratus.client.reading import Reading
+from stratus.client.rule_search import RuleSearch
+from stratus.client.stored_model import warn_if_doubtful
+from stratus.client.waiting import Limit, Wait, committed, first_status
+from stratus.stop import Below, position
+
+if TYPE_CHECKING:
+    import xarray as xr
+
+    from stratus.crosscheck import CrossCheck
+
+
+class Running(Reading):
+    """The part of `Simulation` that runs."""
+
+    _check: "CrossCheck | None" = None
+    #: Whether the stored module is known to be this compiler's, or its user has been told.
+    _is_vouched_for = False
+
+    @overload
+    def run(
+        self,
+        until: Any,
+        *,
+        stop: Below | None = None,
+        after: Any = None,
+        wait: Literal[True] = True,
+        timeout_s: float | None = None,
+        progress: bool | None = None,
+    ) -> "xr.Dataset": ...
+
+    @overload
+    def run(
+        self,
+        until: Any,
+        *,
+        stop: Below | None = None,
+        after: Any = None,
+        wait: bool,
+        timeout_s: float | None = None,
+        progress: bool | None = None,
+    ) -> "xr.Dataset | None": ...
+
+    def run(
+        self,
+        until: Any,
+        *,
+        stop: Below | None = None,
+        after: Any = None,
+        wait: bool = True,
+        timeout_s: float | None = None,
+        progress: bool | None = None,
+    ) -> "xr.Dataset | None":
+        """Asks for iterations up to `until`, a number or a time. Returns that commit, lazily.
+
+        It is commit `until` even if the simulation has already gone further, as in a script that
+        runs again. If that commit has expired, reading its values raises `ExpiredError`.
+
+        The cluster does the work, so it goes on after Ctrl-C or a timeout. With `wait=False` the
+        call returns `None` at once.
+
+        Args:
+            stop: Ends the run at the first commit that meets this rule, and returns that commit.
+                It is a `ConflictError` while a run that has another rule, or none, is under way.
+            after: Only later commits count for `stop`, whether or not they have been made already.
+                It is a commit's number or time, or the `Ack`s of input that the result must
+                include. "newest" begins at the newest commit, or at input that is waiting. The
+                default follows this handle's calls, and is a `ConflictError` where that is unclear.
+
+        Raises:
+            ModelError: The model failed. The simulation stays at its last commit; `fork` it.
+                Or it is new, and differs from plain Python on a sample of its input.
+        """
+        until = commit_at(until, self.time_axis)
+        request: dict[str, Any] = {"until": until}
+        if stop is not None:
+            position(stop, (it["name"] for it in self._description["model"]["statistics"]))
+            request["stop"] = {"statistic": stop.statistic, "below": float(stop.threshold)}
+        elif after is not None:
+            raise errors.InvalidError("`after` says where a rule begins, so it needs `stop`.")
+        if not self._is_vouched_for:
+            warn_if_doubtful(self._description)
+            self._is_vouched_for = True
+        if self._check:
+            run_pending(self._check, self._transport, self._path)
+        limit = Limit(timeout_s)
+        asking_s = limit.cut(self._transport.timeout_s)
+
+        def get(route: str) -> Any:
+            return self._transport.json("GET", self._path + route, timeout_s=asking_s)
+
+        status = None
+        if stop:
+            search = RuleSearch(get, self._description, self._position, stop, until)
+            status, options = search.prepare(after)
+            request |= options
+        if not status:
+            path = f"{self._path}/run"
+            status = self._transport.change("POST", path, request, timeout_s=asking_s)
+        if not stop:
+            self._position.note_run(until)
+        if not wait:
+            return None
+        # xarray is slow to import, so that is done while the cluster computes.
+        importlib.import_module("stratus.client.state")
+
+        waiting = Wait(self._transport, status, until, asked=True, stop=stop)
+        newest = waiting.finish(limit, progress)
+        self._position.note_commit(waiting.goal, stop if waiting.goal < until else None)
+        until = waiting.goal
+        digest = waiting.status["digest"] if newest == until else self._digest(until, limit)
+        return self._deferred_state(until, digest).dataset()
+
+    def wait(
+        self, until: Any, *, timeout_s: float | None = None, progress: bool | None = False
+    ) -> int:
+        """Waits for commit `until`, but does not request it. Returns the newest commit."""
+        until = commit_at(until, self.time_axis)
+        limit = Limit(timeout_s)
+        status = first_status(self._transport, self._path, until, limit)
+        newest = Wait(self._transport, status, until, asked=False).finish(limit, progress)
+        self._position.note_commit(until)
+        return newest
+
+    def cancel(self) -> None:
+        """Stops at the newest commit, and frees the nodes at once. The next `run` carries on."""
+        status = self._transport.change("POST", f"{self._path}/cancel")
+        self._position.note_cancel(committed(status))
+
+    def set_aside(self, batches: str | Iterable[str]) -> None:
+        """Lets a failed simulation go on without these batches, at the next `run`.
+
+        They leave from the iteration that failed, so no commit changes. Their ids stay in use, and
+        the history gives them `is_set_aside` and the lifetime that they really had.
+        """
+        request = {"batches": [batches] if isinstance(batches, str) else list(batches)}
+        self._transport.change("POST", f"{self._path}/set-aside", request, kind="create")
+
+    def clear_failure(self) -> None:
+        """Lets a failed simulation try the iteration again. Only an administrator may."""
+        self._transport.change("DELETE", f"{self._path}/failure")
