@@ -7,6 +7,7 @@ expect. On another it is then killed at random points, also inside a call, and s
 import contextlib
 import os
 import random
+import threading
 import time
 from collections import Counter
 from dataclasses import dataclass
@@ -123,13 +124,15 @@ def standing(cluster, name):
 @contextlib.contextmanager
 def killed_after(requests):
     """Ends the script once so many of its requests have been answered. Yields their count."""
-    send, count = Transport.send, Counter()
+    send, count, thread = Transport.send, Counter(), threading.current_thread()
 
     def counted(*arguments, **options):
         answer = send(*arguments, **options)
-        count["requests"] += 1
-        if count["requests"] == requests:
-            raise Killed
+        # Other threads renew and release leases.
+        if threading.current_thread() is thread:
+            count["requests"] += 1
+            if count["requests"] == requests:
+                raise Killed
         return answer
 
     with pytest.MonkeyPatch.context() as patch, contextlib.suppress(Killed):

@@ -142,9 +142,9 @@ impl OpenCalls {
         if goal != new.until {
             let is_raised_to = |until| until == new.until && until > goal;
             let asks = |it: &Request| match *it {
-                Request::Run { sim, until } | Request::RunWithStop { sim, until, .. } => {
-                    sim == id && is_raised_to(until)
-                }
+                Request::Run { sim, until }
+                | Request::RunWithStop { sim, until, .. }
+                | Request::RunAfter { sim, until, .. } => sim == id && is_raised_to(until),
                 Request::Cancel { sim } | Request::SetAside { sim, .. } => {
                     sim == id && new.until < goal
                 }

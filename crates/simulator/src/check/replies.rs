@@ -42,6 +42,7 @@ fn subject(request: &Request) -> (Option<SimId>, Option<Iteration>) {
         | Request::Observe { sim, .. }
         | Request::Run { sim, .. }
         | Request::RunWithStop { sim, .. }
+        | Request::RunAfter { sim, .. }
         | Request::Cancel { sim }
         | Request::SetAside { sim, .. }
         | Request::Release { sim, .. }
@@ -102,7 +103,9 @@ impl World {
                     Booking { at: sent.at, lifetime: Some(1), ..Booking::default() },
                 );
             }
-            Request::Run { sim, until } | Request::RunWithStop { sim, until, .. } => {
+            Request::Run { sim, until }
+            | Request::RunWithStop { sim, until, .. }
+            | Request::RunAfter { sim, until, .. } => {
                 let asked = oracle.asked_until.entry(*sim).or_default();
                 *asked = *until.max(asked);
             }
@@ -267,7 +270,10 @@ impl World {
                 };
                 (Promise::Acknowledged, now.is_none_or(lacks_all))
             }
-            (Request::RunWithStop { .. }, &Response::Iteration(first)) => (
+            (
+                Request::RunWithStop { .. } | Request::RunAfter { .. },
+                &Response::Iteration(first),
+            ) => (
                 Promise::Acknowledged,
                 now.is_none() || self.oracle.is_first_to_count(request, first),
             ),

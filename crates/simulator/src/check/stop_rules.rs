@@ -18,7 +18,9 @@ fn threshold(rule: StopRule) -> u64 {
 fn asked_run(request: &Request) -> Option<(SimId, Iteration, Option<u64>)> {
     match *request {
         Request::Run { sim, until } => Some((sim, until, None)),
-        Request::RunWithStop { sim, until, rule } => Some((sim, until, Some(threshold(rule)))),
+        Request::RunWithStop { sim, until, rule } | Request::RunAfter { sim, until, rule, .. } => {
+            Some((sim, until, Some(threshold(rule))))
+        }
         _ => None,
     }
 }

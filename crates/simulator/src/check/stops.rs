@@ -4,6 +4,7 @@
 //! reference's statistics. Nothing that the ledger records about rules is read.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use stratus_protocol::ledger::{Ack, Applied, Call, Command, Entry, Simulation, StopRule};
 use stratus_protocol::{Iteration, Request, SimId};
@@ -35,6 +36,7 @@ pub(crate) struct GrantedRun {
     before: Simulation,
     until: Iteration,
     rule: Option<StopRule>,
+    after: Option<Iteration>,
     outcome: Applied,
 }
 
@@ -43,9 +45,12 @@ impl World {
     pub(crate) fn granted_runs(&mut self, entry: &Entry) -> Vec<GrantedRun> {
         let mut granted = Vec::new();
         for (position, proposal) in entry.commands.iter().enumerate() {
-            let (sim, until, rule) = match proposal.command {
-                Command::Run { sim, until } => (sim, until, None),
-                Command::RunWithStop { sim, until, rule } => (sim, until, Some(rule)),
+            let (sim, until, rule, after) = match proposal.command {
+                Command::Run { sim, until } => (sim, until, None, None),
+                Command::RunWithStop { sim, until, rule } => (sim, until, Some(rule), None),
+                Command::RunAfter { sim, until, rule, after } => {
+                    (sim, until, Some(rule), Some(after))
+                }
                 _ => continue,
             };
             let Some(Ok(outcome)) = self.ledger_after(entry, position + 1).1.pop() else {
@@ -53,7 +58,7 @@ impl World {
             };
             if proposal.call.is_none_or(|call| self.oracle.stops.done.insert(call)) {
                 let before = self.ledger_after(entry, position).0.simulations[&sim].clone();
-                granted.push(GrantedRun { before, until, rule, outcome });
+                granted.push(GrantedRun { before, until, rule, after, outcome });
             }
         }
         granted
@@ -90,6 +95,7 @@ impl Oracle {
     /// Whether a call with a rule may be told to search from the commit `first`.
     pub(super) fn is_first_to_count(&self, request: &Request, first: Iteration) -> bool {
         matches!(*request, Request::RunWithStop { sim, until, rule }
+            | Request::RunAfter { sim, until, rule, .. }
             if self.stops.answers.contains(&(sim, until, rule, first)))
     }
 
@@ -110,13 +116,16 @@ impl Oracle {
     }
 
     fn rules_after(&mut self, run: &GrantedRun) -> Rules {
-        let GrantedRun { before: ref sim, until, rule, ref outcome } = *run;
+        let GrantedRun { before: ref sim, until, rule, after, ref outcome } = *run;
         let mut rules = self.rules_of(sim);
         let Some(rule) = rule else {
             rules.current.take_if(|_| until >= sim.until);
             return rules;
         };
-        let first = self.begin_rule(&mut rules, sim, until, rule);
+        let first = match after {
+            Some(after) => self.begin_rule_after(&mut rules, sim, after + 1..=until, rule),
+            None => self.begin_rule(&mut rules, sim, until, rule),
+        };
         let how = format_args!("a rule of {} counts from {first}, and got {outcome:?}", sim.name);
         Promise::Acknowledged
             .require(matches!(*outcome, Applied::Iteration(it) if it == first), how);
@@ -151,6 +160,26 @@ impl Oracle {
             rules.met = rules.current.take();
         }
         first.min(until)
+    }
+
+    /// As `begin_rule`, for a rule that only the commits in `counted` can meet.
+    fn begin_rule_after(
+        &self,
+        rules: &mut Rules,
+        sim: &Simulation,
+        counted: RangeInclusive<Iteration>,
+        rule: StopRule,
+    ) -> Iteration {
+        let (newest, until) = (sim.committed.unwrap_or(0), *counted.end());
+        let mut made = counted.clone().take_while(|&it| it <= newest);
+        if let Some(commit) = made.find(|&it| it == until || self.meets(sim.id, it, rule)) {
+            return commit;
+        }
+        let first = (newest + 1).max(*counted.start());
+        let under_way = rules.current.filter(|it| it.0 == rule).map_or(0, |it| it.1);
+        (rules.met, rules.batches_before) = (None, sim.next_sequence);
+        rules.current = Some((rule, first.max(under_way)));
+        first
     }
 
     /// The last iteration in which acknowledged input enters, but for bookings that are not yet due.

@@ -116,7 +116,8 @@ fn a_rule_after_a_commit_gives_the_same_commit_whenever_it_is_asked_for() {
 
         let always = StopRule { below: f64::MAX, ..rule };
         assert_eq!(first_to_count(&mut scene, always, 2 * UNTIL, stop + 3), stop + 4);
-        assert_eq!(await_stop(&mut scene), stop + 4);
+        scene.world.call(Request::Wait { sim, iteration: stop + 4 }).unwrap();
+        assert_eq!(scene.simulation().until, stop + 4);
     });
 }
 
