@@ -81,7 +81,7 @@ def test_a_restored_simulation_has_its_origin_and_its_stop_but_no_other_handles(
         sim = Forecast(cluster, retention=None).sim
         sim.observe(rows(0), id="scan", lifetime=5)
         sim.observe(rows(1), id="booked", at=61)
-        stopped = sim.run(40, stop=stratus.Below("miss", 1e-9)).stratus_iteration
+        stopped = sim.run(40, stop=stratus.Below("miss", 1e-9), after="newest").stratus_iteration
         sim.run(60)
         fork = sim.fork("trial", 3, without=["scan"])
         fork.run(55)

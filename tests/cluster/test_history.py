@@ -12,7 +12,6 @@ import stratus
 from cluster.cases import Case, assert_same_bits, eventually, nudging, observe
 from http_api.client import Client
 from stratus import Sum, nearby
-from stratus.client import simulation as client
 from stratus.client import state as reading
 
 CASE = Case()
@@ -296,7 +295,7 @@ def test_history_is_listed_in_pages_and_outlasts_the_retention(cluster, name, mo
     assert simulation.history(start=261).batches == [late]
     assert list(simulation.batches()) == [*early, late]
     assert list(simulation.batches(7, 9)) == early[7:9]
-    monkeypatch.setattr(client, "DEFAULT_COMMITS", 5)
+    monkeypatch.setattr("stratus.client.reading.DEFAULT_COMMITS", 5)
     assert [commit.iteration for commit in simulation.history().commits] == [*range(258, 263)]
     assert list(simulation.statistics(start=0).iteration) == [*range(1, 263)]
 
