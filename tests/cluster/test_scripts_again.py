@@ -11,9 +11,11 @@ import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
+from click.testing import CliRunner
 
 import stratus
 from cluster.cases import eventually
+from stratus import cli
 
 SETTLED = stratus.Below("miss", 0.01)
 
@@ -379,6 +381,25 @@ def test_after_counts_only_later_commits_and_needs_a_rule_that_can_end(cluster, 
         with pytest.raises(stratus.InvalidError):
             sim.run(50, **options)
     assert sim.status()["until"] == 21
+
+
+def test_http_and_the_command_line_take_after_and_move(cluster, name):
+    scan(sim := halving(cluster, name), 0)
+    sim.run(20)
+    sim.tag("best", 5)
+
+    def change(method, route, request):
+        return cluster._transport.change(method, f"/v1/simulations/{name}/{route}", request)
+
+    rule = {"until": 50, "stop": {"statistic": "miss", "below": 0.01}}
+    answer = change("POST", "run", rule | {"after": 0})
+    assert (answer["stop_from"], answer["until"]) == (8, 20)
+    for request in {"until": 50, "after": 0}, rule | {"after": 50}:
+        with pytest.raises(stratus.InvalidError, match="after"):
+            change("POST", "run", request)
+    words = ["tag", name, "best", "--iteration", "8", "--move", "--cluster", str(cluster.dir)]
+    assert CliRunner().invoke(cli.stratus, words).output == "best is iteration 8.\n"
+    assert change("PUT", "tags/best", {"iteration": 6, "move": True}) == {"iteration": 8}
 
 
 def test_a_threshold_of_32_bits_means_the_same_to_the_client_and_the_node():
