@@ -1,6 +1,6 @@
 # 4100. A lease is never ended for room
 
-Status: current; replaces the limit on spans of [1490](1490-a-lease-keeps-its-anchor.md)
+Status: replaced by [7500](7500-a-lease-gives-way.md)
 
 ## The problem
 

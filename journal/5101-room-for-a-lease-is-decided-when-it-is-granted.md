@@ -1,6 +1,6 @@
 # 5101. The room for a lease on a forecast is decided when it is granted
 
-Status: current; replaces the fix of [4749](bugs/4749-reader-stops-the-forecast.md)
+Status: replaced by [7500](7500-a-lease-gives-way.md)
 
 ## The problem
 

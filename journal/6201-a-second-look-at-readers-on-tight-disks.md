@@ -1,6 +1,6 @@
 # 6201. A second look at readers who hold up a forecast
 
-Status: open
+Status: replaced by [7500](7500-a-lease-gives-way.md)
 
 [5101](5101-room-for-a-lease-is-decided-when-it-is-granted.md) leaves four cases in which a forecast waits for readers. Each now has a test in `tests/known_issues/test_sharing.py`.
 These options were judged by reading, and none was built.

@@ -28,7 +28,7 @@ These decisions explain today's design.
 | [210](210-checkpoints-are-never-replaced.md) | A checkpoint is never replaced |  |
 | [290](290-a-recomputed-block-counts-once-it-is-verified.md) | A recomputed block counts only once it is verified | [661](bugs/661-a-commit-lists-digests-unless-it-was-placed-once.md) |
 | [173](173-dependency-cones.md) | An old window is computed from its dependency cone | [1490](1490-a-lease-keeps-its-anchor.md) |
-| [119](119-reserving-disk-for-reads.md) | Disk is reserved for reading retained commits | [1490](1490-a-lease-keeps-its-anchor.md) |
+| [119](119-reserving-disk-for-reads.md) | Disk is reserved for reading retained commits | [1490](1490-a-lease-keeps-its-anchor.md), [7500](7500-a-lease-gives-way.md) |
 | [21](021-one-file-no-index.md) | The store is one file with no index | [170](170-direct-writes.md), [1582](1582-several-disks.md) |
 | [156](156-a-fitted-recurrence.md) | A block is coded by a predictor that is fitted to each tile | [1561](1561-history-by-what-is-scarce.md), [1580](1580-the-coder-written-once.md) |
 | [125](125-archive-of-ids-and-commits.md) | Batch ids and old commits are on disk, and not in the ledger |  |
@@ -421,6 +421,7 @@ These decisions explain today's design.
 - [5002](5002-a-second-reading-of-the-voters-limits.md) A second reading of the voters' limits
 - [5100](5100-a-read-that-succeeds-keeps-its-lease.md) A read that succeeds keeps its lease
 - [5101](5101-room-for-a-lease-is-decided-when-it-is-granted.md) The room for a lease on a forecast is decided when it is granted
+- [7500](7500-a-lease-gives-way.md) A lease on an expired commit gives way to other work
 - [6201](6201-a-second-look-at-readers-on-tight-disks.md) A second look at readers who hold up a forecast
 - [5104](5104-a-second-look-at-four-limits.md) A second look at the limits that were said to stay
 - [5203](5203-a-faulty-processor-and-a-hot-block.md) A block that is computed once, and one that stays whole

@@ -5,13 +5,15 @@ import math
 from collections import defaultdict
 
 from . import arithmetic, workload
+from .disk_faults import ROOM_IS_MEASURED_S
 from .record import Event
 from .verdict import OPEN_AT_ONCE, Judge, Promise, shows
 
 LEASE_S = 60
 # The time that nodes may take to respond again after a fault has ended.
 BACK_S = 10
-# These faults leave no disk space, and then the cluster may drop the copies of leased commits.
+# These faults leave no disk space. The cluster may then drop the copies of leased commits, and end
+# the leases of expired ones.
 NO_ROOM = ("fill_all_disks", "fail_all_disks")
 # These faults never make a copy unreachable.
 ORDERLY = ("drain", "drain_many", "remove_the_living")
@@ -58,8 +60,8 @@ def releases(events: list[Event], grant: Event) -> list[Event]:
 def leases_hold(judge: Judge, events: list[Event], faults: list[Event], harms: list[Event]) -> None:
     """A leased commit stays readable.
 
-    Status 410 means that the lease ended. Status 409 is allowed while a fault makes both copies
-    unreachable.
+    Status 410 means that the lease ended, which it may only for lack of room. Status 409 is
+    allowed while a fault makes both copies unreachable.
     """
     granted = [grant for grant in grants(events) if grant.ok]
     for read in only(events, "read"):
@@ -75,6 +77,12 @@ def leases_hold(judge: Judge, events: list[Event], faults: list[Event], harms: l
             harmed = [harm for harm in harms if made_s < harm.end_s < read.end_s]
             lost = read.status == 409 and may_take_both(harmed)
             lost |= read.status == 409 and any(fault.sent["name"] in NO_ROOM for fault in since)
+            lost |= read.status == 410 and any(
+                fault.sent["name"] in NO_ROOM
+                and fault.start_s < read.end_s
+                and granted[0].start_s < fault.end_s + ROOM_IS_MEASURED_S
+                for fault in faults
+            )
             hiding = [fault for fault in since if fault.sent["name"] not in ORDERLY]
             hidden = read.status == 409 and bool(read.sent.get("if_stored"))
             hidden &= any(read.start_s < fault.end_s + BACK_S for fault in hiding)

@@ -1,10 +1,12 @@
-"""On disks with little room, leases hold, and work that cannot fit keeps no other work out."""
+"""On disks with little room, neither a reader nor work that cannot fit keeps other work out."""
 
 import numpy as np
 import pytest
 
 import stratus
 from cluster.cases import counting, eventually
+from http_api.client import Client
+from stratus.client.transport import Request
 
 MODEL, ROW = counting(reach=0), {"z": [0], "y": [1], "x": [1], "t": [1.0]}
 #: A state of 2 MiB.
@@ -25,20 +27,83 @@ def require_a_cycle(forecast):
     assert forecast.run(60)["count"].sum() == 4
 
 
-def test_a_pinned_commit_outlasts_its_retention_and_the_run_waits_for_its_room():
+def require_no_wait(cluster, until, read):
+    """The forecast reaches `until`, although a user goes on calling `read` until that gets 410."""
+    forecast = cluster.open("forecast")
+    forecast.run(until, wait=False)
+
+    def is_expired():
+        try:
+            read()
+        except stratus.ExpiredError:
+            return True
+        return False
+
+    eventually(lambda: is_expired() and forecast.committed == until)
+
+
+def pin_before_the_anchor(cluster):
+    """A user opens commit 49 of a new forecast. Returns a call that checks its cells."""
+    forecast = create(cluster, "forecast", priority=1, readers="*", retention=0)
+    forecast.observe(ROW, id="first")
+    forecast.run(49)
+    state = as_reader(cluster, "ada").read(49)
+
+    def read():
+        assert state["count"][0, :4, :4].sum() == 4
+
+    return read
+
+
+def test_a_reader_does_not_hold_up_a_forecast_whose_disks_have_room_for_no_pin():
     with with_room_for(9) as cluster:
-        sim = create(cluster, "forecast", retention=0)
-        sim.observe(ROW)
-        sim.run(49)
-        pinned = cluster._transport.json("POST", f"{sim._path}/iterations/49/pin?reader=7")
-        sim.run(120, wait=False)
-        eventually(lambda: "readers of expired commits" in str(cluster.status()["simulations"]))
-        assert sim.status()["oldest"] == sim.committed == 50
-        for node in cluster.nodes:
-            one = stratus.connect(node.url, cluster.token, discover=False)._transport
-            assert one.json("POST", f"{sim._path}/iterations/49/pin?reader=7") == pinned
-        cluster._transport.json("POST", f"{sim._path}/release", {"readers": [7]})
-        assert sim.run(120)["count"].sum() == 4
+        require_no_wait(cluster, 51, pin_before_the_anchor(cluster))
+
+
+def test_a_reader_does_not_hold_up_a_forecast_whose_inputs_have_grown():
+    with with_room_for(12) as cluster:
+        read = pin_before_the_anchor(cluster)
+        cluster.open("forecast").observe(dict.fromkeys("zyxt", np.zeros(1 << 17)), id="large")
+        require_no_wait(cluster, 51, read)
+
+
+def test_a_reader_does_not_hold_up_a_forecast_that_has_lost_a_machine():
+    with with_room_for(9) as cluster:
+        cluster.add_node()
+        read = pin_before_the_anchor(cluster)
+        cluster.nodes[3].kill()
+        eventually(lambda: read() or cluster.status()["declared_dead"])
+        require_no_wait(cluster, 51, read)
+
+
+def test_a_reader_with_no_pin_does_not_hold_up_a_forecast():
+    with with_room_for(22) as cluster:
+        forecast = create(cluster, "forecast", priority=1, readers="*")
+        forecast.run(120)
+        ada = as_reader(cluster, "ada")._transport
+
+        def read():
+            for k in (50, 0):
+                path = f"{forecast._path}/iterations/{k}/cells?low=0,0,0&high=1,1,1"
+                assert not any(ada.send(Request("GET", path))[1])
+
+        read()
+        require_no_wait(cluster, 201, read)
+
+
+def test_a_reader_whose_lease_gave_way_reads_on_from_the_archive(tmp_path):
+    with with_room_for(18) as cluster:
+        cluster.archive.set(tmp_path)
+        forecast = create(cluster, "forecast", priority=1, retention=0)
+        forecast.observe(ROW, id="first")
+        forecast.run(49)
+        state, other = forecast.read(49), create(cluster, "other", retention=0)
+        forecast.run(101)
+        eventually(lambda: forecast.status()["oldest"] == 100)
+        client = Client(cluster.nodes[0].url, cluster.token)
+        assert client.send("POST", f"{forecast._path}/iterations/49/pin").status == 410
+        other.delete()
+        assert state["count"].sum() == 4
 
 
 def test_a_pinned_commit_outlasts_its_retention_on_tight_disks():

@@ -97,7 +97,9 @@ def facts(sim: stratus.Simulation) -> dict:
 
 
 @contextlib.contextmanager
-def local_cluster(folder: Path, racks: list[str] | None = None) -> Iterator[stratus.LocalCluster]:
+def local_cluster(
+    folder: Path, racks: list[str] | None = None, disk: str = "1GiB"
+) -> Iterator[stratus.LocalCluster]:
     """Starts a cluster at its fixed addresses, once no other process is using them."""
     with contextlib.ExitStack() as stack:
         # Not $TMPDIR, which may differ between the processes that share these addresses.
@@ -114,7 +116,7 @@ def local_cluster(folder: Path, racks: list[str] | None = None) -> Iterator[stra
                 node.ip, node.port = addresses[node.index]
                 node.http_port = next(http_ports)
 
-        limits = {"threads": 1, "memory": "1GiB", "disk": "1GiB"}
+        limits = {"threads": 1, "memory": "1GiB", "disk": disk}
         yield stack.enter_context(
             stratus.LocalCluster(NODES, folder, racks=racks, configure=configure, **limits)
         )

@@ -7,7 +7,7 @@ import { $, html } from "./page.js";
 import { partOf, readSlice, showSlice } from "./slice.js";
 
 const BLOCKS_EVERY_MS = 2000;
-// Each commit that is read stays on the disks for a minute afterwards.
+// Each commit that is read stays on the disks for two minutes afterwards.
 const SLICE_EVERY_MS = 15_000;
 
 export class Maps {

@@ -47,7 +47,13 @@ fn exit_code(error: &anyhow::Error) -> ExitCode {
     let is_undrained = error.is::<Signalled>()
         || matches!(
             error.downcast_ref(),
-            Some(Quit::CannotDrain | Quit::NoRoom { .. } | Quit::NoLeader | Quit::TooManyDown)
+            Some(
+                Quit::CannotDrain
+                    | Quit::NoRoom { .. }
+                    | Quit::NoLeader
+                    | Quit::TooManyDown
+                    | Quit::Stalled
+            )
         );
     if is_undrained { NOT_DRAINED.into() } else { ExitCode::FAILURE }
 }

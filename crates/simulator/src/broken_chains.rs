@@ -76,14 +76,15 @@ impl World {
         leased.into_iter().for_each(|it| self.require_leased(sim, it, renewed_at + LEASE_TIME));
     }
 
-    /// A read that begins well before its lease lapses must succeed, however full the disks are.
+    /// A read that begins well before its lease lapses must succeed, unless that gave way for room.
     fn require_leased(&mut self, sim: SimId, iteration: Iteration, lapses_at: Duration) {
         let state = self.ledger().simulations[&sim].state(iteration);
         let is_early = self.now + Duration::from_secs(10) < lapses_at;
         let has_no_holder = !self.ledger().is_readable(state);
         let is_read = self.read(sim, iteration).is_ok();
         let is_leased = self.ledger().simulations[&sim].leases.contains_key(&iteration);
-        let is_lost = !is_read && (is_leased || is_early);
+        let gave_way = self.oracle.displaced_leases.contains(&(sim, iteration));
+        let is_lost = !is_read && (is_leased || is_early && !gave_way);
         Promise::Durable.require(!is_lost, format_args!("leased commit {iteration} is lost"));
         self.marks.extend((has_no_holder && is_read).then_some("a broken chain was read"));
     }

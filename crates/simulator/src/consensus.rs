@@ -19,6 +19,7 @@ use stratus_protocol::{
 };
 
 use crate::World;
+use crate::check::Leased;
 use crate::check::Promise;
 use crate::check::Settings;
 use crate::ids::{HostId, ProcessId};
@@ -430,13 +431,14 @@ impl World {
         let enrolled = Vec::from_iter(enrolled);
         let decoded = Entry::decode(&entry).expect("the log holds only valid entries");
         self.check_surplus(&decoded);
-        let granted = self.granted_runs(&decoded);
+        let (granted, leased) = (self.granted_runs(&decoded), Leased::of(self.ledger()));
         let applied = self.consensus.log.apply(entry);
         assert!(applied.is_ok(), "the leader's ledger differs from the voters'");
         self.consensus.review_limit(&enrolled);
         let stopped = self.check_entry();
         self.oracle.calls.check(&settings, &Settings::of(self.ledger()), &stopped);
         self.check_granted_runs(granted);
+        self.check_leases(&leased, &decoded);
     }
 
     fn elect_among(&mut self, mut candidates: Vec<HostId>) {

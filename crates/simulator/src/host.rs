@@ -424,6 +424,9 @@ impl World {
             let lacks_room = has_full_disk || reserved_bytes > usable_bytes;
             Promise::Progress.require(lacks_room, format_args!("{id} gave up a drain that fits"));
             self.lacks_space();
+        } else if outcome == Err(Quit::Stalled) {
+            let is_failing = self[id.host].disk.failure().is_some();
+            Promise::Progress.require(is_failing, format_args!("the drain of {id} has stalled"));
         } else if outcome == Err(Quit::TooManyDown) {
             let has_learner = self.configured_voters() > self.voting_hosts().len();
             let is_right = self.process(id).is_some_and(|it| {

@@ -124,7 +124,6 @@ impl Ledger {
     pub fn last_with_space(&self, run: &Run, last: Iteration) -> Iteration {
         let sim = &self.simulations[&run.sim];
         let last = last.min(self.last_within_quota(sim));
-        let last = last.min(self.anchor_awaiting_readers(run).unwrap_or(last));
         let anchor = sim.next_added_checkpoint(run.opened()).filter(|&k| k <= last);
         let last = anchor
             .filter(|&k| self.check_space_to_reach(sim, k).is_err())

@@ -1,13 +1,66 @@
-//! How leases held back expiry in entries of format 7: until their commits had third copies. And how
-//! they ended in entries of format 9: when their spans passed their share of the disks.
+//! How leases held back expiry in entries of format 7: until their commits had third copies. How they
+//! ended in format 9: when their spans passed their share of the disks. And how format 10 told a pin
+//! from a read.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use crate::data::disk_space::MAX_COPIES;
-use crate::{Format, Iteration, Ledger, Simulation};
+use crate::{Format, Iteration, Lease, Ledger, Reader, SimId, Simulation};
+
+/// Why a lease is taken or renewed. Only in format 10 did a read differ from a pin with no reader.
+#[derive(Clone, Copy)]
+pub(crate) enum Hold {
+    Pin(Option<Reader>),
+    Read,
+}
+
+impl Hold {
+    pub fn reader(self) -> Option<Reader> {
+        if let Hold::Pin(reader) = self { reader } else { None }
+    }
+}
+
+impl Lease {
+    /// Whether some reader had pinned the commit, and had not released it.
+    pub(super) fn is_pinned(&self) -> bool {
+        self.has_anonymous_pin || !self.readers.is_empty()
+    }
+
+    /// Notes who holds the lease. A read left the pins as they were.
+    pub(crate) fn hold_in_format_10(&mut self, hold: Hold) {
+        self.is_prolonged = false;
+        let is_listed = self.list(hold.reader());
+        self.has_anonymous_pin |= !is_listed && matches!(hold, Hold::Pin(_));
+        if self.has_anonymous_pin {
+            self.readers.clear();
+        }
+    }
+}
 
 impl Ledger {
+    /// Notes that a lease would have ended, but for a node that may have been unable to renew it.
+    pub(crate) fn prolong_lease(&mut self, sim: SimId, iteration: Iteration) {
+        let sim = self.simulations.get_mut(&sim);
+        if let Some(lease) = sim.and_then(|it| it.leases.get_mut(&iteration)) {
+            lease.is_prolonged = true;
+        }
+    }
+
+    /// Takes the spans of format 10 out of the reservation.
+    pub(super) fn unreserve_spans(&mut self) {
+        for id in Vec::from_iter(self.simulations.keys().copied()) {
+            let sim = self.simulations.get_mut(&id).expect("it was just listed");
+            sim.leased_spans.gives_way = !sim.leased_spans.ends.is_empty();
+            sim.leased_spans.is_counted = sim.leased_spans.gives_way;
+            for lease in sim.leases.values_mut() {
+                (lease.is_prolonged, lease.has_anonymous_pin) = (false, false);
+            }
+            sim.recount();
+        }
+        self.count_leased_parcels();
+    }
+
     /// The leases that ended as an anchor expired. Exempt readers kept theirs longest, and then
     /// those who had read most recently.
     pub(crate) fn leases_without_room(&self, sim: &Simulation) -> Vec<Iteration> {

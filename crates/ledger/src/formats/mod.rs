@@ -8,14 +8,16 @@
 //! entry is always applied by the rules of its own format: see [`Ledger::format`]. The types and
 //! rules that only old entries need are frozen in this folder's other files.
 
+mod forecast_room;
 pub(crate) mod gauges;
-mod leases;
+pub(crate) mod leases;
 pub(crate) mod model;
 mod partial_labels;
 pub(crate) mod plan;
 mod predecessors;
 pub(crate) mod rivals;
 pub(crate) mod script_marks;
+mod span_charges;
 
 use std::cell::Cell;
 
@@ -184,7 +186,10 @@ impl Ledger {
                     self.begin_stretches_again();
                     Format::V10
                 }
-                Format::V10 => Format::V11,
+                Format::V10 => {
+                    self.unreserve_spans();
+                    Format::V11
+                }
                 Format::V11 => unreachable!("no format is later"),
             };
             self.locate_members();

@@ -31,6 +31,10 @@ impl Ledger {
             }
         }
         self.allot_checkpoints();
+        for id in self.end_leases_for_room() {
+            owners.extend(self.update_fork_base(id).into_iter().chain([id]));
+            self.mark_settled(id);
+        }
         self.runs.mark_settled();
         // This comes last, because a new fork may keep a commit that its parent has just released.
         owners.into_iter().for_each(|id| self.drop_unused_checkpoints(id));

@@ -138,7 +138,11 @@ impl Simulation {
     /// The kept batches, with those that were set aside. Such a batch, and its parcel, can be listed
     /// more than once.
     pub(crate) fn parcel_refs(&self) -> impl Iterator<Item = &ParcelRef> {
-        self.cohorts.values().flatten().chain(self.acknowledged.batches.values().map(|it| &it.1))
+        self.cohorts.values().flatten().chain(self.set_aside_refs())
+    }
+
+    pub(crate) fn set_aside_refs(&self) -> impl Iterator<Item = &ParcelRef> {
+        self.acknowledged.batches.values().map(|it| &it.1)
     }
 
     /// Gives a new fork, which has its batches as they were acknowledged, the marks up to its first

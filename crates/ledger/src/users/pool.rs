@@ -19,8 +19,7 @@ impl Ledger {
         self.check_pool_for(None, resource, more)
     }
 
-    /// An error if `more` would pass the pool, or if `user` would take another's floor, or the room
-    /// for which leases on a forecast were granted.
+    /// An error if `more` would pass the pool, or if `user` would take another's floor.
     pub(super) fn check_pool_for(
         &self,
         user: Option<&str>,
@@ -45,7 +44,7 @@ impl Ledger {
             }
             exempt = self.exempt_disk_bytes();
             held = held.saturating_sub(self.unloaded_bytes());
-            leased = self.excess_span_bytes().max(user.map_or(0, |_| self.promised_span_bytes()));
+            leased = self.leased_pool_bytes(user);
         }
         let (wanted, share_of) = (sum([held, leased]), |usable| share_beside(exempt, usable));
         let whole = match resource {

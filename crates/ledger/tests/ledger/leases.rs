@@ -1,6 +1,6 @@
-//! A lease for which the ledger has no room is refused, and those that were granted stay.
+//! A lease for which the ledger has no room is refused. One whose disk other work needs is ended.
 
-use stratus_ledger::{Command, Decision, Error, FOR_EVER, Iteration};
+use stratus_ledger::{Applied, Command, Decision, Error, FOR_EVER, Fork, Iteration};
 
 use crate::age::Forecast;
 
@@ -23,7 +23,7 @@ fn with_stored(commits: u64) -> Forecast {
     it
 }
 
-fn is_granted(it: &mut Forecast, user: Option<&str>, iteration: Iteration) -> bool {
+pub fn is_granted(it: &mut Forecast, user: Option<&str>, iteration: Iteration) -> bool {
     let (sim, iteration, user) = (it.sim, Some(iteration), user.map(String::from));
     match it.cluster.command(Command::TakeLease { sim, iteration, reader: None, user }) {
         Ok(_) => true,
@@ -55,126 +55,6 @@ pub fn leave_room_for(it: &mut Forecast, states: u64) {
     }
 }
 
-/// Whether the forecast could go on if it were asked to.
-pub fn has_room_to_run(it: &Forecast) -> bool {
-    let (_, head) = it.cluster.ledger().head(it.sim).unwrap();
-    it.cluster.ledger().anchor_awaiting_readers(head).is_none()
-}
-
-#[test]
-fn a_user_who_keeps_expired_commits_is_refused_more_long_before_the_forecast_lacks_room() {
-    let mut it = Forecast::new(1);
-    leave_room_for(&mut it, 60);
-    let lease_and_run = |&k: &u64| is_granted(&mut it, Some("ada"), k) && (it.cycle(0), true).1;
-    let granted = Vec::from_iter((0..1000).step_by(50).take_while(lease_and_run));
-    assert_eq!(granted, [0, 50, 100, 150, 200]);
-    assert!(it.simulation().leases.keys().eq(&granted) && has_room_to_run(&it));
-    assert!(is_granted(&mut it, Some("ada"), 0), "a lease can be renewed");
-    assert!(is_granted(&mut it, None, 250));
-    assert!(!is_granted(&mut it, Some("ada"), 250), "she cannot prolong an administrator's");
-    assert!(is_granted(&mut it, Some("bob"), 250));
-}
-
-#[test]
-fn the_anchors_that_leases_keep_are_reserved_and_never_overdraw_the_disks() {
-    let mut it = Forecast::new(1);
-    leave_room_for(&mut it, 7);
-    for (k, free_states) in [(0, 7), (50, 4), (100, 1)] {
-        assert!(has_room_to_run(&it) && is_granted(&mut it, None, k));
-        it.cycle(0);
-        let (reserved, usable) = it.cluster.ledger().reserved_and_usable_bytes();
-        let state_bytes = it.simulation().commit_bytes();
-        assert_eq!((usable - reserved + state_bytes / 2) / state_bytes, free_states);
-    }
-    assert!(!has_room_to_run(&it));
-    it.cluster.apply_decision(Decision::EndLease(it.sim, 50));
-    assert!(has_room_to_run(&it));
-}
-
-#[test]
-fn a_reader_cannot_lease_more_of_a_forecasts_inputs_than_it_leaves_room_for() {
-    let mut it = Forecast::new(1);
-    for node in it.acked_by() {
-        it.cluster.command(Command::SetDiskCapacity(node, 25_000_000)).unwrap();
-    }
-    (0..2).for_each(|_| it.cycle(1));
-    assert_eq!([49, 20, 99].map(|k| is_granted(&mut it, Some("ada"), k)), [true, true, false]);
-    [20, 49].into_iter().for_each(|k| it.cluster.apply_decision(Decision::Evict(it.sim, k)));
-    (0..6).for_each(|_| it.cycle(1));
-    assert!(is_granted(&mut it, Some("ada"), 49) && !is_granted(&mut it, Some("bob"), 399));
-    for node in it.acked_by() {
-        it.cluster.command(Command::SetDiskCapacity(node, 32_000_000)).unwrap();
-    }
-    assert!(is_granted(&mut it, Some("bob"), 399));
-}
-
-/// A forecast on disks with room for this many cycles' batches. It needs three.
-fn with_room_for_cycles(cycles: f64) -> Forecast {
-    let mut it = Forecast::new(1);
-    it.cycle(1);
-    let cycle_bytes = it.cluster.ledger().parcels.values().next().unwrap().payload_bytes() as f64;
-    for node in it.acked_by() {
-        let bytes = (cycles * cycle_bytes / 0.9) as u64;
-        it.cluster.command(Command::SetDiskCapacity(node, bytes)).unwrap();
-    }
-    it
-}
-
-#[test]
-fn readers_with_one_commit_each_leave_the_forecast_its_room() {
-    for (cycles, readers) in [(4.5, 1), (6.5, 2), (12.0, 6)] {
-        for is_owners_first in [false, true] {
-            let mut it = with_room_for_cycles(cycles);
-            if is_owners_first {
-                it.cluster.command(Command::Delete(it.sim)).unwrap();
-                it.sim = it.create("hers", |it| it.owner = "ada".into());
-                it.cycle(1);
-            }
-            let lease_and_run = |&k: &u64| {
-                _ = is_owners_first && is_granted(&mut it, Some("ada"), k);
-                let is_kept = is_granted(&mut it, Some(&format!("reader-{k}")), k);
-                let end = if is_kept { Decision::Evict } else { Decision::EndLease };
-                it.cluster.apply_decision(end(it.sim, k));
-                it.cycle(1);
-                assert!(has_room_to_run(&it));
-                is_kept
-            };
-            assert_eq!((49..800).step_by(50).filter(lease_and_run).count(), readers);
-        }
-    }
-}
-
-#[test]
-fn batches_that_never_expire_do_not_count_against_a_forecasts_readers() {
-    let mut it = with_room_for_cycles(4.5);
-    it.cluster.command(Command::Delete(it.sim)).unwrap();
-    it.sim = it.create("endless", |it| it.model.lifetime = None);
-    (0..2).for_each(|_| it.cycle(1));
-    assert!([49, 99].into_iter().all(|k| is_granted(&mut it, Some("ada"), k)));
-}
-
-#[test]
-fn users_cannot_take_the_room_for_which_leases_on_the_forecast_were_granted() {
-    let mut it = with_room_for_cycles(8.0);
-    (0..2).for_each(|_| it.cycle(1));
-    let forecast = it.sim;
-    for (user, k) in [("bob", 99), ("eve", 149)] {
-        assert!(is_granted(&mut it, Some(user), k));
-        it.cluster.apply_decision(Decision::Evict(forecast, k));
-    }
-    crate::quotas::limit_disk(&mut it, u64::MAX);
-    it.sim = it.create("hers", |it| (it.owner, it.priority) = ("ada".into(), 0));
-    for number in 0.. {
-        let batch = it.record(number.to_string(), number);
-        if it.cluster.command(batch).is_err() {
-            break;
-        }
-    }
-    it.sim = forecast;
-    (0..5).for_each(|_| it.cycle(1));
-    assert!(has_room_to_run(&it));
-}
-
 #[test]
 fn a_lease_counts_against_the_user_who_goes_on_reading() {
     let mut it = with_stored(OWN + 1);
@@ -196,13 +76,85 @@ fn an_anchor_that_a_lease_keeps_is_durable_data_while_the_head_stands_at_an_anch
     );
 }
 
+/// Leases the newest commit, and runs until it has expired.
+fn lease_and_cycle(it: &mut Forecast, user: &str) {
+    assert!(is_granted(it, Some(user), it.simulation().until));
+    it.cycle(0);
+}
+
+fn leased(it: &Forecast) -> Vec<Iteration> {
+    it.simulation().leases.keys().copied().collect()
+}
+
 #[test]
-fn a_read_renews_an_administrators_pin_although_its_reader_could_take_none() {
-    let mut it = with_room_for_cycles(4.5);
+fn the_user_who_keeps_most_loses_the_oldest_lease_and_no_more_end_than_must() {
+    let mut it = Forecast::new(1);
+    leave_room_for(&mut it, 13);
+    for user in ["bob", "ada", "ada", "ada", "eve"] {
+        lease_and_cycle(&mut it, user);
+    }
+    assert_eq!(leased(&it), [0, 50, 100, 150, 200], "an idle cluster ends no lease");
+    it.cluster.command(Command::Run { sim: it.sim, until: 251 }).unwrap();
+    assert_eq!(leased(&it), [0, 100, 150, 200]);
+    let renewal = Command::RenewLease { sim: it.sim, iteration: 50, user: None };
+    assert!(matches!(it.cluster.command(renewal), Err(Error::Expired(_))));
+}
+
+#[test]
+fn a_lease_gives_way_to_a_tag_and_a_tag_to_nothing() {
+    let mut it = Forecast::new(1);
+    leave_room_for(&mut it, 7);
+    let tag = |it: &mut Forecast, iteration: Iteration| {
+        it.cluster.command(Command::Tag { sim: it.sim, tag: iteration.to_string(), iteration })
+    };
+    tag(&mut it, 0).unwrap();
+    (0..2).for_each(|_| lease_and_cycle(&mut it, "ada"));
+    tag(&mut it, 0).unwrap();
+    assert_eq!(leased(&it), [0, 50]);
+    tag(&mut it, 100).unwrap();
+    assert_eq!(leased(&it), [0]);
+    it.cluster.command(Command::MakeRoom(1 << 50)).unwrap();
+    assert_eq!(leased(&it), [0]);
+}
+
+#[test]
+fn a_forecast_makes_every_cycle_whatever_its_readers_keep() {
+    for cycles in [3.5, 4.5, 12.0] {
+        let mut it = Forecast::new(1);
+        it.cycle(1);
+        let batch_bytes =
+            it.cluster.ledger().parcels.values().next().unwrap().payload_bytes() + 4096;
+        for node in it.acked_by() {
+            let bytes = (cycles * batch_bytes as f64 / 0.9) as u64;
+            it.cluster.command(Command::SetDiskCapacity(node, bytes)).unwrap();
+        }
+        for k in (49..800).step_by(50) {
+            assert!(is_granted(&mut it, Some(&format!("reader-{k}")), k));
+            it.cluster.apply_decision(Decision::Evict(it.sim, k));
+            it.cycle(1);
+            assert!(!it.cluster.ledger().do_leases_crowd_out(0));
+        }
+        let expired = leased(&it).into_iter().filter(|&k| k < it.simulation().oldest()).count();
+        assert!(expired as f64 >= cycles - 4.0, "{expired} leases are left");
+    }
+}
+
+#[test]
+fn inputs_that_a_fork_keeps_too_stay_reserved() {
+    let mut it = Forecast::new(1);
     it.cycle(1);
-    assert!(is_granted(&mut it, Some("bob"), 49) && is_granted(&mut it, None, 99));
-    assert!(!is_granted(&mut it, Some("ada"), 99));
-    let read = Command::RenewLease { sim: it.sim, iteration: 99, user: Some("ada".into()) };
-    it.cluster.command(read).unwrap();
-    assert_eq!(it.simulation().leases[&99].renewed, it.cluster.ledger().index);
+    assert!(is_granted(&mut it, None, 50));
+    let definition = (*it.simulation().definition).clone();
+    let (parent, name, without) = (it.sim, "fork".into(), Vec::new());
+    let fork = Fork { parent, iteration: 0, name, without, later_batches: true, definition };
+    let made = it.cluster.command(Command::Fork(Box::new(fork), Vec::new(), None));
+    let Ok(Applied::Simulation(fork)) = made else { panic!("{made:?}") };
+    assert!(is_granted(&mut it, None, 49));
+    it.cluster.apply_decision(Decision::Evict(parent, 49));
+    (0..4).for_each(|_| it.cycle(0));
+    let anchors = 2 * it.simulation().commit_bytes();
+    assert_eq!(it.cluster.ledger().leased_copy_bytes(), anchors);
+    it.cluster.command(Command::Delete(fork)).unwrap();
+    let batch_bytes = it.cluster.ledger().parcels.values().next().unwrap().payload_bytes() + 4096;
+    assert_eq!(it.cluster.ledger().leased_copy_bytes(), anchors + batch_bytes);
 }

@@ -13,6 +13,7 @@ mod feeds;
 mod footprints;
 mod forks;
 mod leases;
+mod leases_in_format_10;
 mod members;
 mod pool;
 mod probes;

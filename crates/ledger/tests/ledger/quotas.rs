@@ -424,18 +424,18 @@ fn a_waiting_run_takes_the_room_that_a_newer_simulation_frees_in_the_last_entry(
 fn leases_on_a_users_run_do_not_take_the_disk_that_is_reserved_for_the_forecast() {
     let mut it = adas();
     crate::leases::leave_room_for(&mut it, 300);
-    while crate::leases::has_room_to_run(&it) {
+    for _ in 0..110 {
         let lease = Command::TakeLease { sim: it.sim, iteration: None, reader: None, user: None };
         it.cluster.command(lease).unwrap();
         let until = it.simulation().until + 50;
-        if it.cluster.command(Command::Run { sim: it.sim, until }).is_err() {
-            break;
-        }
+        it.cluster.command(Command::Run { sim: it.sim, until }).unwrap();
         while commit_and_seal(&mut it) {}
     }
     let (reserved, usable) = it.cluster.ledger().reserved_and_usable_bytes();
-    assert!((60..100).contains(&((usable - reserved) / it.simulation().commit_bytes())));
-    assert!(it.simulation().leases.contains_key(&50));
+    let free_states = (usable - reserved) / it.simulation().commit_bytes();
+    assert!(free_states > 200 && (70..=101).contains(&it.simulation().leases.len()));
+    it.cluster.command(Command::MakeRoom((usable - reserved) / 3)).unwrap();
+    assert_eq!(it.cluster.ledger().leased_copy_bytes(), 0);
 }
 
 #[test]
@@ -459,7 +459,7 @@ fn a_simulation_takes_from_the_pool_only_from_its_first_piece_on() {
 }
 
 #[test]
-fn on_short_disks_what_leases_keep_counts_against_their_own_user() {
+fn what_leases_keep_counts_against_no_user() {
     for reader in ["ada", "bob"] {
         let mut it = adas();
         for node in it.acked_by() {
@@ -473,7 +473,6 @@ fn on_short_disks_what_leases_keep_counts_against_their_own_user() {
         it.cluster.apply_decision(Decision::Evict(sim, 99));
         it.cluster.command(Command::SetRetention { sim, retention: 0 }).unwrap();
         let record = it.record("more".into(), it.simulation().next_sequence);
-        let outcome = it.cluster.command(record);
-        assert_eq!(outcome.is_ok(), reader == "bob", "{outcome:?}");
+        it.cluster.command(record).unwrap();
     }
 }

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use stratus_grid::{Block, Cells, Digest};
 
 use super::ingest::{acknowledge, parcel_targets};
+use super::leases::make_room;
 use super::settings::MAX_CODED_PIECE_BYTES;
 use super::{Gateway, check_name, lookup_or_sync, submit};
 use crate::ledger::{Ack, Command, Confirmation, DraftId, NewPiece};
@@ -44,6 +45,7 @@ pub(super) async fn store_piece(
     let accepted = lookup_or_sync(cx, |ledger| ledger.check_piece(&to, block, digest)).await;
     if check_ids(&cx.transfer, to.sim, from_ref(&to.id)).await?.acks[0].is_none() {
         accepted?;
+        make_room(cx, size as u64).await?;
         let (me, upload_id) = (cx.joined().await.node, UploadId::new(&cx.transfer).await);
         let (parcel, label) = (upload_id.id, RecordMeta::default());
         let mut nodes = parcel_targets(&cx.ledger(), me, parcel, (0, size));

@@ -1,21 +1,23 @@
 //! Renews the leases of the commits that this node serves.
 //!
-//! A read of a stored commit does not wait for its renewal, so an election does not delay it. The
-//! leader in turn prolongs leases through the first moments of a node's absence. A node that has been
-//! cut off from it for longer serves no read that would have to renew a lease. One absence after
-//! another must not prolong a lease for ever, so a read under a prolonged lease does wait.
+//! A lease must outlast every read by a minute, even if this node is then cut off or killed. So a read
+//! is served at once only if the log shows a recent renewal, by any node. A pin is one, so its reads
+//! wait for no entry and no election. They renew the lease in the background. Any other read waits for
+//! its renewal.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
+use futures_util::future::try_join_all;
+
 use super::settings::{
-    LEASE_RENEWAL_PERIOD, MAX_LEADERLESS_READING, RENEWAL_CHECK_PERIOD, RENEWAL_TIMEOUT,
+    LEASE_RENEWAL_PERIOD, MAX_RENEWAL_AGE, RENEWAL_CHECK_PERIOD, RENEWAL_TIMEOUT,
 };
-use super::{Gateway, propose, sync, with_leader_timeout};
-use crate::ledger::{Command, Lease};
+use super::{Gateway, propose, submit, sync};
+use crate::ledger::Command;
 use crate::runtime::with_background;
-use crate::{Error, Iteration, Requester, SimId, Time};
+use crate::{Error, Index, Iteration, Requester, SimId, Time};
 
 /// When this node last renewed each lease.
 #[derive(Default)]
@@ -34,26 +36,37 @@ pub(super) fn take_lease(requester: &Requester, sim: SimId, iteration: Iteration
     Command::RenewLease { sim, iteration, user: requester.user.clone() }
 }
 
-/// Waits for the renewals that the leader would not allow for if they were lost.
+/// Waits until the leases that these commits have are known to last for another minute.
 async fn confirm(
     cx: &Rc<Gateway>,
     requester: &Requester,
     (sim, iterations): (SimId, &[Iteration]),
 ) -> Result<(), Error> {
     let tracker = &cx.peers.leader_tracker;
-    let is_recent = |at| cx.rt.now() < at + MAX_LEADERLESS_READING;
+    let is_recent = |at| cx.rt.now() < at + MAX_RENEWAL_AGE;
     // No lease ends while there is no leader, and the next one gives each its whole time.
     let is_leaderless = || tracker.is_leaderless(&cx.ledger().voters, is_recent);
+    let renew_now = async |k| match submit(cx, requester, take_lease(requester, sim, k)).await {
+        Err(error @ (Error::Unavailable(_) | Error::Expired(_))) => Err(error),
+        // Any other refusal means that this reader has no lease to lose.
+        _ => Ok(()),
+    };
     let renewals = async {
-        if !tracker.answered_call_at().is_some_and(is_recent) {
-            sync(cx).await?;
+        let mut renewed = BTreeSet::new();
+        loop {
+            let last_old = tracker.last_entry_before(is_recent);
+            let is_old = |index| last_old.is_none_or(|last| index <= last);
+            let is_due = |&k: &_| renewal(cx, sim, k).is_some_and(is_old) && renewed.insert(k);
+            let due = Vec::from_iter(iterations.iter().copied().filter(is_due));
+            if !due.is_empty() {
+                try_join_all(due.into_iter().map(renew_now)).await?;
+            } else if is_old(Index(cx.ledger().index.0 + 1)) {
+                // An old entry that this node lacks may have taken a lease.
+                sync(cx).await?;
+            } else {
+                return Ok(());
+            }
         }
-        for &k in iterations.iter().filter(|&&k| has_lease(cx, sim, k, |it| it.is_prolonged)) {
-            // A refusal means that this reader has no lease to lose.
-            let renewal = propose(&cx.peers, requester, take_lease(requester, sim, k));
-            with_leader_timeout(cx, renewal).await?.ok();
-        }
-        Ok(())
     };
     if is_leaderless() {
         return Ok(());
@@ -61,8 +74,18 @@ async fn confirm(
     renewals.await.or_else(|error| if is_leaderless() { Ok(()) } else { Err(error) })
 }
 
-fn has_lease(cx: &Gateway, sim: SimId, iteration: Iteration, counts: fn(&Lease) -> bool) -> bool {
-    cx.ledger().simulation(sim).is_ok_and(|it| it.leases.get(&iteration).is_some_and(counts))
+/// The entry that last renewed the lease on a commit, if it has one.
+fn renewal(cx: &Gateway, sim: SimId, iteration: Iteration) -> Option<Index> {
+    Some(cx.ledger().simulations.get(&sim)?.leases.get(&iteration)?.renewed)
+}
+
+/// Ends the leases that take the room of an upload. Its writes come before the entry that records it.
+pub(super) async fn make_room(cx: &Rc<Gateway>, bytes: u64) -> Result<(), Error> {
+    let is_crowded = cx.ledger().do_leases_crowd_out(bytes);
+    if is_crowded {
+        submit(cx, &Requester::CLUSTER, Command::MakeRoom(bytes)).await?;
+    }
+    Ok(())
 }
 
 /// Takes or renews a lease in the background, unless this node has just done so.
@@ -83,7 +106,7 @@ pub(super) fn renew_existing(
     requester: &Requester,
     (sim, iterations): (SimId, &[Iteration]),
 ) {
-    let leased = iterations.iter().filter(|&&k| has_lease(cx, sim, k, |_| true));
+    let leased = iterations.iter().filter(|&&k| renewal(cx, sim, k).is_some());
     leased.for_each(|&k| renew(cx, requester, sim, k));
 }
 

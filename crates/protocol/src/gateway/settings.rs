@@ -31,13 +31,13 @@ pub const PARCELS_AT_ONCE: usize = 2;
 
 /// A node renews a lease at most this often, because each renewal is a command in the log.
 pub const LEASE_RENEWAL_PERIOD: Duration = Duration::from_secs(5);
-/// A node that cannot reach the leader tries this long to renew a lease, which is as long as one lasts.
+/// A node that cannot reach the leader tries this long to renew a lease in the background.
 pub const RENEWAL_TIMEOUT: Duration = Duration::from_secs(60);
 /// A long read looks this often whether its leases are due for renewal.
 pub const RENEWAL_CHECK_PERIOD: Duration = Duration::from_secs(1);
-/// A node serves reads for this long after a call that the leader answered. It is less than the
-/// leader's `MAX_ABSENCE_FOR_LEASES`, since clocks drift and a deposed leader answers for a moment.
-pub const MAX_LEADERLESS_READING: Duration = Duration::from_secs(40);
+/// A node serves a read at once if it knows that the lease was renewed within this time. The leader's
+/// `LEASE_TIMEOUT` is more than a minute longer.
+pub const MAX_RENEWAL_AGE: Duration = Duration::from_secs(55);
 
 // Used by `mod.rs`.
 

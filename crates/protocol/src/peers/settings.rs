@@ -16,6 +16,10 @@ pub const MAX_FETCH_RETRY_DELAY: Duration = Duration::from_millis(400);
 
 // Used by `leader.rs`.
 
+/// A node notes the log's length this often at most, and keeps so many of these notes. They cover
+/// the gateway's `MAX_RENEWAL_AGE`.
+pub const LOG_TIME_GAP: Duration = Duration::from_secs(1);
+pub const MAX_LOG_TIMES: usize = 64;
 /// The first pause before a request to the leader is repeated. It grows by half with each attempt.
 pub const MIN_LEADER_RETRY_DELAY: Duration = Duration::from_millis(20);
 /// The longest pause between attempts to find the leader, so that a new leader is soon found.

@@ -130,7 +130,9 @@ fn compare_totals(ledger: &Ledger, copies: &Copies) -> Result<(), String> {
             heads += on.iter().map(|&(bytes, _)| bytes).sum::<u64>();
         }
     }
-    let accounts = [(durable, ledger.durable_bytes()), (durable + heads, ledger.reserved_bytes(0))];
+    let leased = ledger.leased_copy_bytes() * ledger.copies_wanted() as u64;
+    let whole = ledger.reserved_bytes(0) + leased;
+    let accounts = [(durable, ledger.durable_bytes()), (durable + heads, whole)];
     match accounts.into_iter().find(|(stored, reserved)| stored > reserved) {
         Some((stored, reserved)) => {
             Err(format!("{stored} B must stay, and {reserved} B are reserved"))

@@ -7,6 +7,7 @@
 //! | `drains.rs` | the copies that are left when a node has drained |
 //! | `racks.rs` | whether any entry leaves all the copies of a value in one rack |
 //! | `leaderless.rs` | how long a node had no leader, when it gives up a drain |
+//! | `leases.rs` | why each lease has ended, and whether leases keep a run's room |
 //! | `accounts.rs` | the bytes on each disk, against what is reserved |
 //! | `replies.rs` | every reply to a client, against what was true when it asked |
 //! | `changes.rs` | every change of a tag, retention, goal, token or limit, against the open calls |
@@ -28,6 +29,7 @@ mod drains;
 mod forks;
 mod history;
 mod leaderless;
+mod leases;
 mod log;
 mod probes;
 mod racks;
@@ -50,6 +52,7 @@ use stratus_protocol::{Iteration, Name, SimId, StateId};
 
 pub(crate) use changes::{GUEST, Settings, newest_statistic};
 pub(crate) use leaderless::Contact;
+pub(crate) use leases::Leased;
 pub(crate) use replies::Circumstances;
 
 /// A guarantee that a checker can find violated.
@@ -109,6 +112,8 @@ pub(crate) struct Oracle {
     /// For each simulation, the machine of each crash that its work has caused.
     pub crashes: BTreeMap<SimId, Vec<usize>>,
     pub wrong_bits: crate::wrong_bits::WrongBits,
+    /// The leases that have rightly ended for room.
+    pub displaced_leases: BTreeSet<(SimId, Iteration)>,
     /// The forks that clients have asked for, by name.
     pub forks: BTreeMap<String, Fork>,
     /// The copies of each fork's first commit, as of the entry before.

@@ -136,7 +136,8 @@ fn a_replay_that_nobody_waits_for_is_given_up() {
         assert!(scene.world.call_once(reader, read, SECOND).is_none(), "the reader gives up");
         scene.world.until("it is replayed", |it| it.ledger().runs_of(sim).count() == 2);
         scene.world.until("the replay ends", |it| it.ledger().runs_of(sim).count() == 1);
-        assert!(scene.simulation().leases.is_empty());
+        assert!(!scene.world.ledger().checkpoints.contains_key(&scene.simulation().state(44)));
+        scene.world.until("the lease ends", |it| it.ledger().simulations[&sim].leases.is_empty());
     });
 }
 
@@ -347,28 +348,6 @@ fn a_commit_that_only_a_lease_keeps_is_read_while_its_holders_are_paused() {
 }
 
 #[test]
-fn a_run_waits_for_a_lease_whose_anchor_takes_its_room() {
-    each_seed(|seed| {
-        let mut scene = Scene::new(seed, 6, |_| {});
-        scene.world.run(scene.sim, 48).unwrap();
-        let (sim, bytes) = (scene.sim, scene.world.ledger().reserved_bytes(0) / 5);
-        scene.world.set_budgets(1 << 30, bytes);
-        scene.world.until("the ledger knows", |world| {
-            world.ledger().members.iter().all(|member| member.disk_bytes == bytes)
-        });
-        let (mut scene, _) = with_an_expired_lease(scene);
-        scene.world.call(Request::Run { sim, until: 101 }).unwrap();
-        for _ in 0..2 {
-            scene.world.read(sim, 48).unwrap();
-            scene.world.pass(40 * SECOND);
-        }
-        assert_eq!(scene.head().opened(), 50);
-        scene.world.call(Request::Wait { sim, iteration: 101 }).unwrap();
-        assert!(matches!(scene.world.read(sim, 48), Err(Error::Expired(_))));
-    });
-}
-
-#[test]
 fn a_leased_commit_keeps_its_three_copies_when_its_tag_is_removed() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 6, |_| {});
@@ -453,7 +432,9 @@ fn a_lease_lasts_a_minute_after_a_read_at_a_node_that_was_cut_off() {
         pin(&mut scene, None);
         scene.world.run(sim, 50).unwrap();
         scene.world.until("0 expires", |it| it.ledger().simulations[&sim].oldest() == 50);
-        scene.world.pass(40 * SECOND);
+        scene.world.pass(SECOND);
+        pin_the_start(&mut scene);
+        scene.world.pass((50 - read_s) * SECOND);
         let host = scene.follower();
         let others = Vec::from_iter(scene.world.hosts().into_iter().filter(|&it| it != host));
         scene.world.cut(&[host], &others);
@@ -469,6 +450,11 @@ fn a_lease_lasts_a_minute_after_a_read_at_a_node_that_was_cut_off() {
         scene.world.pass(130 * SECOND);
         assert!(scene.simulation().leases.is_empty());
     }
+}
+
+fn pin_the_start(scene: &mut Scene) {
+    let lease = Request::TakeLease { sim: scene.sim, iteration: Some(0), reader: None, user: None };
+    scene.world.call(lease).unwrap();
 }
 
 /// A cluster in which only a lease keeps commit 0.
@@ -528,7 +514,8 @@ fn a_lease_outlasts_the_reads_at_a_node_that_is_cut_off_on_tight_disks() {
     each_seed(|seed| {
         let mut scene = with_a_leased_start(seed);
         scene.world.set_budgets(1 << 30, scene.world.ledger().reserved_bytes(0) / 2);
-        scene.world.until("the disks are tight", |it| it.ledger().excess_span_bytes() > 0);
+        scene.world.until("the disks are tight", |it| it.ledger().do_leases_crowd_out(0));
+        pin_the_start(&mut scene);
         let host = cut_off_a_follower(&mut scene);
         scene.world.pass(30 * SECOND);
         assert!(serves_the_start(&mut scene, host));
@@ -601,5 +588,37 @@ fn reads_go_on_for_as_long_as_no_leader_could_end_their_lease() {
             scene.world.pass(100 * SECOND);
             assert!(serves_the_start(&mut scene, hosts[0]));
         }
+    });
+}
+
+#[test]
+fn the_first_read_of_a_pinned_commit_at_a_node_waits_for_no_entry() {
+    each_seed(|seed| {
+        let mut scene = with_a_leased_start(seed);
+        scene.world.pass(70 * SECOND);
+        pin_the_start(&mut scene);
+        scene.world.pass(SECOND);
+        let (sim, region) = (scene.sim, scene.simulation().definition.grid.whole());
+        let (host, renewed) =
+            (cut_off_a_follower(&mut scene), scene.simulation().leases[&0].renewed);
+        let read = Request::Read { sim, iteration: 0, region, field: None, if_stored: false };
+        scene.world.call_once(host, read, 10 * SECOND).unwrap().unwrap();
+        assert_eq!(scene.simulation().leases[&0].renewed, renewed);
+    });
+}
+
+#[test]
+fn a_read_under_an_old_lease_is_served_only_once_that_is_renewed() {
+    each_seed(|seed| {
+        let mut scene = with_a_leased_start(seed);
+        pin_the_start(&mut scene);
+        scene.world.pass(70 * SECOND);
+        let (host, renewed) =
+            (cut_off_a_follower(&mut scene), scene.simulation().leases[&0].renewed);
+        assert!(!serves_the_start(&mut scene, host));
+        scene.world.kill(host);
+        let leader = scene.world.leader().unwrap();
+        assert!(serves_the_start(&mut scene, leader));
+        assert!(scene.simulation().leases[&0].renewed > renewed);
     });
 }

@@ -18,6 +18,7 @@ mod failures;
 mod faults;
 mod forks;
 mod large;
+mod lease_room;
 mod leases;
 mod loading;
 mod lsm;

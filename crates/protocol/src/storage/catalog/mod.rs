@@ -148,9 +148,9 @@ impl Catalog {
         self.chains().flat_map(Chain::records)
     }
 
-    /// Whether a record that is here, or may yet be read again, lacks copies on the nodes that stay.
+    /// The records that are here, or may yet be read again, and lack copies on the nodes that stay.
     /// The ledger does not know of a withdrawn record, nor of one that has just been restored.
-    pub fn has_scarce_record(&self, ledger: &Ledger) -> bool {
+    pub fn scarce_records(&self, ledger: &Ledger) -> Vec<Name> {
         // A piece whose upload was never recorded is sent again, and is not repaired.
         let is_unrecorded = |name| {
             let is_loading =
@@ -158,11 +158,12 @@ impl Catalog {
             matches!(name, Name::Block(id) if is_loading(id)) && ledger.holders(name).is_empty()
         };
         let sound = self.names().filter(|&it| self.can_claim(ledger, it) && !is_unrecorded(it));
-        sound.chain(self.withdrawn.keys().copied()).filter(|&name| ledger.keeps(name)).any(|name| {
+        let is_scarce = |&name: &Name| {
             let is_passing = matches!(name, Name::Block(id) if !ledger.is_durable(id.state()));
             let wanted = if is_passing { 1 } else { ledger.copies_wanted_after_drains() };
-            ledger.non_draining(&ledger.holders(name)).len() < wanted
-        })
+            ledger.keeps(name) && ledger.non_draining(&ledger.holders(name)).len() < wanted
+        };
+        sound.chain(self.withdrawn.keys().copied()).filter(is_scarce).collect()
     }
 
     /// The deferred records, or `None` until those that were on the disk have been verified.

@@ -1,13 +1,12 @@
-//! Keeps ordinary users' leases on a forecast from taking the disk that the forecast needs.
+//! How entries of format 10 kept ordinary users' leases from taking the disk that a forecast needed.
 //!
-//! A lease that was granted lasts, and [its span](super::leased_spans) takes disk once its commit has
-//! expired. So a lease is judged when it is asked for, as if no reader ever released a pin and the
-//! forecasts went on as they have. A forecast is a simulation with a priority above 0.
+//! A lease that was granted lasted. So it was judged when it was asked for, as if no reader ever
+//! released a pin and the forecasts went on as they had.
 
 use std::collections::BTreeMap;
 
-use super::disk_space::MAX_COPIES;
-use super::leased_spans::LeasedSpans;
+use crate::data::disk_space::MAX_COPIES;
+use crate::data::leased_spans::LeasedSpans;
 use crate::{ANCHOR_INTERVAL, Error, FOR_EVER, Format, Iteration, Ledger, Simulation};
 
 impl Simulation {
@@ -29,13 +28,13 @@ impl Simulation {
 
 impl Ledger {
     /// Whether the leases of `user` on `sim` are not judged, since the forecast is that user's own.
-    pub(crate) fn is_own_forecast(&self, sim: &Simulation, user: &str) -> bool {
+    pub(super) fn is_own_forecast(&self, sim: &Simulation, user: &str) -> bool {
         self.format() >= Format::V10 && sim.is_cycling() && sim.definition.owner == user
     }
 
     /// Refuses `user` the lease that would leave a forecast too little room. Every retained commit must
     /// be readable, so the first span is granted, and so is any other if a refusal would gain nothing.
-    pub(crate) fn check_coming_spans(
+    pub(super) fn check_coming_spans(
         &self,
         sim: &Simulation,
         user: &str,
@@ -103,7 +102,7 @@ impl Ledger {
     }
 
     /// The disk that ordinary readers' leases on forecasts will keep, if they last.
-    pub(crate) fn promised_span_bytes(&self) -> u64 {
+    pub(super) fn promised_span_bytes(&self) -> u64 {
         let read = self.simulations.values().filter(|it| it.is_cycling() && !it.leases.is_empty());
         read.map(|it| self.bytes_of(it, &it.readers_spans(None))).sum()
     }
