@@ -192,6 +192,24 @@ impl Ledger {
         if adds_only_readings { Ok(()) } else { self.check_space(bytes) }
     }
 
+    /// An error unless the readings of a run to `until` fit as far as its next anchor. The run itself
+    /// looks for room only before an anchor.
+    pub(crate) fn check_space_for_readings(
+        &self,
+        sim: &Simulation,
+        until: Iteration,
+    ) -> Result<(), Error> {
+        let opened = self.head(sim.id).map_or(0, |(_, head)| head.opened()).max(sim.started);
+        let last = until.min((opened + 1).next_multiple_of(ANCHOR_INTERVAL) - 1);
+        let commits = last.saturating_sub(sim.committed.unwrap_or(0));
+        match commits * sim.sealed_reading_bytes() / MAX_COPIES {
+            0 => Ok(()),
+            _ if self.format() < Format::V11 || sim.restoring.is_some() => Ok(()),
+            _ if self.has_space_for_readings(sim) => Ok(()),
+            bytes => self.check_space(bytes),
+        }
+    }
+
     /// Whether the readings up to the next anchor fit. They may use half of the disks' slack, because
     /// batches that have taken all other space expire only if the run goes on.
     fn has_space_for_readings(&self, sim: &Simulation) -> bool {

@@ -256,6 +256,7 @@ impl Ledger {
         let more = probed.holdings().map(|(it, then)| (it, then.saturating_sub(sim.holds(it))));
         self.check_quota(&sim.definition, more)?;
         self.check_memory_for_metadata(Some(sim), &probed)?;
+        self.check_space_for_readings(&probed, sim.until)?;
         *self.simulation_mut(id)? = probed;
         Ok(())
     }

@@ -59,11 +59,11 @@ fn run_with_a_probe(points: usize) -> Forecast {
     forecast.cluster.command(Command::SetRetention { sim, retention: 0 }).unwrap();
     forecast.cluster.command(Command::AddProbe(sim, crate::probes::of(points).into())).unwrap();
     fill(&mut forecast);
+    forecast.cluster.command(Command::Run { sim, until: 400 }).unwrap();
     for node in forecast.acked_by() {
         let bytes = 20 * BATCH_BYTES;
         forecast.cluster.command(Command::SetDiskCapacity(node, bytes)).unwrap();
     }
-    forecast.cluster.command(Command::Run { sim, until: 400 }).unwrap();
     forecast
 }
 
@@ -119,6 +119,27 @@ fn a_run_pauses_before_its_readings_outgrow_the_disks_however_late_they_are_seal
     let refusal = forecast.cluster.ledger().check_space_to_run(forecast.simulation());
     assert!(refusal.unwrap_err().lacks_room());
     assert_eq!(last_commit(&mut run_with_unsealed_readings(210)), 210);
+}
+
+#[test]
+fn a_run_that_goes_on_from_any_commit_is_refused_if_its_readings_do_not_fit() {
+    for stop in [200, 210] {
+        let mut forecast = run_with_unsealed_readings(stop);
+        assert_eq!(last_commit(&mut forecast), stop);
+        let mut run = |until| forecast.cluster.command(Command::Run { sim: forecast.sim, until });
+        assert!(run(300).unwrap_err().lacks_room());
+        run(stop + 5).unwrap();
+        assert_eq!(last_commit(&mut forecast), stop + 5);
+    }
+}
+
+#[test]
+fn a_probe_is_refused_if_the_readings_of_a_run_under_way_would_not_fit() {
+    let mut forecast = on_disks(&[0.1; 3]);
+    let sim = forecast.sim;
+    forecast.cluster.command(Command::Run { sim, until: 40 }).unwrap();
+    let add = Command::AddProbe(sim, crate::probes::of(1 << 12).into());
+    assert!(forecast.cluster.command(add).unwrap_err().lacks_room());
 }
 
 #[test]
