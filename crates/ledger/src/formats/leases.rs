@@ -6,20 +6,8 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use crate::data::disk_space::MAX_COPIES;
-use crate::{Format, Iteration, Lease, Ledger, Reader, SimId, Simulation};
-
-/// Why a lease is taken or renewed. Only in format 10 did a read differ from a pin with no reader.
-#[derive(Clone, Copy)]
-pub(crate) enum Hold {
-    Pin(Option<Reader>),
-    Read,
-}
-
-impl Hold {
-    pub fn reader(self) -> Option<Reader> {
-        if let Hold::Pin(reader) = self { reader } else { None }
-    }
-}
+use crate::data::lease::Hold;
+use crate::{Format, Iteration, Lease, Ledger, SimId, Simulation};
 
 impl Lease {
     /// Whether some reader had pinned the commit, and had not released it.

@@ -10,7 +10,7 @@
 
 mod forecast_room;
 pub(crate) mod gauges;
-pub(crate) mod leases;
+mod leases;
 pub(crate) mod model;
 mod partial_labels;
 pub(crate) mod plan;

@@ -3,8 +3,8 @@
 
 use std::collections::BTreeSet;
 
-use super::leases::Hold;
 use crate::data::disk_space::MAX_COPIES;
+use crate::data::lease::Hold;
 use crate::data::leased_spans::LeasedSpans;
 use crate::{Error, Format, Iteration, Ledger, Resource, Simulation};
 
