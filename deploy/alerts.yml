@@ -100,7 +100,7 @@ groups:
         expr: max(stratus_archive_lost) > 0
         labels: { severity: critical }
         annotations:
-          summary: "Another cluster has taken this cluster's archive."
+          summary: "Another cluster, or a later history of this one, has this cluster's archive."
           action: "Stop this cluster if it was replaced. Otherwise see `stratus archive status`."
 
       - alert: StratusBatchSetAside

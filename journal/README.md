@@ -442,3 +442,4 @@ These decisions explain today's design.
 - [6001](6001-the-silent-voter-beside-a-trio-is-a-reserve.md) The silent voter beside a trio is a reserve
 - [6104](6104-a-second-reading-of-two-checks.md) A second reading of two of the simulator's checks
 - [7600](7600-one-sound-state.md) A file is set aside only if it fails on one state that is taken to be sound
+- [7700](7700-ask-the-archive-before-going-on.md) Ask the archive before going on

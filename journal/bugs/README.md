@@ -1071,3 +1071,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [7601](7601-the-service-showed-every-user-its-progress.md) By default the service showed every user its forecast's name and progress
 - [7602](7602-cleared-scratch-folders.md) A site that clears scratch folders between Slurm jobs took commits with it
 - [7603](7603-nfs-hides-a-files-growth.md) On NFS, the service could take the first part of a file for the whole
+- [7701](7701-a-restore-took-a-running-clusters-archive.md) A restore with no option took the archive from a cluster in service
+- [7702](7702-voters-that-were-copied-back-branched-the-archive.md) Voters that were copied back branched off their archive in silence
+- [7703](7703-a-backup-revived-revoked-tokens.md) A backup, a rescue or a restore brought back revoked tokens
+- [7704](7704-a-private-certificate-was-refused-with-no-reason.md) An S3 server with a private certificate was refused with no reason

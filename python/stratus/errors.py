@@ -10,6 +10,18 @@ class Error(Exception):
     #: The cause that a node named, if any, such as "send_smaller".
     code: str | None = None
 
+    def __str__(self) -> str:
+        """A message that quotes another library's error also gives the causes of that error."""
+        text, cause, seen = super().__str__(), self.__cause__, set()
+        if cause is None or isinstance(cause, Error) or not str(cause) or str(cause) not in text:
+            return text
+        while cause is not None and id(cause) not in seen:
+            seen.add(id(cause))
+            if str(cause) not in text:
+                text += f" (caused by {type(cause).__name__}: {cause})"
+            cause = cause.__cause__
+        return text
+
 
 class ModelError(Error):
     """A model is declared wrongly, does not compile, or failed while it ran."""

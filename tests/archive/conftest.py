@@ -1,10 +1,6 @@
-import logging
-import threading
-
 import pytest
-from werkzeug.serving import make_server
 
-from archive.gateway import Gateway
+from archive.gateway import Gateway, serving
 from archive.s3 import new_bucket
 
 
@@ -23,8 +19,5 @@ def gateway():
 @pytest.fixture
 def bucket(gateway, monkeypatch):
     """The URL of a prefix on a new S3 server. Nodes that start later inherit the credentials."""
-    logging.getLogger("werkzeug").setLevel(logging.WARNING)
-    server = make_server("127.0.0.1", 0, gateway, threaded=True)
-    threading.Thread(target=server.serve_forever, args=[0.05], daemon=True).start()
-    yield new_bucket(f"http://127.0.0.1:{server.port}", monkeypatch)
-    server.shutdown()
+    with serving(gateway) as endpoint:
+        yield new_bucket(endpoint, monkeypatch)

@@ -1,5 +1,7 @@
 """An S3 server in memory, whose single requests can be refused, delayed, repeated or lost."""
 
+import contextlib
+import logging
 import threading
 from dataclasses import dataclass
 from io import BytesIO
@@ -8,6 +10,7 @@ from moto.core import DEFAULT_ACCOUNT_ID
 from moto.moto_server.werkzeug_app import create_backend_app
 from moto.s3.models import s3_backends
 from werkzeug import Request, Response
+from werkzeug.serving import make_server
 
 CODES = {403: "AccessDenied", 409: "ConditionalRequestConflict", 503: "SlowDown"}
 
@@ -76,3 +79,15 @@ class Gateway:
         with self._lock:
             keys = s3_backends[DEFAULT_ACCOUNT_ID]["aws"].get_bucket(name).keys
             return {key.removeprefix(f"{prefix}/"): keys[key].value for key in keys}
+
+
+@contextlib.contextmanager
+def serving(gateway, tls=None):
+    """The URL at which `gateway` is served."""
+    logging.getLogger("werkzeug").setLevel(logging.WARNING)
+    server = make_server("127.0.0.1", 0, gateway, threaded=True, ssl_context=tls)
+    threading.Thread(target=server.serve_forever, args=[0.05], daemon=True).start()
+    try:
+        yield f"{'https' if tls else 'http'}://127.0.0.1:{server.port}"
+    finally:
+        server.shutdown()

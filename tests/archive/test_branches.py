@@ -40,7 +40,7 @@ def test_a_restore_has_the_later_commits_while_the_rescued_simulation_is_unchang
         rescued[0].create_token(user)
         rescued[0].archive.wait()
     with local_cluster(2) as cluster:
-        assert cluster.archive.restore(folder) == {"forecast": LAST}
+        assert cluster.archive.restore(folder, take_over=True) == {"forecast": LAST}
 
 
 @pytest.mark.parametrize("loser", ["forecast", "later"])
@@ -64,7 +64,8 @@ def test_the_later_commits_are_undeleted_beside_the_rescued_history(rescued, fol
     assert not archive.verify().problems
     with local_cluster(2) as new:
         assert {
-            it: new.open(it).status()["digest"] for it in new.archive.restore(folder)
+            it: new.open(it).status()["digest"]
+            for it in new.archive.restore(folder, take_over=True)
         } == digests
         new.open(*digests).delete()
         new.archive.wait()

@@ -32,7 +32,7 @@ def test_a_cluster_that_goes_back_to_a_backup_and_stays_idle_is_restored_as_it_i
         cluster.archive.set(folder, take_over=True)
         cluster.archive.wait()
     with local_cluster(2) as cluster:
-        assert cluster.archive.restore(folder) == {"changed": 3, "deleted": 3}
+        assert cluster.archive.restore(folder, take_over=True) == {"changed": 3, "deleted": 3}
 
 
 def test_simulations_come_back_although_their_owner_is_over_a_limit(folder):
@@ -44,7 +44,7 @@ def test_simulations_come_back_although_their_owner_is_over_a_limit(folder):
         cluster.set_limits("ada", simulations=1)
         cluster.archive.wait()
     with local_cluster(2) as cluster:
-        assert cluster.archive.restore(folder) == {"a": 35, "b": 35}
+        assert cluster.archive.restore(folder, take_over=True) == {"a": 35, "b": 35}
 
 
 @pytest.fixture(scope="module")
@@ -64,9 +64,9 @@ def test_the_other_simulations_are_restored_beside_a_damaged_one(several, tmp_pa
     both(flip, next(folder.glob("simulations/a-*/definition.json")))
     with local_cluster(2) as cluster:
         with pytest.raises(stratus.InvalidError, match=r"definition\.json"):
-            cluster.archive.restore(folder)
+            cluster.archive.restore(folder, take_over=True)
         assert not cluster.simulations()
-        cluster.archive.restore(folder, without="a")
+        cluster.archive.restore(folder, without="a", take_over=True)
         states = {it["name"]: it["status"] for it in cluster.simulations()}
         assert states == dict.fromkeys("bcdefgh", "idle")
 
@@ -75,7 +75,7 @@ def test_a_simulation_whose_whole_folder_is_missing_is_refused(several, tmp_path
     folder = shutil.copytree(several, tmp_path / "copy")
     shutil.rmtree(next(folder.glob("simulations/h-*")))
     with local_cluster(2) as cluster, pytest.raises(stratus.InvalidError, match="simulations/h-"):
-        cluster.archive.restore(folder)
+        cluster.archive.restore(folder, take_over=True)
 
 
 def test_a_probe_that_was_to_begin_well_after_the_last_commit_does_not_hide_a_new_one(folder):
@@ -92,7 +92,7 @@ def test_a_probe_that_was_to_begin_well_after_the_last_commit_does_not_hide_a_ne
         sim.probe("old", GAUGES, ["t"])
         cluster.archive.wait()
     with local_cluster(2) as cluster:
-        assert cluster.archive.restore(folder) == {"forecast": last}
+        assert cluster.archive.restore(folder, take_over=True) == {"forecast": last}
         sim = cluster.open("forecast")
         sim.probe("new", GAUGES, ["t"])
         sim.run(last + 10)
@@ -101,7 +101,7 @@ def test_a_probe_that_was_to_begin_well_after_the_last_commit_does_not_hide_a_ne
         cluster.archive.wait()
         before = facts(sim)
     with local_cluster(2) as cluster:
-        cluster.archive.restore(folder)
+        cluster.archive.restore(folder, take_over=True)
         assert facts(cluster.open("forecast")) == before
 
 
@@ -117,11 +117,11 @@ def test_a_client_that_resumes_during_a_restore_does_not_load_its_initial_state(
     flip(second_copy(chunk))
     with local_cluster(2) as cluster:
         with pytest.raises(stratus.InvalidError):
-            cluster.archive.restore(folder)
+            cluster.archive.restore(folder, take_over=True)
         with pytest.raises(stratus.UnavailableError, match="being restored"):
             Forecast(stratus.connect(cluster.dir, timeout_s=2))
         flip(chunk)
-        assert cluster.archive.restore(folder) == {"forecast": 70}
+        assert cluster.archive.restore(folder, take_over=True) == {"forecast": 70}
         forecast.check(Forecast(cluster).sim.read(), 70)
 
 
@@ -163,7 +163,13 @@ def test_a_restore_loads_again_the_pieces_that_a_rescue_has_lost(folder):
             order = {"survivors": [disks[node] for node in survivors]}
             return ask(cluster, nodes[0], "POST", "/v1/rescue/found", order)["simulations"][0]
 
-        ask(cluster, nodes[0], "POST", "/v1/archive/restore", {"location": str(folder)})
+        ask(
+            cluster,
+            nodes[0],
+            "POST",
+            "/v1/archive/restore",
+            {"location": str(folder), "take_over": True},
+        )
         ask(cluster, nodes[0], "POST", "/v1/archive/restore/forecast", {})
         eventually(lambda: left_on(nodes)["lost_blocks"] == 0)
         outcomes = ((pair, left_on(pair)) for pair in combinations(nodes, 2))
@@ -173,7 +179,7 @@ def test_a_restore_loads_again_the_pieces_that_a_rescue_has_lost(folder):
         aside.replace(manifest)
         assert "have to be loaded" in rescue(cluster)[0]
         eventually(lambda: not cluster.archive.status()["simulations"][0]["is_restoring"])
-        cluster.archive.restore(folder)
+        cluster.archive.restore(folder, take_over=True)
         forecast.check(cluster.open("forecast").run(102), 102)
 
 
@@ -186,7 +192,7 @@ def test_the_assignment_of_one_member_is_restored(folder):
         cluster.archive.wait()
         assert not cluster.archive.verify().problems
     with local_cluster(2) as cluster:
-        cluster.archive.restore(folder)
+        cluster.archive.restore(folder, take_over=True)
         assert cluster.open("forecast").status()["digest"] == digest
 
 
@@ -211,12 +217,18 @@ def test_a_restore_begins_again_if_a_rescue_has_lost_one_of_its_batches(folder):
             found = ask(cluster, survivors[0], "POST", "/v1/rescue/found", order)
             return any(it["lost_batches"] for it in found["simulations"])
 
-        ask(cluster, nodes[0], "POST", "/v1/archive/restore", {"location": str(folder)})
+        ask(
+            cluster,
+            nodes[0],
+            "POST",
+            "/v1/archive/restore",
+            {"location": str(folder), "take_over": True},
+        )
         ask(cluster, nodes[0], "POST", "/v1/archive/restore/forecast", {})
         survivors = eventually(lambda: next(filter(lacks_a_batch, combinations(nodes, 2)), None))
         for node in set(nodes) - set(survivors):
             node.wipe()
         aside.replace(last)
         rescue(cluster)
-        assert cluster.archive.restore(folder) == {"forecast": 3}
+        assert cluster.archive.restore(folder, take_over=True) == {"forecast": 3}
         forecast.check(cluster.open("forecast").run(5), 5)

@@ -63,6 +63,6 @@ def test_a_stop_rule_that_a_restored_anchor_meets_computes_nothing(folder):
         Forecast(cluster).sim.run(50)
         cluster.archive.wait()
     with local_cluster(2) as cluster:
-        cluster.archive.restore(folder)
+        cluster.archive.restore(folder, take_over=True)
         state = cluster.open("forecast").run(2 * CYCLE, stop=stratus.Below("miss", 1))
         assert state.stratus_iteration == 50

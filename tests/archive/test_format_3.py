@@ -17,7 +17,9 @@ def test_it_is_restored_continued_pruned_and_restored_again(tmp_path):
     with tarfile.open(Path(__file__).with_name("format-3.tar.xz")) as packed:
         packed.extractall(tmp_path, filter="data")
     with local_cluster(2) as cluster:
-        assert cluster.archive.restore(tmp_path / "archive") == {"forecast": 5 * CYCLE}
+        assert cluster.archive.restore(tmp_path / "archive", take_over=True) == {
+            "forecast": 5 * CYCLE
+        }
         assert cluster.archive.undelete("trial") == 5 * CYCLE
         # The batches of the first five cycles count once.
         (forecast := Forecast(cluster, shape=(2, 4, 5))).cycles(range(7))
@@ -29,7 +31,10 @@ def test_it_is_restored_continued_pruned_and_restored_again(tmp_path):
         cluster.archive.prune(0)
         assert not cluster.archive.verify().problems
     with local_cluster(2) as cluster:
-        assert cluster.archive.restore(tmp_path / "archive") == {"forecast": 245, "trial": 180}
+        assert cluster.archive.restore(tmp_path / "archive", take_over=True) == {
+            "forecast": 245,
+            "trial": 180,
+        }
         for k in 30, 7 * CYCLE:
             forecast.check(cluster.open("forecast").read(k), k)
 
@@ -45,7 +50,7 @@ def test_an_upgraded_cluster_archives_the_commits_that_it_had_left_out(tmp_path,
             cluster.open("forecast").tag("last")
             cluster.archive.wait()
     with local_cluster(2) as cluster:
-        assert cluster.archive.restore(late_archive.LOCATION) == {"forecast": 110}
+        assert cluster.archive.restore(late_archive.LOCATION, take_over=True) == {"forecast": 110}
         assert cluster.open("forecast").read("case").t.values.tolist() == [3] * 4
         (old,) = cluster.archive.deleted()
         cluster.archive.undelete(old["folder"], name="old")

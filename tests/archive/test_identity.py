@@ -52,7 +52,7 @@ def test_a_rescued_ledger_that_lacks_a_pruning_leaves_the_archive_alone(folder):
         with pytest.raises(stratus.ConflictError, match="has been pruned since"):
             cluster.archive.wait()
     with local_cluster(2) as cluster:
-        assert cluster.archive.restore(folder) == {"forecast": 150}
+        assert cluster.archive.restore(folder, take_over=True) == {"forecast": 150}
 
 
 def test_simulations_of_an_abandoned_history_come_back_with_ids_of_their_own(folder):
@@ -94,7 +94,7 @@ def test_a_restored_simulation_has_its_origin_and_its_stop_but_no_other_handles(
         cluster.archive.wait()
     with local_cluster(2) as cluster:
         (smoke := Forecast(cluster, "smoke-test").sim).delete()
-        cluster.archive.restore(folder)
+        cluster.archive.restore(folder, take_over=True)
         assert cluster.open("forecast").id == smoke.id
         with pytest.raises(stratus.ExpiredError):
             smoke.observe(rows(1))

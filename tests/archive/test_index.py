@@ -56,7 +56,7 @@ def test_a_restore_reads_few_manifests_and_the_history_outlives_the_archive(
         shutil.rmtree(state)
     upload(copy, bucket)
     with local_cluster(3) as cluster, caplog.at_level(logging.INFO, "werkzeug"):
-        cluster.archive.restore(bucket)
+        cluster.archive.restore(bucket, take_over=True)
         read = set(re.findall(r"GET \S+/forecast-\S+/history/\S+/(\d+)\.json", caplog.text))
         assert 0 < len(read) < CYCLES / 3
         sim, (ack, table) = cluster.open("forecast"), forecast.inputs[3]
@@ -70,7 +70,7 @@ def test_a_restore_reads_few_manifests_and_the_history_outlives_the_archive(
 def test_an_earlier_commit_and_its_forks_have_nothing_of_the_later_history(original, copy):
     before = original[2]
     with local_cluster(2) as cluster:
-        cluster.archive.restore(copy, at={"forecast": 2000}, without="fork")
+        cluster.archive.restore(copy, at={"forecast": 2000}, without="fork", take_over=True)
         sim = cluster.open("forecast")
         assert facts(sim)[1:3] == (before["forecast"][1][:2001], before["forecast"][2][:40])
         early = sim.fork("early", 500, without=["scan-2"])
@@ -83,14 +83,16 @@ def test_an_earlier_commit_and_its_forks_have_nothing_of_the_later_history(origi
         after = {it: facts(cluster.open(it)) for it in ("forecast", "early")}
         assert [ack.rows for ack in sim.batches()] == [3] * 40 + [40] * 26
     with local_cluster(2) as cluster:
-        assert {it: facts(cluster.open(it)) for it in cluster.archive.restore(copy)} == after
+        assert {
+            it: facts(cluster.open(it)) for it in cluster.archive.restore(copy, take_over=True)
+        } == after
 
 
 def test_old_indexes_are_pruned_and_damaged_ones_are_named_or_passed_over(original, copy):
     before = original[2]
     segments = set(copy.glob("*/*/segments/*"))
     with local_cluster(2) as cluster:
-        cluster.archive.restore(copy)
+        cluster.archive.restore(copy, take_over=True)
         cluster.archive.prune(0)
         assert len(list(copy.glob("*/forecast-*/indexes/*.json"))) == 2
         assert segments - set(copy.glob("*/*/segments/*"))
@@ -105,7 +107,9 @@ def test_old_indexes_are_pruned_and_damaged_ones_are_named_or_passed_over(origin
     for page in copy.glob("*/fork-*/segments/*/*.copy"):
         flip(page)
     with local_cluster(2) as cluster:
-        assert {it: facts(cluster.open(it)) for it in cluster.archive.restore(copy)} == before
+        assert {
+            it: facts(cluster.open(it)) for it in cluster.archive.restore(copy, take_over=True)
+        } == before
 
 
 def test_a_restore_has_copied_its_index_or_else_uses_the_manifests(original, copy, bucket, gateway):
@@ -118,7 +122,7 @@ def test_a_restore_has_copied_its_index_or_else_uses_the_manifests(original, cop
             return Response(status=404) if begun and "forecast" in begun else None
 
         gateway.rule = lose_pages
-        names = cluster.archive.restore(bucket)
+        names = cluster.archive.restore(bucket, take_over=True)
         gateway.rule = lambda _: error(503)
         assert {it: facts(cluster.open(it)) for it in names} == original[2]
         assert cluster.open("fork").observe(rows(0), id="new").first_iteration == UNTIL + 1

@@ -18,7 +18,7 @@ def test_nodes_that_are_too_small_for_a_batch_leave_its_archiving_to_a_larger_on
         cluster.archive.wait()
         assert max(map(peak_rss_mib, small)) <= 128
     with local_cluster(2) as cluster:
-        cluster.archive.restore(folder)
+        cluster.archive.restore(folder, take_over=True)
         assert np.array_equal(cluster.open("counts").run(1).t, expected)
 
 

@@ -10,6 +10,7 @@ from archive.gateway import error
 from archive.test_restore import local_cluster
 from cluster.cases import Case, eventually, nudging
 from cluster.test_rescue import ask
+from http_api.client import Client
 
 
 @pytest.fixture(scope="module")
@@ -59,16 +60,16 @@ def test_neither_prune_nor_unset_gives_up_what_a_restored_simulation_keeps(origi
 
 def test_a_restore_at_a_pruned_tag_keeps_its_state_when_the_tag_is_removed(original, copy):
     with local_cluster(2) as cluster:
-        cluster.archive.restore(copy, without=["early", "whole"])
+        cluster.archive.restore(copy, without=["early", "whole"], take_over=True)
         cluster.archive.prune(0)
     with local_cluster(2) as cluster:
-        cluster.archive.restore(copy, at={"tagged": 70})
+        cluster.archive.restore(copy, at={"tagged": 70}, take_over=True)
         (sim := cluster.open("tagged")).untag("good")
         sim.run(90)
         cluster.archive.wait()
         cluster.archive.prune(0)
     with local_cluster(2) as cluster:
-        assert cluster.archive.restore(copy) == {"tagged": 90}
+        assert cluster.archive.restore(copy, take_over=True) == {"tagged": 90}
         original[1]["tagged"].check(cluster.open("tagged").read(), 90)
 
 
@@ -81,29 +82,38 @@ def test_a_retained_commit_can_be_tagged_after_a_restore_and_outlasts_a_prune(fo
         sim.run(200)
         cluster.archive.wait()
     with local_cluster(2) as cluster:
-        cluster.archive.restore(folder)
+        cluster.archive.restore(folder, read_only=True)
+        with pytest.raises(stratus.ConflictError, match="does not write to"):
+            (sim := cluster.open("late")).tag("storm", 180)
+        sim.tag("on-disk", 200)
+        assert sim.status()["tags"] == {"on-disk": 200}
+    with local_cluster(2) as cluster:
+        cluster.archive.restore(folder, take_over=True)
         with pytest.raises(stratus.ExpiredError):
             cluster.open("late").tag("gone", 99)
         (sim := cluster.open("late")).tag("storm", 180)
+        admin = Client(cluster.nodes[0].url, cluster.token)
+        refusal = admin.send("POST", "/v1/simulations/late/iterations/storm/pin")
+        assert (refusal.status, b"only in the archive" in refusal.body) == (410, True)
         sim.run(500)
         eventually(lambda: sim.status()["oldest"] == 400)
         cluster.archive.wait()
         cluster.archive.prune(0)
         assert cluster.archive.verify().problems == []
     with local_cluster(2) as cluster:
-        cluster.archive.restore(folder)
+        cluster.archive.restore(folder, take_over=True)
         assert cluster.open("late").read("storm").load().stratus_digest == digest
 
 
 def test_a_tag_that_is_older_than_the_archive_can_be_restored_and_continued(original, copy):
     with local_cluster(2) as cluster:
         with pytest.raises(stratus.InvalidError, match="21 is not in the archive"):
-            cluster.archive.restore(copy, at={"early": 21})
-        assert cluster.archive.restore(copy, at={"early": 20})["early"] == 20
+            cluster.archive.restore(copy, at={"early": 21}, take_over=True)
+        assert cluster.archive.restore(copy, at={"early": 20}, take_over=True)["early"] == 20
         cluster.open("early").run(30)
         cluster.archive.wait()
     with local_cluster(2) as cluster:
-        assert cluster.archive.restore(copy)["early"] == 30
+        assert cluster.archive.restore(copy, take_over=True)["early"] == 30
         original[1]["early"].check(cluster.open("early").read(), 30)
 
 
@@ -118,7 +128,7 @@ def test_a_tag_is_spared_until_its_removal_is_archived(bucket, gateway):
         forecast.sim.untag("storm")
         cluster.archive.prune(0)
     with local_cluster(2) as cluster:
-        cluster.archive.restore(bucket)
+        cluster.archive.restore(bucket, take_over=True)
         forecast.check(cluster.open("forecast").read("storm"), CYCLE)
 
 

@@ -147,7 +147,7 @@ def test_nodes_are_killed_while_they_archive_and_while_they_restore(folder):
             cluster.archive.wait()
         before = facts(forecast.sim)
     with local_cluster(5) as cluster, Killer(cluster):
-        assert cluster.archive.restore(folder) == {"forecast": 3 * CYCLE}
+        assert cluster.archive.restore(folder, take_over=True) == {"forecast": 3 * CYCLE}
         sim = cluster.open("forecast")
         assert facts(sim) == before
         assert sim.read(53).load().attrs["stratus_digest"] == before[1][53]["digest"]
@@ -190,7 +190,7 @@ def test_an_archive_that_is_set_late_has_the_tags_and_all_ids(folder):
     with local_cluster(2) as cluster:
         with pytest.raises(stratus.ConflictError, match="already holds an archive"):
             cluster.archive.set(folder)
-        cluster.archive.restore(folder)
+        cluster.archive.restore(folder, take_over=True)
         sim = cluster.open("forecast")
         assert facts(sim) == before
         begun = [each for each in forecast.inputs if each[0].first_iteration <= 30]
@@ -275,7 +275,7 @@ def test_a_cluster_that_goes_back_to_a_backup_continues_the_archive_with_its_own
         shutil.rmtree(home)
         shutil.copytree(backup, home)
     with local_cluster(3) as cluster:
-        assert cluster.archive.restore(folder) == {"staged": 9}
+        assert cluster.archive.restore(folder, take_over=True) == {"staged": 9}
         wanted = stratus.reference(model, initial, [(4, batch)], 12, seed=2**64 - 1)
         assert_same_bits(cluster.open("staged").run(12), wanted)
 

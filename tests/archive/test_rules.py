@@ -1,13 +1,17 @@
 """Who may write an archive, what it keeps, and what a restore brings back."""
 
 import shutil
+import ssl
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+import trustme
 
 import stratus
 from archive.forecast import CYCLE, Forecast, facts, rows
+from archive.gateway import serving
+from archive.s3 import new_bucket
 from archive.test_restore import flip, local_cluster
 from cluster.cases import eventually
 from stratus.client.transport import Request
@@ -48,7 +52,7 @@ def test_a_replaced_cluster_never_writes_again_and_says_so(folder, tmp_path):
         Forecast(old).cycles([0])
         old.archive.wait()
     with local_cluster(2) as new:
-        new.archive.restore(folder)
+        new.archive.restore(folder, take_over=True)
         new.archive.wait()
     files = {it: it.stat().st_mtime_ns for it in folder.rglob("*")}
     with local_cluster(2, dir=tmp_path / "old") as old:
@@ -58,7 +62,7 @@ def test_a_replaced_cluster_never_writes_again_and_says_so(folder, tmp_path):
         with pytest.raises(stratus.ConflictError, match="not this cluster's"):
             old.archive.set(folder, take_over=True)
         with pytest.raises(stratus.ConflictError, match="start a new one"):
-            old.archive.restore(folder)
+            old.archive.restore(folder, take_over=True)
     assert {it: it.stat().st_mtime_ns for it in folder.rglob("*")} == files
 
 
@@ -67,7 +71,7 @@ def test_an_idle_cluster_notices_that_its_archive_has_been_taken(folder, is_aske
     with local_cluster(2) as old, local_cluster(2) as new:
         old.archive.set(folder)
         old.archive.wait()
-        new.archive.restore(folder)
+        new.archive.restore(folder, take_over=True)
         if is_asked:
             assert old.archive.status()["mode"] == "replaced"
         eventually(lambda: b"archive_lost 1" in old._transport.send(Request("GET", "/metrics"))[1])
@@ -100,8 +104,10 @@ def test_a_restore_of_an_earlier_commit_begins_another_history(original, copy):
     forecast = original[1]
     with local_cluster(2) as cluster:
         with pytest.raises(stratus.NotFoundError, match="forcast"):
-            cluster.archive.restore(copy, at={"forcast": 70})
-        assert cluster.archive.restore(copy, at={"forecast": 70}) == {"forecast": 70}
+            cluster.archive.restore(copy, at={"forcast": 70}, take_over=True)
+        assert cluster.archive.restore(copy, at={"forecast": 70}, take_over=True) == {
+            "forecast": 70
+        }
         sim = cluster.open("forecast")
         inputs = [it for it in forecast.inputs if sim.batch(it[0].id)]
         inputs.append((sim.observe(rows(99), id="scan-2-0"), rows(99)))
@@ -109,7 +115,7 @@ def test_a_restore_of_an_earlier_commit_begins_another_history(original, copy):
         cluster.archive.wait()
         before = facts(sim)
     with local_cluster(2) as cluster:
-        assert cluster.archive.restore(copy) == {"forecast": 120}
+        assert cluster.archive.restore(copy, take_over=True) == {"forecast": 120}
         sim = cluster.open("forecast")
         assert facts(sim) == before
         forecast.check(sim.read(80), 80, inputs)
@@ -141,7 +147,7 @@ def test_pruning_spares_the_tags_and_the_last_two_states(original, copy):
     _, forecast, before = original
     batches = len(list(copy.glob("*/*/batches/*")))
     with local_cluster(2) as cluster:
-        cluster.archive.restore(copy)
+        cluster.archive.restore(copy, take_over=True)
         cluster.archive.prune(0)
         for retention in None, 0:
             cluster.open("forecast").set_retention(retention)
@@ -152,7 +158,7 @@ def test_pruning_spares_the_tags_and_the_last_two_states(original, copy):
     assert len(list(copy.glob("*/*/batches/*"))) < batches
     flip(states[-1] / "t/c/0/0/0")
     with local_cluster(2) as cluster:
-        cluster.archive.restore(copy)
+        cluster.archive.restore(copy, take_over=True)
         sim = cluster.open("forecast")
         assert facts(sim) == before
         forecast.check(sim.read("tornado"), 30)
@@ -195,9 +201,51 @@ def test_a_dataset_of_a_commit_that_a_restore_lost_never_gives_other_cells(folde
         node.http_port = old.nodes[node.index].http_port
 
     with local_cluster(2, dir=home, configure=same_address) as new:
-        new.archive.restore(folder)
+        new.archive.restore(folder, take_over=True)
         forecast.sim.run(CYCLE)
         forecast.check(kept, 0)
         for dataset in lost:
             with pytest.raises(stratus.ExpiredError, match="other inputs"):
                 dataset.load()
+
+
+def test_a_running_cluster_keeps_its_archive_unless_a_restore_is_told_to_take_it(bucket, gateway):
+    with local_cluster(2) as live, local_cluster(2) as spare:
+        live.archive.set(bucket)
+        sim = Forecast(live).sim
+        live.archive.wait()
+        before = {it for it in gateway.files(bucket) if "question" not in it}
+        with pytest.raises(stratus.ConflictError, match=r"is running.*--read-only.*--take-over"):
+            spare.archive.restore(bucket)
+        with pytest.raises(stratus.InvalidError, match="not both"):
+            spare.archive.restore(bucket, read_only=True, take_over=True)
+        assert {it for it in gateway.files(bucket) if "question" not in it} == before
+        assert spare.archive.status()["location"] is None
+        sim.run(3)
+        live.archive.wait()
+        assert spare.archive.restore(bucket, take_over=True) == {"forecast": 3}
+        assert live.archive.status()["mode"] == "replaced"
+
+
+@pytest.mark.parametrize("setting", ["variable", "profile", "none", "missing"])
+def test_a_servers_private_authority_is_trusted_or_named(gateway, monkeypatch, tmp_path, setting):
+    authority, context = trustme.CA(), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    authority.issue_cert("127.0.0.1").configure_cert(context)
+    authority.cert_pem.write_to_path(bundle := tmp_path / "ca.pem")
+    (config := tmp_path / "config").write_text(f"[default]\nca_bundle = {bundle}\n")
+    variables = {
+        "variable": {"AWS_CA_BUNDLE": bundle},
+        "profile": {"AWS_CONFIG_FILE": config},
+        "missing": {"AWS_CA_BUNDLE": tmp_path / "absent.pem"},
+    }
+    with serving(gateway) as plain, serving(gateway, context) as private:
+        bucket = new_bucket(plain, monkeypatch)
+        for name, value in (variables.get(setting, {}) | {"AWS_ENDPOINT": private}).items():
+            monkeypatch.setenv(name, str(value))
+        with local_cluster(2) as cluster:
+            if why := {"none": "certificate.*AWS_CA_BUNDLE", "missing": "absent.pem"}.get(setting):
+                with pytest.raises(stratus.InvalidError, match=why):
+                    cluster.archive.set(bucket)
+            else:
+                cluster.archive.set(bucket)
+                cluster.archive.wait()

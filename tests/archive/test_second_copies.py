@@ -24,7 +24,7 @@ def test_every_input_and_the_first_state_may_lose_one_copy(folder):
         for path in damaged:
             harm(path)
         with local_cluster(2) as cluster:
-            cluster.archive.restore(folder)
+            cluster.archive.restore(folder, take_over=True)
             forecast.check(cluster.open("forecast").read(), 2 * CYCLE)
             problems = cluster.archive.verify().problems
             assert [it.endswith("written again") for it in problems] == [True] * len(files)
@@ -32,7 +32,7 @@ def test_every_input_and_the_first_state_may_lose_one_copy(folder):
     for path in files[0], second_copy(files[0]):
         flip(path)
     with local_cluster(2) as cluster, pytest.raises(stratus.InvalidError, match=files[0].name):
-        cluster.archive.restore(folder)
+        cluster.archive.restore(folder, take_over=True)
 
 
 def test_pruning_deletes_both_copies_and_gives_a_tags_state_a_second(folder):
@@ -48,7 +48,7 @@ def test_pruning_deletes_both_copies_and_gives_a_tags_state_a_second(folder):
     assert {*folder.glob("*/*/copies/*")} == {*map(second_copy, [state, *inputs])}
     shutil.rmtree(state)
     with local_cluster(2) as cluster:
-        cluster.archive.restore(folder)
+        cluster.archive.restore(folder, take_over=True)
         forecast.check(cluster.open("forecast").read("tornado"), 60)
 
 
@@ -65,7 +65,7 @@ def tagged_forecast(cluster, folder, until):
 
 def check_tag(folder, forecast):
     with local_cluster(2) as cluster:
-        cluster.archive.restore(folder)
+        cluster.archive.restore(folder, take_over=True)
         forecast.check(cluster.open("forecast").read("tornado"), 60)
 
 
@@ -113,7 +113,7 @@ def test_pruning_mends_a_tags_damaged_state_that_the_cluster_holds(folder):
         cluster.archive.prune(0)
     assert not [*folder.glob("*/*/states/0000000050-*")]
     with local_cluster(2) as cluster:
-        cluster.archive.restore(folder)
+        cluster.archive.restore(folder, take_over=True)
         forecast.check(cluster.open("forecast").read(100), 100)
 
 
@@ -121,9 +121,9 @@ def test_verify_gives_the_inputs_of_format_3_their_second_copies(tmp_path):
     with tarfile.open(Path(__file__).with_name("format-3.tar.xz")) as packed:
         packed.extractall(tmp_path, filter="data")
     with local_cluster(2) as cluster:
-        cluster.archive.restore(folder := tmp_path / "archive")
+        cluster.archive.restore(folder := tmp_path / "archive", take_over=True)
         assert not cluster.archive.verify().problems
     for path in (it for kind in INPUTS for it in folder.glob(f"*/forecast-*/{kind}")):
         flip(path)
     with local_cluster(2) as cluster:
-        assert cluster.archive.restore(folder) == {"forecast": 5 * CYCLE}
+        assert cluster.archive.restore(folder, take_over=True) == {"forecast": 5 * CYCLE}

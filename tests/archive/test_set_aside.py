@@ -66,7 +66,7 @@ def test_a_batch_that_fails_late_keeps_its_earlier_iterations_through_a_restore(
         cluster.archive.wait()
         before = facts(sim)
     with local_cluster(2) as cluster:
-        assert cluster.archive.restore(folder) == {"sums": 9}
+        assert cluster.archive.restore(folder, take_over=True) == {"sums": 9}
         assert facts(cluster.open("sums")) == before
 
 
@@ -83,7 +83,7 @@ def test_a_late_archive_gives_the_same_commits_forks_and_readings(folder):
         cluster.archive.set(folder)
         cluster.archive.wait()
     with local_cluster(2) as cluster:
-        cluster.archive.restore(folder)
+        cluster.archive.restore(folder, take_over=True)
         sim, whole = cluster.open("sums"), cluster.open("whole")
         assert values(sim.read("early"))[0] == 2
         assert values(whole.read("start"))[0] == 3

@@ -32,9 +32,9 @@ def test_a_refused_catalog_does_not_lose_a_simulation_that_a_restore_left_out(bu
 
         gateway.rule = refuse
         with pytest.raises(stratus.InvalidError, match="refuses"):
-            cluster.archive.restore(bucket, without="forecast")
+            cluster.archive.restore(bucket, without="forecast", take_over=True)
         gateway.rule = None
-        assert cluster.archive.restore(bucket, without="forecast") == {}
+        assert cluster.archive.restore(bucket, without="forecast", take_over=True) == {}
         assert cluster.archive.undelete("forecast") == 0
 
 
@@ -116,7 +116,7 @@ def test_a_commit_is_not_reported_before_a_catalog_leads_to_its_manifest(bucket,
         reported = cluster.open("forecast").status()["archived"]
     gateway.rule = None
     with local_cluster(2) as cluster:
-        assert cluster.archive.restore(bucket)["forecast"] >= reported
+        assert cluster.archive.restore(bucket, take_over=True)["forecast"] >= reported
 
 
 def test_verify_writes_again_what_the_cluster_still_holds(folder):
@@ -136,7 +136,7 @@ def test_verify_writes_again_what_the_cluster_still_holds(folder):
         assert not cluster.archive.verify().problems
     forecast.check(xr.open_zarr(document.parents[1], consolidated=False), 0)
     with local_cluster(2) as cluster:
-        assert cluster.archive.restore(folder) == {"forecast": 2 * CYCLE}
+        assert cluster.archive.restore(folder, take_over=True) == {"forecast": 2 * CYCLE}
 
 
 def test_a_half_written_manifest_and_a_late_marker_are_no_damage(folder):
@@ -149,7 +149,7 @@ def test_a_half_written_manifest_and_a_late_marker_are_no_damage(folder):
     max(folder.glob("*/*/history/*/0*.json")).unlink()
     late = (marker := folder / "stratus-archive.json").read_bytes()
     with local_cluster(2) as cluster:
-        cluster.archive.restore(folder)
+        cluster.archive.restore(folder, take_over=True)
         cluster.archive.prune(0)
         cluster.archive.wait()
         marker.with_name("late").write_bytes(late)

@@ -87,7 +87,7 @@ def test_an_earlier_commit_has_the_newest_settings_before_any_manifest(cluster, 
     gateway.rule = lambda call: error(503) if call.is_a("PUT", "/history/") else None
     cluster.archive.undelete("forecast", at=4)
     with local_cluster(2) as new:
-        assert new.archive.restore(bucket) == {"forecast": 4}
+        assert new.archive.restore(bucket, take_over=True) == {"forecast": 4}
         status = new.open("forecast").status()
         assert (status["readers"], status["retention"], status["tags"]) == ([], None, {"storm": 2})
 
@@ -101,6 +101,6 @@ def test_a_deletion_is_old_only_if_the_stores_clock_says_so_too(folder):
     for record in folder.glob("deleted/*"):
         os.utime(record, (0, deleted["deleted_s"] + 86400))
     with local_cluster(2) as cluster:
-        cluster.archive.restore(folder)
+        cluster.archive.restore(folder, take_over=True)
         cluster.archive.prune(0)
         assert cluster.archive.undelete("forecast") == 3

@@ -88,7 +88,7 @@ def test_an_assignment_with_an_earlier_releases_random_id_does_not_count_again(
 def test_a_recorded_archive_is_restored(archive, tmp_path):
     expected = unpack(archive, tmp_path)
     with stratus.LocalCluster(3, threads=1) as cluster:
-        cluster.archive.restore(tmp_path / "archive")
+        cluster.archive.restore(tmp_path / "archive", take_over=True)
         found, recorded = since_format_9.survey(cluster), expected["since_format_9"]["before"]
         # An archive has commits, but not the runs that made them.
         del found["stopped_at"], recorded["stopped_at"]
@@ -124,7 +124,7 @@ def test_a_new_archive_has_the_commits_from_before_a_set_aside_of_format_9(until
         cluster.archive.set(folder)
         cluster.archive.wait()
     with stratus.LocalCluster(2, threads=1) as cluster:
-        assert cluster.archive.restore(folder) == {"set-aside": until}
+        assert cluster.archive.restore(folder, take_over=True) == {"set-aside": until}
         sim = cluster.open("set-aside")
         for tag, iteration in ("before-1", 2), ("before-2", 7), ("last-good", 8):
             assert sim.read(tag).stratus_digest == commits[iteration][1]
@@ -147,7 +147,7 @@ def test_a_commit_that_format_9_kept_beside_a_tag_can_be_tagged_and_restored(tmp
         cluster.archive.wait()
         cluster.archive.prune(0)
     with stratus.LocalCluster(2, threads=1) as cluster:
-        cluster.archive.restore(folder)
+        cluster.archive.restore(folder, take_over=True)
         for iteration, digest, _ in commits[:9]:
             assert cluster.open("set-aside").read(f"late-{iteration}").stratus_digest == digest
         assert cluster.archive.verify().problems == []

@@ -108,7 +108,7 @@ def test_an_archive_that_is_away_and_then_taken(cluster, forecast, prometheus, t
     forecast.run(1)
     prometheus.await_alert("StratusArchiveLagging")
     with stratus.LocalCluster(2, threads=1) as new:
-        new.archive.restore(away.rename(folder))
+        new.archive.restore(away.rename(folder), take_over=True)
     forecast.run(2)
     prometheus.await_alert("StratusArchiveLost")
 

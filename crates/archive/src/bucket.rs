@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
-use std::{env, io};
+use std::{env, fs, io};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -13,8 +13,8 @@ use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, AwsCredent
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{
-    ClientConfigKey, CredentialProvider, Error, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode,
-    Result, RetryConfig,
+    Certificate, ClientConfigKey, ClientOptions, CredentialProvider, Error, ObjectMeta,
+    ObjectStore, ObjectStoreExt, PutMode, Result, RetryConfig,
 };
 use reqsign_aws_core::{
     Credential, ProcessCredentialProvider, ProfileCredentialProvider, SharedConfig,
@@ -51,6 +51,13 @@ impl Medium for Bucket {
         };
         let time_s = written_s(&found.meta);
         Ok(Some((answer(found.meta.size as usize, found.bytes()).await?, time_s)))
+    }
+
+    async fn has(&self, file: &str) -> io::Result<bool> {
+        match within(0, self.0.head(&path(file))).await? {
+            Err(Error::NotFound { .. }) => Ok(false),
+            found => found.map(|_| true).map_err(failure),
+        }
     }
 
     async fn put(&self, file: &str, contents: Bytes) -> io::Result<()> {
@@ -107,15 +114,28 @@ async fn answer<T>(bytes: usize, request: impl Future<Output = Result<T>>) -> io
 }
 
 fn failure(error: Error) -> io::Error {
+    let mut why = with_causes(&error);
+    if why.contains("UnknownIssuer") {
+        why += ". Set AWS_CA_BUNDLE on every node to a file with the certificate of its authority";
+    }
     // A bulk delete is answered key by key, and `object_store` gives a key's code only as text.
     // So it does the status of a listing.
     match matches!(error, Error::PermissionDenied { .. } | Error::Unauthenticated { .. })
-        || error.to_string().contains("(code: AccessDenied)")
-        || error.to_string().contains("status code: 403")
+        || why.contains("(code: AccessDenied)")
+        || why.contains("status code: 403")
     {
-        true => io::Error::new(io::ErrorKind::PermissionDenied, error),
-        false => io::Error::other(error),
+        true => io::Error::new(io::ErrorKind::PermissionDenied, why),
+        false => io::Error::other(why),
     }
+}
+
+/// The text of an error, and of each of its causes that it does not quote already.
+fn with_causes(error: &(dyn std::error::Error + 'static)) -> String {
+    let causes = std::iter::successors(error.source(), |it| it.source()).map(ToString::to_string);
+    causes.fold(error.to_string(), |text, cause| match text.contains(&cause) {
+        true => text,
+        false => format!("{text}: {cause}"),
+    })
 }
 
 fn path(file: &str) -> Path {
@@ -133,15 +153,15 @@ fn written_s(file: &ObjectMeta) -> f64 {
 fn connect(name: &str) -> Result<AmazonS3> {
     let retry =
         RetryConfig { max_retries: MAX_RETRIES, retry_timeout: RETRY_TIMEOUT, ..<_>::default() };
+    let (profile, runtime) = (Profile::new(), tokio::runtime::Handle::current());
+    let settings = runtime.block_on(SharedConfig::new().load(&profile.context)).map_err(refusal)?;
+    let bundle = env::var("AWS_CA_BUNDLE").ok().filter(|it| !it.is_empty());
     let mut builder = AmazonS3Builder::from_env()
         .with_bucket_name(name)
         .with_retry(retry)
         // A bucket with Object Lock requires a checksum. The signature needs this one anyway.
         .with_checksum_algorithm(Checksum::SHA256)
-        // The store limits each request by its size.
-        .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1day");
-    let (profile, runtime) = (Profile::new(), tokio::runtime::Handle::current());
-    let settings = runtime.block_on(SharedConfig::new().load(&profile.context)).map_err(refusal)?;
+        .with_client_options(client_options(bundle.as_deref().or(settings.get("ca_bundle")))?);
     for (key, setting) in
         [(AmazonS3ConfigKey::Region, "region"), (AmazonS3ConfigKey::Endpoint, "endpoint_url")]
     {
@@ -157,6 +177,36 @@ fn connect(name: &str) -> Result<AmazonS3> {
         builder = builder.with_credentials(Arc::new(profile));
     }
     builder.build()
+}
+
+/// The options in the environment. The authorities in the file `bundle` are trusted too.
+fn client_options(bundle: Option<&str>) -> Result<ClientOptions> {
+    // A builder's own options can only be replaced, and take no certificate.
+    let mut options = ClientOptions::new();
+    for (name, value) in env::vars_os() {
+        if let (Some(name), Some(value)) = (name.to_str(), value.to_str())
+            && name.starts_with("AWS_")
+            && let Ok(AmazonS3ConfigKey::Client(key)) = name.to_ascii_lowercase().parse()
+        {
+            options = options.with_config(key, value);
+        }
+    }
+    let authorities = bundle.map_or(Ok(Vec::new()), read_bundle)?;
+    let options = authorities.into_iter().fold(options, ClientOptions::with_root_certificate);
+    // The store limits each request by its size.
+    Ok(options.with_config(ClientConfigKey::Timeout, "1day"))
+}
+
+fn read_bundle(file: &str) -> Result<Vec<Certificate>> {
+    let unusable = |why: String| Error::Generic {
+        store: "S3",
+        source: format!("cannot use {file}, from AWS_CA_BUNDLE or `ca_bundle`: {why}").into(),
+    };
+    let pem = fs::read(file).map_err(|error| unusable(error.to_string()))?;
+    match Certificate::from_pem_bundle(&pem).map_err(|error| unusable(with_causes(&error)))? {
+        none if none.is_empty() => Err(unusable("it has no certificate in PEM".into())),
+        authorities => Ok(authorities),
+    }
 }
 
 /// The keys of a profile: in its files, or from its `credential_process`.
@@ -194,10 +244,9 @@ impl CredentialProvider for Profile {
         if let Some((keys, _)) = cached.as_ref().filter(|(_, renew_at)| now < *renew_at) {
             return Ok(keys.clone());
         }
-        let found = self
-            .read()
-            .await?
-            .ok_or_else(|| refusal("it has neither keys nor a `credential_process`"))?;
+        let found = self.read().await?.ok_or_else(|| {
+            refusal(io::Error::other("it has neither keys nor a `credential_process`"))
+        })?;
         let left =
             found.expires_in.map(|it| it.as_system_time().duration_since(now).unwrap_or_default());
         let keys = Arc::new(AwsCredential {
@@ -210,6 +259,6 @@ impl CredentialProvider for Profile {
     }
 }
 
-fn refusal(why: impl ToString) -> Error {
-    Error::Unauthenticated { path: "the AWS profile".into(), source: why.to_string().into() }
+fn refusal(why: impl std::error::Error + 'static) -> Error {
+    Error::Unauthenticated { path: "the AWS profile".into(), source: with_causes(&why).into() }
 }

@@ -43,6 +43,7 @@ impl Catalog {
             prunings: ledger.archive.prunings,
             released: ledger.archive.released.clone(),
             tokens: ledger.tokens.clone(),
+            revoked: ledger.revoked.clone(),
             limits: ledger.limits.clone(),
             simulations: ledger.simulations.values().filter_map(listing).collect(),
         };
@@ -104,6 +105,8 @@ impl Archiver {
         if owner.epoch != epoch.unwrap_or_default() {
             return Err(Fault::passing("the cluster has just restarted"));
         }
+        // A new catalog would hide that older files are missing.
+        self.check_not_gone_back(&store).await?;
         let name = [owner.term, index.0];
         // A damaged catalog must not keep a sound one from being written.
         if let Some(newest @ [term, _]) =
@@ -111,6 +114,11 @@ impl Archiver {
             && let Some(mut old) =
                 unless_damaged(store.get_json::<Catalog>(&catalog_file(newest)).await)?
         {
+            if catalog.tokens.values().any(|it| old.revoked.contains(&it.hash)) {
+                self.node.ask(Request::RevokeAgain(old.revoked)).await?;
+                return Box::pin(self.write_catalog()).await;
+            }
+            catalog.revoked.extend(&old.revoked);
             // A restore has left these out, or a history that the ledger lacks has made them.
             for (name, listing) in old.simulations.clone() {
                 if !known.contains_key(&listing.lineage.history()) {
@@ -126,7 +134,7 @@ impl Archiver {
         store.put_json(&catalog_file(name), &catalog).await?;
         self.hold(&store).await?;
         store.mark(Some(name)).await?;
-        self.node.log(ArchiveStep::CatalogWritten(index)).await
+        self.node.log(ArchiveStep::CatalogWritten(index, owner.term)).await
     }
 
     /// Writes the catalog, if it lacks a change that this node knows of.

@@ -6,7 +6,7 @@ use stratus_protocol::ledger::{Author, Cut, Definition, Lineage, SetAside, Setti
 use crate::Result;
 use crate::fault::unless_damaged;
 use crate::format::{DEFINITION_FILE, Listing, Manifest};
-use crate::store::{SIMULATIONS, Store};
+use crate::store::{SIMULATIONS, Store, copies};
 
 #[derive(Clone)]
 pub(crate) struct Folder {
@@ -103,17 +103,18 @@ impl Folder {
         Ok(manifest)
     }
 
+    /// An error if both copies of the last manifest are missing.
+    pub async fn check_last_manifest(&self) -> Result<()> {
+        let Some(last) = self.lineage.stretches.checked_sub(1) else { return Ok(()) };
+        let [first, second] = copies(&self.manifest_path(last));
+        let is_there = self.store.has(&first).await? || self.store.has(&second).await?;
+        if is_there { Ok(()) } else { Err(self.store.gone_back(&first)) }
+    }
+
     /// Writes the manifest of the next stretch. No restore could reach one that follows a gap.
     pub async fn append(&self, manifest: &Manifest) -> Result<()> {
+        self.check_last_manifest().await?;
         let number = self.lineage.stretches;
-        if number > self.lineage.pruned.stretches {
-            let last = self.manifest_path(number - 1);
-            if let Some(None) = unless_damaged(self.store.find_json::<Manifest>(&last).await)? {
-                let why = "is missing, as if the archive had gone back. Put the later files back, \
-                           or run `stratus archive unset` and choose an empty location";
-                return Err(self.store.damaged(&last, why));
-            }
-        }
         self.store.put_json(&self.manifest_path(number), manifest).await?;
         self.write_count(number).await
     }

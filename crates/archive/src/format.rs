@@ -6,6 +6,7 @@
 //! ```text
 //! stratus-archive.json                       the format's number
 //! owners/TERM.json                           the epoch that may write; the highest term counts
+//! owners/question-NUMBER.json                a restore asks whether that cluster is running
 //! catalogs/TERM-INDEX.json                   users and simulations; the last name in order counts
 //! deleted/NAME-EPOCH-ID@TERM-INDEX.json      a simulation that has left the catalog
 //! simulations/NAME-EPOCH-ID/
@@ -40,7 +41,7 @@ use twox_hash::XxHash3_64;
 use crate::Result;
 use crate::store::{MARKER_FILE, Store, encode_json};
 
-/// Raise this with any change to these documents, or to the layout of chunks or tables.
+/// Raise this if an earlier release would misread a document, a chunk or a table.
 const FORMAT: u32 = 4;
 /// Its documents only lack fields that have defaults, so they are read as they are.
 const OLDEST_FORMAT: u32 = 3;
@@ -68,6 +69,9 @@ pub(crate) struct Catalog {
     #[serde(default)]
     pub released: BTreeSet<String>,
     pub tokens: BTreeMap<String, Token>,
+    /// The hashes of the tokens that have been revoked.
+    #[serde(default)]
+    pub revoked: BTreeSet<[u8; 32]>,
     pub limits: BTreeMap<String, Limits>,
     pub simulations: BTreeMap<String, Listing>,
 }

@@ -16,6 +16,8 @@ pub(crate) trait Medium: Send + Sync {
     /// `None` only if the medium says that there is no such file.
     async fn get(&self, file: &str) -> io::Result<Option<Dated<Bytes>>>;
 
+    async fn has(&self, file: &str) -> io::Result<bool>;
+
     async fn put(&self, file: &str, contents: Bytes) -> io::Result<()>;
 
     /// Writes a file unless it exists, or another writer is making it.

@@ -3,7 +3,7 @@
 //! The owner is the epoch in the record with the highest *term*. A record is made by a conditional
 //! write, so each term has one owner. A cluster may write while the owner is an epoch of its own
 //! history, and each new epoch takes the next term. So of two histories that diverge, one loses the
-//! archive. A restore takes the next term whoever has the last.
+//! archive. A restore takes the next term, unless the cluster with the last one answers (`liveness`).
 //!
 //! A ledger that was rescued, or has gone back to a backup, may count on files that were pruned
 //! since. So a term is used only if the catalog before it counts no pruning that the ledger lacks.
@@ -11,6 +11,7 @@
 //! A node checks the owner after it has written a file, and before it reports the file. A restore
 //! reads after it has become the owner. So it finds all that was ever reported as archived.
 
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -23,7 +24,7 @@ use crate::format::Catalog;
 use crate::store::{MARKER_FILE, Store};
 use crate::{Archiver, Fault, Result};
 
-const OWNERS: &str = "owners";
+pub(crate) const OWNERS: &str = "owners";
 /// How long a request for the status waits for the owner's record.
 const OWNER_TIMEOUT: Duration = Duration::from_secs(2);
 /// What is said of an archive that a history which the ledger lacks has pruned.
@@ -37,6 +38,9 @@ pub(crate) struct Owner {
     pub epoch: EpochId,
     /// The term in which the owner's cluster set or restored the archive.
     pub first_term: u64,
+    /// The id of the owner's cluster. Earlier releases did not record it.
+    #[serde(default)]
+    cluster: Option<NonZeroU64>,
 }
 
 pub(crate) fn owner_file(term: u64) -> String {
@@ -105,6 +109,16 @@ impl Archiver {
         self.node.look(|ledger| Ok(ledger.epochs.latest().unwrap_or_default())).await
     }
 
+    /// The record with which the present epoch would have this term.
+    async fn as_owner(&self, term: u64, first_term: u64) -> Result<Owner> {
+        Ok(Owner {
+            term,
+            epoch: self.epoch().await?,
+            first_term,
+            cluster: self.node.0.cluster_id(),
+        })
+    }
+
     async fn is_own(&self, Owner { epoch, .. }: Owner) -> Result<bool> {
         self.node.look(move |ledger| Ok(ledger.epochs.includes(Some(epoch)))).await
     }
@@ -121,20 +135,35 @@ impl Archiver {
     async fn read_owner(&self, store: &Store) -> Result<(Owner, bool)> {
         let found @ (owner, _) = store.owner().await?;
         if !self.is_own(owner).await? {
-            // This also brings the replica up to date, which may only have lacked a new epoch.
-            let location = store.location().into();
-            self.node.log(ArchiveStep::OwnedBy { location, owner: owner.epoch }).await?;
+            // The replica may only have lacked a new epoch.
+            self.node.ask(Request::Sync).await?;
+            let as_of = self.node.look(|ledger| Ok(ledger.index)).await?;
+            if !self.is_own(owner).await? {
+                self.adopt_revocations(store).await?;
+                let location = store.location().into();
+                let step = match owner.cluster == self.node.0.cluster_id() {
+                    true => ArchiveStep::Behind { location, as_of },
+                    false => ArchiveStep::OwnedBy { location, owner: owner.epoch },
+                };
+                self.node.log(step).await?;
+            }
         }
         Ok(found)
     }
 
-    /// Lets a cluster with nothing to write notice that it has lost its archive. A store that gives
-    /// no answer says nothing about that.
+    /// Lets a cluster with nothing to write notice that it has lost its archive, or that the archive
+    /// has gone back. A store that gives no answer says nothing about that.
     pub async fn check_owner(&self) {
         let check = async {
             let look = self.node.look(|it| Ok(it.archive.writable().map(|it| it.location.clone())));
             let Some(location) = look.await? else { return Ok(()) };
-            self.read_owner(&self.open(&location).await?).await.map(drop)
+            let store = self.open(&location).await?;
+            let (owned, kept) =
+                tokio::join!(self.read_owner(&store), self.check_not_gone_back(&store));
+            if let Err(Fault::Damaged(why)) = kept {
+                self.node.log(ArchiveStep::GoneBack(why)).await?;
+            }
+            owned.map(drop)
         };
         if let Ok(Err(error)) = tokio::time::timeout(OWNER_TIMEOUT, check).await {
             tracing::debug!(%error, "the archive's owner cannot be read");
@@ -147,7 +176,12 @@ impl Archiver {
         let (owner, has_catalog) = self.read_owner(store).await?;
         match self.is_own(owner).await? {
             true if has_catalog && owner.epoch == self.epoch().await? => Ok(owner),
-            true => self.succeed(&Requester::CLUSTER, store, owner).await,
+            true => {
+                if owner.epoch != self.epoch().await? {
+                    self.check_not_behind(store).await?;
+                }
+                self.succeed(&Requester::CLUSTER, store, owner).await
+            }
             false => Err(store.taken()),
         }
     }
@@ -161,7 +195,7 @@ impl Archiver {
             // The node that claimed it may have stopped before it wrote the second copy.
             return store.put_json(&owner_file(last.term), &last).await.map(|()| last);
         }
-        let next = Owner { term: last.term + 1, epoch, ..last };
+        let next = Owner { epoch, ..self.as_owner(last.term + 1, last.first_term).await? };
         let owner = self.claim_for(requester, store, next).await?;
         self.check_prunings(store, owner, epoch).await.map(|()| owner)
     }
@@ -176,25 +210,31 @@ impl Archiver {
         if prunings <= self.node.look(|ledger| Ok(ledger.archive.prunings)).await? {
             return Ok(());
         }
+        self.adopt_revocations(store).await?;
         let location = store.location();
         self.node.log(ArchiveStep::PrunedBefore { location: location.into(), prunings }).await?;
         Err(Error::Conflict(format!("{location} {OUTDATED}")).into())
     }
 
-    /// Claims the archive. No entry of the log is made that would check the requester's token.
     async fn claim_for(&self, requester: &Requester, store: &Store, owner: Owner) -> Result<Owner> {
+        self.check_token(requester).await?;
+        store.claim(owner).await
+    }
+
+    /// Precedes a write to the archive for which no entry of the log checks the requester's token.
+    pub(crate) async fn check_token(&self, requester: &Requester) -> Result<()> {
         self.node.ask(Request::Sync).await?;
         let token = requester.token;
         if self.node.look(move |ledger| Ok(ledger.is_revoked(token))).await? {
             return Err(Error::Revoked.into());
         }
-        store.claim(owner).await
+        Ok(())
     }
 
     /// Takes the archive from its cluster for good, for a restore. Returns the new term.
     pub(crate) async fn replace_owner(&self, requester: &Requester, store: &Store) -> Result<u64> {
-        let (term, epoch) = (store.term().await? + 1, self.epoch().await?);
-        Ok(self.claim_for(requester, store, Owner { term, epoch, first_term: term }).await?.term)
+        let term = store.term().await? + 1;
+        Ok(self.claim_for(requester, store, self.as_owner(term, term).await?).await?.term)
     }
 
     /// Makes this cluster the owner of `location`, and returns the configuration to set.
@@ -222,7 +262,7 @@ impl Archiver {
             Some(_) => self.hold(&store).await?,
             None => {
                 store.check_empty().await?;
-                let owner = Owner { term: 0, epoch: self.epoch().await?, first_term: 0 };
+                let owner = self.as_owner(0, 0).await?;
                 self.claim_for(requester, &store, owner).await?;
                 store.mark(None).await.map(|()| owner)?
             }

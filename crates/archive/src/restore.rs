@@ -24,6 +24,17 @@ pub struct Choice {
     pub at: Option<Iteration>,
 }
 
+/// What the restore of a cluster does with the archive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Claim {
+    /// It leaves the archive to its own cluster.
+    ReadOnly,
+    /// It takes the archive, unless that cluster is running.
+    IfAbandoned,
+    /// It takes the archive in any case.
+    TakeOver,
+}
+
 /// Why an expired commit is restored.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -75,22 +86,36 @@ fn no_simulation(name: &str) -> Fault {
 }
 
 impl Archiver {
-    /// Begins to restore the cluster from `location`, unless that has been done. The cluster will
-    /// have this `mode` afterwards. Returns the names of the simulations in the catalog.
+    /// Begins to restore the cluster from `location`, unless that has been done. Returns the names
+    /// of the simulations in the catalog.
     pub async fn begin_restore(
         &self,
         requester: &Requester,
         location: String,
-        mode: ArchiveMode,
+        claim: Claim,
         required: &[String],
     ) -> Result<Vec<String>> {
-        let (store, place) = (self.open(&location).await?, location.clone());
+        let store = self.open(&location).await?;
         // An archive that cannot be restored is not taken from its cluster.
         let mut catalog = store.newest_catalog().await?;
         if let Some(name) = required.iter().find(|it| !catalog.simulations.contains_key(*it)) {
             return Err(no_simulation(name));
         }
-        if self.node.look(move |ledger| ledger.awaits_restore(&place, mode)).await? {
+        let mode =
+            if claim == Claim::ReadOnly { ArchiveMode::ReadOnly } else { ArchiveMode::Writing };
+        let is_due = || {
+            let place = location.clone();
+            self.node.look(move |ledger| ledger.awaits_restore(&place, mode))
+        };
+        if claim == Claim::IfAbandoned && is_due().await? && !self.owns(&store).await? {
+            self.check_token(requester).await?;
+            let outcome = store.check_abandoned().await;
+            // Another attempt of this request may have taken the archive, and then this cluster answers.
+            if !self.owns(&store).await? {
+                outcome?;
+            }
+        }
+        if is_due().await? {
             let first_term = match mode {
                 ArchiveMode::ReadOnly => store.term().await? + 1,
                 _ => self.replace_owner(requester, &store).await?,
@@ -174,6 +199,25 @@ impl Archiver {
     /// Creates `user`'s temporary copy of an expired commit, under its [`copy_name`], unless that
     /// has been done. It gets past a damaged state as [`Self::restore`] does.
     pub async fn recall(
+        &self,
+        requester: &Requester,
+        commit: (SimId, Iteration),
+        purpose: Purpose,
+        user: &str,
+    ) -> Result<SimId> {
+        let outcome = self.create_copy(requester, commit, purpose, user).await;
+        match outcome.map_err(Error::from) {
+            Err(Error::Invalid(why))
+                if self.node.look(|it| Ok(it.archive.writable().is_none())).await? =>
+            {
+                let hint = "This cluster only reads the archive, whose owner may have pruned it";
+                Err(Error::Invalid(format!("{why}. {hint}")).into())
+            }
+            outcome => Ok(outcome?),
+        }
+    }
+
+    async fn create_copy(
         &self,
         requester: &Requester,
         (sim, iteration): (SimId, Iteration),

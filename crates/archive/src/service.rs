@@ -26,6 +26,7 @@ const POLL_PERIOD: Duration = Duration::from_millis(200);
 const IDLE_POLL_PERIOD: Duration = Duration::from_secs(1);
 /// How often a few nodes read the owner's record, even if there is nothing to write.
 const OWNER_PERIOD: Duration = Duration::from_secs(30);
+const WATCHERS: usize = 3;
 /// Further takeovers wait longer, since the nodes may share one slow link.
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(20);
 /// A restore ends with its next error once it has made no progress for this long.
@@ -62,7 +63,7 @@ struct Service {
     running: BTreeMap<Task, (Class, AbortHandle)>,
     failed_at: BTreeMap<Task, Instant>,
     outcomes: JoinSet<(Task, Result<()>)>,
-    /// The tasks that read pages for lookups, and watch the owner. They end when this is dropped.
+    /// The tasks that read pages for lookups, and watch the archive. They end when this is dropped.
     watchers: JoinSet<()>,
 }
 
@@ -90,7 +91,7 @@ impl Archiver {
             };
             if service.watchers.is_empty() {
                 service.watchers.spawn(self.clone().supply_pages());
-                service.watchers.spawn(self.clone().watch_owner());
+                service.watchers.spawn(self.clone().watch());
             }
             service.update(&self, &survey);
             service.start_tasks(&self, &survey);
@@ -103,15 +104,26 @@ impl Archiver {
         }
     }
 
-    async fn watch_owner(self: Arc<Self>) {
+    async fn watch(self: Arc<Self>) {
+        tokio::join!(self.watch_owner(), self.answer_questions(), self.limit_comparisons());
+    }
+
+    async fn watch_owner(&self) -> Infallible {
         loop {
             sleep(OWNER_PERIOD).await;
-            let survey = self.node.0.inspect(Survey::of).await.ok().flatten();
-            // One node alone may be unable to reach the archive.
-            if survey.is_some_and(|it| it.position.is_some_and(|position| position < 3)) {
+            if self.is_watcher().await {
                 self.check_owner().await;
             }
         }
+    }
+
+    /// Whether this is one of the few nodes that watch the archive. One alone may not reach it.
+    pub(crate) async fn is_watcher(&self) -> bool {
+        let is_among_first = |view: &View<'_>| {
+            let working = view.ledger.members.iter().filter(|member| member.is_schedulable());
+            working.take(WATCHERS).any(|member| Some(member.id) == view.id)
+        };
+        self.node.0.inspect(is_among_first).await.unwrap_or(false)
     }
 
     /// Performs a task. If writing fails, the ledger gets the reason, so that every node knows it.

@@ -76,9 +76,21 @@ impl Store {
         if found.is_some() || file.starts_with(MARKER_FILE) {
             return Ok(found);
         }
+        self.check_marked().await.map(|()| None)
+    }
+
+    /// Whether [`Self::find`] would find the file.
+    pub async fn has(&self, file: &str) -> Result<bool> {
+        match self.answer(self.medium.has(file).await)? {
+            true => Ok(true),
+            false => self.check_marked().await.map(|()| false),
+        }
+    }
+
+    async fn check_marked(&self) -> Result<()> {
         for marker in copies(MARKER_FILE) {
-            if self.answer(self.medium.get(&marker).await)?.is_some() {
-                return Ok(None);
+            if self.answer(self.medium.has(&marker).await)? {
+                return Ok(());
             }
         }
         Err(self.unmarked())
@@ -182,7 +194,7 @@ impl Store {
     /// Whether one copy of a document exists, and the other does not.
     pub async fn has_one_copy(&self, file: &str) -> Result<bool> {
         let [first, second] = copies(file);
-        Ok(self.find(&first).await?.is_some() != self.find(&second).await?.is_some())
+        Ok(self.has(&first).await? != self.has(&second).await?)
     }
 
     /// Writes the file `to` from another that has a checksum.

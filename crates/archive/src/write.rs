@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use serde_json::Value;
 use stratus_grid::Digest;
 use stratus_protocol::ledger::{
@@ -22,6 +23,9 @@ use crate::format::{
 use crate::node::offload;
 use crate::parts::Layout;
 use crate::{Archiver, Result};
+
+/// How many files of a stretch are looked for at once.
+const FILES_AT_ONCE: usize = 32;
 
 /// All that writing a stretch needs from the ledger, copied at one moment.
 struct Snapshot {
@@ -178,8 +182,29 @@ impl<'a> Writer<'a> {
             batches: self.listed_batches(),
             has_copies: true,
         };
+        if !self.has_parts(&manifest).await? {
+            tracing::warn!(
+                name = self.of.name,
+                "the archive has lost files, which are written again"
+            );
+            return self
+                .report(ArchiveStep::PartLost { sim: *sim, begun_at: stretch.begun_at })
+                .await;
+        }
         self.folder.append(&manifest).await?;
+        self.archiver.check_not_gone_back(&self.folder.store).await?;
         self.report(ArchiveStep::Finish { sim: *sim, begun_at: stretch.begun_at }).await
+    }
+
+    /// Whether the parts are still there. The archive may have gone back to a snapshot that has every
+    /// earlier manifest.
+    async fn has_parts(&self, manifest: &Manifest) -> Result<bool> {
+        let tables = manifest.batches.iter().filter(|it| !it.ack.is_assignment);
+        let tables = tables.filter_map(|it| Some(self.folder.path(it.file.as_ref()?)));
+        let chunks = self.stores().into_iter().flat_map(|(_, zarr, _)| zarr.chunk_files());
+        let has = |file: String| async move { self.folder.store.has(&file).await };
+        let found = stream::iter(Vec::from_iter(tables.chain(chunks))).map(has);
+        found.buffer_unordered(FILES_AT_ONCE).try_all(std::future::ready).await
     }
 
     async fn write_definition(&self) -> Result<()> {

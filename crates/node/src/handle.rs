@@ -101,6 +101,11 @@ impl Handle {
         self.0.ready.load(Relaxed) && !self.is_superseded()
     }
 
+    /// The id of the node's cluster. A return to a backup with `restore`, or a rescue, changes it.
+    pub fn cluster_id(&self) -> Option<std::num::NonZeroU64> {
+        self.0.rescuer.identity.id()
+    }
+
     /// Whether a rescued cluster has taken the place of this node's cluster.
     pub fn is_superseded(&self) -> bool {
         self.0.rescuer.identity.is_superseded()

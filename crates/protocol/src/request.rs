@@ -153,6 +153,8 @@ pub enum Request {
     Grant { name: String, token: Token },
     /// Stop accepting a token.
     Revoke { name: String },
+    /// Revokes the tokens with these hashes, which a history that the ledger lacks has revoked.
+    RevokeAgain(BTreeSet<[u8; 32]>),
     /// Set some of a user's limits. `None` restores the default.
     SetLimits { user: String, changes: BTreeMap<Resource, Option<u64>> },
     /// Set the cluster's archive, or stop using one.
@@ -202,6 +204,7 @@ impl Request {
             Run { .. } | RunWithStop { .. } | Cancel { .. } | ClearFailure { .. } => true,
             SetRetention { .. } | SetReaders { .. } | Tag { .. } | Untag { .. } => true,
             Drain { .. } | Remove { .. } | Grant { .. } | Revoke { .. } | SetLimits { .. } => true,
+            RevokeAgain(_) => true,
             DiscardDraft { .. } | AddProbe { .. } | SetArchive(_) | Restore { .. } => true,
             RestoreCluster(_) | SetAside { .. } | RunAfter { .. } | MoveTag { .. } => true,
             Load { .. } | Observe { .. } | TakeLease { .. } | Release { .. } => false,

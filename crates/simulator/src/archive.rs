@@ -28,7 +28,7 @@ impl World {
             let archive = &world.ledger().archive;
             let mut steps = Vec::from_iter(
                 (archive.written_at < archive.changed_at)
-                    .then(|| ArchiveStep::CatalogWritten(world.ledger().index)),
+                    .then(|| ArchiveStep::CatalogWritten(world.ledger().index, 0)),
             );
             let sims = world.ledger().simulations.values().filter(|sim| sim.has_unarchived());
             for sim in Vec::from_iter(sims.cloned()) {

@@ -72,6 +72,7 @@ def status(cluster: Cluster, wait: bool) -> None:
 )
 @click.option("--without", multiple=True, metavar="NAME", help="Leave out this simulation.")
 @click.option("--read-only", is_flag=True, help="Rehearse: leave the archive to its own cluster.")
+@click.option("--take-over", is_flag=True, help="Take the archive even if its cluster is running.")
 @login.patient
 def restore(
     cluster: Cluster,
@@ -79,12 +80,16 @@ def restore(
     at: tuple[tuple[str, int], ...],
     without: tuple[str, ...],
     read_only: bool,
+    take_over: bool,
 ) -> None:
     """Fill a new cluster from the archive at LOCATION.
 
-    The cluster that wrote the archive can never write to it again.
+    The cluster that wrote the archive can never write to it again. So the restore is refused if
+    that cluster is running, unless an option says what to do.
     """
-    restored = cluster.archive.restore(location, at=dict(at), without=without, read_only=read_only)
+    restored = cluster.archive.restore(
+        location, at=dict(at), without=without, read_only=read_only, take_over=take_over
+    )
     for sim, newest in restored.items():
         outcome = "had no archived state" if newest is None else f"is back at iteration {newest}"
         click.echo(f"{sim} {outcome}.")

@@ -19,6 +19,8 @@ THREADS = 4
 RECALL_HELD_S = 5.0
 #: How long a node works on one step of a pruning or a verification.
 STEP_HELD_S = 5.0
+#: How long a restore may wait to hear from the archive's cluster.
+QUESTION_HELD_S = 10.0
 
 
 @dataclass(frozen=True)
@@ -88,6 +90,7 @@ class Archive:
         at: Mapping[str, int] | None = None,
         without: Iterable[str] = (),
         read_only: bool = False,
+        take_over: bool = False,
     ) -> dict[str, int | None]:
         """Fills a new cluster from an archive, and takes the archive from its cluster for good.
 
@@ -98,17 +101,23 @@ class Archive:
             at: For some simulations, the commit to restore in place of the newest.
             without: Simulations to leave out. They count as deleted, so `undelete` finds them.
             read_only: Leave the archive to its own cluster, and never write to it.
+            take_over: Take the archive even if its cluster is running. Without either option, the
+                restore asks that cluster, and waits 8 s for an answer.
 
         Returns:
             Each simulation's newest commit, or `None` if no state of it had been archived.
 
         Raises:
+            ConflictError: The archive's cluster is running.
             InvalidError: A file that is needed cannot be read. The message names it.
         """
         at, without = at or {}, {without} if isinstance(without, str) else {*without}
-        request = {"location": _absolute(location), "read_only": read_only}
+        request = {"location": _absolute(location), "read_only": read_only, "take_over": take_over}
         request["names"] = sorted({*at, *without})
-        found = self._transport.json("POST", "/v1/archive/restore", request, kind="archive")
+        held_s = 0 if read_only or take_over else QUESTION_HELD_S
+        found = self._transport.json(
+            "POST", "/v1/archive/restore", request, kind="archive", held_s=held_s
+        )
         choices = {it: {"at": at.get(it)} for it in found["simulations"] if it not in without}
         now = self.status()
         newest = {sim["name"]: sim["archived"] for sim in now["simulations"]}

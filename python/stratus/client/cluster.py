@@ -266,7 +266,7 @@ class Cluster:
         return self._transport.json("GET", "/v1/tokens")["tokens"]
 
     def revoke_token(self, name: str) -> None:
-        """Revokes a token, so that it can no longer be used."""
+        """Revokes a token, so that it can no longer be used. It waits until the archive knows."""
         try:
             self._transport.change("DELETE", f"/v1/tokens/{segment(name)}")
         except errors.NotFoundError:

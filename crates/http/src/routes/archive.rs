@@ -4,8 +4,10 @@ use axum::Extension;
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use stratus_archive::{Choice, OUTDATED, Position};
-use stratus_protocol::ledger::{ANCHOR_INTERVAL, Archive, ArchiveMode, ArchiveStep, Simulation};
+use stratus_archive::{Choice, Claim, OUTDATED, Position};
+use stratus_protocol::ledger::{
+    ANCHOR_INTERVAL, Archive, ArchiveMode, ArchiveStep, BEHIND, Comparison, Simulation,
+};
 use stratus_protocol::{ArchiveRequest, Iteration, Ledger, Request, SimId};
 
 use super::{HttpResult, brief, changed};
@@ -35,6 +37,8 @@ pub(super) struct Restoring {
     location: String,
     #[serde(default)]
     read_only: bool,
+    #[serde(default)]
+    take_over: bool,
     /// Simulations that the archive must have. A misspelt name then changes nothing.
     #[serde(default)]
     names: Vec<String>,
@@ -133,6 +137,7 @@ pub(super) async fn show(
     let is_current = is_listed && simulations.iter().all(|it| it.is_current);
     let error = match archive.config.as_ref().map(|it| it.mode) {
         Some(_) if archive.is_outdated => Some(format!("the archive {OUTDATED}")),
+        Some(_) if archive.continuity.comparison == Comparison::Behind => Some(BEHIND.into()),
         Some(ArchiveMode::Replaced) => Some(REPLACED.into()),
         _ => health.error.or(archive.error.clone()).filter(|_| !is_current),
     };
@@ -185,15 +190,22 @@ pub(super) async fn unset(
 pub(super) async fn begin_restore(
     State(server): State<Shared>,
     Extension(caller): Extension<Caller>,
-    JsonBody(Restoring { location, read_only, names }): JsonBody<Restoring>,
+    JsonBody(Restoring { location, read_only, take_over, names }): JsonBody<Restoring>,
 ) -> HttpResult {
     check_still_allowed(&server, &caller).await?;
     let location = checked_location(&location)?;
     let read: Result<_> = server.archiver.check_location(&location).await.map_err(Into::into);
     read.map_err(|error| error.recast(Kind::Unavailable, Kind::Invalid))?;
-    let mode = if read_only { ArchiveMode::ReadOnly } else { ArchiveMode::Writing };
+    let claim = match (read_only, take_over) {
+        (false, false) => Claim::IfAbandoned,
+        (true, false) => Claim::ReadOnly,
+        (false, true) => Claim::TakeOver,
+        (true, true) => {
+            return Err(Kind::Invalid.with_message("give `--read-only` or `--take-over`, not both"));
+        }
+    };
     let requester = server.cluster.submit(&caller)?;
-    let names = server.archiver.begin_restore(&requester, location, mode, &names).await?;
+    let names = server.archiver.begin_restore(&requester, location, claim, &names).await?;
     brief(json!({"simulations": names}))
 }
 

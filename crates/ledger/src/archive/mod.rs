@@ -5,6 +5,7 @@
 //! node writes its manifest, and then the simulation's *watermark* advances. Nothing beyond the
 //! watermark expires.
 
+pub mod continuity;
 pub mod deletions;
 pub mod history_index;
 pub mod lineage;
@@ -20,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     ANCHOR_INTERVAL, EpochId, Error, Format, Index, Iteration, Ledger, ParcelRef, SimId, Simulation,
 };
+use continuity::Continuity;
 use deletions::Deletion;
 use lineage::{Author, Lineage, Pruned};
 use restore::RestoreStep;
@@ -89,6 +91,9 @@ pub struct Archive {
     /// Whether the archive was lost because a history that this ledger lacks has pruned it.
     #[serde(with = "crate::since_format_10")]
     pub is_outdated: bool,
+    /// What shows that the ledger or the archive has gone back in time.
+    #[serde(with = "crate::since_format_11")]
+    pub continuity: Continuity,
 }
 
 /// How much of a simulation is in the archive.
@@ -153,8 +158,8 @@ pub struct Parts {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum ArchiveStep {
-    /// The catalog has been written, as of this entry.
-    CatalogWritten(Index),
+    /// The catalog has been written, as of this entry and in this term.
+    CatalogWritten(Index, #[serde(with = "crate::since_format_11")] u64),
     /// Fixes the contents of the stretch with this number.
     Begin { sim: SimId, number: u64 },
     /// A part of the stretch has been written.
@@ -181,6 +186,14 @@ pub enum ArchiveStep {
     TakeOver(SimId),
     /// Unsets the archive, and gives up the promised commits that only it has.
     Abandon,
+    /// The archive at `location` has a history of this cluster that the ledger lacked at `as_of`.
+    Behind { location: String, as_of: Index },
+    /// The archive has not answered since the epoch that began at this entry.
+    Unanswered(Index),
+    /// The archive lacks this, which was written. It is not current until a catalog is written again.
+    GoneBack(String),
+    /// A file of a part that was written is missing, so all parts of the stretch are due again.
+    PartLost { sim: SimId, begun_at: Index },
 }
 
 impl Parts {
@@ -335,6 +348,7 @@ impl Ledger {
     fn adopt_archive(&mut self, config: Option<ArchiveConfig>) {
         (self.archive.config, self.archive.error) = (config, None);
         self.archive.is_outdated = false;
+        self.note_configuration();
         if self.archive.config.is_none() {
             (self.archive.deletions, self.archive.released) = Default::default();
         }
@@ -470,7 +484,8 @@ impl Ledger {
 
     pub(crate) fn apply_archive_step(&mut self, step: ArchiveStep) -> Result<(), Error> {
         match step {
-            ArchiveStep::CatalogWritten(index) => {
+            ArchiveStep::CatalogWritten(index, term) => {
+                self.note_catalog(term, index);
                 self.archive.written_at = self.archive.written_at.max(index);
                 self.archive.deletions.retain(|it| it.at > index);
                 self.archive.error = None;
@@ -480,8 +495,13 @@ impl Ledger {
                 let pending = self.watermark_at(sim, begun_at)?.and_then(|it| it.pending.as_mut());
                 pending.map(|stretch| stretch.parts.remaining.remove(&part));
             }
+            ArchiveStep::PartLost { sim, begun_at } => {
+                let pending = self.watermark_at(sim, begun_at)?.and_then(|it| it.pending.as_mut());
+                pending.into_iter().for_each(|it| it.parts = Parts::new(it.parts.count));
+            }
             ArchiveStep::Finish { sim, begun_at } => {
                 self.archive.error = None;
+                self.note_manifest(sim);
                 if self.format() >= Format::V10 && self.watermark_at(sim, begun_at)?.is_some() {
                     self.list_author(sim)?;
                 }
@@ -527,6 +547,12 @@ impl Ledger {
                 }
             }
             ArchiveStep::Abandon => self.abandon_archive()?,
+            ArchiveStep::Behind { location, as_of } => self.fall_behind(&location, as_of),
+            ArchiveStep::Unanswered(since) => self.end_comparison(since),
+            ArchiveStep::GoneBack(why) => {
+                self.archive.error = self.archive.writable().map(|_| why);
+                self.note_catalog_change();
+            }
         }
         Ok(())
     }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Iteration, Ledger, Simulation};
+use crate::{Error, Format, Iteration, Ledger, Simulation};
 
 /// What a simulation's owner can change without a commit.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,6 +72,37 @@ impl Ledger {
             promised.single.extend(old.oldest()..end);
         }
         promised
+    }
+
+    fn is_only_archived(&self, sim: &Simulation, iteration: Iteration) -> bool {
+        self.format() >= Format::V11 && self.next_only_archived(sim, iteration) == Some(iteration)
+    }
+
+    /// Why a commit cannot be read from the disks, if it is promised and only the archive has it.
+    pub(crate) fn only_archived(&self, sim: &Simulation, iteration: Iteration) -> Option<Error> {
+        let name = &sim.name;
+        self.is_only_archived(sim, iteration).then(|| {
+            Error::Expired(format!(
+                "iteration {iteration} of {name:?} is kept, but only in the archive. `read` and \
+                 `fork` fetch it from there; over HTTP, `recall` it"
+            ))
+        })
+    }
+
+    /// An error if only the archive has a commit, and the cluster that prunes it would not see a tag.
+    pub(crate) fn check_archive_keeps(
+        &self,
+        sim: &Simulation,
+        iteration: Iteration,
+    ) -> Result<(), Error> {
+        if self.archive.writable().is_some() || !self.is_only_archived(sim, iteration) {
+            return Ok(());
+        }
+        Err(Error::Conflict(format!(
+            "iteration {iteration} of {:?} is only in an archive that this cluster does not write \
+             to, so a tag cannot keep it. Fork it, or tag it in the archive's own cluster",
+            sim.name
+        )))
     }
 
     /// The first promised commit that only the archive has, from `start` on.

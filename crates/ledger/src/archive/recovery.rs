@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::{ArchiveConfig, ArchiveMode};
-use crate::{Error, Ledger, Limits, SimId, Simulation, Token};
+use crate::{Error, Format, Ledger, Limits, SimId, Simulation, Token};
 
 /// A step in the restore of a cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -85,7 +85,7 @@ impl Ledger {
 
     fn finish_restore(
         &mut self,
-        tokens: BTreeMap<String, Token>,
+        mut tokens: BTreeMap<String, Token>,
         limits: BTreeMap<String, Limits>,
     ) -> Result<(), Error> {
         let Some(mode) = self.archive.mode_after_restore else { return Ok(()) };
@@ -98,6 +98,8 @@ impl Ledger {
             self.simulation_mut(id)?.restoring = None;
         }
         // What an administrator has set in this cluster stays.
+        let is_format_11 = self.format() >= Format::V11;
+        tokens.retain(|_, token| !(is_format_11 && self.revoked.contains(&token.hash)));
         for (name, token) in tokens {
             self.tokens.entry(name).or_insert(token);
         }

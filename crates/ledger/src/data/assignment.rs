@@ -213,6 +213,7 @@ impl Ledger {
     pub fn check_piece(&self, to: &DraftId, block: Block, digest: Digest) -> Result<(), Error> {
         let sim = self.simulation(to.sim)?;
         sim.check_restored().and(sim.check_running()).and(self.check_durability())?;
+        self.archive.continuity.check_current()?;
         let differs = |draft: &Draft| match draft.is_of(to) {
             true => {
                 draft.pieces.get(&block).is_some_and(|it| it.is_confirmed && it.digest != digest)
@@ -349,6 +350,7 @@ impl Ledger {
         of: &DraftId,
         sent: &Confirmation,
     ) -> Result<(), Error> {
+        self.archive.continuity.check_current()?;
         let is_as_sent = |draft: &&Draft| {
             let digests = || draft.pieces.range(sent.blocks.clone()).map(|(_, it)| it.digest);
             !sent.blocks.is_empty() && draft.is_of(of) && sent.digest == digests().sum()

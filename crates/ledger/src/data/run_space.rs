@@ -120,10 +120,10 @@ impl Ledger {
         self.check_space_alone(sim, bytes, &format!("a run to iteration {until}"), advice)
     }
 
-    /// The last iteration up to `last` that `run` has the disk space to open.
+    /// The last iteration up to `last` that `run` has the disk space to open, and that its archive allows.
     pub fn last_with_space(&self, run: &Run, last: Iteration) -> Iteration {
         let sim = &self.simulations[&run.sim];
-        let last = last.min(self.last_within_quota(sim));
+        let last = last.min(self.last_within_quota(sim)).min(self.last_without_branching(run));
         let anchor = sim.next_added_checkpoint(run.opened()).filter(|&k| k <= last);
         let last = anchor
             .filter(|&k| self.check_space_to_reach(sim, k).is_err())

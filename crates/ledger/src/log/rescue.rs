@@ -95,6 +95,7 @@ impl Ledger {
         self.last_incarnation.0 += SKIPPED_IDS;
         self.last_sim.0 += SKIPPED_IDS;
         self.voters.clear();
+        self.begin_comparison();
         self.forget_abandoned_blocks_of_deleted();
         let loaded = |sim: &Simulation| {
             let loading = self.checkpoints.get(&sim.base).filter(|_| sim.committed.is_none());

@@ -1,8 +1,8 @@
 //! The stretches of an archive, and what their watermark holds back.
 
 use stratus_ledger::{
-    ArchiveConfig, ArchiveMode, ArchiveStep, Command, Error, Format, Pruned, Resource, Stretch,
-    Watermark,
+    ArchiveConfig, ArchiveMode, ArchiveStep, Command, Decision, EpochId, Error, Format, Pruned,
+    Resource, Stretch, Watermark,
 };
 
 use crate::age::Forecast;
@@ -30,7 +30,7 @@ impl Forecast {
     }
 
     fn write_catalog(&mut self) {
-        self.step(ArchiveStep::CatalogWritten(self.cluster.ledger().index));
+        self.step(ArchiveStep::CatalogWritten(self.cluster.ledger().index, 0));
     }
 
     fn write(&mut self, Stretch { begun_at, parts, .. }: &Stretch) {
@@ -138,4 +138,44 @@ fn an_upgrade_writes_the_parts_of_a_pending_stretch_again() {
     forecast.cluster.format = None;
     forecast.write_catalog();
     assert_eq!(remaining(&forecast), parts.remaining);
+}
+
+#[test]
+fn a_new_epoch_takes_no_work_and_continues_no_run_before_it_has_read_its_archive() {
+    let mut forecast = archived_forecast();
+    let sim = forecast.sim;
+    let mut until = 0;
+    let mut goes_on = |forecast: &mut Forecast| {
+        until += 1;
+        let is_taken = forecast.cluster.command(Command::Run { sim, until }).is_ok();
+        let ledger = forecast.cluster.ledger();
+        assert_eq!(ledger.can_advance(ledger.head(sim).unwrap().1), is_taken);
+        is_taken
+    };
+    let restart = |forecast: &mut Forecast| {
+        let before = forecast.cluster.ledger().index;
+        forecast.cluster.apply_decision(Decision::BeginEpoch(EpochId(before.0)));
+        before
+    };
+    restart(&mut forecast);
+    forecast.write_catalog();
+    assert!(goes_on(&mut forecast));
+
+    // Reports from before the restart say nothing about the new epoch.
+    let before = restart(&mut forecast);
+    forecast.step(ArchiveStep::CatalogWritten(before, 0));
+    forecast.step(ArchiveStep::Unanswered(before));
+    assert!(!goes_on(&mut forecast));
+    let as_of = forecast.cluster.ledger().index;
+    forecast.step(ArchiveStep::Unanswered(as_of));
+    assert!(goes_on(&mut forecast));
+
+    let behind = ArchiveStep::Behind { location: "/a".into(), as_of };
+    forecast.step(behind.clone());
+    restart(&mut forecast);
+    forecast.write_catalog();
+    assert!(!goes_on(&mut forecast));
+    forecast.set_archive("/a", ArchiveMode::Writing).unwrap();
+    forecast.step(behind);
+    assert!(goes_on(&mut forecast));
 }

@@ -117,6 +117,7 @@ async fn attempt(cx: &Rc<Gateway>, call: &Requester, request: Request) -> Client
         Request::Remove { node } => Command::Remove(node),
         Request::Grant { name, token } => Command::Grant { name, token },
         Request::Revoke { name } => Command::Revoke(name),
+        Request::RevokeAgain(hashes) => Command::RevokeAgain(hashes),
         Request::SetLimits { user, changes } => Command::SetLimits(user, changes),
         _ => unreachable!("the request changes nothing"),
     };
