@@ -1,6 +1,6 @@
 # 4205. Waits and losses of the voters that no rule removes
 
-Status: current
+Status: its waits hold. Its losses (K3, K7) and the second `found` are superseded by [7400](7400-the-frontier.md) and [7401](7401-no-second-found.md)
 
 **Problem.** K3, K7, K25 to K27 and K31 were open, and K53 to K60 had narrowed promises to fit them. For all but K25 there are two histories that leave the running nodes with the same disks and
 the same messages, and the promises ask for opposite things in them. No protocol can serve both. A snapshot of a disk passes every detector of copies that was tried ([1450](1450-one-fault-model-for-the-voters.md)).

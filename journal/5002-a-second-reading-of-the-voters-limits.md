@@ -1,6 +1,6 @@
 # 5002. A second reading of the voters' limits
 
-Status: current
+Status: its waits hold. Its losses (K3, K7) and the second `found` are superseded by [7400](7400-the-frontier.md) and [7401](7401-no-second-found.md)
 
 Somebody who did not write [4205](4205-waits-and-losses-that-no-rule-removes.md) or [4402](4402-what-a-rescue-cannot-keep.md) checked their arguments. Where it says "staged", both the history that is complained of and its twin ran on real nodes.
 The node gave the same reason for its wait in both, and the twin kept all its commits once the other machines had started.

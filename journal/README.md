@@ -419,6 +419,8 @@ These decisions explain today's design.
 - [4611](4611-leads-about-operations.md) Leads about operations
 - [5000](5000-three-voters-of-a-rack-share-two-votes.md) Three voters of a rack share two votes
 - [5002](5002-a-second-reading-of-the-voters-limits.md) A second reading of the voters' limits
+- [7400](7400-the-frontier.md) Every node keeps the frontier, and no voter leads behind it
+- [7401](7401-no-second-found.md) A founder that restarts alone makes a new cluster
 - [5100](5100-a-read-that-succeeds-keeps-its-lease.md) A read that succeeds keeps its lease
 - [5101](5101-room-for-a-lease-is-decided-when-it-is-granted.md) The room for a lease on a forecast is decided when it is granted
 - [7500](7500-a-lease-gives-way.md) A lease on an expired commit gives way to other work

@@ -87,7 +87,7 @@ def state_folder() -> Path:
 
 def permit_founding(node_dir: Path) -> None:
     """Runs `stratus-node found` for a launcher. A folder that has a cluster founds no other."""
-    _run_node("found", "--unformed", node_dir)
+    _run_node("found", "--if-new", node_dir)
 
 
 def _run_node(*words: StrPath) -> None:
@@ -96,8 +96,8 @@ def _run_node(*words: StrPath) -> None:
         raise LaunchError(done.stderr.strip())
 
 
-def permit_leading_alone(node_dir: Path) -> None:
-    """Lets a founder restart. The caller must know that its cluster has had no second voter."""
+def permit_founding_anew(node_dir: Path) -> None:
+    """Lets a founder that restarts before its cluster has a second voter make a new cluster."""
     if (node_dir / "raft.redb").exists():
         permit_founding(node_dir)
 

@@ -14,7 +14,12 @@ def test_a_ledger_that_has_diverged_is_an_alarm():
         "leader": False,
     }
     nodes = [node | {"id": 0, "counters": {}}, node | {"id": 1, "counters": {}}]
-    status = {"nodes": nodes, "leader": 0, "simulations": [], "racks": {"reason": None}}
+    status = {
+        "nodes": nodes,
+        "leader": 0,
+        "simulations": [],
+        "racks": {"reason": None, "may_stay_off": 2},
+    }
     assert "ALARM" not in render(status)
     nodes[1]["counters"] = {"ledger_mismatches": 1}
     assert "ALARM: the ledger differed from the leader's on node 1" in render(status)

@@ -1,18 +1,17 @@
 """When the voters wait for `stratus declare-lost`, and that nothing is lost after it."""
 
-import os
-import pty
 import shutil
-import subprocess
-import sys
+from types import SimpleNamespace
 
 import pytest
 
 import stratus
 from cluster.cases import assert_same_bits, eventually, nudging
+from cluster.test_rescue import command
 from cluster.voting import (
     CASE,
     commit_and_cut_power,
+    copy_cluster_folder,
     copy_folder,
     create_token_at,
     cut_power,
@@ -22,7 +21,10 @@ from cluster.voting import (
     start,
     voting,
     wait_for_one_declaration,
+    waits_for,
 )
+from stratus.cli.declare_lost import Member, _ask
+from stratus.errors import ConflictError
 from stratus.folder import ClusterFolder
 from stratus.local import ports
 
@@ -35,7 +37,7 @@ def test_a_declaration_works_for_one_process_and_one_cluster():
         code, voter = declaration(survivor, gone)
         foreign = "0" * 16 + voter[16:]
         assert f"but for {voter}" in declare_lost(cluster, survivor, code, foreign)
-        assert not declare_lost(cluster, survivor, code, voter)
+        assert not declare_lost(cluster, survivor, code, voter, gone=[gone])
         eventually(lambda: survivor.health() == 200)
 
         survivor.kill()
@@ -52,7 +54,7 @@ def test_a_copy_from_before_a_declaration_forgets_no_commit(tmp_path):
         gone.wipe()
         survivor.start()
         declared = declaration(survivor, gone)
-        assert not declare_lost(cluster, survivor, *declared)
+        assert not declare_lost(cluster, survivor, *declared, gone=[gone])
         gone.start()
         cluster.wait()
         before = simulation.run(6).load()
@@ -61,7 +63,7 @@ def test_a_copy_from_before_a_declaration_forgets_no_commit(tmp_path):
         survivor.wipe()
         (tmp_path / "old").rename(survivor.dir)
         survivor.start()
-        assert declaration(survivor, gone)[1] == declared[1]
+        assert waits_for(survivor, gone)[0] == [declared[1]]
         assert "does not wait under that code" in declare_lost(cluster, survivor, *declared)
         gone.resume()
         cluster.wait()
@@ -76,7 +78,7 @@ def test_a_cluster_goes_on_without_a_voter_that_is_declared_lost(machines):
         gone, *rest = cluster.nodes
         start(rest)
         declared = [declaration(node, gone) for node in rest]
-        assert not declare_lost(cluster, rest[0], *declared[0])
+        assert not declare_lost(cluster, rest[0], *declared[0], gone=[gone])
         if machines == 2:
             gone.wipe()
             gone.start()
@@ -163,20 +165,21 @@ def test_one_declaration_is_enough_at_the_voter_with_the_older_log(tmp_path):
         assert "kept" in [token["name"] for token in cluster.tokens()]
 
 
-def test_a_script_declares_nothing_while_a_machine_that_the_log_knows_is_silent():
+def test_nothing_is_declared_while_a_machine_that_the_log_knows_is_silent():
     with stratus.LocalCluster(3, machines=["a", "b", "a"], threads=1) as cluster:
-        survivor, gone, _ = cluster.nodes
+        survivor, gone, off = cluster.nodes
         assert voting(cluster) == [survivor, gone]
         cut_power(cluster.nodes)
         survivor.start()
         declared = declaration(survivor, gone)
-        assert "a did not answer" in declare_lost(cluster, survivor, *declared)
+        assert "a did not answer" in declare_lost(cluster, survivor, *declared, gone=[gone])
+        assert "b did not answer" in declare_lost(cluster, survivor, *declared, gone=[off])
         assert declaration(survivor, gone) == declared
-        assert not declare_lost(cluster, survivor, *declared, "--yes")
+        assert not declare_lost(cluster, survivor, *declared, gone=[gone, off])
         survivor.wait()
 
 
-def test_a_script_declares_nothing_while_a_machine_that_an_old_log_lacks_is_silent(tmp_path):
+def test_nothing_is_declared_while_a_machine_that_an_old_log_lacks_is_silent(tmp_path):
     with stratus.LocalCluster(2, threads=1) as cluster:
         old, emptied = cluster.nodes
         copy_folder(old, tmp_path / "old")
@@ -186,12 +189,30 @@ def test_a_script_declares_nothing_while_a_machine_that_an_old_log_lacks_is_sile
         cut_power(cluster.nodes)
         put_back(old, tmp_path / "old")
         emptied.wipe()
+        # No frontier survives, and at first no list either.
+        own = copy_cluster_folder(cluster, tmp_path / "cluster")
+        for node in old, emptied:
+            node.arguments += ["--cluster", own]
         start((old, emptied))
         # Nodes that are started by hand have no launcher to list them.
         folder = ClusterFolder(cluster.dir)
         folder.write(folder.read() | {"nodes": [{"url": old.url}]})
-        refusal = declare_lost(cluster, old, *declaration(old, emptied))
-        assert f"{newer.machine} did not answer" in refusal
+        declared = declaration(old, emptied)
+        refusal = declare_lost(cluster, old, *declared)
+        assert "2 machines answer and 0 are named as gone, which is not 3" in refusal
+        (own / "members").mkdir(exist_ok=True)
+        shutil.copy(roster, own / "members")
+        assert f"{newer.machine} did not answer" in declare_lost(
+            cluster, old, *declared, machines=2
+        )
+        assert declaration(old, emptied) == declared
+
+
+def test_nothing_is_declared_beside_a_node_of_an_earlier_release():
+    answer = {"voting": "waiting", "nodes": [], "voter": "0:1.1", "machine": "b", "index": 1}
+    node = SimpleNamespace(json=lambda *_: answer)
+    with pytest.raises(ConflictError, match="https://b runs an earlier release"):
+        _ask(lambda _: node, Member("b", "https://b", "10.0.0.2:7470"))
 
 
 def test_a_voter_that_runs_with_its_disk_is_not_declared_lost():
@@ -205,7 +226,7 @@ def test_a_voter_that_runs_with_its_disk_is_not_declared_lost():
             node.port = former
         waiting, cut_off = cluster.nodes
         declaration(cut_off, waiting)
-        refusal = declare_lost(cluster, waiting, *declaration(waiting, cut_off), "--yes")
+        refusal = declare_lost(cluster, waiting, *declaration(waiting, cut_off), gone=[cut_off])
         assert f"runs with its disk at {cut_off.url}" in refusal
         cut_power(cluster.nodes)
         start(cluster.nodes)
@@ -221,30 +242,24 @@ def test_another_machines_node_does_not_answer_for_one_that_is_off():
         declared = declaration(survivor, gone)
         gone.http_port = off.http_port
         gone.start()
-        assert "a did not answer" in declare_lost(cluster, survivor, *declared)
+        assert "a did not answer" in declare_lost(cluster, survivor, *declared, gone=[gone])
 
 
-def test_an_operator_sees_the_machines_and_must_confirm_that_all_others_run():
-    def answer(reply):
-        typing, terminal = pty.openpty()
-        os.write(typing, reply)
-        command = [sys.executable, "-m", "stratus", "declare-lost", survivor.url, *declared]
-        with os.fdopen(typing), os.fdopen(terminal) as stdin:
-            return subprocess.run(
-                [*command, "--cluster", cluster.dir], stdin=stdin, capture_output=True, text=True
-            )
-
+def test_the_machines_that_answer_and_those_that_are_gone_must_make_the_operators_number():
     with stratus.LocalCluster(2, threads=1) as cluster:
         survivor, gone = cluster.nodes
         gone.kill()
         declared = declaration(survivor, gone)
-        refused = answer(b"n\n")
-        assert refused.returncode
-        rows = [line.split() for line in refused.stdout.splitlines()]
+        for machines in 1, 3:
+            refusal = declare_lost(cluster, survivor, *declared, gone=[gone], machines=machines)
+            assert f"1 machines answer and 1 are named as gone, which is not {machines}" in refusal
+        assert declaration(survivor, gone) == declared
+        words = ["declare-lost", survivor.url, *declared, "--machines", 3]
+        done = command(cluster, *words, "--gone", gone.machine, "unlisted")
+        rows = [line.split() for line in done.stdout.splitlines()]
         assert [survivor.machine, survivor.url, "yes"] in rows
         assert [gone.machine, gone.url, "no", "declared", "lost"] in rows
-        assert "Is every other machine of this cluster running" in refused.stdout
-        assert answer(b"y\n").returncode == 0
+        assert done.returncode == 0
         survivor.wait()
 
 
@@ -254,7 +269,7 @@ def test_what_the_survivor_of_a_pair_confirms_alone_outlasts_its_disk_once_it_ha
         before = simulation.run(3).load()
         survivor, partner = cluster.nodes
         partner.wipe()
-        assert not declare_lost(cluster, survivor, *declaration(survivor, partner))
+        assert not declare_lost(cluster, survivor, *declaration(survivor, partner), gone=[partner])
         create_token_at(cluster, survivor, "kept")
         with (
             stratus.connect(survivor.url, cluster.token, discover=False, timeout_s=3) as client,

@@ -2,7 +2,6 @@
 
 import shutil
 import subprocess
-from pathlib import Path
 
 import pytest
 
@@ -10,22 +9,24 @@ import stratus
 from cluster.cases import assert_same_bits, eventually, nudging
 from cluster.voting import (
     CASE,
+    ask,
     assert_unavailable,
+    await_frontier,
     commit_and_cut_power,
     complaint,
+    copy_cluster_folder,
     copy_folder,
     create_token_at,
     cut_power,
     declaration,
-    declare_lost,
     put_back,
     start,
     voting,
     wait_for_one_declaration,
+    waits_for,
 )
 from stratus import binary
-from stratus.folder import ClusterFolder, permit_founding
-from stratus.launch.deployment import Deployment
+from stratus.folder import ClusterFolder
 
 
 def test_a_pair_confirms_no_change_while_one_node_runs_on_a_mistaken_folder(tmp_path):
@@ -60,7 +61,7 @@ def test_a_copied_folder_waits_for_a_voter_that_runs_on_an_empty_one(tmp_path):
         own = mislaid.dir.rename(cluster.dir / "own")
         start(cluster.nodes)
         eventually(lambda: mislaid.health() == 503)
-        declaration(lagging, mislaid)
+        waits_for(lagging, mislaid)
         with (
             pytest.raises(stratus.UnavailableError),
             stratus.connect(lagging.url, cluster.token, discover=False, timeout_s=5) as client,
@@ -122,14 +123,10 @@ def test_a_copy_and_an_empty_folder_forget_no_commit_after_every_node_has_restar
         roll_back(old, cluster.dir / "old")
         own = emptied.dir.rename(cluster.dir / "own")
         start([old, emptied, lagging])
-        declared = declaration(lagging, emptied)
+        waits_for(lagging, emptied)
         assert_unavailable(cluster, lagging)
 
-        if grows:
-            assert f"{newer[-1].machine} did not answer" in declare_lost(
-                cluster, lagging, *declared
-            )
-        else:
+        if not grows:
             put_back(emptied, own)
         start(newer or [emptied])
         cluster.wait()
@@ -177,7 +174,7 @@ def test_a_voter_that_began_as_a_copy_waits_beside_a_later_copy_and_an_empty_fol
         own = mislaid.dir.rename(cluster.dir / "own")
         start((old, mislaid))
         lagging.resume()
-        declaration(lagging, mislaid)
+        waits_for(lagging, mislaid)
 
         put_back(mislaid, own)
         mislaid.start()
@@ -212,106 +209,91 @@ def test_an_old_disk_and_swapped_addresses_lose_no_commit(nodes, tmp_path):
         assert_same_bits(simulation.read(3), before)
 
 
-@pytest.mark.filterwarnings("ignore:One machine cannot keep two copies")
-@pytest.mark.parametrize("founds_again", [False, True])
-def test_the_founders_first_copy_and_an_empty_folder_make_no_second_cluster(founds_again, tmp_path):
-    with stratus.LocalCluster(1, threads=1) as cluster:
-        (founder,) = cluster.nodes
-        copy_folder(founder, tmp_path / "alone")
-        emptied, *others = [cluster.add_node() for _ in range(4)]
-        cluster.wait()
-        simulation, before = commit_and_cut_power(cluster)
-        put_back(founder, tmp_path / "alone")
-        emptied.wipe()
-        if founds_again:
-            subprocess.run([binary.path(), "found", founder.dir], check=True)
-        start((founder, emptied))
-        advice = "that would know do not answer" if founds_again else "run `stratus found`"
-        eventually(lambda: advice in complaint(founder))
-        for node in founder, emptied:
-            assert_unavailable(cluster, node)
-        assert founder.health() == emptied.health() == 503
-        start(others)
-        cluster.wait()
-        assert_same_bits(simulation.read(3), before)
-
-
-def found_again_with_one_seed(cluster, tmp_path, unaware):
+def start_the_founders_first_copy(cluster, tmp_path, *, founds_again, unaware=()):
     """Grows `cluster`, commits, and then starts only the founder's first copy and an empty node 1.
 
-    The `unaware` nodes have also lost what their cluster folder recorded.
+    The `unaware` nodes have also lost `members/` of their cluster folder.
     """
     (founder,) = cluster.nodes
     copy_folder(founder, tmp_path / "alone")
-    (tmp_path / "cluster").mkdir(0o700)
-    for file in filter(Path.is_file, cluster.dir.iterdir()):
-        shutil.copy(file, tmp_path / "cluster")
+    own = copy_cluster_folder(cluster, tmp_path / "cluster")
     emptied, *_ = [cluster.add_node() for _ in range(4)]
     cluster.wait()
+    await_frontier(cluster, founder)
     committed = commit_and_cut_power(cluster)
     put_back(founder, tmp_path / "alone")
     emptied.wipe()
-    subprocess.run([binary.path(), "found", founder.dir], check=True)
+    if founds_again:
+        subprocess.run([binary.path(), "found", founder.dir], check=True)
     founder.arguments += ["--join", emptied.address]
     for index in unaware:
-        cluster.nodes[index].arguments += ["--cluster", tmp_path / "cluster"]
-    start((founder, emptied))
+        cluster.nodes[index].arguments += ["--cluster", own]
+    start((emptied, founder))
     return committed
 
 
 @pytest.mark.filterwarnings("ignore:One machine cannot keep two copies")
-@pytest.mark.parametrize("unaware", [0, 1], ids=["founder", "seed"])
-def test_founding_again_with_one_seed_makes_no_second_cluster(unaware, tmp_path):
+@pytest.mark.parametrize(
+    ("founds_again", "unaware"), [(False, [0, 1]), (True, []), (True, [0]), (True, [1])]
+)
+def test_the_founders_first_copy_and_an_empty_folder_make_no_second_cluster(
+    founds_again, unaware, tmp_path
+):
     with stratus.LocalCluster(1, threads=1) as cluster:
-        simulation, before = found_again_with_one_seed(cluster, tmp_path, [unaware])
+        simulation, before = start_the_founders_first_copy(
+            cluster, tmp_path, founds_again=founds_again, unaware=unaware
+        )
         founder, emptied, *others = cluster.nodes
-        eventually(lambda: "two copies" in complaint(founder) or founder.health() == 200)
-        for node in emptied, founder:
+        eventually(lambda: "the only voter" in complaint(founder) or founder.health() == 200)
+        for node in founder, emptied:
             assert_unavailable(cluster, node)
+        assert founder.health() == emptied.health() == 503
         start(others)
-        eventually(lambda: not founder.running)
+        # The founder's copy has its voter's id, so four of the five voters answer.
+        cluster.wait()
+        assert_same_bits(simulation.read(3), before)
+
+
+def cluster_id(cluster, node):
+    return ask(cluster, node, "GET", "/v1/lost-voters")["cluster"]
+
+
+@pytest.mark.filterwarnings("ignore:One machine cannot keep two copies")
+def test_founding_again_with_no_record_makes_another_cluster_and_harms_none(tmp_path):
+    with stratus.LocalCluster(1, threads=1) as cluster:
+        simulation, before = start_the_founders_first_copy(
+            cluster, tmp_path, founds_again=True, unaware=[0, 1]
+        )
+        founder, emptied, *others = cluster.nodes
+        emptied.wait()
+        start(others)
+        assert cluster_id(cluster, founder) != cluster_id(cluster, others[0])
+        eventually(lambda: "belongs to another cluster" in complaint(others[0]))
+        for node in founder, emptied:
+            node.wipe()
+        founder.arguments.clear()
         wait_for_one_declaration(cluster, others[0], founder, emptied)
         assert_same_bits(simulation.read(3), before)
 
 
 @pytest.mark.filterwarnings("ignore:One machine cannot keep two copies")
-def test_founding_again_on_the_founders_first_copy_erases_nothing_and_it_is_refilled(tmp_path):
-    with stratus.LocalCluster(1, threads=1) as cluster:
-        (founder,) = cluster.nodes
-        copy_folder(founder, tmp_path / "alone")
-        others = [cluster.add_node() for _ in range(2)]
-        cluster.wait()
-        simulation, before = commit_and_cut_power(cluster)
-        founder.wipe()
-        shutil.copytree(tmp_path / "alone", founder.dir)
-        permit_founding(founder.dir)
-        founder.start()
-        eventually(lambda: "may be an old copy" in complaint(founder))
-        with (
-            pytest.raises(stratus.UnavailableError, match="may be an old copy"),
-            stratus.connect(founder.url, cluster.token, discover=False, timeout_s=2) as client,
-        ):
-            client.open("cycle")
-        start(others)
-        eventually(lambda: not founder.running)
-        assert "is an old copy" in founder.log.read_text()
-        wait_for_one_declaration(cluster, others[0], founder)
-        assert_same_bits(simulation.read(3), before)
-
-
-@pytest.mark.filterwarnings("ignore:One machine cannot keep two copies")
 @pytest.mark.parametrize("was_recorded", [False, True])
-def test_a_founder_that_restarts_alone_answers_nothing_until_a_second_machine_joins(
+def test_a_founder_that_restarts_alone_has_confirmed_nothing_and_makes_a_new_cluster(
     was_recorded, tmp_path
 ):
     stratus.LocalCluster(1, tmp_path, threads=1).close()
     folder = ClusterFolder(tmp_path)
     folder.write(folder.read() | {"founded": was_recorded})
     with stratus.LocalCluster(1, tmp_path, threads=1) as cluster:
-        eventually(lambda: "has restarted as the only voter" in complaint(cluster.nodes[0]))
-        assert Deployment(tmp_path)._has_founder()
+        (founder,) = cluster.nodes
+        # A node of the same machine takes the cluster's id, and gets no vote.
+        follower = cluster.add_node(founder.machine)
+        assert_unavailable(cluster, follower)
+        abandoned = cluster_id(cluster, founder)
+        founder.kill()
+        founder.start()
         cluster.add_node()
-        cluster.wait()
+        assert cluster_id(cluster, follower) == cluster_id(cluster, founder) != abandoned
         cluster.simulation("cycle", nudging(), CASE.initial).run(1)
 
 

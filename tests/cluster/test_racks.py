@@ -6,13 +6,14 @@ import tarfile
 import pytest
 
 import stratus
-from cluster.cases import Case, assert_same_bits, eventually, nudging, observe
+from cluster.cases import Case, assert_same_bits, eventually, nudging, observe, settle
 from cluster.voting import (
     assert_unavailable,
     cut_power,
     declaration,
     declare_lost,
     goes_on_unaided,
+    start,
     voting,
     wait_for_one_declaration,
 )
@@ -164,6 +165,31 @@ def test_racks_of_4_1_and_1_outlast_a_small_rack_then_a_voter_and_then_the_large
         assert_same_bits(sim.run(5), case.expected(nudging(), sent, 5))
 
 
+@pytest.mark.parametrize(("racks", "off"), [("AABC", 1), ("AAABBC", 2), (None, 1)])
+def test_the_status_says_beforehand_whether_a_power_cut_may_need_a_declaration(racks, off):
+    with stratus.LocalCluster(
+        len(racks or "four"), racks=racks and list(racks), **SMALL
+    ) as cluster:
+        case = Case()
+        sim = cluster.simulation("cycle", nudging(), case.initial)
+        acknowledged = sim.observe(case.batch(0), id="0")
+        before = sim.run(3).load()
+        settle(cluster)
+        absent = "one machine stays" if off == 1 else "two machines stay"
+        warning = f"waits for `stratus declare-lost` if {absent} off"
+        said = render(cluster.status())
+        assert warning in said if racks else "declare-lost" not in said
+        cut_power(cluster.nodes)
+        start(rest := cluster.nodes[:-off])
+        if racks:
+            declared = declaration(rest[-1], *(gone := cluster.nodes[-off:]))
+            assert_unavailable(cluster, rest[-1])
+            assert not declare_lost(cluster, rest[-1], *declared, gone=gone)
+        assert sim.observe(case.batch(0), id="0") == acknowledged
+        assert_same_bits(sim.read(), before)
+        sim.run(4)
+
+
 def lose_a_small_rack_and_two_voters(cluster):
     """Stops two of the large rack's three voters at once, and returns them."""
     cluster.simulation("cycle", nudging(), Case().initial)
@@ -178,7 +204,9 @@ def test_racks_of_4_1_and_1_outlast_two_disks_after_a_small_rack_was_lost():
         *_, lost, outside = cluster.nodes
         for node in (gone := lose_a_small_rack_and_two_voters(cluster)):
             node.wipe()
-        assert not declare_lost(cluster, outside, *declaration(outside, lost, *gone))
+        assert not declare_lost(
+            cluster, outside, *declaration(outside, lost, *gone), gone=[lost, *gone]
+        )
         assert goes_on_unaided(cluster, outside, "refusing")
 
 

@@ -11,11 +11,10 @@ import pytest
 import stratus
 from cluster import voting
 from cluster.cases import Case, assert_same_bits, eventually, nudging
-from cluster.voting import complaint
+from cluster.voting import ask, complaint
 from stratus import binary
 from stratus.cli.rescue import _choose
-from stratus.client.credential import Credential
-from stratus.client.transport import Transport
+from stratus.folder import permit_founding
 
 CASE = Case((4, 20, 30))
 
@@ -23,12 +22,6 @@ CASE = Case((4, 20, 30))
 def command(cluster, *arguments):
     line = [sys.executable, "-m", "stratus", *map(str, arguments), "--cluster", cluster.dir]
     return subprocess.run(line, capture_output=True, text=True)
-
-
-def ask(cluster, node, method, path, content=None):
-    return Transport([node.url], Credential.of(cluster.token), discover=False).json(
-        method, path, content
-    )
 
 
 def rescue(cluster):
@@ -131,6 +124,7 @@ def test_voters_that_return_with_a_longer_history_are_refused(tmp_path):
         simulation.observe(CASE.batch(7), id="1")
         simulation.run(6)
         abandoned = cluster.simulation("abandoned", nudging(), CASE.initial)
+        voting.await_frontier(cluster, voters[0])
         for node in voters:
             node.kill()
         shutil.copytree(voters[0].dir, tmp_path / "old")
@@ -139,6 +133,7 @@ def test_voters_that_return_with_a_longer_history_are_refused(tmp_path):
         report, code = rescue(cluster)
         assert "the newest commit is 3, and 1 batches" in report
         assert "abandoned:" not in report
+        assert "committed entries of the log, which this ledger lacks" in report
 
         for node in voters:
             node.start()
@@ -180,7 +175,7 @@ def test_a_copy_of_a_rescues_founder_beside_an_empty_folder_is_no_cluster(tmp_pa
         second.wipe()
         voting.start([founder, second])
         options = {"discover": False, "timeout_s": 15}
-        with pytest.raises(stratus.UnavailableError, match="old copy"):
+        with pytest.raises(stratus.UnavailableError, match="only voter"):
             stratus.connect(founder.url, cluster.token, **options).simulations()
         voting.start(rest)
         assert_continues(cluster)
@@ -194,6 +189,9 @@ def test_a_founder_that_restarts_alone_is_rescued_again():
             node.wipe()
         rescue(cluster)
         founder.kill()
+        # It is the only voter, but unlike a new cluster's it has something to keep.
+        assert subprocess.run([binary.path(), "found", founder.dir]).returncode
+        permit_founding(founder.dir)
         founder.start()
         rescue(cluster)
         voting.start(rest)
@@ -276,6 +274,7 @@ def test_only_the_logs_of_voters_count_against_a_rescue(voters, formers):
         members = [{"disk": it, "address": it} for it in "abcde"]
         own = {"url": name, "address": name, "disk": name, "rank": [name == "a"], "epoch": None}
         state = {"has_leader": False, "has_log": True, "is_refusing": False, "epochs": []}
+        state |= {"is_blank": False, "frontier": None, "last_entry": None}
         known = {"cluster": 1, "former_clusters": formers, "voters": [*voters], "members": members}
         return own | state | known
 

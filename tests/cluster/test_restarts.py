@@ -265,6 +265,9 @@ def test_a_restored_cluster_ignores_a_folder_that_is_newer_than_the_backup(tmp_p
         added = cluster.add_node()
         for node in cluster.nodes:
             node.stop()
+        if not is_marked:
+            # Otherwise the voters would learn from it that they are old copies, and wait.
+            shutil.rmtree(cluster.dir / "members")
         for node, copy in copies.items():
             shutil.rmtree(node.dir)
             if is_marked:

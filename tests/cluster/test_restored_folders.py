@@ -153,7 +153,7 @@ def test_a_copy_from_before_a_restore_answers_nothing_until_it_is_emptied(
         cluster.wait()
         put_back(founder, tmp_path / "copy")
         founder.start()
-        cause = "has restarted as the only voter" if machines_in_copy == 1 else "waiting"
+        cause = "only voter" if machines_in_copy == 1 else "waiting"
         eventually(lambda: re.search(f"{cause}.*belongs to another cluster", complaint(founder)))
         with (
             pytest.raises(stratus.UnavailableError),

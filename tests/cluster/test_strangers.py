@@ -201,6 +201,15 @@ def test_a_wrong_token_is_an_access_error_beside_stopped_nodes(wounded):
 
 def test_a_declaration_of_lost_voters_gives_a_stranger_no_token(wounded):
     with listening(wounded.nodes[2].http_port) as (url, _):
-        command = [sys.executable, "-m", "stratus", "declare-lost", url, "0", "0:1.1"]
+        command = [
+            sys.executable,
+            "-m",
+            "stratus",
+            "declare-lost",
+            url,
+            "0",
+            "0:1.1",
+            "--machines=3",
+        ]
         done = subprocess.run([*command, "--cluster", wounded.dir], capture_output=True, text=True)
     assert "not trusted" in done.stderr

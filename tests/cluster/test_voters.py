@@ -18,6 +18,7 @@ from cluster.voting import (
     start,
     voting,
     wait_for_one_declaration,
+    waits_for,
 )
 
 
@@ -104,7 +105,7 @@ def test_a_moved_node_whose_known_members_have_all_left_joins_once_it_is_told_of
             node.advertise = first[0].address
         away.ip = "127.0.0.2"
         away.start()
-        declaration(away, *first)
+        waits_for(away, *first)
         create_token_at(cluster, new[0], "kept")
 
         away.kill()

@@ -6,13 +6,17 @@ import subprocess
 import sys
 import urllib.error
 import urllib.request
+from pathlib import Path
 
 import pytest
 
 import stratus
 from cluster.cases import Case, eventually, nudging
+from stratus.client.credential import Credential
+from stratus.client.transport import Transport
 
 CASE = Case((4, 20, 30))
+DRAFTS = shutil.ignore_patterns("*.new")
 
 
 def complaint(node):
@@ -61,27 +65,66 @@ def commit_and_cut_power(cluster):
     return simulation, state
 
 
-def declaration(node, *gone):
-    """The code and the voters' names, once `node` waits for the voters of `gone` and no other."""
+def waits_for(node, *gone):
+    """The voters' names and all that `node` says, once it waits for just those of `gone`."""
 
     def advice():
         said = complaint(node)
         missing = dict(re.findall(r"voter (\S+) at (\S+:\d+)", said))
-        code = re.search(r"declare-lost URL (\w+) ", said)
         is_exact = sorted(missing.values()) == sorted(each.address for each in gone)
-        return code and is_exact and (code[1], *missing)
+        return is_exact and (list(missing), said)
 
     return eventually(advice)
 
 
-def declare_lost(cluster, node, *arguments):
-    """Runs the command as a script would, and returns its complaint, if it has one."""
+def declaration(node, *gone):
+    """The code and the voters' names, once `node` offers to declare just those of `gone`."""
+
+    def offer():
+        voters, said = waits_for(node, *gone)
+        code = re.search(r"declare-lost URL (\w+) ", said)
+        return code and (code[1], *voters)
+
+    return eventually(offer)
+
+
+def declare_lost(cluster, node, *arguments, gone=(), machines=None):
+    """Runs the command with the true number of machines, and returns its complaint, if any."""
     command = [sys.executable, "-m", "stratus", "declare-lost", node.url, *arguments]
-    done = subprocess.run(
-        [*command, "--cluster", cluster.dir], input="", capture_output=True, text=True
-    )
+    command += ["--machines", str(machines or len({it.machine for it in cluster.nodes}))]
+    command += ["--gone", *(it.machine for it in gone)] if gone else []
+    done = subprocess.run([*command, "--cluster", cluster.dir], capture_output=True, text=True)
     assert bool(done.returncode) == bool(done.stderr)
     return done.stderr
+
+
+def ask(cluster, node, method, path, content=None):
+    transport = Transport([node.url], Credential.of(cluster.token), discover=False)
+    return transport.json(method, path, content)
+
+
+def await_frontier(cluster, *nodes):
+    """Waits until these nodes know of all that is committed so far, and `members/` has that."""
+
+    def saved():
+        lines = (it.read_text().split() for it in (cluster.dir / "members").glob("frontier-*"))
+        return max((int(words[2]) for words in lines if len(words) == 4), default=0)
+
+    for node in nodes:
+        # A listing is linearizable, so it brings the node up to date.
+        ask(cluster, node, "GET", "/v1/simulations")
+    newest = ask(cluster, nodes[0], "GET", "/v1/lost-voters")["index"]
+    eventually(lambda: saved() >= newest)
+
+
+def copy_cluster_folder(cluster, to, *, with_members=False):
+    """A cluster folder of its own for some node."""
+    to.mkdir(0o700)
+    for file in filter(Path.is_file, cluster.dir.iterdir()):
+        shutil.copy(file, to)
+    if with_members:
+        shutil.copytree(cluster.dir / "members", to / "members", ignore=DRAFTS)
+    return to
 
 
 def assert_unavailable(cluster, node):
@@ -110,7 +153,7 @@ def create_token_at(cluster, node, name):
 
 def copy_folder(node, to):
     node.pause()
-    shutil.copytree(node.dir, to, ignore=shutil.ignore_patterns("*.new"))
+    shutil.copytree(node.dir, to, ignore=DRAFTS)
     node.resume()
 
 

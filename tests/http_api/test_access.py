@@ -67,6 +67,7 @@ ROUTES = {
     ("POST", "/v1/nodes/{id}/drain"): ("admin", None),
     ("DELETE", "/v1/nodes/{id}"): ("admin", None),
     ("GET", "/v1/rescue"): ("admin", None),
+    ("GET", "/v1/rescue/archive"): ("admin", None),
     ("GET", "/v1/rescue/records"): ("admin", None),
     ("POST", "/v1/rescue/found"): ("admin", lambda: {"code": "0", "survivors": []}),
     ("POST", "/v1/rescue/join"): ("admin", lambda: {"code": "0", "cluster": 2, "seed": "[::1]:1"}),

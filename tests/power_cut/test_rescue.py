@@ -10,6 +10,7 @@ import pytest
 import stratus
 from cluster.cases import eventually
 from cluster.test_rescue import ask, assert_continues, command, lose_logs, rescue, start
+from cluster.voting import complaint
 from power_cut.supply import PowerSupply
 from stratus.folder import permit_founding
 
@@ -73,10 +74,11 @@ def test_a_founder_that_was_given_up_by_the_next_attempt_serves_no_client():
         assert founder.url in rescue(cluster)[0]
         assert_continues(cluster)
 
-        # It would say that the newest commit is 3. It leads alone only if an operator permits that.
+        # It would say that the newest commit is 3. Not even `stratus found` lets it lead again.
         permit_founding(founder.dir)
         founder.start()
-        eventually(leads)
+        eventually(lambda: "has restarted as the only voter" in complaint(founder))
+        assert not leads()
         assert founder.health() == 503
         assert cluster.open("cycle").committed == 6
         founder.wipe()

@@ -6,10 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use stratus_protocol::ledger::{ArchiveStep, Simulation};
-use stratus_protocol::{Ledger, Request};
+use stratus_protocol::{Iteration, Ledger, Request};
 
 use crate::abandoned::known;
 use crate::fault::unless_damaged;
+use crate::folder::Folder;
 use crate::format::{Catalog, CatalogName, Listing};
 use crate::store::Store;
 use crate::{Archiver, Fault, Result};
@@ -135,6 +136,19 @@ impl Archiver {
         self.hold(&store).await?;
         store.mark(Some(name)).await?;
         self.node.log(ArchiveStep::CatalogWritten(index, owner.term)).await
+    }
+
+    /// The newest commit of each simulation in the archive at `location`. It needs no leader.
+    pub async fn newest_commits(&self, location: &str) -> Result<BTreeMap<String, Iteration>> {
+        let (store, mut commits) = (self.open(location).await?, BTreeMap::new());
+        for (name, listing) in store.newest_catalog().await?.simulations {
+            let (folder, _) = Folder::open(store.clone(), listing).await?;
+            if let Some(last) = folder.lineage.stretches.checked_sub(1) {
+                let end = folder.manifest(last).await?.iterations.end;
+                commits.extend(end.checked_sub(1).map(|newest| (name, newest)));
+            }
+        }
+        Ok(commits)
     }
 
     /// Writes the catalog, if it lacks a change that this node knows of.

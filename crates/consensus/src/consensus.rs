@@ -12,11 +12,12 @@ use crate::config::Config;
 use crate::disk::Disk;
 use crate::event::{Event, EventSender};
 use crate::file::Contents;
+use crate::frontier::Frontier;
 use crate::host::{Host, Role};
 use crate::log::Log;
 use crate::membership_plan::Seats;
 use crate::message::{Reply, encode};
-use crate::peers::{Transport, dial};
+use crate::peers::Transport;
 use crate::proposals::Proposals;
 use crate::state_machine::StateMachine;
 use crate::status::Status;
@@ -25,6 +26,21 @@ use crate::types::{Snapshot, SnapshotMeta, VoterId, lock};
 /// A node's handle on consensus. It has no file, task or timer until a leader adds the node.
 #[derive(Clone)]
 pub struct Consensus(Arc<Host>);
+
+/// The log of a cluster's only voter, as it is on a disk that is not in use.
+pub struct SoleLog(Log);
+
+impl SoleLog {
+    /// As [`Consensus::log`].
+    pub fn commands(&self) -> (Option<Bytes>, Vec<Bytes>) {
+        self.0.commands()
+    }
+
+    /// Whether the log ends before `frontier`, and so is an old copy.
+    pub fn lacks(&self, frontier: Frontier) -> bool {
+        Some(frontier.entry()) > self.0.last()
+    }
+}
 
 impl Consensus {
     /// Opens the disk. The caller must keep reading the events, or the voter stalls.
@@ -39,7 +55,7 @@ impl Consensus {
             config,
             runtime: tokio::runtime::Handle::current(),
             disk: Arc::new(disk),
-            dial: dial(transport),
+            dial: Arc::new(transport),
             new_state: || Box::new(M::default()),
             event_sender: Arc::new(event_sender),
             role: Mutex::new(Role::Absent(Status::Abstaining)),
@@ -49,22 +65,25 @@ impl Consensus {
         Ok((Self(host), events))
     }
 
-    /// Writes the log of a new cluster's only voter, whose state machine begins as `snapshot`.
-    pub fn found_with(disk: &dyn Disk, config: &Config, snapshot: Bytes) -> io::Result<()> {
+    /// Atomically replaces the disk's log by that of a new cluster's only voter, whose state machine
+    /// begins as `snapshot` or else empty. See [`Config::has_founded`].
+    pub fn found(disk: &dyn Disk, config: &Config, snapshot: Option<Bytes>) -> io::Result<()> {
         let mut contents = Contents::founding(config);
-        let log = Log::new(contents.clone());
-        let meta = SnapshotMeta { last_log_id: log.last(), last_membership: log.membership() };
-        (contents.snapshot, contents.entries) = (Some(Snapshot { meta, snapshot }), Vec::new());
+        if let Some(snapshot) = snapshot {
+            let log = Log::new(contents.clone());
+            let meta = SnapshotMeta { last_log_id: log.last(), last_membership: log.membership() };
+            (contents.snapshot, contents.entries) = (Some(Snapshot { meta, snapshot }), Vec::new());
+        }
         contents.write(disk).map(drop)
     }
 
-    /// Whether `disk` holds a log whose only voter is itself.
-    pub fn is_sole_voter(disk: &dyn Disk) -> io::Result<bool> {
-        let contents = disk.read()?.map(Contents::parse).transpose()?;
-        Ok(contents.is_some_and(|contents| {
-            let voter = contents.identity.voter;
-            voter.is_some() && Log::new(contents).membership().voter_ids().eq(voter)
-        }))
+    /// The log on `disk`, if its only voter is the disk's own.
+    pub fn sole_log(disk: &dyn Disk) -> io::Result<Option<SoleLog>> {
+        let Some(contents) = disk.read()?.map(Contents::parse).transpose()? else {
+            return Ok(None);
+        };
+        let (voter, log) = (contents.identity.voter, Log::new(contents));
+        Ok((voter.is_some() && log.membership().voter_ids().eq(voter)).then_some(SoleLog(log)))
     }
 
     /// See [`Config::machine`].
@@ -76,6 +95,12 @@ impl Consensus {
     pub fn log(&self) -> Option<(Option<Bytes>, Vec<Bytes>)> {
         let Role::Voting(voter) = self.0.role() else { return None };
         Some(voter.me.log.commands())
+    }
+
+    /// The term and the index of the last entry in this voter's log.
+    pub fn last_entry(&self) -> Option<(u64, u64)> {
+        let Role::Voting(voter) = self.0.role() else { return None };
+        voter.me.log.last().map(|last| (last.leader_id.term, last.index))
     }
 
     /// The name by which other voters' [statuses](Status::Waiting) know this one.
@@ -177,22 +202,6 @@ impl Consensus {
     pub async fn declare_lost(&self, code: String, voters: Vec<String>) -> io::Result<()> {
         // Use a separate task, so that the change completes even if the caller is cancelled.
         self.0.runtime.spawn(Arc::clone(&self.0).declare_lost(code, voters)).await?
-    }
-
-    /// A test of whether this node is the only voter of its log, and has elected itself again after
-    /// a restart. If the disk is an old copy, its log has then forked, and may look newer than
-    /// the real one. The test does not keep consensus alive.
-    pub fn has_gone_on_alone(&self) -> impl Fn() -> bool + Send + Sync + use<> {
-        let host = Arc::downgrade(&self.0);
-        move || {
-            let Some(Role::Voting(voter)) = host.upgrade().map(|it| it.role()) else {
-                return false;
-            };
-            let (log, id) = (&voter.me.log, voter.me.peers.id);
-            !voter.me.has_founded
-                && log.membership().voter_ids().eq([id])
-                && log.last().is_some_and(|last| last.leader_id.term > 1)
-        }
     }
 
     /// This node's role in consensus, and anything that prevents it from voting.

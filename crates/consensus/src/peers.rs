@@ -7,10 +7,13 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use tokio::time::{Instant, timeout, timeout_at};
 
+use crate::config::Config;
+use crate::frontier::KnownFrontier;
 use crate::message::{Envelope, Position, Reply, Report, Request, encode};
 use crate::types::{ClusterId, Membership, VoterId, lock};
 
@@ -26,17 +29,32 @@ pub trait Transport: Send + Sync + 'static {
         to: SocketAddr,
         request: Bytes,
     ) -> impl Future<Output = io::Result<Bytes>> + Send;
+
+    /// The addresses of all the cluster's nodes, whose [frontiers](crate::Frontier) a candidate asks
+    /// for. It is given the candidate's [log](crate::Consensus::log), and must not hang.
+    fn members(
+        &self,
+        _snapshot: Option<Bytes>,
+        _commands: Vec<Bytes>,
+    ) -> impl Future<Output = Vec<SocketAddr>> + Send {
+        async { Vec::new() }
+    }
 }
 
-pub(crate) type Dial =
-    Arc<dyn Fn(SocketAddr, Bytes) -> BoxFuture<'static, io::Result<Bytes>> + Send + Sync>;
+/// A type-erased [`Transport`].
+pub(crate) trait Dial: Send + Sync {
+    fn call(&self, to: SocketAddr, request: Bytes) -> BoxFuture<'_, io::Result<Bytes>>;
+    fn members(&self, log: (Option<Bytes>, Vec<Bytes>)) -> BoxFuture<'_, Vec<SocketAddr>>;
+}
 
-pub(crate) fn dial(transport: impl Transport) -> Dial {
-    let transport = Arc::new(transport);
-    Arc::new(move |to, request| {
-        let transport = Arc::clone(&transport);
-        Box::pin(async move { transport.call(to, request).await })
-    })
+impl<T: Transport> Dial for T {
+    fn call(&self, to: SocketAddr, request: Bytes) -> BoxFuture<'_, io::Result<Bytes>> {
+        Transport::call(self, to, request).boxed()
+    }
+
+    fn members(&self, log: (Option<Bytes>, Vec<Bytes>)) -> BoxFuture<'_, Vec<SocketAddr>> {
+        Transport::members(self, log.0, log.1).boxed()
+    }
 }
 
 /// The timeout of a request that is served from memory.
@@ -53,7 +71,8 @@ pub(crate) struct Peers {
     pub cluster: ClusterId,
     pub id: VoterId,
     pub address: SocketAddr,
-    dial: Dial,
+    pub frontier: KnownFrontier,
+    pub dial: Arc<dyn Dial>,
     /// Where each voter was last seen. The membership's addresses can be older, because only a
     /// leader updates them.
     sightings: Mutex<BTreeMap<VoterId, SocketAddr>>,
@@ -62,9 +81,10 @@ pub(crate) struct Peers {
 }
 
 impl Peers {
-    pub fn new(cluster: ClusterId, id: VoterId, address: SocketAddr, dial: Dial) -> Self {
+    pub fn new(cluster: ClusterId, id: VoterId, config: &Config, dial: Arc<dyn Dial>) -> Self {
+        let (address, frontier) = (config.address, config.frontier.clone());
         let (sightings, declared_lost) = Default::default();
-        Self { cluster, id, address, dial, sightings, declared_lost }
+        Self { cluster, id, address, frontier, dial, sightings, declared_lost }
     }
 
     pub fn declare_lost(&self, id: VoterId) {
@@ -121,7 +141,7 @@ impl Peers {
     ) -> io::Result<Reply> {
         let envelope =
             Envelope { cluster: self.cluster, from: self.id, from_address: self.address, request };
-        let reply = timeout(deadline, (self.dial)(to, encode(&envelope))).await??;
+        let reply = timeout(deadline, self.dial.call(to, encode(&envelope))).await??;
         let reply = postcard::from_bytes(&reply).map_err(io::Error::other)?;
         if let Reply::Refused(why) = reply {
             return Err(io::Error::other(why));
@@ -131,6 +151,9 @@ impl Peers {
     }
 
     fn learn(&self, from: SocketAddr, report: &Report) {
+        if report.identity.is_none_or(|identity| identity.cluster == self.cluster) {
+            self.frontier.raise(report.frontier);
+        }
         let Some(id) = report.voter_in(self.cluster) else { return };
         self.saw(id, from);
         if let Some(Position { led: true, leader: Some(address), vote, .. }) = report.position {

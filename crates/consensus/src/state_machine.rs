@@ -10,6 +10,7 @@ use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder};
 
 use crate::event::EventSender;
+use crate::frontier::{Frontier, KnownFrontier};
 use crate::log::{Log, weigh};
 use crate::types::{Entry, LogId, Snapshot, SnapshotMeta, StoredMembership, Types};
 use crate::types::{Vote, VoterId, lock};
@@ -22,6 +23,10 @@ pub trait StateMachine: Default + Send + 'static {
 
     /// Applies one committed command. Indexes increase, but are not consecutive.
     fn apply(&mut self, index: u64, command: &[u8]);
+    /// A number that grows with each command, by which a [`Frontier`] is compared with a state.
+    fn version(&self) -> u64 {
+        0
+    }
     /// Serializes the whole state.
     fn snapshot(&self) -> Bytes;
     /// The inverse of [`snapshot`](Self::snapshot).
@@ -33,6 +38,7 @@ pub(crate) trait State: Send {
     fn apply(&mut self, index: u64, command: &[u8]);
     fn snapshot(&self) -> Bytes;
     fn restore(&mut self, snapshot: &[u8]) -> io::Result<()>;
+    fn version(&self) -> u64;
     fn log_bytes(&self) -> usize;
 }
 
@@ -49,6 +55,10 @@ impl<M: StateMachine> State for M {
         M::restore(snapshot).map(|restored| *self = restored)
     }
 
+    fn version(&self) -> u64 {
+        StateMachine::version(self)
+    }
+
     fn log_bytes(&self) -> usize {
         M::LOG_BYTES
     }
@@ -62,6 +72,7 @@ pub(crate) struct StateMachineAdapter {
     state: Mutex<Box<dyn State>>,
     applied: SnapshotMeta,
     log: Log,
+    frontier: KnownFrontier,
     event_sender: Arc<EventSender>,
     snapshot_bytes: usize,
     bytes_since_snapshot: usize,
@@ -73,6 +84,7 @@ impl StateMachineAdapter {
         id: VoterId,
         state: Box<dyn State>,
         log: Log,
+        frontier: KnownFrontier,
         event_sender: Arc<EventSender>,
     ) -> io::Result<Self> {
         let mut machine = Self {
@@ -81,6 +93,7 @@ impl StateMachineAdapter {
             state: Mutex::new(state),
             applied: SnapshotMeta::default(),
             log,
+            frontier,
             event_sender,
             snapshot_bytes: 0,
             bytes_since_snapshot: 0,
@@ -105,6 +118,11 @@ impl StateMachineAdapter {
         self.snapshot_due.store(false, Ordering::Relaxed);
     }
 
+    fn raise_frontier(&self) {
+        let version = lock(&self.state).version();
+        self.frontier.raise(self.applied.last_log_id.map(|entry| Frontier::at(entry, version)));
+    }
+
     async fn apply_one(&mut self, entry: Entry) {
         let (term, index) = (entry.log_id.leader_id.term, entry.log_id.index);
         self.applied.last_log_id = Some(entry.log_id);
@@ -121,6 +139,8 @@ impl StateMachineAdapter {
             }
             EntryPayload::Normal(command) => {
                 lock(&self.state).apply(index, &command.0);
+                // Whoever is told of the command is then told of a frontier that covers it.
+                self.raise_frontier();
                 self.event_sender.applied(term, index, command.0).await;
             }
             EntryPayload::Membership(membership) => {
@@ -149,6 +169,7 @@ impl RaftStateMachine<Types> for StateMachineAdapter {
                 responder.send(());
             }
         }
+        self.raise_frontier();
         if self.bytes_since_snapshot > lock(&self.state).log_bytes().max(self.snapshot_bytes) {
             self.snapshot_due.store(true, Ordering::Relaxed);
         }

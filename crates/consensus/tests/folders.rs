@@ -86,9 +86,12 @@ impl Cluster {
     }
 
     async fn start(&self, node: u16, found: bool) {
-        let config = Config { found, ..Config::new(address(node)) };
-        let started =
-            Consensus::start::<Tail>(config, Folder::new(self.folder(node)), self.nodes.clone());
+        let config = Config { has_founded: found, ..Config::new(address(node)) };
+        let folder = Folder::new(self.folder(node));
+        if found {
+            Consensus::found(&folder, &config, None).expect("a working disk");
+        }
+        let started = Consensus::start::<Tail>(config, folder, self.nodes.clone());
         let (consensus, mut events) = started.await.expect("a working disk");
         self.nodes.0.write().expect("unpoisoned").insert(address(node), consensus);
         let sender = self.sender.clone();

@@ -57,7 +57,10 @@ pub(crate) fn votes(input: &[u8]) {
 }
 
 async fn start(found: bool, disk: impl Disk) -> io::Result<(Consensus, Receiver<Event>)> {
-    let config = Config { found, ..Config::new(([127, 0, 0, 1], 1).into()) };
+    let config = Config { has_founded: found, ..Config::new(([127, 0, 0, 1], 1).into()) };
+    if found {
+        Consensus::found(&disk, &config, None)?;
+    }
     Consensus::start::<Forgetful>(config, disk, Alone).await
 }
 

@@ -32,19 +32,7 @@ impl Cluster {
 
     /// Fails until the node has caught up, since it may have restarted with an old or empty disk.
     pub fn check_ready(&self) -> Result<()> {
-        self.check_not_alone()?;
         if self.node.ready() { Ok(()) } else { Err(self.not_caught_up()) }
-    }
-
-    /// Fails while nothing shows that the ledger is not an old copy, which lacks every simulation.
-    fn check_not_alone(&self) -> Result<()> {
-        let why = "two copies cannot be made, and this node's disk may be an old copy, because it \
-                   has restarted as the only voter; start a node on another machine";
-        if self.node.has_gone_on_alone() {
-            Err(Kind::Unavailable.with_message(format!("{why}{}", self.conflict())))
-        } else {
-            Ok(())
-        }
     }
 
     /// Also fails until this node's vote and all its copies count, since a rolling restart then
@@ -95,7 +83,6 @@ impl Cluster {
 
     /// Records that the change of `caller` may take effect from now on, and returns its author.
     pub fn submit(&self, caller: &Caller) -> Result<Requester> {
-        self.check_not_alone()?;
         caller.submission.mark().map(|()| caller.requester())
     }
 
@@ -145,7 +132,6 @@ impl Cluster {
 
     /// Like `sync`. A sync in the background yields to a running forecast.
     pub async fn sync_as(&self, is_background: bool, moment: Instant) -> Result<()> {
-        self.check_not_alone()?;
         let fresh_at = || self.fresh_at.lock().expect("a panic stops the node");
         let is_fresh = || *fresh_at() > Some(moment);
         if is_fresh() {

@@ -12,11 +12,8 @@
 //! epoch of the other. Only the node with the later epoch can check that. If that node is the
 //! caller, its first request is refused, and it resends the request with the epoch that it checked.
 //!
-//! An epoch begins when the founder gets a second voter, and none begins while it is alone. So a
-//! founder that has gone on alone, and then meets an epoch that it does not know, was started from
-//! an old copy. Its log has forked, so it exchanges no more messages. A node with no later epoch
-//! cannot show that, and would join it. So the two ignore each other if the cluster folder of either
-//! says that the cluster [has formed](crate::formation).
+//! The header also has the sender's [`Frontier`], which so reaches every node of one history. A
+//! refusal names the clusters that its sender has founded and [abandoned](crate::founding).
 //!
 //! A rescue gives its nodes a new cluster id, and their headers also name every id that the cluster
 //! has had, which its nodes learn from each other. A node that receives its own id as a former one is
@@ -37,6 +34,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use stratus_consensus::{Frontier, KnownFrontier};
 use stratus_protocol::ledger::EpochId;
 use stratus_rpc::{Lane, Link, LinkError, Payload, Responder};
 
@@ -46,6 +44,7 @@ const FILE_PREFIX: &str = "cluster-";
 /// The id that marks a folder while it is being restored. No node opens such a folder.
 pub(crate) const UNFINISHED: NonZeroU64 = NonZeroU64::MAX;
 const FORMER_PREFIX: &str = "rescued-from-";
+const ABANDONED_PREFIX: &str = "abandoned-";
 const SUPERSEDED_PREFIX: &str = "superseded-";
 /// How often a conflict is logged while it lasts, and for how long it is reported after it ends.
 const CONFLICT_PERIOD: Duration = Duration::from_secs(30);
@@ -62,8 +61,9 @@ struct Header {
     ancestor: Option<EpochId>,
     /// In a response, whether the request was dropped.
     is_refusal: bool,
-    /// Whether the sender has restarted as the only voter, and leads.
-    is_alone: bool,
+    /// In a refusal, the clusters that the sender has abandoned.
+    abandoned: Vec<NonZeroU64>,
+    frontier: Option<Frontier>,
 }
 
 /// The cluster id of a node's folder. Clones share it.
@@ -80,16 +80,21 @@ struct Shared {
     saving: Mutex<()>,
     /// The last node that responded with another cluster's id, and when that was logged.
     conflict: Mutex<Option<(SocketAddr, Instant)>>,
-    has_gone_on_alone: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
-    is_old_founder: AtomicBool,
-    /// The clusters that were known to have had a second voter when this node started.
-    formed: Vec<NonZeroU64>,
-    /// Whether this process has seen a second voter, so that no message need ask whether it is alone.
-    has_seen_second_voter: AtomicBool,
+    /// The clusters that this folder has founded and abandoned.
+    abandoned: Vec<NonZeroU64>,
+    /// Whether a founder has said that it has abandoned this node's cluster.
+    is_abandoned: AtomicBool,
+    frontier: KnownFrontier,
+    /// The frontiers that `members/` had when this node started.
+    saved_frontiers: Vec<(NonZeroU64, Frontier)>,
 }
 
 impl ClusterIdentity {
-    pub fn load(dir: &Path, epochs: Arc<EpochFile>, formed: Vec<NonZeroU64>) -> io::Result<Self> {
+    pub fn load(
+        dir: &Path,
+        epochs: Arc<EpochFile>,
+        saved_frontiers: Vec<(NonZeroU64, Frontier)>,
+    ) -> io::Result<Self> {
         let id = OnceLock::new();
         if cluster_ids(dir)?.into_iter().any(|found| found == UNFINISHED || id.set(found).is_err())
         {
@@ -99,12 +104,13 @@ impl ClusterIdentity {
             );
             return Err(io::Error::other(why + ": give the node one folder's files, or none"));
         }
-        let (saving, conflict, has_gone_on_alone, is_old_founder) = Default::default();
+        let (saving, conflict, is_abandoned, frontier) = Default::default();
+        let abandoned = ids_named(dir, ABANDONED_PREFIX)?;
         let formers = Mutex::new(BTreeSet::from_iter(ids_named(dir, FORMER_PREFIX)?));
         let superseded = ids_named(dir, SUPERSEDED_PREFIX)?;
         let is_superseded = id.get().is_some_and(|id| superseded.contains(id)).into();
         let dir = dir.to_owned();
-        Ok(Self(Arc::new(Shared {
+        let identity = Self(Arc::new(Shared {
             dir,
             id,
             formers,
@@ -112,29 +118,43 @@ impl ClusterIdentity {
             epochs,
             saving,
             conflict,
-            has_gone_on_alone,
-            is_old_founder,
-            formed,
-            has_seen_second_voter: false.into(),
-        })))
+            abandoned,
+            is_abandoned,
+            frontier,
+            saved_frontiers,
+        }));
+        identity.id().inspect(|&id| identity.recall_frontier(id));
+        Ok(identity)
     }
 
-    pub fn watch_sole_voter(&self, has_gone_on_alone: impl Fn() -> bool + Send + Sync + 'static) {
-        self.0.has_gone_on_alone.get_or_init(|| Box::new(has_gone_on_alone));
+    fn recall_frontier(&self, id: NonZeroU64) {
+        let saved = self.0.saved_frontiers.iter().find(|(cluster, _)| *cluster == id);
+        self.0.frontier.raise(saved.map(|&(_, frontier)| frontier));
     }
 
-    pub fn note_second_voter(&self) {
-        self.0.has_seen_second_voter.store(true, Relaxed);
+    /// The frontier of this folder's cluster.
+    pub fn frontier(&self) -> &KnownFrontier {
+        &self.0.frontier
     }
 
-    fn has_gone_on_alone(&self) -> bool {
-        !self.0.has_seen_second_voter.load(Relaxed)
-            && self.0.has_gone_on_alone.get().is_some_and(|test| test())
+    /// Records that this folder's cluster is abandoned, and [unbinds](Self::unbind) the folder.
+    pub fn abandon(&self) -> io::Result<()> {
+        self.id().map_or(Ok(()), |id| create_flushed(&self.0.dir, ABANDONED_PREFIX, id))?;
+        self.unbind()
     }
 
-    /// Whether this node has gone on alone from an old copy of its disk.
-    pub fn is_old_founder(&self) -> bool {
-        self.0.is_old_founder.load(Relaxed)
+    /// Removes the folder's epochs and its cluster id, for the next `load`.
+    pub fn unbind(&self) -> io::Result<()> {
+        self.0.epochs.replace(Default::default());
+        self.0.epochs.flush()?;
+        self.id().map_or(Ok(()), |id| fs::remove_file(id_file(&self.0.dir, id)))?;
+        File::open(&self.0.dir)?.sync_all()
+    }
+
+    /// Whether the founder has abandoned this node's cluster. That is not believed once the node has
+    /// seen a second epoch, which begins with the second voter.
+    pub fn is_abandoned(&self) -> bool {
+        self.0.is_abandoned.load(Relaxed) && self.0.epochs.count() < 2
     }
 
     pub fn id(&self) -> Option<NonZeroU64> {
@@ -198,6 +218,7 @@ impl ClusterIdentity {
             let saved = create_flushed(&self.0.dir, FILE_PREFIX, id);
             // On failure remove the file, because a later attempt may be for another id.
             saved.inspect_err(|_| drop(fs::remove_file(&path)))?;
+            self.recall_frontier(id);
             self.0.id.get_or_init(|| id);
         }
         Ok(())
@@ -210,8 +231,10 @@ impl ClusterIdentity {
 
     fn header(&self) -> Header {
         let (cluster, epoch) = (self.0.id.get().copied(), self.0.epochs.latest());
-        let (formers, is_alone) = (self.formers(), self.has_gone_on_alone());
-        Header { cluster, formers, epoch, ancestor: None, is_refusal: false, is_alone }
+        // A frontier that is sent with no id could be taken for that of another cluster.
+        let (formers, frontier) = (self.formers(), cluster.and(self.0.frontier.get()));
+        let (ancestor, is_refusal, abandoned) = Default::default();
+        Header { cluster, formers, epoch, ancestor, is_refusal, abandoned, frontier }
     }
 
     /// The header and the rest of a message, unless it comes from another cluster.
@@ -232,28 +255,13 @@ impl ClusterIdentity {
                     LinkError::Unanswered
                 })?;
             }
-            if self.0.id.get() != Some(&id) {
+            if let Some(own) = self.id().filter(|&own| own != id) {
+                self.0.is_abandoned.fetch_or(header.abandoned.contains(&own), Relaxed);
                 return Err(LinkError::Gone);
             }
             self.learn_formers(&header.formers);
         }
-        let is_later = !self.0.epochs.includes(header.epoch) && self.0.epochs.latest().is_some();
-        if is_later && self.has_gone_on_alone() {
-            self.0.is_old_founder.store(true, Relaxed);
-        }
-        if self.is_old_founder() || self.would_form_again(&header) {
-            return Err(LinkError::Unanswered);
-        }
         Ok((header, message.slice_ref(rest)))
-    }
-
-    /// Whether one of this node and the sender leads alone in a cluster that has had a second voter,
-    /// and the other knows no epoch that would stop it.
-    fn would_form_again(&self, sender: &Header) -> bool {
-        let is_uninformed = || self.0.epochs.latest().is_none_or(|own| Some(own) == sender.epoch);
-        self.id().is_some_and(|id| self.0.formed.contains(&id))
-            && sender.is_alone != self.has_gone_on_alone()
-            && (!sender.is_alone || is_uninformed())
     }
 
     fn shares_history(&self, sender: &Header) -> bool {
@@ -263,9 +271,14 @@ impl ClusterIdentity {
     /// Returns the request if it is from this cluster and history. Otherwise sends a refusal.
     pub fn accept(&self, request: Bytes, responder: Responder) -> Option<(Bytes, Responder)> {
         match self.unwrap(&request) {
-            Ok((header, rest)) if self.shares_history(&header) => return Some((rest, responder)),
+            Ok((header, rest)) if self.shares_history(&header) => {
+                self.0.frontier.raise(header.frontier);
+                return Some((rest, responder));
+            }
             Ok(_) | Err(LinkError::Gone) => {
-                responder.answer(with_header(&Header { is_refusal: true, ..self.header() }, []));
+                let abandoned = self.0.abandoned.clone();
+                let refusal = Header { is_refusal: true, abandoned, ..self.header() };
+                responder.answer(with_header(&refusal, []));
             }
             Err(_) => {}
         }
@@ -288,7 +301,10 @@ impl ClusterIdentity {
             let mut ancestor = None;
             loop {
                 ancestor = match cluster_identity.unwrap(&call.await?) {
-                    Ok((header, response)) if !header.is_refusal => return Ok(response),
+                    Ok((header, response)) if !header.is_refusal => {
+                        cluster_identity.0.frontier.raise(header.frontier);
+                        return Ok(response);
+                    }
                     Ok((Header { epoch, .. }, _))
                         if epoch != ancestor && cluster_identity.0.epochs.includes(epoch) =>
                     {

@@ -17,12 +17,17 @@ use bytes::Bytes;
 use stratus_consensus::{
     Config, Consensus, Event as ConsensusEvent, Folder, StateMachine, Transport,
 };
+use stratus_protocol::ledger::Salvage;
 use stratus_protocol::{ConfiguredVoter, Event, Log, OwnVoter, Term, VoterId};
 use stratus_rpc::{Arrival, Inbound, Lane, Link, LinkError};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, oneshot};
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
 use crate::cluster_identity::ClusterIdentity;
+use crate::frontier_keeper::{FOLDER_TIMEOUT, FrontierKeeper};
+use crate::roster::Roster;
 
 const WATCHDOG_PERIOD: Duration = Duration::from_millis(500);
 /// The driver is hung if it has not advanced in this many periods. Its timers wake it several times
@@ -66,17 +71,16 @@ impl ConsensusThread {
         &self,
         config: Config,
         folder: Folder,
-        link: Link,
-        cluster_identity: ClusterIdentity,
+        voters: Voters,
         arrivals: mpsc::Receiver<Arrival>,
     ) -> io::Result<(Consensus, mpsc::Receiver<ConsensusEvent>)> {
-        let starting =
-            Consensus::start::<Replica>(config, folder, Voters(link, cluster_identity.clone()));
+        let (cluster_identity, keeper) = (voters.identity.clone(), voters.keeper.clone());
+        let starting = Consensus::start::<Replica>(config, folder, voters);
         let (consensus, news) = self.runtime.spawn(starting).await??;
         if let Some(id) = consensus.cluster_id().and_then(NonZeroU64::new) {
             cluster_identity.bind(id)?;
         }
-        cluster_identity.watch_sole_voter(consensus.has_gone_on_alone());
+        self.runtime.spawn(keeper.keep(consensus.clone()));
         self.runtime.spawn(answer(consensus.clone(), cluster_identity, arrivals));
         self.runtime.spawn(watch_driver(consensus.clone(), self.idle_periods.clone()));
         Ok((consensus, news))
@@ -151,6 +155,10 @@ impl StateMachine for Replica {
         }
     }
 
+    fn version(&self) -> u64 {
+        self.0.ledger().index.0
+    }
+
     fn snapshot(&self) -> Bytes {
         self.0.snapshot()
     }
@@ -161,16 +169,32 @@ impl StateMachine for Replica {
 }
 
 /// The transport between voters.
-struct Voters(Link, ClusterIdentity);
+pub(crate) struct Voters {
+    pub link: Link,
+    pub identity: ClusterIdentity,
+    pub keeper: FrontierKeeper,
+    pub roster: Roster,
+}
 
 impl Transport for Voters {
     async fn call(&self, to: SocketAddr, request: Bytes) -> io::Result<Bytes> {
-        let Self(link, cluster_identity) = self;
-        let reply = cluster_identity.call(link, to, Lane::Consensus, [request]).await;
+        let reply = self.identity.call(&self.link, to, Lane::Consensus, [request]).await;
         reply.map_err(|error| match error {
             LinkError::Gone => io::Error::new(io::ErrorKind::ConnectionRefused, error),
             _ => io::Error::other(error),
         })
+    }
+
+    /// Those that the log or `members/` lists. It also reads the frontier in `members/` again.
+    async fn members(&self, snapshot: Option<Bytes>, commands: Vec<Bytes>) -> Vec<SocketAddr> {
+        let logged = spawn_blocking(|| {
+            let ledger = Salvage::of_voter(snapshot, commands)?.ledger;
+            Some(Vec::from_iter(ledger.members.iter().map(|member| member.address)))
+        });
+        let listed = timeout(FOLDER_TIMEOUT, self.roster.read());
+        let (logged, listed, _) = tokio::join!(logged, listed, self.keeper.refresh());
+        let listed = listed.into_iter().flatten().flatten().map(|member| member.address);
+        logged.into_iter().flatten().flatten().chain(listed).collect()
     }
 }
 

@@ -41,6 +41,10 @@ impl EpochFile {
         self.epochs.read().latest()
     }
 
+    pub fn count(&self) -> usize {
+        self.epochs.read().iter().count()
+    }
+
     pub fn includes(&self, epoch: Option<EpochId>) -> bool {
         self.epochs.read().includes(epoch)
     }

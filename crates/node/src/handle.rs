@@ -1,10 +1,11 @@
 //! The handle through which clients use a running node.
 
 use std::net::SocketAddr;
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
-use stratus_consensus::Status;
+use stratus_consensus::{Frontier, Status};
 use stratus_protocol::ledger::{Ledger, Member};
 use stratus_protocol::{Error, Event, MemoryPool, Request, Requester, Response, Ticket};
 use stratus_rpc::{Link, Traffic};
@@ -175,6 +176,11 @@ impl Handle {
         self.0.rescuer.identity.conflict()
     }
 
+    /// The id of the cluster that the node's folder belongs to.
+    pub fn cluster_id(&self) -> Option<NonZeroU64> {
+        self.0.rescuer.identity.id()
+    }
+
     /// The label of the node's machine.
     pub fn machine(&self) -> &str {
         self.0.rescuer.consensus.machine()
@@ -191,10 +197,15 @@ impl Handle {
         matches!(self.voting(), Abstaining | Learning | Waiting(_) | Refusing(_) | Failing(_))
     }
 
-    /// Whether this node has elected itself again as the only voter. Its disk may then be an old
-    /// copy, from before the cluster grew.
-    pub fn has_gone_on_alone(&self) -> bool {
-        self.0.rescuer.consensus.has_gone_on_alone()()
+    /// The newest entry of the log that this node or its `members/` knows to be committed. Unless
+    /// that folder fails or hangs, it has been saved there.
+    pub async fn frontier(&self) -> Option<Frontier> {
+        self.0.rescuer.keeper.refresh().await
+    }
+
+    /// The term and the index of the last entry in this node's log, if it has one.
+    pub fn last_entry(&self) -> Option<(u64, u64)> {
+        self.0.rescuer.consensus.last_entry()
     }
 
     /// Whether this node has no log, and the cluster lacks the vote that it would give. That is so

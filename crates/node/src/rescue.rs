@@ -22,12 +22,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::Serialize;
-use stratus_consensus::{Config, Consensus, Folder, Status};
+use stratus_consensus::{Config, Consensus, Folder, Frontier, Status};
 use stratus_protocol::ledger::{EpochId, Remains, Salvage};
 use stratus_protocol::{DiskId, Error, Index, Log, Name, Request, Requester};
 use tokio::sync::Notify;
 
 use crate::cluster_identity::{ClusterIdentity, file_named, ids_named};
+use crate::frontier_keeper::FrontierKeeper;
 use crate::{Handle, seeds};
 
 /// How long a node tries to log an entry before it says that it has no leader.
@@ -45,6 +46,7 @@ pub(crate) struct Rescuer {
     pub process: u64,
     pub identity: ClusterIdentity,
     pub consensus: Consensus,
+    pub keeper: FrontierKeeper,
     pub has_order: AtomicBool,
     pub must_restart: Notify,
 }
@@ -60,7 +62,10 @@ pub struct Survey {
     epoch: Option<EpochId>,
     has_leader: bool,
     has_log: bool,
+    last_entry: Option<(u64, u64)>,
+    frontier: Option<Frontier>,
     is_refusing: bool,
+    is_blank: bool,
     rank: (Index, Index),
     epochs: Vec<EpochId>,
     voters: Vec<SocketAddr>,
@@ -123,6 +128,9 @@ impl Handle {
             epoch: rescuer.identity.latest_epoch(),
             has_leader,
             has_log: rescuer.consensus.log().is_some(),
+            last_entry: self.last_entry(),
+            frontier: self.frontier().await,
+            is_blank: ledger.is_blank(),
             is_refusing: matches!(self.voting(), Status::Refusing(_)),
             rank: salvage.rank(),
             epochs: ledger.epochs.iter().collect(),
@@ -300,7 +308,7 @@ pub(crate) fn carry_out_order(
     let is_founder = !state.is_empty();
     if is_founder {
         let founder = Config { machine: machine.into(), ..Config::new(address) };
-        Consensus::found_with(&Folder::new(dir), &founder, state.into())?;
+        Consensus::found(&Folder::new(dir), &founder, Some(state.into()))?;
     }
     fs::remove_file(order)?;
     flush_names().map(|()| is_founder)

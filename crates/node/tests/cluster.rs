@@ -31,7 +31,6 @@ fn config(dir: &Path, name: &str, authority: &Authority) -> Config {
         rack: None,
         join: Vec::new(),
         found: false,
-        is_unformed: false,
         members: stratus_node::MembersFolder::inside(dir),
         threads: Some(NonZeroUsize::MIN),
         memory_bytes: None,
@@ -320,7 +319,10 @@ async fn assert_three_members(restored: &[Node]) {
 #[tokio::test]
 async fn voters_added_after_a_backup_get_no_vote_from_the_restored_cluster() {
     let dir = tempfile::tempdir().unwrap();
-    let (restored, newer) = restored_and_newer_folders(dir.path()).await;
+    let (mut restored, newer) = restored_and_newer_folders(dir.path()).await;
+    // Their cluster folder goes back too, or they would wait. The newer voters keep their frontier.
+    let old = tempfile::tempdir().unwrap();
+    restored.iter_mut().for_each(|it| it.members = stratus_node::MembersFolder::inside(old.path()));
     crash_all(restart_all(&restored).await).await;
     // Start the newer voters first, so that they call while the restored cluster has no leader.
     let newer = restart_all(&newer).await;

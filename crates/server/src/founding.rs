@@ -19,13 +19,11 @@ use stratus_node::MembersFolder;
 
 const PERMIT: &str = "may-found";
 
-/// The permission to found a cluster, or to go on with one that has no second voter.
+/// The permission to found a cluster.
 #[derive(Serialize, Deserialize)]
 pub struct Permit {
     id: u64,
     stamp: Stamp,
-    /// Whether a launcher's record, and not only an operator's word, shows that there is no such voter.
-    pub is_unformed: bool,
 }
 
 impl Permit {
@@ -52,10 +50,11 @@ impl Stamp {
     }
 }
 
-/// Gives the next node that starts in `dir` a [`Permit`].
-pub fn permit(dir: &Path, is_unformed: bool) -> Result<()> {
+/// Gives the next node that starts in `dir` a [`Permit`]. Unless `is_checked_later`, a folder that
+/// could not use it is an error.
+pub fn permit(dir: &Path, is_checked_later: bool) -> Result<()> {
     ensure!(
-        is_unformed || stratus_node::can_found(dir)?,
+        is_checked_later || stratus_node::can_found(dir)?,
         "{} belongs to a cluster already. A new cluster needs an empty folder",
         dir.display()
     );
@@ -63,7 +62,7 @@ pub fn permit(dir: &Path, is_unformed: bool) -> Result<()> {
         fs::create_dir_all(dir)?;
         let mut file = File::create(dir.join(PERMIT))?;
         let id = getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?;
-        file.write_all(&serde_json::to_vec(&Permit { id, stamp: Stamp::of(&file)?, is_unformed })?)
+        file.write_all(&serde_json::to_vec(&Permit { id, stamp: Stamp::of(&file)? })?)
     };
     attempt().with_context(|| format!("cannot write in {}", dir.display()))
 }

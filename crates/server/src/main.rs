@@ -36,9 +36,9 @@ enum Command {
     Found {
         /// The node's own folder, as given to --dir.
         dir: PathBuf,
-        /// For launchers, whose cluster folder shows that there has been no second voter.
+        /// For launchers: succeed on any folder. One that belongs to a cluster founds no other.
         #[arg(long, hide = true)]
-        unformed: bool,
+        if_new: bool,
     },
     /// Run a node. SIGTERM drains it first; SIGINT stops it at once.
     Run(Box<run::Options>),
@@ -77,9 +77,9 @@ fn main() -> ExitCode {
     allocator::keep_large_runs();
     let outcome = match Command::parse() {
         Command::Init { dir, domains } => cluster_folder::init(&dir, &domains),
-        Command::Found { dir, unformed } => {
+        Command::Found { dir, if_new } => {
             private::create_only_private_files();
-            founding::permit(&dir, unformed)
+            founding::permit(&dir, if_new)
         }
         Command::Run(options) => run::run(*options),
         Command::Restore { name, from, dir } => {

@@ -8,7 +8,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use stratus_node::MembersFolder;
+use stratus_node::{MembersFolder, Quit};
 
 use crate::stopping::Signals;
 use crate::{cluster_folder, founding, http_listener, logs, private};
@@ -118,7 +118,6 @@ async fn serve(options: Options) -> Result<()> {
         rack: options.rack,
         join: options.join,
         found: options.found || permit.is_some(),
-        is_unformed: permit.as_ref().is_some_and(|it| it.is_unformed),
         threads: options.threads,
         memory_bytes: options.memory,
         disk_bytes: options.disk,
@@ -130,17 +129,23 @@ async fn serve(options: Options) -> Result<()> {
     if std::fs::remove_file(&drained).is_ok() {
         tracing::warn!("this node had drained, and is joining again");
     }
-    tokio::select! {
-        outcome = driver.run() => {
-            outcome?;
-            if let Err(error) = mark_drained(options.dir).await {
-                tracing::warn!(%error, "drained, but its disk does not say so: do not start it again");
-            }
-        }
+    let outcome: Result<()> = tokio::select! {
+        outcome = driver.run() => match outcome {
+            Err(Quit::ClusterAbandoned) => match restart()? {},
+            outcome => outcome.map_err(Into::into),
+        },
         never = stratus_http::serve(http_listener.listener, handle.clone(), http_listener.config) => match never {},
         () = handle.must_restart() => match restart()? {},
-        why = signals.obey(&handle) => return Err(why.into()),
+        why = signals.obey(&handle) => Err(why.into()),
+    };
+    if outcome.is_ok()
+        && let Err(error) = mark_drained(options.dir).await
+    {
+        tracing::warn!(%error, "drained, but its disk does not say so: do not start it again");
     }
+    // This saves what was committed in the last half second.
+    handle.frontier().await;
+    outcome?;
     tracing::info!("stopped");
     Ok(())
 }

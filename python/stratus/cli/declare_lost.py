@@ -1,31 +1,29 @@
 """`stratus declare-lost`: the operator's word that some voters' disks are gone.
 
 The voters then go on with the newest log among those that answer. A machine that is off may hold a
-newer one, so the command shows which machines answer before it declares anything.
+newer one, so the operator counts the machines, and each must answer or be named as gone.
 """
 
 import re
-import sys
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 import click
 
 from stratus.cli import login
+from stratus.cli.frontier import missing_frontier
 from stratus.client.transport import Transport
 from stratus.errors import ConflictError, Error, InvalidError
 from stratus.folder import ClusterFolder
 from stratus.status import table
 
-ASK_TIMEOUT_S = 2.0
+#: A node spends up to 2 s of this on a cluster folder that is slow.
+ASK_TIMEOUT_S = 4.0
 MAX_THREADS = 256
-QUESTION = (
-    "Is every other machine of this cluster running and reachable, or gone for good, including "
-    "any that is not listed?"
-)
 
 Connect = Callable[[str], Transport]
 
@@ -52,22 +50,44 @@ class Wait:
     machine: str
     #: The last entry of its log.
     index: int
-    #: The members that its cluster folder lists, each with the entry at which it last joined.
+    #: The members that its ledger or cluster folder lists, each with the entry at which it joined.
     roster: dict[Member, int]
+    #: Its whole response to `GET /v1/lost-voters`.
+    answer: dict[str, Any]
 
 
-@click.command("declare-lost")
+class _Command(click.Command):
+    def parse_args(self, ctx: click.Context, args: list[str]) -> list[str]:
+        """Gives `--gone` every word up to the next option."""
+        words: list[str] = []
+        for word in args:
+            continues = words[-2:-1] == ["--gone"] and not word.startswith("-")
+            words += ["--gone", word] if continues else [word]
+        return super().parse_args(ctx, words)
+
+
+@click.command("declare-lost", cls=_Command)
 @click.argument("url")
 @click.argument("code")
 @click.argument("voters", metavar="VOTER...", nargs=-1, required=True)
-@click.option("--yes", is_flag=True, help="Confirm that every other machine runs, or is gone.")
+@click.option(
+    "--machines",
+    metavar="N",
+    type=click.IntRange(min=1),
+    required=True,
+    help="How many machines the cluster has, from your own records. Count those that are gone.",
+)
+@click.option(
+    "--gone", metavar="NAME...", multiple=True, help="The machines whose disks are gone for good."
+)
 @login.where("The cluster folder, whose token is the only one that works without a leader.")
 @login.credentials
 def declare_lost(
     url: str,
     code: str,
     voters: tuple[str, ...],
-    yes: bool,
+    machines: int,
+    gone: tuple[str, ...],
     where: str,
     token_file: Path | None,
     ca: str | None,
@@ -77,13 +97,15 @@ def declare_lost(
     Start every machine that still has its disk first, or commits may be lost. Copy CODE and each
     VOTER from URL/v1/health. A code works only once.
 
-    The command lists the machines that the log knows, and asks you to confirm that all others are
-    running. In a script it needs --yes unless every listed machine answers or is declared lost.
+    Nothing is declared unless the machines that answer and those after --gone make N, and every
+    known machine that does not answer is among the latter.
     """
     connect = partial(login.one_node, where=where, token_file=token_file, ca=ca)
-    first = _wait_of(connect(url))
+    first = _wait_of(url, connect(url).json("GET", "/v1/lost-voters"))
     if first.code != code:
-        raise ConflictError(f"The node does not wait under that code. Read {url}/v1/health again.")
+        raise ConflictError(
+            f"The node does not wait under that code. It is {first.answer['voting']}"
+        )
     if unknown := sorted(set(voters) - set(first.missing)):
         names = ", ".join(first.missing)
         raise ConflictError(f"The node does not wait for {unknown[0]}, but for {names}.")
@@ -91,8 +113,8 @@ def declare_lost(
     waits = _survey(connect, first, where)
     click.echo(_describe(waits, lost))
     _check_none_runs(waits, voters)
-    if not yes:
-        _confirm([it for it, wait in waits.items() if wait is None and it.address not in lost])
+    _check_all_are_counted(first, waits, machines, set(gone))
+    _check_frontier(first, waits)
 
     _declare(connect(url), code, list(voters))
     # Only the voter with the newest log can be elected, so each must know.
@@ -102,8 +124,12 @@ def declare_lost(
     click.echo(f"Declared lost: {', '.join(voters)}.")
 
 
-def _wait_of(transport: Transport) -> Wait:
-    answer = transport.json("GET", "/v1/lost-voters")
+def _wait_of(url: str, answer: dict[str, Any]) -> Wait:
+    if "frontier" not in answer:
+        raise ConflictError(
+            f"Nothing was declared: {url} runs an earlier release, which the others refuse, and "
+            "its disk may be sound. Upgrade it and start it again."
+        )
     code = re.search(r"declare-lost URL (\w+)", answer["voting"])
     missing = dict(re.findall(r"voter (\S+) at (\S+:\d+)", answer["voting"]))
 
@@ -111,13 +137,13 @@ def _wait_of(transport: Transport) -> Wait:
         return Member(node["machine"], node["url"], node["address"])
 
     members = [member(node) for node in answer["nodes"]]
-    roster = {member(node): node["since"] for node in answer["roster"]}
+    roster = {member(node): node["since"] for node in answer["nodes"] + answer["roster"]}
     voter, machine, index = answer["voter"], answer["machine"], answer["index"]
-    return Wait(code[1] if code else None, missing, voter, members, machine, index, roster)
+    return Wait(code[1] if code else None, missing, voter, members, machine, index, roster, answer)
 
 
 def _survey(connect: Connect, first: Wait, where: str) -> dict[Member, Wait | None]:
-    """Asks the members that the log knows, and any that their cluster folders say joined later."""
+    """Asks the members that the log knows, and any that those know to have joined later."""
     waits: dict[Member, Wait | None] = {}
     members = sorted(_with_folder(where, first.members))
     with ThreadPoolExecutor(MAX_THREADS) as pool:
@@ -135,9 +161,10 @@ def _ask(connect: Connect, member: Member) -> Wait | None:
     try:
         transport = connect(member.url)
         transport.timeout_s = ASK_TIMEOUT_S
-        wait = _wait_of(transport)
+        answer = transport.json("GET", "/v1/lost-voters")
     except Error:
         return None
+    wait = _wait_of(member.url, answer)
     return wait if wait.machine == member.machine else None
 
 
@@ -169,13 +196,35 @@ def _check_none_runs(waits: dict[Member, Wait | None], voters: tuple[str, ...]) 
             )
 
 
-def _confirm(silent: list[Member]) -> None:
-    if sys.stdin.isatty():
-        click.confirm(QUESTION, abort=True)
-    elif silent:
+def _check_all_are_counted(
+    first: Wait, waits: dict[Member, Wait | None], machines: int, gone: set[str]
+) -> None:
+    if silent := sorted({it.machine for it, wait in waits.items() if wait is None} - gone):
         raise InvalidError(
-            f"Nothing was declared: {', '.join(it.machine for it in silent)} did not answer, and "
-            "may hold newer commits. Start them, or add --yes if they are gone for good."
+            f"Nothing was declared: {', '.join(silent)} did not answer, and may hold newer "
+            "commits. Start them, or name them after --gone if their disks are gone for good."
+        )
+    answering = {first.machine, *(it.machine for it, wait in waits.items() if wait)} - gone
+    if (count := len(answering) + len(gone)) != machines:
+        advice = (
+            "The others may hold newer commits. Start them, or name them after --gone"
+            if count < machines
+            else "Check the names after --gone, and count every machine that is listed"
+        )
+        raise InvalidError(
+            f"Nothing was declared: {len(answering)} machines answer and {len(gone)} are named as "
+            f"gone, which is not {machines}. {advice}."
+        )
+
+
+def _check_frontier(first: Wait, waits: dict[Member, Wait | None]) -> None:
+    answers = [wait.answer for wait in (first, *waits.values()) if wait]
+    if frontier := missing_frontier(
+        [it for it in answers if it["cluster"] == first.answer["cluster"]]
+    ):
+        raise ConflictError(
+            f"Nothing was declared: {frontier} was committed, and no log that answers has it. "
+            "Start the voter that has it. If all such disks are gone, use `stratus rescue`."
         )
 
 

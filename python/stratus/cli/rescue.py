@@ -13,6 +13,7 @@ from typing import Any
 import click
 
 from stratus.cli import login
+from stratus.cli.frontier import highest_frontier, missing_frontier
 from stratus.client.transport import Transport
 from stratus.errors import ConflictError, Error, UnavailableError
 from stratus.folder import ClusterFolder
@@ -56,6 +57,7 @@ def rescue(
         held = _held(connect, [founder, *others], rehearse(survivors)["needed"])
         report = rehearse(survivors | {"held": held})
         click.echo("\n".join(_describe(founder, others, report)))
+        click.echo("\n".join(_describe_archive(connect(founder["url"]), report)))
     code = _code(founder, others)
     if confirm is None:
         click.echo(f"Nothing has been changed. To go on, add `--confirm {code}`.")
@@ -160,9 +162,14 @@ def _check_most_logs_are_lost(founder: Survey, nodes: list[Survey]) -> None:
     # A voter's log names all voters, and a ledger only those that were ready.
     voters = max(with_logs(founder["voters"]), key=lambda it: it["rank"], default=founder)["voters"]
     logs = len(with_logs(voters))
-    # A rescue's founder that restarts before it has a second voter never leads again.
-    is_alone = founder["former_clusters"] and len(voters) <= 1
-    is_stuck = is_alone or any(node["is_refusing"] for node in nodes)
+    if founder["is_blank"] and not founder["former_clusters"]:
+        raise ConflictError(
+            "The only ledger is from before the cluster had a second voter, and holds nothing. "
+            f"Follow the advice in {founder['url']}/v1/health."
+        )
+    # A voter that restarts as the only one never leads again.
+    is_alone = len(voters) <= 1
+    is_stuck = is_alone or missing_frontier(nodes) or any(node["is_refusing"] for node in nodes)
     if not is_stuck and 2 * logs >= max(len(voters), 1):
         raise ConflictError(
             f"{logs} voters have their logs, so the cluster may go on with no loss. Follow the "
@@ -187,10 +194,37 @@ def _describe(founder: Survey, others: list[Survey], report: dict[str, Any]) -> 
         yield from _describe_simulation(**simulation)
     if report["lost_files"]:
         yield f"LOST: {report['lost_files']} files, which hold models or old batch ids and commits."
+    own = [node for node in (founder, *others) if node["cluster"] == founder["cluster"]]
+    if frontier := highest_frontier(own):
+        yield f"The survivors know that the log was committed up to {frontier}."
+        if (lacking := frontier.version - founder["rank"][1]) > 0:
+            yield f"LOST: at least {lacking} committed entries of the log, which this ledger lacks."
     yield (
         "Whatever the lost voters logged after this ledger is lost, even if it was acknowledged: "
         "later commits and batches, new simulations, and changes of tags and tokens."
     )
+
+
+def _describe_archive(founder: Transport, report: dict[str, Any]) -> Iterable[str]:
+    """Compares the newest commits in the archive with those that the rescue would keep."""
+    try:
+        archive = founder.json("GET", "/v1/rescue/archive", repeatable=False)
+    except Error as error:
+        yield f"The archive may have newer commits, but cannot be read: {error}"
+        return
+    if archive["location"] is None:
+        yield "This ledger knows of no archive."
+        return
+    yield f"The archive at {archive['location']} has {len(archive['commits'])} simulations."
+    kept = {it["name"]: it["committed"] for it in report["simulations"]}
+    for name, newest in archive["commits"].items():
+        if (committed := kept.get(name)) is not None and committed >= newest:
+            yield f"  {name}: its newest archived commit is {newest}."
+        else:
+            yield (
+                f"  LOST: {name} is archived up to commit {newest}, which this ledger lacks. "
+                "`stratus archive restore` on a new cluster would keep it."
+            )
 
 
 def _describe_simulation(name: str, committed: int | None, **left: Any) -> Iterable[str]:

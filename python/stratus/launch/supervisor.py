@@ -10,7 +10,7 @@ from pathlib import Path
 
 from stratus import binary
 from stratus.errors import LaunchError
-from stratus.folder import make_private, permit_founding, permit_leading_alone
+from stratus.folder import make_private, permit_founding, permit_founding_anew
 from stratus.process_group import ProcessGroupGuard
 
 MAX_BACKOFF_S = 30.0
@@ -70,7 +70,7 @@ class Supervisor:
 
     def _spawn(self) -> subprocess.Popen[bytes]:
         if self._is_forming():
-            permit_leading_alone(self._dir)
+            permit_founding_anew(self._dir)
         return subprocess.Popen(
             self._command, stdin=subprocess.DEVNULL, process_group=self._guard.group
         )

@@ -27,7 +27,7 @@ from stratus.folder import (
     make_private,
     open_private,
     permit_founding,
-    permit_leading_alone,
+    permit_founding_anew,
 )
 
 JOIN_TIMEOUT_S = 300.0
@@ -220,7 +220,7 @@ class LocalNode:
             make_private(folder)
             permit_founding(folder)
         elif self._home.is_forming():
-            permit_leading_alone(folder)
+            permit_founding_anew(folder)
         with open(self.log, "ab", opener=open_private) as log:
             self._process = subprocess.Popen(
                 command,

@@ -1,5 +1,5 @@
 //! Voters fall silent and return just as their votes change, and then as many disks go bad as the
-//! fault model allows.
+//! fault model allows. Half of the seeds then roll back a whole quorum, beside a frontier.
 
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -37,6 +37,7 @@ fn bad_disks_lose_nothing_at_any_moment_of_repeated_demotions_and_promotions() {
     assert_each_seed_passes(|seed| {
         let voters = 3 + seed as usize % 5;
         let mut world = World::new(seed, voters);
+        world.has_members = seed % 2 == 1;
         world.network.max_delay_ms = *[2, 60].choose(&mut world.rng).expect("a delay");
         for node in &world.nodes {
             node.disk.drive().max_flush_ms = *[5, 100].choose(&mut world.rng).expect("a time");
@@ -59,5 +60,11 @@ fn bad_disks_lose_nothing_at_any_moment_of_repeated_demotions_and_promotions() {
         }
         (0..world.rng.random_range(0..=2)).for_each(|_| churn(&mut world));
         world.heal_with_operator();
+        if world.has_members {
+            let backup = world.back_up_a_quorum();
+            churn(&mut world);
+            world.heal();
+            world.roll_back_a_quorum(backup);
+        }
     });
 }

@@ -1,8 +1,9 @@
-//! The waits that the fault model of `docs/consensus.md` forces, and what lies beyond the model.
+//! The waits that the fault model of `docs/consensus.md` forces.
 
 use stratus_consensus::Status;
 
 use crate::disk::Image;
+use crate::frontier::SAVED_MS;
 use crate::world::{DEMOTION_MS, NODES, WATCH_MS, World};
 
 /// The ways in which a node can come back without its log.
@@ -131,8 +132,9 @@ fn what_the_survivor_of_a_pair_commits_alone_outlasts_its_disk_once_it_has_a_par
 
 /// Voter 1 of a pair is only cut off, and is declared lost. Voter 0 commits with the demoted voter
 /// 2, and is then rolled back.
-fn rolled_back_after_a_false_declaration() -> World {
+fn rolled_back_after_a_false_declaration(has_members: bool) -> World {
     let mut world = World::new(0, 3);
+    world.has_members = has_members;
     world.kill(2);
     world.run_for(5000);
     let old = world.copy_disk(0);
@@ -142,43 +144,50 @@ fn rolled_back_after_a_false_declaration() -> World {
     world.declare_lost(world.missing_voters(0));
     world.until("a promotion", |world| world.status(2) == Some(Status::Following));
     world.commit();
+    world.run_for(SAVED_MS);
     world.swap_disk(0, old);
     world
 }
 
 #[test]
 fn a_false_declaration_and_an_old_disk_lose_nothing_while_the_newest_log_answers() {
-    let mut world = rolled_back_after_a_false_declaration();
+    let mut world = rolled_back_after_a_false_declaration(false);
     world.end_faults();
     world.run_for(2 * WATCH_MS);
     world.heal();
 }
 
 #[test]
-#[should_panic(expected = "forked")]
-fn a_false_declaration_and_an_old_disk_are_beyond_the_model() {
-    let mut world = rolled_back_after_a_false_declaration();
+fn a_false_declaration_and_an_old_disk_wait_for_the_newest_log() {
+    let mut world = rolled_back_after_a_false_declaration(true);
     world.cut_power(2);
     world.network.heal();
     world.start(0);
-    world.run_for(WATCH_MS);
+    world.assert_waits_for_frontier(0);
+    world.end_faults();
+    world.run_for(2 * WATCH_MS);
+    world.heal();
 }
 
 #[test]
-#[should_panic(expected = "lost: term")]
-fn a_declaration_while_newer_machines_are_off_is_beyond_the_model() {
-    let mut world = World::new(0, 3);
+fn no_declaration_ends_the_wait_for_newer_machines_that_are_off() {
+    let mut world = World::with_members(3);
     let old = world.copy_disk(0);
     world.cut_power(2);
     world.wanted = Vec::from_iter((0..NODES).filter(|&node| node != 2));
     world.settle();
+    world.run_for(SAVED_MS);
     world.cut_all_power();
     world.swap_disk(0, old);
     world.swap_disk(1, None);
-    (0..3).for_each(|node| world.start(node));
+    // The voter that was off knows no later frontier until the others answer, so it gives a code.
+    world.start(2);
     world.assert_stalls();
-    world.declare_lost(world.missing_voters(0));
-    world.run_for(WATCH_MS);
+    world.declare_lost(world.missing_voters(2));
+    (0..2).for_each(|node| world.start(node));
+    world.assert_waits_for_frontier(2);
+    world.assert_waits_for_frontier(0);
+    world.heal();
 }
 
 #[test]
@@ -240,26 +249,34 @@ fn a_third_vote_of_four_lets_the_loss_of_one_rack_take_the_log() {
 }
 
 #[test]
-#[should_panic(expected = "lost: term")]
-fn two_old_voters_are_beyond_the_model() {
-    let mut world = World::new(0, 3);
-    let old = [0, 1].map(|node| (node, world.copy_disk(node)));
+fn two_old_voters_wait_for_their_newest_folders() {
+    let mut world = World::with_members(3);
+    let old = world.back_up([0, 1]);
     world.cut_power(2);
-    world.commit();
-    old.into_iter().for_each(|(node, image)| world.swap_disk(node, image));
+    world.run_for(SAVED_MS);
+    let newest = world.copy_back(old, false);
+    (3..NODES).for_each(|node| world.cut_power(node));
+    (0..3).for_each(|node| world.start(node));
+    world.assert_waits_for_frontier(2);
+    world.copy_back(newest, false);
     world.heal();
 }
 
 /// The first two voters have been retired. The second is back on an old copy, and knows no other.
-fn former_voter_on_an_old_copy() -> (World, Option<Image>) {
+fn former_voter_on_an_old_copy(has_members: bool) -> (World, Option<Image>) {
     let mut world = World::founded(0, 2);
+    world.has_members = has_members;
     let first_copy = world.copy_disk(0);
     world.settle();
     let old = world.copy_disk(1);
     world.wanted = vec![2, 3];
     world.settle();
     (0..2).for_each(|node| world.await_retirement(node));
+    world.run_for(SAVED_MS);
     world.cut_all_power();
+    // Only what the two have saved themselves is left of the frontier.
+    world.has_members = false;
+    world.network.members.lock().expect("unpoisoned").clear();
     world.swap_disk(1, old);
     world.heal();
     world.run_for(WATCH_MS);
@@ -269,7 +286,7 @@ fn former_voter_on_an_old_copy() -> (World, Option<Image>) {
 
 #[test]
 fn the_founders_first_copy_is_harmless_once_a_former_voters_old_copy_has_joined() {
-    let (mut world, first_copy) = former_voter_on_an_old_copy();
+    let (mut world, first_copy) = former_voter_on_an_old_copy(false);
     world.await_retirement(1);
     world.swap_disk(0, first_copy);
     world.heal();
@@ -278,10 +295,12 @@ fn the_founders_first_copy_is_harmless_once_a_former_voters_old_copy_has_joined(
 }
 
 #[test]
-#[should_panic(expected = "lost: term")]
-fn an_old_copy_that_has_reached_no_member_and_a_second_one_are_beyond_the_model() {
-    let (mut world, first_copy) = former_voter_on_an_old_copy();
+fn two_old_copies_that_have_reached_no_member_wait_until_they_are_retired() {
+    let (mut world, first_copy) = former_voter_on_an_old_copy(true);
     world.swap_disk(0, first_copy);
     world.heal();
     world.run_for(WATCH_MS);
+    let is_held = |node| world.status(node).is_some_and(|it| it.obstacle().is_some());
+    assert!(is_held(0) && is_held(1));
+    (0..2).for_each(|node| world.await_retirement(node));
 }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::mpsc::{Receiver, Sender, channel};
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use rand::Rng;
@@ -39,6 +40,7 @@ pub struct Port {
     node: usize,
     pub address: SocketAddr,
     outbox: Sender<Packet>,
+    members: Arc<Mutex<Vec<SocketAddr>>>,
 }
 
 impl Port {
@@ -57,6 +59,10 @@ impl Transport for Port {
             Err(_lost) => std::future::pending().await,
         }
     }
+
+    async fn members(&self, _: Option<Bytes>, _: Vec<Bytes>) -> Vec<SocketAddr> {
+        self.members.lock().expect("unpoisoned").clone()
+    }
 }
 
 pub struct Network {
@@ -65,6 +71,8 @@ pub struct Network {
     /// By the time of arrival, and then the order of sending.
     in_flight: BTreeMap<(u64, u64), Packet>,
     sent: u64,
+    /// The nodes that a candidate asks for their frontiers.
+    pub members: Arc<Mutex<Vec<SocketAddr>>>,
     /// The links that have been used since a test last cleared this set.
     pub used: BTreeSet<(SocketAddr, SocketAddr)>,
     pub cut: BTreeSet<(SocketAddr, SocketAddr)>,
@@ -87,6 +95,7 @@ impl Network {
             outbox: channel(),
             in_flight: BTreeMap::new(),
             sent: 0,
+            members: Arc::default(),
             used: BTreeSet::new(),
             cut: BTreeSet::new(),
             held: BTreeSet::new(),
@@ -99,7 +108,7 @@ impl Network {
     }
 
     pub fn port(&self, node: usize, address: SocketAddr) -> Port {
-        Port { node, address, outbox: self.outbox.0.clone() }
+        Port { node, address, outbox: self.outbox.0.clone(), members: Arc::clone(&self.members) }
     }
 
     pub fn heal(&mut self) {

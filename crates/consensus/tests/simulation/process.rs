@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use stratus_consensus::{Config, Consensus, Event, StateMachine};
+use stratus_consensus::{Config, Consensus, Event, KnownFrontier, StateMachine};
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc::Receiver;
 
@@ -26,6 +26,7 @@ pub struct Leadership {
 pub struct Process {
     pub consensus: Consensus,
     pub leadership: Option<Leadership>,
+    pub frontier: KnownFrontier,
     /// Whether its events reach the checker and `leadership`.
     pub is_checked: bool,
     events: Receiver<Event>,
@@ -40,9 +41,10 @@ impl Process {
         #[cfg(tokio_unstable)]
         builder.rng_seed(tokio::runtime::RngSeed::from_bytes(b"consensus"));
         let runtime = builder.enable_time().start_paused(true).build().expect("a runtime");
+        let frontier = config.frontier.clone();
         let started = runtime.block_on(Consensus::start::<Chain>(config, disk, port.clone()));
         let (consensus, events) = started.expect("founding is not interrupted");
-        Self { consensus, leadership: None, is_checked: true, events, port, runtime }
+        Self { consensus, leadership: None, frontier, is_checked: true, events, port, runtime }
     }
 
     pub fn run_for(&mut self, ms: u64) {

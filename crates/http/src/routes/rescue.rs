@@ -8,7 +8,7 @@ use axum::Extension;
 use axum::extract::State;
 use serde::Deserialize;
 use serde_json::json;
-use stratus_protocol::DiskId;
+use stratus_protocol::{DiskId, Error};
 
 use super::{HttpResult, brief};
 use crate::Shared;
@@ -39,6 +39,16 @@ pub(super) async fn survey(State(server): State<Shared>) -> HttpResult {
 
 pub(super) async fn records(State(server): State<Shared>) -> HttpResult {
     brief(json!(server.cluster.node.inventory().await?))
+}
+
+/// The archive that this node's newest ledger names, and the newest commits that it has.
+pub(super) async fn archived(State(server): State<Shared>) -> HttpResult {
+    let config = server.cluster.node.newest_ledger().await?.archive.config;
+    let Some(location) = config.map(|it| it.location) else {
+        return brief(json!({"location": null, "commits": {}}));
+    };
+    let commits = server.archiver.newest_commits(&location).await.map_err(Error::from)?;
+    brief(json!({"location": location, "commits": commits}))
 }
 
 pub(super) async fn found(

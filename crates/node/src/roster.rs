@@ -1,31 +1,31 @@
 //! A list of the members, which voters keep in their cluster folders.
 //!
 //! A log from an old disk does not know the machines that joined later, and those may hold newer
-//! commits. The cluster folder is not rolled back with that disk, so `stratus declare-lost` learns of
-//! them here.
+//! commits. The cluster folder is not rolled back with that disk, so `stratus declare-lost` and a
+//! candidate learn of them here.
 
 use std::convert::Infallible;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::net::SocketAddr;
-use std::path::Path;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stratus_node::{Handle, MembersFolder};
 use stratus_protocol::ledger::Member;
 use stratus_protocol::{Index, NodeId};
 use tokio::task::spawn_blocking;
+
+use crate::{Handle, MembersFolder};
 
 const FILE: &str = "list.json";
 const POLL_PERIOD: Duration = Duration::from_millis(500);
 
 /// A member, and the entry at which it last joined.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Enrolled {
+pub struct Enrolled {
     machine: String,
     url: String,
-    address: SocketAddr,
+    pub(crate) address: SocketAddr,
     since: Index,
 }
 
@@ -42,13 +42,10 @@ impl From<&Member> for Enrolled {
 
 /// The folder that has the list.
 #[derive(Clone)]
-pub(crate) struct Roster(MembersFolder);
+pub struct Roster(pub MembersFolder);
 
 impl Roster {
-    pub fn inside(cluster_folder: &Path) -> Self {
-        Self(MembersFolder::inside(cluster_folder))
-    }
-
+    /// The members that were last saved.
     pub async fn read(&self) -> io::Result<Vec<Enrolled>> {
         let path = self.0.path().join(FILE);
         match spawn_blocking(|| fs::read(path)).await? {
