@@ -103,7 +103,7 @@ impl Handle {
     }
 
     /// The id of the node's cluster. A return to a backup with `restore`, or a rescue, changes it.
-    pub fn cluster_id(&self) -> Option<std::num::NonZeroU64> {
+    pub fn cluster_id(&self) -> Option<NonZeroU64> {
         self.0.rescuer.identity.id()
     }
 
@@ -174,11 +174,6 @@ impl Handle {
     /// A message for the operator, if a node of another cluster has responded recently.
     pub fn conflict(&self) -> Option<String> {
         self.0.rescuer.identity.conflict()
-    }
-
-    /// The id of the cluster that the node's folder belongs to.
-    pub fn cluster_id(&self) -> Option<NonZeroU64> {
-        self.0.rescuer.identity.id()
     }
 
     /// The label of the node's machine.
