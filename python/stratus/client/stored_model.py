@@ -7,7 +7,6 @@ from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any
 
 from stratus.errors import ConflictError, CrossCheckWarning
-from stratus.grid import grid_of
 
 if TYPE_CHECKING:
     from stratus.model import Model
@@ -92,6 +91,8 @@ def warn_if_doubtful(description: dict[str, Any]) -> None:
 
 
 def _fault_of_old_filter(description: dict[str, Any]) -> str | None:
+    from stratus.grid import grid_of
+
     model, grid = description["model"], grid_of(description)
     names = {it["name"].partition("[")[0] for it in model["transition"] + model["observation"]}
     if not {"squared", "about", "anomaly", "value", "variance"} <= names:
