@@ -60,11 +60,11 @@ pub enum Request {
     Load { sim: SimId, piece: usize, cells: Bytes },
     /// Take in a batch, as packed records of the model's observation fields: [`Response::Ack`].
     /// A [gap](stratus_grid::RowFormat::is_gap) stands for a dropped row. `sender` is the client's
-    /// address, if it is known. It is a conflict if a batch has one of `aliases` for its id.
+    /// address, if it is known. It is a conflict if a batch has this `key`, unless that is 0.
     Observe {
         sim: SimId,
         id: String,
-        aliases: Vec<String>,
+        key: u64,
         rows: Bytes,
         booking: Booking,
         sender: Option<IpAddr>,

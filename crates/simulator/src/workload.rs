@@ -49,7 +49,7 @@ impl World {
             id: id.into(),
             rows: rows.into(),
             booking,
-            aliases: Vec::new(),
+            key: 0,
             sender: None,
         })? {
             Response::Ack(ack) => Ok(ack),
@@ -277,7 +277,7 @@ impl World {
             id: self.new_name("batch"),
             rows: rows.into(),
             booking,
-            aliases: Vec::new(),
+            key: 0,
             sender,
         }
     }
@@ -324,7 +324,7 @@ impl World {
         }
         let (rows, booking) = (self.oracle.rows[&id].clone(), self.oracle.bookings[&id]);
         let id = if self.one_in(4) { self.new_name("batch") } else { id };
-        Request::Observe { sim: sim.id, id, rows, booking, aliases: Vec::new(), sender: None }
+        Request::Observe { sim: sim.id, id, rows, booking, key: 0, sender: None }
     }
 
     /// One cell's values in a few commits up to `last`.

@@ -92,7 +92,7 @@ impl Layout {
         let least_bytes = (bytes / ENOUGH_PIECES).clamp(MIN_PIECE_BYTES, EFFICIENT_PIECE_BYTES);
         let piece_bytes = (2 * bytes / MAX_PIECES).clamp(least_bytes, MAX_PIECE_BYTES);
         let pieces = grid.tiles(piece_bytes / schema.bytes());
-        let source = super::inputs::parse_source(selection.source.as_deref())?;
+        let source = super::inputs::parse_hash("source", selection.source.clone())?;
         let draft = DraftId { sim: sim.id, id, fields: Fields(spans), source };
         Ok(Layout { draft, schema, pieces })
     }

@@ -316,6 +316,7 @@ impl Ledger {
         self.check_draft(sim, &of, confirmation)?;
         self.check_room_until(sim, confirmation.room_until, [], 0)?;
         let source = if self.format() >= Format::V10 { of.source_with_fields() } else { of.source };
+        let is_since_format_11 = self.format() >= Format::V11;
         let sim = self.simulation_mut(of.sim)?;
         let pieces = &mut sim.drafts.get_mut(&of.id).expect("the draft was checked").pieces;
         pieces.range_mut(confirmation.blocks.clone()).for_each(|(_, it)| it.is_confirmed = true);
@@ -335,6 +336,8 @@ impl Ledger {
             rows: 0,
             dropped: 0,
             fingerprint: fields.fingerprint(pieces.values().map(|it| it.digest).sum()),
+            key: 0,
+            is_since_format_11,
         };
         let pieces = pieces.into_iter().map(|(block, piece)| (block, piece.parcel)).collect();
         sim.assignments.insert((cohort.first, ack.sequence), Assignment { fields, pieces }.into());

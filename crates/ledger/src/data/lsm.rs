@@ -17,7 +17,7 @@ use crate::{Error, FileId, Iteration, Ledger, NewFile, ParcelId, SimId, Simulati
 /// One of a simulation's LSM tables.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Table {
-    /// A batch's sequence, by the hash of its id. Only `Batches` can confirm a match.
+    /// A batch's sequence, by the hash of its id, and by that of its key. Only `Batches` can confirm a match.
     Ids,
     /// A batch's id and acknowledgment, by its sequence.
     Batches,

@@ -68,6 +68,7 @@ impl Ledger {
                 is_resent,
                 aliases: Vec::new(),
                 source: 0,
+                key: 0,
             });
         }
         let booking = Booking::default();

@@ -7,6 +7,10 @@ use twox_hash::XxHash3_128;
 
 use crate::Definition;
 
+/// The kernel interface of storage format 9. Its modules could draw random numbers, but were stored
+/// without [`StoredModule::reads_row_numbers`].
+const UNMARKED_INTERFACE: u32 = 3;
+
 /// Stands for a module that has been taken out of a [`Definition`].
 #[derive(Clone, Copy, Debug, Eq, Serialize, Deserialize)]
 pub struct StoredModule {
@@ -29,6 +33,12 @@ impl PartialEq for StoredModule {
 }
 
 impl Definition {
+    /// Whether the results may depend on how rows are divided into batches.
+    pub fn may_read_row_numbers(&self) -> bool {
+        let is_marked = self.stored_module.is_some_and(|it| it.reads_row_numbers);
+        is_marked || self.model.interface == UNMARKED_INTERFACE
+    }
+
     /// Takes the module and its source lines out of the model, as the contents of a file. Gives
     /// `None` if the model has no module.
     pub fn take_module(&mut self) -> Option<Bytes> {

@@ -89,6 +89,7 @@ impl Forecast {
             is_resent: false,
             aliases: Vec::new(),
             source: 0,
+            key: 0,
         };
         let (sim, parcel, acked_by) = (self.sim, self.upload_id(), self.acked_by());
         Command::AddParcel(Box::new(Manifest {

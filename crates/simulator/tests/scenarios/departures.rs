@@ -193,7 +193,7 @@ fn filled(seed: u64, machines: usize, racks: Racks) -> Scene {
     let sim = scene.world.create(scene.world.definition(scene.sim));
     for number in 0.. {
         let (id, rows, booking) = (number.to_string(), scene.rows(2000).into(), Default::default());
-        let batch = Request::Observe { sim, id, rows, booking, aliases: Vec::new(), sender: None };
+        let batch = Request::Observe { sim, id, rows, booking, key: 0, sender: None };
         let reply = scene.world.call_once(HostId(number % machines), batch, 60 * SECOND);
         if matches!(reply, Some(Err(Error::Unavailable(why))) if why.contains("full")) {
             break;

@@ -36,7 +36,7 @@ fn work_is_refused_while_two_copies_cannot_be_made_and_resumes_by_itself() {
             id: "batch".into(),
             rows: scene.rows(5).into(),
             booking: Default::default(),
-            aliases: Vec::new(),
+            key: 0,
             sender: None,
         };
         let reply = scene.world.call_once(host, batch, 60 * SECOND);
@@ -372,7 +372,7 @@ fn two_machines_of_five_take_no_batch_until_the_others_are_removed() {
             id: "a".into(),
             rows: scene.rows(3).into(),
             booking: Default::default(),
-            aliases: Vec::new(),
+            key: 0,
             sender: None,
         };
         let reply = scene.world.call_once(victims[3], request, 30 * SECOND);
@@ -408,7 +408,7 @@ fn two_machines_of_four_take_no_batch_until_another_is_removed() {
             id: "a".into(),
             rows: scene.rows(3).into(),
             booking: Default::default(),
-            aliases: Vec::new(),
+            key: 0,
             sender: None,
         };
         let reply = scene.world.call_once(others[2], request, 30 * SECOND);

@@ -51,7 +51,7 @@ fn an_id_that_was_sealed_after_a_node_checked_it_counts_once() {
             id: "twice".into(),
             rows: rows.clone().into(),
             booking: Default::default(),
-            aliases: Vec::new(),
+            key: 0,
             sender: None,
         };
         assert!(scene.world.call_once(behind, first, SECOND / 100).is_none());
@@ -65,13 +65,53 @@ fn an_id_that_was_sealed_after_a_node_checked_it_counts_once() {
                 id: id.into(),
                 rows: rows.clone().into(),
                 booking: Default::default(),
-                aliases: Vec::new(),
+                key: 0,
                 sender: None,
             };
             scene.world.call_once(leader, batch, 60 * SECOND).unwrap().unwrap();
         }
         scene.await_sealing();
         assert!(scene.member(behind).is_alive(), "its parcel can still be recorded");
+        scene.world.set_paused(behind, false);
+        scene.world.pass(10 * SECOND);
+        assert_eq!(scene.simulation().next_sequence, 5);
+    });
+}
+
+#[test]
+fn a_key_names_one_batch_before_and_after_it_is_sealed() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 5, |_| {});
+        let (sim, rows, behind) = (scene.sim, scene.rows(3), scene.follower());
+        let batch = |id: &str, key| Request::Observe {
+            sim,
+            id: id.into(),
+            rows: rows.clone().into(),
+            booking: Default::default(),
+            key,
+            sender: None,
+        };
+        // The node finds that the key is new, and is stopped while it stores the parcel.
+        scene.world.set_times(SECOND, QUICK_CELL);
+        assert!(scene.world.call_once(behind, batch("slow", 7), SECOND / 100).is_none());
+        scene.world.set_paused(behind, true);
+        scene.world.set_times(SECOND / 1000, QUICK_CELL);
+
+        let leader = scene.world.leader().unwrap();
+        let is_taken = |scene: &mut Scene, id, key| match scene
+            .world
+            .call_once(leader, batch(id, key), 60 * SECOND)
+            .unwrap()
+        {
+            Err(stratus_protocol::Error::Conflict(_)) => false,
+            answer => answer.map(|_| true).unwrap(),
+        };
+        assert!(is_taken(&mut scene, "first", 7) && !is_taken(&mut scene, "second", 7));
+        for (id, key) in [("2", 0), ("3", 0), ("4", 8), ("5", 9)] {
+            assert!(is_taken(&mut scene, id, key));
+        }
+        scene.await_sealing();
+        assert!(is_taken(&mut scene, "first", 7) && !is_taken(&mut scene, "third", 7));
         scene.world.set_paused(behind, false);
         scene.world.pass(10 * SECOND);
         assert_eq!(scene.simulation().next_sequence, 5);

@@ -443,7 +443,7 @@ fn a_gateway_that_was_paused_does_not_use_a_grant_that_has_ended() {
             id: "large".into(),
             rows,
             booking: Default::default(),
-            aliases: Vec::new(),
+            key: 0,
             sender: None,
         };
         scene.world.send_as(gateway, Requester::CLUSTER, batch);

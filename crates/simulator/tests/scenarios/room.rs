@@ -150,7 +150,7 @@ fn an_endless_retention_refuses_new_work_while_every_commit_can_still_be_read() 
                 id: "a".into(),
                 rows,
                 booking: Default::default(),
-                aliases: Vec::new(),
+                key: 0,
                 sender: None,
             },
             Request::Tag { sim, tag: "a".into(), iteration: 3 },
@@ -214,7 +214,7 @@ fn batches_are_refused_before_they_take_the_space_of_a_replay() {
             id: number.to_string(),
             rows: scene.rows(1000).into(),
             booking: Default::default(),
-            aliases: Vec::new(),
+            key: 0,
             sender: None,
         };
         !is_refused_for_space(&mut scene, request)
@@ -376,7 +376,7 @@ fn a_batch_that_is_larger_than_the_room_on_any_disk_takes_no_node_out_of_work() 
         id: "large".into(),
         rows,
         booking: Default::default(),
-        aliases: Vec::new(),
+        key: 0,
         sender: None,
     };
     let reply = scene.world.call_once(hosts[0], batch, 60 * SECOND);
@@ -403,7 +403,7 @@ fn a_machine_that_replaces_a_lost_one_takes_over_the_copies_that_filled_the_othe
                     id,
                     rows,
                     booking: Default::default(),
-                    aliases: Vec::new(),
+                    key: 0,
                     sender: None,
                 },
             )

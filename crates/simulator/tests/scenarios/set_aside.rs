@@ -13,14 +13,8 @@ impl Scene {
         let (sim, count) = (self.sim, self.simulation().next_sequence + 20);
         for number in 0..20 {
             let (id, rows, booking) = (format!("scan-{number}"), self.rows(30), Booking::default());
-            let batch = Request::Observe {
-                sim,
-                id,
-                rows: rows.into(),
-                booking,
-                aliases: Vec::new(),
-                sender: None,
-            };
+            let batch =
+                Request::Observe { sim, id, rows: rows.into(), booking, key: 0, sender: None };
             self.world.call_and_forget(HostId(0), batch, 30 * SECOND);
         }
         self.world.until("all are in", |it| it.ledger().simulations[&sim].next_sequence == count);

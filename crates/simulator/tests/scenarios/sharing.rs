@@ -70,7 +70,7 @@ fn a_node_that_is_full_of_reads_still_takes_the_forecasts_batches() {
                 id: "a".into(),
                 rows: scene.rows(3).into(),
                 booking: Default::default(),
-                aliases: Vec::new(),
+                key: 0,
                 sender: None,
             };
             match scene.world.call_once(host, batch, 30 * SECOND) {

@@ -13,7 +13,7 @@ fn batch_for_slow_links(scene: &mut Scene, count: usize) -> Request {
     let slow = Slowness { link_byte: 40 * SECOND / rows.len() as u32, ..Slowness::NONE };
     scene.world.hosts().into_iter().for_each(|host| scene.world.set_slowness(host, slow));
     let (sim, id, booking) = (scene.sim, "scan".into(), Default::default());
-    Request::Observe { sim, id, rows: rows.into(), booking, aliases: Vec::new(), sender: None }
+    Request::Observe { sim, id, rows: rows.into(), booking, key: 0, sender: None }
 }
 
 /// Sends such a batch once.

@@ -123,7 +123,7 @@ fn a_slow_link_is_found_by_its_late_uploads_before_any_iteration_waits_for_it() 
                     id,
                     rows,
                     booking: Default::default(),
-                    aliases: Vec::new(),
+                    key: 0,
                     sender: None,
                 },
                 10 * SECOND,

@@ -102,7 +102,7 @@ fn hung_reads_on_a_node_that_still_writes_stop_neither_a_run_nor_a_reader() {
                 id,
                 rows,
                 booking: Default::default(),
-                aliases: Vec::new(),
+                key: 0,
                 sender: None,
             };
             scene.world.call_and_forget(leader, batch, SECOND);
@@ -392,7 +392,7 @@ fn full_disks_do_not_write_over_a_block_that_their_starts_could_not_read() {
             id: "a".into(),
             rows,
             booking: Default::default(),
-            aliases: Vec::new(),
+            key: 0,
             sender: None,
         };
         scene.world.call_and_forget(hosts[0], batch, 5 * SECOND);
