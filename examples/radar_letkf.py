@@ -21,7 +21,7 @@ with stratus.LocalCluster(nodes=4) as cluster:
         wrf.forecast()
         table = observations.read(wrf.observe(f"ioda_{cycle}.nc"))
         sim.assign(files)
-        sim.observe(table)
+        sim.observe(table, id=f"ioda-{cycle}")
         files.write(sim.run(until=cycle))
         cycles.append(observations.departures(sim, table))
 

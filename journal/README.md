@@ -445,3 +445,4 @@ These decisions explain today's design.
 - [6104](6104-a-second-reading-of-two-checks.md) A second reading of two of the simulator's checks
 - [7600](7600-one-sound-state.md) A file is set aside only if it fails on one state that is taken to be sound
 - [7700](7700-ask-the-archive-before-going-on.md) Ask the archive before going on
+- [7200](7200-a-repeat-is-stated-or-refused.md) Whether a table or a file is a repeat is stated, or the call is refused

@@ -19,3 +19,6 @@ Status: current
 **Test.** tests/cluster/test_drawing_files.py.
 
 **Cost.** With default `batch_rows`, a drawing model of over seven fields gets more batches on large nodes, and other numbers than 1fa55793 gave there. A module that an earlier release stored has no mark, so its simulation divides as it did. A fork with `model=` gets the mark.
+
+**Fix, for modules with no mark.** Only modules of kernel interface 3 could draw and have no mark. They now count as reading row numbers, in forks too (`Definition::may_read_row_numbers`). Files that were sent keep their division.
+Test: `test_a_module_of_format_9_may_draw_random_numbers_so_files_are_divided_alike`.

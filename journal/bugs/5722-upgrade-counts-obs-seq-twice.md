@@ -18,3 +18,6 @@ Status: current
 **Fix, for radar.** Nothing that is stored ties a volume's new rows to its old ones. Only the old, wrong readers would give the old id, and only for a table that the script has not filtered or joined. So the call is a conflict, as P175 allows, if it may be a repeat: the simulation or fork has a default id of 1fa55793 with the same booking, which this handle has not sent again. This release marks its own default ids in their `source`. Test: tests/cluster/test_old_tables.py.
 
 **Cost.** A job that sent radar tables with no id must give ids to go on with the same simulation, which is an upgrade step. New simulations are not affected. The client knows such a table by its columns, so one that a script has rebuilt, or plain gates in pandas, are still only covered by that step.
+
+**Both fixes are replaced** by one rule ([7200](../7200-a-repeat-is-stated-or-refused.md)). No old id is made again, and no table is recognised by its columns: any table needs an id beside an earlier release's default ids. A file with the rows of an old batch under another id is a conflict.
+Tests: tests/cluster/test_old_input.py, and `send_unnamed_again` in tests/formats/test_recordings.py.

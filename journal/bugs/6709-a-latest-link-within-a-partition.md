@@ -13,3 +13,6 @@ Status: current
 **Test.** `test_a_link_that_moves_from_one_partition_to_the_next_gives_each`.
 
 **Cost.** Such files get longer ids. Their old ids are still among their aliases. If the link is replaced by a plain copy, the copy lacks the partition and is another file.
+
+**The rest.** A link inside a folder is now refused by default. A plain copy in place of a given link has the stored file's digest and no contradicting partition, so it is a conflict ([7200](../7200-a-repeat-is-stated-or-refused.md)).
+Test: `test_a_copy_in_place_of_a_link_to_a_partition_does_not_count_again`.

@@ -31,6 +31,10 @@ class CrossCheckWarning(UserWarning):
     """The compiled model could not be compared with plain Python."""
 
 
+class EqualTableWarning(UserWarning):
+    """A table with no id equals another for the same iteration, and the two count once."""
+
+
 class RoundingWarning(UserWarning):
     """Rounding values to a `Sum`'s quantum changes some cell by more than 0.1%."""
 

@@ -16,7 +16,6 @@ def test_a_large_table_is_sent_from_its_own_memory():
     for column in columns.values():
         assert any(np.shares_memory(np.frombuffer(piece, "u1"), column) for piece in body)
     assert pa.ipc.open_stream(b"".join(body)).read_all() == pa.table(columns)
-    assert batches.content_id(body) == batches.content_id((memoryview(b"".join(body)),))
 
 
 def test_one_slow_request_does_not_hold_back_those_after_it():

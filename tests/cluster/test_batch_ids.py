@@ -4,7 +4,6 @@ import contextlib
 import datetime
 import itertools
 import os
-import re
 import subprocess
 import sys
 import types
@@ -19,12 +18,15 @@ import xarray as xr
 
 import stratus
 from cluster.cases import counting, nudging
+from cluster.test_table_files import jobs
 from stratus.client import batches
 from stratus.client.connections import VERSION_HEADERS, Attempt
-from stratus.client.division import Parts
+from stratus.client.ingestion import Ingestion
 from stratus.client.sending import Sender
 from stratus.client.table_files import InputFile
 from stratus.client.transport import segment
+
+pytestmark = pytest.mark.filterwarnings("ignore::stratus.EqualTableWarning")
 
 SHAPE = (2, 4, 4)
 JOB = f"""
@@ -50,12 +52,6 @@ def report(time):
 
 def counted(simulation):
     return sum(ack.rows for ack in simulation.batches())
-
-
-def as_0_2_0(simulation, table):
-    """Sends a table with the default id of 0.2.0."""
-    body = batches.encode(table, list("zyxt"), simulation.grid)
-    return simulation.observe(table, id=batches.content_id(body))
 
 
 def test_the_same_rows_get_one_default_id_in_any_form(simulation, tmp_path):
@@ -126,28 +122,6 @@ def test_an_index_that_pandas_stores_as_a_range_tells_tables_apart(simulation, t
         assert {simulation.observe(form).sequence for form in forms} == {n}
 
 
-def test_what_0_2_0_sent_under_default_ids_is_not_counted_again(cluster, simulation, tmp_path):
-    report("2026-05-01").to_parquet(path := tmp_path / "report.parquet")
-    for table in rows(1001).slice(0, 11), path:
-        ack = as_0_2_0(simulation, table)
-        for _ in range(2):
-            assert stratus.connect(cluster.dir).open(simulation.name).observe(table) == ack
-    assert counted(simulation) == 12
-
-
-@pytest.mark.parametrize("other", ["time", "latitude"])
-def test_a_table_that_may_or_may_not_be_one_of_0_2_0_is_refused(simulation, other):
-    first, second = (rows(1).to_pydict() | {other: [n]} for n in range(2))
-    ack = as_0_2_0(simulation, first)
-    for table in first, second:
-        with pytest.raises(stratus.ConflictError, match="If this is that table") as refusal:
-            simulation.observe(table)
-    old_id, new_id = re.findall(r"id='(.*?)'", str(refusal.value))
-    assert simulation.observe(first, old_id) == simulation.observe(rows(1).to_pydict()) == ack
-    assert simulation.observe(second, new_id) == simulation.observe(second)
-    assert counted(simulation) == 2
-
-
 def write_uneven(path):
     """A file that Arrow reads in batches of many sizes, since they end with each row group."""
     table = rows(2500).append_column("site", pa.array(["a"] * 2500).dictionary_encode())
@@ -210,9 +184,8 @@ def test_a_half_sent_file_of_0_2_0_is_finished_with_any_batch_rows(
 
 def test_two_clients_that_finish_a_file_in_two_ways_count_no_row_twice(simulation, tmp_path):
     write_uneven(path := tmp_path / "a.parquet")
-    total, parts = half_sent(simulation, path, [0]), Parts()
-    parts.update(simulation._batches_as_json)
-    late = list(simulation._sender().jobs_of_files([InputFile.of(path)], 700, 1, parts))
+    total = half_sent(simulation, path, [0])
+    late = jobs(simulation, [InputFile.of(path)], 700)
     simulation.ingest(path, batch_rows=1000)
     for job in late:
         with contextlib.suppress(stratus.ConflictError):
@@ -335,7 +308,7 @@ def test_a_column_that_the_model_does_not_name_need_not_be_decodable(cluster, na
 def test_an_old_client_adds_no_batch_whatever_a_proxy_makes_of_it(cluster, simulation, headers):
     body = batches.encode(rows(3), list("zyxt"), simulation.grid)
     headers = headers | {"Authorization": f"Bearer {cluster.token}"}
-    for id in batches.content_id(body), "a.parquet#0":
+    for id in "0123456789abcdef" * 2, "a.parquet#0":
         path = f"{simulation._path}/batches/{segment(id)}"
         attempt = Attempt(cluster._transport.pool, cluster.nodes[-1].url)
         answer = attempt.send("POST", path, headers, body, reuse=False)
@@ -415,16 +388,16 @@ def test_another_file_of_the_same_name_fills_no_gap(simulation, tmp_path):
     assert counted(simulation) == 1000
 
 
-def before_first_call(monkeypatch, method, action):
-    """Runs `action` once, just before the present client calls a method of its `Sender`."""
-    original, pending = getattr(Sender, method), [action]
+def before_first_call(monkeypatch, owner, method, action):
+    """Runs `action` once, just before the present client calls a method of a class."""
+    original, pending = getattr(owner, method), [action]
 
     def overtaken(*arguments):
         while pending:
             pending.pop()()
         return original(*arguments)
 
-    monkeypatch.setattr(Sender, method, overtaken)
+    monkeypatch.setattr(owner, method, overtaken)
 
 
 @pytest.mark.parametrize(
@@ -453,7 +426,9 @@ def test_a_file_that_grows_after_it_was_divided_counts_no_row_twice(
     simulation, tmp_path, monkeypatch
 ):
     pq.write_table(rows(1000), path := tmp_path / "a.parquet")
-    before_first_call(monkeypatch, "_jobs_of_file", lambda: pq.write_table(rows(2000), path))
+    before_first_call(
+        monkeypatch, Ingestion, "_jobs_of_file", lambda: pq.write_table(rows(2000), path)
+    )
     with pytest.raises(stratus.InvalidError, match="changed while it was read"):
         simulation.ingest(path, batch_rows=400)
     simulation.ingest(path, batch_rows=400)
@@ -466,7 +441,7 @@ def test_a_file_that_is_replaced_after_it_was_compared_fills_no_gap(
     simulation.observe(rows(1000).slice(400, 400), id="a.parquet#400")
     pq.write_table(rows(1000), path := tmp_path / "a.parquet")
     pq.write_table(rows(1000, t=1), other := tmp_path / "other")
-    before_first_call(monkeypatch, "_jobs_of_file", lambda: other.replace(path))
+    before_first_call(monkeypatch, Ingestion, "_jobs_of_file", lambda: other.replace(path))
     with pytest.raises((stratus.InvalidError, stratus.ConflictError)):
         simulation.ingest(path)
     assert counted(simulation) == 400
@@ -476,7 +451,7 @@ def test_a_file_that_is_written_over_while_it_is_sent_is_refused(simulation, tmp
     write = partial(pq.write_table, row_group_size=400, compression="none", use_dictionary=False)
     write(rows(2000), path := tmp_path / "a.parquet")
     os.utime(path, (0, 0))
-    before_first_call(monkeypatch, "_upload", lambda: write(rows(2000, t=1), path))
+    before_first_call(monkeypatch, Sender, "_upload", lambda: write(rows(2000, t=1), path))
     with pytest.raises(stratus.InvalidError, match="changed while it was read"):
         simulation.ingest(path, batch_rows=400, threads=1)
     write(rows(2000), path)
@@ -615,7 +590,7 @@ def test_two_clients_that_send_a_span_whole_and_cut_count_no_row_twice(
     pq.write_table(table := rows(1200), path := tmp_path / "a.parquet")
     send_parts(simulation, table, {0: 400})
     late, early = (
-        list(simulation._sender().jobs_of_files([InputFile.of(path)], 400, 1, Parts(), small=small))
+        jobs(simulation, [InputFile.of(path)], 400, small)
         for small in (is_late_small, not is_late_small)
     )
     for job in [*early[:overtaking], *late, *early[overtaking:]]:

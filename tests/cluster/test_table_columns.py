@@ -11,7 +11,6 @@ import pytest
 import xarray as xr
 
 import stratus
-from stratus.client.batch_ids import default_id
 from stratus.client.column_types import SPARSE
 
 GRID = stratus.Grid.around(35, -97, shape=(3, 5, 5), spacing=1000, levels=[0, 300, 9000])
@@ -91,50 +90,12 @@ def test_a_table_counts_once_however_its_numbers_and_dates_are_spelt(sim, tmp_pa
     assert sim.observe(table.assign(station=["72357", "03"])) != ack
 
 
-def test_a_file_is_found_under_the_id_that_an_earlier_release_gave_it(sim, tmp_path, monkeypatch):
-    monkeypatch.setattr("stratus.client.sending.is_from_earlier_release", lambda _: True)
-    path = tmp_path / "a.csv"
-    path.write_text("kind,lat,lon,height,value,level,East,North\nT,35,-97,300,1.5,950,1,0\n")
-    assert sim.observe(path, "rows-6fd519bb9a3a46f38b28163e9dd0baa7") == sim.observe(path)
-
-
-def test_a_dart_sequence_is_found_under_its_id_of_format_9(sim, tmp_path, monkeypatch):
-    monkeypatch.setattr("stratus.client.sending.is_from_earlier_release", lambda _: True)
-    row = {"kind": ["T"], "time": 0, "latitude": 35, "longitude": -97, "height": 300}
-    stratus.observations.write(row | {"value": 1, "variance": 1}, tmp_path / "obs_seq.out")
-    table = stratus.observations.read(tmp_path / "obs_seq.out")
-    assert sim.observe(table, "rows-dc47bfb5109525995fb44d05c4afaf3f") == sim.observe(table)
-
-
-def test_a_table_of_vectors_is_found_under_its_id_of_format_9(cluster, name, monkeypatch):
-    monkeypatch.setattr("stratus.client.sending.is_from_earlier_release", lambda _: True)
-    model = stratus.Model({"t": "f4"}, {"hx": ("f4", 2)}, kinds={"T": 0})
-    model.trigger(lambda obs, state, emit: None)
-    model.aggregate(lambda cell, total: None)
-    sim = cluster.simulation(name, model, {"t": [0, 0]})
-    table = pd.DataFrame({"x": [0.0, 1], "hx": list(np.eye(2))})
-    assert sim.observe(table, "rows-26c7ce9955e30012d493d7a3a2d4aeda") == sim.observe(table)
-    mixed = {"x": table.x[::-1], "hx": table.hx}
-    assert sim.observe(mixed, "rows-0abfb5c76d151cca21885e2187262d12") == sim.observe(mixed)
-
-
-def test_a_table_that_an_earlier_release_placed_otherwise_counts_once(sim, monkeypatch):
-    monkeypatch.setattr("stratus.client.sending.is_from_earlier_release", lambda _: True)
-    own_id = sim.fork(f"{sim.name}-other").observe(TABLE).id
-    assert sim.observe(TABLE.assign(height=TABLE.level), own_id) == sim.observe(TABLE)
-
-
 @pytest.fixture
 def plain(cluster, name):
     model = stratus.Model({"t": "f4"}, {"n": "i8", "pair": ("f4?", 2)}, diagnostics={"n": "i8"})
     model.trigger(lambda obs, state, emit: emit.diagnostics(n=obs.n))
     model.aggregate(lambda cell, total: None)
     return cluster.simulation(name, model, {"t": [0, 0]})
-
-
-def test_a_table_is_found_under_an_id_for_which_its_digits_were_text(plain):
-    table = {"x": [0.0], "n": [1], "pair": [[1, 2]], "station": ["7"]}
-    assert plain.observe(table, default_id(table)) == plain.observe(table)
 
 
 def test_one_row_with_a_missing_value_does_not_refuse_the_others(plain):
@@ -194,10 +155,3 @@ def test_the_centres_of_the_edge_cells_are_on_the_grid(sim):
     latitude, longitude = (it.ravel() for it in GRID.latitude_longitude())
     table = pd.DataFrame({"latitude": latitude, "longitude": longitude})
     assert sim.observe(table.assign(kind="T", height=0.0, value=1.0)).rows == 25
-
-
-def test_a_table_with_times_in_steps_is_found_under_its_id_of_format_9(sim, monkeypatch):
-    seen = np.array([1, 2], "M8[30s]")
-    ack = sim.observe({**TABLE, "seen": seen.view("M8[s]")})
-    monkeypatch.setattr("stratus.client.sending.is_from_earlier_release", bool)
-    assert sim.observe({**TABLE, "seen": seen}) == ack

@@ -11,8 +11,9 @@ import pytest
 
 import stratus
 from stratus.client import listing
-from stratus.client.division import Parts
+from stratus.client.ingestion import Ingestion
 from stratus.client.sending import Sender
+from stratus.client.stored_batches import StoredBatches
 from stratus.client.transport import Request
 
 model = stratus.Model({"t": "f8"}, {"t": "f8", "day": "i4"}, {"t": stratus.Max()}, lifetime=1)
@@ -41,6 +42,20 @@ def simulation(cluster, name):
 
 def outcome(simulation):
     return sum(ack.rows for ack in simulation.batches()), simulation.run(1).t[0].values.tolist()
+
+
+def jobs(simulation, files, batch_rows, small=False):
+    """What a client that looks now would send, whenever it gets to it."""
+    ingestion = Ingestion(simulation._sender(), StoredBatches(), files, batch_rows)
+    return list(ingestion.jobs(files, 1, small=small))
+
+
+def refused(simulation, source, match="if_equal", error=stratus.ConflictError, **options):
+    """Requires that `ingest` raises, and adds nothing."""
+    before = [*simulation.batches()]
+    with pytest.raises(error, match=match):
+        simulation.ingest(source, **options)
+    assert [*simulation.batches()] == before
 
 
 @pytest.mark.parametrize("batch_rows", [1, 100])
@@ -103,8 +118,10 @@ def test_a_csv_file_that_is_converted_after_it_was_sent_counts_once(simulation, 
     TABLE.to_csv(tmp_path / "a.csv", index=False)
     acks = simulation.ingest(tmp_path)
     TABLE.to_parquet(tmp_path / "a.parquet")
-    with pytest.warns(stratus.SkippedFilesWarning):
-        assert simulation.ingest(tmp_path) == acks
+    refused(simulation, tmp_path, "two formats", stratus.InvalidError)
+    (tmp_path / "a.csv").unlink()
+    refused(simulation, tmp_path)
+    assert simulation.ingest(tmp_path, if_equal="same") == acks
     assert outcome(simulation) == (4, RESULT)
 
 
@@ -135,7 +152,7 @@ def test_a_file_goes_on_after_its_first_batch_with_any_batch_rows(
     (tmp_path / "day").mkdir()
     TABLE.to_parquet(tmp_path / "day/a.parquet")
     with monkeypatch.context() as interrupted:
-        interrupted.setattr(Sender, "_send_after", lambda *_: sys.exit())
+        interrupted.setattr(Ingestion, "_send_after", lambda *_: sys.exit())
         with pytest.raises(SystemExit):
             simulation.ingest(tmp_path / "day", batch_rows=1)
     assert [ack.rows for ack in simulation.ingest(tmp_path / folder)] == [1] * 4
@@ -164,6 +181,8 @@ def test_a_comparison_that_is_killed_makes_no_file_count_again(simulation, tmp_p
     (tmp_path / "all/day").mkdir(parents=True)
     TABLE.to_parquet(tmp_path / "all/day/a.parquet")
     simulation.ingest(tmp_path / "all/day")
+    # With the same bytes, no comparison would be needed.
+    TABLE.to_parquet(tmp_path / "all/day/a.parquet", compression="gzip")
     (killed := tmp_path / "killed").write_text("#!/bin/sh\nkill -9 $$\n")
     killed.chmod(0o755)
     monkeypatch.setattr("stratus.binary.path", lambda: killed)
@@ -174,10 +193,12 @@ def test_a_comparison_that_is_killed_makes_no_file_count_again(simulation, tmp_p
 
 
 def test_a_file_in_a_partition_is_not_taken_for_one_outside_it(simulation, tmp_path):
-    for folder in tmp_path, tmp_path / "site=2":
-        folder.mkdir(exist_ok=True)
-        TABLE.to_parquet(folder / "a.parquet")
-        simulation.ingest(folder)
+    TABLE.to_parquet(tmp_path / "a.parquet")
+    simulation.ingest(tmp_path)
+    (tmp_path / "site=2").mkdir()
+    TABLE.to_parquet(tmp_path / "site=2/a.parquet")
+    refused(simulation, tmp_path / "site=2")
+    simulation.ingest(tmp_path)
     assert [ack.id for ack in simulation.batches()] == ["a.parquet", "site=2/a.parquet"]
 
 
@@ -187,8 +208,7 @@ def test_a_fork_drops_no_file_for_one_outside_its_partition(simulation, tmp_path
     simulation.observe(TABLE, "a.parquet")
     simulation.run(1)
     fork = simulation.fork(f"{simulation.name}-fork")
-    with pytest.raises(stratus.ConflictError, match=r"id='hour=2/a\.parquet'"):
-        fork.ingest(tmp_path)
+    refused(fork, tmp_path)
     assert [fork.observe(path, "hour=2/a.parquet")] == fork.ingest(tmp_path)
 
 
@@ -226,8 +246,9 @@ def test_a_file_has_the_same_partitions_through_a_link(
     TABLE.to_parquet(tmp_path / real / "hour=3/a.parquet")
     (tmp_path / link).parent.mkdir(exist_ok=True)
     (tmp_path / link).symlink_to(tmp_path / real)
-    for folder in [link, other][::order]:
-        simulation.ingest(tmp_path / folder)
+    first, second = [tmp_path / link, tmp_path / other][::order]
+    acks = simulation.ingest(first)
+    assert simulation.ingest(second, if_equal="same" if "seed" in link else None) == acks
     assert outcome(simulation) == (4, RESULT)
 
 
@@ -247,51 +268,99 @@ def test_a_namesake_in_the_parent_folder_makes_no_file_count_again(simulation, t
     TABLE.to_parquet(tmp_path / "day/a.parquet")
     TABLE[:1].to_parquet(tmp_path / "a.parquet")
     first = simulation.ingest(tmp_path / "day")
-    _, own = simulation._sender().jobs_of_files(listing.tables(tmp_path), 100, 1, Parts())
+    _, own = jobs(simulation, listing.tables(tmp_path, "refuse"), 100)
     assert [own()] == first
 
 
-@pytest.mark.filterwarnings("ignore::stratus.SkippedFilesWarning")
-def test_a_file_that_was_changed_and_converted_is_a_conflict_through_its_parent(
-    simulation, tmp_path
-):
-    (day := tmp_path / "day").mkdir()
-    simulation.observe(TABLE.assign(t=1), "a.csv")
-    TABLE.to_csv(day / "a.csv", index=False)
-    TABLE.to_parquet(day / "a.parquet")
-    with pytest.raises(stratus.ConflictError, match="move"):
-        simulation.ingest(tmp_path)
+@pytest.mark.parametrize("other", ["a.parquet", "a.csv.gz", "a.xlsx"])
+def test_two_tables_of_one_name_are_refused(simulation, tmp_path, other):
+    TABLE[:2].to_csv(tmp_path / "a.csv", index=False)
+    (TABLE[2:].to_parquet if other == "a.parquet" else TABLE[2:].to_csv)(tmp_path / other)
+    refused(simulation, tmp_path, "away", stratus.InvalidError)
+    if other != "a.xlsx":
+        refused(simulation, [*tmp_path.iterdir()], "two formats", stratus.InvalidError)
 
 
-def test_a_file_that_was_changed_and_converted_is_a_conflict(simulation, tmp_path):
-    TABLE.to_csv(tmp_path / "a.csv", index=False)
-    simulation.ingest(tmp_path)
-    TABLE[:3].to_csv(tmp_path / "a.csv", index=False)
-    TABLE[:3].to_parquet(tmp_path / "a.parquet")
-    with (
-        pytest.warns(stratus.SkippedFilesWarning),
-        pytest.raises(stratus.ConflictError, match="move"),
-    ):
-        simulation.ingest(tmp_path)
+def test_a_new_parquet_file_may_have_the_name_of_a_csv_file_that_was_sent(simulation, tmp_path):
+    simulation.observe(TABLE[:2], "a.csv")
+    TABLE[2:].to_parquet(tmp_path / "a.parquet")
+    assert [ack.id for ack in simulation.ingest(tmp_path)] == ["a.parquet"]
     assert outcome(simulation) == (4, RESULT)
-    (tmp_path / "a.csv").unlink()
-    assert [ack.rows for ack in simulation.ingest(tmp_path)] == [3]
+
+
+@pytest.mark.parametrize(
+    "records",
+    [
+        "_delta_log/00000000000000000000.json",
+        ".hoodie/hoodie.properties",
+        "metadata/00001-a.metadata.json",
+        "snapshot/snapshot-1",
+        "_spark_metadata/0",
+    ],
+)
+def test_the_files_of_a_table_with_a_log_are_refused(simulation, tmp_path, records):
+    for path in tmp_path / "lake/table" / records, tmp_path / "lake/table/data/a.parquet":
+        path.parent.mkdir(parents=True)
+        TABLE.to_parquet(path)
+    (tmp_path / "link").symlink_to(path.parent)
+    for source in (
+        [path],
+        path.parent,
+        tmp_path / "lake/table",
+        tmp_path / "lake",
+        tmp_path / "link",
+    ):
+        refused(simulation, source, "own reader", stratus.InvalidError)
+
+
+@pytest.mark.parametrize(("if_equal", "rows"), [("same", 4), ("new", 8)])
+def test_a_file_that_may_have_been_moved_is_refused_until_the_caller_says(
+    simulation, tmp_path, if_equal, rows
+):
+    (tmp_path / "monday").mkdir()
+    TABLE.to_parquet(tmp_path / "monday/a.parquet")
+    simulation.ingest(tmp_path, batch_rows=3)
+    (tmp_path / "monday").rename(tmp_path / "tuesday")
+    refused(simulation, tmp_path)
+    for _ in range(2):
+        simulation.ingest(tmp_path, if_equal=if_equal)
+    assert outcome(simulation) == (rows, RESULT)
+
+
+def test_equal_files_count_once_each_when_two_clients_send_them_at_once(simulation, tmp_path):
+    for day in "in/monday", "in/tuesday", "in/friday":
+        (tmp_path / day).mkdir(parents=True)
+        TABLE.to_parquet(tmp_path / day / "a.parquet")
+    late = jobs(simulation, listing.tables(tmp_path, "refuse"), 100)
+    acks = simulation.ingest(tmp_path / "in")
+    for job in late:
+        with pytest.raises(stratus.ConflictError):
+            job()
+    assert simulation.ingest(tmp_path) == acks
+    assert outcome(simulation) == (12, RESULT)
+
+
+def test_a_files_digest_and_key_never_change(simulation, tmp_path):
+    (tmp_path / "day=1").mkdir()
+    (tmp_path / "day=1/a.csv").write_text("y,x,t\n0,0,1\n")
+    simulation.ingest(tmp_path)
+    (stored,) = simulation._batches_as_json(0)
+    assert (stored["source"], stored["key"]) == ("1338f66773452c24", "36fee8dc5d94de20")
 
 
 def test_each_file_of_a_folder_is_taken_or_named(simulation, tmp_path):
     (deep := tmp_path / "2026" / "05").mkdir(parents=True)
     TABLE[:1].to_parquet(tmp_path / "a.PARQUET")
     TABLE[1:].to_csv(deep / "b.csv")
-    for name in "a.csv", "_early.csv", "notes.txt":
+    for name in "_early.csv", "notes.txt":
         TABLE.to_csv(tmp_path / name)
     (tmp_path / "scan.zarr").mkdir()
-    (tmp_path / "0-latest").symlink_to(deep)
     (deep / "loop").symlink_to(tmp_path)
     with pytest.warns(stratus.SkippedFilesWarning) as warned:
-        acks = simulation.ingest(tmp_path, batch_rows=2)
+        acks = simulation.ingest(tmp_path, batch_rows=2, links="follow")
     assert [ack.id for ack in acks] == ["2026/05/b.csv", "2026/05/b.csv#2", "a.PARQUET"]
     named = {line.split()[0].rpartition("/")[2] for line in str(warned[0].message).splitlines()}
-    assert named == {"a.csv", "_early.csv", "notes.txt", "scan.zarr", "0-latest", "loop"}
+    assert named == {"_early.csv", "notes.txt", "scan.zarr", "loop"}
     assert outcome(simulation) == (4, RESULT)
 
 

@@ -2,7 +2,6 @@
 
 import io
 import json
-import re
 import threading
 import warnings
 
@@ -60,27 +59,6 @@ def test_an_index_is_a_part_of_the_default_id_with_kinds_too(cluster, name, tmp_
     for sequence, table in enumerate([hourly(0), hourly(2)]):
         forms = written(tmp_path / "a.parquet", table), pa.Table.from_pandas(table), table
         assert {sim.observe(form).sequence for form in forms} == {sequence}
-
-
-@pytest.mark.parametrize(
-    ("kinds", "former_id"),
-    [
-        (None, "rows-50e8a2db1dea468f2e3d9719cfd16a39"),
-        ({"gauge": 0}, "rows-d1f373610e39138b78583d78332b4b83"),
-    ],
-)
-def test_a_table_that_has_a_shorter_id_from_an_earlier_release_does_not_count_again(
-    cluster, name, tmp_path, kinds, former_id, monkeypatch
-):
-    monkeypatch.setattr("stratus.client.sending.is_from_earlier_release", lambda _: True)
-    sim = summing(cluster, name, kinds=kinds)
-    path = written(tmp_path / "day=1/a.parquet")
-    ack = sim.observe(path, id=former_id)
-    with pytest.raises(stratus.ConflictError, match=f"that table, give id='{former_id}'") as error:
-        sim.observe(path)
-    assert sim.observe(GAUGES) == ack
-    new_id = re.findall(r"id='(.*?)'", str(error.value))[1]
-    assert sim.observe(path, id=new_id) == sim.observe(path) != ack
 
 
 def test_files_with_one_name_and_equal_rows_each_count_once(cluster, name, tmp_path):
@@ -193,11 +171,13 @@ def test_a_file_counts_once_through_a_link_to_its_folder(cluster, name, tmp_path
     assert sim.ingest(tmp_path / "in") == sim.ingest(tmp_path / "latest")
 
 
-@pytest.mark.parametrize("v", [0.25, 9.0])
-def test_a_file_keeps_its_id_though_a_file_of_the_parent_has_that_name(cluster, name, tmp_path, v):
+def test_a_file_keeps_its_id_though_a_file_of_the_parent_has_that_name(cluster, name, tmp_path):
     sim = summing(cluster, name)
     (first,) = sim.ingest(written(tmp_path / "in/monday/noon.parquet").parent)
-    written(tmp_path / "in/noon.parquet", GAUGES.assign(v=[v, 0.5]))
-    for _ in range(2):
-        again, new = sim.ingest(tmp_path / "in")
-        assert (again, new.id, new.sequence) == (first, "in/noon.parquet", 1)
+    other = written(tmp_path / "in/noon.parquet", GAUGES.assign(v=[9.0, 0.5]))
+    with pytest.raises(stratus.ConflictError, match="other values"):
+        sim.ingest(tmp_path / "in")
+    assert [*sim.batches()] == [first]
+    written(other)
+    assert sim.ingest(tmp_path / "in") == sim.ingest(tmp_path / "in")
+    assert sim.run(1)["θ"][1] == 0.5

@@ -7,17 +7,22 @@ batch that names its rivals, and requests that a quota refused.
 If this fails after a change of format, do not write a folder again. See docs/upgrades.md.
 """
 
+import contextlib
 import json
 import re
+import shutil
 import tarfile
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 import xarray as xr
 
 import stratus
 from cluster.cases import eventually
 from formats import contents, recording, since_format_9
+from stratus.client.batches import rows_for_any_node
 
 RECORDED = sorted(it for it in contents.FOLDER.glob("*.tar.xz") if it.name != "0.2.0.tar.xz")
 WITH_AN_ARCHIVE = [it for it in RECORDED if not it.name.endswith("-8.tar.xz")]
@@ -57,7 +62,7 @@ def test_a_recorded_folder_is_read_and_continued(archive, tmp_path):
         compare(cluster, "before")
         check_tokens(cluster, expected["tokens"])
         # If one of these counted again, the continuation would differ.
-        recording.send_unnamed(cluster.open("main"), tmp_path)
+        send_unnamed_again(cluster.open("main"), tmp_path)
         check_old_ids(cluster.open("main"))
         cluster.open("main").export(tmp_path / "export.zarr", 184)
         if added:
@@ -73,15 +78,24 @@ def test_an_assignment_with_an_earlier_releases_random_id_does_not_count_again(
 ):
     unpack(FORMAT_9, tmp_path)
     # The recorded assignments have names, which stand in for random ids.
-    monkeypatch.setattr("stratus.client.assignment.RANDOM_ID", re.compile(r"member-\d+"))
+    monkeypatch.setattr("stratus.client.unnamed._OLD_ID", re.compile(r"member-\d+"))
     with contents.local_cluster(tmp_path / "cluster") as cluster:
         later = [(f"later-{it}", since_format_9.batch(it)) for it in range(100)]
         cluster.open("ensemble").ingest(later)
         sim = cluster.open("ensemble")
         for cycle in range(since_format_9.CYCLES):
-            with pytest.raises(stratus.ConflictError, match=f"give id='member-{cycle}'"):
+            with pytest.raises(stratus.ConflictError, match="every new assignment an id"):
                 sim.assign({"t": float(cycle)}, member=cycle % len(since_format_9.MEMBERS))
-        assert sim.assign({"t": -1.0}, member=0).is_assignment
+        assert sim.assign({"t": -1.0}, id="new", member=0).is_assignment
+
+
+def test_a_module_of_format_9_may_draw_random_numbers_so_files_are_divided_alike(tmp_path):
+    unpack(FORMAT_9, tmp_path)
+    rows = rows_for_any_node("zyxt")
+    pq.write_table(pa.table(recording.batch(0, rows + 1)), path := tmp_path / "large.parquet")
+    with contents.local_cluster(tmp_path / "cluster") as cluster:
+        for sim in cluster.open("main").fork("other"), cluster.open("main"):
+            assert [ack.rows for ack in sim.ingest(path, batch_rows=2 * rows)] == [rows, 1]
 
 
 @pytest.mark.parametrize("archive", WITH_AN_ARCHIVE, ids=lambda path: path.name)
@@ -96,6 +110,7 @@ def test_a_recorded_archive_is_restored(archive, tmp_path):
         assert found == recorded
         check_tokens(cluster, expected["tokens"])
         check_old_ids(cluster.open("main"))
+        send_unnamed_again(cluster.open("main"), tmp_path)
         assert cluster.archive.verify().problems == []
         set_a_third_aside(cluster.open("set-aside"), expected["before"]["set-aside"])
 
@@ -175,6 +190,20 @@ def check_tokens(cluster, tokens):
         assert {it["name"] for it in boss.tokens()} == tokens.keys() - {"gone"}
     with pytest.raises(stratus.errors.AccessError):
         stratus.connect(cluster.url, tokens["gone"])
+
+
+def send_unnamed_again(sim, root):
+    """Each call gives the first acknowledgments or is refused, whichever release made those."""
+    before = [*sim.batches()]
+    with pytest.raises(stratus.ConflictError, match="give every new table an id"):
+        sim.observe(recording.batch(301))
+    with contextlib.suppress(stratus.ConflictError):
+        recording.send_unnamed(sim, root)
+    acks = sim.ingest([root / "volume.parquet"], batch_rows=20)
+    assert [ack.rows for ack in acks] == [20, 20, 10]
+    with pytest.raises(stratus.ConflictError, match=r"sent as volume\.parquet"):
+        sim.ingest(shutil.copy(root / "volume.parquet", root / "latest.parquet"))
+    assert [*sim.batches()] == before
 
 
 def check_old_ids(sim):

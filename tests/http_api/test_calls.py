@@ -190,9 +190,10 @@ def test_a_change_that_can_destroy_commits_must_name_its_call(admin):
     assert (after["tags"], after["retention"]) == (before["tags"], before["retention"])
 
 
-def test_a_new_batch_is_refused_if_an_alias_is_taken(admin):
-    path, body = f"{admin.simulation('aliases')}/batches", arrow(table())
-    assert admin.send("POST", f"{path}/a?aliases=b%0Ac", body).status == 200
-    assert admin.send("POST", f"{path}/b?aliases=c%0Aa", body).error == (409, "conflict")
-    assert admin.send("POST", f"{path}/c", body).status == 200
-    assert admin.send("POST", f"{path}/a?aliases=b%0Ac", body).status == 200
+def test_a_new_batch_is_refused_if_its_key_is_taken(admin):
+    path, body = f"{admin.simulation('keys')}/batches", arrow(table())
+    assert admin.send("POST", f"{path}/a?key=0f", body).status == 200
+    assert admin.send("POST", f"{path}/b?key=0f", body).error == (409, "conflict")
+    assert admin.send("POST", f"{path}/b?key=f0", body).status == 200
+    assert admin.send("POST", f"{path}/a?key=0f", body).status == 200
+    assert admin.send("POST", f"{path}/c?key=none", body).error == (400, "invalid")

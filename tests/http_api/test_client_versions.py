@@ -40,10 +40,11 @@ def test_a_client_that_states_an_old_version_is_refused_from_its_first_request(a
     assert_told_to_upgrade(admin.send("GET", "/v1/nodes", **stated))
 
 
-def test_version_3_cannot_count_a_table_again_under_its_own_default_id(admin):
+def test_an_old_version_cannot_count_a_table_again_under_its_own_default_id(admin):
     path, body = f"{admin.simulation('old')}/batches/rows-{MADE_IDS[0]}-at3", arrow(table())
     assert_told_to_upgrade(admin.send("POST", path, body, **{"Stratus-Client": "3"}))
-    assert admin.send("POST", path, body, **{"Stratus-Client": "4"}).status == 200
+    assert_told_to_upgrade(admin.send("POST", path, body, **{"Stratus-Client": "4"}))
+    assert admin.send("POST", path, body, **{"Stratus-Client": "5"}).status == 200
 
 
 def test_a_version_is_a_number(admin):

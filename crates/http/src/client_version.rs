@@ -12,8 +12,9 @@ const HEADER: &str = "stratus-client";
 const MIN_VERSION: u32 = 3;
 /// The oldest Python client that a node serves. Earlier ones need fields that the status lacks.
 const MIN_PYTHON_VERSION: u32 = 5;
-/// The oldest version whose ids for tables, which have this prefix, are today's.
-const TABLE_IDS: (u32, &str) = (4, "rows-");
+/// The oldest version whose ids for tables, which have this prefix, are today's. This refuses an
+/// older one even if a proxy has dropped its agent.
+const TABLE_IDS: (u32, &str) = (5, "rows-");
 /// Version 2 states itself by this agent. Version 1, of Stratus 0.2.0, states nothing.
 const AGENT_OF_VERSION_2: &str = "stratus-python";
 const HASH_DIGITS: usize = 32;

@@ -28,6 +28,7 @@ if TYPE_CHECKING:
     from stratus.client.table_files import InputFile
     from stratus.grid import Grid
     from stratus.model import Model
+    from stratus.radar import Gates
 
 #: How many files are sent at once, and how many batches of each.
 FILE_THREADS, PART_THREADS = 4, 4
@@ -90,6 +91,18 @@ class Job:
     help="Stop at the first iteration in which this statistic is below this value.",
 )
 @click.option("--drop-invalid", is_flag=True, help="Leave out bad rows, and count them by reason.")
+@click.option(
+    "--if-equal",
+    type=click.Choice(["same", "new"]),
+    help="What a file is if it equals one that was sent from another path.  [default: refused]",
+)
+@click.option(
+    "--links",
+    type=click.Choice(["refuse", "follow"]),
+    default="refuse",
+    show_default=True,
+    help="A link that is followed is a file or folder of its own name.",
+)
 @csv_options
 @radar_options
 @click.option("--radar-whole", is_flag=True, help="The UF files are whole, which they cannot show.")
@@ -108,6 +121,8 @@ def run(
     seed: int | None,
     stop_below: tuple[str, float] | None,
     drop_invalid: bool,
+    if_equal: str | None,
+    links: str,
     csv: dict[str, Any],
     radar: dict[str, Any],
     radar_whole: bool,
@@ -124,7 +139,7 @@ def run(
     job = Job.load(model_file)
     if until is None and (not observations or job.model.lifetime is None):
         raise click.UsageError("Give --until: no batch's lifetime says when to stop.")
-    files = _files(observations, csv)
+    files = _files(observations, links, csv)
     with _cluster(where, nodes, credentials) as cluster:
         simulation = cluster.simulation(
             name or job.name,
@@ -135,7 +150,9 @@ def run(
             seed=seed,
         )
         radar |= {"whole": radar_whole}
-        acks, refusals = _ingest(simulation, files, "drop" if drop_invalid else "raise", radar)
+        acks, refusals = _ingest(
+            simulation, files, "drop" if drop_invalid else "raise", if_equal, radar
+        )
         if until is None:
             # A file that is refused or gone now may have been taken before.
             newest = simulation.committed
@@ -176,11 +193,20 @@ def _ingest(
     simulation: "Simulation",
     files: Sequence["InputFile"],
     invalid: Literal["raise", "drop"],
+    if_equal: str | None,
     radar: dict[str, Any],
 ) -> tuple[list["Ack"], list[str]]:
     """Sends the files. Returns their acknowledgments, and the reason for each that is refused."""
     from stratus.bounded_map import bounded_map
+    from stratus.client.batches import DEFAULT_BATCH_ROWS
+    from stratus.client.ingestion import Ingestion
+    from stratus.client.sending import Booking
 
+    def read(file: "InputFile") -> Any:
+        return _gates(file, simulation, radar).table
+
+    sender = simulation._sender(Booking(invalid=invalid), if_equal=if_equal)
+    ingestion = Ingestion(sender, simulation._stored, files, DEFAULT_BATCH_ROWS, read)
     is_ordered = simulation.is_ordered
     # One bad file must not stop a forecast for good. Before the first run it can still be mended.
     goes_on = simulation.committed > 0 and not is_ordered
@@ -193,10 +219,13 @@ def _ingest(
     def send(file: "InputFile") -> list["Ack"]:
         try:
             if file.is_table:
-                return simulation.ingest(
-                    file, threads=PART_THREADS, invalid=invalid, progress=False
-                )
-            return [_send_scan(simulation, file, dropped, radar)]
+                return ingestion.send_tables([file], 1 if is_ordered else PART_THREADS, False)
+            gates = _gates(file, simulation, radar)
+            dropped.update(gates.dropped)
+            if gates.unfolded or gates.ambiguous:
+                counts = f"{gates.unfolded:,} velocities, and left out {gates.ambiguous:,}"
+                click.echo(f"{file.name}: unfolded {counts} as ambiguous.")
+            return [ingestion.send_volume(file, gates.table)]
         except (InvalidError, ConflictError) as refusal:
             if not goes_on:
                 raise
@@ -221,33 +250,21 @@ def _ingest(
     return acks, sorted(refusals)
 
 
-def _files(sources: Sequence[Path], csv: dict[str, Any]) -> list["InputFile"]:
+def _files(sources: Sequence[Path], links: str, csv: dict[str, Any]) -> list["InputFile"]:
     from stratus.client.listing import Listing
 
-    listing = Listing(sources, only_tables=False)
+    listing = Listing(sources, links, only_tables=False)
     for sentence in listing.left_out:
         click.echo(sentence, err=True)
-    return [_with_options(file, csv) for file in listing.files]
+    return [replace(it, csv=it.csv and replace(it.csv, **csv)) for it in listing.files]
 
 
-def _with_options(file: "InputFile", csv: dict[str, Any]) -> "InputFile":
-    original = file.original and _with_options(file.original, csv)
-    return replace(file, csv=file.csv and replace(file.csv, **csv), original=original)
-
-
-def _send_scan(
-    simulation: "Simulation", file: "InputFile", dropped: Counter[str], radar: dict[str, Any]
-) -> "Ack":
+def _gates(file: "InputFile", simulation: "Simulation", radar: dict[str, Any]) -> "Gates":
     from stratus.radar.gates import read_for
 
     columns = [it["name"] for it in simulation._description["model"]["observation"]]
     try:
-        gates = read_for(columns, file.path, simulation.grid, **radar)
+        return read_for(columns, file.path, simulation.grid, **radar)
     except InvalidError as error:
         lead = f"{file.path} does not end in .parquet or .csv, so it was taken for a radar volume."
         raise InvalidError(f"{lead} {error}") from error
-    dropped.update(gates.dropped)
-    if gates.unfolded or gates.ambiguous:
-        counts = f"{gates.unfolded:,} velocities, and left out {gates.ambiguous:,} as ambiguous"
-        click.echo(f"{file.name}: unfolded {counts}.")
-    return simulation._sender().send_file(file, gates.table, simulation._parts)

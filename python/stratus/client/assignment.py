@@ -4,9 +4,8 @@ import contextlib
 import hashlib
 import json
 import random
-import re
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 from urllib.parse import urlencode
 
@@ -23,8 +22,6 @@ MAX_ATTEMPTS = 6
 #: The longest wait after such an attempt, in times its own length.
 BACKOFF_ATTEMPTS = 4
 DISCARD_TIMEOUT_S = 2.0
-#: What earlier releases called an assignment that was given no id.
-RANDOM_ID = re.compile("[0-9a-f]{32}")
 
 _NAMING = ProcessLock()
 
@@ -47,17 +44,6 @@ class DefaultIds:
         self._counts: dict[str, int] = {}
         #: For each name, the ids of calls that raised. They may have taken effect.
         self._unsettled: dict[str, list[str]] = {}
-        #: The random ids by their sources, once they have been read.
-        self._random: dict[str | None, str] | None = None
-
-    def check_random_ids(self, source: str, history: Iterable[dict[str, Any]]) -> None:
-        """Raises if an earlier release has assigned these values under a random id."""
-        if self._random is None:
-            self._random = {
-                it.get("source"): it["id"] for it in history if RANDOM_ID.fullmatch(it["id"])
-            }
-        if id := self._random.get(source):
-            raise _may_be_repeat(id)
 
     @contextlib.contextmanager
     def next(self, cells: Initial, source: str, exists: Callable[[str], Any]) -> Iterator[str]:

@@ -19,7 +19,6 @@ from stratus.decoding import decoded, is_labelled, without_range
 from stratus.errors import InvalidError
 from stratus.units import split_units
 
-#: It tells these ids from those of 0.2.0, which hashed a batch's body.
 PREFIX = "rows-"
 _PER_SECOND = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}
 _NOT_CONVERTIBLE = (TypeError, ValueError, OverflowError, pa.ArrowException)
@@ -34,23 +33,6 @@ def default_id(columns: Mapping[str, Any]) -> str:
             column.update(part)
         whole.update(json.dumps(name).encode() + column.digest())
     return PREFIX + whole.hexdigest()[:32]
-
-
-def ids_in_format_9(columns: Mapping[str, Any]) -> list[str]:
-    """The ids that storage format 9 may have for them.
-
-    It ignored the 30 in a unit such as 30 s, and gave two columns only to some DART sequences.
-    """
-    misread = {}
-    for name, column in columns.items():
-        is_time = isinstance(column, np.ndarray) and column.dtype.kind in "mM"
-        if is_time and (unit := np.datetime_data(column.dtype)[0]) in _PER_SECOND:
-            misread[name] = column.view(f"{column.dtype.str[:3]}[{unit}]")
-    tables = [{**columns, **misread}]
-    for gained in ("which_vert", "metadata"):
-        if {"which_vert", gained} <= columns.keys():
-            tables += [{name: it[name] for name in it if name != gained} for it in tables]
-    return list(map(default_id, tables))
 
 
 def spelt_values(columns: Mapping[str, Any]) -> dict[str, Any]:

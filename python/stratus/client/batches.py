@@ -4,7 +4,6 @@ Values are checked by the node that takes a batch, so every client gets the same
 """
 
 import contextlib
-import hashlib
 import io
 import itertools
 import os
@@ -28,12 +27,12 @@ from stratus.client.columns import (
     vector_sizes,
 )
 from stratus.client.table_files import InputFile, Rows, open_parquet, reading
-from stratus.decoding import coding_of
 from stratus.errors import Error, InvalidError
 from stratus.grid import AXES, Grid
 from stratus.units import in_units, split_units
 
 MAX_ROWS = 1 << 24
+DEFAULT_BATCH_ROWS = 250_000
 MAX_BYTES = 256 << 20
 #: Every node takes 16 MiB from any user. This leaves room for a table's headers.
 ANY_NODE_BYTES = 15 << 20
@@ -211,34 +210,6 @@ def _stored_ranges(table: Any) -> list[tuple[str, Any]]:
     ]
 
 
-def covered(body: Pieces, columns: Collection[str], fields: Collection[str], grid: Grid) -> bool:
-    """Whether a body depends on all these columns of its table."""
-    if body[0][:4] == b"PAR1":
-        return True
-    if "x" in columns:
-        return {*columns} <= {*fields}
-    # Places replace the positions that they give.
-    given = {"latitude": "y", "longitude": "x"} | ({"height": "z"} if "z" in grid.axes else {})
-    replaced = {axis for place, axis in given.items() if place in columns}
-    return {*columns} <= {*fields, *given} - replaced
-
-
-def undecoded(observations: Any, fields: Collection[str], grid: Grid) -> Pieces | None:
-    """The body that 0.2.0 sent, if that differs: it did not unpack the arrays of a dict."""
-    if not isinstance(observations, dict) or not any(map(coding_of, observations.values())):
-        return None
-    raw = {
-        name: column.drop_attrs().assign_attrs(units=column.attrs.get("units"))
-        if hasattr(column, "coords")
-        else column
-        for name, column in observations.items()
-    }
-    try:
-        return encode(raw, fields, grid)
-    except InvalidError:
-        return None
-
-
 def positions(table: Any, grid: Grid) -> tuple[np.ndarray, dict[str, Any]]:
     """A table's positions in cells, with a row for each, and its other columns and named index."""
     if isinstance(table, str | os.PathLike):
@@ -270,14 +241,6 @@ def checked_reach(reach: Any, most: Sequence[int]) -> tuple[int, ...] | None:
             f"It cannot be {reach!r}."
         )
     return tuple(np.broadcast_to(cells, len(most)).tolist())
-
-
-def content_id(body: Pieces) -> str:
-    """The default id that 0.2.0 gave a batch: a hash of its body."""
-    digest = hashlib.sha256()
-    for piece in body:
-        digest.update(piece)
-    return digest.hexdigest()[:32]
 
 
 def joined(body: Pieces) -> pa.Buffer:

@@ -9,81 +9,16 @@ it has, and its gaps are filled. It may also have a stored batch with its name a
 """
 
 import itertools
-import re
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass, replace
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 import pyarrow as pa
 
 from stratus.client.batches import ANY_NODE_BYTES, MAX_BYTES
-from stratus.client.file_marks import FileMark
-from stratus.client.history import Ack
+from stratus.client.stored_batches import PART_ID, Find, Known, StoredBatches
 from stratus.client.table_files import InputFile, Rows, reading
 from stratus.errors import ConflictError, InvalidError
-
-_PART_ID = re.compile(r"(.+)#(0|[1-9][0-9]*)")
-
-
-@dataclass(frozen=True)
-class Known:
-    """A batch that the simulation has."""
-
-    ack: Ack
-    fingerprint: str
-    mark: FileMark
-
-    def is_from(self, file: InputFile) -> bool:
-        """Whether it was read from this very file, which may have changed since."""
-        return self.mark.real_path == FileMark.of(file.path).real_path
-
-    def begins_file_of(self, rows: int) -> bool:
-        """Whether the file that it begins had so many rows."""
-        return self.mark.has_rows(rows) if self.mark.rows else self.ack.sent_rows == rows
-
-
-#: Looks a batch up by its id.
-Find = Callable[[str], Known | None]
-
-
-class Parts:
-    """A simulation's batches that are files or their parts. Threads may share it."""
-
-    def __init__(self) -> None:
-        self._rows: dict[str, dict[int, int]] = {}
-        self._paths: set[str] = set()
-        self._ids_by_real_path: dict[int, dict[str, None]] = {}
-        #: All the batches with lower sequences have been read.
-        self.next_sequence = 0
-
-    def update(self, batches_from: Callable[[int], Iterable[dict[str, Any]]]) -> None:
-        """Reads the batches that were added since the last call."""
-        for answer in batches_from(self.next_sequence):
-            ack = Ack.from_json(answer)
-            if real_path := FileMark.from_json(answer).real_path:
-                self._ids_by_real_path.setdefault(real_path, {})[ack.id] = None
-            if ack.sent_rows and (match := _PART_ID.fullmatch(ack.id)):
-                self._rows.setdefault(match[1], {})[int(match[2])] = ack.sent_rows
-            if "/" in ack.id:
-                self._paths.add(ack.id)
-            self.next_sequence = ack.sequence + 1
-
-    def possible_aliases(self, file: InputFile) -> list[str]:
-        """Those of a file's other names that a batch may have."""
-        return [name for name in file.aliases if "/" not in name or name in self._paths]
-
-    def linked_ids(self, file: InputFile) -> list[str]:
-        """The ids that a file got through links, of which its own path shows nothing."""
-        ids = self._ids_by_real_path.get(FileMark.of(file.path).real_path, {}).copy()
-        return [it for it in ids if it not in (file.name, *file.aliases) and file.may_be_linked(it)]
-
-    def possible_ids(self, file: InputFile) -> list[str]:
-        """All the ids that a file's first batch may have."""
-        return [file.name, *self.possible_aliases(file), *self.linked_ids(file)]
-
-    def of(self, name: str) -> dict[int, int]:
-        """The sizes of a file's parts, by their first rows."""
-        return self._rows.get(name, {}).copy()
 
 
 @dataclass(frozen=True)
@@ -107,13 +42,6 @@ class Division:
         """The rows of the stored first batch, if they are fewer than this division gives it."""
         own = [*self.starts[1:2], self.rows.count][0]
         return rows if self.known and 0 < (rows := self.known.ack.sent_rows) < own else None
-
-    def rows_of_known(self) -> Any:
-        """The file's rows that the stored first batch has, if that is this file's."""
-        size = self.known.ack.sent_rows if self.known else 0
-        is_other = size and size != [*self.starts[1:2], self.rows.count][0]
-        cut = replace(self, starts=range(0, self.rows.count, size)) if is_other else self
-        return next(cut.batches())[1]
 
     def batches(self) -> Iterator[tuple[int, Any]]:
         """Each batch with its first row's number. The file is read a batch at a time."""
@@ -148,10 +76,13 @@ class Sizes(NamedTuple):
         return min(self.asked, self.small) if self.must_be_small else self.asked
 
 
-def division(source: Rows, name: str, sizes: Sizes, find: Find, parts: Parts) -> Division:
-    """How to divide a file, given the batches that the simulation has."""
-    # The parts are taken first, so that another client's are not seen without their first batch.
-    stored = parts.of(name)
+def division(
+    source: Rows, name: str, digest: str, sizes: Sizes, find: Find, stored: Mapping[int, int]
+) -> Division:
+    """How to divide a file, given the sizes of its `stored` parts.
+
+    Those are read before this looks for the first batch, so that none is seen without it.
+    """
     total, known = source.count, find(name)
     if stored and (0 in stored or not known or not known.ack.sent_rows):
         # 0.2.0 called the first of several batches `name#0`, and did not wait for it.
@@ -163,7 +94,7 @@ def division(source: Rows, name: str, sizes: Sizes, find: Find, parts: Parts) ->
     if (
         known
         and (rows := known.ack.sent_rows)
-        and (stored or known.mark.has_rows(total) or rows in (total, sizes.asked, sizes.small))
+        and (stored or known.digest == digest or rows in (total, sizes.asked, sizes.small))
     ):
         span_rows = rows
     max_bytes = ANY_NODE_BYTES if sizes.must_be_small else MAX_BYTES
@@ -193,14 +124,14 @@ def _spans(
     return starts, gaps
 
 
-def left_out(ids: Sequence[str], find: Find, parts: Parts, small_rows: int) -> list[str]:
+def left_out(ids: Sequence[str], find: Find, batches: StoredBatches, small_rows: int) -> list[str]:
     """The batches that a fork is to leave out. `name#0` is a divided file's first batch.
 
     Raises if the name of such a file comes alone, which may mean one batch or the whole file.
     """
-    matches = {id: match for id in ids if (match := _PART_ID.fullmatch(id))}
+    matches = {id: match for id in ids if (match := PART_ID.fullmatch(id))}
     for id in set(ids) - {match[1] for match in matches.values()}:
-        first = find(id) if (stored := parts.of(id)) else None
+        first = find(id) if (stored := batches.parts(id)) else None
         rows = first.ack.sent_rows if first else 0
         starts = _later_starts(id, rows, stored, small_rows) if first or 0 in stored else []
         if later := [f"{id}#{start}" for start in starts]:

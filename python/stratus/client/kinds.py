@@ -1,7 +1,7 @@
 """Prepares a table that has several kinds of observation for a model."""
 
 import os
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -9,10 +9,8 @@ import pyarrow as pa
 
 from stratus.client.column_types import DIRECTION, spelt_like, usable_types
 from stratus.client.columns import (
-    column_pairs,
     floats,
     named_columns,
-    vector_sizes,
     with_ranges_applied,
 )
 from stratus.client.table_files import InputFile, Rows, without_other_rows
@@ -29,13 +27,11 @@ def adapted(
     fields: Sequence[Mapping[str, Any]],
     grid: Grid,
     keeps_rows: bool = False,
-    as_in_format_9: bool = False,
 ) -> Any:
     """The table with a number for each name in `kind`. `fields` describes an observation.
 
     Kinds use different columns, so a table may leave out most columns that may be missing. Rows
     that lack a `SPARSE` column are left out unless that is such a column, or with `keeps_rows`.
-    `as_in_format_9` gives the columns from which that storage format's ids were made.
     """
     optional = optional_fields(fields)
     types = usable_types({field["name"]: field["dtype"] for field in fields}, grid, kinds)
@@ -48,13 +44,10 @@ def adapted(
     if not kinds:
         return table
     directions = [name for name in DIRECTION if name in types]
-    if as_in_format_9 and not hasattr(table, "coords"):
-        columns = dict(column_pairs(table))
-    else:
-        columns = named_columns(table, [*(field["name"] for field in fields), *directions], grid)
+    columns = named_columns(table, [*(field["name"] for field in fields), *directions], grid)
     # These have defaults, which must not stand for a column in another letter case.
     for name in {"kind", *directions, *optional} - columns.keys():
-        if not as_in_format_9 and (other := spelt_like(name, columns.keys() - types.keys())):
+        if other := spelt_like(name, columns.keys() - types.keys()):
             columns[name] = columns[other]
     count = next(
         (len(columns[it]) for it in ("kind", "x", "longitude") if _is_column(columns.get(it))), 0
@@ -71,15 +64,7 @@ def adapted(
             if name in _COMMON_COLUMNS:
                 raise InvalidError(f"The batch has no column `{name}`.")
             columns[name] = np.full(count, np.nan, "f4")
-    return columns | _vectors_as_lists(columns, types) if as_in_format_9 and count else columns
-
-
-def _vectors_as_lists(columns: Mapping[str, Any], types: Collection[str]) -> dict[str, Any]:
-    return {
-        name: [it if np.ndim(it) else np.full(size, it, float) for it in columns[name]]
-        for name, size in vector_sizes(types).items()
-        if getattr(columns.get(name), "dtype", None) == np.dtype(object)
-    }
+    return columns
 
 
 def optional_fields(fields: Sequence[Mapping[str, Any]]) -> list[str]:

@@ -3,13 +3,12 @@
 import os
 import re
 import warnings
-from collections import deque
-from collections.abc import Iterable, Sequence
-from dataclasses import replace
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
-from stratus.client.table_files import CSV_ENDING, PARQUET_ENDING, InputFile, absolute
+from stratus.client.table_files import InputFile, are_compatible, in_real_folder, stem
+from stratus.client.table_logs import check_outside_tables
 from stratus.errors import InvalidError, SkippedFilesWarning
 
 #: What writers of Parquet put beside their data. These files have no rows.
@@ -20,81 +19,90 @@ _OTHER_TABLE = re.compile(
 )
 
 
-def tables(source: Any) -> list[InputFile] | None:
+def tables(source: Any, links: str) -> list[InputFile] | None:
     """The tables in a path, a folder or a list of those. `None` if `source` is no such thing."""
     paths = [source] if isinstance(source, str | os.PathLike) else source
     if not isinstance(paths, Sequence) or not all(isinstance(p, str | os.PathLike) for p in paths):
         return None
-    listing = Listing(paths, only_tables=True)
+    listing = Listing(paths, links, only_tables=True)
     if listing.left_out:
         warnings.warn("\n".join(listing.left_out), SkippedFilesWarning, stacklevel=3)
     return listing.files
 
 
 class Listing:
-    """The given files, and those at any depth of the given folders, in the order of their paths."""
+    """The given files, and those at any depth of the given folders, in the order of their paths.
 
-    def __init__(self, given: Iterable[str | os.PathLike[str]], *, only_tables: bool) -> None:
-        self._only_tables = only_tables
+    A given folder may be a link. Any other link may be a table of its own or a second name for one,
+    so it is refused unless `links` is "follow". It is then a file or folder of its own name.
+    """
+
+    def __init__(
+        self, given: Iterable[str | os.PathLike[str]], links: str, *, only_tables: bool
+    ) -> None:
+        if links not in ("refuse", "follow"):
+            raise InvalidError(f'`links` is "refuse" or "follow", not {links!r}.')
+        self._follows_links, self._only_tables = links == "follow", only_tables
         #: A sentence for each file or folder that is not taken.
         self.left_out: list[str] = []
-        found = [file for source in given for file in self._files(source)]
-        # A file that is reached through two of the given folders has one name, and so counts once.
-        first: dict[Path, InputFile] = {}
-        listed = {_in_real_folder(file.path) for file in found}
-        found = [first.setdefault(_real_among(file.path, listed), file) for file in found]
-        _check_names(found)
-        claims: dict[str, InputFile] = {}
-        self.files = [it if it.aliases else _with_aliases(it, claims) for it in found]
+        self._by_place: dict[Path, list[InputFile]] = {}
+        self.files = [file for source in given for file in self._files(source)]
+        check_outside_tables(file.path for file in self.files)
+        _check_names(self.files)
 
     def _files(self, source: str | os.PathLike[str]) -> list[InputFile]:
-        if not _is_folder(folder := Path(source)):
-            return [InputFile.of(source)]
-        found = [InputFile.of(source, path.relative_to(folder)) for path in self._walk(folder)]
-        converted = {PARQUET_ENDING.sub("", it.name) for it in found if it.is_table and not it.csv}
-        originals = {CSV_ENDING.sub("", it.name): it for it in found if it.csv}
-        stems = converted | originals.keys()
-        taken = []
-        for file in found:
-            stem, is_other = _OTHER_TABLE.subn("", file.name)
-            if self._only_tables and is_other and not file.is_table and stem not in stems:
-                raise InvalidError(
-                    f"{file.path} is a table in a format that is not read. Save it as Parquet or "
-                    "CSV, move it away, or list the files to take."
-                )
-            if self._only_tables and not file.is_table:
-                self._leave_out(file.path, "its name does not end in .parquet or .csv")
-            elif file.csv and CSV_ENDING.sub("", file.name) in converted:
-                self._leave_out(file.path, "the Parquet file of the same name is taken")
-            elif file.is_table and not file.csv:
-                taken.append(
-                    replace(file, original=originals.get(PARQUET_ENDING.sub("", file.name)))
-                )
-            else:
-                taken.append(file)
+        if not _is_folder(given := Path(source)):
+            self._check_link(given)
+            return [self._first_at(in_real_folder(given), InputFile.of(source))]
+        taken, real = [], given.resolve()
+        for inside in sorted(it.relative_to(given) for it in self._walk(given, {*real.parents})):
+            if self._takes(file := InputFile.of(source, inside)):
+                self._check_link(file.path)
+                taken.append(self._first_at(real / inside, file))
         if not taken:
             kind = "Parquet or CSV files" if self._only_tables else "files"
-            raise InvalidError("\n".join([f"There are no {kind} in {folder}.", *self.left_out]))
+            raise InvalidError("\n".join([f"There are no {kind} in {given}.", *self.left_out]))
         return taken
 
-    def _walk(self, folder: Path) -> list[Path]:
-        """Links are followed last, so that a file is taken under its own name if it can be."""
-        plain, links, files = deque([folder]), deque[Path](), []
-        seen = set(folder.resolve().parents)
-        while plain or links:
-            path = (plain or links).popleft()
-            if (target := Path(os.path.realpath(path))) in seen:
-                self._leave_out(path, f"it is another name for {target}")
-            elif _is_folder(path):
-                for entry in self._visible(path):
-                    (links if entry.is_symlink() else plain).append(entry)
+    def _takes(self, file: InputFile) -> bool:
+        if file.is_table or not self._only_tables:
+            return True
+        if _OTHER_TABLE.search(file.name):
+            raise InvalidError(
+                f"{file.path} is a table in a format that is not read. Save it as Parquet or "
+                "CSV, and move it away. Or list the files to take."
+            )
+        self._leave_out(file.path, "its name does not end in .parquet or .csv")
+        return False
+
+    def _first_at(self, place: Path, file: InputFile) -> InputFile:
+        """A file that is reached through two of the given paths has one name, and counts once."""
+        (found := self._by_place.setdefault(place, [])).append(file)
+        return next(it for it in found if are_compatible(it.partitions(), file.partitions()))
+
+    def _walk(self, folder: Path, above: set[Path]) -> Iterator[Path]:
+        """`above` has the real paths of the folders that hold this one."""
+        above = above | {folder.resolve()}
+        for path in self._visible(folder):
+            if _is_folder(path):
+                self._check_link(path)
+                if path.resolve() in above:
+                    self._leave_out(path, "it is a link to a folder that holds it")
+                else:
+                    yield from self._walk(path, above)
             elif path.exists() and not (path.is_file() or path.is_dir()):
                 self._leave_out(path, "it is not a regular file")
             else:
                 # A broken link is refused by its name when it is read.
-                files.append(path)
-            seen.add(target)
-        return sorted(files)
+                yield path
+
+    def _check_link(self, path: Path) -> None:
+        if path.is_symlink() and not self._follows_links:
+            raise InvalidError(
+                f"{path} is a link to {os.path.realpath(path)}, so its rows may count under two "
+                'names. List the files themselves. Or give links="follow", or --links follow, if '
+                "each link is a table of its own."
+            )
 
     def _visible(self, folder: Path) -> Iterable[Path]:
         """A folder's entries, but for those that a writer hides until they are complete."""
@@ -118,29 +126,18 @@ def _is_folder(path: Path) -> bool:
     return path.is_dir() and path.suffix != ".zarr"
 
 
-def _in_real_folder(path: Path) -> Path:
-    return Path(os.path.realpath(path.parent)) / path.name
-
-
-def _real_among(path: Path, listed: set[Path]) -> Path:
-    """A link to a file stands for that file, if that is listed too."""
-    real = Path(os.path.realpath(path))
-    return real if real in listed else _in_real_folder(path)
-
-
 def _check_names(files: Iterable[InputFile]) -> None:
-    first: dict[str, InputFile] = {}
+    first: dict[tuple[str, bool], InputFile] = {}
     for file in files:
-        if (other := first.setdefault(file.name, file)) is not file:
+        name = stem(file.name)
+        if (other := first.setdefault((name, name == file.name), file)) is file:
+            continue
+        if other.name == file.name:
             raise InvalidError(
                 f"{other.path} and {file.path} would both have the id {file.name!r}. Give a folder "
                 "that holds both, or rename one."
             )
-
-
-def _with_aliases(file: InputFile, claims: dict[str, InputFile]) -> InputFile:
-    ways = absolute(file.path).parts, _in_real_folder(file.path).parts
-    endings = {"/".join(parts[start:]): None for parts in ways for start in range(1, len(parts))}
-    aliases = tuple(it for it in endings if it != file.name)
-    original = file.original and _with_aliases(file.original, claims)
-    return replace(file, aliases=aliases, claims=claims, original=original)
+        raise InvalidError(
+            f"{other.path} and {file.path} may be one table in two formats. If so, move one away, "
+            "and keep any that has been sent. If not, rename one that has not been sent."
+        )

@@ -5,6 +5,7 @@ from typing import Any
 from stratus import errors
 from stratus.client.position import Position
 from stratus.client.transport import Transport
+from stratus.client.unnamed import UnnamedInput
 from stratus.client.waiting import committed
 from stratus.time_axis import TimeAxis
 
@@ -30,6 +31,7 @@ class SimulationBase:
         self.name: str = description["name"]
         self.shape: tuple[int, ...] = tuple(description["shape"])
         self._position = Position(description, is_at_start=is_at_start)
+        self._unnamed = UnnamedInput(description["batch_count"])
         #: The tags that it has set, each with its commit if an earlier run had moved it further.
         self._own_tags: dict[str, int | None] = {}
 

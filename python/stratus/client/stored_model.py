@@ -64,11 +64,6 @@ def check_units(model: "Model", description: dict[str, Any]) -> None:
             )
 
 
-def is_from_earlier_release(description: dict[str, Any]) -> bool:
-    """Whether a simulation was created before storage format 10, which began random identities."""
-    return not int(description["identity"].partition("-")[2].partition(".")[0], 16)
-
-
 def warn_if_doubtful(description: dict[str, Any]) -> None:
     """Warns before a run of a module that this compiler has not reproduced, and may not.
 

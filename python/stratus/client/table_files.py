@@ -1,10 +1,11 @@
 """Parquet and CSV files: their names as batches, and their rows."""
 
 import contextlib
+import hashlib
 import os
 import re
 from collections.abc import Collection, Iterator, Mapping
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, replace
 from functools import cached_property
 from pathlib import Path
 from typing import Any, NamedTuple, Self
@@ -21,9 +22,6 @@ PARQUET_ENDING = re.compile(r"(?i)\.(parquet|parq|pq)(\.(gzip|gz|snappy|zstd?|br
 CSV_ENDING = re.compile(r"(?i)\.[ct]sv(\.gz|\.gzip|\.bz2|\.zstd?)?$")
 #: Digits that may be a date, perhaps with its hour, minute and second.
 _DATE_DIGITS = re.compile(r"(19|20)\d\d(0[1-9]|1[0-2])([0-2]\d|3[01])(\d\d){0,3}")
-_MAX_ID_BYTES = 256
-#: Control characters, and bytes that are not text.
-_NOT_IN_IDS = re.compile(r"[\x00-\x1f\x7f-\x9f\ud800-\udfff]")
 #: It leaves room in an id for the number of a part's first row.
 _MAX_NAME_BYTES = 240
 _NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
@@ -38,12 +36,6 @@ class InputFile:
     name: str
     #: How to read it, if it is a CSV file.
     csv: Csv | None = None
-    #: The names that it has if it is found through other folders.
-    aliases: tuple[str, ...] = ()
-    #: The CSV file beside it, if it is a Parquet file. They are one table.
-    original: "InputFile | None" = None
-    #: Which file has taken each stored batch for its own. The files of one listing share it.
-    claims: dict[str, "InputFile"] = field(default_factory=dict, compare=False, repr=False)
 
     @classmethod
     def of(cls, given: str | os.PathLike[str], inside: Path | None = None) -> Self:
@@ -74,43 +66,50 @@ class InputFile:
                 return file.read(4) == b"PAR1"
         return bool(self.csv or PARQUET_ENDING.search(self.name))
 
-    def may_be_sent_as(self, alias: str) -> bool:
-        """Whether an alias can be its id. Only earlier releases left partitions out of that."""
-        is_id = len(os.fsencode(alias)) <= _MAX_ID_BYTES and not _NOT_IN_IDS.search(alias)
-        return is_id and any(f"/{alias}".endswith(f"/{it}") for it in self._shortest_names)
-
-    def may_be_linked(self, id: str) -> bool:
-        """Whether an id that was given through a link to the same file means the same table.
-
-        Links of two names, or in two partitions such as `day=3` and `day=4`, are two tables that
-        share their storage, as under git-annex.
-        """
-        other, real = replace(self, name=id), InputFile.of(os.path.realpath(self.path))
-        own = self.partitions().items() - real.partitions().items()
-        links = {self.path.name, id.rpartition("/")[2]} - {real.path.name}
-        return len(links) < 2 and all(other.partitions().get(key, it) == it for key, it in own)
-
     @cached_property
-    def _shortest_names(self) -> list[str]:
-        return _with_partitions(absolute(self.path).parent, (self.path.name,))
+    def tails(self) -> frozenset[str]:
+        """The ids that it could have: its name, and its path from each folder above it."""
+        ways = absolute(self.path).parts, in_real_folder(self.path).parts
+        tails = ("/".join(parts[start:]) for parts in ways for start in range(1, len(parts)))
+        return frozenset([self.name, *tails])
 
-    def claim(self, name: str) -> bool:
-        """Takes the stored batch `name` for this file's, unless another file has taken it."""
-        return self.claims.setdefault(name, self).path == self.path
-
-    def unclaimed_name(self) -> str:
-        """Its name, or a longer one if the batch under that is another file's. It claims it."""
-        longer = sorted((it for it in self.aliases if it.endswith(f"/{self.name}")), key=len)
-        return next(filter(self.claim, [self.name, *longer]), self.name)
+    def digest(self) -> str:
+        """A hash of its base name and its bytes. Digests are stored, so it must never change."""
+        # A Zarr store is one radar volume.
+        inner = sorted(it for it in self.path.rglob("*") if it.is_file())
+        whole = hashlib.sha256()
+        try:
+            for path in inner or [self.path]:
+                with path.open("rb") as file:
+                    whole.update(os.fsencode(path.relative_to(self.path.parent)) + b"\0")
+                    whole.update(hashlib.file_digest(file, "sha256").digest())
+        except OSError as error:
+            raise InvalidError(f"Cannot read {self.path}: {error.strerror}.") from error
+        return whole.hexdigest()[:16]
 
     def partitions(self) -> dict[str, str]:
         """The values that its folders, such as `day=3`, give to all its rows."""
-        pairs = (folder.split("=", 1) for folder in self.name.split("/")[:-1] if "=" in folder)
-        return {unquote(key): unquote(value) for key, value in pairs}
+        return partitions_of(self.name)
 
     def partition_columns(self, rows: int) -> dict[str, pa.Array]:
         """Its partitions as the columns that they were made of: numbers, or else text."""
         return {name: pa.repeat(_unwritten(it), rows) for name, it in self.partitions().items()}
+
+
+def stem(name: str) -> str:
+    """A name without the ending that makes it a Parquet or CSV file."""
+    return (CSV_ENDING if CSV_ENDING.search(name) else PARQUET_ENDING).sub("", name)
+
+
+def partitions_of(name: str) -> dict[str, str]:
+    """The values in the folders of a file's id."""
+    pairs = (folder.split("=", 1) for folder in name.split("/")[:-1] if "=" in folder)
+    return {unquote(key): unquote(value) for key, value in pairs}
+
+
+def are_compatible(one: Mapping[str, str], other: Mapping[str, str]) -> bool:
+    """Whether two sets of partitions may be those of one table: no column has two values."""
+    return all(other.get(key, value) == value for key, value in one.items())
 
 
 def _with_partitions(folder: Path, own: tuple[str, ...]) -> list[str]:
@@ -207,6 +206,17 @@ class Rows:
         self._check_unchanged()
         return map(self._with_partitions, opened.iter_batches(max_rows))
 
+    def span(self, start: int, count: int) -> pa.Table:
+        """So many rows from `start` on. The file must have them."""
+        kept, position = [], 0
+        with reading(self.file.path):
+            for part in self.parts(count):
+                if position + len(part) > start:
+                    kept.append(part.slice(max(start - position, 0)))
+                if (position := position + len(part)) >= start + count:
+                    break
+        return pa.Table.from_batches(kept).slice(0, count)
+
     def check_not_written_over(self) -> None:
         """An open file stays the same if it is only removed, or another is moved to its path."""
         now, then = _version(self.file.path), self._version
@@ -266,6 +276,11 @@ def without_other_rows(table: Any, optional: Collection[str]) -> Any:
 def absolute(path: Path) -> Path:
     """The path from the root, with no `..`. Links keep their own names."""
     return Path(os.path.normpath(path.absolute()))
+
+
+def in_real_folder(path: Path) -> Path:
+    """The path behind any links to its folders."""
+    return Path(os.path.realpath(path.parent)) / path.name
 
 
 def count_rows(path: Path) -> int:
