@@ -89,6 +89,13 @@ fn is_due_to_set_aside(
 }
 
 impl World {
+    /// Whether the request is a new batch whose key another batch has.
+    fn has_taken_key(&self, request: &Request) -> bool {
+        let &Request::Observe { sim, ref id, key: key @ 1.., .. } = request else { return false };
+        let batches = self.oracle.batches(sim);
+        !batches.contains_key(id) && batches.values().any(|ack| ack.key == key)
+    }
+
     /// Records the circumstances of a request that is about to be sent.
     pub(crate) fn note_request(&mut self, node: ProcessId, request: &Request) -> Circumstances {
         let oracle = &mut self.oracle;
@@ -170,6 +177,7 @@ impl World {
             Err(error) if now.is_some_and(|it| is_due_to_set_aside(error, request, it, then)) => {
                 return;
             }
+            Err(Error::Conflict(_)) if self.has_taken_key(request) => return,
             Err(Error::Conflict(_)) if self.may_refuse_set_aside(request, then) => return,
             // A tag keeps a commit, but not the batches that follow it.
             Err(Error::Expired(_))
