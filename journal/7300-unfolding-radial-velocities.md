@@ -18,17 +18,19 @@ That shows consistency and not truth. The pictures of one sweep of each were loo
 
 | volume | Nyquist velocity | changed | left out | folded again at 16 m/s: folded, wrong, left out | at 8 m/s: folded, wrong, left out |
 |---|---|---|---|---|---|
-| Australian radar 71, storms | 26.2 | 4.3% | 0.5% | 31%, 1.0%, 2.0% | 59%, 1.0%, 26% |
-| Australian radar 40, storms | 39.0 | 0.1% | 0.6% | 37%, 2.0%, 5.9% | 58%, 0.5%, 32% |
-| IRIS, widespread rain | 7.6 | 70% | 5.2% | 34%, 0, 0 | 73%, 0.1%, 0 |
-| S-Pol, with noise at every gate | 26.9 | 0.2% | 58% | 4.3%, 0.9%, 3.0% | 30%, 0.6%, 14% |
-| Furuno, one sweep (the worst) | none stated | 0.01% | 19% | 4.0%, 0.2%, 19% | 27%, 12%, 0.5% |
+| Australian radar 71, storms | 26.2 | 4.3% | 0.2% | 32%, 1.2%, 1.2% | 59%, 1.6%, 22% |
+| Australian radar 40, storms | 39.0 | 0.2% | 0.4% | 37%, 2.3%, 3.7% | 58%, 1.0%, 24% |
+| IRIS, widespread rain | 7.6 | 70% | 4.6% | 34%, 0, 0 | 73%, 0.2%, 0 |
+| S-Pol, with noise at every gate | 26.9 | 0.2% | 54% | 4.7%, 0.9%, 2.6% | 30%, 1.2%, 16% |
+| NEXRAD, sparse and noisy (the worst at 16) | 28.3 | 0.6% | 4.6% | 4.8%, 3.4%, 10% | 17%, 6.1%, 24% |
+| Furuno, one sweep (the worst at 8) | none stated | 0.02% | 14% | 4.5%, 0.4%, 9.5% | 28%, 14%, 0.5% |
 
-One RHI of the twelve is refused as ambiguous. S-Pol's 3.8 million gates took 1 to 2 s of one core.
+One RHI of the twelve is refused as ambiguous. Of 400 synthetic sweeps with random winds, sectors and Nyquist velocities, none was unfolded wrongly, and 167 were refused, all with sectors of 120 degrees or less. S-Pol's 3.8 million gates took 1 to 2 s of one core.
 
 ## Wrong guesses
 
 - **Noise would stay in small regions.** Its votes added up as a random walk, to 99 m/s in a file of 30 m/s. Gates among unrelated velocities are now left out first.
+- **Leaving out noise would cost few sound gates.** The NEXRAD volume lost 9%. A laxer test of noise kept 97%, but tripled S-Pol's wrong gates. Now a gate comes back if it fits a settled neighbour, which keeps 95% and leaves S-Pol's as they were.
 - **A sweep that exceeds its Nyquist velocity has been unfolded.** Radar 71's sweeps exceed it twofold, and still have whole regions folded. They were first taken as the truth, and the 4% of "errors" were the file's. Such a sweep is now unfolded if it shows folds.
 - **One Nyquist velocity holds for a sweep.** The readers kept the first ray's, but NEXRAD may change it by sector.
 

@@ -106,6 +106,14 @@ def test_an_old_nexrad_file_gives_the_velocities_that_pyart_reads():
     assert east_m == pytest.approx(np.sort(theirs.gate_x["data"][moving]), abs=2)
 
 
+def test_unfolding_keeps_the_sound_velocities_of_a_noisy_volume():
+    grid = Grid.around(*CHICAGO[:2], shape=(30, 101, 101), spacing=1e4)
+    gates = radar.read(pyart.testing.NEXRAD_ARCHIVE_MSG1_FILE, grid, site=CHICAGO)
+    kept = len(gates.table) - gates.without_velocity
+    assert kept + gates.ambiguous == 29_692
+    assert kept > 0.95 * 29_692
+
+
 def test_beams_point_away_from_the_radar_on_a_grid_that_is_turned_from_north():
     turned = "+proj=stere +lat_0=90 +lon_0=-140 +lat_ts=42"
     site = Grid((1, 1), projection=turned).cells(36.49083, -97.59417)

@@ -78,6 +78,19 @@ def without_noise(field: Field, period: Floats) -> Field:
     return Field(field.ray[is_kept], field.gate[is_kept], field.values[is_kept], pairs)
 
 
+def extended(field: Field, period: Floats, true: Floats) -> Floats:
+    """`true`, which has NaN at some gates, with those that a known neighbour's velocity fits."""
+    true = true.copy()
+    source, target = np.hstack([field.pairs, field.pairs[::-1]])
+    for _ in range(_SMOOTHING_PASSES):
+        source, target = (it[np.isnan(true)[target]] for it in (source, target))
+        turns = (true[source] - field.values[target]) / period[target]
+        fits = abs(turns - np.rint(turns)) < _MAX_STEP
+        at, turns = target[fits], np.rint(turns[fits])
+        true[at] = field.values[at] + turns * period[at]
+    return true
+
+
 def joined(field: Field, period: Floats) -> tuple[Integers, Integers]:
     """Each gate's echo, and the turns to add to it. `period` has each gate's turn in m/s."""
     if not len(period):

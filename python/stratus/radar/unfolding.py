@@ -5,7 +5,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from stratus.radar.echoes import Field, Integers, field_of, joined, without_noise
+from stratus.radar.echoes import Field, Integers, extended, field_of, joined, without_noise
 from stratus.radar.placement import EFFECTIVE_EARTH_RADIUS_M
 from stratus.radar.volume import MIN_NYQUIST_M_S, Floats, Sweep
 from stratus.radar.wind_profile import BOX_DEGREES, BOX_KM, Patches, turns_of_echoes
@@ -61,6 +61,10 @@ def unfolded(sweeps: Sequence[Velocities], map_: Callable[..., Iterable[Any]]) -
         values[field.ray, field.gate] = true = field.values + turns[first + echo] * period
         unsettled += (unknown := int(np.isnan(true).sum()))
         settled += len(true) - unknown
+    # Noise hides the sound gates beside it too.
+    for values, field, period in zip(found, fields, periods, strict=True):
+        if np.isnan(true := values[field.ray, field.gate]).any():
+            values[field.ray, field.gate] = extended(field, period, true)
     return Unfolded(found, settled, unsettled)
 
 
