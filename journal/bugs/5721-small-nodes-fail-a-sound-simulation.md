@@ -1,6 +1,6 @@
 # 5721. Small nodes that join mark a sound, running simulation as failed
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the core.
 
@@ -16,4 +16,7 @@ With large new nodes (`--control`) it reaches 300. Beside three large nodes, thr
 
 **Test.** `test_a_model_that_only_absent_nodes_could_compile_pauses_its_run`.
 
-**Still open.** In the case that showed it, the run no longer fails, but had not ended after 150 s. On two large nodes and four small ones it also stands still, before this change as after it: three small ones are marked late, and the fourth waits for data with no word of memory. By the code, its compiler is crowded out by the node's states. That only postpones the step, and `worker/step.rs` reports a step that is crowded out, but not a compiler, so the leader never hears of it. A report would only turn the wait into a pause, so it was not built: a fix needs plans that leave out the nodes that cannot compile a model. `test_a_model_runs_on_the_nodes_that_can_compile_it` is expected to fail. Marking the small nodes late would let one user's model take them from the forecast too.
+**What that left.** In the case that showed it, the run no longer fails, but had not ended after 150 s. On two large nodes and four small ones it also stands still, before this change as after it: three small ones are marked late, and the fourth waits for data with no word of memory. By the code, its compiler is crowded out by the node's states. That only postpones the step, and `worker/step.rs` reports a step that is crowded out, but not a compiler, so the leader never hears of it. A report would only turn the wait into a pause, so it was not built: a fix needs plans that leave out the nodes that cannot compile a model. Marking the small nodes late would let one user's model take them from the forecast too.
+
+**Second fix.** The node that checks a new model records the compiler's peak memory with the module. Plans leave out the nodes that could not reserve that much for a large step, unless the others could not commit by themselves.
+A model that an earlier release stored has no such figure, and is planned as before. The test is `test_a_model_runs_on_the_nodes_that_can_compile_it`.

@@ -67,3 +67,15 @@ def test_a_model_that_only_absent_nodes_could_compile_pauses_its_run():
             node.kill()
         cluster._transport.change("POST", f"{path}/run", {"until": 1})
         assert not eventually(is_stopped, 120)["failure"]
+
+
+def test_a_model_runs_on_the_nodes_that_can_compile_it():
+    with sized([1024] * 2 + [128] * 4) as cluster:
+        client, path = Client(cluster.nodes[0].url, cluster.token), "/v1/simulations/costly"
+        client.ok("PUT", path, {"shape": [1000, 1000], "model": memory_to_compile(7000, 4000)})
+        for piece in client.ok("GET", f"{path}/pieces")["pieces"]:
+            (top, left), (bottom, right) = piece["low"], piece["high"]
+            cells = bytes(16 * (bottom - top) * (right - left))
+            client.ok("PUT", f"{path}/pieces/{piece['index']}", cells)
+        client.ok("POST", f"{path}/run", {"until": 3})
+        eventually(lambda: client.ok("GET", path)["committed"] == 3)

@@ -53,7 +53,7 @@ pub(crate) fn messages(input: &[u8]) {
         has_bad_pages: false,
         epoch: None,
         last_crash: None,
-        checker: |model| stratus_kernel::check(model).map(|()| 0),
+        checker: |model| stratus_kernel::check(model).map(|()| Default::default()),
         loader: Arc::new(stratus_kernel::load),
     };
     let mut node = Node::new(config, Vec::new());

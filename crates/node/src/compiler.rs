@@ -6,6 +6,7 @@
 //! The node writes a frame with the limits and a frame with the module. The child responds with one
 //! frame, which holds native code or a failure. Before that it may ask for memory (`announcements.rs`).
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::io::{self, Write};
 use std::os::fd::AsFd;
@@ -18,6 +19,7 @@ use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, Signal, kill_process};
 use stratus_kernel::{Compiled, Failure, Kernel, Model, with_stages};
+use stratus_protocol::ledger::CompileCost;
 
 use crate::announcements::{ANNOUNCEMENT, announcing};
 use crate::child_time::MeteredChild;
@@ -44,15 +46,15 @@ struct Cached {
     module: Bytes,
     compiled: Compiled,
     bytes: usize,
+    peak_bytes: u64,
 }
 
-/// A child that is killed when it is dropped.
-struct Compiler(Child);
+/// A child that is killed when it is dropped, and the most memory that it has needed.
+struct Compiler(Child, Cell<u64>);
 
-/// Refuses a model that is not valid, or that costs too much to compile. Returns the size of its
-/// native code.
-pub(crate) fn check(model: &Model) -> Result<u64, Failure> {
-    kernel(model, ADMISSION_LIMITS, Failure::certain).map(|(_, native_bytes)| native_bytes as u64)
+/// Refuses a model that is not valid, or that costs too much to compile. Otherwise returns the cost.
+pub(crate) fn check(model: &Model) -> Result<CompileCost, Failure> {
+    kernel(model, ADMISSION_LIMITS, Failure::certain).map(|(_, cost)| cost)
 }
 
 /// Makes a model that was admitted ready to run.
@@ -60,35 +62,38 @@ pub(crate) fn load(model: &Model) -> Result<Arc<dyn Kernel>, Failure> {
     kernel(model, LOAD_LIMITS, Failure::uncertain).map(|(kernel, _)| kernel)
 }
 
-/// A model's kernel, and the size of the native code of all its sweeps.
+/// A model's kernel, and the cost of compiling its sweeps one after another.
 fn kernel(
     model: &Model,
     limits: Limits,
     over_limit: fn(String) -> Failure,
-) -> Result<(Arc<dyn Kernel>, usize), Failure> {
+) -> Result<(Arc<dyn Kernel>, CompileCost), Failure> {
     stratus_kernel::check_declaration(model)?;
-    let mut native_bytes = 0;
+    let mut total = CompileCost::default();
     let kernel = with_stages(model, scheduler::safepoint, |sweep| {
-        let (compiled, bytes) = compiled(sweep, limits, over_limit)?;
-        native_bytes += bytes;
+        let (compiled, cost) = compiled(sweep, limits, over_limit)?;
+        total.native_bytes += cost.native_bytes;
+        total.peak_bytes = total.peak_bytes.max(cost.peak_bytes);
         compiled.kernel(sweep, scheduler::safepoint)
     })?;
-    Ok((kernel, native_bytes))
+    Ok((kernel, total))
 }
 
-/// One sweep's native code, and its size.
+/// One sweep's native code, and what compiling it cost.
 fn compiled(
     model: &Model,
     limits: Limits,
     over_limit: fn(String) -> Failure,
-) -> Result<(Compiled, usize), Failure> {
+) -> Result<(Compiled, CompileCost), Failure> {
     let module = Bytes::from(stratus_kernel::without_tables(&model.module));
     let cached = {
         let mut cache = CACHE.lock();
         cache.iter().position(|it| it.module == module).and_then(|at| cache.remove(at))
     };
     let entry = cached.map_or_else(|| compile(&module, limits, over_limit), Ok)?;
-    let found = (entry.compiled.clone(), entry.bytes - entry.module.len());
+    let native_bytes = (entry.bytes - entry.module.len()) as u64;
+    let found =
+        (entry.compiled.clone(), CompileCost { native_bytes, peak_bytes: entry.peak_bytes });
     remember(entry);
     Ok(found)
 }
@@ -115,7 +120,7 @@ fn compile(
     // The child gets its own process group, since a stopped process can cause SIGHUP for its group.
     let child =
         isolation::command(COMPILE_SUBCOMMAND).and_then(|mut it| it.process_group(0).spawn());
-    let mut compiler = Compiler(child.map_err(failed)?);
+    let mut compiler = Compiler(child.map_err(failed)?, Cell::new(0));
     let _metered = MeteredChild::new(compiler.0.id());
     compiler.send(&request(limits, module).map_err(failed)?)?;
     let code = match compiler.receive(limits)? {
@@ -134,7 +139,8 @@ fn compile(
     };
     // SAFETY: the child is this same program, and its answer is what `compile` returned.
     let compiled = unsafe { Compiled::from_native(&code) }?;
-    Ok(Cached { module: module.clone(), compiled, bytes: module.len() + code.len() })
+    let (bytes, peak_bytes) = (module.len() + code.len(), compiler.1.get());
+    Ok(Cached { module: module.clone(), compiled, bytes, peak_bytes })
 }
 
 fn failed(error: io::Error) -> Failure {
@@ -166,8 +172,7 @@ impl Compiler {
         let period = Timespec::try_from(MEASURE_PERIOD).expect("it is short");
         while !matches!(poll(&mut [PollFd::new(pipe, flags)], Some(&period)), Ok(1)) {
             // A child that needs more than the pool is ended by its own limit.
-            let bytes = isolation::resident_bytes(self.0.id()).unwrap_or(0).min(capacity_bytes);
-            scheduler::reserve(bytes)?;
+            scheduler::reserve(self.needed_bytes(0).min(capacity_bytes))?;
             if scheduler::must_yield() {
                 signal(Signal::STOP);
                 scheduler::safepoint(false, 0)?;
@@ -201,9 +206,16 @@ impl Compiler {
         Ok(None)
     }
 
+    /// The child's memory with `more_bytes`.
+    fn needed_bytes(&self, more_bytes: u64) -> u64 {
+        let bytes = isolation::resident_bytes(self.0.id()).unwrap_or(0) + more_bytes;
+        self.1.update(|peak| peak.max(bytes));
+        bytes
+    }
+
     /// Reserves what the child has, and `more_bytes`. Blocks while this job is paused.
     fn make_room(&self, more_bytes: u64) -> Result<(), Failure> {
-        let bytes = isolation::resident_bytes(self.0.id()).unwrap_or(0) + more_bytes;
+        let bytes = self.needed_bytes(more_bytes);
         scheduler::safepoint(true, bytes.min(scheduler::memory_capacity_bytes()) as usize)
     }
 

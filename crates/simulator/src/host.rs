@@ -239,7 +239,7 @@ impl World {
             twins: self.twin_config(),
             trial_bytes: 1024,
             last_crash: self[host].last_crash.clone(),
-            checker: |_| Ok(0),
+            checker: |_| Ok(Default::default()),
             loader: kernel::loader(processor.gauge.clone()),
         };
         self[host].process = Some(Process {

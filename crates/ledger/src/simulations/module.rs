@@ -23,6 +23,25 @@ pub struct StoredModule {
     /// Whether its results depend on how rows are divided into batches. False if that is unknown.
     #[serde(with = "crate::since_format_10")]
     pub reads_row_numbers: bool,
+    /// The most memory that compiling it took on the node that checked it, or 0 if that is unknown.
+    #[serde(default, with = "crate::since_format_11")]
+    pub compile_bytes: u64,
+}
+
+/// What a node learns of a model by compiling it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CompileCost {
+    /// The size of the native code.
+    pub native_bytes: u64,
+    /// The most memory that the compiler had.
+    pub peak_bytes: u64,
+}
+
+impl StoredModule {
+    /// Records what compiling the module costs.
+    pub fn set_cost(&mut self, cost: CompileCost) {
+        (self.native_bytes, self.compile_bytes) = (cost.native_bytes, cost.peak_bytes);
+    }
 }
 
 impl PartialEq for StoredModule {
@@ -45,7 +64,13 @@ impl Definition {
         let reads_row_numbers = stratus_kernel::reads_row_numbers(&self.model);
         let module = Some(std::mem::take(&mut self.model.module)).filter(|it| !it.is_empty())?;
         let (hash, bytes) = (XxHash3_128::oneshot(&module), module.len() as u64);
-        self.stored_module = Some(StoredModule { hash, bytes, native_bytes: 0, reads_row_numbers });
+        self.stored_module = Some(StoredModule {
+            hash,
+            bytes,
+            native_bytes: 0,
+            reads_row_numbers,
+            compile_bytes: 0,
+        });
         let contents = (module, std::mem::take(&mut self.model.source));
         Some(postcard::to_stdvec(&contents).expect("bytes and strings can be encoded").into())
     }
