@@ -1,6 +1,6 @@
 # 6713. After an upgrade, a URL from before a `set_aside` of 1fa55793 still calls its retained commit expired
 
-Status: open
+Status: current
 
 **Who found it.** An outside test of the operator's tools.
 Harm: other. Promise: P7, P11 (what is left of K48). Regression since 1fa55793: no.
@@ -10,6 +10,4 @@ Harm: other. Promise: P7, P11 (what is left of K48). Regression since 1fa55793: 
 
 **Cause.** The commit belongs to a predecessor. Of the HTTP routes, only `recall` and `fork` ask `Ledger::predecessor_with` (http/src/routes/recall.rs, definitions.rs); the Zarr route does not.
 
-**Why it stays.** No fix was tried. That URL had already ended in the release, and only the Python client asks for the predecessor.
-
-**Test.** Among the known issues.
+**Fix of the old URL.** The Zarr route looks for the predecessor that has the commit, and reads there. `test_a_simulation_that_format_9_made_its_own_fork_goes_on` opens such a URL with xarray.

@@ -120,6 +120,10 @@ def test_a_simulation_that_format_9_made_its_own_fork_goes_on(tmp_path):
     with contents.local_cluster(tmp_path / "cluster") as cluster:
         sim = cluster.open("set-aside")
         assert sim.read(slice(None)).t[:, 0, 0, 0].values.tolist() == list(range(11))
+        store = f"{cluster.nodes[0].url}/v1/simulations/~{sim.id}/iterations/3/state.zarr"
+        by_old_url = xr.open_zarr(store, storage_options=cluster.storage_options, chunks=None)
+        assert bits(by_old_url.t.values) == bits(sim.read(3).t.values)
+        assert by_old_url.stratus_simulation == "set-aside"
         set_a_third_aside(sim, expected["before"]["set-aside"])
         late = cluster.open(since_format_9.LATE_PROBES).probes["afterwards"]
         assert late.iteration[0] > 4

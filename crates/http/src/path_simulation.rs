@@ -24,6 +24,8 @@ pub(crate) struct PathSimulation {
     pub identity: String,
     /// Whether it is a temporary copy of an expired commit.
     is_copy: bool,
+    /// Whether storage format 9 has left some of its commits with other simulations.
+    pub has_predecessors: bool,
     pub name: String,
     pub definition: Arc<Definition>,
 }
@@ -40,6 +42,7 @@ impl PathSimulation {
             public_id: sim.public_id(),
             identity: sim.identity(),
             is_copy: sim.copy_of.is_some(),
+            has_predecessors: !sim.succession.predecessors.is_empty(),
             name: sim.name.clone(),
             definition: sim.definition.clone(),
         }

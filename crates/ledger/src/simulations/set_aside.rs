@@ -34,7 +34,7 @@ pub struct Succession {
     /// The batches, with those of a fork's ancestors.
     pub set_aside: SetAside,
     /// The simulations that have this one's earlier commits, oldest first. Only format 9 made them.
-    pub(crate) predecessors: Vec<SimId>,
+    pub predecessors: Vec<SimId>,
     /// Whether this is itself a predecessor.
     pub is_superseded: bool,
     /// The same, from format 10 on. A predecessor then does not count as one of its owner's simulations.
