@@ -288,7 +288,7 @@ def test_cycles_that_were_repeated_by_hand_without_a_file_are_published_again(fo
         office.run(4)
         old.archive.wait()
         (office.inbox / "taken/bad.parquet").unlink()
-        new.archive.restore(folder, at={"forecast": 1})
+        new.archive.restore(folder, at={"forecast": 1}, take_over=True)
         new.open("forecast").run(3)
         office.where = new.dir
         office.run(4)
@@ -334,7 +334,7 @@ def test_a_result_that_may_have_spoilt_the_state_is_made_again_after_a_restore(
             office.run(4, forecast=None)
         old.archive.wait()
     with stratus.LocalCluster(2, threads=1) as new:
-        new.archive.restore(folder, at={"forecast": 1})
+        new.archive.restore(folder, at={"forecast": 1}, take_over=True)
         office.where = new.dir
         office.run(4, forecast=counting_forecast(office, "cp"))
     assert office.totals() == ([0, *[-8 * 9999] * 3] if is_file_blamed else [0, 16, 16, 17])
@@ -382,7 +382,7 @@ def take_back_before_its_cycle(old, new, folder, root, what):
         (office.inbox / "taken/a.parquet").unlink()
     if what == "mended_file":
         office.deliver("a.parquet", [0], 2)
-    new.archive.restore(folder, at={"forecast": 1})
+    new.archive.restore(folder, at={"forecast": 1}, take_over=True)
     office.where = new.dir
     office.run(3)
     assert office.totals() == [0] + [1000 * (what == "nothing")] * 2
