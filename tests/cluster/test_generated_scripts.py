@@ -24,7 +24,7 @@ WEIGHTS = {
     "tag": 1, "retag": 3, "read": 2, "temporary": 1, "retention": 1,
 }  # fmt: skip
 #: A refusal must name one of the edits that make a call explicit.
-EDITS = "after=", "move=True", "id=", "retention="
+EDITS = "after=", "move=True", "id=", "leave out this call"
 
 
 class Killed(BaseException):

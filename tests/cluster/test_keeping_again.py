@@ -8,7 +8,7 @@ import stratus
 from cluster.cases import eventually
 from cluster.test_scripts_again import halving, refused, scan
 
-MOVE, OPEN = "move=True", "cluster.open("
+MOVE, OPEN, LEAVE = "move=True", "cluster.open(", "leave out this call"
 
 
 def retag(sim, name, commit=None, *, is_edited=False):
@@ -48,7 +48,7 @@ def test_a_script_that_runs_again_frees_nothing_that_it_kept_later(
 
     first = script()
     after_expiry(cluster.open(name), 60 if keeper == "tag" else 0)
-    with refused(cluster, name, MOVE if keeper == "tag" else "`retention=`"):
+    with refused(cluster, name, MOVE if keeper == "tag" else LEAVE):
         script()
     again = script(True)
     assert (again["tags"], again["retention"]) == (first["tags"], first["retention"])
@@ -152,7 +152,7 @@ def test_late_input_and_later_changes_undo_nothing_that_is_kept(cluster, name):
         sim.run(20)
 
     script(1)
-    with refused(cluster, name, "`retention=`"):
+    with refused(cluster, name, LEAVE):
         script(2)
     script(2, True)
     assert (cluster.open(name).retention, tags(cluster, name)) == (None, {"background": 8})
@@ -296,9 +296,9 @@ def test_a_late_file_in_the_first_cycle_frees_nothing(cluster, name):
         after_expiry(sim, 20).set_retention(None)
 
     script(1)
-    with pytest.raises(stratus.ConflictError, match="`retention=`"):
+    with pytest.raises(stratus.ConflictError, match=LEAVE):
         script(2)
-    with refused(cluster, name, "`retention=`"):
+    with refused(cluster, name, LEAVE):
         script(2)
     script(2, True)
     assert (cluster.open(name).retention, tags(cluster, name)) == (None, {"analysis": 20})

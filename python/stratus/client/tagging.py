@@ -74,8 +74,8 @@ class Tagging(SimulationBase):
         asked = None if iterations is None else whole(iterations)
         found = self._description["retention"]
         if self._position.is_behind and asked is not None and (found is None or asked < found):
-            creating = "To begin with it, give `retention=` to `cluster.simulation` instead. "
-            raise self._refusal("shorten the retention", f"set_retention({asked})", creating)
+            leaving = "If the script lengthens it again later, leave out this call. "
+            raise self._refusal("shorten the retention", f"set_retention({asked})", leaving)
         self._transport.change("PUT", f"{self._path}/retention", {"retention": asked})
 
     def _check_move(self, name: str, commit: int) -> None:
