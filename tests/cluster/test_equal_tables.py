@@ -6,7 +6,7 @@ import warnings
 import pytest
 
 import stratus
-from cluster.test_whole_tables import summing, written
+from cluster.test_whole_tables import hourly, summing, written
 from stratus.client.sending import Sender
 
 
@@ -78,3 +78,14 @@ def test_only_the_next_call_retries_one_that_raised(cluster, sim, monkeypatch, b
             assert sim.observe(reading(2.0)).sequence == 0
     with pytest.raises(stratus.ConflictError, match=re.escape('if_equal="same"')):
         sim.observe(reading(2.0))
+
+
+def test_an_index_tells_the_files_of_two_cycles_apart_with_kinds_too(cluster, name, tmp_path):
+    sim, acks = summing(cluster, name, lifetime=1, kinds={"gauge": 0}), []
+    for cycle, hour in enumerate([0, 2], 1):
+        acks.append(sim.observe(written(tmp_path / f"{hour}.parquet", hourly(hour))))
+        assert total(sim, cycle) == 0.25 * cycle
+    with pytest.raises(stratus.ConflictError, match=acks[0].id):
+        sim.observe(hourly(0))
+    assert sim.observe(hourly(0), if_equal="same") == acks[0]
+    assert [*sim.batches()] == acks

@@ -401,3 +401,21 @@ def test_the_command_reads_subfolders_and_takes_the_options_of_csv(cluster, name
     assert "4 observations in 3 batches" in done.stdout, done.stderr
     assert ".unfinished.csv is left out" in done.stderr
     assert outcome(cluster.open(name)) == (4, RESULT)
+
+
+def test_the_command_takes_the_edits_that_its_refusals_name(cluster, name, tmp_path):
+    def run(*options):
+        command = [sys.executable, "-m", "stratus", "run", __file__, tmp_path, "--name", name]
+        command += ["--cluster", cluster.dir, *options]
+        return subprocess.run(command, capture_output=True, text=True)
+
+    (tmp_path / "_store").mkdir()
+    TABLE.to_parquet(tmp_path / "_store/a.parquet")
+    (tmp_path / "monday").symlink_to(tmp_path / "_store")
+    assert "--links follow" in run().stderr
+    assert run("--links", "follow").returncode == 0
+    (tmp_path / "monday").unlink()
+    (tmp_path / "_store").rename(tmp_path / "moved")
+    assert "--if-equal" in run().stderr
+    assert run("--if-equal", "same").returncode == 0
+    assert outcome(cluster.open(name)) == (4, RESULT)
