@@ -23,7 +23,7 @@ def sim(cluster, name):
 
 @pytest.fixture
 def upgrade(cluster, sim, monkeypatch):
-    """Makes the batches so far look like an earlier release's, and gives a new handle."""
+    """Gives a new handle, to which the batches so far are old. They must have no keys."""
 
     def upgraded():
         count, get = sim.status()["batch_count"], Transport.json
@@ -33,7 +33,6 @@ def upgrade(cluster, sim, monkeypatch):
             for ack in answer.get("batches", [answer]):
                 if ack.get("sequence", count) < count:
                     ack["is_from_earlier_release"] = True
-                    ack.pop("key", None)
             return answer
 
         monkeypatch.setattr(Transport, "json", aged)
@@ -98,7 +97,8 @@ def test_a_file_that_was_sent_under_another_id_is_refused_and_can_be_finished(
 
 def test_an_old_file_is_known_by_its_path_and_an_equal_new_one_counts(sim, upgrade, tmp_path):
     for file in "monday/a.parquet", "b.parquet":
-        sim.ingest(written(tmp_path / file, rows(10).to_pandas()), batch_rows=4)
+        name = written(tmp_path / file, rows(10).to_pandas()).name
+        sim.ingest([(name, rows(6)), (f"{name}#6", rows(10).slice(6))])
     sim = upgrade()
     for file in "tuesday/a.parquet", "c.parquet":
         written(tmp_path / file, rows(10).to_pandas())

@@ -419,3 +419,16 @@ def test_the_command_takes_the_edits_that_its_refusals_name(cluster, name, tmp_p
     assert "--if-equal" in run().stderr
     assert run("--if-equal", "same").returncode == 0
     assert outcome(cluster.open(name)) == (4, RESULT)
+
+
+def test_a_file_that_equals_a_stored_one_counts_once_from_two_clients(simulation, tmp_path):
+    for day in "in/monday", "in/tuesday":
+        (tmp_path / day).mkdir(parents=True)
+        TABLE.to_parquet(tmp_path / day / "a.parquet")
+        if day == "in/monday":
+            simulation.ingest(tmp_path)
+    _, late = jobs(simulation, listing.tables(tmp_path, "refuse"), 100)
+    simulation.ingest(tmp_path / "in/tuesday", if_equal="new")
+    with pytest.raises(stratus.ConflictError):
+        late()
+    assert outcome(simulation) == (8, RESULT)

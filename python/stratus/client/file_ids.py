@@ -73,16 +73,13 @@ class FileIds:
     def choose(self, file: InputFile, content: Content) -> Choice:
         """Raises `ConflictError` if the caller must say whether the file is new."""
         digest = self._digest(file)
-        # The key comes first. A batch that arrives later then either is seen below, or has the key.
+        # Only a new file takes a key, or clients with other listings would number it differently.
+        if name := self._stored_name(file):
+            return Choice(name, digest)
+        # A batch that has arrived since is either seen below, or has this key.
         key = self._free_key(file, digest)
-        names = self._stored_names(file)
-        if names == [file.name]:
-            return Choice(file.name, digest)
-        for name in names:
-            if self._owner(name) == file:
-                return Choice(name, digest)
-        if file.name in names:
-            return Choice(file.name, digest)
+        if name := self._stored_name(file):
+            return Choice(name, digest)
         if self._if_equal != "new" and (other := next(self._doubts(file, content), None)):
             if self._if_equal == "same":
                 return Choice(other, digest)
@@ -92,6 +89,12 @@ class FileIds:
                 "--if-equal."
             )
         return Choice(file.name, digest, key)
+
+    def _stored_name(self, file: InputFile) -> str | None:
+        """The name of rule 1, or else the file's own name if that is taken."""
+        names = self._stored_tails(file)
+        owned = (it for it in names if names == [file.name] or self._owner(it) == file)
+        return next(owned, file.name if file.name in names else None)
 
     def _digest(self, file: InputFile) -> str:
         if file.path not in self._digests:
@@ -109,7 +112,7 @@ class FileIds:
                     break
         return key
 
-    def _stored_names(self, file: InputFile) -> list[str]:
+    def _stored_tails(self, file: InputFile) -> list[str]:
         """The stored names that are a file's path from some folder, the longest first."""
         names = (it for it in file.tails if it in self._stored.in_any_format(it))
         own = file.partitions()
@@ -125,7 +128,7 @@ class FileIds:
         start, known = self._stored.leading(name)
 
         def is_free(file: InputFile) -> bool:
-            names = self._stored_names(file)
+            names = self._stored_tails(file)
             longer = (it for it in names if len(it) > len(name))
             return name in names and all(self._owner(it) != file for it in longer)
 
