@@ -32,7 +32,8 @@ Counting it is wrong if the folder was renamed. So `file_ids.py` has three rules
 3. Any other file is new. Equal files take the numbers of the key in turn, so two clients that send n of them at once store n.
 
 The partitions must be in the key. Without them, two clients can number `day=1/a` and `day=2/a` in different orders, and store one of them twice.
-They are not in the digest, so that a copy which lacks a link's partition is still noticed.
+For the same reason only a new file takes a number. At first a stored one did too, and two clients with different listings stored a new file twice.
+The partitions are not in the digest, so that a copy which lacks a link's partition is still noticed.
 
 The base name is in the digest, since two hours with equal readings are ordinary. So a link of another name cannot be recognised, and links are refused until `links="follow"`.
 A given folder may be a link, as home folders are.

@@ -42,18 +42,19 @@ class _Table:
             return size == self.count == 0
         if (span := (start, size, drops)) not in self._fingerprints:
             self._fingerprints[span] = self._sender.fingerprint(self.rows.span(start, size), drops)
-        return self._fingerprints[span] == known.fingerprint
+        return self._sender.has_fingerprint(known, self._fingerprints[span])
 
 
 class _Volume:
     """The table that was made of any other file. It is one batch."""
 
     def __init__(self, sender: Sender, table: Any) -> None:
-        self._fingerprint = cache(partial(sender.fingerprint, table))
+        self._sender, self._fingerprint = sender, cache(partial(sender.fingerprint, table))
         self.count: int = batches.first_rows(sender.prepare(table, "").body, len(table)).num_rows
 
     def has(self, start: int, known: Known) -> bool:
-        return not start and self._fingerprint(bool(known.ack.dropped)) == known.fingerprint
+        own = self._fingerprint(bool(known.ack.dropped))
+        return not start and self._sender.has_fingerprint(known, own)
 
 
 class Ingestion:

@@ -216,6 +216,11 @@ class Sender:
             else:
                 yield partial(self.send_table, id, table)
 
+    def has_fingerprint(self, known: Known, fingerprint: str | None) -> bool:
+        """Whether a stored batch has this one."""
+        stored = known if known.fingerprint else self.find(known.ack.id)
+        return stored is not None and stored.fingerprint == fingerprint
+
     def fingerprint(self, table: Any, drops_rows: bool) -> str | None:
         """That of a table's batch. With `drops_rows`, also if this sender would refuse the rows."""
         as_sent = copy.copy(self)

@@ -19,7 +19,8 @@ class Known:
     """A batch that the simulation has."""
 
     ack: Ack
-    fingerprint: str
+    #: A list of batches has only those of earlier releases.
+    fingerprint: str | None
     #: The digest of the file that it begins, if this release sent it.
     digest: str | None
     is_from_earlier_release: bool
@@ -30,7 +31,7 @@ class Known:
     def from_json(cls, answer: dict[str, Any]) -> Self:
         return cls(
             Ack.from_json(answer),
-            answer["fingerprint"],
+            answer.get("fingerprint"),
             answer.get("source") if "key" in answer else None,
             answer.get("is_from_earlier_release", False),
             answer.get("has_started", False),
