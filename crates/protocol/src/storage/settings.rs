@@ -38,6 +38,8 @@ pub const SUPERSEDED_DISK_DIVISOR: u64 = 32;
 
 /// The time between two searches for chains to rewrite. A search visits every chain.
 pub const CHAIN_REVIEW_PERIOD: Duration = Duration::from_secs(1);
+/// A node with so many chains that this is longer, as after a sweep of forks, searches less often.
+pub const REVIEW_PERIOD_PER_CHAIN: Duration = Duration::from_micros(200);
 
 // Used by `step_queue.rs`.
 

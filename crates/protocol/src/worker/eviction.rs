@@ -61,6 +61,9 @@ impl Evictor {
     fn evict(&mut self, cx: &Worker, ledger: &Ledger) {
         let now = cx.rt.now();
         self.ledger.resize(ledger.memory_bytes());
+        for run in cx.observations.runs() {
+            cx.observations.retire(ledger, run, |_| true);
+        }
         let mut held = cx.observations.held(ledger);
         for (sim, bytes) in cx.kernels.workspace_bytes() {
             held.entry(sim).or_default().workspace_bytes = bytes;

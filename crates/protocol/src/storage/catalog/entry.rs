@@ -65,6 +65,11 @@ impl Entry {
         self.state == State::Flushed
     }
 
+    /// Whether it is flushed, and was coded against earlier records.
+    pub fn is_flushed_difference(&self) -> bool {
+        self.is_flushed() && self.label.past_len > 0
+    }
+
     /// Whether `disk_name` is this record's, or that of one of its slices.
     pub fn has_disk_name(&self, name: Name, disk_name: &[u8]) -> bool {
         let slices = Slices::parse(disk_name).map(|(_, slices, _)| slices);

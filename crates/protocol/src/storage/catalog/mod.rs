@@ -198,8 +198,13 @@ impl Catalog {
 
     /// Whether a record is a flushed difference that no other record was coded against.
     pub(super) fn ends_chain(&self, name: Name) -> bool {
-        self.entry(name).is_some_and(|entry| entry.is_flushed() && entry.label.past_len > 0)
-            && !self.is_base(name)
+        self.entry(name).is_some_and(Entry::is_flushed_difference) && !self.is_base(name)
+    }
+
+    /// Whether the last record of `chain` [ends](Self::ends_chain) it. This searches for no record.
+    pub(super) fn has_flushed_end(&self, chain: Chain<'_>) -> bool {
+        chain.entries.last().is_some_and(Entry::is_flushed_difference)
+            && !self.is_base_of_withdrawn(chain.end())
     }
 
     /// Whether another record was coded against the record `name`, even one that is withdrawn.
