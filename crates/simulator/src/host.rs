@@ -183,6 +183,12 @@ impl World {
         self[host].process.as_ref().map(|process| process.node.counters()).unwrap_or_default()
     }
 
+    /// How many kernels the node on `host` has.
+    pub fn kernels_held(&self, host: HostId) -> usize {
+        let held = self[host].process.iter().flat_map(|it| it.node.values_held());
+        held.filter(|&(kind, _)| kind == "kernels").map(|(_, count)| count).sum()
+    }
+
     /// How many runs of rows the nodes hold, and how many bytes of rows they have fetched.
     pub fn runs_of_rows(&self) -> (usize, u64) {
         let nodes = self.hosts.iter().filter_map(|host| Some(&host.process.as_ref()?.node));

@@ -72,7 +72,7 @@ impl Ledger {
         }
     }
 
-    fn set_awaits_space(&mut self, id: SimId, awaits_space: bool) {
+    pub(crate) fn set_awaits_space(&mut self, id: SimId, awaits_space: bool) {
         self.simulations.get_mut(&id).expect("it was just found").awaits_space = awaits_space;
     }
 

@@ -21,6 +21,7 @@ impl Ledger {
                 self.reserve_records(id);
                 owners.extend(self.update_fork_base(id));
             }
+            self.review_place_in_queue(id);
             self.mark_settled(id);
         }
         // A later simulation's expiry may have made room, and an idle cluster logs no further entry.
@@ -87,14 +88,22 @@ impl Ledger {
         }
     }
 
+    /// Whether a fork keeps `state` as its first commit.
+    pub fn is_kept_by_a_fork(&self, state: StateId) -> bool {
+        is_fork_base(&self.fork_bases, state)
+    }
+
     fn drop_unused_checkpoints(&mut self, sim: SimId) {
         let (kept, state) = (self.kept_states(sim), |iteration| StateId { sim, iteration });
         let is_unused = |&state: &StateId, _: &mut _| {
-            let mut forks = self.fork_bases.range((state, SimId(0))..=(state, SimId(u64::MAX)));
-            !kept.contains(&state) && forks.next().is_none()
+            !kept.contains(&state) && !is_fork_base(&self.fork_bases, state)
         };
         for (state, _) in self.checkpoints.extract_if(state(0)..=state(Iteration::MAX), is_unused) {
             self.recomputed.remove(&state);
         }
     }
+}
+
+fn is_fork_base(fork_bases: &BTreeSet<(StateId, SimId)>, state: StateId) -> bool {
+    fork_bases.range((state, SimId(0))..=(state, SimId(u64::MAX))).next().is_some()
 }

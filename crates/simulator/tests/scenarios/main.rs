@@ -43,6 +43,7 @@ mod starting;
 mod statistics;
 mod stopping;
 mod stragglers;
+mod sweeps;
 mod takeovers;
 mod timings;
 mod traffic;
