@@ -295,6 +295,7 @@ class Frame:
         elif cell == CellType():
             raise UserCodeError(f"`{step.value}` has no value.")
         else:
+            self.flow.outside.note(getattr, cell, "cell_contents")
             self.stack.append(objects.from_outside(self.flow, cell.cell_contents, step.value))
 
     def STORE_DEREF(self, step: Instruction) -> None:
@@ -307,7 +308,9 @@ class Frame:
         self.flow.assign(cell, self.stack.pop())
 
     def LOAD_GLOBAL(self, step: Instruction) -> None:
-        value = self.globals.get(step.value, vars(builtins).get(step.value, UNBOUND))
+        value = _global(self.globals, step.value)
+        if not is_library(self.code, self.globals):
+            self.flow.outside.note(_global, self.globals, step.value)
         if value is UNBOUND:
             raise UserCodeError(f"name {step.value!r} is not defined.")
         self.stack += [_NULL] * (step.argument & 1)
@@ -315,10 +318,9 @@ class Frame:
 
     def IMPORT_NAME(self, step: Instruction) -> None:
         level, names = self._pop(2)
+        self.flow.outside.note(_imported, self.globals, step.value, names or (), level)
         try:
-            self.stack.append(
-                importlib.__import__(step.value, self.globals, {}, names or (), level)
-            )
+            self.stack.append(_imported(self.globals, step.value, names or (), level))
         except ImportError as error:
             raise UserCodeError(f"{error}.") from None
 
@@ -613,3 +615,11 @@ class Frame:
         self.flow.fail(
             error.text if isinstance(error, Message) else f"TypeError: {describe(error)}"
         )
+
+
+def _global(globals: dict[str, Any], name: str) -> Any:
+    return globals.get(name, vars(builtins).get(name, UNBOUND))
+
+
+def _imported(globals: dict[str, Any], module: str, names: tuple[str, ...], level: int) -> Any:
+    return importlib.__import__(module, globals, {}, names, level)

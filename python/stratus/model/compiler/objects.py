@@ -236,10 +236,27 @@ def _of_constant(flow: "ModelFlow", value: Any, name: str) -> Any:
     is_own = isinstance(value, type) or name in getattr(value, "__dict__", ())
     if not is_own and (bound := method(stand_in, name)):
         return bound
+    _note_attribute(flow, value, name)
     try:
         return from_outside(flow, getattr(value, name), name)
     except AttributeError:
         return _MISSING
+
+
+def _note_attribute(flow: "ModelFlow", value: Any, name: str) -> None:
+    """The record has the parameters and the contents of plain data already."""
+    if value is flow.parameters:
+        if name not in vars(value):
+            flow.outside.give_up()
+    elif type(value) not in (np.ndarray, tuple, list, dict, str) and not isinstance(
+        value, np.dtype
+    ):
+        flow.outside.note(_attribute_if_any, value, name)
+
+
+def _attribute_if_any(value: Any, name: str) -> tuple[Any, ...]:
+    found = getattr(value, name, _MISSING)
+    return () if found is _MISSING else (found,)
 
 
 def _get_from_dict(flow: "ModelFlow", mapping: Any, key: Any, default: Any = None, /) -> Any:

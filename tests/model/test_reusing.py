@@ -1,0 +1,89 @@
+"""A translation is reused only while nothing that it read has changed."""
+
+import sys
+import types
+
+import pytest
+
+from stratus.model.compiler import translate
+from stratus.models import letkf
+
+SCRIPT = """
+import collections, dataclasses, functools, types
+import numpy as np
+import stratus
+
+{setup}
+model = stratus.Model({{"t": "f8"}}, parameters={{"rate": 0.5, "n": 2, "table": np.ones(3)}})
+
+@model.aggregate
+def aggregate(cell, total, state):
+    import settings
+    P = state.parameters
+    cell.t += P.rate * ({expression})
+"""
+
+#: What a model defines, what it reads, and a change to that.
+CHANGES = [
+    ("a = 1.0", "a", "a = 2.0"),
+    ("a = 0.0", "np.copysign(cell.t, a)", "a = -0.0"),
+    ("a = 1", "a * cell.x // 2 + a", "a = 1.5"),
+    ("", "abs(cell.t)", "abs = np.sqrt"),
+    ("a = np.ones(3)", "a[cell.x]", "a[1] = 2"),
+    ("a = np.ones(4)", "a.shape[0]", "a.shape = 2, 2"),
+    ("a = np.ones(6); b = a[::2]", "b[cell.x]", "a[2] = 2"),
+    ("a = np.ma.masked_array([1.0, 2])", "a[1]", "a[1] = 3"),
+    ("a = [[1.0], 2]", "a[0][0]", "a[0][0] = 2.0"),
+    ("a = ([1.0], 2)", "sum(a[0])", "a[0].append(2.0)"),
+    ("a = {'k': 1.0}", "a.get('j', 5)", "a['j'] = 2.0"),
+    ("a = {1, 2}", "cell.x in a", "a.add(3)"),
+    ("a = collections.OrderedDict(k=1.0)", "a['k']", "a['k'] = 2.0"),
+    ("a = types.SimpleNamespace(k=1.0)", "a.k", "a.k = 2.0"),
+    ("a = types.SimpleNamespace()", "getattr(a, 'k', 1.0)", "a.k = 2.0"),
+    ("a = types.ModuleType('a'); a.k = 1.0", "getattr(a, 'k')", "a.k = 2.0"),
+    ("class A: k = 1.0\nclass B(A): pass", "B.k", "A.k = 2.0"),
+    ("class A: __slots__ = 'k'\na = A(); a.k = 1.0", "a.k", "a.k = 2.0"),
+    ("class A:\n def f(self): return 1.0\na = A()", "a.f()", "A.f = lambda self: 2.0"),
+    ("class A:\n def f(self): return self.k\na = A(); a.k = 1.0; f = a.f", "f()", "a.k = 2.0"),
+    ("b = 1.0\nclass A: k = property(lambda self: b)\na = A()", "a.k", "b = 2.0"),
+    ("@dataclasses.dataclass\nclass A:\n x: float\n k = 1.0", "A(cell.t).k", "A.k = 2.0"),
+    ("A = collections.namedtuple('A', 'k'); a = A([1.0])", "a.k[0]", "a.k[0] = 2.0"),
+    ("b = 1.0\ndef f(): return b", "f()", "b = 2.0"),
+    ("b = 1.0\n@functools.cache\ndef f(x): return b * x", "f(cell.t)", "b = 2.0"),
+    ("def f(k=1.0): return k", "f()", "f.__defaults__ = (2.0,)"),
+    ("def f(*, k=1.0): return k", "f()", "f.__kwdefaults__['k'] = 2.0"),
+    ("def f(): return 1.0", "f()", "f.__code__ = (lambda: 2.0).__code__"),
+    ("f = (lambda k: lambda: k)(1.0)", "f()", "f.__closure__[0].cell_contents = 2.0"),
+    ("f = functools.partial(lambda k: k, k=1.0)", "f()", "f.keywords['k'] = 2.0"),
+    ("", "cell.x * model.parameters.n", "model.parameters.n = 3"),
+    ("", "P.n", "model = model.with_parameters(n=3)"),
+    ("", "P.table[cell.x]", "model.parameters.table[0] = 2"),
+    ("", "P.__dict__['rate']", "model = model.with_parameters(rate=0.25)"),
+    ("", "len(np.arange(0, 2, P.rate))", "model = model.with_parameters(rate=0.25)"),
+    ("first = lambda: base", "first().parameters.rate", "model = model.with_parameters(rate=2.5)"),
+    ("", "settings.k", "import settings; settings.k = 2.0"),
+]
+
+
+@pytest.mark.parametrize(("setup", "expression", "change"), CHANGES)
+def test_a_change_to_what_a_model_reads_is_compiled(setup, expression, change, monkeypatch):
+    monkeypatch.setitem(sys.modules, "settings", types.ModuleType("settings"))
+    sys.modules["settings"].k = 1.0
+    script = SCRIPT.format(setup=setup, expression=expression)
+    exec(script, names := {"__name__": "script"})
+    names["base"] = names["model"]
+    before = names["model"].compile(1).module
+    exec(change, names)
+    after = names["model"].compile(1).module
+    translate._RECENT.clear()
+    assert after == names["model"].compile(1).module != before
+
+
+def test_a_sweep_over_a_float_translates_the_filter_once(monkeypatch):
+    model = letkf(4, 1.5, rtps=0.9)
+    model.compile(1)
+    with monkeypatch.context() as patch:
+        patch.setattr(translate, "_translate_anew", None)
+        reused = model.with_parameters(rtps=0.5).compile(1).module
+    translate._RECENT.clear()
+    assert reused == model.with_parameters(rtps=0.5).compile(1).module != model.compile(1).module
