@@ -44,9 +44,10 @@ With 2,000 forks of 40 users, the profile of a cycle was flat. But once most of 
 | all rows at every entry, and again for each evicted simulation | 17%, late in the sweep | rows are kept by run |
 | all chains every second, with two searches for each | 24%, in a cycle after the sweep | no searches, and less often on a node with many chains |
 
-LATE
+Together these took the two cycles after the sweep from 3.2 and 3.1 s of the protocol threads to 2.2 and 1.9. They were not measured apart. The sweep's own 55 s did not change measurably, on a much busier machine.
+Beside the 2,000 forks, cycles took 2.1 to 3.7 s of those threads in four runs. In the two that were left to finish, every fork ended with the reference's bits.
 
-**What remains.** Each entry still visits the 32 or more runs that have turns, although beside a forecast most of them rest. That adds up to 0.3 s to each node's protocol thread in a cycle of 50 iterations, whatever the forecast's size.
+**What remains.** Each entry still visits the 32 or more runs that have turns, although beside a forecast most of them rest. That adds about 0.3 s to each node's protocol thread in a cycle of 50 iterations, whatever the forecast's size.
 Ending those turns at once would save some of it, but the throttle's windows would then have to count queued runs.
 
 **Tests.** `scenarios/sweeps.rs`. Random seeds have too few simulations to fill the queue, so 90 were run once with one turn of 0.3 s, and passed.
