@@ -18,7 +18,7 @@ from stratus import cli
 
 ROOT = Path(__file__).parents[2]
 PUBLISHED = ["*.md", "bench/*.md", "journal/*", "docs/*.md", "docs/images/*", "examples/*.*"]
-LINK = re.compile(r"(?<!!)\[([^\]]+)\]\(([^):#\s]+)(#[^)\s]*)?\)")
+LINK = re.compile(r'(?<!!)\[([^\]]+)\]\(([^):#\s]+)(#[^)\s]*)?( "[^"]*")?\)')
 
 log = logging.getLogger("mkdocs.hooks")
 
@@ -42,14 +42,16 @@ def on_page_markdown(markdown, page, config, files):
 
     def rewrite(link: re.Match) -> str:
         text, target, anchor = link[1], link[2].rstrip("/"), link[3] or ""
+        title = link[4] or ""
         path = posixpath.normpath(posixpath.join(folder, target))
         for suffix in "", "/README.md", ".md":
             if files.get_file_from_path(path + suffix):
-                return f"[{text}]({target}{suffix}{anchor})"
+                return f"[{text}]({target}{suffix}{anchor}{title})"
         if not (ROOT / path).exists():
             return link[0]  # MkDocs reports the broken link.
         # The target is source code, which only the forge shows.
-        return f"[{text}]({config.repo_url}/blob/HEAD/{path}{anchor})" if config.repo_url else text
+        source = f"{config.repo_url}/blob/HEAD/{path}{anchor}"
+        return f"[{text}]({source}{title})" if config.repo_url else text
 
     markdown = re.sub(r"^(```\w+) file=(\S+)", r'\1 title="\2"', markdown, flags=re.MULTILINE)
     # The documents write `console` for shell commands that the tests do not run.
