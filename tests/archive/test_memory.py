@@ -2,8 +2,9 @@
 
 import numpy as np
 
+import stratus
 from archive.test_restore import local_cluster
-from cluster.test_memory import counted, counting, peak_rss_mib, sized
+from cluster.test_memory import counted, counting, peak_rss_mib, sized, turbulent
 
 
 def test_nodes_that_are_too_small_for_a_batch_leave_its_archiving_to_a_larger_one(folder):
@@ -42,3 +43,34 @@ def test_small_nodes_verify_any_simulation_while_a_forecast_runs(folder):
         forecast.run(10**6, wait=False)
         forecast.wait(50)
         assert not cluster.archive.verify().problems
+
+
+def test_a_simulation_is_archived_beside_a_slow_forecast_that_fills_the_memory(folder):
+    slow = stratus.Model(state={"t": "f4"}, cross_check=False)
+
+    @slow.aggregate
+    def aggregate(cell, total):
+        # Only the first iteration is quick.
+        for _ in range(200_000 if cell.t else 0):
+            cell.t = 3.9 * cell.t * (1 - cell.t)
+        cell.t = max(cell.t, 0.1)
+
+    with sized([128] * 2) as cluster:
+        cluster.archive.set(folder)
+        forecast = cluster.simulation(
+            "forecast", slow, {"t": 0}, shape=(3950, 3950), priority=1, retention=0
+        )
+        cluster.simulation("compiled", turbulent, {"t": 0}, shape=(8, 8))
+        cluster.archive.wait()
+        away = folder.rename(folder.with_name("away"))
+        # Nearly the largest batch that these nodes accept.
+        _, expected = counted(cluster, 1_000_000)
+        forecast.run(2, wait=False)
+        forecast.wait(1)
+        cluster.simulation("ordinary", turbulent, {"t": 0}, shape=(2048, 4096))
+        away.rename(folder)
+        cluster.archive.wait(120)
+        assert forecast.committed == 1
+    with local_cluster(2) as cluster:
+        cluster.archive.restore(folder, without=["forecast", "ordinary"], take_over=True)
+        assert np.array_equal(cluster.open("counts").run(1).t, expected)

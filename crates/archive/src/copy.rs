@@ -13,10 +13,13 @@ use crate::cells::Zarr;
 use crate::folder::Folder;
 use crate::format::{batch_file, both_paths};
 use crate::node::{Node, offload};
-use crate::{Fault, Result, table};
+use crate::table::{self, Unsorter};
+use crate::{Fault, Result};
 
 /// How many of the small batches of one parcel are written at once.
 const FILES_AT_ONCE: usize = 16;
+/// What a parcel takes beside its batches: a slice of it, or the columns of one group of rows.
+const BUFFER_BYTES: usize = 5 << 20;
 
 /// What a Zarr store is a copy of.
 #[derive(Clone, Copy)]
@@ -79,7 +82,7 @@ impl Copier<'_> {
     ) -> Result<()> {
         let (node, sim) = (self.node, self.sim);
         let bytes = region.volume() * zarr.cell_bytes();
-        let mut memory = node.admit(self.definition.priority, bytes, 0).await?;
+        let _memory = node.admit_piece(self.definition.priority, bytes, bytes).await?;
         let records = match source {
             Source::Assignment(ack) => {
                 let key = (ack.first_iteration, ack.sequence);
@@ -91,11 +94,7 @@ impl Copier<'_> {
                 let read =
                     |if_stored| Request::Read { sim, iteration, region, field: None, if_stored };
                 match node.bytes(read(true)).await {
-                    Err(Fault::Other(Error::Conflict(_))) => {
-                        // The replay must not wait for this memory.
-                        memory.end_loan();
-                        node.bytes(read(false)).await?
-                    }
+                    Err(Fault::Other(Error::Conflict(_))) => node.bytes(read(false)).await?,
                     records => records?,
                 }
             }
@@ -113,21 +112,29 @@ impl Copier<'_> {
         let batch =
             |(position, sequence): (u64, &Option<u64>)| Some((position, wanted((*sequence)?)?));
         let batches = BTreeMap::from_iter((0..).zip(&parcel.sequences).filter_map(batch));
-        let bytes = parcel.rows as usize * definition.row_format().row_bytes();
-        let _memory = node.admit(definition.priority, bytes, 0).await?;
-        let rows = node.bytes(Request::Archive(ArchiveRequest::ReadParcel(parcel.parcel))).await?;
+        let acks = BTreeMap::from_iter(batches.iter().map(|(&position, it)| (position, it.1)));
+        let schema = &self.definition.model.observation;
+        let bytes = acks.values().map(|ack| table::packed_bytes(schema, ack)).sum();
+        let parcel_bytes = parcel.rows as usize * definition.row_format().row_bytes();
+        let buffer_bytes = (2 * parcel_bytes).min(BUFFER_BYTES);
+        let _memory = node.admit_piece(definition.priority, bytes, buffer_bytes).await?;
+        let (mut unsorter, mut start) = (Unsorter::new(schema, &acks), 0);
+        loop {
+            let request = ArchiveRequest::ReadParcel(parcel.parcel, start);
+            let slice = node.bytes(Request::Archive(request)).await?;
+            if slice.is_empty() {
+                break;
+            }
+            start += slice.len() as u64;
+            unsorter = offload(move || Ok(unsorter.with(&slice))).await?;
+        }
         let files = offload(move || {
-            let schema = &definition.model.observation;
-            let acks = batches.iter().map(|(&position, (_, ack))| (position, *ack)).collect();
-            let all_packed = table::unsort(schema, &rows, &acks);
-            drop(rows);
-            let encode = |((id, ack), packed): (&(String, Ack), Vec<u8>)| {
-                if !table::has_fingerprint(&packed, ack) {
-                    return Err(Fault::passing(format!("the batch {id:?} was read wrongly")));
-                }
-                Ok((batch_file(ack), table::encode(schema, id, ack, &packed)))
+            let encode = |((id, ack), groups): (&(String, Ack), _)| {
+                let file = table::encode(&definition.model.observation, id, ack, groups);
+                let wrong = || Fault::passing(format!("the batch {id:?} was read wrongly"));
+                Ok((batch_file(ack), file.ok_or_else(wrong)?))
             };
-            batches.values().zip(all_packed).map(encode).collect()
+            batches.values().zip(unsorter.finish()).map(encode).collect()
         });
         self.put_all(files.await?).await
     }

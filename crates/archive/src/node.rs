@@ -99,13 +99,8 @@ impl Node {
         self.list(iterations, |from, limit| Request::Commits { sim, from, limit }, page_of).await
     }
 
-    /// Waits until a simulation of this `priority` may move `bytes`, and reserves memory.
-    pub async fn admit(
-        &self,
-        priority: i32,
-        bytes: usize,
-        cache_bytes: u64,
-    ) -> Result<Reservation> {
+    /// Waits until a simulation of this `priority` may move `bytes`.
+    async fn pace(&self, priority: i32, bytes: usize) -> Result<()> {
         let end = Instant::now() + Duration::from_secs_f64(bytes as f64 / BACKGROUND_BYTES_PER_S);
         while priority <= 0
             && Instant::now() < end
@@ -113,7 +108,38 @@ impl Node {
         {
             sleep(FORECAST_POLL_PERIOD.min(end - Instant::now())).await;
         }
+        Ok(())
+    }
+
+    /// Waits until a simulation of this `priority` may load `bytes`, and reserves memory.
+    pub async fn admit(
+        &self,
+        priority: i32,
+        bytes: usize,
+        cache_bytes: u64,
+    ) -> Result<Reservation> {
+        self.pace(priority, bytes).await?;
         Ok(self.reserve_at(priority, bytes, cache_bytes).await)
+    }
+
+    /// Waits until a simulation of this `priority` may write a chunk or a parcel of `bytes`, which
+    /// takes `buffer_bytes` more.
+    ///
+    /// No run gets a node's headroom, and that covers one chunk or the largest batch that the node
+    /// accepts. So such a piece waits for no run, and no run has to yield to it.
+    pub async fn admit_piece(
+        &self,
+        priority: i32,
+        bytes: usize,
+        buffer_bytes: usize,
+    ) -> Result<Reservation> {
+        self.pace(priority, bytes).await?;
+        let total = (bytes + buffer_bytes) as u64;
+        let reserve = |memory: &mut Reservation| match self.0.memory().needs_loan(bytes as u64) {
+            true => memory.try_borrow(total, priority),
+            false => memory.try_resize(total),
+        };
+        Ok(self.await_memory(reserve).await)
     }
 
     /// Reserves memory for a step of verifying or pruning. Every run makes room, since the step's
@@ -125,8 +151,12 @@ impl Node {
     /// Waits for the memory to fetch, rearrange and encode `bytes`, and to keep `cache_bytes`. Runs
     /// of up to this `priority` make room, so a busy node still archives.
     async fn reserve_at(&self, priority: i32, bytes: usize, cache_bytes: u64) -> Reservation {
+        self.await_memory(|it| it.try_borrow(3 * bytes as u64 + cache_bytes, priority)).await
+    }
+
+    async fn await_memory(&self, try_reserve: impl Fn(&mut Reservation) -> bool) -> Reservation {
         let mut memory = self.0.memory().reservation(MemoryUse::Archive);
-        while !memory.try_borrow(3 * bytes as u64 + cache_bytes, priority) {
+        while !try_reserve(&mut memory) {
             sleep(BUSY_PAUSE).await;
         }
         await_eviction(self.0.memory(), memory.bytes() as usize).await;

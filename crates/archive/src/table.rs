@@ -4,6 +4,8 @@
 //! and a gap for each row that was dropped. A batch's fingerprint is the hash of that form.
 
 use std::collections::BTreeMap;
+use std::hash::Hasher;
+use std::mem::take;
 use std::sync::Arc;
 
 use arrow_array::cast::AsArray;
@@ -24,36 +26,71 @@ use crate::cells::copy_strided;
 use crate::node::offload;
 use crate::store::{EMPTY_CHECKSUM, Store, seal};
 
+/// The size of the rows that are encoded together, as a row group of Parquet.
+const GROUP_BYTES: usize = 1 << 20;
+
 pub(crate) fn packed_bytes(schema: &Schema, ack: &Ack) -> usize {
     (ack.rows + ack.dropped) as usize * schema.bytes()
 }
 
-pub(crate) fn has_fingerprint(packed: &[u8], ack: &Ack) -> bool {
-    XxHash3_64::oneshot(packed) == ack.fingerprint
+/// A packed batch in groups of rows, each of which can be freed once it is encoded.
+pub(crate) type Groups = Vec<Vec<u8>>;
+
+/// Puts a parcel's rows back in the order in which they were sent, a slice at a time.
+pub(crate) struct Unsorter {
+    /// The batches that are wanted, by their positions in the parcel.
+    batches: BTreeMap<u64, Groups>,
+    record_bytes: usize,
+    group_rows: usize,
+    /// The beginning of the row in which the last slice ended.
+    unfinished: Vec<u8>,
 }
 
-/// Packs the batches that have these positions in a parcel.
-pub(crate) fn unsort(schema: &Schema, parcel: &[u8], acks: &BTreeMap<u64, Ack>) -> Vec<Vec<u8>> {
-    let count = acks.keys().next_back().map_or(0, |last| last + 1);
-    let bytes = |position| acks.get(&position).map_or(0, |ack| packed_bytes(schema, ack));
-    let mut batches = Vec::from_iter((0..count).map(|it| vec![RowFormat::GAP_BYTE; bytes(it)]));
-    let size = schema.bytes();
-    for row in parcel.chunks_exact(Origin::BYTES + size) {
-        let origin = Origin::of(row);
-        let (batch, start) =
-            (batches.get_mut(origin.sequence() as usize), origin.row() as usize * size);
-        if let Some(place) = batch.and_then(|batch| batch.get_mut(start..start + size)) {
-            place.copy_from_slice(&row[Origin::BYTES..]);
-        }
+impl Unsorter {
+    pub fn new(schema: &Schema, acks: &BTreeMap<u64, Ack>) -> Unsorter {
+        let record_bytes = schema.bytes();
+        let group_rows = (GROUP_BYTES / record_bytes).max(1);
+        let gaps = |ack: &Ack| {
+            let (bytes, step) = (packed_bytes(schema, ack), group_rows * record_bytes);
+            let group = |start| vec![RowFormat::GAP_BYTE; step.min(bytes - start)];
+            (0..bytes).step_by(step).map(group).collect()
+        };
+        let batches = acks.iter().map(|(&position, ack)| (position, gaps(ack))).collect();
+        Unsorter { batches, record_bytes, group_rows, unfinished: Vec::new() }
     }
-    acks.keys().map(|&position| std::mem::take(&mut batches[position as usize])).collect()
+
+    /// Adds the next slice of the parcel.
+    pub fn with(mut self, slice: &[u8]) -> Unsorter {
+        let (row_bytes, mut first) =
+            (Origin::BYTES + self.record_bytes, take(&mut self.unfinished));
+        let (head, rest) = slice.split_at((row_bytes - first.len()).min(slice.len()));
+        first.extend(head);
+        for row in std::iter::once(&first[..]).chain(rest.chunks(row_bytes)) {
+            if row.len() < row_bytes {
+                self.unfinished = row.into();
+            } else if let Some(place) = self.place_of(Origin::of(row)) {
+                place.copy_from_slice(&row[Origin::BYTES..]);
+            }
+        }
+        self
+    }
+
+    fn place_of(&mut self, origin: Origin) -> Option<&mut [u8]> {
+        let (groups, row) = (self.batches.get_mut(&origin.sequence())?, origin.row() as usize);
+        let start = row % self.group_rows * self.record_bytes;
+        groups.get_mut(row / self.group_rows)?.get_mut(start..start + self.record_bytes)
+    }
+
+    /// The batches, in the order of their positions.
+    pub fn finish(self) -> impl Iterator<Item = Groups> {
+        self.batches.into_values()
+    }
 }
 
-/// The file of a packed batch. A dropped row is null in every column.
-pub(crate) fn encode(schema: &Schema, id: &str, ack: &Ack, packed: &[u8]) -> Vec<u8> {
-    let (size, has_gaps) = (schema.bytes(), ack.dropped > 0);
+/// The columns of some packed rows. A dropped row is null in every column.
+fn columns(schema: &Schema, has_gaps: bool, packed: &[u8]) -> RecordBatch {
     let columns = schema.offsets().map(|(field, offset)| {
-        let (records, place) = (packed.chunks_exact(size), (offset, has_gaps));
+        let (records, place) = (packed.chunks_exact(schema.bytes()), (offset, has_gaps));
         let column = match field.dtype {
             Dtype::F4 => column::<Float32Type, _>(records, place, f32::from_le_bytes),
             Dtype::F8 => column::<Float64Type, _>(records, place, f64::from_le_bytes),
@@ -62,7 +99,15 @@ pub(crate) fn encode(schema: &Schema, id: &str, ack: &Ack, packed: &[u8]) -> Vec
         };
         (&field.name, column, has_gaps)
     });
-    let table = RecordBatch::try_from_iter_with_nullable(columns).expect("the columns match");
+    RecordBatch::try_from_iter_with_nullable(columns).expect("the columns match")
+}
+
+/// The file of a batch, or `None` if these are not the rows of `ack`.
+pub(crate) fn encode(schema: &Schema, id: &str, ack: &Ack, groups: Groups) -> Option<Vec<u8>> {
+    let mut fingerprint = XxHash3_64::new();
+    groups.iter().for_each(|group| fingerprint.write(group));
+    (fingerprint.finish() == ack.fingerprint).then_some(())?;
+    let (bytes, has_gaps) = (packed_bytes(schema, ack), ack.dropped > 0);
     let entries = [("stratus_batch", id), ("stratus_checksum", EMPTY_CHECKSUM)];
     let entries = entries.map(|(key, value)| KeyValue::new(key.into(), value.to_owned()));
     // Dictionaries and statistics cost the forecast more time than they save space.
@@ -73,12 +118,16 @@ pub(crate) fn encode(schema: &Schema, id: &str, ack: &Ack, packed: &[u8]) -> Vec
         .set_statistics_enabled(EnabledStatistics::None)
         .set_key_value_metadata(Some(entries.into()));
     let write = || {
-        let file = Vec::with_capacity(packed.len() + packed.len() / 64 + 4096);
-        let mut writer = ArrowWriter::try_new(file, table.schema(), Some(properties.build()))?;
-        writer.write(&table)?;
+        let file = Vec::with_capacity(bytes + bytes / 64 + 4096);
+        let names = columns(schema, has_gaps, &[]).schema();
+        let mut writer = ArrowWriter::try_new(file, names, Some(properties.build()))?;
+        for group in groups {
+            writer.write(&columns(schema, has_gaps, &group))?;
+            writer.flush()?;
+        }
         writer.into_inner()
     };
-    seal(write().expect("numbers can be written to memory"))
+    Some(seal(write().expect("numbers can be written to memory")))
 }
 
 fn column<'a, T: ArrowPrimitiveType, const N: usize>(
@@ -104,7 +153,7 @@ pub(crate) async fn read(
     offload(move || {
         store.check(&path, &file)?;
         let packed = decode(&definition.model.observation, file).ok();
-        let packed = packed.filter(|packed| has_fingerprint(packed, &ack));
+        let packed = packed.filter(|packed| XxHash3_64::oneshot(packed) == ack.fingerprint);
         packed.ok_or_else(|| store.damaged(&path, "holds another batch"))
     })
     .await
@@ -138,4 +187,27 @@ fn decode(schema: &Schema, file: Bytes) -> Result<Vec<u8>, ParquetError> {
 
 fn values<T: ArrowPrimitiveType>(column: &ArrayRef) -> Option<&[u8]> {
     Some(column.as_primitive_opt::<T>()?.values().inner().as_slice())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rows_find_their_places_wherever_the_slices_end() {
+        let row = |batch: u64, row: u32| {
+            let origin = Origin::new(batch, row).to_bytes();
+            [&origin[..], &[batch as u8, row as u8, 7]].concat()
+        };
+        let parcel = [row(1, 2), row(0, 0), row(1, 0), row(2, 0)].concat();
+        for size in 1..=parcel.len() {
+            let gaps = |rows: usize| vec![RowFormat::GAP_BYTE; 3 * rows];
+            let batches = BTreeMap::from([(1, vec![gaps(2), gaps(1)]), (2, vec![gaps(1)])]);
+            let empty =
+                Unsorter { batches, record_bytes: 3, group_rows: 2, unfinished: Vec::new() };
+            let found = Vec::from_iter(parcel.chunks(size).fold(empty, Unsorter::with).finish());
+            let first = [vec![1, 0, 7], gaps(1)].concat();
+            assert_eq!(found, [vec![first, vec![1, 2, 7]], vec![vec![2, 0, 7]]]);
+        }
+    }
 }

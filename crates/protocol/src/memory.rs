@@ -433,11 +433,6 @@ impl Reservation {
         is_granted
     }
 
-    /// Lets runs go on without this memory. Call it before waiting for a run.
-    pub fn end_loan(&mut self) {
-        self.loan = None;
-    }
-
     /// Sets the size, whether or not it fits.
     pub fn resize(&mut self, bytes: u64) {
         let change = bytes.wrapping_sub(std::mem::replace(&mut self.bytes, bytes));

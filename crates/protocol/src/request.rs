@@ -179,9 +179,9 @@ pub enum ArchiveRequest {
     Log(ArchiveStep),
     /// Read the file for [`Definition::model_with`]: [`Response::Cells`].
     ReadModule(SimId),
-    /// Read a parcel's rows, whose origins have their batches' positions in the parcel:
-    /// [`Response::Cells`].
-    ReadParcel(ParcelId),
+    /// Read a slice of a parcel's rows, from this byte on: [`Response::Cells`]. It is empty after the
+    /// last. The rows' origins have their batches' positions in the parcel.
+    ReadParcel(ParcelId, u64),
     /// Read a part of the assignment with this iteration and sequence: [`Response::Cells`].
     ReadAssignment { sim: SimId, key: (Iteration, u64), region: Region },
     /// Store an input of a simulation that is being restored, packed as a client would send it.
