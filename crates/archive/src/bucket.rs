@@ -54,7 +54,8 @@ impl Medium for Bucket {
     }
 
     async fn has(&self, file: &str) -> io::Result<bool> {
-        match within(0, self.0.head(&path(file))).await? {
+        // The answer to a HEAD has no body, so a refusal would not give its reason. No file is empty.
+        match within(0, self.0.get_range(&path(file), 0..1)).await? {
             Err(Error::NotFound { .. }) => Ok(false),
             found => found.map(|_| true).map_err(failure),
         }
