@@ -126,7 +126,8 @@ def test_the_guides_commands_work_in_turn(lab):
     lab.run("archive verify")
     lab.run("archive prune")
     with stratus.LocalCluster(2, threads=1) as new:
-        assert "back at iteration 505" in lab.run("archive restore", f" --cluster {new.dir}")
+        restored = lab.run("archive restore", f" --cluster {new.dir} --take-over")
+        assert "back at iteration 505" in restored
 
     lab.run("drain")
     assert lab.nodes[4].wait() == 0
