@@ -19,7 +19,7 @@ def test_the_table_lists_exactly_what_is_expected_to_fail():
     tests = marked("tests/known_issues/test_*.py", r"^@open_bug\(.*?^def (\w+)")
     scenarios = [
         scenario
-        for crate in ("simulator", "consensus")
+        for crate in ("simulator", "consensus", "planner")
         for scenario in marked(f"crates/{crate}/tests/**/*.rs", r"^#\[should_panic.*?^fn (\w+)")
     ]
     listed = re.findall(r'\[(?:test|scenario)\]\(\.\./(\S+) "(\w+)"\)', TABLE.read_text())

@@ -43,6 +43,64 @@ fn assert_valid(plan: &Plan, problem: &Problem<'_>) {
     }
 }
 
+/// Plans for each step until the planner keeps its plan, and checks every plan on the way.
+fn plan_in_steps(
+    shape: [u32; 3],
+    (periodic, divisible, reach): ([bool; 3], bool, u32),
+    count: usize,
+    machines: &[u32],
+    racks: &[Option<u32>],
+    steps: Vec<Step>,
+) -> Result<(), TestCaseError> {
+    let (grid, mut current) = (Grid::new(shape, periodic)?, None);
+    for (speeds, heaps) in steps {
+        let member = |((id, speed), &machine): ((u32, Option<f64>), &u32)| {
+            let place = machine * Location::RACK_WIDTH / 2;
+            let location = Location { rack: racks[machine as usize], place };
+            let typical = Capacity::new(NodeId(id), MachineId(machine));
+            Some(Capacity { location, speed: speed?, ..typical })
+        };
+        let members = (0..count as u32).zip(speeds).zip(machines);
+        let nodes: &Vec<_> = &members.filter_map(member).collect();
+        let heap = |(place, weight, count): ([u32; 3], f32, usize)| {
+            let key = grid.key([0, 1, 2].map(|axis| place[axis] % shape[axis]));
+            vec![Sample { key, weight }; count]
+        };
+        let mut samples: Vec<_> = heaps.into_iter().flat_map(heap).collect();
+        samples.sort_by_key(|sample| sample.key);
+        let problem = Problem {
+            resources: Default::default(),
+            grid,
+            cell_bytes: if count > 12 { 1024 } else { 16 },
+            reach: [reach; 3],
+            halo: [reach + 1; 3],
+            overlap: [if divisible { 0 } else { reach / 2 }; 3],
+            divisible,
+            ordered: !divisible && reach % 2 == 0,
+            seed: 0,
+            nodes,
+            samples: &samples,
+            measurements: &[],
+            previous: None,
+            min_gain: 1.0,
+            memory: Default::default(),
+        };
+        let mut plans = 0;
+        let after =
+            |previous: &Option<Plan>| plan(&Problem { previous: previous.as_ref(), ..problem });
+        while let Some(new) = after(&current) {
+            prop_assert_eq!(after(&current), Some(new.clone()));
+            assert_valid(&new, &problem);
+            let delta = PlanDelta::between(current.as_ref(), &new);
+            prop_assert_eq!(&delta.apply(current.as_ref()), &new);
+            prop_assert_eq!(PlanDelta::between(Some(&new), &new).changed_blocks(), 0);
+            (current, plans) = (Some(new), plans + 1);
+            prop_assert!(plans <= 5, "the planner does not come to rest");
+        }
+    }
+    Ok(())
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(500))]
 
@@ -55,51 +113,29 @@ proptest! {
         racks in vec(proptest::option::weighted(0.7, 0..3u32), 6),
         steps in vec(step(), 1..5),
     ) {
-        let (grid, mut current) = (Grid::new(shape, periodic)?, None);
-        for (speeds, heaps) in steps {
-            let member = |((id, speed), &machine): ((u32, Option<f64>), &u32)| {
-                let place = machine * Location::RACK_WIDTH / 2;
-                let location = Location { rack: racks[machine as usize], place };
-                let typical = Capacity::new(NodeId(id), MachineId(machine));
-                Some(Capacity { location, speed: speed?, ..typical })
-            };
-            let members = (0..count as u32).zip(speeds).zip(&machines);
-            let nodes: &Vec<_> = &members.filter_map(member).collect();
-            let heap = |(place, weight, count): ([u32; 3], f32, usize)| {
-                let key = grid.key([0, 1, 2].map(|axis| place[axis] % shape[axis]));
-                vec![Sample { key, weight }; count]
-            };
-            let mut samples: Vec<_> = heaps.into_iter().flat_map(heap).collect();
-            samples.sort_by_key(|sample| sample.key);
-            let problem = Problem { resources: Default::default(),
-                grid,
-                cell_bytes: if count > 12 { 1024 } else { 16 },
-                reach: [reach; 3],
-                halo: [reach + 1; 3],
-                overlap: [if divisible { 0 } else { reach / 2 }; 3],
-                divisible,
-                ordered: !divisible && reach % 2 == 0,
-                seed: 0,
-                nodes,
-                samples: &samples,
-                measurements: &[],
-                previous: None,
-                min_gain: 1.0,
-                memory: Default::default(),
-            };
-            let mut plans = 0;
-            let after = |previous: &Option<Plan>| {
-                plan(&Problem { previous: previous.as_ref(), ..problem })
-            };
-            while let Some(new) = after(&current) {
-                prop_assert_eq!(after(&current), Some(new.clone()));
-                assert_valid(&new, &problem);
-                let delta = PlanDelta::between(current.as_ref(), &new);
-                prop_assert_eq!(&delta.apply(current.as_ref()), &new);
-                prop_assert_eq!(PlanDelta::between(Some(&new), &new).changed_blocks(), 0);
-                (current, plans) = (Some(new), plans + 1);
-                prop_assert!(plans <= 5, "the planner does not come to rest");
-            }
-        }
+        plan_in_steps(shape, (periodic, divisible, reach), count, &machines, &racks, steps)?;
     }
+}
+
+/// An open bug: a thin plan and an ordinary one alternate (journal 7001).
+#[test]
+#[should_panic(expected = "does not come to rest")]
+fn plans_come_to_rest_beside_a_few_very_fast_nodes() {
+    let machines = [
+        0, 0, 4, 2, 1, 5, 2, 0, 0, 5, 0, 3, 0, 4, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 3, 2, 2, 1, 0, 0,
+        0, 0, 0, 0, 0, 2, 0, 0, 1, 2, 3, 0, 2, 0,
+    ];
+    let absent = [0, 1, 2, 6, 7, 8, 19, 31, 32, 33, 34, 37];
+    let mut speeds = Vec::from_iter((0..44).map(|id| (!absent.contains(&id)).then_some(1.0)));
+    for (id, speed) in [
+        (9, 2.298663654999043),
+        (11, 6.530256926731567),
+        (42, 6.990451787274598),
+        (43, 5.699052427360083),
+    ] {
+        speeds[id] = Some(speed);
+    }
+    let (racks, steps) = ([Some(1), None, Some(1), None, None, None], vec![(speeds, vec![])]);
+    plan_in_steps([7, 18, 39], ([false, false, true], false, 2), 44, &machines, &racks, steps)
+        .unwrap();
 }
