@@ -1,6 +1,6 @@
 # 7802. A translation is reused while what it read is unchanged
 
-Status: current
+Status: current, and narrowed by [7850](bugs/7850-a-stale-translation.md)
 
 **Problem.** A fork of the filter with another `rtps` cost the client 2.6 to 4.3 processor seconds, on a busy machine. The module was reused, but its key is the translated text. So the model was translated
 for the request, for the cross-check, and again just before the check, to see whether a global had changed. That was 3.99 s of a profile's 4.88.

@@ -1075,6 +1075,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [7702](7702-voters-that-were-copied-back-branched-the-archive.md) Voters that were copied back branched off their archive in silence
 - [7703](7703-a-backup-revived-revoked-tokens.md) A backup, a rescue or a restore brought back revoked tokens
 - [7704](7704-a-private-certificate-was-refused-with-no-reason.md) An S3 server with a private certificate was refused with no reason
+- [7850](7850-a-stale-translation.md) A model ran with an old translation, and large arrays stayed in memory
 - [7201](7201-equal-reading-is-dropped.md) A reading with no id that equals an earlier cycle's is acknowledged and never applied
 - [7202](7202-a-folder-is-not-its-files.md) `ingest` leaves out a CSV file beside a Parquet file, and counts the rows that a Delta table has overwritten
 - [7001](7001-two-plans-alternate.md) Two plans can alternate for ever

@@ -1,7 +1,9 @@
 """A translation is reused only while nothing that it read has changed."""
 
+import gc
 import sys
 import types
+import weakref
 
 import pytest
 
@@ -9,7 +11,7 @@ from stratus.model.compiler import translate
 from stratus.models import letkf
 
 SCRIPT = """
-import collections, dataclasses, functools, types
+import collections, dataclasses, enum, functools, types
 import numpy as np
 import stratus
 
@@ -62,6 +64,27 @@ CHANGES = [
     ("", "len(np.arange(0, 2, P.rate))", "model = model.with_parameters(rate=0.25)"),
     ("first = lambda: base", "first().parameters.rate", "model = model.with_parameters(rate=2.5)"),
     ("", "settings.k", "import settings; settings.k = 2.0"),
+    ("a = np.timedelta64(1, 'h'); s = np.timedelta64(1, 's')", "a / s", "a = a.view('m8[m]')"),
+    ("a = range(0, 3, 2)", "a.stop", "a = range(0, 4, 2)"),
+    ("a = np.ones(4); b = a[:2]", "b.base[3]", "a[3] = 2"),
+    ("a = np.dtype([('u', 'f8')])", "len(a.names[0])", "a.names = ['wind']"),
+    ("a = b = np.nan", "a in (b,)", "a = float('nan')"),
+    ("@dataclasses.dataclass\nclass A:\n x: float\n _k_ = [1]", "A(0)._k_[0]", "A._k_[0] = 2"),
+    ("class A(enum.Enum): X = 1\nA.X.k = [1]", "A.X.k[0]", "A.X.k[0] = 2"),
+    ("b = 1\nclass A:\n def __bool__(self): return b > 1\na = A()", "1 if a else 2", "b = 2"),
+    ("b = 1\nf = np.frompyfunc(lambda k: k * b, 1, 1)", "f(3)", "b = 2"),
+    (
+        "b = 1\nclass A(enum.Enum):\n X = 1\n Y = 2\n _missing_ = classmethod(lambda c, v: c(b))",
+        "A(7).value",
+        "b = 2",
+    ),
+    ("b = 1\nclass A:\n def __radd__(self, x): return x + b\na = [A()]", "sum(a)", "b = 2"),
+    ("b = 1\nclass A(enum.Enum):\n X = 1\n def __int__(self): return b", "int(A.X)", "b = 2"),
+    (
+        "class M(type):\n def __getitem__(c, k): return 1\nclass A(metaclass=M): pass",
+        "A[cell.x]",
+        "M.__getitem__ = lambda c, k: 2",
+    ),
 ]
 
 
@@ -77,6 +100,43 @@ def test_a_change_to_what_a_model_reads_is_compiled(setup, expression, change, m
     after = names["model"].compile(1).module
     translate._RECENT.clear()
     assert after == names["model"].compile(1).module != before
+
+
+@pytest.mark.parametrize(
+    ("setup", "expression"),
+    [
+        ("a = big", "a[0]"),
+        ("a = big[:3]", "a[cell.x]"),
+        ("a = types.SimpleNamespace(k=1.0, data=big)", "a.k"),
+        ("a = (lambda data: lambda k: data[0] if k else 1.0)(big)", "a(False)"),
+    ],
+)
+def test_large_data_is_not_kept_alive(setup, expression, monkeypatch):
+    monkeypatch.setitem(sys.modules, "settings", types.ModuleType("settings"))
+    script = SCRIPT.format(setup=f"big = np.ones(1 << 20)\n{setup}", expression=expression)
+    exec(script, names := {"__name__": "script"})
+    names["model"].compile(1)
+    big = weakref.ref(names.pop("big"))
+    del names["a"]
+    gc.collect()
+    assert big() is None
+
+
+@pytest.mark.parametrize(
+    ("setup", "expression"),
+    [
+        ("a = np.ones(6)[::2]", "a[cell.x]"),
+        ("@dataclasses.dataclass(frozen=True)\nclass A: k: float\na = A(1.0)", "a.k"),
+        ("a = collections.namedtuple('A', 'k')(1.0)", "a.k"),
+        ("class A(enum.Enum): X = 1", "A.X.value"),
+    ],
+)
+def test_a_model_that_reads_plain_data_is_translated_once(setup, expression, monkeypatch):
+    monkeypatch.setitem(sys.modules, "settings", types.ModuleType("settings"))
+    exec(SCRIPT.format(setup=setup, expression=expression), names := {"__name__": "script"})
+    before = names["model"].compile(1).module
+    monkeypatch.setattr(translate, "_translate_anew", None)
+    assert names["model"].with_parameters(rate=0.25).compile(1).module != before
 
 
 def test_a_sweep_over_a_float_translates_the_filter_once(monkeypatch):

@@ -308,9 +308,9 @@ class Frame:
         self.flow.assign(cell, self.stack.pop())
 
     def LOAD_GLOBAL(self, step: Instruction) -> None:
-        value = _global(self.globals, step.value)
         if not is_library(self.code, self.globals):
             self.flow.outside.note(_global, self.globals, step.value)
+        value = _global(self.globals, step.value)
         if value is UNBOUND:
             raise UserCodeError(f"name {step.value!r} is not defined.")
         self.stack += [_NULL] * (step.argument & 1)
