@@ -13,6 +13,7 @@ It only forbids, so the argument for the quorums is unchanged, and a frontier th
 | How does a node with no log learn it? | The ledger's index is not the log's, so a replica cannot compute it. It could be added to each feed, through the relays. Or it rides in the header that every message has | The header. It costs under 12 bytes, needs no change to the protocol, and also flows back: a node that looks for a leader tells the old voters. It is taken only from a message that passes the check of epochs, so an abandoned history cannot stop the one that replaced it |
 | Is that enough, without asking? | Voters elect within half a second of a restart, and a node may be slower to call | No. A candidate with no proven majority asks every member once, for up to 2 s. A restart with a machine that is off and unreachable takes that much longer |
 | Which candidates ask? | Only unproven ones, at first | Wrong: a proven voter that lags can be elected by two old disks. So all ask that lack a proven majority |
+| For how long do the answers count? | For 5 s, at first | Wrong: seed 7400301000 rolled three of five voters back within 5 s of an election, and its winner stood again without asking. They now count for one ballot, and only beside disks that were opened before the question |
 | Is it enough to stop elections? | | No. A deposed leader that wakes beside two rolled-back followers needs no election. It now steps down |
 | Files | One for each node: on a shared folder a thousand nodes each read a thousand files at a start, and write 2,000 times a second. The value in the file's name: files vanish while somebody copies the folder. One file: a slow writer takes it back | Two files for each cluster, of which a write replaces the lower in place. A node writes only if it knows more than both. A node with no log that finds another's writing looks again after 10 s |
 | Does a voter's snapshot raise it at a start? | It is known to be committed | No. A folder from an abandoned history would write it into a shared `members/` |

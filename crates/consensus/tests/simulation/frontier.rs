@@ -141,6 +141,24 @@ fn a_deposed_leader_does_not_go_on_with_two_voters_that_have_forgotten_its_succe
 }
 
 #[test]
+fn a_candidate_asks_for_the_frontier_again_although_it_has_only_just_done_so() {
+    let mut world = World::with_members(3);
+    world.cut_all_power();
+    world.heal();
+    let (deposed, followers) = (world.leader().expect("a leader"), world.followers());
+    let backup = world.back_up(followers);
+    world.isolate(&[deposed]);
+    world.until("a successor", |world| world.leader().is_some_and(|it| it != deposed));
+    world.commit();
+    world.until("it steps down", |world| world.status(deposed) != Some(Status::Leading));
+    let newest = world.copy_back(backup, true);
+    world.end_faults();
+    world.assert_waits_for_frontier(deposed);
+    world.copy_back(newest, true);
+    world.heal();
+}
+
+#[test]
 fn two_old_voters_are_caught_up_by_the_third_if_it_has_every_commit() {
     let mut world = World::with_members(3);
     let backup = world.back_up([0, 1]);
