@@ -315,6 +315,21 @@ def test_a_permission_that_a_rollback_in_place_brings_back_founds_no_cluster(tmp
         assert not (founder.dir / "raft.redb").exists()
 
 
+def test_an_image_with_the_permission_to_found_and_an_empty_folder_make_no_cluster(tmp_path):
+    subprocess.run([binary.path(), "found", tmp_path / "image"], check=True)
+    with stratus.LocalCluster(5, threads=1) as cluster:
+        founder, emptied, other, *_ = cluster.nodes
+        simulation, before = commit_and_cut_power(cluster)
+        put_back(founder, tmp_path / "image")
+        emptied.wipe()
+        start((founder, emptied))
+        assert_unavailable(cluster, founder)
+        wait_for_one_declaration(cluster, other, founder, emptied)
+        assert_same_bits(simulation.read(3), before)
+        with stratus.connect(founder.url, cluster.token, discover=False) as client:
+            assert_same_bits(client.open("cycle").read(), before)
+
+
 def test_a_copy_from_before_the_founders_first_start_founds_no_cluster(tmp_path):
     subprocess.run([binary.path(), "found", tmp_path / "image"], check=True)
     with stratus.LocalCluster(4, threads=1) as cluster:
