@@ -27,3 +27,5 @@ It only forbids, so the argument for the quorums is unchanged, and a frontier th
 **Tests.** With a frontier everywhere, the simulation would no longer notice a fault of the quorum rules. So the older scenarios and half of the seeds save none, until the last step copies a quorum back.
 Two of the first 5,200 seeds stuck in that step, which had wanted a vote from a node that still had another cluster's log. That wait is right, and the simulated operator now empties such folders first.
 The protocol's simulator models only the log's contract, in which an old voter's disk is a lost one. It already rolls disks back, and has no quorum of old logs to model.
+
+The planted bug `hearsay-revives-a-lost-leader` names a seed, and that seed does not catch it on this code. It needs a scenario.
