@@ -26,6 +26,8 @@ base and a function's closure. A record that lacks one is dropped, and such a mo
 | watch for the user's frames with `sys.setprofile` | it would displace a profiler. Not built |
 | weak references | lists, dicts and cells have none. Not built |
 
+The first rule also took Stratus's own `Levels` for a user's class, so a filter with a grid was never reused. Stratus's classes are now exempt.
+
 **What remains.** Each of the 32 records keeps its functions' globals alive, and so whatever is later put into an object that it has read.
 
 **Test.** `tests/model/test_reusing.py`.

@@ -7,8 +7,9 @@ import weakref
 
 import pytest
 
+from stratus import Grid
 from stratus.model.compiler import translate
-from stratus.models import letkf
+from stratus.models import Kind, letkf
 
 SCRIPT = """
 import collections, dataclasses, enum, functools, types
@@ -139,11 +140,14 @@ def test_a_model_that_reads_plain_data_is_translated_once(setup, expression, mon
     assert names["model"].with_parameters(rate=0.25).compile(1).module != before
 
 
-def test_a_sweep_over_a_float_translates_the_filter_once(monkeypatch):
-    model = letkf(4, 1.5, rtps=0.9)
-    model.compile(1)
+@pytest.mark.parametrize("grid", [None, Grid((3, 4, 4), spacing=1.0, levels=[0, 1, 3])])
+def test_a_sweep_over_a_float_translates_the_filter_once(grid, monkeypatch):
+    reach = {"kinds": {"u": Kind("u", 3)}, "grid": grid} if grid else {"half_width": 1.5}
+    model, ndim = letkf(4, rtps=0.9, **reach), 3 if grid else 1
+    model.compile(ndim)
     with monkeypatch.context() as patch:
         patch.setattr(translate, "_translate_anew", None)
-        reused = model.with_parameters(rtps=0.5).compile(1).module
+        reused = model.with_parameters(rtps=0.5).compile(ndim).module
     translate._RECENT.clear()
-    assert reused == model.with_parameters(rtps=0.5).compile(1).module != model.compile(1).module
+    fresh = model.with_parameters(rtps=0.5).compile(ndim).module
+    assert reused == fresh != model.compile(ndim).module

@@ -159,7 +159,7 @@ class _Fingerprint:
         cls = type(value)
         if cls in _PARTS:
             self.add_all([getattr(value, name) for name in _PARTS[cls]])
-            if _is_users_function(value):
+            if registry.has_own_code(value):
                 # A function keeps these alive, even if it is never called.
                 self.add_all([cell.cell_contents for cell in value.__closure__ or ()])
         elif cls is np.ndarray and not value.dtype.hasobject:
@@ -206,8 +206,10 @@ class _Fingerprint:
 
 
 def _is_users_function(value: Any) -> bool:
-    is_own = type(value) is types.FunctionType and registry.has_own_code(value)
-    return is_own and not registry.is_library(value.__code__, value.__globals__)
+    """The methods of Stratus's own classes, such as the filter's levels, read no setting."""
+    if not registry.has_own_code(value) or registry.is_library(value.__code__, value.__globals__):
+        return False
+    return not (value.__globals__.get("__name__") or "").startswith("stratus.")
 
 
 def _is_mutable(cls: type) -> bool:
