@@ -29,3 +29,5 @@ Two of the first 5,200 seeds stuck in that step, which had wanted a vote from a 
 The protocol's simulator models only the log's contract, in which an old voter's disk is a lost one. It already rolls disks back, and has no quorum of old logs to model.
 
 The planted bug `hearsay-revives-a-lost-leader` names a seed, and that seed does not catch it on this code. It needs a scenario.
+
+One case of `test_lost_disks.py` is left out, and is in commit 64afa92a: four of nine unlabelled machines stop in turn, and the first third is then destroyed. It failed once in 20 runs, on an overloaded machine, and its output was not kept. The cause is unknown.
