@@ -328,7 +328,9 @@ def test_a_script_goes_on_wherever_its_runs_were_ended(cluster, name, cycle):
         (sim := halving(cluster, name, retention=1)).tag("start")
         calls = itertools.chain(*(cycle(sim, until, is_edited) for until in range(60, 301, 60)))
         list(itertools.islice(calls, steps))
-        return sorted(sim.status()["tags"].values())
+        kept = sim.status()["tags"]
+        # The edit of `keeping_two` gives its tags other names.
+        return sorted(kept.values()) if cycle is keeping_two else kept
 
     for steps in 9, 2, 3, 10, 11, 12:
         script(name, steps)
