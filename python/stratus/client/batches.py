@@ -24,8 +24,8 @@ from stratus.client.columns import (
     flattened,
     model_table,
     named_columns,
-    vector_sizes,
 )
+from stratus.client.members import vector_sizes
 from stratus.client.table_files import InputFile, Rows, open_parquet, reading
 from stratus.errors import Error, InvalidError
 from stratus.grid import AXES, Grid

@@ -24,7 +24,7 @@ VERTICAL = ("height", "level")
 
 def model_table(observations: Any, fields: Collection[str], grid: Grid) -> pa.Table:
     columns = named_columns(observations, fields, grid)
-    for name, size in vector_sizes(fields).items():
+    for name, size in members.vector_sizes(fields).items():
         if name in columns:
             _check_units(name, columns[name], grid)
             columns |= members.columns(name, columns[name], size)
@@ -152,10 +152,6 @@ def floats(name: str, column: Any, units: str | None = None) -> np.ndarray:
         raise InvalidError(f"Column `{name}` needs numbers: {error}") from error
 
 
-def vector_sizes(fields: Collection[str]) -> Counter[str]:
-    return Counter(name.partition("[")[0] for name in fields if "[" in name)
-
-
 def _is_integer(name: str, fields: Collection[str]) -> bool:
     return isinstance(fields, Mapping) and str(fields.get(name)).startswith("i")
 
@@ -279,7 +275,7 @@ def flattened(dataset: Any, fields: Collection[str], grid: Grid) -> dict[str, An
     """
     import xarray as xr
 
-    for name, size in vector_sizes(fields).items():
+    for name, size in members.vector_sizes(fields).items():
         if name in dataset.variables:
             dataset = dataset.drop_vars(name).assign(members.columns(name, dataset[name], size))
     renamed = _long_names(dataset.variables, grid)

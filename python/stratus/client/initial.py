@@ -341,10 +341,7 @@ class Initial:
             starts, stops = np.array([(side.start, side.stop) for side in slab]).T
             overlaps = ((sides[..., 0] < stops) & (starts < sides[..., 1])).all(axis=1)
             for n in np.flatnonzero(overlaps).tolist():
-                yield (
-                    n,
-                    np.ascontiguousarray(cells[within(boxes[n], slab)]).ravel().view("u1").data,
-                )
+                yield n, _bytes(np.ascontiguousarray(cells[within(boxes[n], slab)])).data
 
     def _slabs(self) -> list[Box]:
         return in_c_order(self.whole, SLAB_BYTES // self._dtype.itemsize)
@@ -377,7 +374,7 @@ class Initial:
 
     def _from_slabs(self, box: Box) -> np.ndarray:
         """The cells of a box, cut from the slabs as they were hashed."""
-        cells = np.empty([side.stop - side.start for side in box], self._dtype)
+        cells = np.empty(extent(box), self._dtype)
         # A slab is far larger than a piece, and many threads read pieces.
         with self._cutting:
             for slab, digest in self._slabs_of(box):

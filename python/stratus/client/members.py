@@ -80,7 +80,7 @@ class Labels:
 
     def aligned_table(self, table: Any, fields: Collection[str]) -> Any:
         """The same for each vector in a table. `fields` are the names that nodes store."""
-        for name, size in Counter(it.partition("[")[0] for it in fields if "[" in it).items():
+        for name, size in vector_sizes(fields).items():
             if hasattr(table, "coords") and not isinstance(table, Mapping):
                 table = table.to_dataset()
             is_there = isinstance(table, Mapping) and name in table
@@ -120,6 +120,10 @@ class Labels:
         if set(own) != set(wanted):
             raise InvalidError(f"{lead}, but the state's are {wanted}. Rename them, {advice}.")
         return {dimension: [own.index(label) for label in wanted]}
+
+
+def vector_sizes(fields: Collection[str]) -> Counter[str]:
+    return Counter(name.partition("[")[0] for name in fields if "[" in name)
 
 
 def split(name: str, field: Any, size: int, shape: Sequence[int] | None) -> list[Any]:

@@ -5,7 +5,6 @@ would be decompressed again for each column of blocks, so it is first copied to 
 """
 
 import contextlib
-import itertools
 import math
 import os
 import shutil
@@ -15,6 +14,7 @@ from typing import Any
 
 import numpy as np
 
+from stratus.boxes import tiles
 from stratus.decoding import coding_of, is_in_memory, is_labelled
 
 #: The approximate number of cells in one piece of an initial state.
@@ -36,11 +36,8 @@ def unchunked(field: Any) -> Any:
         return field
     copy = copy.view(field.dtype).reshape(field.shape)
     source = getattr(field, "variable", field)
-    sides = [
-        [slice(low, low + step) for low in range(0, length, step)]
-        for length, step in zip(field.shape, _grouped(chunk, field.shape), strict=True)
-    ]
-    for box in itertools.product(*sides):
+    whole = tuple(slice(0, length) for length in field.shape)
+    for box in tiles(whole, _grouped(chunk, field.shape)):
         values = source[box].data if is_labelled(source) else source[box]
         values = values.compute() if hasattr(values, "compute") else values
         if np.ma.is_masked(values):

@@ -17,6 +17,7 @@ from xarray.core import indexing
 
 from stratus import errors
 from stratus.bounded_map import bounded_map
+from stratus.boxes import extent
 from stratus.client.history import listed
 from stratus.client.lease import Lease, box_query
 from stratus.client.state import THREADS, FieldArray, State, as_dataset
@@ -162,7 +163,7 @@ class Series:
                     Request("GET", path, kind="series", long_timeout=True)
                 )
                 cells = np.frombuffer(body, record_dtype(self.types))
-                cells = cells.reshape(len(group), *(side.stop - side.start for side in box))
+                cells = cells.reshape(len(group), *extent(box))
                 return cells[(slice(None), *(slice(None, None, side.step) for side in window))]
         return None
 
