@@ -299,7 +299,7 @@ def test_history_is_listed_in_pages_and_outlasts_the_retention(cluster, name, mo
     assert [commit.iteration for commit in simulation.history().commits] == [*range(258, 263)]
     assert list(simulation.statistics(start=0).iteration) == [*range(1, 263)]
 
-    page = simulation._history_page("from_iteration=2&commits=3&from_sequence=38&batches=2")
+    page = simulation._get("/history?from_iteration=2&commits=3&from_sequence=38&batches=2")
     assert [commit["iteration"] for commit in page["commits"]] == [2, 3, 4]
     assert [batch["id"] for batch in page["batches"]] == ["early-38", "early-39"]
     assert (page["next_iteration"], page["next_sequence"]) == (5, 40)

@@ -13,7 +13,7 @@ from stratus import errors
 from stratus.client.history import Ack
 from stratus.client.initial import Initial
 from stratus.client.pieces import prepared, send_pieces, share_of
-from stratus.client.transport import Request, Transport
+from stratus.client.transport import Transport
 from stratus.locks import ProcessLock
 from stratus.progress import bar
 
@@ -109,8 +109,7 @@ def send(
         digests = [json.loads(answers[piece["index"]])["digest"] for piece in pieces]
         sent = {"digests": digests, "first_piece": pieces[0]["index"], "at": at}
         sent |= {"room_until": room_until} if room_until else {}
-        request = Request("POST", path + query, json.dumps(sent).encode(), kind="batch")
-        return json.loads(transport.send(request)[1])
+        return transport.json("POST", path + query, sent, kind="batch")
 
     try:
         for _ in range(MAX_ATTEMPTS):
@@ -133,5 +132,4 @@ def send(
 def discard(transport: Transport, path: str) -> None:
     """Drops the unconfirmed draft at `path`, if the cluster answers soon."""
     with contextlib.suppress(errors.Error):
-        request = Request("DELETE", f"{path}?if_unconfirmed=true", is_change=True)
-        transport.send(request, DISCARD_TIMEOUT_S)
+        transport.change("DELETE", f"{path}?if_unconfirmed=true", timeout_s=DISCARD_TIMEOUT_S)

@@ -36,7 +36,7 @@ def run_pending(check: "CrossCheck", transport: Transport, simulation: str) -> N
     def has_live_rows() -> bool:
         count, lifetime = status["batch_count"], status["model"]["lifetime"]
         start = max(count - CHECKED_BATCHES, 0)
-        latest = listed(lambda it: json.loads(get(f"/history?{it}")), "batches", start, count)
+        latest = listed(lambda it: json.loads(get(it)), "batches", start, count)
         acks = (ack for ack in map(Ack.from_json, latest) if not ack.is_assignment)
         return any(ack.rows and ack.end(lifetime) > newest + 1 for ack in acks)
 

@@ -20,13 +20,13 @@ _LISTS = {"commits": "iteration", "batches": "sequence"}
 def listed(
     get: Callable[[str], dict[str, Any]], what: str, start: int, stop: int | None
 ) -> Iterator[dict[str, Any]]:
-    """Commits by iteration, or batches by sequence, fetched a page at a time by `get(query)`."""
+    """Commits by iteration, or batches by sequence, fetched a page at a time by `get(route)`."""
     key, (other,) = _LISTS[what], _LISTS.keys() - {what}
     position: int | None = whole(start)
     stop = None if stop is None else whole(stop)
     while position is not None and (stop is None or position < stop):
         limit = "" if stop is None else f"&{what}={stop - position}"
-        page = get(f"from_{key}={position}&{other}=0{limit}")
+        page = get(f"/history?from_{key}={position}&{other}=0{limit}")
         yield from (item for item in page[what] if stop is None or item[key] < stop)
         position = page[f"next_{key}"]
 

@@ -1,7 +1,6 @@
 """The calls that read a simulation's commits and its history."""
 
 import contextlib
-import json
 from collections.abc import Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -13,7 +12,6 @@ from stratus.client.history import DEFAULT_COMMITS, Ack, History, listed
 from stratus.client.iterations import commit_at, selected, which
 from stratus.client.lease import DeferredLease, Lease, pin
 from stratus.client.simulation_base import SimulationBase
-from stratus.client.transport import Request
 from stratus.client.waiting import Limit, committed
 from stratus.folder import StrPath, local_path
 from stratus.time_axis import with_times
@@ -118,23 +116,23 @@ class Reading(SimulationBase):
         return map(Ack.from_json, self._batches_as_json(start, stop))
 
     def _batches_as_json(self, start: int, stop: int | None = None) -> Iterator[dict[str, Any]]:
-        return listed(self._history_page, "batches", start, stop)
+        return listed(self._get, "batches", start, stop)
 
     def _commits(self, start: int | None, stop: int | None) -> Iterator[dict[str, Any]]:
         if start is None:
             end = (self.status()["committed"] or 0) + 1
             start = max(0, (end if stop is None else min(end, stop)) - DEFAULT_COMMITS)
-        return listed(self._history_page, "commits", start, stop)
+        return listed(self._get, "commits", start, stop)
 
     def _digest(self, iteration: int, limit: Limit) -> str | None:
         """A commit's digest. `None` if it is from before this fork began, or cannot be fetched."""
         path = f"{self._path}/history?from_iteration={iteration}&commits=1&batches=0"
+        timeout_s = limit.cut(DIGEST_TIMEOUT_S)
         try:
-            timeout_s = limit.cut(DIGEST_TIMEOUT_S)
-            _, page = self._transport.send(Request("GET", path, kind="history"), timeout_s)
+            page = self._transport.json("GET", path, timeout_s=timeout_s, kind="history")
         except errors.UnavailableError:
             return None
-        return {it["iteration"]: it["digest"] for it in json.loads(page)["commits"]}.get(iteration)
+        return {it["iteration"]: it["digest"] for it in page["commits"]}.get(iteration)
 
     def _meant(self, iteration: Any) -> Any:
         """`iteration`, or the commit that this handle has given that tag."""

@@ -1,6 +1,6 @@
 """Finds where a stop rule begins, and whether the history already has its commit."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from typing import Any
 
 from stratus.client.history import Ack, listed
@@ -38,7 +38,7 @@ class RuleSearch:
             return None, {}
         # A first commit has no statistics of its own.
         start, newest = max(min(start, self._until), status["first"] + 1), committed(status)
-        commits = self._listed("commits", start, min(newest + 1, self._until))
+        commits = listed(self._get, "commits", start, min(newest + 1, self._until))
         met = (it["iteration"] for it in commits if self._rule.is_met(it["statistics"]))
         if (commit := next(met, self._until)) > newest:
             return None, {"after": max(start - 1, newest)}
@@ -68,7 +68,7 @@ class RuleSearch:
         if self._position.has_passed(commit, self._rule):
             raise self._refusal(f"the rule would go back to commit {commit}", start - 1)
         count = status["batch_count"]
-        for last in self._listed("batches", max(count - 1, 0), count):
+        for last in listed(self._get, "batches", max(count - 1, 0), count):
             # Input that was found computed can be the script's own, from its later cycles.
             computed = self._found["until"] if count == self._found["batch_count"] else 0
             if last["first_iteration"] > max(commit, computed):
@@ -82,6 +82,3 @@ class RuleSearch:
             f"that the rule follows, or `after={after}` to count the commits after that one. To "
             'go on from the newest commit, give `after="newest"`.'
         )
-
-    def _listed(self, what: str, start: int, end: int) -> Iterator[Json]:
-        return listed(lambda query: self._get(f"/history?{query}"), what, start, end)

@@ -65,8 +65,8 @@ class Series:
     def _find_digests(self) -> dict[int, str]:
         """The digest of each commit. After a restore, its iteration may stand for other cells."""
 
-        def page(query: str) -> dict[str, Any]:
-            return self._transport.json("GET", f"{self._path}/history?{query}", kind="history")
+        def page(route: str) -> dict[str, Any]:
+            return self._transport.json("GET", self._path + route, kind="history")
 
         def find(near: list[int]) -> list[tuple[int, str]]:
             commits, wanted = listed(page, "commits", near[0], near[-1] + 1), set(near)

@@ -53,6 +53,3 @@ class SimulationBase:
 
     def _get(self, route: str) -> dict[str, Any]:
         return self._transport.json("GET", self._path + route, kind="history")
-
-    def _history_page(self, query: str) -> dict[str, Any]:
-        return self._get(f"/history?{query}")

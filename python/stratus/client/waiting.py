@@ -1,14 +1,13 @@
 """Waits for a commit, shows progress, and explains why a commit is late or impossible."""
 
 import contextlib
-import json
 import math
 import time
 from typing import Any
 
 from stratus import errors
 from stratus.client.history import listed
-from stratus.client.transport import LONG_TIMEOUT_FACTOR, Request, Transport
+from stratus.client.transport import LONG_TIMEOUT_FACTOR, Transport
 from stratus.progress import bar
 from stratus.status import describe_wait
 from stratus.stop import Below
@@ -84,9 +83,9 @@ class Wait:
         return seen
 
     def _has_ended(self, limit: Limit) -> bool:
-        def page(query: str) -> Any:
-            path = f"{self._path}/history?{query}"
-            return self._transport.json("GET", path, timeout_s=limit.cut(self._transport.timeout_s))
+        def page(route: str) -> Any:
+            timeout_s = limit.cut(self._transport.timeout_s)
+            return self._transport.json("GET", self._path + route, timeout_s=timeout_s)
 
         newest = committed(self.status)
         for commit in listed(page, "commits", self._unchecked, min(newest + 1, self.goal)):
@@ -121,11 +120,7 @@ class Wait:
         # The iterations before the one that failed are still committed.
         if failure and failure["iteration"] <= self._until:
             batch = failure["batch"]
-            changes = (
-                ["model=corrected"]
-                if batch is None
-                else [f"without=[{batch!r}]", "model=corrected"]
-            )
+            changes = ([] if batch is None else [f"without=[{batch!r}]"]) + ["model=corrected"]
             aside = "" if batch is None else f"`sim.set_aside({batch!r})`, "
             forks = " or ".join(f"`sim.fork(name, {it}, later_batches=True)`" for it in changes)
             raise errors.ModelError(
@@ -151,8 +146,7 @@ class Wait:
 
     def _held_up_by(self) -> str:
         with contextlib.suppress(errors.UnavailableError):
-            _, body = self._transport.send(Request("GET", "/v1/status", kind="status"), 2)
-            status = json.loads(body)
+            status = self._transport.json("GET", "/v1/status", timeout_s=2, kind="status")
             for simulation in status["simulations"]:
                 if simulation["id"] == self._id and simulation["waiting_for"]:
                     return f", waiting for {describe_wait(simulation, status['nodes'])}"
