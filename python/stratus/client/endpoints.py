@@ -26,7 +26,8 @@ class Endpoints:
 
     def __init__(self, seeds: Iterable[str]) -> None:
         self.seeds = list(seeds)
-        self._urls: list[str] = []
+        #: The URL of every known node.
+        self.urls: list[str] = []
         self.unwell: set[str] = set()
         #: The nodes on this machine that should take its large batches. `None` until it has asked.
         self.nearby: tuple[str, ...] | None = None
@@ -36,11 +37,6 @@ class Endpoints:
         self._salt = _random.random()
         self._know(self.seeds)
 
-    @property
-    def urls(self) -> list[str]:
-        """The URL of every known node."""
-        return self._urls
-
     def learn(self, well: Collection[str], unwell: Collection[str]) -> None:
         """Takes the cluster's list of nodes. The seeds are kept, in case those are unreachable."""
         self._know({*self.seeds, *well, *unwell})
@@ -49,7 +45,7 @@ class Endpoints:
     def add(self, seeds: Collection[str]) -> None:
         """Takes more seeds."""
         self.seeds = list(dict.fromkeys([*self.seeds, *seeds]))
-        self._know({*self._urls, *seeds})
+        self._know({*self.urls, *seeds})
 
     def choose(
         self,
@@ -66,7 +62,7 @@ class Endpoints:
         """
         if tried and self._last_good and self._last_good not in {*tried, *busy}:
             return self._last_good
-        now, urls = time.monotonic(), self._urls
+        now, urls = time.monotonic(), self.urls
         well = [url for url in preferred if url in urls and self.is_well(url)]
         if well and not tried:
             return _random.choice(well)
@@ -98,7 +94,7 @@ class Endpoints:
 
     def _know(self, urls: Collection[str]) -> None:
         """Sorts the URLs in a random order that is fixed for this client, whatever the list."""
-        self._urls = sorted(set(urls), key=lambda url: hash((self._salt, url)))
+        self.urls = sorted(set(urls), key=lambda url: hash((self._salt, url)))
 
 
 class LatencyTracker:

@@ -111,26 +111,16 @@ class History:
             return ack.end(lifetime)
 
         # Commits with the same batches share one tuple, to save memory and time.
-        inputs, next_end = {}, math.inf
-        for iteration in (commit["iteration"] for commit in listed):
-            count = len(live)
+        commits, next_end = [], math.inf
+        for commit in listed:
+            iteration, count = commit["iteration"], len(live)
             while waiting and waiting[-1].first_iteration <= iteration:
                 live.append(waiting.pop())
             if len(live) > count or next_end <= iteration:
                 live = sorted((it for it in live if iteration < end(it)), key=lambda a: a.sequence)
                 ids, next_end = tuple(it.id for it in live), min(map(end, live), default=math.inf)
-            inputs[iteration] = ids
-
-        commits = [
-            Commit(
-                commit["iteration"],
-                commit["digest"],
-                commit["statistics"],
-                inputs[commit["iteration"]],
-                tuple(tag for tag, at in tags.items() if at == commit["iteration"]),
-            )
-            for commit in listed
-        ]
+            own_tags = tuple(tag for tag, at in tags.items() if at == iteration)
+            commits.append(Commit(iteration, commit["digest"], commit["statistics"], ids, own_tags))
         return cls(commits, batches)
 
     def to_pandas(self) -> "pd.DataFrame":

@@ -6,7 +6,6 @@ from collections.abc import Mapping, Sequence
 from numbers import Integral
 from typing import Any
 
-from stratus.client.transport import segment
 from stratus.errors import InvalidError
 from stratus.time_axis import TimeAxis, is_time, locate, scalar
 
@@ -25,13 +24,6 @@ def positive(name: str, count: Any) -> int:
         if (number := operator.index(scalar(count))) >= 1:
             return number
     raise InvalidError(f"`{name}` is a whole number from 1 up, not {count!r}.")
-
-
-def which(iteration: Any, axis: TimeAxis | None) -> str:
-    """A commit as a segment of a path. A string is a tag."""
-    if iteration is None:
-        return "newest"
-    return segment(iteration if isinstance(iteration, str) else str(commit_at(iteration, axis)))
 
 
 def commit_at(when: Any, axis: TimeAxis | None) -> int:

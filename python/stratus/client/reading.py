@@ -9,9 +9,10 @@ import numpy as np
 
 from stratus import errors
 from stratus.client.history import DEFAULT_COMMITS, Ack, History, listed
-from stratus.client.iterations import commit_at, selected, which
+from stratus.client.iterations import commit_at, selected
 from stratus.client.lease import DeferredLease, Lease, pin
 from stratus.client.simulation_base import SimulationBase
+from stratus.client.transport import segment
 from stratus.client.waiting import Limit, committed
 from stratus.folder import StrPath, local_path
 from stratus.time_axis import with_times
@@ -147,7 +148,10 @@ class Reading(SimulationBase):
         return pin(self._transport, self._path, self._which(iteration))[2]["iteration"]
 
     def _which(self, iteration: Any) -> str:
-        return which(self._meant(iteration), self.time_axis)
+        """A commit as a segment of a path. A string is a tag."""
+        if isinstance(iteration := self._meant(iteration), str):
+            return segment(iteration)
+        return "newest" if iteration is None else str(commit_at(iteration, self.time_axis))
 
     def _state(self, iteration: int | str | None) -> "State":
         from stratus.client.state import State
