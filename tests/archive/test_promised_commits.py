@@ -158,3 +158,19 @@ def test_nothing_is_called_archived_after_the_folder_has_gone_back(folder, tmp_p
         for place, file in moved.items():
             file.rename(place)
         eventually(lambda: sim.status()["archived"] == 30)
+
+
+def test_a_restored_tag_can_be_set_again(folder):
+    """With three machines, a tag's commit has a third copy, unless only the archive keeps it."""
+    with local_cluster(2) as cluster:
+        cluster.archive.set(folder)
+        sim = Forecast(cluster).sim
+        sim.run(7)
+        sim.tag("analysis", 7)
+        cluster.archive.wait()
+    with local_cluster(3) as cluster:
+        cluster.archive.restore(folder, take_over=True)
+        sim = stratus.connect(cluster.dir, timeout_s=30).open(sim.name)
+        assert sim.tag("analysis", 7) == sim.tag("analysis", 3, move=True) == 7
+        sim.run(9)
+        assert sim.tag("analysis", 9, move=True) == 9

@@ -12,9 +12,10 @@ fn tag_is_taken(tag: &str, tagged: Iteration, format: Format) -> Error {
 }
 
 impl Ledger {
-    /// Whether a commit has a tag, and only the archive has its cells.
+    /// Whether a commit has a tag, and only the archive keeps it for that tag. A restored commit may
+    /// be retained here too, but nothing gives it a tag's copies.
     pub fn is_tagged_in_archive(&self, id: SimId, iteration: Iteration) -> bool {
-        let sim = self.simulations.get(&id).filter(|sim| sim.has_expired(iteration));
+        let sim = self.simulations.get(&id).filter(|sim| !sim.is_pinned(iteration));
         sim.is_some_and(|sim| sim.earlier_tags.values().any(|&k| k == iteration))
             && self.predecessor_with(id, iteration).is_none()
     }
