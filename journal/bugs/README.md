@@ -1080,3 +1080,10 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [7202](7202-a-folder-is-not-its-files.md) `ingest` leaves out a CSV file beside a Parquet file, and counts the rows that a Delta table has overwritten
 - [7001](7001-two-plans-alternate.md) Two plans can alternate for ever
 - [7002](7002-a-restored-tag-could-not-be-set-again.md) Setting a restored tag again never returned
+- [7901](7901-a-revocation-that-the-archive-never-got.md) A cluster that has lost its archive confirms a revocation, and a restore undoes it
+- [7902](7902-the-newest-folders-are-overwritten.md) The advice to start the newest folders waits for ever, or overwrites them
+- [7903](7903-a-cluster-that-is-behind-names-the-newest-commit.md) A cluster that knows that it is behind its archive still names the newest commit
+- [7904](7904-a-token-that-an-earlier-release-revoked.md) A token that 7741e765 revoked comes back with a backup
+- [7905](7905-copies-from-the-archive-hold-up-a-forecast.md) Copies from the archive hold up a forecast on tight disks
+- [7906](7906-a-rehearsal-beside-a-delete.md) A rehearsal fails if the archive's cluster deletes a simulation meanwhile
+- [7907](7907-a-restored-tag-cannot-be-repeated.md) After a restore, a call that repeats a tag never returns

@@ -1,0 +1,13 @@
+# 7902. The advice to start the newest folders waits for ever, or overwrites them
+
+Status: open
+
+**Who found it.** [The outside check](../7900-an-outside-check-of-the-new-rules-together.md), on e604dd32.
+Harm: loss of what the archive lacks, or a hang. Promises: P2, P21, P25.
+
+**How it showed.** Copy three voters back with `members/`, beside an archive that has later work. The cluster refuses batches, and says to start the nodes with their newest folders.
+If all three are then started on those, they wait: "the voters' disks are old copies". If they are started one at a time, each joins the old history and drops its own.
+
+**Cause.** The old copies elect a leader in a later term before they read the archive. Their frontier and their log then outrank the longer log of the earlier term.
+
+**What works.** Stop every node, delete `members/frontier-*`, and start them all on the newest folders.
