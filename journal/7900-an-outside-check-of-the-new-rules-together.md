@@ -14,6 +14,7 @@ One of those went on through a rehearsal, a return to a backup, a take-over and 
 | load | commit | calls | faults | result |
 |---|---|---|---|---|
 | audit `archive`, `tight` and `families` | e604dd32 | 37,854 | 26 | held, but for a `fingerprint` in listed batches, which 3f26cd62 removed |
+| audit `experiments` | 4ac2cba0 | 16,309 | 2 | held |
 | the recorded client, 6 runs | e604dd32 | 8,623 | 81, and 173 killed scripts | no wrong cell, commit or count; it found 7905 to 7907 |
 | the same, with 112 forks, up to 26 of them queued | 4ac2cba0 | 1,506 | 4, and 21 killed scripts | held |
 | the same, on disks too small for the load | 4ac2cba0 | 556 | 3, and 14 killed scripts | refusals, and no wrong answer |
