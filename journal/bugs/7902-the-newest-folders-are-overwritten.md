@@ -1,6 +1,6 @@
 # 7902. The advice to start the newest folders waits for ever, or overwrites them
 
-Status: open
+Status: current
 
 **Who found it.** [The outside check](../7900-an-outside-check-of-the-new-rules-together.md), on e604dd32.
 Harm: loss of what the archive lacks, or a hang. Promises: P2, P21, P25.
@@ -11,3 +11,7 @@ If all three are then started on those, they wait: "the voters' disks are old co
 **Cause.** The old copies elect a leader in a later term before they read the archive. Their frontier and their log then outrank the longer log of the earlier term.
 
 **What works.** Stop every node, delete `members/frontier-*`, and start them all on the newest folders.
+
+**Fix.** The message and the documents give those steps, and warn against one machine at a time. Nothing stops an operator who ignores that.
+
+**Test.** `test_the_advice_to_start_the_newest_folders_brings_back_the_later_work`.

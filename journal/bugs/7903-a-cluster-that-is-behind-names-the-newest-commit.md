@@ -1,6 +1,6 @@
 # 7903. A cluster that knows that it is behind its archive still names the newest commit
 
-Status: open
+Status: current
 
 **Who found it.** [The outside check](../7900-an-outside-check-of-the-new-rules-together.md), on e604dd32.
 Harm: wrong answer. Promises: P10, P38.
@@ -9,3 +9,7 @@ Harm: wrong answer. Promises: P10, P38.
 A fork and a new simulation were confirmed, and the restore that the message advises has neither.
 
 **Cause.** Only batches, assignments and runs call `Continuity::check_current`.
+
+**Fix.** The guard of the HTTP routes refuses those of simulations, limits and tokens, except a revocation, since a check in each handler would miss the next route. Those of simulations and limits also wait while the comparison is due. A grant does not, as a client cannot repeat it.
+
+**Test.** `test_voters_that_were_copied_back_refuse_work_until_they_take_the_archive_over`.

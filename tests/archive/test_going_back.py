@@ -1,6 +1,8 @@
 """The voters' folders, or the archive, are put back from an older copy."""
 
 import shutil
+import subprocess
+import sys
 
 import pytest
 from werkzeug import Response
@@ -10,58 +12,103 @@ from archive.forecast import Forecast, rows
 from archive.test_restore import local_cluster
 from cluster.cases import eventually
 from cluster.voting import await_demotion, cut_power, start
+from stratus.bounded_map import bounded_map
 
-WORK = [
-    lambda sim: sim.observe(rows(2), id="other"),
-    lambda sim: sim.assign({"t": 1}, id="guess"),
-    lambda sim: sim.run(4),
+REFUSED = [
+    lambda _, sim: sim.observe(rows(2), id="other"),
+    lambda _, sim: sim.assign({"t": 1}, id="guess"),
+    lambda _, sim: sim.run(4),
+    lambda _, sim: sim.read(),
+    lambda _, sim: sim.batch("acknowledged"),
+    lambda _, sim: sim.fork("trial"),
+    lambda _, sim: sim.tag("latest"),
+    lambda cluster, _: Forecast(cluster, "new"),
+    lambda cluster, _: cluster.simulations(),
+    lambda cluster, _: cluster.create_token("ada"),
 ]
+
+
+def put_back(paths, home, copy):
+    for path in paths:
+        shutil.rmtree(path)
+        shutil.copytree(copy / path.relative_to(home), path)
+
+
+def fall_behind(cluster, folder, is_epoch_known=True):
+    """Two of three machines go back with their cluster folder, so only the archive knows more.
+
+    Returns the digest of the commit that they lose. Their newest folders are kept in `newest`.
+    """
+    home, copy = cluster.dir, folder.with_name("copy")
+    sim = cluster.open("forecast")
+    cluster.archive.set(folder)
+    eventually(lambda: all(node["voter"] for node in cluster.status()["nodes"]))
+    *pair, third = cluster.nodes
+    await_demotion(cluster, third.kill, 2)
+    sim.run(3)
+    cluster.archive.wait()
+    # A copy of paused processes is what a snapshot of their disks would hold.
+    for node in pair:
+        node.pause() if is_epoch_known else node.stop()
+    shutil.copytree(home, copy)
+    for node in pair:
+        node.resume() if is_epoch_known else node.start()
+    sim.observe(rows(1), id="acknowledged")
+    digest = sim.run(6).stratus_digest
+    cluster.archive.wait()
+    cut_power(pair)
+    shutil.copytree(home, folder.with_name("newest"))
+    put_back([home / "members", *(node.dir for node in pair)], home, copy)
+    start(pair)
+    with pytest.raises(stratus.ConflictError, match=r"copied back.*ALL.*frontier-.*--take-over"):
+        cluster.archive.wait()
+    return digest
 
 
 @pytest.mark.parametrize("is_epoch_known", [True, False])
 def test_voters_that_were_copied_back_refuse_work_until_they_take_the_archive_over(
     folder, is_epoch_known
 ):
-    """Two of three machines go back with their cluster folder, so only the archive knows more."""
-    home, copy = folder.with_name("cluster"), folder.with_name("copy")
+    home = folder.with_name("cluster")
     with local_cluster(3, dir=home) as cluster:
-        cluster.archive.set(folder)
-        sim = Forecast(cluster).sim
-        eventually(lambda: all(node["voter"] for node in cluster.status()["nodes"]))
-        *pair, third = cluster.nodes
-        await_demotion(cluster, third.kill, 2)
-        sim.run(3)
-        cluster.archive.wait()
-        # A copy of paused processes is what a snapshot of their disks would hold.
-        for node in pair:
-            node.pause() if is_epoch_known else node.stop()
-        shutil.copytree(home, copy)
-        for node in pair:
-            node.resume() if is_epoch_known else node.start()
-        sim.observe(rows(1), id="acknowledged")
-        digest = sim.run(6).stratus_digest
-        cluster.archive.wait()
-        cut_power(pair)
-        for path in [home / "members", *(node.dir for node in pair)]:
-            shutil.rmtree(path)
-            shutil.copytree(copy / path.relative_to(home), path)
-        start(pair)
-
-        with pytest.raises(stratus.ConflictError, match=r"copied back.*--take-over"):
-            cluster.archive.wait()
+        Forecast(cluster)
         with stratus.connect(home, timeout_s=2) as hasty:
             sim = hasty.open("forecast")
-            for work in WORK:
+            digest = fall_behind(cluster, folder, is_epoch_known)
+
+            def assert_refused(work):
                 with pytest.raises(stratus.UnavailableError, match="--take-over"):
-                    work(sim)
+                    work(hasty, sim)
+
+            list(bounded_map(assert_refused, REFUSED, len(REFUSED)))
         with pytest.raises(stratus.ConflictError):
             cluster.archive.set(folder)
+        assert [it["name"] for it in cluster.status()["simulations"]] == ["forecast"]
+        command = ["archive", "set", folder, "--take-over", "--cluster", home]
+        subprocess.run([sys.executable, "-m", "stratus", *command], check=True)
         sim = cluster.open("forecast")
         assert (sim.committed, sim.status()["until"], list(sim.batches())) == (3, 3, [])
-        cluster.archive.set(folder, take_over=True)
         sim.run(7)
         assert cluster.archive.undelete("forecast", name="later") == 6
         assert cluster.open("later").status()["digest"] == digest
+
+
+def test_the_advice_to_start_the_newest_folders_brings_back_the_later_work(folder):
+    with local_cluster(3, dir=folder.with_name("cluster")) as cluster:
+        Forecast(cluster)
+        digest = fall_behind(cluster, folder)
+        pair = cluster.nodes[:2]
+        for node in pair:
+            node.stop()
+        for frontier in cluster.dir.glob("members/frontier-*"):
+            frontier.unlink()
+        put_back([node.dir for node in pair], cluster.dir, folder.with_name("newest"))
+        start(cluster.nodes)
+        sim = cluster.open("forecast")
+        assert sim.status()["digest"] == digest
+        assert sim.batch("acknowledged")
+        sim.run(8)
+        cluster.archive.wait()
 
 
 def test_a_restarted_cluster_goes_on_although_its_archive_is_away(folder):

@@ -65,8 +65,11 @@ def test_simulations_of_an_abandoned_history_come_back_with_ids_of_their_own(fol
         ids = {name: Forecast(cluster, name).sim.id for name in "abc"}
         cluster.archive.wait()
     shutil.rmtree(home)
+    # A cluster that could read its archive would know that it is behind, and create nothing.
+    away = folder.rename(folder.with_name("away"))
     with local_cluster(2, dir=backup.rename(home)) as cluster:
         assert Forecast(cluster, "early").sim.id == ids["a"]
+        away.rename(folder)
         cluster.archive.set(folder, take_over=True)
         for name in "cba":
             cluster.archive.undelete(name)

@@ -346,3 +346,22 @@ def test_inputs_that_give_another_digest_are_refused(written, tmp_path):
         state.write_bytes(original)
         with pytest.raises(stratus.InvalidError, match=r"\.zarr has another digest"):
             cluster.archive.restore(folder, read_only=True)
+
+
+def test_a_rehearsal_leaves_out_a_simulation_that_is_deleted_meanwhile(folder, monkeypatch):
+    with local_cluster(2) as cluster, local_cluster(2) as rehearsal:
+        cluster.archive.set(folder)
+        for name in ("forecast", "trial"):
+            Forecast(cluster, name).sim.run(3)
+        cluster.archive.wait()
+        archive = rehearsal.archive
+        load = archive._load
+
+        def delete_and_load(choices):
+            if "trial" in choices:
+                cluster.open("trial").delete()
+                cluster.archive.wait()
+            load(choices)
+
+        monkeypatch.setattr(archive, "_load", delete_and_load)
+        assert archive.restore(folder, read_only=True) == {"forecast": 3}

@@ -73,3 +73,14 @@ def test_a_revocation_is_confirmed_only_once_the_archive_has_it(bucket, gateway)
     with local_cluster(2) as cluster:
         cluster.archive.restore(bucket, take_over=True)
         assert_only_ada_is_left(cluster, secrets)
+
+
+def test_a_cluster_that_has_lost_its_archive_revokes_a_token_but_does_not_confirm_it(folder):
+    with local_cluster(2) as cluster, local_cluster(2) as successor:
+        cluster.archive.set(folder)
+        secrets = {name: cluster.create_token(name) for name in ("ada", "eve")}
+        cluster.archive.wait()
+        successor.archive.restore(folder, take_over=True)
+        with pytest.raises(stratus.ConflictError, match="a restore would bring it back"):
+            cluster.revoke_token("eve")
+        assert_only_ada_is_left(cluster, secrets)

@@ -1,6 +1,7 @@
 """Commands that manage the archive, and restore a cluster."""
 
 import time
+from functools import partial
 
 import click
 
@@ -20,7 +21,8 @@ def archive() -> None:
 @click.argument("location")
 @click.option("--state-every", type=int, help="Iterations between archived states.  [default: 50]")
 @click.option("--take-over", is_flag=True, help="Go on writing after a return to a backup.")
-@login.patient
+# A cluster that is behind its archive lists no simulations, and this command ends that state.
+@partial(login.patient, probe="/v1/archive")
 def set_(cluster: Cluster, location: str, state_every: int | None, take_over: bool) -> None:
     """Start archiving to LOCATION.
 

@@ -95,12 +95,12 @@ def connected(timeout_s: float = IMPATIENT_S) -> Callable[[Command], Command]:
     return decorate
 
 
-def patient(command: Command) -> Command:
+def patient(command: Command, probe: str = "/v1/simulations") -> Command:
     """As `connected`, for long requests. It still fails early if the cluster has no leader."""
 
     @functools.wraps(command)
     def run(cluster: Cluster, **arguments: Any) -> Any:
-        cluster._transport.send(Request("GET", "/v1/simulations"), IMPATIENT_S)
+        cluster._transport.send(Request("GET", probe), IMPATIENT_S)
         return command(cluster, **arguments)
 
     return connected(DEFAULT_TIMEOUT_S)(run)

@@ -115,10 +115,15 @@ class Archive:
         request = {"location": _absolute(location), "read_only": read_only, "take_over": take_over}
         request["names"] = sorted({*at, *without})
         held_s = 0 if read_only or take_over else QUESTION_HELD_S
-        found = self._transport.json(
-            "POST", "/v1/archive/restore", request, kind="archive", held_s=held_s
+        begin = partial(
+            self._transport.json,
+            "POST",
+            "/v1/archive/restore",
+            request,
+            kind="archive",
+            held_s=held_s,
         )
-        choices = {it: {"at": at.get(it)} for it in found["simulations"] if it not in without}
+        choices = {it: {"at": at.get(it)} for it in begin()["simulations"] if it not in without}
         now = self.status()
         newest = {sim["name"]: sim["archived"] for sim in now["simulations"]}
         if now["mode"] == "restoring":
@@ -126,7 +131,17 @@ class Archive:
                 name = sim["name"]
                 if sim["restore_failure"] or name in without or sim["restored_at"] != at.get(name):
                     self._discard(name)
-            self._load(choices)
+            while True:
+                try:
+                    self._load(choices)
+                    break
+                except errors.InvalidError:
+                    # The archive's own cluster may have deleted some in the meantime.
+                    if not (read_only and (gone := choices.keys() - begin()["simulations"])):
+                        raise
+                for name in gone:
+                    self._discard(name)
+                    del choices[name]
         elif not at.items() <= newest.items() or without & newest.keys():
             raise errors.ConflictError("The cluster has been restored already. Start a new one.")
         self._transport.change("PUT", "/v1/archive/restore", kind="archive")

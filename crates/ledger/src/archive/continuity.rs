@@ -17,9 +17,11 @@ const LAST_MANIFESTS: usize = 8;
 
 /// What is said while the archive has a history that the ledger lacks.
 pub const BEHIND: &str = "the archive has later work of this cluster, which its voters lack, as if \
-    their folders had been copied back. So batches and runs are refused. Start the nodes with their \
-    newest folders, or restore the archive on a new cluster. To go on from here, and keep the later \
-    commits as a branch, run `stratus archive set LOCATION --take-over`";
+    their folders had been copied back. So it serves no simulation. If the newest folders exist, stop \
+    ALL nodes, delete `members/frontier-*` in every cluster folder, and only then start all on those \
+    folders: one that joins a running node is overwritten. Or restore the archive on a new cluster. \
+    To go on from here, and keep the later commits as a branch, run `stratus archive set LOCATION \
+    --take-over`";
 
 /// What the ledger knows in order to notice that it, or its archive, has gone back in time.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
