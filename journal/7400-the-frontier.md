@@ -30,4 +30,4 @@ The protocol's simulator models only the log's contract, in which an old voter's
 
 The planted bug `hearsay-revives-a-lost-leader` names a seed, and that seed does not catch it on this code. It needs a scenario.
 
-One case of `test_lost_disks.py` is left out, and is in commit 64afa92a: four of nine unlabelled machines stop in turn, and the first third is then destroyed. It failed once in 20 runs, on an overloaded machine, and its output was not kept. The cause is unknown.
+One history of `test_lost_disks.py` failed once in its first 20 runs, and its output was not kept: four of nine unlabelled machines stop in turn, and the first third is then destroyed. The cause is unknown. The machine was overloaded, and its disk was full twice at about that time. Unchanged, it then passed 20 runs of 20. Keep the output if it fails again.

@@ -51,6 +51,6 @@ Every row that left the known issues has a test that requires its fix or its ref
 | Small racks after a power cut | `test_the_status_says_beforehand_whether_a_power_cut_may_need_a_declaration` | Both layouts, and the data too. `test_voters.py` has six machines with no labels |
 | An index in a default id | `test_an_index_tells_the_files_of_two_cycles_apart_with_kinds_too` | As strict |
 | Four histories of drains and lost disks | `test_nothing_is_lost_with_two_disks_or_a_rack` | As strict, and it also compares bits |
-| An unlabelled third that is destroyed after four of nine machines stopped | None | **Open.** It was a fifth history of that test, failed once in 20 runs, and was taken out with no cause found. A fault test that fails is to be explained, so it has to come back (see 3d248981) |
+| An unlabelled third that is destroyed after four of nine machines stopped | The same test | It is back, unchanged. Its one failure in 40 runs is unexplained ([7400](7400-the-frontier.md)) |
 | The founder's first image | `test_an_image_with_the_permission_to_found_and_an_empty_folder_make_no_cluster` | As strict |
 | Another node at a silent machine's address | `test_another_machines_node_does_not_answer_for_one_that_is_off` | As strict, on three nodes |

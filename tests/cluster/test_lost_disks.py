@@ -88,6 +88,14 @@ def only_the_large_rack_runs(cluster, _simulation, sent):
     return large
 
 
+def the_other_thirds_stop_in_turn(cluster, _simulation, sent):
+    for numbers in (4, 7), (5,), (8,):
+        kill_and_await(cluster, *(cluster.nodes[it] for it in numbers))
+    offer(cluster, cluster.nodes[3], sent, "second", 10)
+    eventually(lambda: cluster.status()["lacking_copies"] == 0)
+    return cluster.nodes[:3]
+
+
 def can_read(cluster, node):
     try:
         with stratus.connect(node.url, cluster.token, discover=False, timeout_s=3) as client:
@@ -124,6 +132,7 @@ def recover(cluster, lost):
         (5, None, one_is_off_and_one_is_killed_in_mid_drain),
         (5, None, one_stalls_while_two_drain),
         (5, "AAABC", only_the_large_rack_runs),
+        (9, None, the_other_thirds_stop_in_turn),
     ],
 )
 def test_nothing_is_lost_with_two_disks_or_a_rack(machines, racks, history):
