@@ -450,3 +450,4 @@ These decisions explain today's design.
 - [7200](7200-a-repeat-is-stated-or-refused.md) Whether a table or a file is a repeat is stated, or the call is refused
 - [7950](7950-a-second-reading-of-the-changed-checks.md) A second reading of the checks that changed after 7741e765
 - [7900](7900-an-outside-check-of-the-new-rules-together.md) An outside check of the new rules, used together
+- [7000](7000-steady-tests.md) Each test process has its own cores

@@ -1079,7 +1079,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [7201](7201-equal-reading-is-dropped.md) A reading with no id that equals an earlier cycle's is acknowledged and never applied
 - [7202](7202-a-folder-is-not-its-files.md) `ingest` leaves out a CSV file beside a Parquet file, and counts the rows that a Delta table has overwritten
 - [7001](7001-two-plans-alternate.md) Two plans can alternate for ever
-- [7002](7002-a-restored-tag-could-not-be-set-again.md) Setting a restored tag again never returned
 - [7901](7901-a-revocation-that-the-archive-never-got.md) A cluster that has lost its archive confirms a revocation, and a restore undoes it
 - [7902](7902-the-newest-folders-are-overwritten.md) The advice to start the newest folders waits for ever, or overwrites them
 - [7903](7903-a-cluster-that-is-behind-names-the-newest-commit.md) A cluster that knows that it is behind its archive still names the newest commit
