@@ -1086,3 +1086,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [7905](7905-copies-from-the-archive-hold-up-a-forecast.md) Copies from the archive hold up a forecast on tight disks
 - [7906](7906-a-rehearsal-beside-a-delete.md) A rehearsal fails if the archive's cluster deletes a simulation meanwhile
 - [7907](7907-a-restored-tag-cannot-be-repeated.md) After a restore, a call that repeats a tag never returns
+- [7003](7003-a-join-claimed-an-abandoned-block.md) A join claimed a block that had been abandoned meanwhile

@@ -96,3 +96,8 @@ fn the_seed_that_read_from_a_cut_off_holder_passes() {
 fn the_seed_that_seated_two_machines_at_one_address_passes() {
     assert_eq!(simulate(1_799_414_153_204_094, false).err(), None);
 }
+
+#[test]
+fn the_seed_that_claimed_an_abandoned_block_passes() {
+    assert_eq!(simulate(1_799_554_554_867_639, false).err(), None);
+}

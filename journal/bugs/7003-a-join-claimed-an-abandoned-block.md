@@ -1,0 +1,13 @@
+# 7003. A join claimed a block that had been abandoned meanwhile
+
+Status: current
+
+**Who found it.** The simulator, with seed 1799554554867639 at d82600cd. 7741e765 has the same code.
+Harm: a commit had one copy fewer than the ledger listed. Two others remained.
+
+**Cause.** A joining node releases its abandoned records, frees its suspects, and then claims what is left. Freeing suspects can wait for the disk, here for over a second.
+Blocks were abandoned in that time. The node claimed one, whose digest equalled that of the commit that was computed again, and released it as soon as it had joined.
+
+**Fix.** It releases abandoned records again after that wait. Nothing waits between that and the claim.
+
+**Test.** `the_seed_that_claimed_an_abandoned_block_passes`. It needs a scenario, since the next change to the protocol gives the seed another history.
