@@ -1087,3 +1087,5 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [7906](7906-a-rehearsal-beside-a-delete.md) A rehearsal fails if the archive's cluster deletes a simulation meanwhile
 - [7907](7907-a-restored-tag-cannot-be-repeated.md) After a restore, a call that repeats a tag never returns
 - [7003](7003-a-join-claimed-an-abandoned-block.md) A join claimed a block that had been abandoned meanwhile
+- [7004](7004-a-drain-under-load-took-over-two-minutes.md) A drain under load took over two minutes
+- [7005](7005-lowered-budgets-refused-a-run.md) Budgets that were lowered for a moment refused a run for good

@@ -1,0 +1,11 @@
+# 7005. Budgets that were lowered for a moment refused a run for good
+
+Status: current
+
+**Who found it.** A full run of the tests at 84dc096d, in the audit's `fill_all_disks`, which restarts every node with a tiny `--disk`. The fix of 6504 brought it.
+
+**Cause.** That fix also dropped the exception for disks that are too small for a simulation's own states. Budgets can be lowered too, and then no request is to blame.
+
+**Fix.** The exception holds for budgets, as it did for capacities.
+
+**Test.** That audit, if a run is asked for in those seconds. It needs a scenario.
