@@ -10,7 +10,7 @@ from argparse import Namespace
 from contextlib import closing
 from pathlib import Path
 
-from bench import arguments, baselines, check, figures, job, links, site, users
+from bench import arguments, baselines, check, figures, job, links, machine, site, users
 from bench.baselines import Baselines
 from bench.cycles import Day, Record
 from bench.ranks import Ranks
@@ -48,7 +48,8 @@ def run(args: Namespace, ranks: Ranks) -> dict | None:
     start = time.monotonic()
     with site.on_this_host(args, ranks, ips) if args.hosts else site.on_one_box(args) as nodes:
         result["ready_s"] = time.monotonic() - start
-        record = Day(args, storm, ranks, nodes).run()
+        with machine.sampled(args.logs, ranks.rank, ips[ranks.rank] if ips else "127.0.0.1"):
+            record = Day(args, storm, ranks, nodes).run()
     if not ranks.leads:
         return None
 
@@ -56,6 +57,7 @@ def run(args: Namespace, ranks: Ranks) -> dict | None:
     result |= record.start_up | _verdict(args, storm, record, compared)
     if args.link_mb_s or not args.hosts:
         check.settle(result)
+    (args.logs / "cycles.json").write_text(json.dumps(figures.rounded(record.cycles)))
     return figures.rounded(result | _summary(args, storm, record, compared))
 
 

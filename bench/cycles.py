@@ -155,7 +155,7 @@ class Day:
         self, cycle: int, scenario: Scenario, counters: NodeCounters, timing: figures.Timing
     ) -> None:
         sim, before = self._sim, cycle * job.ITERATIONS
-        until = max(first for first, _, _ in timing.acks) + job.ITERATIONS - 1
+        until = max(first for first, *_ in timing.acks) + job.ITERATIONS - 1
         sim.run(until, wait=False)
 
         calm_s = self.record.cycles[0]["median_iteration_s"] if self.record.cycles else 0

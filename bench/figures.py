@@ -22,6 +22,8 @@ class Timing:
     """The times of one cycle's events, in seconds since the first observation was sent."""
 
     start: float
+    #: The same moment in Unix time, which the nodes' logs use.
+    started_at: float = field(default_factory=time.time)
     ingested_s: float = 0
     cycle_s: float = 0
     killed_s: float | None = None
@@ -49,15 +51,17 @@ def cycle(
     usages: tuple[list, list],
 ) -> dict:
     iterations_s = np.diff(timing.commits_s)
-    firsts = {first for first, _, _ in timing.acks}
+    firsts = {first for first, *_ in timing.acks}
     found = {
         "cycle_s": timing.cycle_s,
+        "started_at": timing.started_at,
         "median_iteration_s": float(np.median(iterations_s)),
         "slowest_iteration_s": timing.longest_gap_s,
         "iterations_ms": [round(1000 * taken_s) for taken_s in iterations_s],
         "batches_on_time": firsts == {number * job.ITERATIONS + 1},
         "faults": len(timing.faults),
         "time_s": _time(timing, counters),
+        "batches": _batches(timing.acks),
         **_traffic(storm, counters),
         **_balance(storm, counters),
         **_resources(*usages, counters.leader, timing.cycle_s),
@@ -155,8 +159,14 @@ def _resources(before: list[dict], after: list[dict], leader: int, cycle_s: floa
     }
 
 
+def _batches(acks: Sequence[Sequence]) -> dict:
+    _, sent_s, acknowledged_s, clients = np.array(acks).T
+    done_s = [float(acknowledged_s[clients == client].max()) for client in np.unique(clients)]
+    return {"clients_done_s": done_s, **_latency(acknowledged_s - sent_s)}
+
+
 def _acknowledgments(acks: Sequence[Sequence], killed_s: float) -> dict:
-    _, sent_s, acknowledged_s = np.array(acks).T
+    _, sent_s, acknowledged_s, _ = np.array(acks).T
     calm, taken_s = acknowledged_s <= killed_s, acknowledged_s - sent_s
     return {
         "per_s": len(acks) / float(acknowledged_s.max()),

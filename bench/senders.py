@@ -29,6 +29,7 @@ class TimedAck(NamedTuple):
     #: Both times are in seconds since the cycle began.
     sent_s: float
     acknowledged_s: float
+    client: int
 
 
 class Senders:
@@ -89,7 +90,7 @@ def _send(pipe, sim, storm, cycle, part, small) -> None:
     def observe(id: str) -> TimedAck:
         sent_s = time.monotonic() - start
         ack = sim.observe(tables[id], id=id)
-        return TimedAck(ack.first_iteration, sent_s, time.monotonic() - start)
+        return TimedAck(ack.first_iteration, sent_s, time.monotonic() - start, part[0])
 
     with ThreadPoolExecutor(_SMALL_IN_FLIGHT if small else _IN_FLIGHT) as pool:
         answers = pool.map(observe, tables)
