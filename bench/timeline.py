@@ -14,7 +14,8 @@ import numpy as np
 
 Figures = dict[str, float]
 
-_FIGURE = re.compile(r'(\w+)"?(?:=|: )(\d[\d.e-]*)')
+_FIGURE = re.compile(r'(\w+)"?(?:=|: )(?:Some\()?(\d[\d.e-]*)')
+_RECEIPTS = re.compile(r"receipts=\[([\d, ]+)]")
 _EVENTS = ("adopting a new plan", "node status changed", "node speed changed")
 #: Each column's heading, the counters that it adds up, and its unit.
 _COLUMNS = {
@@ -30,11 +31,21 @@ _COLUMNS = {
 }
 
 
+def growth(samples: list[Figures], names: tuple[str, ...], times: list[float]) -> np.ndarray:
+    """By how much the sum of some counters grew between each two of `times`."""
+    sums = [sum(sample[name] for name in names) for sample in samples]
+    # A node that restarts counts from zero again.
+    rising = np.cumsum(np.maximum(np.diff(sums, prepend=sums[0]), 0))
+    return np.diff(np.interp(times, [sample["at"] for sample in samples], rising))
+
+
 class Timeline:
     def __init__(self, folders: list[Path]) -> None:
         self.reports: dict[int, list[Figures]] = defaultdict(list)
         self.commits: list[Figures] = []
         self.events: list[tuple[float, str]] = []
+        #: For each iteration, when each node sent its last receipt.
+        self.finished: dict[int, dict[int, float]] = defaultdict(dict)
         for path in (path for folder in folders for path in folder.rglob("[0-9]*.log")):
             for line in path.read_text(errors="replace").splitlines():
                 self._add(line)
@@ -53,14 +64,13 @@ class Timeline:
             self.commits.append(figures)
         else:
             self.reports[int(figures["node"])].append(figures)
+            if receipts := _RECEIPTS.search(line):
+                for iteration in receipts[1].split(","):
+                    self.finished[int(iteration)][int(figures["node"])] = at
 
     def growth(self, names: tuple[str, ...], times: list[float]) -> dict[int, np.ndarray]:
         """By how much each node's counters grew between each two of `times`."""
-        growth = {}
-        for node, reports in self.reports.items():
-            sums = [sum(report[name] for name in names) for report in reports]
-            growth[node] = np.diff(np.interp(times, [report["at"] for report in reports], sums))
-        return growth
+        return {node: growth(reports, names, times) for node, reports in self.reports.items()}
 
     def lines(self) -> list[str]:
         start = min(reports[0]["at"] for reports in self.reports.values())
@@ -73,9 +83,9 @@ class Timeline:
             working = [node for node in steps if steps[node][index] > 0] or [last]
             row = f"{commit['iteration']:6.0f}{1e3 * (commit['at'] - times[index]):7.0f}"
             row += f"{window:5.0f}{commit['chain_blocks']:6.0f}{last:5}"
-            for growth, unit in columns:
-                each = [growth[node][index] / unit for node in working]
-                row += f" |{np.mean(each):4.0f} {max(each):4.0f} {growth[last][index] / unit:4.0f}"
+            for grown, unit in columns:
+                each = [grown[node][index] / unit for node in working]
+                row += f" |{np.mean(each):4.0f} {max(each):4.0f} {grown[last][index] / unit:4.0f}"
             rows.append((commit["at"], row))
         heading = "      s commit     ms open chain last" + "".join(f" |{c:>14}" for c in _COLUMNS)
         return [heading, *(f"{at - start:7.2f} {row}" for at, row in sorted(rows))]

@@ -451,3 +451,4 @@ These decisions explain today's design.
 - [7950](7950-a-second-reading-of-the-changed-checks.md) A second reading of the checks that changed after 7741e765
 - [7900](7900-an-outside-check-of-the-new-rules-together.md) An outside check of the new rules, used together
 - [7000](7000-steady-tests.md) Each test process has its own cores
+- [8000](8000-where-a-full-cycles-time-goes.md) Where a full cycle's time goes

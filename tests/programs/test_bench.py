@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 
 import stratus
-from bench import arguments, baselines, check, cone, job, users
+from bench import arguments, baselines, check, cone, job, phases, users
 from bench.job import Box
 from bench.ranks import Ranks
 from bench.variants import MODELS
@@ -66,6 +66,17 @@ def test_a_forecast_day_is_right_and_fails_no_read(tmp_path):
     assert result["correct"]
     assert result["faults"] == 1
     assert result["reads"]["failed"] == 0
+
+
+def test_the_phases_of_a_cycle_follow_each_other_in_its_logs(tmp_path, monkeypatch):
+    monkeypatch.setenv("STRATUS_LOG", "info,timeline=debug")
+    options = ("--limit", "skip", "--dir", tmp_path, "--logs", tmp_path / "logs")
+    assert result_of(start("bench", "--size", "tiny", "--nodes", 3, *options))["correct"]
+    lines = phases.report(tmp_path / "logs").splitlines()
+    rows = {cells[0]: cells[1:] for cells in (line[2:].split(" | ") for line in lines)}
+    ends_s = [float(rows[phase][2]) for phase in ("iteration 1", "2 to 25", "26 to 50")]
+    assert ends_s == sorted(ends_s)
+    assert float(rows["all"][0]) <= ends_s[-1]
 
 
 def test_a_cycle_that_loses_both_holders_of_a_block_is_right(tmp_path):
