@@ -19,7 +19,7 @@ const LANES: usize = 8;
 /// multiple of 8, otherwise of 32. Word number `n` adds `splitmix64(word + (n + 1) * STEP)`.
 /// The digests of disjoint regions therefore add up to the digest of their union, and any
 /// change to one word changes the digest. It detects faults; it does not resist forgery.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Digest(pub u64);
 
 impl Digest {

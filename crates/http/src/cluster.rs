@@ -94,7 +94,7 @@ impl Cluster {
             Request::ReadInMemory { .. } => DATA_TIMEOUT,
             Request::ReadSeries { .. } | Request::Readings { .. } => DATA_TIMEOUT,
             Request::StorePiece { .. } | Request::ConfirmPieces { .. } => DATA_TIMEOUT,
-            Request::Diagnose { .. } => DATA_TIMEOUT,
+            Request::Diagnose { .. } | Request::Derive(_) => DATA_TIMEOUT,
             Request::Create { .. } | Request::Fork(_) => COMPILE_TIMEOUT,
             _ => LEDGER_TIMEOUT,
         };

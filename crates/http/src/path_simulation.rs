@@ -82,7 +82,8 @@ impl PathSimulation {
             .with_message(format!("{name:?} belongs to {owner}, and this token may not {deed} it"))
     }
 
-    async fn find(server: &Server, caller: &Caller, name: String) -> Result<PathSimulation> {
+    /// The simulation with this name or id. The caller's right to it is not yet checked.
+    pub async fn find(server: &Server, caller: &Caller, name: String) -> Result<PathSimulation> {
         let cluster = &server.cluster;
         let (id, instance) =
             name.split_once('.').map_or((&*name, None), |it| (it.0, Some(it.1.to_owned())));

@@ -69,11 +69,13 @@ pub enum MemoryUse {
     Responses,
     /// States and batches on their way to or from the archive.
     Archive,
+    /// The tiles of products that are being computed or were used lately, and their kernels.
+    Products,
 }
 
 impl MemoryUse {
     /// Every use, with its name in the status and the metrics.
-    const NAMES: [(MemoryUse, &str); 18] = [
+    const NAMES: [(MemoryUse, &str); 19] = [
         (MemoryUse::States, "states"),
         (MemoryUse::Observations, "observations"),
         (MemoryUse::Totals, "totals"),
@@ -92,6 +94,7 @@ impl MemoryUse {
         (MemoryUse::Other, "other"),
         (MemoryUse::Responses, "responses"),
         (MemoryUse::Archive, "archive"),
+        (MemoryUse::Products, "products"),
     ];
 }
 
@@ -196,7 +199,7 @@ impl MemoryPool {
                 let free = self.available_bytes().saturating_sub(self.history_bytes.load(Relaxed));
                 (free / 2).max(self.limit_bytes / WRITE_MEMORY_DIVISOR)
             }
-            MemoryUse::Loads | MemoryUse::Forwarded => {
+            MemoryUse::Loads | MemoryUse::Forwarded | MemoryUse::Products => {
                 (self.limit_bytes / LOAD_MEMORY_DIVISOR).max(MIN_LOAD_BYTES)
             }
             _ => self.capacity_bytes(),

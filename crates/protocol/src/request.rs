@@ -3,11 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratus_grid::{Block, Digest, Region, Span};
 use stratus_planner::NodeId;
+use stratus_product::Product;
 
 use crate::ledger::{
     Ack, Applied, ArchiveConfig, ArchiveStep, Booking, Call, ClusterRestore, Command, CommitRecord,
@@ -122,6 +124,8 @@ pub enum Request {
     /// diagnosis of each of `rows` in turn, less its origin. If those are the first, every row is
     /// triggered, so a model that fails does so before any part of an answer has been sent.
     Diagnose { sim: SimId, of: Diagnosed, rows: Range<usize>, iteration: Iteration, on: Side },
+    /// Compute a product: [`Response::Cells`], with its outputs one after another.
+    Derive(Derivation),
     /// Read a part of several commits, in ascending order, from one dependency cone:
     /// [`Response::Cells`]. It is a conflict if a replay would be cheaper.
     ReadSeries { sim: SimId, iterations: Vec<Iteration>, region: Region, field: Option<Span> },
@@ -171,6 +175,19 @@ pub enum Request {
     Blocks { sim: SimId },
 }
 
+/// A product of one or more commits.
+#[derive(Clone, Debug)]
+pub struct Derivation {
+    /// A cryptographic hash of the recipe and its arrays. Users share the work of equal ones.
+    pub hash: [u8; 32],
+    /// The commits that it reads. The first decides its priority.
+    pub commits: Vec<(SimId, Iteration)>,
+    /// Its recipe, checked against those commits.
+    pub product: Arc<Product>,
+    /// The values of the recipe's arrays.
+    pub arrays: Vec<Bytes>,
+}
+
 /// What the `archive` crate asks of its node.
 #[derive(Clone, Debug)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
@@ -213,7 +230,7 @@ impl Request {
             TryRead { .. } | Replay { .. } | ReadInMemory { .. } | ReadSeries { .. } => false,
             StorePiece { .. } | ConfirmPieces { .. } | Archive(_) => false,
             FindBatch { .. } | Diagnose { .. } | Readings { .. } | WaitForStop { .. } => false,
-            BackgroundSync | Status | Blocks { .. } => false,
+            BackgroundSync | Status | Blocks { .. } | Derive(_) => false,
         }
     }
 }

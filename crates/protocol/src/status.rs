@@ -101,6 +101,10 @@ pub struct Counters {
     pub copy_bytes: u64,
     /// Bytes received as observations for steps.
     pub observation_bytes: u64,
+    /// Tiles of products computed.
+    pub product_tiles: u64,
+    /// Bytes received for products: results, and cells from blocks that the node has not computed.
+    pub product_bytes: u64,
     /// Bytes of payloads flushed.
     pub flushed_bytes: u64,
     /// Bytes of payloads that are on the disk now.

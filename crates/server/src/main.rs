@@ -3,6 +3,7 @@
 mod allocator;
 mod cluster_folder;
 mod cross_check;
+mod derive;
 mod explain;
 mod fingerprint;
 mod founding;
@@ -61,6 +62,9 @@ enum Command {
     Decode,
     /// Run a model on the whole grid in this one process, as `stratus.reference` does.
     Reference,
+    /// Compute products in this one process, as `stratus.products.derive` does.
+    #[command(hide = true)]
+    Derive,
     /// Step small regions of a model, for the client's cross-check against plain Python.
     #[command(hide = true)]
     Sample,
@@ -89,6 +93,7 @@ fn main() -> ExitCode {
         Command::Compile => stratus_node::run_compiler().map_err(Into::into),
         Command::Decode => stratus_http::batch::run_decoder().map_err(Into::into),
         Command::Reference => reference::run(),
+        Command::Derive => derive::run(),
         Command::Explain => explain::run(),
         Command::Fingerprint => fingerprint::run(),
         Command::Sample => cross_check::run(),
