@@ -30,7 +30,7 @@ from stratus.errors import (
 )
 
 if TYPE_CHECKING:
-    from stratus import models, observations, plot, radar, synthetic
+    from stratus import models, observations, plot, products, radar, synthetic
     from stratus.client.cluster import Cluster, connect
     from stratus.client.history import Ack
     from stratus.client.simulation import Simulation
@@ -42,6 +42,7 @@ if TYPE_CHECKING:
     from stratus.model import Max, Min, Model, Ordered, Sum
     from stratus.model.nearby import nearby
     from stratus.model.solve_root import solve_root
+    from stratus.products import field
     from stratus.reference import reference
     from stratus.stop import Below
     from stratus.time_axis import TimeAxis
@@ -82,10 +83,12 @@ __all__ = [
     "TwinExperiment",
     "UnavailableError",
     "connect",
+    "field",
     "models",
     "nearby",
     "observations",
     "plot",
+    "products",
     "radar",
     "reference",
     "solve_root",
@@ -104,11 +107,12 @@ _HOMES = {
     "local": ["LocalCluster"],
     "member_files": ["MemberFiles"],
     "model": ["Max", "Min", "Model", "Ordered", "Sum", "nearby", "solve_root"],
+    "products": ["field"],
     "reference": ["reference"],
     "stop": ["Below"],
     "twin_experiment": ["TwinExperiment"],
 }
-_SUBMODULES = ["models", "observations", "plot", "radar", "synthetic"]
+_SUBMODULES = ["models", "observations", "plot", "products", "radar", "synthetic"]
 
 
 class _Package(ModuleType):

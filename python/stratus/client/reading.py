@@ -48,6 +48,18 @@ class Reading(SimulationBase):
             ).dataset()
         return self._state(iteration).dataset()
 
+    def derive(self, iteration: Any = None, /, **products: Any) -> "xr.Dataset":
+        """Products of a commit, by number, time or tag or else the newest, which the nodes compute.
+
+        Each is an expression such as `stratus.field("dbz").max("z")`, or one of `stratus.products`.
+        The Dataset has the grid's coordinates and projection. Only its values reach this process.
+        """
+        from stratus.client.deriving import Derivation
+
+        if iteration is None and "iteration" in products:
+            iteration = products.pop("iteration")
+        return Derivation(self, iteration, products).compute()
+
     def url(self, iteration: int | str | None = None) -> str:
         """A commit's Zarr store, at a node that is up. Log in with `cluster.storage_options`."""
         node, _, taken = pin(self._transport, self._path, self._which(iteration))

@@ -19,6 +19,7 @@ from stratus.errors import Error, InvalidError, ModelError
 from stratus.grid import Grid, for_kernel
 from stratus.model import Model, plain
 from stratus.model.random_numbers import checked_seed
+from stratus.products.local import derive
 from stratus.progress import bar
 from stratus.reference.probes import Watch
 from stratus.reference.problem import Problem
@@ -47,6 +48,7 @@ def reference(
     assignments: Iterable[tuple[Any, ...]] = (),
     invalid: str = "raise",
     probes: Mapping[str, Any] | None = None,
+    products: Mapping[str, Any] | None = None,
     start: int = 0,
     statistics: Mapping[str, float] | None = None,
     seed: int = 0,
@@ -71,6 +73,8 @@ def reference(
         invalid: "drop" leaves out the rows that a cluster would refuse.
         probes: For each name, `(table, fields)` as `Simulation.probe` takes them. Their Datasets
             are in `attrs["probes"]`.
+        products: Products by name, as `Simulation.derive` takes them. Their Dataset for the last
+            iteration is `attrs["products"]`.
         until: The iteration to stop at.
         stop: A rule that may end the run earlier. `attrs["iteration"]` says where it ended.
         statistics: Those of iteration `start`, for a model that reads them. The default is zeros.
@@ -96,7 +100,8 @@ def reference(
     span = _Span(int(start), int(until), problem.statistic_values(statistics or {}), rule)
     seed, watch = checked_seed(seed), Watch(probes or {}, model, problem.grid, problem.labels)
     if not compiled:
-        return watch.attached(_run_plainly(problem, span, seed, watch), start, time_axis)
+        dataset = _run_plainly(problem, span, seed, watch)
+        return _with_products(watch.attached(dataset, start, time_axis), products)
     if start < until and (check := CrossCheck.pending(model, problem.grid)):
         for sequence, (ack, rows) in enumerate(problem.batches):
             if ack.first_iteration <= until:
@@ -106,9 +111,12 @@ def reference(
     dataset = problem.dataset(
         cells, start + len(steps), [step["statistics"] for step in steps], diagnoses
     )
-    return watch.attached(
-        dataset.assign_attrs(digests=[step["digest"] for step in steps]), start, time_axis
-    )
+    dataset = dataset.assign_attrs(digests=[step["digest"] for step in steps])
+    return _with_products(watch.attached(dataset, start, time_axis), products)
+
+
+def _with_products(state: xr.Dataset, products: Mapping[str, Any] | None) -> xr.Dataset:
+    return state.assign_attrs(products=derive(state, **products)) if products else state
 
 
 def _run_plainly(problem: Problem, span: _Span, seed: int, watch: Watch) -> xr.Dataset:

@@ -1,0 +1,75 @@
+"""One call of `Simulation.derive`: the commits that it reads, and its request."""
+
+from collections.abc import Mapping
+from typing import TYPE_CHECKING, Any
+
+import xarray as xr
+
+from stratus.client.fields import NO_EXPORT, Declaration
+from stratus.client.lease import Lease, reading_again
+from stratus.client.state import State
+from stratus.client.transport import Request
+from stratus.errors import InvalidError
+from stratus.grid import AXES
+from stratus.products.recipe import Recipe
+from stratus.products.sources import Source
+
+if TYPE_CHECKING:
+    from stratus.client.reading import Reading
+
+
+class Derivation:
+    """Some products of a commit, compiled. It holds a lease on each commit that they read."""
+
+    def __init__(self, sim: "Reading", iteration: Any, products: Mapping[str, Any]) -> None:
+        self._commits: list[tuple[Reading, Lease, Source]] = []
+        self.recipe = Recipe(products, self._add(sim, iteration), self._find)
+
+    def compute(self) -> xr.Dataset:
+        """Has the nodes compute them."""
+        leases, body = [lease for _, lease, _ in self._commits], self.recipe.body()
+
+        def send() -> bytes:
+            others = ",".join(lease.name for lease in leases[1:])
+            path = f"{leases[0].path}/products" + (f"?with={others}" if others else "")
+            size = self.recipe.output_bytes
+            request = Request("POST", path, body, "products", size, long_timeout=True)
+            return self._commits[0][0]._transport.send(request)[1]
+
+        dataset = self.recipe.dataset(reading_again(leases, send))
+        dataset.attrs.pop(NO_EXPORT, None)
+        return dataset
+
+    def _find(self, iteration: Any, simulation: Any, present: Source) -> Source:
+        own, lease, _ = self._commits[present.commit or 0]
+        if not isinstance(simulation := simulation or own, type(own)):
+            raise InvalidError("`at` takes an iteration, and then a simulation if it is another.")
+        return self._add(simulation, lease.iteration if iteration is None else iteration)
+
+    def _add(self, sim: "Reading", iteration: Any) -> Source:
+        lease, description = (
+            Lease(sim._transport, sim._path, sim._which(iteration)),
+            sim._description,
+        )
+        for _, taken, source in self._commits:
+            if taken.path == lease.path:
+                return source
+        dims = description["metadata"].get("dimensions") or AXES[-len(sim.shape) :]
+        source = Source(
+            State(description, lease).dataset(),
+            dims,
+            description["periodic"],
+            len(self._commits),
+            Declaration.of(description).missing_state,
+        )
+        for first, _, other in self._commits[:1]:
+            if not all(
+                _is_same_axis(source, other, *pair) for pair in zip(dims, other.dims, strict=False)
+            ):
+                raise InvalidError(f"{sim.name} has another grid than {first.name}.")
+        self._commits.append((sim, lease, source))
+        return source
+
+
+def _is_same_axis(one: Source, other: Source, dim: str, others_dim: str) -> bool:
+    return one.dataset[dim].variable.equals(other.dataset[others_dim].variable)

@@ -1,0 +1,1 @@
+from cluster.conftest import cluster, name  # noqa: F401
