@@ -20,6 +20,7 @@ nav:
       - Writing models: docs/models.md
       - Client guide: docs/reference.md
       - Running a script again: docs/running-again.md
+      - Products: docs/products.md
       - Ensemble analysis: docs/ensembles.md
       - Input formats: docs/formats.md
       - Examples: examples/README.md

@@ -1,4 +1,4 @@
-"""Pictures of a state, convergence, departures and the plan. Each returns its matplotlib axes."""
+"""Pictures of a state, products, convergence, departures and the plan. Each returns its axes."""
 
 from typing import TYPE_CHECKING, Any
 
@@ -17,7 +17,7 @@ if TYPE_CHECKING:
 
     from stratus.client.simulation import Simulation
 
-ARROWS_ACROSS = 20
+ARROWS_ACROSS, PANELS_ACROSS = 20, 3
 SCORES = ("RMS error", "total spread", "bias")
 WIND = {"x": "u", "y": "v", "z": "w"}
 
@@ -77,6 +77,43 @@ def slice(
         ax.set_aspect("auto" if up == "z" else "equal")
     ax.set_title(_title(plane, cut), loc="left")
     return ax
+
+
+def products(found: "xr.Dataset", *names: str, **style: Any) -> list[Axes]:
+    """A panel for each product of `Simulation.derive`, or for those that are named.
+
+    A map is drawn as `slice` draws it, with `style`. Anything else is a histogram, a line for each
+    member, or a number.
+    """
+    found = _dataset(found)
+    if unknown := {*names} - {*found.data_vars}:
+        raise InvalidError(f"There is no product {min(unknown)!r}; choose from {[*found]}.")
+    names = names or tuple(map(str, found.data_vars))
+    rows, columns = -(-len(names) // PANELS_ACROSS), min(len(names), PANELS_ACROSS)
+    figure = plt.figure(figsize=(5.5 * columns, 4.5 * rows), layout="constrained")
+    panels = [figure.add_subplot(rows, columns, number + 1) for number in range(len(names))]
+    for name, ax in zip(names, panels, strict=True):
+        values = _in_kilometres(found[[name]])[name]
+        axes = [dim for dim in values.dims if not str(dim).startswith("member")] or [*values.dims]
+        if "bin" in axes:
+            counts = values.sum([dim for dim in axes if dim != "bin"])
+            edges = zip(counts["bin"].values, counts["bin_end"].values, strict=True)
+            ax.bar([f"{low:g} to {high:g}" for low, high in edges], counts)
+            ax.set(xlabel=counts["bin"].attrs.get("units"), ylabel="cells")
+            ax.tick_params("x", labelrotation=45)
+        elif len(axes) > 1:
+            slice(found[[name]], name, arrows=False, ax=ax, **style)
+        elif axes:
+            along = values[axes[0]]
+            pair = (values, along) if axes == ["z"] else (along, values)
+            ax.plot(*(it.transpose(axes[0], ...) for it in pair))
+            ax.set(xlabel=_label(pair[0]), ylabel=_label(pair[1]))
+        else:
+            ax.text(0.5, 0.5, f"{float(values):.4g}", ha="center", va="center", size=32)
+            ax.set_axis_off()
+        ax.set_title(values.attrs.get("long_name", name), loc="left")
+    figure.suptitle(found.attrs.get("stratus_time") or _title(found, {}))
+    return panels
 
 
 def convergence(simulation: "Simulation", *names: str, ax: Axes | None = None) -> Axes:

@@ -60,6 +60,11 @@ def test_the_ensemble_guide_runs(tmp_path):
     run(as_script(DOCS / "ensembles.md"), tmp_path)
 
 
+def test_the_guide_to_products_runs(tmp_path):
+    run(as_script(DOCS / "products.md"), tmp_path)
+    assert {"maps.nc", "maps.png", "mosaic.png"} <= {path.name for path in tmp_path.iterdir()}
+
+
 def test_the_guide_to_running_again_runs(tmp_path):
     run(as_script(DOCS / "running-again.md"), tmp_path)
 

@@ -29,8 +29,9 @@ export class Maps {
     const [levels, rows, columns] = onThreeAxes(sim.shape, 1);
     $("field").replaceChildren(...sim.model.state.map(({ name }) => html("option", {}, name)));
     Object.assign($("level"), { max: levels - 1, value: levels >> 1 });
-    $("levels").hidden = levels === 1;
-    $("field").onchange = $("level").oninput = () => this.#changed();
+    $("levels").hidden = $("columns").hidden = levels === 1;
+    $("composite").checked = false;
+    $("field").onchange = $("composite").onchange = $("level").oninput = () => this.#changed();
     fit($("slice"), rows, columns);
     const [, up, across] = onThreeAxes(sim.metadata.dimensions).map((dimension) => {
       const values = sim.metadata.coordinates[dimension]?.values ?? [];
@@ -41,7 +42,7 @@ export class Maps {
 
   close() {
     this.#closed = true;
-    $("field").onchange = $("level").oninput = null;
+    $("field").onchange = $("composite").onchange = $("level").oninput = null;
   }
 
   update(sim, culprit) {
@@ -72,7 +73,8 @@ export class Maps {
   }
 
   #wanted() {
-    return JSON.stringify([this.#sim.committed, $("field").value, this.#part()]);
+    const chosen = [$("field").value, $("composite").checked];
+    return JSON.stringify([this.#sim.committed, ...chosen, this.#part()]);
   }
 
   /** One request of a kind at a time. If it fails, what is shown stays until the next. */
@@ -107,7 +109,7 @@ export class Maps {
       $("slice-legend").replaceChildren();
       [this.#field, this.#shown] = [field, undefined];
     }
-    const slice = await readSlice(this.#sim, field, this.#part());
+    const slice = await readSlice(this.#sim, field, this.#part(), $("composite").checked);
     if (this.#closed) return;
     showSlice(slice, this.metadata.fields[slice.field]?.units);
     this.#shown = wanted;

@@ -19,14 +19,14 @@ export const token = {
   forget: () => sessionStorage.removeItem(TOKEN),
 };
 
-export async function ask(path, { method = "GET", timeoutMs = REQUEST_TIMEOUT_MS } = {}) {
+export async function ask(path, { method = "GET", body, timeoutMs = REQUEST_TIMEOUT_MS } = {}) {
   if (/[^ -~]/.test(token.get())) {
     const message = "That is no token: it has a character that no token has.";
     throw new Refusal({ kind: "unauthenticated", message });
   }
   const headers = { Authorization: `Bearer ${token.get()}` };
   const signal = AbortSignal.timeout(timeoutMs);
-  const answer = await fetch(`v1/${path}`, { method, headers, signal, cache: "no-store" });
+  const answer = await fetch(`v1/${path}`, { method, body, headers, signal, cache: "no-store" });
   if (!answer.ok) throw new Refusal((await answer.json()).error);
   return answer;
 }

@@ -1,6 +1,7 @@
-// One level of one field of the newest commit.
+// One level of one field of the newest commit, or its composite.
 
 import { RAMPS, colour, fit, legend, onThreeAxes } from "./canvas.js";
+import { readComposite } from "./composite.js";
 import { ask, json } from "./node.js";
 import { $ } from "./page.js";
 
@@ -24,17 +25,19 @@ export function partOf(sim, level, [y, x]) {
   return { low: [level, y0, x0], high: [level + 1, y1, x1] };
 }
 
-export async function readSlice(sim, element, part) {
+export async function readSlice(sim, element, part, isComposite) {
   const [, field, member] = element.match(/^(.*?)(?:\[(\d+)\])?$/);
   const members = member && { members: [member, Number(member) + 1] };
   const commits = `simulations/~${sim.id}/iterations`;
   const { iteration } = await json(`${commits}/newest/pin`, { method: "POST" });
   const [low, high] = [part.low, part.high].map((corner) => corner.slice(-sim.shape.length));
-  const answer = await ask(
-    `${commits}/${iteration}/cells?${new URLSearchParams({ low, high, field, ...members })}`,
-  );
-  const { dtype } = sim.model.state.find(({ name }) => name === element);
-  const values = Float64Array.from(new ARRAYS[dtype](await answer.arrayBuffer()), Number);
+  const path = `${commits}/${iteration}`;
+  const declared = sim.model.state.find(({ name }) => name === element);
+  const cells = `${path}/cells?${new URLSearchParams({ low, high, field, ...members })}`;
+  const [dtype, bytes] = isComposite
+    ? await readComposite(sim, path, declared, field, Number(member ?? 0), part)
+    : [declared.dtype, await (await ask(cells)).arrayBuffer()];
+  const values = Float64Array.from(new ARRAYS[dtype](bytes), Number);
   return { iteration, field, part, values };
 }
 

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import click
 
-from stratus.cli import archive, cycle, nodes, rescue, run, simulations, slurm, tokens
+from stratus.cli import archive, cycle, nodes, products, rescue, run, simulations, slurm, tokens
 from stratus.cli.paths import Picture
 from stratus.errors import Error
 
@@ -33,7 +33,7 @@ def demo(nodes: int, seed: int, picture: Path) -> None:
 
 for command in (*nodes.COMMANDS, run.run, *simulations.COMMANDS, tokens.token, slurm.slurm):
     stratus.add_command(command)
-for command in archive.archive, cycle.cycle, rescue.rescue:
+for command in archive.archive, cycle.cycle, products.derive, rescue.rescue:
     stratus.add_command(command)
 
 

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any
 
 import click
 
-from stratus.cli import login
+from stratus.cli import login, products
 from stratus.cli.csv_options import csv_options
 from stratus.cli.duration import Duration
 from stratus.cli.radar_options import radar_options
@@ -75,6 +75,11 @@ _folder = click.Path(exists=True, file_okay=False, writable=True, path_type=Path
 @click.option("--forecast", metavar="COMMAND", help="Makes each cycle's first guess from the last.")
 @click.option("--members", metavar="PATTERN", help="The first guess as a file for each member.")
 @click.option("--export", type=_folder, help="Write each analysis into this folder, as Zarr.")
+@products.option
+@click.option("--products-to", type=_folder, help="Their folder.  [default: that of --export]")
+@click.option(
+    "--products-as", type=click.Choice(["netcdf", "zarr"]), default="netcdf", show_default=True
+)
 @click.option("--notify", metavar="COMMAND", help="Run this after each analysis.")
 @click.option("--metrics", metavar="HOST:PORT", help="Serve metrics for Prometheus here.")
 @click.option(
@@ -104,6 +109,10 @@ def cycle(model_file: str, folder: Path, every: float, **given: Any) -> None:
         raise click.UsageError("Give --iterations: the model's batches have no lifetime.")
     if not every.is_integer():
         raise click.UsageError("--every must be whole seconds, as the dates of analyses are.")
+    if given["products"] and not (given["products_to"] or given["export"]):
+        raise click.UsageError("Give --products-to or --export, as a folder for the products.")
+    if given["products_to"] and not given["products"]:
+        raise click.UsageError("--products-to needs a --product.")
     settings = Settings(
         name=given["name"] or job.name,
         folder=folder,
@@ -117,6 +126,9 @@ def cycle(model_file: str, folder: Path, every: float, **given: Any) -> None:
         invalid="drop" if given["drop_invalid"] else "raise",
         radar=given["radar"],
         members=_members(given["members"]),
+        products=products.parsed(given["products"], job.products),
+        products_to=given["products_to"] or given["export"],
+        products_ending=".nc" if given["products_as"] == "netcdf" else ".zarr",
         accepts_older=given["accept_older"],
         until=given["until"] or math.inf,
         **{it: given[it] for it in ("name_time", "backlog", "csv", "export", "notify", "forecast")},

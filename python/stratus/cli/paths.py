@@ -6,6 +6,8 @@ from typing import Any
 
 import click
 
+from stratus.errors import InvalidError
+
 PICTURES = (".png", ".pdf", ".svg", ".jpg", ".jpeg")
 
 
@@ -30,6 +32,19 @@ class Picture(_Output):
     def complaint(self, path: Path) -> str | None:
         if path.suffix.lower() not in PICTURES:
             return f"{path} must end in one of {', '.join(PICTURES)}."
+        return None
+
+
+class Products(_Output):
+    """A NetCDF file or a Zarr folder."""
+
+    def complaint(self, path: Path) -> str | None:
+        from stratus.products.files import check_path
+
+        try:
+            check_path(path)
+        except InvalidError as error:
+            return str(error)
         return None
 
 

@@ -42,6 +42,7 @@ class Job:
     model: "Model"
     grid: "Grid | None" = None
     initial: Any = None
+    products: Any = None
 
     @classmethod
     def load(cls, source: str) -> Self:
@@ -59,7 +60,10 @@ class Job:
         defined = runpy.run_path(source)
         if not isinstance(defined.get("model"), Model):
             raise InvalidError(f"{source} must define `model`, a `stratus.Model`.")
-        return cls(Path(source).stem, defined["model"], defined.get("grid"), defined.get("initial"))
+        # The name may also be that of the module `stratus.products`.
+        products = it if isinstance(it := defined.get("products"), dict) else None
+        others = defined.get("grid"), defined.get("initial"), products
+        return cls(Path(source).stem, defined["model"], *others)
 
 
 @click.command()

@@ -17,7 +17,9 @@ from stratus import errors
 from stratus.client.transport import Request, Transport
 
 TIMEOUT_S = 5.0
-_PIN = re.compile(r"/v1/simulations/~\d+/iterations/newest/pin")
+#: The requests that only read, although their method is POST.
+_READS = re.compile(r"/v1/simulations/~\d+/iterations/(newest/pin|\d+/products)")
+_MAX_BODY_BYTES = 1 << 20
 _RELAYED_HEADERS = "content-type", "content-security-policy", "x-content-type-options"
 
 
@@ -50,10 +52,14 @@ class _Handler(http.server.BaseHTTPRequestHandler):
         if not hmac.compare_digest(self.path[: len(prefix)].encode(), prefix.encode()):
             return self._refuse(403, "forbidden", "open the link that `stratus dashboard` prints")
         path = "/" + self.path.removeprefix(prefix)
-        if self.command != "GET" and not _PIN.fullmatch(path):
+        if self.command != "GET" and not _READS.fullmatch(path):
             return self._refuse(403, "forbidden", "the dashboard's link only reads")
+        length = self.headers.get("content-length", "0")
+        if not (length.isdecimal() and len(length) < 9 and int(length) <= _MAX_BODY_BYTES):
+            return self._refuse(413, "too_large", "the dashboard's link takes only small bodies")
         try:
-            request = Request(self.command, path, kind="dashboard")
+            body = self.rfile.read(int(length)) if self.command == "POST" else None
+            request = Request(self.command, path, body or None, kind="dashboard")
             _, answer = self.server.transport.exchange(request, TIMEOUT_S)
         except errors.UnavailableError as error:
             why = f": {error.__cause__}." if error.code else ". See `stratus status`."

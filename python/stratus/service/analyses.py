@@ -37,8 +37,8 @@ class Analyses:
         if (held.get("stratus_digest"), held.get("stratus_inputs")) != (digest, inputs):
             if "stratus_digest" in held:
                 self._keep_superseded(path, held)
-            labelled = _labelled(simulation, cycle, inputs)
-            labelled.export(path, cycle.until, overwrite=True, progress=False)
+            dated_handle = labelled(simulation, cycle, inputs)
+            dated_handle.export(path, cycle.until, overwrite=True, progress=False)
         # The last service may have been killed just after it had renamed the store.
         durable.flush(path.parent)
         durable.symlink(self.link(cycle), dated)
@@ -79,7 +79,7 @@ class Analyses:
                 return durable.flush(folder)
 
 
-def _labelled(simulation: Simulation, cycle: Cycle, inputs: str) -> Simulation:
+def labelled(simulation: Simulation, cycle: Cycle, inputs: str) -> Simulation:
     """A handle in whose Datasets the cycle's last commit has its date and its inputs."""
     description = simulation._description
     own = {"stratus_inputs": inputs, "stratus_time": cycle.date()}

@@ -10,17 +10,19 @@ from dataclasses import asdict
 from typing import Any
 
 from stratus import errors
+from stratus.client.deriving import Derivation
 from stratus.client.simulation import Simulation
 from stratus.service import commands, metrics
 from stratus.service.analyses import Analyses
 from stratus.service.journal import Cycle, Journal
+from stratus.service.maps import Maps
 from stratus.service.settings import Settings
 
 log = logging.getLogger(__name__)
 
 
 class Publisher:
-    """Exports each analysis, points `latest` to it, and then runs the command that tells others.
+    """Writes the products of each analysis, exports it, and runs the command that tells others.
 
     One thread serves all sessions, so that none has to wait for a disk that hangs.
     """
@@ -28,6 +30,9 @@ class Publisher:
     def __init__(self, settings: Settings, journal: Journal) -> None:
         self._settings, self._journal = settings, journal
         self.analyses = Analyses(settings.export, settings.name) if settings.export else None
+        self._maps = None
+        if settings.products and (folder := settings.products_to):
+            self._maps = Maps(folder, settings.name, settings.products, settings.products_ending)
         #: The date of the newest analysis that was there when the service started, or 0.
         self.found_date_s = self.analyses.newest_date_s() if self.analyses else 0
         self._published_s = max(self.found_date_s, journal.published_date_s())
@@ -53,6 +58,9 @@ class Publisher:
 
     def follow(self, simulation: Simulation, status: dict[str, Any]) -> None:
         """Begins a session with a simulation that has this status, and may have gone back."""
+        if self._maps:
+            # This refuses a product that the state cannot give, and compiles the others.
+            Derivation(simulation, None, self._settings.products)
         with self._changed:
             self._simulation, self._committed = simulation, 0
             self._journal.rewind(status["committed"], status["batch_count"])
@@ -148,7 +156,11 @@ class Publisher:
         digest = wanted[0]
         if (earlier := self._journal.published(cycle)) != wanted:
             try:
-                path = self.analyses and self.analyses.add(simulation, cycle, digest, inputs)
+                try:
+                    maps = self._maps and self._maps.add(simulation, cycle, inputs)
+                finally:
+                    # Products that fail must not cost the analysis its export.
+                    path = self.analyses and self.analyses.add(simulation, cycle, digest, inputs)
             except errors.ExpiredError:
                 # This raises if it is the handle that has expired.
                 simulation.status()
@@ -160,7 +172,8 @@ class Publisher:
             if earlier[0]:
                 log.warning("the analysis of %s has changed since it was published", cycle.date())
             if command := self._settings.notify:
-                commands.run(command, self._settings, cycle, analysis=path or "", digest=digest)
+                paths = {"analysis": path or "", "products": maps or ""}
+                commands.run(command, self._settings, cycle, digest=digest, **paths)
             log.info("published the analysis of %s", cycle.date())
         self._published_s = max(self._published_s, cycle.date_s)
         metrics.published_date.set(self._published_s)

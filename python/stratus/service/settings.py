@@ -9,6 +9,7 @@ from typing import Any, Literal
 
 from stratus.csv_options import Csv
 from stratus.errors import InvalidError
+from stratus.products.files import check_path
 
 #: How many digits each code of `name_time` stands for.
 _DIGITS = {"%Y": 4, "%y": 2, "%m": 2, "%d": 2, "%j": 3, "%H": 2, "%M": 2, "%S": 2}
@@ -45,6 +46,10 @@ class Settings:
     #: The options of `radar.read`.
     radar: dict[str, Any] = field(default_factory=dict)
     export: Path | None = None
+    #: The products of each analysis by name, their folder, and the ending of their files.
+    products: dict[str, Any] = field(default_factory=dict)
+    products_to: Path | None = None
+    products_ending: str = ".nc"
     notify: str | None = None
     forecast: str | None = None
     #: The first guess as a file for each member, if the forecast works on such files.
@@ -61,6 +66,8 @@ class Settings:
         if len(codes) > len({*codes}):
             raise InvalidError("--name-time is the form of one date, so it has each code once.")
         Csv(self.folder, **self.csv)
+        if self.products:
+            check_path(Path(f"products{self.products_ending}"))
 
     @property
     def records(self) -> Path:

@@ -21,6 +21,8 @@ const FILES: &[(&str, &str, &str)] = &[
     ("/", "text/html", include_str!("../../dashboard/index.html")),
     asset!("blocks.js", "text/javascript"),
     asset!("canvas.js", "text/javascript"),
+    asset!("composite.js", "text/javascript"),
+    asset!("composites.json", "application/json"),
     asset!("cycle.js", "text/javascript"),
     asset!("delays.js", "text/javascript"),
     asset!("logo.svg", "image/svg+xml"),
