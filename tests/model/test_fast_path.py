@@ -25,6 +25,7 @@ TABLE = np.linspace(0, 1, 8)
         "tabulated",
         "storm_with_a_stencil",
         "upwind",
+        "ensemble",
     ],
 )
 def test_the_storm_and_its_variants_take_the_fast_path(name):

@@ -182,7 +182,7 @@ class Writer:
     random: random.Random
     module: list[str] = field(default_factory=list)
     numbers: itertools.count = field(default_factory=itertools.count)
-    #: Whether models may have vector fields and exact transitions.
+    #: Whether models may have exact transitions, and emit vectors one cell at a time.
     HAS_ARRAYS = True
     #: How many further observations lie in a few neighbouring cells of one row.
     CROWDED_ROWS = 0
@@ -252,7 +252,7 @@ class Writer:
         for name in names if self.exact else ():
             self.transition[name] = draw.choice([self.transition[name], "Sum()", "Sum()"])
         #: The size of the vector `m` of the state and of the transition, if there is one.
-        self.members = draw.choice([0, 0, 0, 1, 3, 20]) if self.HAS_ARRAYS else 0
+        self.members = draw.choice([0, 0, 0, 1, 3, 20])
         state, vector = self.state, ""
         if self.members:
             fields.insert(0, ("m", (draw.choice(["f4", "f8"]), self.members)))
@@ -300,7 +300,10 @@ class Writer:
         lines += body
         if doubtful:
             lines.append(self.fill("emit($centre, $values)", scope))
-        if self.members:
+        if self.members and not self.HAS_ARRAYS:
+            code = "emit.spread(obs, $window, m=state.interpolate(obs).m * $F)"
+            lines.append(self.fill(code, scope))
+        elif self.members:
             code = "m = state.interpolate(obs).m * $F - state.interpolate($between).m"
             emits = ["emit($centre, m=m)", "for $cell in nearby(obs):\n    emit($cell, m=m * i)"]
             lines.append(self.fill(f"{code}\n{self.random.choice(emits)}", scope))

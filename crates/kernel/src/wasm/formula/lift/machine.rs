@@ -1,6 +1,7 @@
 //! Executes one function symbolically, along all of its paths at once.
 
 use std::collections::BTreeMap;
+use std::mem::{replace, take};
 
 use stratus_grid::Dtype;
 use wasmtime::wasmparser::{BlockType, FunctionBody, Operator};
@@ -12,12 +13,16 @@ use super::access::Access;
 use super::address;
 use super::arithmetic::known;
 use super::bytes::{Byte, Form, UNKNOWN_BYTE, Value, Values, ZEROS};
-use super::module::{Import, Module};
+use super::module::{Function, Import, Module};
 use super::paths::{ALL, NONE, Path, Paths};
 use crate::Model;
 use crate::wasm::math::{NAMES, ON_DOUBLES};
 
 pub(super) const TOO_LONG: &str = "has a loop whose length depends on the data, or is very long";
+const RECURSIVE: &str = "is recursive";
+
+/// The compiler inlines the user's helpers, so only a recursion nests this many calls.
+const MAX_CALL_DEPTH: usize = 6;
 
 /// The symbolic state of the items that are on one path.
 #[derive(Clone)]
@@ -113,17 +118,48 @@ impl<'a> Machine<'a> {
         Paths(&mut self.values.graph, &mut self.values.fuel)
     }
 
-    /// Calls a function with the frame's address, and returns its final state. An error is the
-    /// reason for an obstacle.
-    pub fn run(
+    /// Calls an exported function with the frame's address, and returns its final state. An error is
+    /// the reason for an obstacle.
+    pub fn run(&mut self, function: &Function<'_>, mut state: State) -> Result<State, String> {
+        state.locals.push(known(&address::ARENA.to_le_bytes()));
+        state.stack.push(known(&address::FRAME.to_le_bytes()));
+        self.inline(function, state, MAX_CALL_DEPTH)?.ok_or_else(|| "always fails".into())
+    }
+
+    /// Executes a function on the arguments at the top of the stack, and puts its results there. Returns
+    /// the state of the items that return, if any do.
+    fn inline(
         &mut self,
-        body: &FunctionBody<'_>,
-        results: usize,
+        function: &Function<'_>,
         mut state: State,
-    ) -> Result<State, String> {
-        let code = self.enter(body, &mut state).ok_or(TOO_LONG)?;
-        self.labels.push(Label { again: None, height: 0, results, branched: None, left: None });
-        let (mut next, mut live) = (0, Some(state));
+        calls_left: usize,
+    ) -> Result<Option<State>, String> {
+        let calls_left = calls_left.checked_sub(1).ok_or(RECURSIVE)?;
+        let height = state.stack.len().checked_sub(function.parameters).ok_or(TOO_LONG)?;
+        let arguments = state.stack.split_off(height);
+        let (mut locals, mut stack) =
+            (replace(&mut state.locals, arguments), take(&mut state.stack));
+        let code = self.enter(&function.body, &mut state).ok_or(TOO_LONG)?;
+        state.locals.extend(locals.pop());
+        let results = function.results;
+        let end = Label { again: None, height: 0, results, branched: None, left: None };
+        let labels = replace(&mut self.labels, vec![end]);
+        let returned = self.execute_all(&code, state, calls_left)?;
+        self.labels = labels;
+        Ok(returned.map(|mut state| {
+            locals.extend(state.locals.pop());
+            stack.append(&mut state.stack);
+            State { locals, stack, ..state }
+        }))
+    }
+
+    fn execute_all(
+        &mut self,
+        code: &[Operator<'_>],
+        state: State,
+        calls_left: usize,
+    ) -> Result<Option<State>, String> {
+        let (module, mut next, mut live) = (self.module, 0, Some(state));
         while let Some(operator) = code.get(next) {
             self.values.fuel.burn(1).ok_or(TOO_LONG)?;
             next += 1;
@@ -134,11 +170,18 @@ impl<'a> Machine<'a> {
                 // The compiler never writes these. They open a block, so they cannot be skipped.
                 (Operator::If { .. } | Operator::Try { .. } | Operator::TryTable { .. }, _) => None,
                 (_, None) => Some(None),
+                (&Operator::Call { function_index }, Some(state))
+                    if function_index as usize >= module.imports.len() =>
+                {
+                    let called =
+                        module.functions.get(function_index as usize - module.imports.len());
+                    Some(self.inline(called.ok_or(TOO_LONG)?, state, calls_left)?)
+                }
                 (_, Some(state)) => self.execute(operator, state),
             };
             live = after.ok_or_else(|| self.explain(operator))?;
         }
-        live.ok_or_else(|| "always fails".into())
+        Ok(live)
     }
 
     /// Adds the function's locals to `state`, and returns its instructions.
@@ -148,13 +191,11 @@ impl<'a> Machine<'a> {
         state: &mut State,
     ) -> Option<Vec<Operator<'b>>> {
         self.values.fuel.burn(body.as_bytes().len())?;
-        state.locals.push(known(&address::FRAME.to_le_bytes()));
         for locals in body.get_locals_reader().ok()? {
             let count = locals.ok()?.0 as usize;
             self.values.fuel.burn(count)?;
             state.locals.extend(std::iter::repeat_n(ZEROS, count));
         }
-        state.locals.push(known(&address::STACK_TOP.to_le_bytes()));
         body.get_operators_reader().ok()?.into_iter().collect::<Result<_, _>>().ok()
     }
 
@@ -167,7 +208,7 @@ impl<'a> Machine<'a> {
                 format!("emits transitions that are not a spread, or {NO_FORMULA}")
             }
             Operator::Call { .. } => {
-                "makes a list or an array, is recursive, or calls a float32 function".into()
+                "needs linear algebra, a random number or a float32 function".into()
             }
             _ if Access::of(operator).is_some() => {
                 "reads the state at an index that has no formula, or indexes a list or an array of its own".into()
@@ -269,11 +310,13 @@ impl<'a> Machine<'a> {
     /// Returns the state of the items that do not branch, if there are any.
     fn branch_if(&mut self, condition: Id, depth: u32, state: State) -> Option<Option<State>> {
         let [taken, onwards] = self.paths().split(state.path, condition)?;
-        if taken != NONE {
+        if onwards == NONE {
+            return self.branch(depth as usize, state).map(|()| None);
+        } else if taken != NONE {
             self.values.fuel.burn(state.size())?;
             self.branch(depth as usize, State { path: taken, ..state.clone() })?;
         }
-        Some((onwards != NONE).then_some(State { path: onwards, ..state }))
+        Some(Some(State { path: onwards, ..state }))
     }
 
     fn fail(&mut self, state: &State) -> Option<()> {

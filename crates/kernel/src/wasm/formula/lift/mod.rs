@@ -1,7 +1,7 @@
 //! Derives a formula from each function of a module, by symbolic execution on one item.
 //!
-//! The item's fields are symbols. Both sides of a branch are executed and then merged, and a loop
-//! is unrolled. Lifting stops with an [`Obstacle`] if the length of a loop or the address of a
+//! The item's fields are symbols. Both sides of a branch are executed and then merged, a loop is
+//! unrolled, and a call is inlined. Lifting stops with an [`Obstacle`] if the length of a loop or the address of a
 //! store depends on the item. The module is not trusted, so [`Fuel`] bounds the time and memory.
 //!
 //! The compiler's modules treat every item alike. A hand-written module could keep values between
@@ -31,14 +31,15 @@ use module::Module;
 /// module may have, and ends within the smallest sandbox.
 mod address {
     pub const START: u64 = 0x100_0000;
-    pub const STACK_TOP: u64 = 0x111_0000;
-    pub const FRAME: u64 = 0x112_0000;
-    pub const ITEMS: u64 = 0x113_0000;
+    /// The stack grows down from the arena. An item that fills this arena is left to the sandbox.
+    pub const ARENA: u64 = 0x111_0000;
+    pub const FRAME: u64 = 0x119_0000;
+    pub const ITEMS: u64 = 0x11a_0000;
     /// An aggregate's new cell. A log starts at `OUTPUT`.
-    pub const CELL: u64 = 0x114_0000;
-    pub const INTERPOLATED: u64 = 0x115_0000;
-    pub const OUTPUT: u64 = 0x116_0000;
-    pub const END: u64 = 0x117_0000;
+    pub const CELL: u64 = 0x11d_0000;
+    pub const INTERPOLATED: u64 = 0x120_0000;
+    pub const OUTPUT: u64 = 0x123_0000;
+    pub const END: u64 = 0x126_0000;
     /// An aggregate's cell and its neighbours, which are symbols and take no space.
     pub const WINDOW: std::ops::Range<u64> = 0x2000_0000..0x7000_0000;
 }
@@ -116,6 +117,8 @@ fn start(model: &Model, module: &Module<'_>) -> (Values, State) {
     for (slot, cells) in (slot::REACH..).zip(model.reach.emit) {
         set_slot(&mut values, &mut state, slot, Node::Constant(cells.into()));
     }
+    set_slot(&mut values, &mut state, slot::ARENA, Node::Constant(address::ARENA));
+    set_slot(&mut values, &mut state, slot::ARENA + 1, Node::Constant(address::FRAME));
     set_slot(&mut values, &mut state, slot::ITEMS, Node::Constant(address::ITEMS));
     set_slot(&mut values, &mut state, slot::OUTPUT, Node::Constant(address::OUTPUT));
     // With this limit every record is flushed at once, so the log's end is the same on every path.
@@ -143,7 +146,7 @@ pub(super) fn lift_trigger(model: &Model) -> Result<Trigger, String> {
     }
 
     let mut machine = Machine::new(model, module, values);
-    let mut state = machine.run(&module.trigger, 1, state)?;
+    let mut state = machine.run(&module.trigger, state)?;
     let records = machine.pop_constant(&mut state).and_then(|end| {
         machine.flush(&state, end)?;
         read_logs(model, &mut machine)
@@ -235,7 +238,7 @@ pub(super) fn lift_aggregate(
 
     let mut machine = Machine::new(model, module, values);
     machine.has_window = true;
-    let cell = machine.run(&module.aggregate, 0, state)?.load(address::CELL, cell_bytes);
+    let cell = machine.run(&module.aggregate, state)?.load(address::CELL, cell_bytes);
     let field = |(field, offset): (&Field, usize)| {
         let id = machine.values.read(&cell[offset..], Form::of(field.dtype))?;
         Some(if field.dtype == Dtype::F4 {

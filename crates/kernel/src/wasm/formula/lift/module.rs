@@ -11,10 +11,19 @@ use crate::wasm::tables;
 /// An imported function's name, and how many values it takes.
 pub(super) type Import<'a> = (&'a str, usize);
 
+#[derive(Clone)]
+pub(super) struct Function<'a> {
+    pub body: FunctionBody<'a>,
+    pub parameters: usize,
+    pub results: usize,
+}
+
 pub(super) struct Module<'a> {
     pub imports: Vec<Import<'a>>,
-    pub trigger: FunctionBody<'a>,
-    pub aggregate: FunctionBody<'a>,
+    /// The module's own functions, whose numbers follow those of the imports.
+    pub functions: Vec<Function<'a>>,
+    pub trigger: Function<'a>,
+    pub aggregate: Function<'a>,
     /// The addresses from the first to the last data segment that is not all zeros. They hold the
     /// model's tables. The compiler's variables start as zeros, so they lie outside.
     pub table_range: Range<u64>,
@@ -25,19 +34,24 @@ pub(super) struct Module<'a> {
 impl<'a> Module<'a> {
     pub fn parse(bytes: &'a [u8]) -> Option<Module<'a>> {
         let (mut types, mut imports, mut exports, mut bodies) = (vec![], vec![], vec![], vec![]);
-        let mut segments = Vec::new();
+        let (mut signatures, mut segments) = (Vec::new(), Vec::new());
         for payload in Parser::new(0).parse_all(bytes) {
             match payload.ok()? {
                 Payload::TypeSection(section) => {
                     for kind in section.into_iter_err_on_gc_types() {
-                        types.push(kind.ok()?.params().len());
+                        types.push(kind.map(|it| (it.params().len(), it.results().len())).ok()?);
                     }
                 }
                 Payload::ImportSection(section) => {
                     for import in section.into_imports().flatten() {
                         if let TypeRef::Func(kind) = import.ty {
-                            imports.push((import.name, *types.get(kind as usize)?));
+                            imports.push((import.name, types.get(kind as usize)?.0));
                         }
+                    }
+                }
+                Payload::FunctionSection(section) => {
+                    for kind in section {
+                        signatures.push(*types.get(kind.ok()? as usize)?);
                     }
                 }
                 Payload::ExportSection(section) => exports.extend(section.into_iter().flatten()),
@@ -50,9 +64,11 @@ impl<'a> Module<'a> {
                 _ => {}
             }
         }
-        let body = |name| {
+        let function = |(body, (parameters, results))| Function { body, parameters, results };
+        let functions = Vec::from_iter(bodies.into_iter().zip(signatures).map(function));
+        let exported = |name| {
             let export = exports.iter().find(|export| export.name == name)?;
-            bodies.get((export.index as usize).checked_sub(imports.len())?).cloned()
+            functions.get((export.index as usize).checked_sub(imports.len())?).cloned()
         };
         segments.is_sorted_by(|a, b| a.0.end <= b.0.start).then_some(())?;
         segments.retain(|(_, bytes)| bytes.iter().any(|&byte| byte != 0));
@@ -63,8 +79,9 @@ impl<'a> Module<'a> {
             tables.extend_from_slice(bytes);
         }
         Some(Module {
-            trigger: body("trigger")?,
-            aggregate: body("aggregate")?,
+            trigger: exported("trigger")?,
+            aggregate: exported("aggregate")?,
+            functions,
             imports,
             table_range: start..start + tables.len() as u64,
             tables: tables.into(),
