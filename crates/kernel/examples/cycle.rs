@@ -1,9 +1,11 @@
 //! Times a specimen's steps on one core, for the blocks of a cycle of the benchmark's stand-in.
 //!
-//! `cargo run --release -p stratus-kernel --example cycle [-- SPECIMEN [ITERATIONS [calm | storm]]]`
+//! `cargo run --release -p stratus-kernel --example cycle [-- SPECIMEN [ITERATIONS [calm | storm [SETS]]]]`
 //!
 //! The specimen must have a reach of 2, and only float32 fields. The state is too large for any
 //! cache, as a node's is. Builds that give the same bits print the same digest.
+//!
+//! With several `SETS`, the rows are divided among them, and each iteration replaces the oldest set.
 
 use std::array::from_fn;
 use std::time::Duration;
@@ -38,12 +40,25 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     }));
 
     let (mut digest, only) = (Digest::default(), argument(3, ""));
+    let set_count: usize = argument(4, "1").parse()?;
+    let sort = |rows: &[u8], number: usize| {
+        let own = rows.chunks(format.row_bytes()).skip(number % set_count).step_by(set_count);
+        Observations::sort(format, &[Vec::from_iter(own).concat().into()])
+    };
+    let mut live = vec![Vec::new(); blocks.len()];
     let mut times = [(); 2].map(|()| vec![Vec::new(); blocks.len()]);
     for iteration in 1..=argument(2, "8").parse()? {
         for (number, &(region, ref rows)) in blocks.iter().enumerate() {
-            let kind = usize::from(rows.count() * 16 > region.volume());
+            let kind = usize::from(rows.len() / format.row_bytes() * 16 > region.volume());
             if !["calm", "storm"][kind].contains(&only) {
                 continue;
+            }
+            let sets: &mut Vec<Observations> = &mut live[number];
+            if iteration == 1 {
+                sets.extend((0..set_count).map(|number| sort(rows, number)));
+            } else if set_count > 1 {
+                sets.remove(0);
+                sets.push(sort(rows, iteration as usize - 2));
             }
             let near = grid.surroundings(&region, model.reach.halo())[0];
             let parts = state.iter().filter(|it| it.region().intersect(&near).is_some());
@@ -53,7 +68,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
                 iteration,
                 substep: 0,
                 state: &Vec::from_iter(parts.cloned()),
-                observations: std::slice::from_ref(rows),
+                observations: sets,
                 statistics: &[],
             };
             let before = processor_time();
@@ -95,14 +110,14 @@ fn rows(model: &Model) -> Vec<u8> {
 }
 
 /// Appends the blocks of `region`, each with those of `rows` that reach it.
-fn divide(format: RowFormat, region: Region, rows: &[u8], out: &mut Vec<(Region, Observations)>) {
+fn divide(format: RowFormat, region: Region, rows: &[u8], out: &mut Vec<(Region, Vec<u8>)>) {
     let near = format.grid().surroundings(&region, [2; 3])[0];
     let nearest = |bytes: [u8; 4]| (f64::from(f32::from_le_bytes(bytes)) + 0.5) as u32;
     let (all, mut rows) = (rows.chunks(format.row_bytes()), Vec::with_capacity(rows.len()));
     all.filter(|row| near.contains(from_fn(|n| nearest(row[Origin::BYTES..].as_chunks().0[n]))))
         .for_each(|row| rows.extend_from_slice(row));
     if region.volume() <= MAX_CELLS && rows.len() <= MAX_ROWS * format.row_bytes() {
-        return out.push((region, Observations::sort(format, &[rows.into()])));
+        return out.push((region, rows));
     }
     let axis = (0..3).max_by_key(|&axis| region.extent()[axis]).unwrap_or_default();
     let (mut low, mut high) = (region, region);

@@ -36,23 +36,22 @@ impl Layout {
     ///
     /// # Safety
     ///
-    /// `records` must point to `N` records for each vector.
+    /// Those vectors of `records` must have the addresses of records.
     #[inline(always)]
     pub unsafe fn load<const N: usize>(
         &self,
         s: impl Simd<N>,
-        records: *const u8,
+        records: &Column,
         vectors: usize,
         columns: &mut [Column],
     ) {
-        let stride = self.stride;
-        let firsts = (0..vectors.min(LANES / N)).map(|it| records.wrapping_add(it * N * stride));
+        let records = &records.0.as_chunks::<N>().0[..vectors.min(LANES / N)];
         for (offset, places) in &self.quads {
             let columns = addresses(columns, places);
-            for (index, first) in firsts.clone().enumerate() {
+            for (index, records) in records.iter().enumerate() {
                 // SAFETY: each of the records has these fields, and a column has this vector.
                 unsafe {
-                    let fields = s.load_records(first.add(*offset), stride);
+                    let fields = s.load_records(records, *offset);
                     for field in 0..QUAD {
                         s.store(columns[field].add(index * N), fields[field]);
                     }
@@ -60,11 +59,12 @@ impl Layout {
             }
         }
         for &(offset, dtype, column) in &self.singles {
-            for (first, words) in firsts.clone().zip(columns[column].0.as_chunks_mut::<N>().0) {
-                for (lane, word) in words.iter_mut().enumerate() {
+            for (records, words) in records.iter().zip(columns[column].0.as_chunks_mut::<N>().0) {
+                for (word, &record) in words.iter_mut().zip(records) {
                     // SAFETY: each of the records has this field.
                     *word = unsafe {
-                        let field = first.add(lane * stride + offset);
+                        let field =
+                            std::ptr::with_exposed_provenance::<u8>(record as usize + offset);
                         match dtype {
                             Dtype::F4 => f64::from(f32::from_le_bytes(*field.cast())).to_bits(),
                             Dtype::I4 => u32::from_le_bytes(*field.cast()).into(),

@@ -89,6 +89,13 @@ impl<'a> List<'a> {
         self.lines.as_ptr().cast::<u64>().wrapping_add(number * self.record_words)
     }
 
+    /// The words of a record.
+    #[inline(always)]
+    pub fn words(&self, place: Place) -> &'a [u64] {
+        // SAFETY: each place names one of the records, which `lines` has.
+        unsafe { std::slice::from_raw_parts(self.record(place), self.record_words) }
+    }
+
     /// How many of the places, from the first on, each [follow](Place::is_followed_by) the one before.
     #[inline(always)]
     pub fn first_run(&self, cells: usize) -> usize {

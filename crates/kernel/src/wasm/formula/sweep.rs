@@ -13,6 +13,7 @@ use stratus_grid::Cells;
 use super::ahead::Ahead;
 use super::fold::{Folder, slide};
 use super::groups::Group;
+use super::merger::{self, Merger};
 use super::plan::Plan;
 use super::ring::{MAX_TOTAL, Ring, Shape};
 use super::simd::Simd;
@@ -38,6 +39,7 @@ pub(super) struct Memory {
     /// For each plane that waits, the spreads of each call of `emit.spread`.
     waiting: Vec<Vec<Spreads>>,
     slides: slide::Memory,
+    merged: merger::Memory,
 }
 
 /// Some rows of a plane, whose totals are complete. Indices count from the region's first cell.
@@ -60,6 +62,7 @@ pub(super) struct Sweep<'a> {
     input: &'a Input<'a>,
     state: OldState<'a>,
     images: Images,
+    merger: Merger<'a>,
     /// The planes that can have observations. On a periodic axis they run past the grid's edge.
     observed: Range<i64>,
     /// The rows in a band, if the region is sparse.
@@ -80,11 +83,17 @@ impl Memory {
     pub fn new(plan: &Plan, triggerer: Triggerer) -> Memory {
         let spreads = |_| plan.trigger.spreads.iter().map(|_| Spreads::default()).collect();
         let waiting = (0..plan.widths[0]).map(spreads).collect();
-        Memory { triggerer, ring: Ring::default(), waiting, slides: <_>::default() }
+        Memory {
+            triggerer,
+            ring: Ring::default(),
+            waiting,
+            slides: <_>::default(),
+            merged: <_>::default(),
+        }
     }
 
     pub fn bytes(&self) -> usize {
-        bytes(&self.ring, &self.waiting)
+        bytes(&self.ring, &self.waiting) + self.merged.bytes()
     }
 }
 
@@ -97,13 +106,9 @@ fn spread_bytes(plane: &[Spreads]) -> usize {
 }
 
 /// The rows in a band, or `None` if the region is dense.
-fn band_rows(plan: &Plan, input: &Input<'_>, groups: &[Group], zs: Range<i64>) -> Option<usize> {
+fn band_rows(plan: &Plan, input: &Input<'_>, groups: &[Group], most_rows: usize) -> Option<usize> {
     let [_, ny, nx] = input.region.extent().map(|length| length as usize);
-    let bytes = |z: i64| {
-        let z = z.rem_euclid(input.grid.shape()[0].into()) as u32;
-        input.observations.iter().map(|set| set.rows_in_plane(z).len()).sum::<usize>()
-    };
-    let most = zs.map(bytes).max()? / plan.trigger.rows.stride * plan.trigger.spreads.len();
+    let most = most_rows * plan.trigger.spreads.len();
     let lanes = |it: &Group| it.lanes * it.segments();
     let row_bytes = 8 * nx * groups.iter().map(lanes).sum::<usize>().max(1);
     (most * SPARSE_CELLS <= ny * nx && most < Place::MAX_RECORDS)
@@ -115,14 +120,15 @@ impl<'a> Sweep<'a> {
     pub fn begin(
         Formulas { model, plan, safepoint, .. }: &'a Formulas,
         input: &'a Input<'a>,
-        Memory { triggerer, ring, waiting, slides }: &'a mut Memory,
+        Memory { triggerer, ring, waiting, slides, merged }: &'a mut Memory,
         groups: &'a [Group],
     ) -> Result<Sweep<'a>, Stop> {
         check_input(model, input).or(Err(Stop::UNUSUAL))?;
         let (region, widths @ [depth, height, _]) = (input.region, plan.widths);
         let images = Images::new(input.grid, &region, model.reach.emit).ok_or(Stop::UNUSUAL)?;
         let [observed, ..] = around(input.grid, &region, model.reach.emit);
-        let band_rows = band_rows(plan, input, groups, observed.clone());
+        let merger = Merger::new(input, model.reach.emit, merged);
+        let band_rows = band_rows(plan, input, groups, merger.most_rows());
         let open = band_rows.map_or([depth, usize::MAX], |rows| [1, rows + height - 1]);
         let shape = Shape::new(&region, height, groups, open).ok_or(Stop::UNUSUAL)?;
         let mut pacer = Pacer::new(*safepoint);
@@ -135,6 +141,7 @@ impl<'a> Sweep<'a> {
             input,
             state: OldState::new(model, input),
             images,
+            merger,
             observed,
             band_rows,
             triggered: 0,
@@ -171,7 +178,7 @@ impl<'a> Sweep<'a> {
         let z = i64::from(region.low[0]) + number as i64 - depth as i64 / 2;
         let all_bytes = self.other_bytes + bytes(self.folder.ring, self.waiting);
         let waiting = &mut self.waiting[if is_dense { 0 } else { number % depth }];
-        let other_bytes = all_bytes - spread_bytes(waiting);
+        let other_bytes = all_bytes + self.merger.memory.bytes() - spread_bytes(waiting);
         waiting.iter_mut().for_each(Spreads::clear);
         (self.triggered, self.bounds[number % depth]) = (number + 1, 0.0);
         if !self.observed.contains(&z) {
@@ -192,14 +199,16 @@ impl<'a> Sweep<'a> {
             }
         };
         let plane = Plane { plan, state: &self.state, images: &self.images, region, z, groups };
+        let rows =
+            self.merger.plane(z.rem_euclid(self.input.grid.shape()[0].into()) as u32, is_dense);
         self.bounds[number % depth] =
-            self.triggerer.trigger_plane(s, self.input, &plane, waiting, |waiting| {
+            self.triggerer.trigger_plane(s, rows, &plane, waiting, |waiting| {
                 fold(waiting, DENSE_SPREADS);
                 pacer.pause(other_bytes + spread_bytes(waiting)).map_err(Stop::Cancelled)
             })?;
         fold(waiting, 1);
-        // Each set of observations, and each image, has given places in order.
-        waiting.iter_mut().for_each(|spreads| spreads.places.sort());
+        // Only on a periodic axis can the places be out of order.
+        waiting.iter_mut().for_each(|spreads| spreads.places.sort_by_key(|place| place.y()));
         (self.bounds.iter().sum::<f64>() < MAX_TOTAL).then_some(()).ok_or(Stop::UNUSUAL)
     }
 

@@ -14,8 +14,8 @@ use super::*;
 use crate::wasm::compiled::compile_here;
 use crate::{Observations, load, load_formulas, load_sandbox};
 
-const STENCILS: [&str; 6] =
-    ["heat", "acoustic", "upwind", "hashed", "advection", "storm_with_a_stencil"];
+const STENCILS: [&str; 7] =
+    ["heat", "acoustic", "upwind", "hashed", "advection", "ensemble", "storm_with_a_stencil"];
 
 const FAST_SPECIMENS: [&str; 9] = [
     "storm",
@@ -29,12 +29,12 @@ const FAST_SPECIMENS: [&str; 9] = [
     "tabulated",
 ];
 
-fn specimen(name: &str) -> Arc<Model> {
+pub(super) fn specimen(name: &str) -> Arc<Model> {
     let path = format!("{}/tests/specimens/{name}.json", env!("CARGO_MANIFEST_DIR"));
     serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap()
 }
 
-fn pack(schema: &Schema, values: &mut impl Iterator<Item = f64>, out: &mut Vec<u8>) {
+pub(super) fn pack(schema: &Schema, values: &mut impl Iterator<Item = f64>, out: &mut Vec<u8>) {
     for (field, value) in schema.0.iter().zip(values) {
         match field.dtype {
             Dtype::F4 => out.extend((value as f32).to_le_bytes()),
@@ -46,7 +46,7 @@ fn pack(schema: &Schema, values: &mut impl Iterator<Item = f64>, out: &mut Vec<u
 }
 
 /// Numbers with few bits make many products fall exactly between two quanta.
-fn number() -> impl Strategy<Value = f64> {
+pub(super) fn number() -> impl Strategy<Value = f64> {
     prop_oneof![
         -1.0..1.0,
         (-4..4).prop_map(|n| f64::from(n) / f64::from(1 << 25)),
@@ -136,6 +136,10 @@ fn assert_same_as_sandbox(name: &str) {
             prop_assert_eq!(&shard.and_then(step), &expected[0]);
         }
     });
+}
+
+pub(super) fn step_by(formulas: &Formulas, input: &Input<'_>) -> Result<Outcome, Stop> {
+    formulas.step(input, &mut |_, _| ())
 }
 
 #[test]
@@ -229,7 +233,7 @@ fn with_input<T>(model: &Model, dbz: f64, count: usize, work: impl FnOnce(&Input
 
 #[test]
 fn no_valid_module_makes_the_fast_path_panic() {
-    for model in FAST_SPECIMENS.into_iter().chain(["upwind"]).map(specimen) {
+    for model in FAST_SPECIMENS.into_iter().chain(["upwind", "ensemble"]).map(specimen) {
         let changes = prop::collection::vec((0..model.module.len(), any::<u8>()), 1..3);
         proptest!(ProptestConfig::with_cases(900), |(changes in changes)| {
             let mut module = model.module.to_vec();
@@ -313,7 +317,7 @@ fn fixed_totals_are_cached_only_if_they_are_small_beside_the_state() {
         let formulas = Formulas::new(&specimen(name), |_, _| Ok(())).unwrap();
         with_input(&formulas.model, 1.0, 1, |input| {
             formulas.step(input, &mut |_, _| ()).unwrap();
-            assert_eq!(Entry::new(formulas.identity, input).unwrap().get().is_some(), is_cached);
+            assert_eq!(input.observations[0].fixed_totals_bytes() > 0, is_cached);
         });
     }
 }

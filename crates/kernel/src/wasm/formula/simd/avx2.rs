@@ -79,11 +79,12 @@ impl Simd<4> for Avx2 {
     }
 
     #[inline(always)]
-    unsafe fn load_records(self, first: *const u8, stride: usize) -> [__m256d; QUAD] {
+    unsafe fn load_records(self, addresses: &[u64; 4], offset: usize) -> [__m256d; QUAD] {
+        let at = |n: usize| std::ptr::with_exposed_provenance(addresses[n] as usize + offset);
         // SAFETY: the processor has the instructions, and the caller guarantees the memory.
         unsafe {
-            let even = _mm256_loadu2_m128(first.add(2 * stride).cast(), first.cast());
-            let odd = _mm256_loadu2_m128(first.add(3 * stride).cast(), first.add(stride).cast());
+            let even = _mm256_loadu2_m128(at(2), at(0));
+            let odd = _mm256_loadu2_m128(at(3), at(1));
             let front = self.cross(_mm256_unpacklo_ps(even, odd));
             let back = self.cross(_mm256_unpackhi_ps(even, odd));
             [

@@ -23,16 +23,14 @@ impl Avx512 {
     ///
     /// It reads four float32 from each of four records.
     #[inline(always)]
-    unsafe fn load_four(self, first: *const u8, stride: usize) -> __m512 {
+    unsafe fn load_four(self, addresses: &[u64], offset: usize) -> __m512 {
+        let at = |n: usize| std::ptr::with_exposed_provenance(addresses[n] as usize + offset);
         // SAFETY: the processor has the instructions, and the caller guarantees the memory.
         unsafe {
-            if stride == 16 {
-                return _mm512_loadu_ps(first.cast());
-            }
-            let mut all = _mm512_castps128_ps512(_mm_loadu_ps(first.cast()));
-            all = _mm512_insertf32x4::<1>(all, _mm_loadu_ps(first.add(stride).cast()));
-            all = _mm512_insertf32x4::<2>(all, _mm_loadu_ps(first.add(2 * stride).cast()));
-            _mm512_insertf32x4::<3>(all, _mm_loadu_ps(first.add(3 * stride).cast()))
+            let mut all = _mm512_castps128_ps512(_mm_loadu_ps(at(0)));
+            all = _mm512_insertf32x4::<1>(all, _mm_loadu_ps(at(1)));
+            all = _mm512_insertf32x4::<2>(all, _mm_loadu_ps(at(2)));
+            _mm512_insertf32x4::<3>(all, _mm_loadu_ps(at(3)))
         }
     }
 }
@@ -112,11 +110,11 @@ impl Simd<8> for Avx512 {
     }
 
     #[inline(always)]
-    unsafe fn load_records(self, first: *const u8, stride: usize) -> [__m512d; QUAD] {
+    unsafe fn load_records(self, addresses: &[u64; 8], offset: usize) -> [__m512d; QUAD] {
         // SAFETY: the processor has the instructions, and the caller guarantees the memory.
         unsafe {
             let (low, high) =
-                (self.load_four(first, stride), self.load_four(first.add(4 * stride), stride));
+                (self.load_four(addresses, offset), self.load_four(&addresses[4..], offset));
             let places =
                 _mm512_setr_epi32(0, 4, 8, 12, 16, 20, 24, 28, 1, 5, 9, 13, 17, 21, 25, 29);
             let front = _mm512_permutex2var_ps(low, places, high);

@@ -168,8 +168,8 @@ pub(super) trait Simd<const N: usize>: Copy {
     /// Reads and widens four float32 at `offset` from as many of `addresses` as fill a vector.
     unsafe fn load_quads(self, addresses: &[u64], offset: usize) -> Self::Vector;
 
-    /// Reads four float32 from each of `N` records, and gives a vector for each field.
-    unsafe fn load_records(self, first: *const u8, stride: usize) -> [Self::Vector; QUAD];
+    /// Reads four float32 at `offset` from each of the `addresses`, and gives a vector for each field.
+    unsafe fn load_records(self, addresses: &[u64; N], offset: usize) -> [Self::Vector; QUAD];
 
     fn add(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
     fn subtract(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;

@@ -56,9 +56,9 @@ impl Simd<4> for Portable {
     }
 
     #[inline(always)]
-    unsafe fn load_records(self, first: *const u8, stride: usize) -> [Vector; QUAD] {
+    unsafe fn load_records(self, addresses: &[u64; 4], offset: usize) -> [Vector; QUAD] {
         // SAFETY: the caller guarantees that the memory is valid.
-        self.transpose(from_fn(|n| unsafe { load_narrow(first.add(n * stride)) }))
+        self.transpose(from_fn(|n| unsafe { self.load_quads(&addresses[n..], offset) }))
     }
 
     #[inline(always)]

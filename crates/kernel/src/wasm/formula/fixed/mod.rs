@@ -1,18 +1,24 @@
-//! A cache of the totals that are the same in every iteration, such as a sum of weights.
+//! The totals that are the same in every iteration, such as a sum of weights.
 //!
-//! An entry is stored in the step's first set of observations, so it is freed with that set at the
-//! latest. It is used only for the same model, grid, region and sets of observations.
-//! It takes 4 or 8 bytes for each fixed field of each cell.
+//! They are folded once and kept in a [`cache`], where they take 4 or 8 bytes for each fixed field of each
+//! cell. When a few observations come or go, the sums are updated by their [`difference`].
+
+mod cache;
+pub(super) mod difference;
+#[cfg(test)]
+mod tests;
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
-use stratus_grid::{Dtype, Grid, Region};
+use stratus_grid::Dtype;
 
 use super::groups::{Group, Kind};
-use crate::Input;
-use crate::wasm::lane::round_small;
+use super::ring::MAX_TOTAL;
+use crate::wasm::lane::{LINE_LANES, round_small};
+use crate::wasm::prefetch::prefetch;
+pub(crate) use cache::FixedTotals;
+pub(super) use cache::{Entry, Found, Identity};
 
 /// Where a step gets the totals of the fixed fields.
 pub(super) enum Fixed {
@@ -40,7 +46,7 @@ impl Width {
 }
 
 /// The totals of each fixed field, in the C order of the cells, and its quantum if they are narrow.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Kept(Vec<(Vec<u8>, Option<f64>)>);
 
 fn total_bytes(quantum: Option<f64>) -> usize {
@@ -56,7 +62,52 @@ impl Kept {
     }
 
     pub fn reserve(&mut self, cells: usize) {
-        self.0.iter_mut().for_each(|(bytes, it)| bytes.reserve_exact(cells * total_bytes(*it)));
+        for (bytes, quantum) in &mut self.0 {
+            bytes.reserve_exact((cells + LINE_LANES) * total_bytes(*quantum));
+        }
+    }
+
+    /// Appends spare totals to those of this many cells, so that a line can be [added](Self::add) at any.
+    fn pad(&mut self, cells: usize) {
+        for (bytes, quantum) in &mut self.0 {
+            bytes.resize((cells + LINE_LANES) * total_bytes(*quantum), 0);
+        }
+    }
+
+    /// Prefetches what [`add`](Self::add) changes.
+    #[inline(always)]
+    fn prefetch(&self, field: usize, first: usize) {
+        let (bytes, size) = (&self.0[field].0, total_bytes(self.0[field].1));
+        for cell in [first, first + LINE_LANES - 1] {
+            prefetch(bytes.as_ptr().wrapping_add(cell * size), 1);
+        }
+    }
+
+    /// Adds quanta to a sum's totals from cell `first` on. Returns false if one no longer fits.
+    #[inline(always)]
+    fn add(
+        &mut self,
+        (field, quantum): (usize, f64),
+        first: usize,
+        quanta: [i64; LINE_LANES],
+    ) -> bool {
+        let ((bytes, narrow), mut all_fit) = (&mut self.0[field], true);
+        if narrow.is_some() {
+            for (total, more) in
+                bytes.as_chunks_mut().0[first..][..LINE_LANES].iter_mut().zip(quanta)
+            {
+                let sum = more.wrapping_add(i32::from_le_bytes(*total).into());
+                *total = (sum as i32).to_le_bytes();
+                all_fit &= sum == i64::from(sum as i32);
+            }
+            return all_fit;
+        }
+        for (total, more) in bytes.as_chunks_mut().0[first..][..LINE_LANES].iter_mut().zip(quanta) {
+            let sum = more.wrapping_add(round_small(f64::from_le_bytes(*total) / quantum)) as f64;
+            *total = (sum * quantum).to_le_bytes();
+            all_fit &= sum.abs() < MAX_TOTAL;
+        }
+        all_fit
     }
 
     pub fn width(&self) -> Width {
@@ -109,65 +160,5 @@ impl Kept {
             let quanta = narrow.as_chunks().0.iter().map(|&it| i32::from_le_bytes(it));
             bytes.extend(quanta.flat_map(|it| (f64::from(it) * quantum).to_le_bytes()));
         }
-    }
-}
-
-/// A number that is unique within this process.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Identity(u64);
-
-impl Default for Identity {
-    fn default() -> Identity {
-        static NEXT: AtomicU64 = AtomicU64::new(0);
-        Identity(NEXT.fetch_add(1, Ordering::Relaxed))
-    }
-}
-
-/// The cache in one set of observations. It holds at most one entry.
-#[derive(Debug, Default)]
-pub(crate) struct FixedTotals {
-    identity: Identity,
-    kept: Mutex<Option<(Key, Totals)>>,
-}
-
-/// The model, the grid, the region, and each set of observations that is not empty.
-type Key = (Identity, Grid, Region, Vec<Identity>);
-
-/// The totals, or `None` if they were too large or were evicted.
-pub(super) type Totals = Option<Arc<Kept>>;
-
-/// The cache entry for one step.
-pub(super) struct Entry<'a>(&'a FixedTotals, Key);
-
-impl<'a> Entry<'a> {
-    /// `None` if there are no observations.
-    pub fn new(model: Identity, input: &Input<'a>) -> Option<Entry<'a>> {
-        let mut caches =
-            input.observations.iter().filter(|it| it.count() > 0).map(|it| &*it.fixed_totals);
-        let rows = caches.clone().map(|cache| cache.identity).collect();
-        Some(Entry(caches.next()?, (model, *input.grid, input.region, rows)))
-    }
-
-    pub fn get(&self) -> Option<Totals> {
-        let kept = self.0.kept.lock().expect("nothing panics while it holds the lock");
-        kept.as_ref().filter(|(key, _)| *key == self.1).map(|(_, totals)| totals.clone())
-    }
-
-    pub fn put(self, totals: Totals) {
-        *self.0.kept.lock().expect("nothing panics while it holds the lock") =
-            Some((self.1, totals));
-    }
-}
-
-impl FixedTotals {
-    pub fn bytes(&self) -> usize {
-        let kept = self.kept.lock().expect("nothing panics while it holds the lock");
-        kept.iter().flat_map(|(_, totals)| totals.as_deref()).map(Kept::bytes).sum()
-    }
-
-    /// Frees the totals. The key stays, so that later steps do not record the totals again.
-    pub fn evict(&self) {
-        let mut kept = self.kept.lock().expect("nothing panics while it holds the lock");
-        kept.iter_mut().for_each(|(_, totals)| *totals = None);
     }
 }
