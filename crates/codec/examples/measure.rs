@@ -28,16 +28,15 @@ fn step(
     past: &[Cells],
     time: &mut Duration,
 ) -> (Cells, Bytes) {
-    let mut encoder = timed(time, || Encoder::new(region, schema, past));
-    let mut made = Vec::with_capacity(bytes.len());
+    let mut encoder = timed(time, || Encoder::new(region, schema, past.to_vec()));
+    let (mut pending, mut offset) = (Vec::new(), 0);
     for plane in bytes.chunks(bytes.len() / region.extent()[0] as usize) {
-        black_box(past.first().map(|old| old.bytes()[made.len()..][..plane.len()].to_vec()));
-        made.extend_from_slice(plane);
-        timed(time, || encoder.advance(&made));
+        black_box(past.first().map(|old| old.bytes()[offset..][..plane.len()].to_vec()));
+        offset += plane.len();
+        pending.extend_from_slice(plane);
+        pending.drain(..timed(time, || encoder.advance(&pending)));
     }
-    let cells = Cells::new(region, made);
-    let coded = timed(time, || encoder.finish(&cells));
-    (cells, coded)
+    timed(time, || encoder.finish())
 }
 
 fn main() -> Result<(), Box<dyn Error>> {

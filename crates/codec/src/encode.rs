@@ -1,74 +1,129 @@
-//! Encodes a block one tile at a time, while its cells are being computed.
+//! Encodes a block one tile at a time: all at once, or while its cells are being computed.
 
 use bytes::Bytes;
 use stratus_grid::{Cells, Region, Schema};
 
 use crate::pack::Packer;
 use crate::planes;
-use crate::predict::MAX_PAST;
+use crate::predict::{MAX_PAST, Past};
 use crate::tile::Tiles;
 
 /// Codes `cells`. `previous` holds the same region in the iterations before, newest first.
 pub fn encode(cells: &Cells, schema: &Schema, previous: &[Cells]) -> Bytes {
-    Encoder::new(cells.region(), schema, previous).finish(cells)
+    let previous = &previous[..previous.len().min(MAX_PAST)];
+    let mut record = Record::new(cells.region(), schema, previous);
+    for tile in record.tiles.within(0..record.raw_bytes) {
+        let past = previous.iter().map(|past| &past.bytes()[tile.clone()]);
+        record.push(&cells.bytes()[tile.clone()], past);
+    }
+    record.finish(cells, schema)
 }
 
-/// Gives the same bytes as [`encode`], but can work on cells while they are still in the cache.
-pub struct Encoder<'a> {
-    schema: &'a Schema,
-    previous: &'a [Cells],
+/// A record that is being written.
+struct Record {
+    past_len: usize,
     raw_bytes: usize,
-    /// How many of the cells' bytes have been coded.
-    done_bytes: usize,
     tiles: Tiles,
     packer: Packer,
 }
 
-impl<'a> Encoder<'a> {
-    /// `previous` holds the cells of `region` in earlier iterations, newest first.
-    pub fn new(region: Region, schema: &'a Schema, previous: &'a [Cells]) -> Encoder<'a> {
-        let raw_bytes = region.volume() * schema.bytes();
+impl Record {
+    fn new(region: Region, schema: &Schema, previous: &[Cells]) -> Record {
+        let (past_len, raw_bytes) = (previous.len(), region.volume() * schema.bytes());
         let fits = |past: &Cells| past.region() == region && past.bytes().len() == raw_bytes;
-        let previous = &previous[..previous.len().min(MAX_PAST)];
         assert!(previous.iter().all(fits), "another block's past");
         // Reserves the typical coded size, so that the buffer seldom has to grow.
-        let room_bytes = raw_bytes / [usize::MAX, 1, 2, 4][previous.len().min(3)];
-        let (tiles, packer) = (Tiles::new(schema), Packer::with_capacity(room_bytes));
-        Encoder { schema, previous, raw_bytes, done_bytes: 0, tiles, packer }
-    }
-
-    /// Codes every complete tile in `so_far`, which holds all the cells computed until now.
-    pub fn advance(&mut self, so_far: &[u8]) {
-        if !self.may_be_shorter() {
-            return;
-        }
-        for tile in self.tiles.within(self.done_bytes..self.raw_bytes) {
-            let Some(values) = so_far.get(tile.clone()).filter(|_| self.may_be_shorter()) else {
-                return;
-            };
-            let (previous, order) = (self.previous, self.previous.len() - 1);
-            let past = std::array::from_fn(|age| &previous[age.min(order)].bytes()[tile.clone()]);
-            self.tiles.encode(values, past, order, &mut self.packer);
-            self.done_bytes = tile.end;
-        }
+        let packer = Packer::with_capacity(raw_bytes / [usize::MAX, 1, 2, 4][past_len.min(3)]);
+        Record { past_len, raw_bytes, tiles: Tiles::new(schema), packer }
     }
 
     fn may_be_shorter(&self) -> bool {
-        !self.previous.is_empty() && self.packer.len() + 1 < self.raw_bytes
+        self.past_len > 0 && self.packer.len() + 1 < self.raw_bytes
     }
 
-    /// Codes the rest of `cells`.
-    pub fn finish(mut self, cells: &Cells) -> Bytes {
+    /// Codes the next tile, given that tile of each earlier iteration.
+    fn push<'a>(&mut self, values: &[u8], mut earlier: impl Iterator<Item = &'a [u8]>) {
+        if self.may_be_shorter() {
+            let mut last = &[][..];
+            let past: Past = std::array::from_fn(|_| {
+                last = earlier.next().unwrap_or(last);
+                last
+            });
+            self.tiles.encode(values, past, self.past_len - 1, &mut self.packer);
+        }
+    }
+
+    fn finish(mut self, cells: &Cells, schema: &Schema) -> Bytes {
         assert_eq!(cells.bytes().len(), self.raw_bytes, "these are other cells");
-        if self.previous.is_empty() {
-            let coded = planes::encode(cells.bytes(), cells.region(), self.schema);
+        if self.past_len == 0 {
+            let coded = planes::encode(cells.bytes(), cells.region(), schema);
             return coded.map_or_else(|| cells.bytes().clone(), Bytes::from);
         }
-        self.advance(cells.bytes());
         if !self.may_be_shorter() {
             return cells.bytes().clone();
         }
-        self.packer.push_bytes(&[self.previous.len() as u8 - 1]);
+        self.packer.push_bytes(&[self.past_len as u8 - 1]);
         self.packer.finish().into()
+    }
+}
+
+/// Gives the same bytes as [`encode`], but takes the cells while they are still in the processor's
+/// cache, and collects them.
+///
+/// If nothing else holds the oldest of the earlier iterations, the new cells are written over it.
+/// Each tile of it has just been read, so that costs no further read from memory.
+pub struct Encoder<'a> {
+    region: Region,
+    schema: &'a Schema,
+    /// The earlier iterations, newest first, without the one that is being overwritten.
+    previous: Vec<Cells>,
+    /// The `done_bytes` of new cells, and then the rest of the iteration that they overwrite.
+    cells: Vec<u8>,
+    done_bytes: usize,
+    record: Record,
+}
+
+impl<'a> Encoder<'a> {
+    /// `previous` holds the cells of `region` in earlier iterations, newest first.
+    pub fn new(region: Region, schema: &'a Schema, mut previous: Vec<Cells>) -> Encoder<'a> {
+        previous.truncate(MAX_PAST);
+        let record = Record::new(region, schema, &previous);
+        let cells = match previous.pop().map(|oldest| Bytes::from(oldest).try_into_mut()) {
+            Some(Ok(oldest)) => oldest.into(),
+            shared => {
+                previous.extend(shared.and_then(Result::err).map(|it| Cells::new(region, it)));
+                Vec::with_capacity(record.raw_bytes)
+            }
+        };
+        Encoder { region, schema, previous, cells, done_bytes: 0, record }
+    }
+
+    /// Whether the new cells replace the oldest iteration.
+    pub fn is_overwriting(&self) -> bool {
+        self.previous.len() < self.record.past_len
+    }
+
+    /// Takes the whole tiles with which `next` begins, and returns their size.
+    pub fn advance(&mut self, next: &[u8]) -> usize {
+        let start = self.done_bytes;
+        for tile in self.record.tiles.within(start..self.record.raw_bytes) {
+            let Some(values) = next.get(tile.start - start..tile.end - start) else { break };
+            let shared = self.previous.iter().map(|past| &past.bytes()[tile.clone()]);
+            self.record.push(values, shared.chain(self.cells.get(tile.clone())));
+            match self.cells.get_mut(tile.clone()) {
+                Some(oldest) => oldest.copy_from_slice(values),
+                None => self.cells.extend_from_slice(values),
+            }
+            self.done_bytes = tile.end;
+        }
+        self.done_bytes - start
+    }
+
+    /// The cells, which must all have been taken, and their record.
+    pub fn finish(self) -> (Cells, Bytes) {
+        assert_eq!(self.done_bytes, self.record.raw_bytes, "some cells are missing");
+        let cells = Cells::new(self.region, self.cells);
+        let record = self.record.finish(&cells, self.schema);
+        (cells, record)
     }
 }

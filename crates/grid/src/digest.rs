@@ -30,31 +30,47 @@ impl Digest {
 
     /// Likewise, for the `bytes` of a `region` that is not empty.
     pub fn of_part(grid: &Grid, region: &Region, bytes: &[u8]) -> Digest {
+        Digest::of_run(grid, region, bytes.len() / region.volume().max(1), 0, bytes)
+    }
+
+    /// Likewise, for some consecutive cells of `region`, whose `bytes` begin at `offset` in it.
+    pub fn of_run(
+        grid: &Grid,
+        region: &Region,
+        cell_bytes: usize,
+        offset: usize,
+        bytes: &[u8],
+    ) -> Digest {
         if bytes.is_empty() {
             return Digest(0);
         }
-        Digest(dispatch!(Level::new(), simd => hash_rows(simd, &grid.whole(), region, bytes)))
+        let (whole, cells) = (&grid.whole(), (cell_bytes, offset / cell_bytes, bytes));
+        Digest(dispatch!(Level::new(), simd => hash_rows(simd, whole, region, cells)))
     }
 }
 
 #[inline(always)]
-fn hash_rows<S: Simd>(simd: S, whole: &Region, region: &Region, bytes: &[u8]) -> u64 {
-    let cell_bytes = bytes.len() / region.volume();
+fn hash_rows<S: Simd>(
+    simd: S,
+    whole: &Region,
+    region: &Region,
+    (cell_bytes, first, mut bytes): (usize, usize, &[u8]),
+) -> u64 {
     let word_bytes = if cell_bytes.is_multiple_of(8) { 8 } else { 4 };
     let cell_step = ((cell_bytes / word_bytes) as u64).wrapping_mul(STEP);
     let (mut sums, [_, ny, nx]) =
         (u64x8::splat(simd, 0), region.extent().map(|length| length as usize));
-    let row_step = u64::from(whole.extent()[2]).wrapping_mul(cell_step);
-    for (z, plane) in (region.low[0]..).zip(bytes.chunks(ny * nx * cell_bytes)) {
-        let first = whole.index_of([z, region.low[1], region.low[2]]);
-        let mut place = (first as u64).wrapping_mul(cell_step);
-        for run in plane.chunks(nx * cell_bytes) {
-            match word_bytes {
-                8 => add_run(simd, &mut sums, run, place, u64::from_le_bytes),
-                _ => add_run(simd, &mut sums, run, place, |word| u32::from_le_bytes(word).into()),
-            }
-            place = place.wrapping_add(row_step);
+    let (mut z, mut y, mut x) = (first / nx / ny, first / nx % ny, first % nx);
+    while !bytes.is_empty() {
+        let cell = [region.low[0] + z as u32, region.low[1] + y as u32, region.low[2] + x as u32];
+        let (place, run) = ((whole.index_of(cell) as u64).wrapping_mul(cell_step), bytes);
+        let run = &run[..run.len().min((nx - x) * cell_bytes)];
+        match word_bytes {
+            8 => add_run(simd, &mut sums, run, place, u64::from_le_bytes),
+            _ => add_run(simd, &mut sums, run, place, |word| u32::from_le_bytes(word).into()),
         }
+        bytes = &bytes[run.len()..];
+        (z, y, x) = if y + 1 < ny { (z, y + 1, 0) } else { (z + 1, 0, 0) };
     }
     <[u64; LANES]>::from(sums).into_iter().fold(0, u64::wrapping_add)
 }
@@ -139,7 +155,11 @@ mod tests {
                     let word = bytes.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte));
                     splitmix64(STEP.wrapping_mul(number).wrapping_add(word))
                 });
-                assert_eq!(Digest::of_part(&grid, &grid.whole(), &bytes), hashes.sum());
+                let (whole, expected, size) = (grid.whole(), hashes.sum(), cell_bytes as usize);
+                assert_eq!(Digest::of_part(&grid, &whole, &bytes), expected);
+                let runs = bytes.chunks(11 * size).zip((0..).step_by(11 * size));
+                let runs = runs.map(|(run, at)| Digest::of_run(&grid, &whole, size, at, run));
+                assert_eq!(runs.sum::<Digest>(), expected);
             }
         }
     }

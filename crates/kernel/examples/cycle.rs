@@ -72,11 +72,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
                 statistics: &[],
             };
             let before = processor_time();
-            let outcome = kernel.step_in_parts(&input, &[], &mut |part, so_far| {
-                let bytes = &so_far[so_far.len() - part.volume() * model.state.bytes()..];
-                digest = digest + Digest::of_part(grid, &part, bytes);
-            })?;
+            let outcome = kernel.step(&input, &[])?;
             times[kind][number].push(processor_time() - before);
+            digest = digest + Digest::of(grid, &outcome.cells);
             digest = digest + outcome.statistics.iter().map(|&it| Digest(it as u64)).sum();
             state[number] = outcome.cells;
         }

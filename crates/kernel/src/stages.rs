@@ -11,7 +11,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use stratus_grid::{Cells, Margin, Region, Schema};
 
-use crate::{Failure, Input, Kernel, Model, Outcome, PartSink, Reach, Safepoint, Source, Totals};
+use crate::{Failure, Input, Kernel, Model, NewCells, Outcome, Reach, Safepoint, Source, Totals};
 
 /// How a model divides an iteration.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -187,24 +187,23 @@ impl Staged {
 }
 
 impl Kernel for Staged {
-    fn step_in_parts(
+    fn step_into(
         &self,
         input: &Input<'_>,
         shards: &[Totals],
-        sink: PartSink<'_>,
-    ) -> Result<Outcome, Failure> {
+        cells: &mut NewCells<'_>,
+    ) -> Result<Vec<i128>, Failure> {
         self.run(
             input,
             (self.plan.substeps, self.plan.whole_reach().neighbours),
             Written::All,
             |last| {
                 if self.plan.scratch.0.is_empty() {
-                    return self.last.step_in_parts(last, shards, sink);
+                    return self.last.step_into(last, shards, cells);
                 }
-                let Outcome { cells, statistics } = self.last.step(last, shards)?;
-                let cells = resized(input.region, &[cells], self.state_bytes, self.state_bytes);
-                sink(input.region, cells.bytes());
-                Ok(Outcome { cells, statistics })
+                let Outcome { cells: wide, statistics } = self.last.step(last, shards)?;
+                cells.put_whole(resized(input.region, &[wide], self.state_bytes, self.state_bytes));
+                Ok(statistics)
             },
         )
     }

@@ -8,7 +8,7 @@
 //! - Requests, loads from the disk and steps reserve before they allocate, and wait while they do
 //!   not fit (`Context::admit`, `storage/load_queue.rs`, and the scheduler of the driver). One of
 //!   each kind may always go, and none waits for another while it holds memory.
-//! - Steps and copies wait for the disk when writes pass their share (`worker/step.rs`, `worker/copy.rs`).
+//! - Steps and copies wait for the disk when writes pass their share (`worker/attempts.rs`, `worker/copy.rs`).
 //! - A run's states and observations cannot wait on one node, because its neighbours would wait
 //!   too. The leader admits only the runs that fit the pools (`coordinator/admission.rs`).
 //!   A run waits only for the requests that have borrowed its memory (`loans.rs`).

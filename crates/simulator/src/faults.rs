@@ -197,6 +197,13 @@ impl World {
         }
     }
 
+    /// Cancels the next `count` steps of the process on `host`, after they have written their cells.
+    pub fn cancel_steps_late(&mut self, host: HostId, count: u32) {
+        if let Some(process) = &self[host].process {
+            process.processor.gauge.late_cancellations.store(count, Relaxed);
+        }
+    }
+
     /// Makes the process on `host` compute wrong cones, with an error that is unique to the host.
     pub fn corrupt_cones(&mut self, host: HostId) {
         if let Some(process) = &self[host].process {

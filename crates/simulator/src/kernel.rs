@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32};
 use std::sync::{Arc, Mutex};
 
 use stratus_grid::{Cell, Cells, Origin};
-use stratus_kernel::{Failure, Input, Kernel, Observations, Outcome, PartSink, Totals};
+use stratus_kernel::{Failure, Input, Kernel, NewCells, Observations, Outcome, Totals};
 use stratus_protocol::Loader;
 
 use crate::model::{ENDLESS, POISON, Rule, around, parse};
@@ -19,6 +19,8 @@ pub(crate) struct Gauge {
     pub starved: AtomicBool,
     /// While this is set, every call is postponed, as it is while other work holds the memory.
     pub is_memory_taken: AtomicBool,
+    /// This many more steps are postponed after they have written their cells over an earlier state.
+    pub late_cancellations: AtomicU32,
     /// These bits are flipped in what a cone computes, as they might be by a faulty processor.
     pub cone_error: AtomicU8,
     pub fault: Mutex<Option<FaultyProcessor>>,
@@ -91,18 +93,19 @@ impl Hashing {
 impl Kernel for Hashing {
     /// Steps a whole region at once. Only cones call this method.
     fn step(&self, input: &Input<'_>, shards: &[Totals]) -> Result<Outcome, Failure> {
-        let outcome = self.step_in_parts(input, shards, &mut |_, _| ())?;
-        let mut bytes = outcome.cells.bytes().to_vec();
+        let mut cells = NewCells::default();
+        let statistics = self.step_into(input, shards, &mut cells)?;
+        let mut bytes = cells.into_cells(input.region).bytes().to_vec();
         bytes[0] ^= self.gauge.cone_error.load(Relaxed);
-        Ok(Outcome { cells: Cells::new(input.region, bytes), ..outcome })
+        Ok(Outcome { cells: Cells::new(input.region, bytes), statistics })
     }
 
-    fn step_in_parts(
+    fn step_into(
         &self,
         input: &Input<'_>,
         shards: &[Totals],
-        made: PartSink<'_>,
-    ) -> Result<Outcome, Failure> {
+        made: &mut NewCells<'_>,
+    ) -> Result<Vec<i128>, Failure> {
         let mut totals = self.trigger_all(input)?;
         for Totals(shard) in shards {
             assert_eq!(shard.len(), totals.len() * 8, "these are another block's totals");
@@ -122,8 +125,11 @@ impl Kernel for Hashing {
         if let Some(fault) = &*self.gauge.fault.lock().expect("unpoisoned") {
             fault.corrupt(input.iteration, region, &mut bytes);
         }
-        made(region, &bytes);
-        Ok(Outcome { cells: Cells::new(region, bytes), statistics })
+        made.put_whole(Cells::new(region, bytes));
+        match self.gauge.late_cancellations.fetch_update(Relaxed, Relaxed, |it| it.checked_sub(1)) {
+            Ok(_) => Err(Failure::postponed()),
+            Err(_) => Ok(statistics),
+        }
     }
 
     fn diagnose(&self, input: &Input<'_>) -> Result<Vec<u8>, Failure> {

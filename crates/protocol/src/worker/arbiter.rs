@@ -4,11 +4,11 @@
 //! copy of one of theirs.
 
 use stratus_grid::{Block, Digest};
-use stratus_kernel::{Failure, Input, Kernel};
+use stratus_kernel::{Failure, Input, Kernel, NewCells};
 
 use super::IterationWork;
+use super::job::Inputs;
 use super::settings::STEP_RETRY_DELAY;
-use super::step::Inputs;
 use crate::Turn;
 use crate::ledger::Summary;
 use crate::message::{Area, BlockResult, ShardIndex};
@@ -41,9 +41,10 @@ impl IterationWork {
         let state = with_background(gather.run(), gather.parts(&sources)).await;
         let observations = cx.observations.rows(self, Some(area)).await;
         let step = |kernel: &dyn Kernel, input: &Input, _: &_| {
-            let outcome = kernel.step_in_parts(input, &[], &mut |_, _| ())?;
-            let digest = Digest::of(input.grid, &outcome.cells);
-            Ok(Summary { digest, statistics: outcome.statistics })
+            let mut cells = NewCells::default();
+            let statistics = kernel.step_into(input, &[], &mut cells)?;
+            let digest = Digest::of(input.grid, &cells.into_cells(input.region));
+            Ok(Summary { digest, statistics })
         };
         self.call(block, Inputs { kernel, state, observations, turn: Turn::Border }, step).await
     }

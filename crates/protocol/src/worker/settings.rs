@@ -42,7 +42,7 @@ pub const FEW_PARCELS_EACH: usize = 5;
 /// for this long. A client that fills its link sends several parcels a second.
 pub const SENDER_IDLE_TIME: Duration = Duration::from_secs(2);
 
-// Used by `step.rs`.
+// Used by `attempts.rs`.
 
 /// The pause before a step is retried, after a failed write or a failure that may be this machine's
 /// fault.

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use bytes::Bytes;
 use stratus_grid::{Cells, Origin};
 use stratus_protocol::ledger::{Checkpoint, Definition, Member, Simulation};
-use stratus_protocol::{BlockId, DiskId, Iteration, Name};
+use stratus_protocol::{BlockId, DiskId, Iteration, Name, StateId};
 use stratus_store::{Record, SimulatedDisk, Store};
 
 use super::Promise;
@@ -244,6 +244,14 @@ impl World {
         let is_right = decoded.as_ref() == Ok(&cells[0]);
         verified.extend(is_right.then(|| ((id, history), payload.clone())));
         is_right
+    }
+
+    /// For each block of `state` on the disk of `host`, how many iterations it was coded against.
+    pub fn past_lens(&mut self, host: HostId, state: StateId) -> Vec<u8> {
+        self.survey_all();
+        let is_of_state = |name| matches!(name, Name::Block(id) if id.state() == state);
+        let records = self.oracle.disks.surveys[&host].records.keys();
+        records.filter(|&&(name, _)| is_of_state(name)).map(|&(_, past_len)| past_len).collect()
     }
 
     /// Requires every holder that the ledger lists to hold what it is listed for.

@@ -1,8 +1,8 @@
 //! Records and halos are coded against their past, whenever there is memory for it.
 
 use stratus_grid::{Dtype, Field, Grid, Region, Schema};
-use stratus_protocol::{Request, Response};
-use stratus_simulator::HostId;
+use stratus_protocol::{Request, Response, StateId};
+use stratus_simulator::{HostId, World};
 
 use crate::scene::{SECOND, Scene, each_seed};
 
@@ -92,5 +92,33 @@ fn one_holder_alone_produces_a_commit_that_is_stored_as_differences() {
         scene.world.read(scene.sim, 20).unwrap();
         assert!(scene.world.ledger().runs.keys().eq([&head]), "something was recomputed");
         scene.world.run(scene.sim, 22).unwrap();
+    });
+}
+
+#[test]
+fn a_step_that_is_cancelled_after_it_has_overwritten_a_state_loses_nothing() {
+    each_seed(|seed| {
+        let mut scene = scene(seed, 3, true);
+        let (sim, host) = (scene.sim, scene.follower());
+        scene.world.run(sim, 6).unwrap();
+        let [usual, after_loss] = [(7, 0), (8, 1)].map(|(iteration, cancelled)| {
+            scene.world.pass(3 * SECOND);
+            scene.world.cancel_steps_late(host, cancelled);
+            scene.world.run(sim, iteration).unwrap();
+            scene.world.past_lens(host, StateId { sim, iteration }).into_iter().min().unwrap()
+        });
+        assert_eq!(after_loss, usual - 1, "the second attempt lacks the overwritten state");
+
+        scene.start_running(30);
+        for iteration in 9..20 {
+            scene.world.hosts().into_iter().for_each(|it| scene.world.cancel_steps_late(it, 2));
+            let is_done =
+                |it: &mut World| it.ledger().simulations[&sim].committed >= Some(iteration);
+            scene.world.until("it has gone on", is_done);
+        }
+        scene.world.hosts().into_iter().for_each(|host| scene.world.cut_power(host));
+        scene.world.heal();
+        scene.world.run(sim, 30).unwrap();
+        scene.world.read(sim, 30).unwrap();
     });
 }

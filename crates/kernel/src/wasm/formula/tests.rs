@@ -4,7 +4,7 @@
 use std::cell::Cell;
 
 use proptest::prelude::*;
-use stratus_grid::{Dtype, Grid, Origin, Region, RowFormat, Schema};
+use stratus_grid::{Cells, Dtype, Grid, Origin, Region, RowFormat, Schema};
 
 use super::column::LANES;
 use super::graph::{Graph, Id, Node, Source};
@@ -12,7 +12,7 @@ use super::operation::Operation;
 use super::program::Program;
 use super::*;
 use crate::wasm::compiled::compile_here;
-use crate::{Observations, load, load_formulas, load_sandbox};
+use crate::{Observations, Outcome, load, load_formulas, load_sandbox};
 
 const STENCILS: [&str; 7] =
     ["heat", "acoustic", "upwind", "hashed", "advection", "ensemble", "storm_with_a_stencil"];
@@ -116,15 +116,15 @@ fn assert_same_as_sandbox(name: &str) {
         for sandbox in &stencils {
             // The module must not have to take over.
             let found = inputs.map(|input| {
-                let (stencil, mut cells) = (sandbox.stencil.as_ref(), Vec::new());
-                let statistics = sandbox.fill(&input, &[], 1 << 20, stencil, &mut cells, &mut |_, _| ());
+                let (stencil, mut cells) = (sandbox.stencil.as_ref(), NewCells::default());
+                let statistics = sandbox.fill(&input, &[], 1 << 20, stencil, &mut cells);
                 let statistics = statistics.ok().flatten()?;
-                Some(Outcome { cells: Cells::new(region, cells), statistics })
+                Some(Outcome { cells: cells.into_cells(region), statistics })
             });
             prop_assert_eq!(&found, &expected);
         }
         for formulas in &forms {
-            let found = inputs.map(|input| formulas.step(&input, &mut |_, _| ()).ok());
+            let found = inputs.map(|input| step_by(formulas, &input).ok());
             prop_assert_eq!(&found, &expected);
             let shard = formulas.totals(&inputs[0]).ok();
             if model.transition.iter().all(|field| field.fold != crate::Fold::Exact) {
@@ -139,7 +139,19 @@ fn assert_same_as_sandbox(name: &str) {
 }
 
 pub(super) fn step_by(formulas: &Formulas, input: &Input<'_>) -> Result<Outcome, Stop> {
-    formulas.step(input, &mut |_, _| ())
+    let mut cells = NewCells::default();
+    let statistics = formulas.step(input, &mut cells)?;
+    Ok(Outcome { cells: cells.into_cells(input.region), statistics })
+}
+
+/// All that a sink is given by `step`, and the step's result.
+fn shown<T>(step: impl FnOnce(&mut NewCells<'_>) -> T) -> (Vec<u8>, T) {
+    let mut shown = Vec::new();
+    let result = step(&mut NewCells::for_sink(&mut |cells| {
+        shown.extend(cells);
+        cells.len()
+    }));
+    (shown, result)
 }
 
 #[test]
@@ -188,13 +200,14 @@ fn stencils_have_the_bits_of_the_sandbox() {
 }
 
 #[test]
-fn a_stencil_that_fails_gives_the_sink_each_plane_once_and_is_explained_by_the_module() {
+fn a_stencil_that_fails_gives_the_sink_each_cell_once_and_is_explained_by_the_module() {
     let model = specimen("hashed");
     with_input(&model, 1.0, 0, |input| {
-        let (input, mut shown) = (&Input { iteration: 107, ..*input }, Vec::new());
-        let outcome = load(&model).unwrap().step_in_parts(input, &[], &mut |it, _| shown.push(it));
-        assert_eq!(shown, Vec::from_iter((0..7).map(|z| input.region.plane(z))));
-        assert_eq!(outcome, load_sandbox(&model).unwrap().step(input, &[]));
+        let input = &Input { iteration: 107, ..*input };
+        let step = |kernel: Arc<dyn crate::Kernel>| shown(|it| kernel.step_into(input, &[], it));
+        let (cells, outcome) = step(load(&model).unwrap());
+        assert_eq!(cells.len(), 7 * input.region.plane(0).volume() * model.state.bytes());
+        assert_eq!((cells, outcome.clone()), step(load_sandbox(&model).unwrap()));
         assert!(outcome.unwrap_err().message.contains("cell (z=7, y=0, x=0) raised"));
     });
 }
@@ -242,7 +255,7 @@ fn no_valid_module_makes_the_fast_path_panic() {
             if let Ok(kernel) = load_formulas(&mutant) {
                 _ = with_input(&model, 1.0, 0, |input| {
                     let stencil = Stencil::new(&Arc::new(mutant.clone()), |_, _| Ok(())).unwrap();
-                    stencil.begin(input).unwrap().aggregate((0, &[true; 4]), &mut |_, _| (), &mut vec![], 0)
+                    stencil.begin(input).unwrap().aggregate((0, &[true; 4]), &mut |_, _| (), &mut <_>::default(), 0)
                 });
                 _ = with_input(&model, 1.0, 3, |input| kernel.step(input, &[]));
             }
@@ -251,16 +264,20 @@ fn no_valid_module_makes_the_fast_path_panic() {
 }
 
 #[test]
-fn a_step_that_moves_to_the_sandbox_gives_the_sink_each_plane_once() {
+fn a_step_that_moves_to_the_sandbox_gives_the_sink_each_cell_once() {
     let model = specimen("storm");
     // This reflectivity is too large for the ring, but not for the sandbox's totals.
     with_input(&model, 1e9, 1, |input| {
-        let stop = Formulas::new(&model, |_, _| Ok(())).unwrap().step(input, &mut |_, _| ());
-        assert!(matches!(stop, Err(Stop::NeedsSandbox(cells)) if cells.len() == 7 * 16 * 16));
-        let mut shown = Vec::new();
-        let outcome = load(&model).unwrap().step_in_parts(input, &[], &mut |it, _| shown.push(it));
-        assert_eq!(shown, Vec::from_iter((0..12).map(|z| input.region.plane(z))));
-        assert_eq!(outcome, load_sandbox(&model).unwrap().step(input, &[]));
+        let formulas = Formulas::new(&model, |_, _| Ok(())).unwrap();
+        let (cells, stop) = shown(|cells| formulas.step(input, cells));
+        assert!(matches!(stop, Err(Stop::NeedsSandbox)) && cells.len() == 7 * 16 * 16);
+        let expected = load_sandbox(&model).unwrap().step(input, &[]).unwrap();
+        let (cells, statistics) = shown(|it| load(&model).unwrap().step_into(input, &[], it));
+        assert_eq!(
+            (&*cells, &statistics.unwrap()),
+            (&**expected.cells.bytes(), &expected.statistics)
+        );
+        assert_eq!(load(&model).unwrap().step(input, &[]), Ok(expected));
     });
 }
 
@@ -280,10 +297,10 @@ fn a_step_reaches_a_safepoint_for_every_column_and_can_be_cancelled_at_each() {
         // One call for each of 10 columns of observations, and for each of 12 planes.
         for calls in 0..10 + 12 {
             CALLS_LEFT.set(calls);
-            assert!(matches!(formulas.step(input, &mut |_, _| ()), Err(Stop::Cancelled(_))));
+            assert!(matches!(step_by(&formulas, input), Err(Stop::Cancelled(_))));
             // A cancelled step leaves nothing behind for the next.
             CALLS_LEFT.set(usize::MAX);
-            assert_eq!(formulas.step(input, &mut |_, _| ()).unwrap(), expected);
+            assert_eq!(step_by(&formulas, input).unwrap(), expected);
         }
     });
 }
@@ -307,7 +324,7 @@ fn the_aggregate_of_one_large_plane_reaches_many_safepoints() {
         substep: 0,
         statistics: &[],
     };
-    let stepped = Formulas::new(&model, cancel_late).unwrap().step(&input, &mut |_, _| ());
+    let stepped = step_by(&Formulas::new(&model, cancel_late).unwrap(), &input);
     assert!(matches!(stepped, Err(Stop::Cancelled(_))));
 }
 
@@ -316,7 +333,7 @@ fn fixed_totals_are_cached_only_if_they_are_small_beside_the_state() {
     for (is_cached, name) in [(true, "storm"), (false, "census")] {
         let formulas = Formulas::new(&specimen(name), |_, _| Ok(())).unwrap();
         with_input(&formulas.model, 1.0, 1, |input| {
-            formulas.step(input, &mut |_, _| ()).unwrap();
+            step_by(&formulas, input).unwrap();
             assert_eq!(input.observations[0].fixed_totals_bytes() > 0, is_cached);
         });
     }

@@ -19,7 +19,6 @@ mod tiles;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use stratus_grid::Cells;
 use wasmtime::Module;
 
 use super::Pool;
@@ -28,7 +27,7 @@ use super::formula::{Stencil, StencilStep};
 use super::shard::{Shard, ShardWriter};
 use super::span::check_input_within;
 use super::watchdog::{Safepoint, watch};
-use crate::{Failure, Input, Model, Outcome, PartSink, PhaseTimes, Totals};
+use crate::{Failure, Input, Model, NewCells, Outcome, PhaseTimes, Totals};
 use arena::ArenaSize;
 use groups::Group;
 use instance::Instance;
@@ -92,67 +91,52 @@ impl Sandbox {
         input.observations.iter().any(|it| it.reach(self.model.reach.emit) != self.model.reach.emit)
     }
 
-    /// `finished` holds the first planes of the new state, which `sink` has already been given.
-    /// They replace the sandbox's own planes. So the outcome agrees with what `sink` saw, even for
-    /// a hand-written module that differs from its formulas.
+    /// Returns the words of the statistics.
     pub fn step(
         &self,
         input: &Input<'_>,
         shards: &[Totals],
-        finished: &[u8],
-        sink: PartSink<'_>,
-    ) -> Result<Outcome, Failure> {
+        cells: &mut NewCells<'_>,
+    ) -> Result<Vec<i128>, Failure> {
         let shards = shards.iter().map(|totals| Shard::parse(&self.model, &input.region, totals));
         let shards = shards.collect::<Result<Vec<_>, _>>()?;
         if self.model.ordered {
-            return self.step_in_tiles(input).inspect(|it| sink(input.region, it.cells.bytes()));
+            let Outcome { cells: whole, statistics } = self.step_in_tiles(input)?;
+            cells.put_whole(whole);
+            return Ok(statistics);
         }
-        let mut cells = Vec::with_capacity(input.region.volume() * self.model.state.bytes());
-        cells.extend_from_slice(finished);
-        // A step that is taken again keeps the planes that `sink` has been given.
         let mut fill = |stencil| {
-            self.arena.retry(|arena_bytes| {
-                self.fill(input, &shards, arena_bytes, stencil, &mut cells, sink)
-            })
+            self.arena.retry(|arena_bytes| self.fill(input, &shards, arena_bytes, stencil, cells))
         };
         let by_formula = self.stencil.as_ref().map(|it| fill(Some(it)));
-        let statistics = match by_formula.transpose()?.flatten() {
-            Some(statistics) => statistics,
-            None => fill(None)?.expect("no formula was used"),
-        };
-        Ok(Outcome { cells: Cells::new(input.region, cells), statistics })
+        match by_formula.transpose()?.flatten() {
+            Some(statistics) => Ok(statistics),
+            None => Ok(fill(None)?.expect("no formula was used")),
+        }
     }
 
-    /// Appends the planes that `cells` lacks, and returns the statistics. Returns `None` if the
-    /// formula met a cell that fails, which only the module can explain.
+    /// Computes the cells, and returns the statistics. Returns `None` if the formula met a cell that
+    /// fails, which only the module can explain.
     pub fn fill(
         &self,
         input: &Input<'_>,
         shards: &[Shard<'_>],
         arena_bytes: usize,
         stencil: Option<&Stencil>,
-        cells: &mut Vec<u8>,
-        sink: PartSink<'_>,
+        cells: &mut NewCells<'_>,
     ) -> Result<Option<Vec<i128>>, Failure> {
-        let plane_bytes =
-            input.region.plane(input.region.low[0]).volume() * self.model.state.bytes();
+        cells.begin(input.region.volume() * self.model.state.bytes());
         let (mut rows, mut needs_module) = (stencil.map(|it| it.begin(input)).transpose()?, false);
         let swept = self.sweep(input, arena_bytes, Purpose::Step, |sweep, z| {
-            let start = cells.len();
             let aggregate = || {
                 sweep.instance.parts().1.complete(z, shards)?;
                 let Some(rows) = &mut rows else { return sweep.aggregate_plane(z, cells) };
                 sweep.aggregate_rows(z, !shards.is_empty(), rows, cells).or_else(|stop| {
-                    needs_module = stop.into_cells().map(|_| true)?;
+                    needs_module = stop.allow_sandbox().map(|()| true)?;
                     Err(Failure::uncertain("this step needs the module"))
                 })
             };
-            let aggregated = PhaseTimes::on(|spent| &mut spent.aggregate, aggregate);
-            match aggregated.is_ok() && start == (z - input.region.low[0]) as usize * plane_bytes {
-                true => sink(input.region.plane(z), cells),
-                false => cells.truncate(start),
-            }
-            aggregated
+            PhaseTimes::on(|spent| &mut spent.aggregate, aggregate)
         });
         if needs_module {
             return Ok(None);

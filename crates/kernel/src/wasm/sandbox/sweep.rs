@@ -13,7 +13,7 @@ use crate::wasm::abi::{ABSOLUTE_VERSION, MAX_ITEMS, MAX_PATCH_CELLS, slot};
 use crate::wasm::finite::FiniteCheck;
 use crate::wasm::formula::{self, StencilStep};
 use crate::wasm::span::around;
-use crate::{Failure, Input, Model, Reach};
+use crate::{Failure, Input, Model, NewCells, Reach};
 
 /// A patch of several cells has at most this much in its lists, so that they stay in the cache.
 const MAX_PATCH_LIST_BYTES: usize = 256 << 10;
@@ -247,7 +247,7 @@ impl<'a> Sweep<'a> {
         z: u32,
         has_shards: bool,
         rows: &mut StencilStep<'_>,
-        cells: &mut Vec<u8>,
+        cells: &mut NewCells<'_>,
     ) -> Result<(), formula::Stop> {
         let (region, bytes) = (self.input.region, self.instance.bytes());
         let height = region.extent()[1] as usize;
@@ -259,7 +259,7 @@ impl<'a> Sweep<'a> {
         rows.aggregate((z, reached), &mut deliver, cells, bytes)
     }
 
-    pub fn aggregate_plane(&mut self, z: u32, cells: &mut Vec<u8>) -> Result<(), Failure> {
+    pub fn aggregate_plane(&mut self, z: u32, cells: &mut NewCells<'_>) -> Result<(), Failure> {
         let ahead = if self.own_window.is_some() { 0 } else { self.lag };
         self.window.advance(i64::from(z) + ahead, self.instance.parts().0);
         self.instance.set(slot::OUTPUT, [self.output as i64]);
@@ -275,7 +275,7 @@ impl<'a> Sweep<'a> {
         Ok(())
     }
 
-    fn aggregate_patch(&mut self, patch: Region, cells: &mut Vec<u8>) -> Result<(), Failure> {
+    fn aggregate_patch(&mut self, patch: Region, cells: &mut NewCells<'_>) -> Result<(), Failure> {
         let lists = self.window.end().next_multiple_of(8);
         let patch_bytes = patch.volume() * self.model.state.bytes();
         let list_bytes = self.instance.parts().1.list_bytes(&patch);
@@ -303,13 +303,13 @@ impl<'a> Sweep<'a> {
         let name = |index| name_aggregate(self.model, &patch, index);
         self.instance.aggregate(patch).map_err(|stop| blame(stop, name))?;
 
-        let start = cells.len();
-        cells.extend_from_slice(&self.instance.parts().0[self.output..][..patch_bytes]);
-        let made = &mut cells[start..];
+        cells.buffer().extend_from_slice(&self.instance.parts().0[self.output..][..patch_bytes]);
+        let made = cells.unconfirmed();
         if !self.finite.passes(made) {
             let (index, what) = first_not_finite(self.model, made);
             return Err(Failure::certain(format!("{} {what}", name(index))));
         }
+        cells.confirm();
         Ok(())
     }
 }

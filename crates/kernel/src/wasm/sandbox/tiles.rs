@@ -10,12 +10,12 @@ use stratus_grid::{Cells, Region};
 use super::fold::MAX_LIST_BYTES;
 use super::sweep::Purpose;
 use super::{Sandbox, add_words};
-use crate::{Failure, Input, Outcome, PhaseTimes};
+use crate::{Failure, Input, NewCells, Outcome, PhaseTimes};
 
 impl Sandbox {
     pub(super) fn step_in_tiles(&self, input: &Input<'_>) -> Result<Outcome, Failure> {
         let (whole, cell_bytes) = (input.region, self.model.state.bytes());
-        let (mut cells, mut plane) = (vec![0; whole.volume() * cell_bytes], Vec::new());
+        let mut cells = vec![0; whole.volume() * cell_bytes];
         let mut statistics = vec![0; self.model.statistic_words()];
         // Neighbouring tiles are about equally dense, so each starts from the size that last fitted.
         let (mut tiles, mut max_columns) = (vec![whole], usize::MAX);
@@ -30,13 +30,14 @@ impl Sandbox {
                 (Input { region, ..*input }, region.extent()[2] as usize * cell_bytes);
             let swept = self.arena.retry(|arena_bytes| {
                 self.sweep(&tile, arena_bytes, purpose, |sweep, z| {
-                    plane.clear();
+                    let mut plane = NewCells::default();
                     let aggregate = || {
                         sweep.instance.parts().1.complete(z, &[])?;
                         sweep.aggregate_plane(z, &mut plane)
                     };
                     PhaseTimes::on(|spent| &mut spent.aggregate, aggregate)?;
-                    for (first, row) in region.plane(z).rows().zip(plane.chunks(row_bytes)) {
+                    for (first, row) in region.plane(z).rows().zip(plane.buffer().chunks(row_bytes))
+                    {
                         cells[whole.index_of(first) * cell_bytes..][..row_bytes]
                             .copy_from_slice(row);
                     }

@@ -28,7 +28,7 @@ use crate::wasm::finite::FiniteCheck;
 use crate::wasm::lane::add_rounded;
 use crate::wasm::span::check_input;
 use crate::wasm::watchdog::{Pacer, Safepoint};
-use crate::{Failure, Input, Model, exact};
+use crate::{Failure, Input, Model, NewCells, exact};
 use delivered::{Deliver, Delivered, Floats};
 use formula::Formula;
 pub(super) use formula::TotalsFormat;
@@ -186,7 +186,7 @@ impl StencilStep<'_> {
         &mut self,
         (z, reached): (u32, &[bool]),
         deliver: &mut Deliver<'_>,
-        cells: &mut Vec<u8>,
+        cells: &mut NewCells<'_>,
         other_bytes: usize,
     ) -> Result<(), Stop> {
         let (strips, plane) = (self.workspace.delivered.take(), self.input.region.plane(z));
@@ -205,17 +205,17 @@ impl StencilStep<'_> {
         s: impl Simd<N>,
         (z, ys): (u32, Range<usize>),
         totals: &mut impl Supplier,
-        cells: &mut Vec<u8>,
+        cells: &mut NewCells<'_>,
         other_bytes: usize,
     ) -> Result<(), Stop> {
         let (Stencil { formula, finite, .. }, region) = (self.stencil, self.input.region);
         let (width, memory_bytes) =
             ((region.high[2] - region.low[2]) as usize, other_bytes + self.bytes());
-        let (old, mut checked) = (self.old.as_ref().map(|it| it.0), cells.len());
+        let old = self.old.as_ref().map(|it| it.0);
         let height = (STRIP_CELLS / width).max(1);
-        let mut check = |step: &mut Self, cells: &mut Vec<u8>| {
-            let start = std::mem::replace(&mut checked, cells.len());
-            finite.passes(&mut cells[start..]).then_some(()).ok_or(Stop::UNUSUAL)?;
+        let check = |step: &mut Self, cells: &mut NewCells<'_>| {
+            finite.passes(cells.unconfirmed()).then_some(()).ok_or(Stop::UNUSUAL)?;
+            cells.confirm();
             step.pacer.pause(memory_bytes).map_err(Stop::Cancelled)
         };
         vectorised!(s, {
@@ -251,7 +251,7 @@ impl StencilStep<'_> {
         s: impl Simd<N>,
         z: u32,
         patch @ Patch { ys, xs }: &Patch,
-        cells: &mut Vec<u8>,
+        cells: &mut NewCells<'_>,
     ) -> Option<()> {
         let (formula, bytes) = (&self.stencil.formula, patch.cells() * self.stencil.cell_bytes);
         let (Workspace { columns, window: ring, strips, .. }, rows) =
@@ -264,9 +264,10 @@ impl StencilStep<'_> {
         for (row, strip) in rows[formula.totals.end..].iter_mut().zip(&mut strips[1..]) {
             *row = strip.as_mut_ptr().cast();
         }
+        rows[formula::UPCOMING] = self.upcoming.wrapping_add(cells.offset()).cast_mut();
+        let cells = cells.buffer();
         cells.reserve(bytes);
         rows[formula::NEW] = cells.spare_capacity_mut().as_mut_ptr().cast();
-        rows[formula::UPCOMING] = self.upcoming.wrapping_add(cells.len()).cast_mut();
         for y in ys.clone().map(|row| self.input.region.low[1] + row as u32) {
             if let Some(window) = &mut self.window {
                 window.advance(s, [z, y], ring);
@@ -293,10 +294,10 @@ impl StencilStep<'_> {
 
     /// What the program will prefetch next, when it has appended `cells`.
     #[inline]
-    pub(super) fn ahead(&self, cells: &[u8]) -> Ahead {
-        let next_byte = cells.len() + lead_bytes(self.stencil.cell_bytes);
-        let upcoming = if self.old.is_some() { self.upcoming } else { cells.as_ptr() };
-        Ahead([cells.as_ptr().wrapping_add(next_byte), upcoming.wrapping_add(next_byte)])
+    pub(super) fn ahead(&self, cells: &NewCells<'_>) -> Ahead {
+        let new = cells.next_address();
+        let old = if self.old.is_some() { self.upcoming.wrapping_add(cells.offset()) } else { new };
+        Ahead([new, old].map(|it| it.wrapping_add(lead_bytes(self.stencil.cell_bytes))))
     }
 
     #[inline]
