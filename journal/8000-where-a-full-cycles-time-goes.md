@@ -6,7 +6,7 @@ In each phase of a full-size forecast day, which machines end last, what do the 
 ## Method
 
 One forecast day at full size on 50 virtual machines of 8 cores and 32 GB (AMD EPYC, family 25, with AVX-512), at 18f751ad: 7741e765 with the fixes since,
-relief within a cycle, and parcels that go in parts. Single iterations were checked in five windows of each cycle, and were right.
+relief within a cycle, and parcels that go in parts. Single iterations were checked in five windows of each cycle, and one window through the whole first cycle. All were right.
 `python -m bench.phases` makes the tables from the nodes' logs and from each machine's own counters, which are read ten times a second.
 
 Just before, every machine sent to its neighbour for 3 s, and wrote 1 GB with a flush after each 8 MB:

@@ -1089,3 +1089,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [7003](7003-a-join-claimed-an-abandoned-block.md) A join claimed a block that had been abandoned meanwhile
 - [7004](7004-a-drain-under-load-took-over-two-minutes.md) A drain under load took over two minutes
 - [7005](7005-lowered-budgets-refused-a-run.md) Budgets that were lowered for a moment refused a run for good
+- [8001](8001-eleven-faults-of-the-dashboard.md) Eleven faults of the dashboard

@@ -1,7 +1,7 @@
 // A simulation's cycle: how far it is, whether it will make its deadline, and if not, why.
 
 import { json } from "./node.js";
-import { $, count, duration, html, median, percent, svg } from "./page.js";
+import { $, count, duration, html, median, percent, render, svg } from "./page.js";
 
 const RECENT_ITERATIONS = 10;
 // An iteration is slow if it exceeds both this multiple of the usual time and SLOW_S seconds.
@@ -15,18 +15,31 @@ export class Cycles {
   #askedAt;
   #isAsking = false;
   #last;
+  #counted = {};
 
   current(sim, deadlineS) {
     this.#findOrigin(sim);
     const [last, atS] = [this.#last, performance.now() / 1000];
     const { from } = cycleOf(sim, { origin: this.#origin });
+    const counted = this.#count(sim, from);
     // No leader times an outage, so the page also uses its own clock.
     const goesOn = last?.from === from && last.until === sim.until;
     const isRunning = sim.status === "running";
     const watchedS = goesOn ? last.elapsedS + (isRunning && last.isRunning) * (atS - last.atS) : 0;
-    const cycle = cycleOf(sim, { origin: this.#origin, deadlineS, watchedS });
+    const cycle = cycleOf(sim, { origin: this.#origin, deadlineS, watchedS, counted });
     this.#last = { from, until: sim.until, isRunning, atS, elapsedS: cycle.knownS };
     return cycle;
+  }
+
+  /** A status has only the newest times, so those of a long cycle are added up as they come. */
+  #count({ iterations }, from) {
+    if (this.#counted.from !== from) this.#counted = { from, upTo: from, sumS: 0 };
+    const counted = this.#counted;
+    for (const { iteration, duration_s: seconds } of iterations) {
+      if (iteration !== counted.upTo + 1) continue;
+      [counted.upTo, counted.sumS] = [iteration, counted.sumS + seconds];
+    }
+    return counted;
   }
 
   /** Cycles count from the start of the oldest batch that takes part in the newest commit. */
@@ -51,20 +64,22 @@ export class Cycles {
 }
 
 /** A cycle is one lifetime of a batch, and is timed while it has an iteration due. */
-export function cycleOf(sim, { origin = sim.first, deadlineS, watchedS = 0 } = {}) {
+export function cycleOf(sim, { origin = sim.first, deadlineS, watchedS = 0, counted } = {}) {
   const committed = sim.committed ?? 0;
-  const length = sim.model.lifetime > 1 ? sim.model.lifetime : Infinity;
+  // A model that only steps in time leaves its lifetime at 1, and its whole run is one cycle.
+  const length = sim.model.lifetime > 1 || sim.batch_count ? sim.model.lifetime : Infinity;
   const inside = Math.max(committed < sim.until ? committed : committed - 1, origin);
   const start = length < Infinity ? inside - ((inside - origin) % length) : 0;
   const [from, to] = [Math.max(start, sim.first), Math.min(start + length, sim.until)];
   const seconds = (iterations) => iterations.map((each) => each.duration_s);
   const paceS = median(seconds(sim.iterations.slice(-RECENT_ITERATIONS)));
-  const timed = seconds(sim.iterations.filter((each) => each.iteration > from));
+  const { upTo, sumS } = counted ?? { upTo: from, sumS: 0 };
+  const timed = seconds(sim.iterations.filter((each) => each.iteration > upTo));
   const holdup = sim.status === "running" ? sim.waiting_for[0] : undefined;
   const waitedS = holdup?.waited_s ?? 0;
   // A new leader has no durations for earlier iterations, so estimate them.
-  const untimed = Math.max(committed - from - timed.length, 0);
-  const timedS = timed.reduce((a, b) => a + b, waitedS);
+  const untimed = Math.max(committed - upTo - timed.length, 0);
+  const timedS = timed.reduce((a, b) => a + b, sumS + waitedS);
   const knownS = Math.max(timedS, watchedS);
   const elapsedS = Math.max(timedS + untimed * (paceS ?? 0), knownS);
   const expectedS = paceS && elapsedS + (to - committed) * paceS - Math.min(waitedS, paceS);
@@ -73,20 +88,24 @@ export function cycleOf(sim, { origin = sim.first, deadlineS, watchedS = 0 } = {
     ...{ from, to, committed, paceS, slowS, waitedS, knownS, elapsedS, expectedS, deadlineS },
     isFullyTimed: untimed === 0,
     holdup: waitedS > slowS ? holdup : undefined,
-    overdue: expectedS > deadlineS,
+    overdue: Math.max(expectedS ?? 0, elapsedS) > deadlineS,
   };
 }
 
 export function showCycle(sim, cycle, status) {
-  $("name").textContent = sim.name;
+  render($("name"), sim.name);
   Object.assign($("status"), { textContent: sim.status, className: `pill ${sim.status}` });
   const facts = [`${sim.shape.join(" × ")} cells`, sim.owner];
   if (sim.priority) facts.push(`priority ${sim.priority}`);
   if (sim.digest) facts.push(`digest ${sim.digest}`);
-  $("facts").textContent = facts.join(" · ");
-  [$("verdict").className, $("verdict").textContent] = verdict(sim, cycle, status);
-  showFigures(sim, cycle);
-  showGauges(cycle);
+  render($("facts"), facts.join(" · "));
+  const [tone, text] = verdict(sim, cycle, status);
+  $("verdict").className = tone;
+  render($("verdict"), text);
+  // An outage may have begun before this page was opened.
+  const isKnown = cycle.isFullyTimed && status.leader !== null;
+  showFigures(sim, cycle, isKnown);
+  showGauges(cycle, isKnown);
   showTimes(sim, cycle);
 }
 
@@ -109,7 +128,7 @@ function verdict(sim, cycle, { nodes, leader }) {
     const waited = `Iteration ${committed + 1} has waited ${duration(holdup.waited_s)}`;
     return ["late", `${waited}${who}: ${holdup.reason}.`];
   }
-  const margin = duration(Math.abs(deadlineS - expectedS));
+  const margin = duration(Math.abs(deadlineS - (expectedS ?? cycle.elapsedS)));
   if (overdue) return ["late", `At this pace it misses its deadline by ${margin}.${absent(nodes)}`];
   if (deadlineS && !isFullyTimed) {
     return ["idle", `Committing. It may be late: part of the cycle has no times.${absent(nodes)}`];
@@ -126,19 +145,20 @@ function absent(nodes) {
   return ` Node ${id} on ${machine} is ${status}, and others do its work.`;
 }
 
-function showFigures(sim, { committed, paceS, elapsedS, expectedS, overdue }) {
+function showFigures(sim, { committed, paceS, elapsedS, expectedS, overdue }, isKnown) {
   const figure = (name, value, tone = "") =>
     html("div", { class: tone }, html("dt", {}, name), html("dd", {}, value));
   const time = (seconds) => (seconds ? duration(seconds) : "–");
-  $("figures").replaceChildren(
+  render(
+    $("figures"),
     figure("Committed", sim.committed === null ? "–" : `${committed} of ${sim.until}`),
     figure("An iteration", time(paceS)),
-    figure("This cycle so far", time(elapsedS)),
-    figure("Expected in all", time(expectedS), overdue ? "late" : ""),
+    figure(isKnown ? "This cycle so far" : "So far, at least", time(elapsedS)),
+    figure(isKnown ? "Expected in all" : "In all, at least", time(expectedS), overdue ? "late" : ""),
   );
 }
 
-function showGauges({ from, to, committed, elapsedS, expectedS, deadlineS, overdue }) {
+function showGauges({ from, to, committed, elapsedS, expectedS, deadlineS, overdue }, isKnown) {
   const bar = (share, kind = "") => html("i", { class: kind, style: { width: percent(share) } });
   const row = (name, tone, bars, end) => [
     html("small", {}, name),
@@ -151,9 +171,10 @@ function showGauges({ from, to, committed, elapsedS, expectedS, deadlineS, overd
     const wholeS = Math.max(deadlineS, expectedS ?? 0, elapsedS);
     const mark = html("i", { class: "deadline", style: { left: percent(deadlineS / wholeS) } });
     const bars = [bar((expectedS ?? 0) / wholeS, "expected"), bar(elapsedS / wholeS), mark];
-    rows.push(...row("Time", overdue ? "late" : "good", bars, `deadline ${duration(deadlineS)}`));
+    const tone = overdue ? "late" : isKnown ? "good" : "unknown";
+    rows.push(...row("Time", tone, bars, `deadline ${duration(deadlineS)}`));
   }
-  $("gauges").replaceChildren(...rows);
+  render($("gauges"), ...rows);
 }
 
 function showTimes(sim, { from, to, committed, slowS, waitedS }) {
@@ -163,7 +184,7 @@ function showTimes(sim, { from, to, committed, slowS, waitedS }) {
   const first = Math.max(1, last - 99);
   const bars = sim.iterations.filter(({ iteration }) => first <= iteration && iteration <= last);
   if (waitedS) bars.push({ iteration: committed + 1, duration_s: waitedS, open: true });
-  if (bars.length === 0) return $("times").replaceChildren();
+  if (bars.length === 0) return render($("times"));
   // Clip very long bars, so that one stall does not make the others unreadable.
   const times = bars.map((bar) => bar.duration_s);
   const longestS = Math.min(Math.max(...times), TALLEST_FACTOR * median(times)) || 1;
@@ -182,7 +203,8 @@ function showTimes(sim, { from, to, committed, slowS, waitedS }) {
     const title = svg("title", {}, `iteration ${iteration}: ${duration(seconds)}`);
     return svg("rect", { class: tone, x: x(iteration), y: y(seconds), ...size }, title);
   };
-  $("times").replaceChildren(
+  render(
+    $("times"),
     ...[longestS / 2, longestS].flatMap(rule),
     ...bars.map(bar),
     ...[...new Set([first, (first + last) >> 1, last])].map(tick),

@@ -1,6 +1,6 @@
 // Shows where the slowest recent iteration's time went on each node, and the recent events.
 
-import { $, duration, html, percent } from "./page.js";
+import { $, duration, html, percent, render } from "./page.js";
 
 const PARTS = ["computing", "link", "disk", "silent", "waiting"];
 const MAX_EVENTS = 50;
@@ -13,7 +13,7 @@ export function showSlowest({ slowest }, nodes) {
   $("slowest-note").textContent = slowest
     ? `iteration ${slowest.iteration} took ${duration(slowest.duration_s)}`
     : "none has been timed lately";
-  $("slowest-key").replaceChildren(...PARTS.map((part) => html("span", { class: part }, part)));
+  render($("slowest-key"), ...PARTS.map((part) => html("span", { class: part }, part)));
   const row = (times) => {
     const seconds = (part) => times[`${part}_s`];
     const bar = (part) => {
@@ -28,7 +28,7 @@ export function showSlowest({ slowest }, nodes) {
       html("small", {}, `${most} ${duration(seconds(most))}`),
     ];
   };
-  $("slowest").replaceChildren(...(slowest?.nodes ?? []).flatMap(row));
+  render($("slowest"), ...(slowest?.nodes ?? []).flatMap(row));
 }
 
 /** Each node knows only what it has seen since it started, and a relay asks several nodes. */
@@ -40,5 +40,5 @@ export function showEvents({ events: reported }) {
     const time = new Date(1000 * timeS).toISOString().slice(0, 19).replace("T", " ");
     return html("div", {}, html("small", {}, `${time} UTC`), " ", text);
   };
-  $("events").replaceChildren(...(events.length ? events.map(item) : ["None."]));
+  render($("events"), ...(events.length ? events.map(item) : ["None."]));
 }

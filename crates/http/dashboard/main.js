@@ -5,7 +5,7 @@ import { showEvents, showSlowest } from "./delays.js";
 import { Maps } from "./maps.js";
 import { Refusal, isRelayed, json, token } from "./node.js";
 import { showNodes } from "./nodes.js";
-import { $, html, percent } from "./page.js";
+import { $, html, percent, render } from "./page.js";
 import { save } from "./snapshot.js";
 import { forgetStatistics, showStatistics } from "./statistics.js";
 
@@ -18,6 +18,7 @@ let shownIdentity;
 let latest;
 let isWatching = isRelayed || Boolean(token.get());
 
+/** Removes all that a token has shown. A link has no other token to try. */
 function signIn(refusal = "") {
   isWatching = false;
   token.forget();
@@ -25,9 +26,9 @@ function signIn(refusal = "") {
   forgetSimulation();
   $("simulations").replaceChildren();
   $("board").hidden = $("leave").hidden = $("save").hidden = true;
-  $("login").hidden = false;
-  $("refusal").textContent = refusal;
   $("summary").textContent = $("trouble").textContent = "";
+  $(isRelayed ? "trouble" : "refusal").textContent = refusal;
+  $("login").hidden = isRelayed;
   $("token").focus();
 }
 
@@ -50,7 +51,7 @@ async function refresh() {
 }
 
 function complain(error) {
-  if (error.kind === "unauthenticated" && !isRelayed) return signIn(error.message);
+  if (error.kind === "unauthenticated") return signIn(error.message);
   $("board").classList.add("stale");
   const unknown = "Its state is unknown, since the cluster gives no status.";
   Object.assign($("verdict"), { className: "failed", textContent: unknown });
@@ -70,16 +71,14 @@ function complain(error) {
 }
 
 function show() {
-  // By default, show the simulation with the highest priority, and then the oldest running one.
-  const rank = (sim) => 2 * sim.priority + (sim.status === "running");
+  // By default, show the highest priority, then one that runs or has failed, then the one on show.
+  const matters = ({ status }) => status === "running" || status === "failed";
+  const rank = (sim) => 4 * sim.priority + 2 * matters(sim) + (sim.identity === shownIdentity);
   const listed = latest.simulations.toSorted((a, b) => b.priority - a.priority || a.id - b.id);
   const sim = location.hash
     ? listed.find(({ id }) => location.hash === `#${id}`)
     : listed.toSorted((a, b) => rank(b) - rank(a))[0];
-  const focused = $("simulations").querySelector(":focus")?.hash;
-  const links = listed.map((each) => link(each, each === sim));
-  $("simulations").replaceChildren(...links);
-  links.find(({ hash }) => hash === focused)?.focus({ preventScroll: true });
+  render($("simulations"), ...listed.map((each) => link(each, each === sim)));
   $("empty").hidden = Boolean(sim);
   $("empty").textContent = location.hash
     ? "The simulation of this link is gone, or this token may not read it."
@@ -143,6 +142,10 @@ $("leave").onclick = () => {
   location.reload();
 };
 $("save").onclick = save;
-window.onhashchange = window.onresize = () => latest && show();
+window.onhashchange = () => latest && show();
+window.onresize = () => {
+  maps?.resize?.();
+  if (latest) show();
+};
 if (isWatching) watch();
 else signIn();

@@ -2,7 +2,7 @@
 
 import { measure, showBlocks } from "./blocks.js";
 import { fit, onThreeAxes } from "./canvas.js";
-import { json } from "./node.js";
+import { Refusal, json } from "./node.js";
 import { $, html } from "./page.js";
 import { partOf, readSlice, showSlice } from "./slice.js";
 
@@ -17,8 +17,9 @@ export class Maps {
   #due = { blocks: 0, slice: 0 };
   #centre;
   #culprit;
-  #field;
   #shown;
+  #slice;
+  #subject;
   #sim;
 
   /** `sim` is a whole description, with its metadata. */
@@ -26,13 +27,13 @@ export class Maps {
     this.#sim = sim;
     this.id = sim.id;
     this.metadata = sim.metadata;
-    const [levels, rows, columns] = onThreeAxes(sim.shape, 1);
+    const [levels] = onThreeAxes(sim.shape, 1);
     $("field").replaceChildren(...sim.model.state.map(({ name }) => html("option", {}, name)));
     Object.assign($("level"), { max: levels - 1, value: levels >> 1 });
     $("levels").hidden = $("columns").hidden = levels === 1;
     $("composite").checked = false;
     $("field").onchange = $("composite").onchange = $("level").oninput = () => this.#changed();
-    fit($("slice"), rows, columns);
+    this.resize();
     const [, up, across] = onThreeAxes(sim.metadata.dimensions).map((dimension) => {
       const values = sim.metadata.coordinates[dimension]?.values ?? [];
       return values[0] > values.at(-1) ? -1 : 1;
@@ -48,11 +49,27 @@ export class Maps {
   update(sim, culprit) {
     [this.#sim, this.#culprit] = [sim, culprit];
     this.#drawBlocks();
+    this.#dropOtherSlice();
     if (sim.committed === null) return;
     this.#refresh("blocks", BLOCKS_EVERY_MS, () => this.#fetchBlocks());
     if (this.#shown === this.#wanted()) return;
     if (sim.status !== "running") this.#due.slice = 0;
     this.#refresh("slice", SLICE_EVERY_MS, () => this.#fetchSlice());
+  }
+
+  resize() {
+    if (this.#slice) return this.#drawSlice();
+    fit($("slice"), ...onThreeAxes(this.#sim.shape, 1).slice(1));
+  }
+
+  /** No picture stays under the name of another field or level. */
+  #dropOtherSlice() {
+    const subject = `${$("field").value} ${$("level").value} ${$("composite").checked}`;
+    if (subject === this.#subject) return;
+    [this.#subject, this.#slice, this.#shown] = [subject, undefined, undefined];
+    $("slice").getContext("2d").reset();
+    $("slice-legend").replaceChildren();
+    $("slice-note").replaceChildren();
   }
 
   #changed() {
@@ -85,8 +102,8 @@ export class Maps {
     try {
       await fetch();
     } catch (error) {
-      if (!this.#closed)
-        $(kind === "slice" ? "slice-note" : "map-note").textContent = error.message;
+      const why = error instanceof Refusal ? error.message : "The node does not answer.";
+      if (!this.#closed) $(kind === "slice" ? "slice-note" : "map-note").textContent = why;
     } finally {
       this.#busy.delete(kind);
     }
@@ -103,16 +120,15 @@ export class Maps {
   }
 
   async #fetchSlice() {
-    const [wanted, field] = [this.#wanted(), $("field").value];
-    if (field !== this.#field) {
-      $("slice").getContext("2d").reset();
-      $("slice-legend").replaceChildren();
-      [this.#field, this.#shown] = [field, undefined];
-    }
-    const slice = await readSlice(this.#sim, field, this.#part(), $("composite").checked);
-    if (this.#closed) return;
-    showSlice(slice, this.metadata.fields[slice.field]?.units);
-    this.#shown = wanted;
+    const [wanted, subject] = [this.#wanted(), this.#subject];
+    const slice = await readSlice(this.#sim, $("field").value, this.#part(), $("composite").checked);
+    if (this.#closed || subject !== this.#subject) return;
+    [this.#slice, this.#shown] = [slice, wanted];
+    this.#drawSlice();
+  }
+
+  #drawSlice() {
+    showSlice(this.#slice, this.metadata.fields[this.#slice.field]?.units);
   }
 
   #drawBlocks() {

@@ -1,6 +1,6 @@
 // Shows every node as a tile, and a table of the nodes that most need attention.
 
-import { $, bytes, count, duration, html } from "./page.js";
+import { $, bytes, count, duration, html, render } from "./page.js";
 
 const MAX_ROWS = 8;
 const TILES_HEIGHT_PX = 210;
@@ -12,7 +12,7 @@ export function showNodes({ nodes, leader, node: answering }, culprit) {
   const machines = new Set(nodes.map((node) => node.machine)).size;
   const leads = leader === null ? "no leader" : `node ${leader} leads`;
   const size = `${count(nodes.length, "node")} on ${count(machines, "machine")}`;
-  $("summary").textContent = `${size} · ${leads} · seen from node ${answering}`;
+  render($("summary"), `${size} · ${leads} · seen from node ${answering}`);
   const key = Object.keys(SEVERITY)
     .toReversed()
     .flatMap((status) => {
@@ -20,7 +20,7 @@ export function showNodes({ nodes, leader, node: answering }, culprit) {
       const text = `${many} ${status}${status === "up" ? " (brighter is busier)" : ""}`;
       return many ? [html("span", { class: status }, text)] : [];
     });
-  $("node-key").replaceChildren(...key);
+  render($("node-key"), ...key);
   showTiles(nodes, culprit);
   showTable(nodes, culprit);
 }
@@ -53,7 +53,8 @@ function showTable(nodes, culprit) {
     node.status === "up" && "load" in node ? `${Math.round(100 * node.load)}%` : "",
     "stored_bytes" in node.counters ? bytes(node.counters.stored_bytes) : "",
   ];
-  $("node-table").replaceChildren(
+  render(
+    $("node-table"),
     row("th", ["Node", "Machine", "Status", "Doing", "Load", "Stored"]),
     ...shown.map((node) => row("td", cells(node))),
   );

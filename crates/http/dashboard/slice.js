@@ -3,7 +3,7 @@
 import { RAMPS, colour, fit, legend, onThreeAxes } from "./canvas.js";
 import { readComposite } from "./composite.js";
 import { ask, json } from "./node.js";
-import { $ } from "./page.js";
+import { $, ends } from "./page.js";
 
 // Reading takes the cluster's time, so of a larger grid only a part is shown.
 const MAX_CELLS = 1 << 19;
@@ -57,11 +57,8 @@ export function showSlice({ iteration, part, values }, units = "") {
   context.imageSmoothingEnabled = canvas.width < 4 * columns;
   context.scale(1, -1);
   context.drawImage(cells, 0, -canvas.height, canvas.width, canvas.height);
-  // The legend has three digits, or as many as show two digits of the range.
-  const extra = Math.ceil(Math.log10(Math.max(-low, high) / (high - low)));
-  const digits = high > low ? Math.min(Math.max(extra + 2, 3), 17) : 7;
-  const short = (value) => `${Number(value.toPrecision(digits))}`;
-  if (finite.length) legend($("slice-legend"), ramp, short(low), `${short(high)} ${units}`);
+  const [least, most] = ends(low, high);
+  if (finite.length) legend($("slice-legend"), ramp, least, `${most} ${units}`);
   else $("slice-legend").replaceChildren();
   const missing = finite.length < values.length ? " · grey cells have no value" : "";
   $("slice-note").textContent = `iteration ${iteration}${missing}`;

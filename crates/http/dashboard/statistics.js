@@ -1,7 +1,7 @@
 // One of the sums that a model declares, over its recent iterations.
 
 import { json } from "./node.js";
-import { $, html } from "./page.js";
+import { $, ends, html } from "./page.js";
 
 const ITERATIONS = 200;
 
@@ -44,9 +44,8 @@ function draw() {
   const x = (iteration) => (100 * (iteration - first)) / (last - first || 1);
   const y = (value) => 100 - (100 * (scale(value) - scale(low))) / (scale(high) - scale(low) || 1);
   $("statistic-line").setAttribute("points", points.map(([k, it]) => `${x(k)},${y(it)}`).join(" "));
-  const number = (value) => value.toPrecision(2);
-  const range = `${number(low)} to ${number(high)}${isLogarithmic ? " (log)" : ""}`;
-  $("statistic-note").textContent = points.length ? range : "";
+  const range = () => ends(low, high).join(" to ") + (isLogarithmic ? " (log)" : "");
+  $("statistic-note").textContent = points.length ? range() : "";
   $("statistics").title = points.length ? `Iterations ${first} to ${last}` : "";
 }
 

@@ -14,9 +14,12 @@ import threading
 from collections.abc import Mapping
 
 from stratus import errors
+from stratus.client.connections import Answer
 from stratus.client.transport import Request, Transport
 
 TIMEOUT_S = 5.0
+#: A node looks for the leader for 3 s, and the page waits for 6 s.
+SECOND_NODE_TIMEOUT_S = 1.5
 #: The requests that only read, although their method is POST.
 _READS = re.compile(r"/v1/simulations/~\d+/iterations/(newest/pin|\d+/products)")
 _MAX_BODY_BYTES = 1 << 20
@@ -43,6 +46,17 @@ class Relay(http.server.ThreadingHTTPServer):
         self.server_close()
 
 
+def ask(transport: Transport, request: Request) -> Answer:
+    """Any node's answer. One node's word is not enough to say that there is no leader."""
+    url, answer = transport.exchange(request, TIMEOUT_S)
+    is_status = request.path == "/v1/status" and answer.status == 200
+    if is_status and json.loads(answer.body)["leader"] is None:
+        transport.endpoints.avoid(url)
+        with contextlib.suppress(errors.Error):
+            _, answer = transport.exchange(request, SECOND_NODE_TIMEOUT_S)
+    return answer
+
+
 class _Handler(http.server.BaseHTTPRequestHandler):
     server: Relay
     timeout = 60
@@ -60,7 +74,7 @@ class _Handler(http.server.BaseHTTPRequestHandler):
         try:
             body = self.rfile.read(int(length)) if self.command == "POST" else None
             request = Request(self.command, path, body or None, kind="dashboard")
-            _, answer = self.server.transport.exchange(request, TIMEOUT_S)
+            answer = ask(self.server.transport, request)
         except errors.UnavailableError as error:
             why = f": {error.__cause__}." if error.code else ". See `stratus status`."
             return self._refuse(503, "unavailable", f"No node can answer{why}")
