@@ -12,6 +12,8 @@ use crate::{Stages, exact};
 
 /// The longest reach along one axis, in cells.
 pub(crate) const MAX_REACH: u32 = 128;
+/// A trigger may emit further along y and x, since that widens no table of a module's frame.
+pub(crate) const MAX_EMIT_REACH: Margin = [MAX_REACH, 512, 512];
 
 /// How far a model reads and emits, in cells along each axis.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -25,6 +25,8 @@ use super::abi::Word;
 /// be interrupted, and these keep it under a second.
 const MAX_ROWS: usize = 512;
 const MAX_PRODUCTS: usize = 1 << 30;
+/// `SOLVE_ROOT` needs no eigenvectors, so it takes more rows in that time.
+const MAX_ROOT_ROWS: usize = 1024;
 /// The most values in a padded matrix, which bounds the working memory.
 const MAX_VALUES: usize = 1 << 22;
 /// In a matrix whose largest value is about 1, a smaller coupling counts as zero.
@@ -189,7 +191,11 @@ pub(super) fn compute(
         .max()?;
     let is_transposed = operation == operation::MULTIPLY_TRANSPOSED;
     let is_product = is_transposed || operation == operation::MULTIPLY;
-    let max_rows = if is_product { usize::MAX } else { MAX_ROWS };
+    let max_rows = match operation {
+        _ if is_product => usize::MAX,
+        operation::SOLVE_ROOT => MAX_ROOT_ROWS,
+        _ => MAX_ROWS,
+    };
     if products > MAX_PRODUCTS || values > MAX_VALUES || m > max_rows {
         return Some(status::TOO_LARGE);
     }
