@@ -22,6 +22,7 @@ nav:
       - Running a script again: docs/running-again.md
       - Products: docs/products.md
       - Ensemble analysis: docs/ensembles.md
+      - Meshes: docs/meshes.md
       - Input formats: docs/formats.md
       - Examples: examples/README.md
   - Operate:

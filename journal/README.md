@@ -186,6 +186,7 @@ These decisions explain today's design.
 - [394](394-random-numbers.md) Random numbers are a function of the place
 - [395](395-the-retrieval.md) The multi-Doppler retrieval
 - [510](510-cheaper-rows-and-fewer-cuts.md) Stencils: transposing with permutations, and fewer cuts
+- [8700](8700-meshes-in-slots.md) A mesh's columns get slots in a regular grid
 
 ## Clients
 

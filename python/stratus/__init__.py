@@ -39,9 +39,11 @@ if TYPE_CHECKING:
     from stratus.launch.ray import RayCluster as RayCluster
     from stratus.local import LocalCluster
     from stratus.member_files import MemberFiles
+    from stratus.mesh import Mesh
     from stratus.model import Max, Min, Model, Ordered, Sum
     from stratus.model.nearby import nearby
     from stratus.model.solve_root import solve_root
+    from stratus.mpas_experiment import MpasExperiment
     from stratus.products import field
     from stratus.reference import reference
     from stratus.stop import Below
@@ -69,9 +71,11 @@ __all__ = [
     "LocalCluster",
     "Max",
     "MemberFiles",
+    "Mesh",
     "Min",
     "Model",
     "ModelError",
+    "MpasExperiment",
     "NotFoundError",
     "Ordered",
     "RoundingWarning",
@@ -106,7 +110,9 @@ _HOMES = {
     "launch.ray": ["RayCluster"],
     "local": ["LocalCluster"],
     "member_files": ["MemberFiles"],
+    "mesh": ["Mesh"],
     "model": ["Max", "Min", "Model", "Ordered", "Sum", "nearby", "solve_root"],
+    "mpas_experiment": ["MpasExperiment"],
     "products": ["field"],
     "reference": ["reference"],
     "stop": ["Below"],

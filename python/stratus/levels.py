@@ -1,9 +1,38 @@
 """Interpolates in a vertical coordinate that varies by column, such as heights over terrain."""
 
 from collections.abc import Callable, Sequence
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike
+
+
+class Levels(NamedTuple):
+    """The least and the greatest coordinate of each level, over all columns."""
+
+    lowest: np.ndarray
+    highest: np.ndarray
+
+    @classmethod
+    def of(cls, grid: Any) -> "Levels | None":
+        """Those of a grid or a mesh, if it has levels."""
+        if grid is None:
+            return None
+        if (heights := grid.heights) is not None:
+            columns = tuple(range(1, heights.ndim))
+            return cls(heights.min(columns).astype(float), heights.max(columns).astype(float))
+        if grid.levels:
+            return cls(*[np.array(grid.levels)] * 2)
+        return cls(*[grid.coordinates()["z"]] * 2) if len(grid.shape) == 3 else None
+
+    def reach(self, radius: float) -> int:
+        """The most levels from an observation's nearest level to one within `radius`."""
+        is_rising = self.lowest[-1] >= self.lowest[0]
+        low, high = self if is_rising else (-self.highest, -self.lowest)
+        numbers = np.arange(len(low))
+        up = np.searchsorted(low, (high[:-1] + high[1:]) / 2 + radius) - 1 - numbers[:-1]
+        down = numbers[1:] - np.searchsorted(high, (low[:-1] + low[1:]) / 2 - radius, "right")
+        return int(np.max([up, down], initial=0))
 
 
 def at_columns(

@@ -19,6 +19,7 @@ if TYPE_CHECKING:
 
 ARROWS_ACROSS, PANELS_ACROSS = 20, 3
 SCORES = ("RMS error", "total spread", "bias")
+MESH_WINDS = [("uReconstructZonal", "uReconstructMeridional"), ("u", "v"), ("U", "V")]
 WIND = {"x": "u", "y": "v", "z": "w"}
 
 
@@ -35,7 +36,7 @@ def slice(
 ) -> Axes:
     """One plane of a state or of one field, with wind arrows. Only that plane is read.
 
-    A vector field is shown as the mean of its members.
+    A vector field is shown as the mean of its members. A state on a mesh is shown as a map.
 
     Args:
         field: What to colour by. The default is `dbz` if there is one, or else the first field.
@@ -59,6 +60,8 @@ def slice(
             raise InvalidError(f"{axis} is an index, below {state.sizes[axis]}, and not {at}.")
     if not cut and len(set(state[name].dims) - set(members)) == 3:
         cut = {"z": state.sizes["z"] // 2}
+    if _has_centres(state[name]) and not {"y", "x"} & {*state[name].dims}:
+        return _map(state, name, cut, arrows, ax, style)
     plane = _in_kilometres(state).isel(cut)
     plane = plane.mean(members, keep_attrs=True) if members else plane
     ax = ax or plt.subplots(figsize=(8, 6), layout="constrained")[1]
@@ -114,6 +117,45 @@ def products(found: "xr.Dataset", *names: str, **style: Any) -> list[Axes]:
         ax.set_title(values.attrs.get("long_name", name), loc="left")
     figure.suptitle(found.attrs.get("stratus_time") or _title(found, {}))
     return panels
+
+
+def _has_centres(field: "xr.DataArray") -> bool:
+    along = [field[it].dims for it in ("latitude", "longitude") if it in field.coords]
+    return (
+        len(along) == 2 and along[0] == along[1] and len(along[0]) == 1 and along[0] != ("point",)
+    )
+
+
+def _map(
+    state: "xr.Dataset", name: str, cut: dict[str, int], arrows: Any, ax: Axes | None, style: Any
+) -> Axes:
+    """One level of a state on a mesh. Each pixel has the value of the cell nearest to it."""
+    from stratus.mesh.raster import Raster
+
+    cut = cut or ({"z": state.sizes["z"] // 2} if "z" in state[name].dims else {})
+    pair = next((it for it in MESH_WINDS if {*it} <= {*state}), ()) if arrows is True else arrows
+    plane = state[list({name, *(pair or ())})].isel(cut, missing_dims="ignore")
+    members = [dim for dim in plane.dims if str(dim).startswith("member")]
+    plane = plane.mean(members, keep_attrs=True) if members else plane
+    if plane[name].ndim != 1:
+        raise InvalidError(f"A map needs one level of one commit, and not {dict(plane.sizes)}.")
+    raster = Raster.of(plane["latitude"].values, plane["longitude"].values)
+    axes = {"latitude": raster.latitudes, "longitude": raster.longitudes}
+    pixels = plane.drop_vars(plane.coords).drop_dims(plane[name].dims).assign_coords(axes)
+    for it, field in plane.data_vars.items():
+        pixels[it] = (tuple(axes), raster.of_cells(field.values), field.attrs)
+    ax = ax or plt.subplots(figsize=(8, 6), layout="constrained")[1]
+    style = {"cmap": "magma_r" if name == "dbz" else "viridis", **style}
+    drawn = ax.pcolormesh(
+        raster.longitudes, raster.latitudes, pixels[name], rasterized=True, **style
+    )
+    ax.figure.colorbar(drawn, ax=ax, label=_label(plane[name]), shrink=0.8)
+    if pair:
+        _draw_arrows(ax, pixels, pair, "longitude", "latitude")
+    ax.set(xlabel="longitude (degrees east)", ylabel="latitude (degrees north)")
+    ax.set_aspect(raster.aspect)
+    ax.set_title(_title(plane, cut), loc="left")
+    return ax
 
 
 def convergence(simulation: "Simulation", *names: str, ax: Axes | None = None) -> Axes:
@@ -260,7 +302,7 @@ def blocks(simulation: "Simulation", *, ax: Axes | None = None) -> Axes:
     boxes = np.array(sorted(cost, key=lambda box: (box[0] - box[2]) * (box[3] - box[1])))
     if not len(boxes):
         raise InvalidError(f"{simulation.name} has no plan yet. Run it first.")
-    mean = sum(cost.values()) / np.prod(simulation.shape[-2:])
+    mean = sum(cost.values()) / np.prod(simulation._stored_shape[-2:])
     load = np.maximum(_column_costs(boxes, cost) / mean, 1e-3) if mean else np.ones(len(boxes))
     shapes = [Rectangle((x0 - 0.5, y0 - 0.5), x1 - x0, y1 - y0) for y0, x0, y1, x1 in boxes]
     norm = LogNorm(min(load.min(), 0.5), max(load.max(), 2))
@@ -271,7 +313,7 @@ def blocks(simulation: "Simulation", *, ax: Axes | None = None) -> Axes:
     ax.margins(0)
     ax.autoscale_view()
     ax.set(xlabel="x (cells)", ylabel="y (cells)")
-    ax.set_aspect("equal" if len(simulation.shape) > 1 else "auto")
+    ax.set_aspect("equal" if len(simulation._stored_shape) > 1 else "auto")
     nodes = len({block["node"] for block in plan})
     ax.set_title(f"{simulation.name}: {len(plan)} blocks on {nodes} nodes", loc="left")
     key = ax.figure.colorbar(patches, ax=ax, label="cost of a column, over the mean", shrink=0.8)
@@ -294,7 +336,7 @@ def _draw_arrows(ax: Axes, plane: "xr.Dataset", pair: Any, across: str, up: str)
         steps = dict.fromkeys(steps, max(steps.values()))
     sparse = plane.isel({axis: np.s_[step // 2 :: step] for axis, step in steps.items()})
     first, second = (sparse[name].to_numpy() for name in pair)
-    if not (fastest := float(np.hypot(first, second).max())):
+    if not (fastest := float(np.nan_to_num(np.hypot(first, second)).max())):
         return
     look: dict[str, Any] = {"color": "0.1", "edgecolor": "white", "linewidth": 0.3, "width": 0.005}
     scale = fastest * len(sparse[across]) / 1.4
@@ -332,6 +374,7 @@ def _title(plane: "xr.Dataset", cut: dict[str, int]) -> str:
         parts.append(f"{plane.stratus_simulation}, iteration {plane.stratus_iteration}")
     for axis, index in cut.items():
         at = plane.coords.get(axis)
-        where = index if at is None else f"{float(at):g} {at.attrs.get('units', '')}".strip()
+        units = "" if at is None or at.attrs.get("units") == "1" else at.attrs.get("units", "")
+        where = index if at is None else f"{float(at):g} {units}".strip()
         parts.append(f"{axis} = {where}")
     return ", ".join(parts)

@@ -9,14 +9,15 @@ from stratus.folder import StrPath, local_path
 from stratus.grid import Grid
 from stratus.levels import at_columns
 from stratus.member_files import MemberFiles, wrf
+from stratus.member_files.member import midpoints
 from stratus.netcdf import open_netcdf
 
-_CELL_M, _TOP_M = 2000.0, 16000.0
+CELL_M, _TOP_M = 2000.0, 16000.0
 _PLACEMENT = dict(
-    zip(wrf.PLACEMENT, (1, 30.0, 60.0, -97.3, 35.3, -97.3, _CELL_M, _CELL_M), strict=True)
+    zip(wrf.PLACEMENT, (1, 30.0, 60.0, -97.3, 35.3, -97.3, CELL_M, CELL_M), strict=True)
 )
 _STAGGERED = {"U": [2], "V": [1], "W": [0], "PH": [0], "PHB": [0]}
-_TILTS = (0.5, 0.9, 1.3, 1.8, 2.4, 3.1, 4, 5.1, 6.4, 8, 10, 12.5, 15.6, 19.5)
+TILTS = (0.5, 0.9, 1.3, 1.8, 2.4, 3.1, 4, 5.1, 6.4, 8, 10, 12.5, 15.6, 19.5)
 #: The standard deviation of each kind's error.
 _ERRORS = {"reflectivity": 5.0, "radialVelocity": 2.0, "U": 1.5, "V": 1.5, "T": 1.0, "QVAPOR": 1e-3}
 
@@ -39,7 +40,7 @@ class TwinExperiment:
         self.truth = local_path(folder) / "truth.nc"
         self._cycle = 0
         for seed, path in enumerate([self.truth, *self.paths]):
-            _write(path, _weather(shape, np.random.default_rng(seed)))
+            _write(path, weather(shape, np.random.default_rng(seed)))
 
     def forecast(self) -> None:
         """Moves the weather of every file two cells to the east."""
@@ -65,14 +66,10 @@ class TwinExperiment:
         )
         rows["z"] = grid.vertical_cells(rows.height, rows.y, rows.x)
         rows = rows[grid.contains(rows)]
-        with wrf.opened(self.truth, str(self.truth)) as truth:
+        with MemberFiles([self.truth])._open(0) as truth:
             at = {name: _interpolated(truth.centred(name), rows, grid) for name in self.fields}
-        rain, snow, graupel = (1.2 * np.exp(-rows.height / 9000) * at[it] for it in self.fields[5:])
-        echo = 3.63e9 * rain**1.75 + 9.8e8 * snow**1.75 + 4.33e10 * graupel**1.75
-        at["reflectivity"] = dbz = 10 * np.log10(np.maximum(echo, 1))
-        at["radialVelocity"] = (
-            at["U"] * rows.ex + at["V"] * rows.ey + (at["W"] - 14.3 * rain**0.1346) * rows.up
-        )
+        dbz, velocity = radar_moments(at, rows.height, rows.ex, rows.ey, rows.up)
+        at["reflectivity"], at["radialVelocity"] = dbz, velocity
         true, error = (
             np.select([rows.kind == it for it in at], list(at.values())),
             rows.kind.map(_ERRORS),
@@ -99,13 +96,23 @@ class TwinExperiment:
         return local_path(path)
 
 
-def _weather(shape: tuple[int, int, int], random: np.random.Generator) -> dict[str, np.ndarray]:
+def radar_moments(at: Any, height: Any, ex: Any, ey: Any, up: Any) -> tuple[Any, Any]:
+    """The reflectivity and the radial velocity of the weather at some gates."""
+    density = 1.2 * np.exp(-height / 9000)
+    rain, snow, graupel = (density * at[it] for it in ("QRAIN", "QSNOW", "QGRAUP"))
+    echo = 3.63e9 * rain**1.75 + 9.8e8 * snow**1.75 + 4.33e10 * graupel**1.75
+    velocity = at["U"] * ex + at["V"] * ey + (at["W"] - 14.3 * rain**0.1346) * up
+    return 10 * np.log10(np.maximum(echo, 1)), velocity
+
+
+def weather(shape: tuple[int, int, int], random: np.random.Generator) -> dict[str, np.ndarray]:
+    """One member's variables, as WRF has them."""
     y, x = np.indices(shape[1:])
     ground = 300 + 1200 * np.exp(
         -(((x / shape[2] - 0.25) / 0.15) ** 2) - ((y / shape[1] - 0.6) / 0.3) ** 2
     )
     faces = ground + (_TOP_M - ground) * np.linspace(0, 1, shape[0] + 1)[:, None, None] ** 1.6
-    z = wrf.midpoints(faces, [0])
+    z = midpoints(faces, [0])
 
     def noise() -> np.ndarray:
         """Smooth over about 3 levels and 10 columns."""
@@ -137,7 +144,7 @@ def _weather(shape: tuple[int, int, int], random: np.random.Generator) -> dict[s
     }
     for name in "UVW":
         edges = [(int(axis in _STAGGERED[name]),) * 2 for axis in range(3)]
-        centred[name] = wrf.midpoints(np.pad(centred[name], edges, "edge"), _STAGGERED[name])
+        centred[name] = midpoints(np.pad(centred[name], edges, "edge"), _STAGGERED[name])
     return centred | {"PH": 0 * faces, "PHB": wrf.GRAVITY * faces}
 
 
@@ -161,8 +168,8 @@ def _radars(grid: Grid) -> list[dict[str, Any]]:
     (_, rows, columns), gates = grid.shape, []
     y, x = np.mgrid[0.3 : rows - 1 : 2, 0.3 : columns - 1 : 2].reshape(2, -1)
     for dy, dx in (y - 0.3 * rows, x - 0.45 * columns), (y - 0.75 * rows, x - 0.8 * columns):
-        range_m, azimuth = np.hypot(dy, dx) * _CELL_M, np.arctan2(dx, dy)
-        for tilt in np.radians(_TILTS):
+        range_m, azimuth = np.hypot(dy, dx) * CELL_M, np.arctan2(dx, dy)
+        for tilt in np.radians(TILTS):
             place = {"y": y, "x": x, "height": 400 + range_m * np.tan(tilt) + range_m**2 / 1.7e7}
             beam = {
                 "up": np.sin(tilt),

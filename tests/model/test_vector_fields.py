@@ -130,7 +130,7 @@ def test_a_vector_column_may_be_an_array_a_list_or_a_dimension():
     [
         ({"state": {"u": ("f4", 0)}}, "or a vector"),
         ({"state": {"u": ("f4", (2, 2))}}, "or a vector"),
-        ({"state": {"u": ("f4", 4097)}}, "state has 4097 values"),
+        ({"state": {"u": ("f4", 16385)}}, "state has 16385 values"),
         ({"state": {"u": ("f4", 2), "member": "f4"}}, "Rename that field"),
         ({"state": {"u": "f4"}, "observation": {"x": ("f4", 2)}}, "cannot be a vector"),
     ],

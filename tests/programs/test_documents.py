@@ -65,6 +65,12 @@ def test_the_guide_to_products_runs(tmp_path):
     assert {"maps.nc", "maps.png", "mosaic.png"} <= {path.name for path in tmp_path.iterdir()}
 
 
+def test_the_guide_to_meshes_runs_and_its_example_is_short(tmp_path):
+    run(as_script(DOCS / "meshes.md"), tmp_path)
+    assert (tmp_path / "mpas.png").exists()
+    assert BLOCK.findall((DOCS / "meshes.md").read_text())[0][2].count("\n") < 50
+
+
 def test_the_guide_to_running_again_runs(tmp_path):
     run(as_script(DOCS / "running-again.md"), tmp_path)
 

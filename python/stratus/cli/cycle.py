@@ -102,6 +102,7 @@ def cycle(model_file: str, folder: Path, every: float, **given: Any) -> None:
     to FOLDER/taken, or to FOLDER/rejected with the reason beside it. If the command is killed, or
     the cluster is restored, it goes on where it was, and neither skips nor repeats a file.
     """
+    from stratus.mesh import mesh_of
     from stratus.service import Settings, serve
 
     job = Job.load(model_file)
@@ -129,6 +130,7 @@ def cycle(model_file: str, folder: Path, every: float, **given: Any) -> None:
         products=products.parsed(given["products"], job.products),
         products_to=given["products_to"] or given["export"],
         products_ending=".nc" if given["products_as"] == "netcdf" else ".zarr",
+        mesh=mesh_of(job.grid or job.model.made_for),
         accepts_older=given["accept_older"],
         until=given["until"] or math.inf,
         **{it: given[it] for it in ("name_time", "backlog", "csv", "export", "notify", "forecast")},

@@ -29,10 +29,13 @@ from stratus.client.members import vector_sizes
 from stratus.client.table_files import InputFile, Rows, open_parquet, reading
 from stratus.errors import Error, InvalidError
 from stratus.grid import AXES, Grid
+from stratus.mesh import mesh_of
 from stratus.units import in_units, split_units
 
 MAX_ROWS = 1 << 24
 DEFAULT_BATCH_ROWS = 250_000
+#: A batch's own reach is stored in one byte for each axis.
+MAX_BATCH_REACH = 255
 MAX_BYTES = 256 << 20
 #: Every node takes 16 MiB from any user. This leaves room for a table's headers.
 ANY_NODE_BYTES = 15 << 20
@@ -81,7 +84,7 @@ def _rows_of_batch(path: str | os.PathLike[str], fields: Collection[str], grid: 
 
 def _is_ready(file: InputFile, content: bytes | None, fields: Collection[str], grid: Grid) -> bool:
     """Whether a node can take a file as it is."""
-    if file.csv or any(spelt_like(key, fields) for key in file.partitions()):
+    if file.csv or mesh_of(grid) or any(spelt_like(key, fields) for key in file.partitions()):
         return False
     schema = open_parquet(file.path, content).schema_arrow
     used = [column.type for column in schema if column.name in fields]
@@ -233,7 +236,7 @@ def checked_reach(reach: Any, most: Sequence[int]) -> tuple[int, ...] | None:
     """A batch's reach along each axis. `most` is the model's."""
     if reach is None:
         return None
-    cells = np.asarray(reach)
+    cells, most = np.asarray(reach), [min(it, MAX_BATCH_REACH) for it in most]
     is_whole = cells.dtype.kind in "iu" and cells.shape in ((), (len(most),))
     if not (is_whole and ((cells >= 0) & (cells <= most)).all()):
         raise InvalidError(
@@ -275,6 +278,9 @@ def explained(refusal: InvalidError, grid: Grid) -> InvalidError:
     if grid.crs and any(unplaced):
         refusal.args = (f"{refusal}. A missing latitude, longitude or height gives no position",)
     if not any(reason["reason"] == "off_grid" for reason in refusal.reasons):
+        return refusal
+    if mesh_of(grid):
+        refusal.args = (f"{refusal}. It lies beyond the mesh's outermost centres, or its levels.",)
         return refusal
     axes = zip(AXES[-len(grid.shape) :], grid.shape, grid.periodic, strict=True)
     spans = ", ".join(

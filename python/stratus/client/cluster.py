@@ -24,6 +24,7 @@ if TYPE_CHECKING:
     from stratus.client.initial import InitialLike
     from stratus.client.simulation import Simulation
     from stratus.grid import Grid
+    from stratus.mesh import Mesh
     from stratus.model import Model
 
 CONNECT_TIMEOUT_S = 15.0
@@ -145,7 +146,7 @@ class Cluster:
         model: "Model",
         initial: "InitialLike | None" = None,
         *,
-        grid: "Grid | None" = None,
+        grid: "Grid | Mesh | None" = None,
         shape: Sequence[int] | None = None,
         periodic: bool | Sequence[bool] | None = None,
         retention: int | EllipsisType | None = ...,
@@ -167,12 +168,12 @@ class Cluster:
 
         Args:
             initial: An array or a number for each field; an xarray Dataset; the path of a Zarr or
-                NetCDF store; a list of member files in WRF's layout;
+                NetCDF store; a list of member files of WRF, MPAS or ICON;
                 or a function from one slice for each axis to a dict of fields,
                 which several threads will call, more than once for each cell. It is loaded piece
                 by piece. A load of random numbers that have no seed cannot be resumed or shared.
-            grid: Where the cells are. By default, what `initial` says. If both say, they must
-                agree, though an axis may run the other way.
+            grid: Where the cells are: a `Grid` or a `Mesh`. By default, what `initial` says. If
+                both say, they must agree, though an axis may run the other way.
             shape: The grid's shape, if neither `grid` nor `initial` gives it.
             periodic: Which axes wrap round, if `grid` does not say.
             retention: How many iterations behind the newest stay readable, or `None` to keep
@@ -200,7 +201,8 @@ class Cluster:
         from stratus.client.iterations import positive
         from stratus.client.pieces import check_part
         from stratus.client.simulation import Simulation
-        from stratus.client.sources import completed
+        from stratus.client.sources import completed, resumed_on
+        from stratus.mesh import mesh_of
         from stratus.model.random_numbers import checked_seed
         from stratus.time_axis import TimeAxis
 
@@ -214,7 +216,10 @@ class Cluster:
                 f"{name} has no initial state yet. Give `initial=`, or --initial."
             )
         is_shared = part is not None and part[1] > 1
+        if existing:
+            grid = resumed_on(Simulation(self._transport, existing), grid, model, initial)
         model, grid, source = completed(model, initial, grid, existing, shape, is_shared)
+        shape = None if mesh_of(grid) else shape
         shape = source.shape if source else stated_shape(grid, shape) or (existing or {})["shape"]
         readers = [readers] if isinstance(readers, str) else readers
         options = {
@@ -233,6 +238,7 @@ class Cluster:
         with explaining_conflict(existing):
             description = self._transport.change("PUT", path, definition, kind="create")
         simulation = Simulation(self._transport, description, is_at_start=True)
+        simulation._known_mesh = mesh_of(grid)
         if source is not None and description["committed"] is None:
             simulation._load(source, part, is_fully_hashed(definition), progress)
         simulation._check_before_running(model)

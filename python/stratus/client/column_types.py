@@ -3,6 +3,7 @@
 from collections.abc import Collection, Mapping, Sequence
 
 from stratus.grid import Grid
+from stratus.mesh import mesh_of
 
 #: A type such as "f8", or the names that the column `kind` may have.
 ColumnType = str | tuple[str, ...]
@@ -18,6 +19,9 @@ def usable_types(
 ) -> dict[str, ColumnType]:
     """The type of each column that a table may give. `fields` may map names to types."""
     others = ["latitude", "longitude"] if grid.crs else []
+    if mesh_of(grid):
+        given = fields if isinstance(fields, Mapping) else dict.fromkeys(fields, "f8")
+        fields = {k: v for k, v in given.items() if k not in ("y", "x") and k[0] != "_"}
     if "z" in grid.axes:
         has_heights = grid.crs or grid.levels or grid.heights is not None
         others += ["height"] if has_heights and not grid.vertical else []

@@ -15,6 +15,8 @@ from stratus.client.column_types import degree_columns, takes_levels
 from stratus.decoding import CODING, decoded, is_labelled, without_range, without_stale_range
 from stratus.errors import InvalidError
 from stratus.grid import AXES, TOLERANCE, Grid
+from stratus.mesh import Mesh, mesh_of
+from stratus.mesh.rows import columns as columns_on_mesh
 from stratus.units import conversion, in_units, split_units
 
 PLACE = ("latitude", "longitude", "height")
@@ -42,11 +44,14 @@ def model_table(observations: Any, fields: Collection[str], grid: Grid) -> pa.Ta
     for name in columns.keys() & {*PLACE, *VERTICAL}:
         if _has_objects(columns[name]):
             columns[name] = _array(name, columns[name], _is_integer(name, fields))
-    _check_agreement(columns, fields, grid)
-    if "z" not in grid.axes and "x" not in columns:
-        # Beside a longitude on a flat grid, it is a station's elevation.
-        columns.pop("z", None)
-    columns |= {axis: _snapped(at, axis, grid) for axis, at in _positions(columns, grid).items()}
+    if mesh := mesh_of(grid):
+        columns = {k: v for k, v in columns.items() if k not in AXES} | _on_mesh(columns, mesh)
+    else:
+        _check_agreement(columns, fields, grid)
+        if "z" not in grid.axes and "x" not in columns:
+            # Beside a longitude on a flat grid, it is a station's elevation.
+            columns.pop("z", None)
+        columns |= {it: _snapped(at, it, grid) for it, at in _positions(columns, grid).items()}
     columns |= converted
     # Report a missing column here. Only the client can list the other columns, one of which may be
     # a misspelling.
@@ -63,7 +68,7 @@ def model_table(observations: Any, fields: Collection[str], grid: Grid) -> pa.Ta
 
 def _check_agreement(columns: Mapping[str, Any], fields: Collection[str], grid: Grid) -> None:
     """Refuses a table that has both cells and degrees, unless they give the same places."""
-    if "x" not in columns or not (names := degree_columns(columns, grid)):
+    if "x" not in columns or mesh_of(grid) or not (names := degree_columns(columns, grid)):
         return
     for axis in columns.keys() & grid.axes:
         _check_units(axis, columns[axis], grid)
@@ -97,15 +102,8 @@ def _positions(columns: dict[str, Any], grid: Grid) -> dict[str, Any]:
     if is_geographic and "latitude" not in columns:
         raise InvalidError("The batch has a column `longitude` but no `latitude`.")
     uses_height = "z" in grid.axes and (is_geographic or "z" not in columns)
-    if uses_height and coordinates.points_down(columns.get("height")):
-        raise InvalidError("Column `height` is a depth. Give metres above sea level.")
-    height = columns.get("height")
-    is_altitude = uses_height and grid.crs and not grid.vertical
-    if is_altitude and is_labelled(height) and (meaning := altitudes.other_meaning(height)):
-        raise InvalidError(
-            f"Column `height` is not above sea level: its label is '{meaning}'. Convert it. If it "
-            "is above sea level, set its `standard_name` to 'altitude'."
-        )
+    if uses_height:
+        _check_height(columns.get("height"), is_altitude=bool(grid.crs and not grid.vertical))
     if grid.heights is not None:
         found = (
             grid.horizontal_cells(columns["latitude"], columns["longitude"])
@@ -132,6 +130,28 @@ def _positions(columns: dict[str, Any], grid: Grid) -> dict[str, Any]:
     if is_geographic:
         return vertical | grid.horizontal_cells(columns["latitude"], columns["longitude"])
     return vertical
+
+
+def _check_height(height: Any, *, is_altitude: bool) -> None:
+    if coordinates.points_down(height):
+        raise InvalidError("Column `height` is a depth. Give metres above sea level.")
+    if is_altitude and is_labelled(height) and (meaning := altitudes.other_meaning(height)):
+        raise InvalidError(
+            f"Column `height` is not above sea level: its label is '{meaning}'. Convert it. If it "
+            "is above sea level, set its `standard_name` to 'altitude'."
+        )
+
+
+def _on_mesh(columns: Mapping[str, Any], mesh: Mesh) -> dict[str, np.ndarray]:
+    """The slots and the triangles that follow from a table's geographic and vertical columns."""
+    if not {"latitude", "longitude"} <= columns.keys():
+        raise InvalidError(
+            f"On a mesh, a row is placed by `latitude` and `longitude`. The batch has {[*columns]}."
+        )
+    level = columns.get("level" if mesh.vertical else "height")
+    if len(mesh.shape) == 2 and not mesh.vertical:
+        _check_height(level, is_altitude=True)
+    return columns_on_mesh(mesh, columns["latitude"], columns["longitude"], level, columns.get("z"))
 
 
 def _snapped(at: np.ndarray, axis: str, grid: Grid) -> np.ndarray:
@@ -212,7 +232,7 @@ def named_columns(observations: Any, fields: Collection[str], grid: Grid) -> dic
 
 def _long_names(columns: Mapping[str, Any], grid: Grid) -> dict[str, Any]:
     """The `latitude` and `longitude` of a table that has no cells, and names them otherwise."""
-    names = {} if "x" in columns else degree_columns(columns, grid)
+    names = {} if "x" in columns and not mesh_of(grid) else degree_columns(columns, grid)
     return {name: columns[own] for name, own in names.items() if name != own}
 
 
@@ -281,7 +301,9 @@ def flattened(dataset: Any, fields: Collection[str], grid: Grid) -> dict[str, An
     renamed = _long_names(dataset.variables, grid)
     dataset = dataset.assign({name: it.to_base_variable() for name, it in renamed.items()})
     # A dimension without coordinates gives positions in cells, unless there are longitudes.
-    placed = "x" not in dataset.variables and "longitude" in dataset.variables
+    placed = (
+        "x" not in dataset.variables or bool(mesh_of(grid))
+    ) and "longitude" in dataset.variables
     known = {*dataset.variables, *(() if placed else dataset.dims)}
     placeable = grid.axes if grid.crs else "z" if grid.levels or grid.heights is not None else ""
     for axis in known.intersection(placeable).difference(dataset.variables):

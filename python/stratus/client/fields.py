@@ -118,6 +118,11 @@ def opened(source: Any, model: Declaration, axes: Sequence[str] = ()) -> Any:
     return found
 
 
+def open_store(path: StrPath) -> Any:
+    """The Dataset of an export or another Zarr store. An export is checked as it is read."""
+    return _open(path, {}, ())[0]
+
+
 def version(source: Any) -> tuple[int, int] | None:
     """Changes when the folder or file at a path is replaced, which its reader does not notice."""
     with contextlib.suppress(OSError, ValueError):

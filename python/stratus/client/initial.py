@@ -7,7 +7,7 @@ import os
 import secrets
 import threading
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from typing import TYPE_CHECKING, Any, NamedTuple, Self
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
 
@@ -26,6 +26,7 @@ from stratus.folder import StrPath
 from stratus.grid import Grid, circles_the_earth, grid_of, heights_digest
 from stratus.member_files import MemberFiles, as_member_files
 from stratus.member_files.spooled import TILE_BYTES, spooled_digest
+from stratus.mesh import Mesh
 from stratus.model import vectors
 from stratus.model.resolved import record_dtype
 
@@ -65,6 +66,7 @@ class Initial:
         is_shared: Whether other processes send most of the cells, so that no copy is made.
         is_assigned: Whether the source replaces some fields of the `existing` simulation.
         member: The one member of each field that it replaces.
+        is_copied: Whether the source is a dict of arrays that nobody else can change.
     """
 
     def __init__(
@@ -77,6 +79,7 @@ class Initial:
         is_shared: bool = False,
         is_assigned: bool = False,
         member: int | None = None,
+        is_copied: bool = False,
     ) -> None:
         self._model = model if isinstance(model, Declaration) else Declaration.of_model(model)
         self._source, self._version = source, fields.version(source)
@@ -94,7 +97,7 @@ class Initial:
         self._exports = None if isinstance(source, str | os.PathLike) else OpenedExports()
         self._heights = opened.get("height") if hasattr(opened, "data_vars") else None
         #: Member files have been copied, so they cannot change, and are read as whole vectors.
-        self._is_copied = files is not None
+        self._is_copied = is_copied or files is not None
         if not isinstance(opened, Mapping) and not callable(opened):
             raise InvalidError(
                 f"{'An assignment' if is_assigned else '`initial`'} is a dict of fields, an xarray "
@@ -175,9 +178,14 @@ class Initial:
         description: Mapping[str, Any],
         member: int | None,
         is_shared: bool = False,
-    ) -> Self:
-        """New values for some fields of the simulation that has this description."""
+        mesh: Mesh | None = None,
+    ) -> "Initial":
+        """New values for some fields of the simulation that has this description and mesh."""
         model, shape = Declaration.of(description), description["shape"]
+        if mesh:
+            from stratus.client.mesh_initial import MeshInitial
+
+            return MeshInitial(source, model, mesh, description, is_assigned=True, member=member)
         if member is not None and (files := as_member_files(source)):
             files.check(grid_of(description))
             source = files.fields_of_member(model.state, model.missing_state)

@@ -15,6 +15,7 @@ from stratus.client.simulation_base import SimulationBase
 from stratus.client.transport import segment
 from stratus.client.waiting import Limit, committed
 from stratus.folder import StrPath, local_path
+from stratus.mesh.definition import stated_mesh
 from stratus.time_axis import with_times
 
 if TYPE_CHECKING:
@@ -62,6 +63,10 @@ class Reading(SimulationBase):
 
     def url(self, iteration: int | str | None = None) -> str:
         """A commit's Zarr store, at a node that is up. Log in with `cluster.storage_options`."""
+        if stated_mesh(self._description):
+            raise errors.InvalidError(
+                f"{self.name} is on a mesh, so it has no Zarr URL. Use `read` or `export`."
+            )
         node, _, taken = pin(self._transport, self._path, self._which(iteration))
         return node + taken["zarr"]
 

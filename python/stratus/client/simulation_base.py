@@ -7,6 +7,7 @@ from stratus.client.position import Position
 from stratus.client.transport import Transport
 from stratus.client.unnamed import UnnamedInput
 from stratus.client.waiting import committed
+from stratus.mesh.definition import stated_mesh
 from stratus.time_axis import TimeAxis
 
 
@@ -29,7 +30,10 @@ class SimulationBase:
         #: Names this very simulation. A restore keeps it, and no other cluster gives it out.
         self.identity: str = description["identity"]
         self.name: str = description["name"]
-        self.shape: tuple[int, ...] = tuple(description["shape"])
+        #: The shape that nodes hold. On a mesh, `shape` has its levels and cells instead.
+        self._stored_shape: tuple[int, ...] = tuple(description["shape"])
+        mesh = stated_mesh(description)
+        self.shape = (*self._stored_shape[:-2], mesh["cells"]) if mesh else self._stored_shape
         self._position = Position(description, is_at_start=is_at_start)
         self._unnamed = UnnamedInput(description["batch_count"])
         #: The tags that it has set, each with its commit if an earlier run had moved it further.

@@ -7,26 +7,38 @@ import numpy as np
 
 from stratus.client.definition import checked, stated_shape
 from stratus.client.initial import Initial
-from stratus.errors import ModelError
-from stratus.grid import Grid, grid_of, heights_digest
+from stratus.client.mesh_initial import MeshInitial, own_mesh
+from stratus.errors import ConflictError, InvalidError, ModelError
+from stratus.grid import TOLERANCE, Grid, grid_of, heights_digest
 from stratus.member_files import as_member_files
+from stratus.mesh import mesh_of
+from stratus.mesh.definition import stated_mesh
 
 if TYPE_CHECKING:
+    from stratus.client.simulation import Simulation
     from stratus.model import Model
 
 
 def completed(
     model: "Model",
     initial: Any,
-    grid: Grid | None,
+    grid: Any,
     existing: Mapping[str, Any] | None,
     shape: Sequence[int] | None = None,
     is_shared: bool = False,
 ) -> tuple["Model", Grid | None, Initial | None]:
     """The model with a field for any heights by column, the grid to state, and the cells."""
     files, model = as_member_files(initial), checked(model)
-    if grid is None and existing is None and files:
-        grid = files.grid
+    if grid is None and existing is None:
+        grid = mesh_of(model.made_for) or (files.grid if files else own_mesh(initial))
+    if mesh := mesh_of(grid):
+        if shape is not None and tuple(shape) != mesh.shape:
+            raise InvalidError(f"`shape` is {shape}, but the mesh's is {mesh.shape}. Give one.")
+        model = model.on(mesh)
+        cells = None if initial is None else MeshInitial(initial, model, mesh, existing)
+        return model, mesh._grid, cells
+    if mesh_of(model.made_for):
+        raise ModelError(f"The model was made for {model.made_for}, but the simulation has a grid.")
     shape = stated_shape(grid, shape)
     if grid is None and existing:
         _check_made_for(model, grid_of(existing))
@@ -43,6 +55,23 @@ def completed(
     return model, grid, source
 
 
+def resumed_on(simulation: "Simulation", grid: Any, model: "Model", initial: Any) -> Any:
+    """The grid to state for a simulation that exists. One on a mesh keeps its own slots."""
+    if not stated_mesh(simulation._description):
+        return grid
+    given = grid or checked(model).made_for
+    if given is None and simulation._description["committed"] is None:
+        given = files.grid if (files := as_member_files(initial)) else own_mesh(initial)
+    if (mesh := mesh_of(given)) and mesh._is_that_of(simulation._description):
+        return mesh
+    if given is None and simulation._description["committed"] is not None:
+        return simulation.grid
+    raise ConflictError(
+        f"{simulation.name} exists on another mesh, or with other heights. Give its own, which "
+        f"is `cluster.open({simulation.name!r}).grid` once it is loaded, or choose another name."
+    )
+
+
 def stored_heights(description: Mapping[str, Any]) -> str | None:
     """The hash of a simulation's field `height`, if its grid's heights are that field."""
     has_field = any(field["name"] == "height" for field in description["model"]["state"])
@@ -51,10 +80,12 @@ def stored_heights(description: Mapping[str, Any]) -> str | None:
 
 def _check_made_for(model: "Model", grid: Grid) -> None:
     """Like `Model.on`, for a grid from coordinates, which are rounded and may lack an axis."""
-    if (own := model.made_for) is None:
+    if not isinstance(own := model.made_for, Grid):
         return
     digest, own_digest = (heights_digest(it.to_metadata()) for it in (grid, own))
     is_same = own.shape == grid.shape and digest in (None, own_digest)
+    if is_same and own.crs and own.crs.is_geographic and grid.crs:
+        is_same = abs(grid.origin[-2] - own.origin[-2]) <= TOLERANCE * abs(own.mean_spacing[-2])
     for axis, centres in grid.coordinates().items():
         if is_same and not np.array_equal(centres, np.arange(len(centres))):
             gaps = np.diff([centres, own.coordinates()[axis]])

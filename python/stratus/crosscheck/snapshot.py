@@ -15,9 +15,9 @@ from typing import Any
 import numpy as np
 
 from stratus.crosscheck.deadline import LIBRARIES
-from stratus.model import Model, nearby
+from stratus.model import Model
 from stratus.model.compiler.abi import MAX_MODULE_BYTES
-from stratus.model.compiler.registry import has_own_code
+from stratus.model.compiler.registry import has_own_code, replacement_for
 
 #: After this many objects, the others are shared with the original.
 MAX_OBJECTS = 100_000
@@ -83,7 +83,8 @@ class _Copier:
         if isinstance(value, np.ndarray):
             return value.copy(order="K") if self._takes(value.nbytes) else value
         if isinstance(value, FunctionType):
-            return self._function(value) if has_own_code(value) and value is not nearby else value
+            is_copied = has_own_code(value) and not replacement_for(value)
+            return self._function(value) if is_copied else value
         if isinstance(value, ModuleType):
             return self._module(value) if _is_users(value) else value
         if isinstance(value, type):

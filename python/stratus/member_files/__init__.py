@@ -1,10 +1,12 @@
-"""An ensemble that has a file for each member, in WRF's layout."""
+"""An ensemble that has a file for each member, in the layout of WRF, MPAS or ICON."""
 
 import contextlib
+import copy
 import math
 import os
 from collections import deque
-from collections.abc import Collection, Generator, Iterable, Mapping
+from collections.abc import Collection, Generator, Iterable, Iterator, Mapping
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -18,10 +20,17 @@ from stratus.folder import StrPath, local_path
 from stratus.grid import Grid
 from stratus.levels import at_columns, level_of
 from stratus.member_files import wrf, writing
-from stratus.member_files.places import Domain
+from stratus.member_files.member import Member, Variable, labelled
+from stratus.member_files.meshes import Ensemble, MeshMember, cells_of_state
+from stratus.member_files.places import Domain, MeshDomain
 from stratus.member_files.spooled import SpooledField, Tiling
+from stratus.mesh import Mesh, files, rows
 from stratus.model import vectors
+from stratus.netcdf import LOCK, open_under_lock
 from stratus.units import conversion, in_units
+
+#: The variables that add up to the pressure, in MPAS's and ICON's files.
+_PRESSURES = [("pressure",), ("pressure_base", "pressure_p"), ("pres",), ("P",)]
 
 
 class MemberFiles:
@@ -29,9 +38,15 @@ class MemberFiles:
 
     It serves as `initial` and in `assign`, as does a plain list of the paths. A model's fields have
     the names of the files' variables. Staggered ones are averaged to the cells' centres.
+
+    Args:
+        grid: For files on a mesh that lack its centres, heights or edges: the `Mesh`, or the
+            paths of the files that have them.
     """
 
-    def __init__(self, paths: Iterable[StrPath]) -> None:
+    def __init__(
+        self, paths: Iterable[StrPath], grid: Mesh | StrPath | Iterable[StrPath] | None = None
+    ) -> None:
         self.paths = (
             [] if isinstance(paths, str | os.PathLike) else [local_path(it) for it in paths]
         )
@@ -39,23 +54,75 @@ class MemberFiles:
             raise InvalidError("Give a list of paths, with a file for each member.")
         if repeated := [it for n, it in enumerate(self.paths) if it in self.paths[:n]]:
             raise InvalidError(f"{repeated[0]} is listed twice. Members need different paths.")
+        if isinstance(grid, Grid):
+            raise InvalidError(
+                "`grid` is for files on a mesh. Give a Grid to `cluster.simulation`."
+            )
+        self._mesh_sources: Any = [grid] if isinstance(grid, str | os.PathLike) else grid
+        #: Set in the copies that are read or written for one mesh.
+        self._ensemble: Ensemble | None = None
+        self._mesh: Mesh | None = None
 
     @cached_property
-    def grid(self) -> Grid | None:
-        """The projection and the heights of the first member, or `None` if it has neither."""
+    def grid(self) -> Any:
+        """The first member's `Mesh`, or its `Grid` if it has a projection or heights."""
+        if isinstance(self._mesh_sources, Mesh):
+            return self._mesh_sources
+        if self._mesh_sources or self._is_on_a_mesh():
+            return Mesh.read(*self._mesh_sources or (), self.paths[0])
         with self._open(0) as member:
             return member.grid()
+
+    def _is_on_a_mesh(self) -> bool:
+        with labelled(self._label(0)), LOCK, open_under_lock(self.paths[0], "r") as file:
+            return _has_a_mesh(file)
+
+    def _on(self, mesh: Mesh) -> "MemberFiles":
+        """The same files, whose fields are read into this mesh's slots."""
+        bound = self._with_cells(mesh._cells, mesh._edges, 0)
+        bound._mesh = mesh
+        return bound
+
+    def _with_cells(self, cells: files.Cells, edges: Any, ground: int) -> "MemberFiles":
+        """The same files, which must have these cells, as must the mesh that they were given."""
+        if not self._mesh_sources and not self._is_on_a_mesh():
+            raise InvalidError(f"{self._label(0)} is not on a mesh, but the simulation is.")
+        if self._mesh_sources:
+            own = self.grid
+            with labelled("The mesh of the member files"):
+                cells.check_degrees(own._layout.degrees)
+            cells, edges = cells._replace(marks={**cells.marks, **own._marks}), own._edges or edges
+        bound = copy.copy(self)
+        bound._ensemble = Ensemble(cells, ground, edges)
+        return bound
 
     def heights(self, table: Any) -> np.ndarray:
         """Each row's `height`, or else the height of its `pressure` in Pa in the first member."""
         grid = self.grid
         if grid is None or grid.heights is None:
-            raise InvalidError(f"{self.paths[0]} has no PH and PHB, so its heights are not known.")
+            names = "zgrid, z_mc, z_ifc or HHL" if isinstance(grid, Mesh) else "PH and PHB"
+            raise InvalidError(f"{self.paths[0]} has no {names}, so its heights are not known.")
         columns = getattr(table, "column_names", table)
         if "height" in columns and "pressure" not in columns:
             return in_units("height", table["height"], "m")
         if lacking := [it for it in ("latitude", "longitude", "pressure") if it not in columns]:
             raise InvalidError(f"To find its heights, the table needs the columns {lacking}.")
+        find = self._heights_on_a_mesh if isinstance(grid, Mesh) else self._heights_on_a_grid
+        found = find(grid, table)
+        given = in_units("height", table["height"], "m") if "height" in columns else found
+        return np.where(np.isnan(given), found, given)
+
+    def _heights_on_a_mesh(self, mesh: Any, table: Any) -> np.ndarray:
+        with self._on(mesh)._open(0) as member:
+            parts = next((it for it in _PRESSURES if all(map(member.has, it))), _PRESSURES[0])
+            logarithms = np.log(sum(map(member.centred, parts)), dtype="f8")
+        places = rows.Located.on(mesh, table["latitude"], table["longitude"])
+        with np.errstate(invalid="ignore", divide="ignore"):
+            wanted = np.log(in_units("pressure", table["pressure"], "Pa"))
+        found = places.blend(places.values_at(mesh.heights, places.levels_of(logarithms, wanted)))
+        return np.where(places.is_inside, found, np.nan)
+
+    def _heights_on_a_grid(self, grid: Any, table: Any) -> np.ndarray:
         with self._open(0) as member:
             logarithms = np.log(member.centred("P") + member.centred("PB"), dtype="f8")
         y, x = grid.horizontal_cells(table["latitude"], table["longitude"]).values()
@@ -69,15 +136,14 @@ class MemberFiles:
             )
         below = np.nan_to_num(z).clip(0, len(logarithms) - 2).astype(int)
         column = at_columns(grid.heights, y, x, grid.periodic)
-        found = column(below) + (z - below) * (column(below + 1) - column(below))
-        given = in_units("height", table["height"], "m") if "height" in columns else found
-        return np.where(np.isnan(given), found, given)
+        return column(below) + (z - below) * (column(below + 1) - column(below))
 
     def write(self, state: Any, to: Iterable[StrPath] | None = None) -> None:
         """Writes an analysis into the files that it began from, or into copies of them at `to`.
 
         Every vector field of `state` is written, one member at a time. A staggered
-        variable gets the change at the centres, so it is not smoothed. No file changes until all
+        variable gets the change at the centres, so it is not smoothed, and so do the edges of a
+        mesh. No file changes until all
         are ready and have been read back, and repeating the call changes nothing more.
         """
         targets = self.paths if to is None else MemberFiles(to).paths
@@ -90,16 +156,22 @@ class MemberFiles:
             raise InvalidError(
                 f"There are {len(targets)} files, but the state has {dict(state.sizes)}."
             )
-        self.check(_horizontal_grid(state))
-        _check_levels(state)
+        if files.PLACES_ATTRIBUTE in state.attrs or self._mesh_sources or self._is_on_a_mesh():
+            dimension, cells, ground = cells_of_state(state)
+            bound, periodic = self._with_cells(cells, None, ground), {dimension: False}
+            bound.check(None)
+        else:
+            self.check(_horizontal_grid(state))
+            _check_levels(state)
+            wraps = periodic_axes(state, [state.sizes[it] for it in "yx"])
+            bound, periodic = self, dict(zip("yx", wraps, strict=True))
         if locked := [it for it in targets if it.exists() and not os.access(it, os.W_OK)]:
             raise InvalidError(f"{locked[0]} is read-only. Give other paths in `to`.")
         discard_drafts(targets)
         labels = [f"Member {number}, {target}" for number, target in enumerate(targets)]
         with replacing(targets) as drafts:
             fields = {it: state[it].variable for it in names}
-            periodic = periodic_axes(state, [state.sizes[it] for it in "yx"])
-            writing.write(fields, self.paths, drafts, labels, periodic)
+            writing.write(fields, self.paths, drafts, labels, periodic, bound._open_file)
 
     def fields(self, state: Mapping[str, str], missing: Collection[str]) -> dict[str, Any]:
         """The fields of a model's `state` that the files have. Those in `missing` may have NaN.
@@ -108,8 +180,8 @@ class MemberFiles:
         """
         self.check(None)
         with self._open(0) as first:
-            shape = tuple(first.sizes.values())
-            names = [it for it in state if it in first.file.variables or vectors.size_of(state[it])]
+            shape = self._mesh._grid.shape if self._mesh else tuple(first.sizes.values())
+            names = [it for it in state if first.has(it) or vectors.size_of(state[it])]
         cell_bytes = sum(vectors.numpy_type(state[name]).itemsize for name in names)
         fields, tiling = dict[str, Any](), Tiling(shape, cell_bytes)
         for name in (name for name in names if vectors.size_of(state[name])):
@@ -119,15 +191,15 @@ class MemberFiles:
                 )
             fields[name] = SpooledField(tiling, len(self.paths), vectors.item_of(state[name]))
 
-        def read() -> Generator[tuple[int, wrf.Variable], None, None]:
+        def read() -> Generator[tuple[int, Variable], None, None]:
             for number in range(len(self.paths)):
                 with self._open(number) as member:
                     yield from ((number, member.variable(name)) for name in names)
 
-        def keep(job: tuple[int, wrf.Variable]) -> None:
+        def keep(job: tuple[int, Variable]) -> None:
             number, name = job[0], job[1].name
-            with wrf.labelled(self._label(number)):
-                values = _checked(name, job[1].centred(), name in missing)
+            with labelled(self._label(number)):
+                values = self._arranged(_checked(name, job[1].centred(), name in missing))
                 if vectors.size_of(state[name]):
                     fields[name].write(number, values)
                 elif number == 0:
@@ -148,21 +220,43 @@ class MemberFiles:
             raise InvalidError(f"One member has one file, and not {len(self.paths)}.")
         with self._open(0) as member:
             names = [name for name in state if vectors.size_of(state[name])]
-            return {name: _checked(name, member.centred(name), name in missing) for name in names}
+            if isinstance(member, MeshMember):
+                member.check()
+            return {
+                name: self._arranged(_checked(name, member.centred(name), name in missing))
+                for name in names
+            }
+
+    def _arranged(self, values: np.ndarray) -> np.ndarray:
+        return self._mesh._layout.in_slots(values) if self._mesh else values
 
     def check(self, grid: Grid | None) -> None:
         """Raises unless all the files have one time, spacing and place, which is that of `grid`."""
-        domain = None
+        domain: Any = None
         for number in range(len(self.paths)):
             with self._open(number) as member:
-                domain = domain or Domain(member, grid)
+                domain = domain or (MeshDomain(member) if self._ensemble else Domain(member, grid))
                 domain.check(member)
 
     def __repr__(self) -> str:
         return f"<MemberFiles: {len(self.paths)}, from {self.paths[0]}>"
 
-    def _open(self, number: int) -> contextlib.AbstractContextManager[wrf.Member]:
-        return wrf.opened(self.paths[number], self._label(number))
+    @contextlib.contextmanager
+    def _open(self, number: int) -> Iterator[Any]:
+        """A file for reading. Any error names it."""
+        path = self.paths[number]
+        with labelled(self._label(number)), LOCK, (member := self._open_file(path, "r")).file:
+            yield member
+
+    def _open_file(self, path: Path, mode: str) -> Member:
+        """Opens a file, which the caller closes."""
+        with contextlib.ExitStack() as on_error:
+            file = on_error.enter_context(open_under_lock(path, mode))
+            if not self._ensemble and _has_a_mesh(file):
+                raise ValueError("it is on a mesh, but the simulation is on a grid")
+            member = MeshMember(file, self._ensemble) if self._ensemble else wrf.Member(file)
+            on_error.pop_all()
+        return member
 
     def _label(self, number: int) -> str:
         return f"Member {number}, {self.paths[number]}"
@@ -173,6 +267,10 @@ def as_member_files(source: Any) -> MemberFiles | None:
     if isinstance(source, list | tuple) and all(isinstance(it, str | os.PathLike) for it in source):
         return MemberFiles(source)
     return source if isinstance(source, MemberFiles) else None
+
+
+def _has_a_mesh(file: Any) -> bool:
+    return wrf.DIMENSIONS[-1] not in file.dimensions and files.is_of_a_mesh(files.Contents(file))
 
 
 def _horizontal_grid(state: Any) -> Grid:

@@ -1,9 +1,12 @@
 """Checks that member files are of one ensemble, and lie where a grid does."""
 
+from typing import Any
+
 import numpy as np
 
 from stratus.grid import Grid
 from stratus.member_files import wrf
+from stratus.member_files.meshes import MeshMember
 
 #: How far a file's cells may be from a grid's, or from the first member's, in cells.
 _MAX_SHIFT = 0.5
@@ -19,9 +22,7 @@ class Domain:
 
     def check(self, member: wrf.Member) -> None:
         """Raises `ValueError` if a file has another time, shape, spacing or place."""
-        for key, own in member.identity().items():
-            if own != (first := self._identity.get(key)):
-                raise ValueError(f"its {key} is {own}, but the first member's is {first}")
+        _check_identity(member.identity(), self._identity)
         if (places := member.places()) and self._places and places.names == self._places.names:
             apart = (np.subtract(places.degrees, self._places.degrees) + 180) % 360 - 180
             cell = np.degrees(float(getattr(member.file, "DX", 0)) / wrf.EARTH_RADIUS_M)
@@ -32,6 +33,24 @@ class Domain:
         _check_spacing(member, self._grid)
         if places and self._grid.crs and not abs(places.shifts(self._grid)).max() < _MAX_SHIFT:
             raise ValueError(f"its {places.names} lie elsewhere than the simulation's grid")
+
+
+class MeshDomain:
+    """The same for files on a mesh."""
+
+    def __init__(self, first: MeshMember) -> None:
+        self._identity = first.identity()
+
+    def check(self, member: MeshMember) -> None:
+        """Raises `ValueError` if a file has another time, other cells or other levels."""
+        member.check()
+        _check_identity(member.identity(), self._identity)
+
+
+def _check_identity(identity: dict[str, Any], of_first: dict[str, Any]) -> None:
+    for key, own in identity.items():
+        if own != (first := of_first.get(key)):
+            raise ValueError(f"its {key} is {own}, but the first member's is {first}")
 
 
 def _check_spacing(member: wrf.Member, grid: Grid) -> None:

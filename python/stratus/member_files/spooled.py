@@ -70,4 +70,7 @@ def spooled_digest(field: Any) -> bytes:
     """A hash of a field that member files gave, or of a model's default for one."""
     if isinstance(field, SpooledField):
         return b"".join(field.digests)
-    return hashlib.sha256(np.ascontiguousarray(field).data).digest()
+    digest = hashlib.sha256()
+    for part in field if np.ndim(field) > 2 else [field]:
+        digest.update(np.ascontiguousarray(part).data)
+    return digest.digest()

@@ -1,11 +1,11 @@
-"""What an analysis at the cells' centres means for the variables of WRF's files."""
+"""What an analysis at the cells' centres means for the variables of a member's file."""
 
 import hashlib
 from collections.abc import Collection, Iterable, Sequence
 
 import numpy as np
 
-from stratus.member_files import wrf
+from stratus.member_files.member import Member, Variable, midpoints
 
 #: WRF's temperatures are differences from this.
 _BASE_K = 300
@@ -13,7 +13,7 @@ _BASE_K = 300
 _RV_OVER_RD = 461.6 / 287
 
 
-def fixed_faces(members: Iterable[wrf.Variable]) -> np.ndarray:
+def fixed_faces(members: Iterable[Variable]) -> np.ndarray:
     """Which faces of a staggered variable an analysis must not change.
 
     They are the ground, and each face on which the members agree though they differ in a cell
@@ -34,11 +34,15 @@ def fixed_faces(members: Iterable[wrf.Variable]) -> np.ndarray:
 
 
 def updated(
-    old: wrf.Variable, analysis: np.ndarray, is_fixed: np.ndarray | None, periodic: Sequence[bool]
-) -> tuple[wrf.Variable, np.ndarray] | None:
+    old: Variable,
+    analysis: np.ndarray,
+    is_fixed: np.ndarray | None,
+    periodic: Sequence[bool],
+    ground: int,
+) -> tuple[Variable, np.ndarray] | None:
     """The variable with the analysis, and which of its values that changes, if any."""
     # A field of the surface is analysed with the lowest level.
-    new = analysis[0] if old.values.ndim < analysis.ndim else analysis
+    new = analysis[ground] if old.values.ndim < analysis.ndim else analysis
     centres = None
     if old.staggered and old.analysis is None and old.mark and old.mark == _mark(new, old.values):
         return old._replace(analysis=new), np.zeros(old.values.shape, bool)
@@ -57,11 +61,9 @@ def _mark(analysis: np.ndarray, faces: np.ndarray) -> str:
     return digest.hexdigest()[:16]
 
 
-def _change_at_faces(
-    old: wrf.Variable, analysis: np.ndarray, periodic: Sequence[bool]
-) -> np.ndarray:
+def _change_at_faces(old: Variable, analysis: np.ndarray, periodic: Sequence[bool]) -> np.ndarray:
     kind = np.result_type(analysis, old.values, "f4")
-    change = wrf.midpoints(old.values, old.staggered).astype(analysis.dtype, copy=False)
+    change = midpoints(old.values, old.staggered).astype(analysis.dtype, copy=False)
     change = np.subtract(analysis, change, dtype=kind)
     if old.analysis is not None:
         # A state that came through a Dataset began from the midpoints, whatever the file records.
@@ -73,10 +75,10 @@ def _change_at_faces(
     for axis in old.staggered:
         edges = [(int(it == axis),) * 2 for it in range(change.ndim)]
         change = np.pad(change, edges, "wrap" if wraps[axis] else "edge")
-    return wrf.midpoints(change, old.staggered)
+    return midpoints(change, old.staggered)
 
 
-def match_temperatures(old: wrf.Member, new: wrf.Member, analysed: Collection[str]) -> None:
+def match_temperatures(old: Member, new: Member, analysed: Collection[str]) -> None:
     """Gives the one of `T` and `THM` that was not analysed the change of the other.
 
     WRF 4 starts from `THM`, which is `T`, or with `USE_THETA_M` the moist potential temperature.
@@ -104,7 +106,7 @@ def match_temperatures(old: wrf.Member, new: wrf.Member, analysed: Collection[st
         new.store(target._replace(values=ratio), is_changed)
 
 
-def _is_moist(member: wrf.Member) -> bool:
+def _is_moist(member: Member) -> bool:
     if hasattr(member.file, "USE_THETA_M"):
         return bool(int(member.file.USE_THETA_M))
     return bool((abs(member.centred("THM") - member.centred("T")) > 0.01).any())

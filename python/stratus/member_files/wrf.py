@@ -1,18 +1,13 @@
 """One file in WRF's layout: its fields at the cells' centres, and its grid."""
 
-import contextlib
-import hashlib
 import itertools
-from collections.abc import Collection, Iterator
-from pathlib import Path
-from typing import Any, NamedTuple, Self
+from collections.abc import Collection
+from typing import Any, NamedTuple
 
 import numpy as np
 
-from stratus.errors import InvalidError
 from stratus.grid import Grid
-from stratus.member_files import storing
-from stratus.netcdf import LOCK, open_under_lock
+from stratus.member_files import member, storing, updates
 
 DIMENSIONS = ("bottom_top", "south_north", "west_east")
 #: The global attributes that place a grid.
@@ -22,28 +17,6 @@ GRAVITY, EARTH_RADIUS_M = 9.81, 6_370_000
 MAX_MISPLACEMENT = 0.1
 #: WRF computes them in 32 bits, so they may be this far off however small the cells are.
 _ROUNDING_M = 20
-#: Beside a staggered variable, the variable with this ending has the analysis that it was given.
-ANALYSIS = "_ANALYSIS"
-#: The attribute of that record with a hash of the faces. Once they change, it no longer holds.
-_FACES = "stratus_faces"
-
-
-class Variable(NamedTuple):
-    """A variable of one member, with NaN where it is missing."""
-
-    name: str
-    values: np.ndarray
-    staggered: list[int]
-    #: The step between the values that it can hold, if they are stored as integers.
-    quantum: float
-    #: The analysis that its faces stand for, if they have not changed since it was written.
-    analysis: np.ndarray | None = None
-    #: What files of storage format 9's time have instead: a hash of that analysis and the faces.
-    mark: str | None = None
-
-    def centred(self) -> np.ndarray:
-        """The values at the cells' centres."""
-        return midpoints(self.values, self.staggered) if self.analysis is None else self.analysis
 
 
 class Places(NamedTuple):
@@ -62,15 +35,15 @@ class Places(NamedTuple):
         return shifts
 
 
-class Member:
-    """An open file. Whoever uses it holds `netcdf.LOCK`."""
+class Member(member.Member):
+    """An open file of WRF's."""
 
     def __init__(self, file: Any) -> None:
-        self.file = file
-        file.set_always_mask(False)
+        super().__init__(file)
         if not {*DIMENSIONS[1:]} <= file.dimensions.keys():
             raise ValueError(
-                f"it lacks WRF's dimensions {DIMENSIONS[1:]}. Join other files with `xarray.concat`"
+                f"it lacks WRF's dimensions {DIMENSIONS[1:]}, and the cells of MPAS or ICON. Join "
+                "other files with `xarray.concat`"
             )
         has_time = any("Time" in it.dimensions for it in file.variables.values())
         if has_time and (times := len(file.dimensions["Time"])) != 1:
@@ -78,14 +51,6 @@ class Member:
         self.sizes = {
             name: len(file.dimensions[name]) for name in DIMENSIONS if name in file.dimensions
         }
-
-    @classmethod
-    def open(cls, path: Path, mode: str) -> Self:
-        """Opens and checks a file, which the caller closes."""
-        with contextlib.ExitStack() as on_error:
-            member = cls(on_error.enter_context(open_under_lock(path, mode)))
-            on_error.pop_all()
-        return member
 
     def identity(self) -> dict[str, Any]:
         """What all the members of an ensemble must share."""
@@ -97,30 +62,13 @@ class Member:
         return shared | {"Times": text}
 
     def staggered(self, name: str) -> list[int]:
-        """The axes along which a variable lies on the cells' faces."""
         return [axis for axis, it in enumerate(self._dimensions(name)) if it.endswith("_stag")]
 
-    def variable(self, name: str) -> Variable:
-        """Reads a variable."""
-        values, staggered = self._values(name), self.staggered(name)
-        found = Variable(name, values, staggered, storing.quantum(self.file[name]))
-        record = self.file.variables.get(name + ANALYSIS)
-        if hasattr(record, _FACES) and getattr(record, _FACES) == _digest(values):
-            return found._replace(analysis=self._values(name + ANALYSIS))
-        return found._replace(mark=getattr(self.file[name], "stratus_analysis", None))
+    def finish(self, old: "Member", analysed: Collection[str]) -> None:
+        updates.match_temperatures(old, self, analysed)
 
-    def store(self, new: Variable, is_changed: np.ndarray) -> None:
-        """Writes some values of a variable, and the analysis that they stand for."""
-        variable = self.file[new.name]
-        held = storing.store(variable, new.values, is_changed)
-        if new.analysis is None:
-            return
-        if (name := new.name + ANALYSIS) not in self.file.variables:
-            dimensions = [it.removesuffix("_stag") for it in variable.dimensions]
-            self.file.createVariable(name, np.result_type(variable.dtype, "f4"), dimensions)
-        about = f"The last analysis of {new.name}, at the centres"
-        self.file[name].setncatts({"description": about, _FACES: _digest(held)})
-        self.file[name][...] = new.analysis.reshape(self.file[name].shape)
+    def _centred_dimensions(self, name: str) -> list[str]:
+        return [it.removesuffix("_stag") for it in self.file[name].dimensions]
 
     def _dimensions(self, name: str) -> list[str]:
         if name not in self.file.variables:
@@ -139,10 +87,6 @@ class Member:
         if list(values.shape[-len(own) :]) != shape:
             raise ValueError(f"{name} has the shape {values.shape}, and not {tuple(shape)}")
         return values.reshape(shape)
-
-    def centred(self, name: str) -> np.ndarray:
-        """A variable at the cells' centres."""
-        return self.variable(name).centred()
 
     def grid(self) -> Grid | None:
         """Where the cells are, if the file says."""
@@ -200,18 +144,6 @@ class Member:
         return grid.replace(origin=origin[-len(grid.shape) :])
 
 
-def _digest(values: np.ndarray) -> str:
-    return hashlib.sha256(np.ascontiguousarray(values).data).hexdigest()[:16]
-
-
-def midpoints(values: np.ndarray, axes: list[int]) -> np.ndarray:
-    """The means of neighbouring values along each of these axes."""
-    for axis in axes:
-        along = np.moveaxis(values, axis, 0)
-        values = np.moveaxis((along[1:] + along[:-1]) / 2, 0, axis)
-    return values
-
-
 def unstaggered(dataset: Any, names: Collection[str]) -> Any:
     """A Dataset in which each of these variables lies at the centres, if another of them does."""
     import xarray as xr
@@ -225,19 +157,3 @@ def unstaggered(dataset: Any, names: Collection[str]) -> Any:
             dimensions = [centre if it == faces else it for it in mean.dims]
             dataset = dataset.assign({field.name: (dimensions, mean.data, values.attrs)})
     return dataset
-
-
-@contextlib.contextmanager
-def labelled(label: str) -> Iterator[None]:
-    """Any error about a file begins with `label`."""
-    try:
-        yield
-    except (AttributeError, OSError, RuntimeError, ValueError) as error:
-        raise InvalidError(f"{label}: {str(error).rstrip('.')}.") from error
-
-
-@contextlib.contextmanager
-def opened(path: Path, label: str) -> Iterator[Member]:
-    """A file for reading. Any error begins with `label`."""
-    with labelled(label), LOCK, (member := Member.open(path, "r")).file:
-        yield member

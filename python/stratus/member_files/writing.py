@@ -7,7 +7,7 @@ threads copy the files, fetch the analysis and compute the new values.
 import contextlib
 import shutil
 import stat
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -17,7 +17,8 @@ import numpy as np
 
 from stratus.bounded_map import bounded_map
 from stratus.decoding import is_in_memory
-from stratus.member_files import updates, wrf
+from stratus.member_files import updates
+from stratus.member_files.member import Member, Variable, labelled
 from stratus.netcdf import LOCK
 
 #: A lazy field that has this in its encoding is fetched from a cluster, and not through NetCDF.
@@ -37,11 +38,12 @@ def write(
     sources: Sequence[Path],
     drafts: Sequence[Path],
     labels: list[str],
-    periodic: Sequence[bool],
+    periodic: Mapping[str, bool],
+    open_member: Callable[[Path, str], Member],
 ) -> None:
     """Copies each source to its draft, and writes that member of `fields`, which are Variables.
 
-    `periodic` says whether y and x wrap round.
+    `periodic` says whether each horizontal dimension wraps round, in the order of the files' axes.
     """
     sizes = [field.nbytes // len(drafts) for field in fields.values()]
     held = max(sum(sizes), MIN_HELD_BYTES) // max(sizes)
@@ -49,31 +51,32 @@ def write(
     numbers = range(len(drafts))
     parts = [(numbers[first : first + step], name) for first in numbers[::step] for name in fields]
     may_fetch_ahead = held >= FETCHES + COPIES and all(map(_avoids_netcdf, fields.values()))
-    members: dict[int, wrf.Member] = {}
-    fixed = _fixed_faces(list(fields), sources, labels)
+    members: dict[int, Member] = {}
+    fixed = _fixed_faces(list(fields), sources, labels, open_member)
 
     def copy(source: Path, draft: Path, label: str) -> None:
-        with wrf.labelled(label):
+        with labelled(label):
             shutil.copy(source, draft)
             draft.chmod(draft.stat().st_mode | stat.S_IWUSR)
 
     def fetch(part: tuple[range, str]) -> np.ndarray:
         group, name = part
         analyses = fields[name].isel(member=slice(group.start, group.stop)).compute()
-        return analyses.transpose("member", ..., "y", "x").values
+        return analyses.transpose("member", ..., *periodic).values
 
-    def read(number: int, name: str, analysis: np.ndarray) -> tuple[int, wrf.Variable, np.ndarray]:
+    def read(number: int, name: str, analysis: np.ndarray) -> tuple[int, Variable, np.ndarray]:
         copies[number].result()
-        with wrf.labelled(labels[number]), LOCK:
+        with labelled(labels[number]), LOCK:
             if number not in members:
-                members[number] = wrf.Member.open(drafts[number], "r+")
+                members[number] = open_member(drafts[number], "r+")
             if analysis.shape != tuple((member := members[number]).sizes.values()):
                 raise ValueError(f"its grid is {member.sizes}, but the state's is {analysis.shape}")
             return number, member.variable(name), analysis
 
-    def update(job: tuple[int, wrf.Variable, np.ndarray]) -> tuple[int, str, Any]:
+    def update(job: tuple[int, Variable, np.ndarray]) -> tuple[int, str, Any]:
         number, old, analysis = job
-        return number, old.name, updates.updated(old, analysis, fixed.get(old.name), periodic)
+        wraps, ground = list(periodic.values()), members[number].ground
+        return number, old.name, updates.updated(old, analysis, fixed.get(old.name), wraps, ground)
 
     fetched = bounded_map(fetch, parts, 2 if may_fetch_ahead else 1, ahead=1)
     jobs = (
@@ -86,12 +89,12 @@ def write(
         copies = [copier.submit(copy, *it) for it in zip(sources, drafts, labels, strict=True)]
         threads = min(max(held // COPIES, 1), MAX_THREADS)
         for number, name, new in bounded_map(update, jobs, threads, ahead=1):
-            with wrf.labelled(labels[number]), LOCK:
+            with labelled(labels[number]), LOCK:
                 if new:
                     members[number].store(*new)
                 if name == list(fields)[-1]:
-                    with (old := wrf.Member.open(sources[number], "r")).file:
-                        updates.match_temperatures(old, members[number], fields)
+                    with (old := open_member(sources[number], "r")).file:
+                        members[number].finish(old, fields)
                     members.pop(number).file.close()
     finally:
         copier.shutdown(cancel_futures=True)
@@ -105,12 +108,15 @@ def _avoids_netcdf(field: Any) -> bool:
 
 
 def _fixed_faces(
-    names: list[str], sources: Sequence[Path], labels: list[str]
+    names: list[str],
+    sources: Sequence[Path],
+    labels: list[str],
+    open_member: Callable[[Path, str], Member],
 ) -> dict[str, np.ndarray]:
-    def read(name: str, source: Path, label: str) -> wrf.Variable:
-        with wrf.opened(source, label) as member:
+    def read(name: str, source: Path, label: str) -> Variable:
+        with labelled(label), LOCK, (member := open_member(source, "r")).file:
             return member.variable(name)
 
-    with wrf.opened(sources[0], labels[0]) as first:
+    with labelled(labels[0]), LOCK, (first := open_member(sources[0], "r")).file:
         names = list(filter(first.staggered, names))
     return {it: updates.fixed_faces(map(partial(read, it), sources, labels)) for it in names}

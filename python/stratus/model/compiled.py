@@ -18,7 +18,7 @@ from stratus.model import vectors
 from stratus.model.compiler.abi import VERSION
 from stratus.model.compiler.errors import UserCodeError
 from stratus.model.folds import Fold, Sum
-from stratus.model.resolved import Margin, ResolvedModel
+from stratus.model.resolved import MAX_REACH, Margin, ResolvedModel
 from stratus.model.site import Site
 
 if TYPE_CHECKING:
@@ -106,6 +106,7 @@ def compile_model(
 
     with _explaining():
         translation = _translate(model, code, interface)
+        _check_read(translation.read)
         key = _key(model, translation)
         module = _MODULES.pop((key, interface), None) or to_webassembly(translation.text, interface)
     _MODULES[key, interface] = module
@@ -134,6 +135,14 @@ def compile_model(
         interface,
         files=translation.files,
     )
+
+
+def _check_read(read: Margin) -> None:
+    if max(read) > MAX_REACH:
+        raise ModelError(
+            f"The trigger reads `state[...]` as far as it emits, which is {max(read)} cells, and "
+            f"may read {MAX_REACH}. Declare a shorter `read`."
+        )
 
 
 def cache_key(model: ResolvedModel, **code: Any) -> str:

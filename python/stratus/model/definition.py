@@ -4,10 +4,11 @@ import copy
 import dataclasses
 import functools
 import keyword
+import math
 from collections.abc import Callable, Mapping, Sequence
-from numbers import Integral
+from numbers import Integral, Real
 from types import SimpleNamespace
-from typing import Any, TypeVar
+from typing import TYPE_CHECKING, Any, TypeVar
 
 import numpy as np
 
@@ -19,13 +20,18 @@ from stratus.model.compiler.abi import ABSOLUTE_VERSION, VERSION
 from stratus.model.fast_path import FastPath, examine
 from stratus.model.folds import Fold, Ordered, Sum
 from stratus.model.redefinition import Stage, present_run, with_stage
-from stratus.model.resolved import MAX_REACH, Margin, ResolvedModel
+from stratus.model.resolved import MAX_EMIT_REACH, MAX_REACH, Margin, ResolvedModel
+
+if TYPE_CHECKING:
+    from stratus.mesh import Mesh
 
 DTYPES = ("f4", "f8", "i4", "i8")
 MAX_STATISTICS, MAX_EXACT_STATISTICS = 256, 64
 
 Function = TypeVar("Function", bound=Callable[..., Any])
-Reach = int | Sequence[int]
+Reach = float | Sequence[float]
+#: A float below this is taken for a number of cells, and not for metres.
+MIN_METRES = 10
 
 
 class Model:
@@ -42,7 +48,7 @@ class Model:
         transition: What a trigger emits, each field a `Sum`, `Min`, `Max` or `Ordered`. With
             `size=40`, the field is a vector.
         reach: How far from an observation's nearest cell its trigger emits, in cells: one number,
-            or one for each axis.
+            or one for each axis. On a mesh it is a float in metres, or `(vertical, metres)`.
         lifetime: How many iterations a batch takes part in; `None` for all that follow.
         kinds: The name of each kind of observation, with its own reach. A table's column `kind`
             has these names, and `obs.kind` is the name's position.
@@ -84,7 +90,9 @@ class Model:
         self.state = _fields("state", state, reserved=(*AXES, "iteration"))
         self.observation = dict.fromkeys(AXES, "f4") | _fields("observation", observation or {})
         _check_names("kinds", kinds or {})
-        self.kinds = {name: _reach(f"kind {name!r}", it) for name, it in (kinds or {}).items()}
+        self.kinds = {
+            name: _reach(f"kind {name!r}", it, MAX_EMIT_REACH) for name, it in (kinds or {}).items()
+        }
         self.observation |= {"kind": "i4"} if kinds else {}
         self.outside = bool(outside)
         if outside and any(self.observation[axis].startswith("i") for axis in AXES):
@@ -101,15 +109,17 @@ class Model:
         self.stages: tuple[Stage, ...] = ()
         #: Set in the models that `sweeps` makes: 0 for the aggregate's, and from 1 for the stages'.
         self._sweep: int | None = None
-        self.reach = _reach("reach", reach)
+        self.reach = _reach("reach", reach, MAX_EMIT_REACH)
         self.read = None if read is None else _reach("read", read)
-        self.neighbours = _reach("neighbours", neighbours)
+        self.neighbours = _cells("neighbours", neighbours)
         self.lifetime = lifetime
         self.parameters = SimpleNamespace(**dict(parameters or {}))
         self.attributes = _attributes(attributes or {}, self.state)
         self.cross_check = cross_check
         #: The grid whose distances the functions have built in, if any. `on` refuses any other.
-        self.made_for: Grid | None = None
+        self.made_for: Grid | Mesh | None = None
+        #: Set in the model that `on` makes for a mesh, whose reaches count slots.
+        self.is_on_slots = False
         self.defaults = dict(defaults or {})
         for name in self.defaults.keys() - self.state.keys():
             raise ModelError(f"{name!r} has a default, but is not a field of the state.")
@@ -148,7 +158,7 @@ class Model:
         """
         if function is None:
             return functools.partial(self.stage, neighbours=neighbours, again=again)
-        reach = None if neighbours is None else _reach("neighbours", neighbours)
+        reach = None if neighbours is None else _cells("neighbours", neighbours)
         stage = Stage(signatures.STAGE.checked(function), reach, present_run())
         changed = (*self.stages, stage) if again else with_stage(self.stages, stage)
         if len(changed) > stages.MAX_STAGES:
@@ -177,23 +187,37 @@ class Model:
         changed.parameters = SimpleNamespace(**(vars(self.parameters) | values))
         return changed
 
-    def on(self, grid: Grid | None) -> "Model":
+    def on(self, grid: "Grid | Mesh | None") -> "Model":
         """The model as it runs on a grid. Heights that vary by column become the field `height`."""
-        if grid is not None and self.made_for is not None:
-            for name in "shape", "mean_spacing", "levels", "heights":
-                if not np.array_equal(getattr(grid, name), getattr(self.made_for, name)):
+        from stratus.mesh import mesh_of
+
+        mesh, own = mesh_of(grid), self.made_for
+        if own is not None and grid is not None and mesh != mesh_of(own):
+            raise ModelError(
+                f"The model was made for {own}, and not for the simulation's {grid}. Make it "
+                "again with that, which an existing simulation has as `sim.grid`."
+            )
+        if mesh := mesh or mesh_of(own):
+            from stratus.model.on_mesh import on_slots
+
+            return self if self.is_on_slots else on_slots(self, mesh)
+        if grid is not None and isinstance(own, Grid):
+            # A degree of longitude has another length at another latitude.
+            is_in_degrees = own.crs is not None and own.crs.is_geographic
+            for name in "shape", "mean_spacing", "levels", "heights", *["origin"] * is_in_degrees:
+                if not np.array_equal(getattr(grid, name), getattr(own, name)):
                     raise ModelError(
                         f"The model was made for {self.made_for}, which differs in its "
                         f"{name.removeprefix('mean_')} from {grid}. Make it again with that grid."
                     )
         return self if grid is None or grid.heights is None else self.with_heights(grid.heights)
 
-    def with_heights(self, heights: np.ndarray | None) -> "Model":
+    def with_heights(self, heights: np.ndarray | None, dtype: str = "f4") -> "Model":
         """A copy whose state has the field `height`, with these initial values if there are any."""
         if self.state.get("height", "f4") not in ("f4", "f8") or "height" in self.scratch:
             raise ModelError("On this grid, `height` is each cell's height. Rename that field.")
         changed = copy.copy(self)
-        changed.state = self.state | {"height": self.state.get("height", "f4")}
+        changed.state = self.state | {"height": max(self.state.get("height", dtype), dtype)}
         changed.attributes = self.attributes | {
             "height": {"standard_name": "altitude", "units": "m"}
         }
@@ -209,6 +233,8 @@ class Model:
         if self.trigger_function is None and (self.transition or self.diagnostics):
             raise ModelError("The model has no trigger. Decorate one with @model.trigger.")
         emit = _margin("reach", self.reach, ndim)
+        if emit[0] > MAX_REACH:
+            raise ModelError(f"reach is {emit[0]} cells along z, and may be {MAX_REACH}.")
         read = [max(cells, 1) for cells in emit[-ndim:]] if self.read is None else self.read
         kinds = {name: _margin(f"kind {name!r}", it, ndim) for name, it in self.kinds.items()}
         for name in (name for name, reach in kinds.items() if np.greater(reach, emit).any()):
@@ -239,6 +265,8 @@ class Model:
         Whatever the functions take from outside, such as constants, tables and helper functions,
         is frozen as it is now. A stored model is recognised by compiling for its own `interface`.
         """
+        if not (self.is_on_slots or isinstance(self.made_for, Grid | None)):
+            return self.on(self.made_for).compile(ndim, interface=interface)
         if self.is_staged:
             return stages.join(
                 self.resolve(ndim), [it.compile(ndim, interface=interface) for it in self.sweeps()]
@@ -374,16 +402,33 @@ def _attributes(given: Mapping[str, Any], state: Mapping[str, str]) -> dict[str,
     return {name: dict(own) for name, own in given.items()}
 
 
-def _reach(what: str, given: Any) -> int | tuple[int, ...]:
+def _reach(what: str, given: Any, most: int = MAX_REACH) -> Any:
+    """Whole cells; or for a mesh, floats, of which the last is in metres."""
+    parts = list(given) if isinstance(given, tuple | list) else [given]
+    is_in_metres = parts and isinstance(parts[-1], float | np.floating) and parts[-1] >= MIN_METRES
+    if not (
+        is_in_metres and all(isinstance(it, Real) and 0 <= float(it) < math.inf for it in parts)
+    ):
+        return _cells(what, given, most, " On a mesh, give metres as a float, such as 15e3.")
+    numbers = tuple(int(it) if isinstance(it, Integral) else float(it) for it in parts)
+    return numbers if isinstance(given, tuple | list) else numbers[0]
+
+
+def _cells(what: str, given: Any, most: int = MAX_REACH, advice: str = "") -> int | tuple[int, ...]:
     several = isinstance(given, tuple | list)
     for cells in given if several else [given]:
-        if not (isinstance(cells, Integral) and 0 <= int(cells) <= MAX_REACH):
-            raise ModelError(f"{what} must be whole cells from 0 to {MAX_REACH}, not {given!r}.")
+        if not (isinstance(cells, Integral) and 0 <= int(cells) <= most):
+            raise ModelError(f"{what} must be whole cells from 0 to {most}, not {given!r}.{advice}")
     return tuple(map(int, given)) if several else int(given)
 
 
-def _margin(what: str, reach: Reach, ndim: int) -> Margin:
-    cells = (reach,) * ndim if isinstance(reach, int) else tuple(reach)
+def _margin(what: str, reach: Any, ndim: int) -> Margin:
+    cells = tuple(reach) if isinstance(reach, tuple | list) else (reach,) * ndim
+    if any(isinstance(it, float) for it in cells):
+        raise ModelError(
+            f"{what} is {reach}, in metres, which needs a mesh. Give `grid=mesh`, or use "
+            "`model.on(mesh)`. On a grid, it must be whole cells."
+        )
     if len(cells) != ndim:
         raise ModelError(f"{what} is {reach}, but the grid has {ndim} dimensions.")
     return (0,) * (3 - ndim) + cells

@@ -11,7 +11,8 @@ from stratus.model.vectors import flattened, numpy_type, vector_type
 #: An observation's origin is its batch's number, followed by this many bits of row number.
 ROW_BITS = 24
 
-MAX_REACH = 128
+#: How far a function may read, and how far a trigger may emit along y and x. Nodes agree.
+MAX_REACH, MAX_EMIT_REACH = 128, 512
 
 #: A distance in cells along z, y and x.
 Margin = tuple[int, ...]

@@ -12,7 +12,7 @@ if TYPE_CHECKING:
     import numpy as np
 
 #: The most values in a cell, an observation or a transition. Nodes have the same limit.
-MAX_VALUES = 4096
+MAX_VALUES = 16384
 
 
 def vector_type(dtype: str, size: int | None) -> str:

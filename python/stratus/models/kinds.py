@@ -21,6 +21,7 @@ class Kind:
             of that name, which has a value for each member.
         radius: The distance at which the weight reaches zero, which is twice DART's `cutoff`. It is
             in the units of the filter's `grid`, or else in cells. Give one, or one for each axis.
+            On a mesh or a grid in degrees, it is in metres along the ground.
         vertical_radius: The same along z, if that differs.
         outlier: A row is rejected if it misses the mean by this many times the expected spread,
             which counts the ensemble and the row's own error. `None` rejects nothing.

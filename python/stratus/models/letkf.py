@@ -1,6 +1,7 @@
 """The local ensemble transform Kalman filter (Hunt, Kostelich and Szunyogh, 2007)."""
 
 import math
+from collections import namedtuple
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from typing import Any
 
@@ -8,10 +9,14 @@ import numpy as np
 
 from stratus.errors import ModelError
 from stratus.grid import Grid
-from stratus.model import Model, Ordered, Sum, nearby, solve_root
-from stratus.models import localisation
+from stratus.levels import Levels
+from stratus.mesh import Mesh, as_grid
+from stratus.model import Model, Ordered, Sum, solve_root
+from stratus.model.resolved import MAX_REACH
+from stratus.models import localisation, reaching
 from stratus.models.kinds import Kind
-from stratus.models.localisation import Levels, gaspari_cohn
+from stratus.models.localisation import gaspari_cohn
+from stratus.models.operators import Operator
 from stratus.models.spacing import OTHER_LEVELS
 
 #: With a `half_width`, an observation is ignored where its taper is below this.
@@ -26,6 +31,12 @@ MIN_VARIANCE_RATIO = 1e-10
 MAX_OUTLIER = 1e12
 #: A cell weighs this many values of anomalies at a time, however many rows reach it.
 MAX_WEIGHED = 1 << 20
+#: Nodes solve for this many members in one call.
+MAX_MEMBERS = 1024
+#: If a cell's matrices would take more than this, all its analyses share two. It may take 32 MiB.
+MAX_MATRICES_BYTES = 20 << 20
+#: A cell has 5 s. With over 512 members, it may need a second for each set of fields.
+MAX_MEMBERS_OF_MANY_SETS, MAX_SETS = 512, 4
 #: Shares a little above 1 are in use. Much more is a percentage.
 MAX_RTPS = 2
 #: Adaptive inflation: the default standard deviation of its estimate, and its greatest value.
@@ -40,7 +51,7 @@ def letkf(
     dtype: str = "f8",
     *,
     kinds: Mapping[str, Kind] | None = None,
-    grid: Grid | None = None,
+    grid: Grid | Mesh | None = None,
     rtps: float = 0.0,
     adaptive: bool | float = False,
     positive: Collection[str] = (),
@@ -57,7 +68,8 @@ def letkf(
             are several `fields`, a row then has the number of the `field` that it measures.
         inflation: The factor by which each analysis widens the ensemble.
         kinds: A `Kind` for each name in the tables' column `kind`.
-        grid: The simulation's grid. Radii are then in its units, and levels have their heights.
+        grid: The simulation's grid or mesh. Radii are then in its units, or in metres if it has
+            degrees, and levels have their heights.
         rtps: The share of the spread that an analysis removed which is given back to it.
         adaptive: Whether to estimate the background's inflation in each cell (Miyoshi, 2011), as
             the field `inflation`. A number is the standard deviation of that estimate.
@@ -73,8 +85,12 @@ def letkf(
         )
     if rtps > MAX_RTPS:
         raise ModelError(f"`rtps` is a share such as 0.9, up to {MAX_RTPS}. It cannot be {rtps}.")
-    if not isinstance(grid, Grid | None):
-        raise ModelError(f"`grid` must be a Grid, such as `files.grid`, and not {grid!r}.")
+    if members > MAX_MEMBERS:
+        raise ModelError(f"The filter takes up to {MAX_MEMBERS} members, and not {members}.")
+    if not isinstance(grid, Grid | Mesh | None):
+        raise ModelError(
+            f"`grid` must be a Grid or a Mesh, such as `files.grid`, and not {grid!r}."
+        )
     if kinds and not (
         isinstance(kinds, Mapping) and all(isinstance(it, Kind) for it in kinds.values())
     ):
@@ -89,13 +105,15 @@ def letkf(
     columns: dict[str, Any] = {name: "f4?" for operator in operators for name in operator.columns}
     columns |= {"hx": ("f8?", members)} if "hx" in columns else {}
     columns |= {"height": "f4?", "qc": "f4?"} if kinds else {"field": "i4"} if names[1:] else {}
-    reaches = _reaches(used, grid)
+    reads_columns = any(operator.column for operator in operators)
+    reaches, is_on_a_mesh = _reaches(used, grid, reads_columns), isinstance(grid, Mesh)
     model = Model(
         state=dict.fromkeys(names, (dtype, members)) | ({"inflation": "f4"} if adaptive else {}),
         observation={"value": "f8?", "variance": "f8?"} | columns,
         transition={
             "squared": Ordered(),
             "about": Ordered(size=4),
+            **({"place": Ordered(size=3)} if is_on_a_mesh else {}),
             "anomaly": Ordered(size=members),
         },
         statistics={"count": Sum(quantum=1), "miss": Sum(), "miss_squared": Sum()},
@@ -103,17 +121,19 @@ def letkf(
         reach=np.max(list(reaches.values()), axis=0).tolist(),
         kinds=reaches if kinds else None,
         outside=True,
-        read=1,
+        read=_read(grid, reads_columns),
         parameters={"inflation": float(inflation), "rtps": float(rtps), "max_qc": float(max_qc)},
         defaults={"inflation": 1.0} if adaptive else None,
-    ).on(grid)
+    ).on(None if is_on_a_mesh else grid)
     model.made_for = grid
     deviation = INFLATION_DEVIATION if adaptive is True else float(adaptive)
     least = 0.0 if kinds else MIN_TAPER
     model.trigger(_trigger(members, names, list(used.values()), grid, bool(kinds)))
     model.aggregate(
-        _aggregate(names, list(used.values()), grid, least, deviation, _names(positive))
+        _aggregate(members, names, list(used.values()), grid, least, deviation, _names(positive))
     )
+    # This refuses what a mesh cannot run.
+    model.on(grid)
     return model
 
 
@@ -144,46 +164,69 @@ def _any_field(names: tuple[str, ...], half_width: Any) -> Kind:
     return Kind(measured, (2 * np.asarray(half_width)).tolist(), outlier=GROSS_OUTLIER)
 
 
-def _reaches(kinds: Mapping[str, Kind], grid: Grid | None) -> dict[str, Any]:
+def _reaches(kinds: Mapping[str, Kind], grid: Any, reads_columns: bool) -> dict[str, Any]:
     """Each kind's reach along the grid's axes, or as one number if their number is not known."""
+    is_round = isinstance(grid, Mesh) or localisation.sphere_radius(grid)
+    for name in (name for name, it in kinds.items() if is_round and it.radii[1] != it.radii[2]):
+        raise ModelError(f"Kind {name!r} needs one horizontal radius here, in metres.")
+    if isinstance(grid, Mesh):
+        for name, kind in kinds.items():
+            if kind.radii[2] < grid._layout.spacings[0] * grid.radius / 2:
+                raise localisation.too_short(name, kind.radii[2], "m")
+        return {name: it.radii[::2][-len(grid.shape) :] for name, it in kinds.items()}
+    if is_round and grid.periodic[-2]:
+        raise ModelError("A grid in degrees cannot be periodic along its latitudes.")
     shown = [
-        3 if it.vertical_radius else np.ndim(it.radius) and np.size(it.radius)
+        3 if it.vertical_radius or reads_columns else np.ndim(it.radius) and np.size(it.radius)
         for it in kinds.values()
     ]
     ndim = len(grid.shape) if grid else max(shown)
-    reaches = {name: localisation.reach(name, kind.radii, grid) for name, kind in kinds.items()}
-    return {name: reach[-ndim:] if ndim else reach[-1] for name, reach in reaches.items()}
+    reaches = {
+        name: localisation.checked_reach(
+            name, localisation.reach(name, kind.radii, grid)[-(ndim or 1) :], grid
+        )
+        for name, kind in kinds.items()
+    }
+    return reaches if ndim else {name: reach[0] for name, reach in reaches.items()}
+
+
+def _read(grid: Grid | Mesh | None, reads_columns: bool) -> Any:
+    """How far the trigger reads. On a mesh, 0 leaves it the corners of its triangle."""
+    across = (0,) if isinstance(grid, Mesh) else (1, 1)
+    if not reads_columns:
+        return across[0]
+    if grid is not None and len(grid.shape) == len(across):
+        raise ModelError(f"An operator with `column=True` needs levels, which {grid} lacks.")
+    if grid is not None and grid.shape[0] > MAX_REACH + 1:
+        raise ModelError(f"An operator with `column=True` reads up to {MAX_REACH + 1} levels.")
+    return MAX_REACH if grid is None else max(grid.shape[0] - 1, 1), *across
 
 
 def _trigger(
-    members: int, names: tuple[str, ...], kinds: list[Kind], grid: Grid | None, has_kinds: bool
+    members: int, names: tuple[str, ...], kinds: list[Kind], grid: Any, has_kinds: bool
 ) -> Callable[..., None]:
+    radii = np.array([kind.radii for kind in kinds])
+    if isinstance(grid, Mesh):
+        way, levels = reaching.on_a_mesh(radii, grid), None
+    else:
+        way = reaching.on_a_grid(radii, grid, has_kinds)
+        levels = None if grid and grid.periodic[0] else Levels.of(grid)
+    (level_of, spread_out, is_outside, _), by_column = (
+        way,
+        getattr(grid, "heights", None) is not None,
+    )
+    is_altitude, metres = localisation.altitudes(as_grid(grid))
     # A missing `hx` shows in the prediction itself.
     operators = tuple(
-        (it.function, tuple(name for name in it.columns if name != "hx"))
+        (
+            it.function,
+            tuple(name for name in it.columns if name != "hx"),
+            _column_reader(it, members, names, grid, way) if it.column else None,
+        )
         for it in map(Kind.resolved_operator, kinds)
     )
-    radii = np.array([kind.radii for kind in kinds])
-    steps = localisation.cell_sizes(grid) / radii
     outliers = np.array([min(kind.outlier or math.inf, MAX_OUTLIER) for kind in kinds], float)
     fates = np.array([ASSIMILATED if _updated(kind, names) else EVALUATED for kind in kinds])
-    levels = None if grid and grid.periodic[0] else Levels.of(grid)
-    by_column = grid is not None and grid.heights is not None
-    side, lowest, highest = localisation.patches(grid, levels)
-    last_row, last_column = (side * length - 1 for length in lowest.shape[:2])
-
-    is_altitude, metres = localisation.altitudes(grid)
-    widths = np.array([localisation.reach("", kind.radii, grid) for kind in kinds]) * 2 + 1
-
-    def level_of(obs, at):
-        given = obs.height if has_kinds else math.nan
-        if by_column:
-            return at.height if math.isnan(given) else given
-        if levels is None:
-            return given
-        below = max(min(int(obs.z), len(levels.lowest) - 2), 0)
-        gap = levels.lowest[min(below + 1, len(levels.lowest) - 1)] - levels.lowest[below]
-        return levels.lowest[below] + (obs.z - below) * gap
 
     def fate(obs, kind, miss, variance, max_qc):
         if math.isnan(obs.value) or (has_kinds and obs.qc > max_qc):
@@ -195,60 +238,31 @@ def _trigger(
         is_near = abs(miss) <= min(outliers[kind] * math.sqrt(variance + obs.variance), 1e100)
         return fates[kind] if is_near else OUTLIER
 
-    def predict(obs, kind, at, level):
+    def predict(obs, state, kind, at, level):
         given = obs.height if has_kinds and not is_altitude else math.nan
         height, predicted = level * metres if math.isnan(given) else given, np.zeros(members)
-        for number, (function, columns) in enumerate(operators):
+        for number, (function, columns, read_column) in enumerate(operators):
             if number == kind:
                 if any(math.isnan(getattr(obs, name)) for name in columns):
                     predicted[:] = math.nan
+                elif read_column is not None:
+                    predicted[:] = function(obs, *read_column(obs, state))
                 else:
                     predicted[:] = function(obs, at, height)
         return predicted
-
-    def spread_out(obs, state, emit, kind, level, about, anomaly, is_used):
-        """Gives a used row to each cell within its radius. Returns whether there is such a cell."""
-        (dz, dy, dx), per_height, has_reached = steps[kind], 1 / radii[kind, 0], False
-        deep, long, wide = localisation.half_periods(obs, state.shape, widths[kind])
-        for cell in nearby(obs):
-            k, j, i = localisation.indices(cell, state.shape)
-            across = ((j - obs.y) * dy) ** 2 + ((i - obs.x) * dx) ** 2
-            if across >= 1:
-                continue
-            is_nearest = -long <= j - obs.y < long and -wide <= i - obs.x < wide
-            if not (is_nearest and -deep <= k - obs.z < deep):
-                continue
-            if levels is None:
-                up = (k - obs.z) * dz
-            else:
-                # Heights that vary by column are not read here, which would double the halo.
-                patch = (
-                    (min(j, last_row) // side, min(i, last_column) // side, k)
-                    if side
-                    else (0, 0, k)
-                )
-                up = max(lowest[patch] - level, level - highest[patch], 0.0) * per_height
-            if across + up**2 < 1:
-                has_reached = True
-                if not is_used:
-                    break
-                emit(
-                    cell, squared=across + (0 if by_column else up**2), about=about, anomaly=anomaly
-                )
-        return has_reached
 
     def localise(obs, state, emit):
         assert levels is None or state.shape[0] <= len(levels.lowest), OTHER_LEVELS
         kind, at = obs.kind if has_kinds else 0, state.interpolate(obs)
         level = level_of(obs, at)
-        predicted = predict(obs, kind, at, level)
+        predicted = predict(obs, state, kind, at, level)
         miss, anomaly = obs.value - predicted.mean(), predicted - predicted.mean()
         variance = anomaly @ anomaly / (members - 1)
         qc = fate(obs, kind, miss, variance, state.parameters.max_qc)
         if qc not in (BAD_INPUT, OPERATOR_FAILED):
             about = np.array([float(kind), level if by_column else 0.0, 1 / obs.variance, miss])
             if not spread_out(obs, state, emit, kind, level, about, anomaly, qc == ASSIMILATED):
-                if localisation.is_outside(obs, state.shape):
+                if is_outside(obs, state.shape):
                     qc, miss, variance = OPERATOR_FAILED, math.nan, math.nan
                     predicted[:] = math.nan
                 elif qc == ASSIMILATED:
@@ -260,16 +274,41 @@ def _trigger(
     return localise
 
 
+def _column_reader(
+    operator: Operator, members: int, names: tuple[str, ...], grid: Any, way: reaching.Way
+) -> Callable[..., Any]:
+    """A function that gives an operator's `at` and `height`, with a row for each level."""
+    fields, levels, on_level = _names(operator.fields) or names, Levels.of(grid), way.on_level
+    column: Any = namedtuple("column", fields)  # type: ignore[misc]
+    by_column = grid is not None and grid.heights is not None
+    known = None if levels is None else levels.lowest * localisation.altitudes(as_grid(grid))[1]
+
+    def read_column(obs, state):
+        count = state.shape[0]
+        values, heights = [np.zeros((count, members)) for _ in fields], np.full(count, math.nan)
+        for k in range(count):
+            at = on_level(obs, state, k)
+            for number, name in enumerate(fields):
+                values[number][k] = getattr(at, name)
+            if known is not None:
+                heights[k] = at.height if by_column else known[k]
+        return column(*values), heights
+
+    return read_column
+
+
 def _aggregate(
+    members: int,
     names: tuple[str, ...],
     kinds: list[Kind],
-    grid: Grid | None,
+    grid: Grid | Mesh | None,
     min_taper: float,
     deviation: float,
     positive: tuple[str, ...],
 ) -> Callable[..., None]:
     by_column = grid is not None and grid.heights is not None
-    per_height = np.array([1 / kind.radii[0] for kind in kinds])
+    per_height, per_metre = (np.array([1 / kind.radii[n] for kind in kinds]) for n in (0, 2))
+    is_on_a_mesh = isinstance(grid, Mesh)
     # The fields that the same kinds update share one analysis.
     sources = {name: tuple(name in _updated(kind, names) for kind in kinds) for name in names}
     groups = []
@@ -277,17 +316,32 @@ def _aggregate(
         updated = tuple(name for name in names if sources[name] == uses)
         floors = np.array([0 if name in positive else -math.inf for name in updated], float)
         groups.append((np.array(uses, float), updated, floors))
+    if members > MAX_MEMBERS_OF_MANY_SETS and len(groups) > MAX_SETS:
+        raise ModelError(
+            f"The kinds' `updates` divide the fields into {len(groups)} sets, each with its own "
+            f"analysis. With over {MAX_MEMBERS_OF_MANY_SETS} members there may be {MAX_SETS}."
+        )
+    shares_matrices = (
+        members > MAX_MEMBERS_OF_MANY_SETS or 16 * members**2 * len(groups) > MAX_MATRICES_BYTES
+    )
 
     def analyse(cell, total, state):
         tapers, precisions, misses = np.zeros(len(total)), total.about[:, 2], total.about[:, 3]
         for n, seen in enumerate(total):
             kind, height = int(seen.about[0]), seen.about[1]
             up = (height - cell.height) * per_height[kind] if by_column else 0.0
-            taper = gaspari_cohn(2 * math.sqrt(seen.squared + up**2))
+            squared = seen.squared + up**2
+            if is_on_a_mesh:
+                squared += (cell.distance(seen.place) * per_metre[kind]) ** 2
+            taper = gaspari_cohn(2 * math.sqrt(squared))
             tapers[n] = taper if taper > min_taper else 0.0
         widening = cell.inflation if deviation else 1.0
         weights, members = np.zeros(len(total)), total.anomaly.shape[1]
         scaled = np.zeros((min(len(total), MAX_WEIGHED // members), members))
+        matrices = None
+        if shares_matrices:
+            size = members if len(total) else 0
+            matrices = np.zeros((size, size)), np.zeros((size, size))
         for uses, updated, floors in groups:
             for n, seen in enumerate(total):
                 weights[n] = tapers[n] * seen.about[2] * uses[int(seen.about[0])]
@@ -296,7 +350,7 @@ def _aggregate(
                 _update(
                     values,
                     floors,
-                    (total.anomaly, misses, weights, scaled),
+                    (total.anomaly, misses, weights, scaled, matrices),
                     widening,
                     state.parameters,
                 )
@@ -334,13 +388,17 @@ def _update(values, floors, seen, widening, parameters):
             new[member] = max(mean + anomalies[member] * (factor * parameters.inflation), floor)
 
 
-def _information(anomalies, misses, weights, scaled):
+def _information(anomalies, misses, weights, scaled, matrices):
     """What the observations add to the precision of the members' weights, and to their pull.
 
-    They are weighed in `scaled`, as many at a time as it has rows.
+    They are weighed in `scaled`, as many at a time as it has rows. `matrices` are two to work in,
+    or `None` to make new ones.
     """
     members, pulls, count = anomalies.shape[1], np.zeros(len(scaled)), 0
-    precision, pull = np.zeros((members, members)), np.zeros(members)
+    precision = np.zeros((members, members)) if matrices is None else matrices[0]
+    pull = np.zeros(members)
+    if matrices is not None:
+        precision[:] = 0.0
     for n, weight in enumerate(weights):
         root, row, anomaly = np.sqrt(weight), scaled[count], anomalies[n]
         # Two members that are read before either is written share an instruction.
@@ -351,10 +409,20 @@ def _information(anomalies, misses, weights, scaled):
         count += int(weight > 0)
         if count == len(scaled) or (count and n == len(weights) - 1):
             part = scaled[:count]
-            precision += part.T @ part
+            if matrices is None:
+                precision += part.T @ part
+            else:
+                _add_to(precision, np.matmul(part.T, part, matrices[1]))
             pull += pulls[:count] @ part
             count = 0
     return precision, pull
+
+
+def _add_to(total, matrix):
+    """`+=` would first copy a matrix that may overlap the total."""
+    for row in range(len(total)):
+        for column in range(len(total)):
+            total[row, column] += matrix[row, column]
 
 
 def _moments(values):

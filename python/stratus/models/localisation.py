@@ -1,42 +1,21 @@
 """How far the observations of an ensemble filter reach, and with what weight."""
 
 import math
-from typing import NamedTuple
+from typing import Any
 
 import numpy as np
 
 from stratus.errors import ModelError
 from stratus.grid import Grid
+from stratus.levels import Levels
 from stratus.model import nearby
-from stratus.model.resolved import MAX_REACH
+from stratus.model.resolved import MAX_EMIT_REACH, MAX_REACH
 from stratus.units import conversion
 
 #: The most patches along an axis, which bounds the tables in a model.
 MAX_PATCHES = 32
-
-
-class Levels(NamedTuple):
-    """The least and the greatest coordinate of each level, over all columns."""
-
-    lowest: np.ndarray
-    highest: np.ndarray
-
-    @classmethod
-    def of(cls, grid: Grid | None) -> "Levels | None":
-        if grid is None or len(grid.shape) < 3:
-            return None
-        if grid.heights is None:
-            return cls(*[grid.coordinates()["z"]] * 2)
-        return cls(grid.heights.min((1, 2)).astype(float), grid.heights.max((1, 2)).astype(float))
-
-    def reach(self, radius: float) -> int:
-        """The most levels from an observation's nearest level to one within `radius`."""
-        is_rising = self.lowest[-1] >= self.lowest[0]
-        low, high = self if is_rising else (-self.highest, -self.lowest)
-        numbers = np.arange(len(low))
-        up = np.searchsorted(low, (high[:-1] + high[1:]) / 2 + radius) - 1 - numbers[:-1]
-        down = numbers[1:] - np.searchsorted(high, (low[:-1] + low[1:]) / 2 - radius, "right")
-        return int(np.max([up, down], initial=0))
+#: The mean radius, for a grid in degrees on an ellipsoid.
+EARTH_RADIUS_M = 6371e3
 
 
 def patches(grid: Grid | None, levels: Levels | None) -> tuple[int, np.ndarray, np.ndarray]:
@@ -62,37 +41,66 @@ def cell_sizes(grid: Grid | None) -> tuple[float, ...]:
     """The size of a cell along z, y and x. Without a grid, distances are in cells."""
     if grid is None:
         return 1.0, 1.0, 1.0
-    if grid.crs is not None and grid.crs.is_geographic:
-        raise ModelError(
-            "A grid in degrees has no one cell size. Leave it out, and give radii in cells."
-        )
     return tuple(map(abs, (1.0, 1.0, *grid.mean_spacing)[-3:]))
+
+
+def sphere_radius(grid: Grid | None) -> float | None:
+    """The radius in metres of the sphere that a grid in degrees lies on. Others have none."""
+    if grid is None or grid.crs is None or not grid.crs.is_geographic:
+        return None
+    shape: Any = grid.crs.ellipsoid
+    return EARTH_RADIUS_M if shape.inverse_flattening else shape.semi_major_metre
+
+
+def _in_degrees(metres: float, grid: Grid, sphere: float) -> tuple[float, float]:
+    """How far along y and x a place may be from a cell, within this distance."""
+    angle, columns = math.degrees(metres / sphere), cell_sizes(grid)[2]
+    nearest_pole = 90 - float(abs(grid.coordinates()["y"]).max())
+    wide = 180.0
+    if angle < nearest_pole:
+        sines = math.sin(math.radians(angle)) / math.sin(math.radians(nearest_pole))
+        wide = math.degrees(math.asin(sines))
+    if not grid.periodic[-1] and columns * (grid.shape[-1] - 1) + wide > 360:
+        # The first and the last column are within reach of each other, across the gap.
+        wide = 360.0
+    return angle, wide
 
 
 def reach(name: str, radii: tuple[float, ...], grid: Grid | None) -> tuple[int, ...]:
     """The reach in cells along z, y and x of the kind `name`, which has these radii."""
+    sphere = sphere_radius(grid)
+    spans = (radii[0], *_in_degrees(radii[2], grid, sphere)) if grid and sphere else radii
     cells = [
-        math.floor(radius / size + 0.5)
-        for radius, size in zip(radii, cell_sizes(grid), strict=True)
+        math.floor(span / size + 0.5) for span, size in zip(spans, cell_sizes(grid), strict=True)
     ]
     if grid is not None:
-        if grid.crs is not None and not any(cells[1:]):
-            raise ModelError(
-                f"Kind {name!r} has a radius of {radii[2]:g} {grid.units['x']}, which is under "
-                "half a cell, so most of its rows would reach no cell."
-            )
+        if grid.crs is not None and not (cells[1] if sphere else any(cells[1:])):
+            raise too_short(name, radii[2], "m" if sphere else grid.units["x"])
         if (levels := Levels.of(grid)) and not grid.periodic[0]:
             cells[0] = levels.reach(radii[0])
         sides = zip(
             cells, (1, 1, *grid.shape)[-3:], (False, False, *grid.periodic)[-3:], strict=True
         )
         cells = [count if wraps else min(count, n - 1) for count, n, wraps in sides]
-    if max(cells) > MAX_REACH:
-        advice = "" if grid else " For a radius in metres, give `grid=`."
-        raise ModelError(
-            f"Kind {name!r} reaches {max(cells)} cells, and may reach {MAX_REACH}.{advice}"
-        )
     return tuple(cells)
+
+
+def checked_reach(name: str, cells: tuple[int, ...], grid: Grid | None) -> tuple[int, ...]:
+    """A kind's reach along the last axes, unless it is too long."""
+    for count, most in zip(cells[::-1], (MAX_EMIT_REACH, MAX_EMIT_REACH, MAX_REACH), strict=False):
+        if count > most:
+            advice = "" if grid else " For a radius in metres, give `grid=`."
+            advice += " Cells near a pole are narrow." if sphere_radius(grid) else ""
+            raise ModelError(f"Kind {name!r} reaches {count} cells, and may reach {most}.{advice}")
+    return cells
+
+
+def too_short(name: str, radius: float, units: str | None) -> ModelError:
+    """The refusal of a radius that is likely to be in other units."""
+    return ModelError(
+        f"Kind {name!r} has a radius of {radius:g} {units}, which is under half a cell, so most of "
+        "its rows would reach no cell."
+    )
 
 
 def altitudes(grid: Grid | None) -> tuple[bool, float]:

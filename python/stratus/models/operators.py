@@ -17,11 +17,16 @@ _BEAM = ("ez", "ey", "ex")
 
 
 class Operator(NamedTuple):
-    """An operator's function, with the fields of the state and the columns that it uses."""
+    """An operator's function, with the fields of the state and the table's columns that it uses.
+
+    With `column=True` it reads the whole column of the state at the observation. Each of its fields
+    in `at` then has a row for each level, and `height` has each level's height.
+    """
 
     function: Callable[..., Any]
     fields: tuple[str, ...] = ()
     columns: tuple[str, ...] = ()
+    column: bool = False
 
 
 def reflectivity(

@@ -16,6 +16,7 @@ import xarray as xr
 
 from stratus.errors import InvalidError
 from stratus.grid import Grid
+from stratus.mesh import Mesh
 from stratus.radar import files, trees
 from stratus.radar.formats.odim_codes import Undetect
 from stratus.radar.placement import fixed_site, place
@@ -50,7 +51,7 @@ class Gates:
 
 def read(
     source: str | os.PathLike[str] | xr.DataTree,
-    grid: Grid,
+    grid: Grid | Mesh,
     *,
     reflectivity: str | None = None,
     velocity: str | None = None,
@@ -66,6 +67,8 @@ def read(
     clear_air: float | None = None,
 ) -> Gates:
     """Places a radar volume's gates on a grid of three dimensions that has a projection.
+
+    On a mesh with heights, gates have `latitude`, `longitude` and `height` for z, y and x.
 
     Args:
         source: A NEXRAD Level II, CfRadial, ODIM, IRIS, GAMIC, Rainbow, Furuno or UF file, perhaps
@@ -91,6 +94,7 @@ def read(
     Gates are dropped as `no_echo`, `range_folded`, `no_direction`, `off_grid` or `aliased`.
     With `clear_air`, a gap that the format does not call clear is `not_measured`.
     """
+    grid = grid._grid if isinstance(grid, Mesh) else grid
     if grid.crs is None or len(grid.shape) != 3 or grid.vertical:
         raise InvalidError(
             "Radar gates need a projected grid of z, y and x, with heights for z: "

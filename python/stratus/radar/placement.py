@@ -11,10 +11,12 @@ import pyproj
 from stratus.client.column_types import SPARSE
 from stratus.errors import InvalidError
 from stratus.grid import Grid
+from stratus.mesh import mesh_of
 from stratus.radar.volume import Floats, Site, Sweep, Volume
 
 _SCHEMA = pa.schema([(n, pa.float32()) for n in ("z", "y", "x", "ez", "ey", "ex", "vr")])
 _SCHEMA = _SCHEMA.append(pa.field("dbz", pa.float32(), metadata=SPARSE))
+_PLACE = pa.schema([(n, pa.float64()) for n in ("latitude", "longitude", "height")])
 # The standard model of refraction: a straight beam over an earth with 4/3 of the true radius.
 EFFECTIVE_EARTH_RADIUS_M = 6_371_000 * 4 / 3
 _EARTH = pyproj.Geod(ellps="WGS84")
@@ -100,7 +102,11 @@ def place(
     columns["ey"][doppler] = np.cos(slope) * along_y
     columns["ex"][doppler] = np.cos(slope) * along_x
     columns["vr"][~doppler] = 0
+    schema = _SCHEMA
+    if mesh_of(grid):
+        columns |= dict(zip(_PLACE.names, beams, strict=False))
+        schema = pa.schema([*_PLACE, *list(_SCHEMA)[3:]])
     return pa.table(
-        [pa.array(columns[n][inside].astype("f4"), from_pandas=True) for n in _SCHEMA.names],
-        schema=_SCHEMA,
+        [pa.array(columns[it.name][inside], from_pandas=True).cast(it.type) for it in schema],
+        schema=schema,
     ), dropped

@@ -17,6 +17,7 @@ from stratus.client.iterations import commit_at
 from stratus.crosscheck import CrossCheck
 from stratus.errors import Error, InvalidError, ModelError
 from stratus.grid import Grid, for_kernel
+from stratus.mesh import Mesh
 from stratus.model import Model, plain
 from stratus.model.random_numbers import checked_seed
 from stratus.products.local import derive
@@ -54,7 +55,7 @@ def reference(
     seed: int = 0,
     shape: Sequence[int] | None = None,
     periodic: bool | Sequence[bool] | None = None,
-    grid: Grid | None = None,
+    grid: Grid | Mesh | None = None,
     time_axis: TimeAxis | None = None,
     compiled: bool = True,
     progress: bool | None = None,

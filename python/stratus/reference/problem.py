@@ -18,10 +18,12 @@ from stratus.client.history import Ack
 from stratus.client.initial import Initial, InitialLike
 from stratus.client.iterations import first_iteration
 from stratus.client.members import Labels
+from stratus.client.mesh_state import along_cells
 from stratus.client.sources import completed
 from stratus.client.state import as_coordinates
 from stratus.errors import InvalidError
 from stratus.grid import AXES, Grid
+from stratus.mesh import mesh_of
 from stratus.model import vectors
 from stratus.model.definition import Model
 from stratus.model.rows import packed
@@ -55,7 +57,7 @@ class Problem:
         invalid: str,
         shape: Sequence[int] | None,
         periodic: bool | Sequence[bool] | None,
-        grid: Grid | None,
+        grid: Any,
         axis: TimeAxis | None,
     ) -> "Problem":
         tables.check_invalid(invalid)
@@ -83,12 +85,16 @@ class Problem:
             rows = packed(model, grid, ack.sequence, table, on_invalid)
             problem.sizes.append((ack.sequence, table.num_rows))
             if (reach := ack.reach) is not None:
+                if mesh_of(grid):
+                    raise InvalidError("On a mesh, a batch has no `reach`. Give the model `kinds`.")
                 most = model.resolve(cells.ndim).emit[-cells.ndim :]
                 # A fork's model may reach less far than a batch that its parent acknowledged.
                 reach = tables.checked_reach(np.minimum(reach, most) if ack.id else reach, most)
             problem.batches.append((replace(ack, reach=reach), rows))
         for ack, values, member in sorted(assigned, key=lambda it: it[0].sequence):
-            new = Initial.assigned(values, _description(model, source, grid), member)
+            new = Initial.assigned(
+                values, _description(model, source, grid), member, mesh=mesh_of(grid)
+            )
             problem.assignments.append((ack.first_iteration, new.all_cells(), member))
         return problem
 
@@ -127,7 +133,8 @@ class Problem:
             attributes["diagnostics"] = [
                 diagnostics.of_batch(model.diagnostics, diagnoses, *size) for size in self.sizes
             ]
-        return xr.Dataset(fields, coordinates, attributes)
+        dataset = xr.Dataset(fields, coordinates, attributes)
+        return along_cells(dataset).load() if mesh_of(self.grid) else dataset
 
 
 def _description(model: Model, source: Initial, grid: Grid) -> dict[str, Any]:

@@ -105,7 +105,7 @@ class FileSender:
                 try:
                     simulation._transport.send(Request("POST", path, batch.body, kind="batch"))
                 except errors.InvalidError as refusal:
-                    reason = batches.explained(refusal, simulation.grid)
+                    reason = batches.explained(refusal, simulation._grid)
                     raise errors.InvalidError(f"{batch.id}: {reason}") from None
         finally:
             discard_draft(simulation, self._name)

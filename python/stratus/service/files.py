@@ -57,7 +57,7 @@ class Files:
         model = simulation._description["model"]
         fields = {field["name"]: field["dtype"] for field in model["observation"]}
         names = [kind["name"] for kind in model["kinds"]]
-        self._types = usable_types(fields, simulation.grid, names)
+        self._types = usable_types(fields, simulation._grid, names)
 
     def is_for(self, file: Arrival, cycle: Cycle) -> bool:
         """Whether `cycle` may take the file, which otherwise waits for a later one."""
@@ -328,7 +328,7 @@ class Files:
         copied = replace(
             file, path=copy, csv=file.csv and replace(file.csv, path=copy, **options.csv)
         )
-        return self._readers.read(Order(copied, self._types, self._simulation.grid, options.radar))
+        return self._readers.read(Order(copied, self._types, self._simulation._grid, options.radar))
 
     def _refuse(self, file: Arrival, error: Exception, reason: str) -> None:
         """Rejects a file, or has it wait. An error that any file would meet is raised again."""

@@ -5,6 +5,7 @@ import re
 import secrets
 import shutil
 import sqlite3
+from collections.abc import Iterable
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
@@ -122,7 +123,11 @@ class Forecasts:
         is_kept = ID.fullmatch(id) and self._result(id).exists()
         if not (paths := _files_in(self._result(id)) if is_kept else []):
             raise errors.InvalidError(f"{id} has left no file")
-        return paths[0] if len(paths) == 1 and self._settings.members is None else paths
+        is_one_file = len(paths) == 1 and self._settings.members is None
+        return paths[0] if is_one_file else self._member_files(paths)
+
+    def _member_files(self, paths: Iterable[Path]) -> MemberFiles:
+        return MemberFiles(paths, grid=self._settings.mesh)
 
     def _wanted(self, id: str, cycle: Cycle) -> Forecast:
         """The record of a result made for the cycle's date from the simulation's own analysis."""
@@ -149,7 +154,9 @@ class Forecasts:
             self._journal.add_forecast(wanted)
             self._run(cycle, result)
         simulation, path = self._simulation, f"{self._simulation._path}/assignments/{segment(id)}"
-        cells = Initial.assigned(self.source(id), simulation._description, None, False)
+        cells = Initial.assigned(
+            self.source(id), simulation._description, None, mesh=simulation._mesh
+        )
         hash = assignment.source_of(cells, cycle.first)
         if required not in (None, hash):
             raise errors.InvalidError("--forecast gives other values this time")
@@ -217,7 +224,7 @@ class Forecasts:
             self._simulation.export(folder / "analysis.zarr", first - 1, progress=False)
             return
         template = self._template(first)
-        files = MemberFiles(_files_in(template) if template else self._settings.members)
+        files = self._member_files(_files_in(template) if template else self._settings.members)
         targets = (folder / f"member-{n + 1:04d}.nc" for n in range(len(files.paths)))
         files.write(self._simulation.read(first - 1), to=targets)
 

@@ -54,6 +54,8 @@ class Settings:
     forecast: str | None = None
     #: The first guess as a file for each member, if the forecast works on such files.
     members: tuple[Path, ...] | None = None
+    #: The model file's mesh, if it has one. Member files may lack its centres and edges.
+    mesh: Any = None
     #: Whether the simulation may be from before a restore that the journal has seen.
     accepts_older: bool = False
     #: The service ends after this iteration.

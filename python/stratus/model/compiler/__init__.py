@@ -11,6 +11,7 @@ inlines every call, computes whatever is constant, and generates instructions fo
     operators, iteration       dispatch by type to `arithmetic`, `unsigned`, `lists` and `arrays`
     functions, library         Python's, `math`'s and NumPy's functions
     views, scope               `obs`, `state`, `emit`, `cell` and `total`
+    overlay                    the same with other attributes, as they have on a mesh
     parameters                 the table from which floats in `state.parameters` are read
     random_numbers             `random()` and `normal()` of `cell` and `obs`
     nearby_loops, spreads      faster forms of loops that emit, as `loop_analysis` allows

@@ -103,4 +103,5 @@ def is_library(code: CodeType, globals: dict[str, Any]) -> bool:
     """Whether code belongs to `library`, or was generated for a namedtuple or a dataclass."""
     is_generated = code.co_qualname.startswith("__create_fn__")
     home = globals.get("__name__") or ""
-    return is_generated or home.startswith(("stratus.model.compiler.", "namedtuple_"))
+    own = "stratus.model.compiler.", "stratus.model.mesh_interface", "namedtuple_"
+    return is_generated or home.startswith(own)

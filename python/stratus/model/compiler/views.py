@@ -6,13 +6,14 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from stratus.grid import AXES
-from stratus.model.compiler import advice, arrays, lists, random_numbers
+from stratus.model.compiler import advice, arrays, lists, objects, random_numbers
 from stratus.model.compiler.abi import Slot
 from stratus.model.compiler.arithmetic import as_float, as_index, as_integer, cast
 from stratus.model.compiler.errors import UserCodeError
 from stratus.model.compiler.ir import F64, I64, Value
 from stratus.model.compiler.nearby_loops import Nearby
 from stratus.model.compiler.objects import StateCell, View, widened_copy
+from stratus.model.compiler.overlay import Overlay
 from stratus.model.compiler.records import STORED, vector_at, widened
 from stratus.model.compiler.registry import Intrinsic, intrinsic
 from stratus.model.compiler.stored_vectors import Owned
@@ -358,7 +359,9 @@ def _diagnostics(flow: "ModelFlow", given: dict[str, Any]) -> dict[str, Value]:
 
 
 @intrinsic(nearby, fold=False)
-def cells_near(flow: "ModelFlow", obs: Any) -> Nearby:
+def cells_near(flow: "ModelFlow", obs: Any) -> Any:
+    if isinstance(obs, Overlay) and (method := objects.method(obs.changes, "_nearby")):
+        return flow.invoke(method)
     if not _is_observation(obs):
         raise UserCodeError("nearby takes the observation, as in `nearby(obs)`.")
     return NEARBY

@@ -45,7 +45,9 @@ def _by_host(flow, operation, out, a, b):
     lengths = [flow.value(length, I64).to(I32) for length in (*shape, b.shape[1])]
     arguments = [out.pointer, flow.value(operation, I32), first, first if b is a else packed(b)]
     status = flow.call("linear_algebra", *arguments, *lengths, result=I32, op="write").to(I64)
-    limits = "A decomposition takes 512 rows, and a product 2**30 multiplications"
+    limits = (
+        "A decomposition takes 512 rows, `solve_root` 1,024, and a product 2**30 multiplications"
+    )
     flow.require(~status.equals(TOO_LARGE), f"ValueError: the matrices are too large. {limits}")
     return ~status.equals(NO_SOLUTION)
 
@@ -69,12 +71,14 @@ def _inner(a, b):
 
 
 @implements(np.matmul)
-def matmul(a, b, /):
+def matmul(a, b, /, out=None):
     a, b = np.asarray(a), np.asarray(b)
     if not (1 <= a.ndim <= 2 and 1 <= b.ndim <= 2):
         refuse("a product takes vectors and matrices.")
     if a.shape[-1] != b.shape[0]:
         raise ValueError("the shapes of the arrays do not match")
+    if out is not None:
+        return _product_into(a, b, out)
     if a.ndim == b.ndim == 1:
         return _inner(a, b)
     made = np.zeros(a.shape[:-1] + b.shape[1:], (a.dtype.type(0) * b.dtype.type(0)).dtype)
@@ -89,6 +93,22 @@ def matmul(a, b, /):
     for index in range(len(made)):
         made[index] = matmul(a[index], b) if a.ndim == 2 else _inner(a, b[:, index])
     return made
+
+
+def _product_into(a, b, out):
+    """It makes no array, so a loop over large matrices does not use up the arena."""
+    if not (a.ndim == b.ndim == out.ndim == 2 and a.dtype == b.dtype == out.dtype == np.float64):
+        refuse("a product with `out` takes three matrices of float64.")
+    if out.shape[0] != a.shape[0] or out.shape[1] != b.shape[1] or not _is_packed(out):
+        raise ValueError("`out` must be a whole array with the product's shape")
+    # The compiler sees this assignment, so it refuses a table and knows that `out` changes.
+    if out.size:
+        out[0, 0] = out[0, 0]
+    if _is_packed(a):
+        _by_host(Matrices.MULTIPLY, out, a, b)
+    else:
+        _by_host(Matrices.MULTIPLY_TRANSPOSED, out, a.T, b)
+    return out
 
 
 def _check_dtype_is_known(a, b):

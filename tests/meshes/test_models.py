@@ -1,0 +1,340 @@
+"""A user's own model on a mesh, and every way in which a simulation takes and gives cells."""
+
+import pickle
+
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+
+import stratus
+from bench.meshes import EARTH_M, Independent, vectors
+from cluster.cases import assert_same_bits
+from meshes.ensembles import degrees, icon, mpas
+from stratus import Sum, nearby, plot
+from stratus.client import mesh_initial, mesh_state
+
+RADIUS_M, VERTICAL_M = 7e3, 1200.0
+
+
+def mesh_of(ensemble, **options):
+    return stratus.Mesh(*degrees(ensemble.points), **{"levels": ensemble.heights} | options)
+
+
+def nudging(reach=(VERTICAL_M, RADIUS_M)):
+    model = stratus.Model(
+        {"t": "f8", "seen": "i4"},
+        {"value": "f8"},
+        {"pull": Sum(), "seen": Sum(quantum=1)},
+        reach=reach,
+        statistics={"cells": Sum(quantum=1), "north": Sum()},
+        diagnostics={"at": "f8", "cells": "i4"},
+        defaults={"seen": 0},
+    )
+
+    @model.trigger
+    def trigger(obs, state, emit):
+        at = state.interpolate(obs).t
+        emit.diagnostics(at=at, cells=len(nearby(obs)))
+        for cell in nearby(obs):
+            emit(cell, pull=(obs.value - at) * obs.distance(cell) / 1e5, seen=1)
+
+    @model.aggregate
+    def aggregate(cell, total, state, emit):
+        cell.t += total.pull
+        cell.seen = int(total.seen)
+        emit.statistics(cells=1, north=cell.latitude)
+
+    return model
+
+
+def distances(mesh, table):
+    places = vectors(table["latitude"], table["longitude"])
+    chords = np.linalg.norm(vectors(mesh.latitude, mesh.longitude) - places[:, None], axis=-1)
+    return 2 * EARTH_M * np.arcsin(chords / 2)
+
+
+@pytest.mark.parametrize("compiled", [True, False])
+@pytest.mark.parametrize(("make", "radius_m"), [(mpas, RADIUS_M), (icon, 1.5e6)])
+def test_a_trigger_sees_true_distances_and_triangles_and_no_empty_slot(make, radius_m, compiled):
+    ensemble, table = make(), make().table(12)
+    mesh, old = mesh_of(ensemble), ensemble.w[1:, :, 0]
+    model = nudging((VERTICAL_M, radius_m))
+    state = stratus.reference(model, {"t": old}, [(1, table)], grid=mesh, compiled=compiled)
+    independent = Independent(mesh.latitude, mesh.longitude, mesh.heights)
+    at, across = independent.predict(old[..., None], table)[:, 0], distances(mesh, table)[:, None]
+    is_near = (across <= radius_m) & (
+        abs(mesh.heights.T - table["height"][:, None, None]).swapaxes(1, 2) <= VERTICAL_M
+    )
+    pulls = (table["value"] - at)[:, None, None] * across / 1e5
+    np.testing.assert_allclose(state.t, old + (pulls * is_near).sum(axis=0), rtol=0, atol=1e-7)
+    assert np.array_equal(state.seen, is_near.sum(axis=0))
+    (diagnostics,) = state.diagnostics
+    np.testing.assert_allclose(diagnostics["at"], at, rtol=0, atol=1e-8)
+    assert diagnostics["cells"].to_pylist() == is_near.sum(axis=(1, 2)).tolist()
+    assert state.statistics["cells"] == [old.size]
+    assert state.statistics["north"] == pytest.approx([len(old) * mesh.latitude.sum()], abs=1e-6)
+
+
+def spiral(count, stretch):
+    """A globe whose cells are `stretch` squared times as wide at one pole as at the other."""
+    number = np.arange(count) + 0.5
+    angle = 2 * np.arctan(np.tan(np.arccos(1 - 2 * number / count) / 2) / stretch)
+    return 90 - np.degrees(angle), number * 137.50776405 % 360
+
+
+def two_refinements():
+    number = np.arange(250_000)
+    y, x = (number * 0.7548776662466927 % 1 - 0.5) * 8, (number * 0.5698402909980532 % 1 - 0.5) * 16
+    width = np.clip(np.hypot(y, abs(x) - 4.5) * 2 - 1, 1, 4)
+    return y[is_kept := number < len(number) / width**2], x[is_kept] + 180
+
+
+@pytest.mark.parametrize(
+    ("places", "radius_m"),
+    [(spiral(6000, 1), 9e5), (spiral(6000, 3), 4e5), (two_refinements(), 2e4)],
+)
+def test_the_candidates_include_every_cell_within_reach(places, radius_m):
+    mesh, random = stratus.Mesh(*places), np.random.default_rng(0)
+    model = stratus.Model({"count": "i4"}, {}, {"place": stratus.Ordered(size=4)}, radius_m, read=0)
+
+    @model.trigger
+    def trigger(obs, state, emit):
+        for cell, _, _ in obs.candidates():
+            emit(cell, place=obs.place)
+
+    @model.aggregate
+    def aggregate(cell, total):
+        cell.count = sum(cell.distance(it.place) <= radius_m for it in total)
+
+    moved = np.array(places)[:, random.choice(mesh.shape[0], 300)] + random.normal(0, 0.3, (2, 300))
+    moved[0] = moved[0].clip(-90, 90)
+    table = dict(zip(("latitude", "longitude"), moved[:, mesh.contains(*moved)], strict=True))
+    state = stratus.reference(model, {"count": 0}, [(1, table)], grid=mesh)
+    assert len(table["latitude"]) > 250
+    assert np.array_equal(state["count"], (distances(mesh, table) <= radius_m).sum(axis=0))
+    assert np.prod(mesh._layout.shape) < 1.6 * mesh.shape[0]
+
+
+def test_a_vertical_stage_of_a_grid_runs_unchanged():
+    model = stratus.Model({"t": "f8"}, neighbours=1, scratch={"below": "f8"})
+
+    @model.stage
+    def look_down(cell, state):
+        k, j, i = cell.z, cell.y, cell.x
+        cell.below = state[k - 1, j, i].t
+
+    @model.aggregate
+    def aggregate(cell, total, state):
+        cell.t = (cell.t - cell.below) / cell.height + state.shape[0]
+
+    old, mesh = mpas().w[1:, :, 0], mesh_of(mpas())
+    new = stratus.reference(model, {"t": old}, grid=mesh).t
+    assert np.array_equal(new, (old - np.r_[old[:1], old[:-1]]) / mesh.heights + len(old))
+
+
+def by_index(obs, state, emit):
+    for k, j, i in nearby(obs):
+        emit(k, j, i, pull=(j - 3) ** 2)  # here
+
+
+def by_position(obs, state, emit):
+    emit(obs.nearest, pull=obs.x)  # here
+
+
+def spreading(obs, state, emit):
+    emit.spread(obs, lambda distance: 1.0, pull=1)  # here
+
+
+def to_a_slot(obs, state, emit):
+    emit(0, 1, 2, pull=1)  # here
+
+
+def elsewhere(obs, state, emit):
+    emit(obs.nearest, pull=state.interpolate(obs.z, 1.5, 2.5).t)  # here
+
+
+def reading_a_candidate(obs, state, emit):
+    for cell, _, _ in obs.candidates():
+        emit(cell, pull=state[cell].t)  # here
+
+
+def stencil(cell, total, state):
+    cell.t = state[cell.z, cell.y + 1, cell.x].t  # here
+
+
+def at_the_edge(cell, total, state):
+    cell.t = 1.0 if cell.x == 0 else 0.0  # here
+
+
+def as_a_number(cell, total, state):
+    cell.t = np.sin(cell.x)  # here
+
+
+def by_the_shape(cell, total, state):
+    cell.t = 1 / state.shape[2]  # here
+
+
+def moving_the_ground(cell, total):
+    cell.height = 0  # here
+
+
+@pytest.mark.parametrize(
+    ("function", "saying"),
+    [
+        (by_index, "obs.distance"),
+        (by_position, "no horizontal indices"),
+        (spreading, "no axes to spread along"),
+        (to_a_slot, "a cell of `nearby"),
+        (elsewhere, "only at its observation"),
+        (reading_a_candidate, "may be no cell"),
+        (stencil, "no neighbours along y and x"),
+        (at_the_edge, "no horizontal indices"),
+        (as_a_number, ""),
+        (by_the_shape, "no horizontal indices"),
+        (moving_the_ground, "can only be read"),
+    ],
+)
+def test_what_would_be_wrong_on_a_mesh_is_refused_with_its_line(function, saying):
+    model = stratus.Model({"t": "f4"}, {}, {"pull": Sum()}, reach=5e3, neighbours=1)
+    is_trigger = function.__code__.co_varnames[0] == "obs"
+    model.trigger(function if is_trigger else lambda obs, state, emit: None)
+    model.aggregate((lambda cell, total: None) if is_trigger else function)
+    with pytest.raises(stratus.ModelError, match=f"(?s){saying}.*in {function.__name__}.*# here"):
+        stratus.reference(model, {"t": 0}, grid=mesh_of(mpas()))
+
+
+def test_a_declaration_that_does_not_suit_its_grid_is_refused():
+    mesh, kinds = mesh_of(mpas()), {"t": stratus.models.Kind("u", 9e3, 1e3)}
+    other = stratus.models.letkf(3, kinds=kinds, grid=mesh.with_levels(mesh.heights + 1))
+    long = stratus.Mesh(*np.array([it.ravel() for it in np.indices((3, 700))]) * 0.01)
+    for call, saying in [
+        (lambda: stratus.models.storm.on(mesh), "counts cells"),
+        (lambda: stratus.reference(nudging(), {"t": np.zeros((4, 4, 4))}), "needs a mesh"),
+        (lambda: other.on(mesh), "was made for"),
+        (lambda: other.on(stratus.Grid((5, 9, 9))), "was made for"),
+        (lambda: nudging(7e5).on(long), "It may reach 512"),
+        (lambda: nudging(2e5).on(long).compile(2), "Loop over `obs.candidates"),
+        (
+            lambda: stratus.models.letkf(3, kinds={"t": stratus.models.Kind("u", 5)}, grid=mesh),
+            "under half a cell",
+        ),
+    ]:
+        with pytest.raises(stratus.ModelError, match=saying):
+            call()
+
+
+def test_what_is_no_usable_mesh_is_refused():
+    latitude, longitude = degrees(mpas().points)
+    far_apart = np.r_[latitude, latitude + 9], np.r_[longitude, longitude + 9]
+    for places, saying in [
+        ((np.r_[latitude, latitude[7]], np.r_[longitude, longitude[7]]), "centre of another cell"),
+        ((np.zeros(9), np.arange(9.0)), "single line"),
+        ((longitude, latitude), "Cell 0 of the mesh lies at"),
+        ((latitude[:2], longitude[:2]), "three cells or more"),
+    ]:
+        with pytest.raises(stratus.InvalidError, match=saying):
+            stratus.Mesh(*places)
+    with pytest.raises(stratus.InvalidError, match="too uneven"):
+        stratus.Mesh(*(np.r_[it, it[:500] + [[30], [-40]][n]] for n, it in enumerate(far_apart)))
+
+
+@pytest.mark.filterwarnings("ignore:.*no observation was sent through this handle")
+def test_a_simulation_takes_and_gives_only_the_meshs_cells(cluster, name, tmp_path, monkeypatch):
+    monkeypatch.setattr(mesh_state, "MAX_BOX_BYTES", 4000)
+    monkeypatch.setattr(mesh_state, "CHUNK_BYTES", 9000)
+    monkeypatch.setattr(mesh_initial, "MAX_BYTES_IN_MEMORY", 0)
+    ensemble, model, table = mpas(), nudging(), pd.DataFrame(mpas().table()).drop(columns="kind")
+    mesh, old = mesh_of(ensemble, dimension="nCells"), ensemble.w[1:, :, 0]
+    sim = cluster.simulation(name, model, {"t": old}, grid=mesh)
+    assert sim.shape == mesh.shape == old.shape
+    assert "_mesh" not in repr(sim)
+    sim.probe("stations", stations := table[["latitude", "longitude", "height"]])
+    table.to_parquet(tmp_path / "rows.parquet")
+    table.to_csv(tmp_path / "rows.csv", index=False)
+    acks = [sim.observe(tmp_path / "rows.parquet", at=1), *sim.ingest(tmp_path / "rows.csv", at=2)]
+    halved = sim.run(until=1)[["t"]].load() / 2
+    sim.assign(halved, at=2)
+    state = sim.run(until=2)
+    batches, assignments = [(ack, table) for ack in acks], [(2, halved)]
+    wanted = stratus.reference(
+        model, {"t": old}, batches, 2, grid=mesh, assignments=assignments, probes={"a": stations}
+    )
+    some = {"nCells": [400, 3, 77, 3], "z": [3, 1]}
+    assert np.array_equal(state.t[some], wanted.t[some])
+    assert state.t[2, 5] == wanted.t[2, 5]
+    assert state.t[:, :0].values.shape == (5, 0)
+    assert_same_bits(state, wanted)
+    assert {*state.variables} == {"t", "seen", "height", "z", "latitude", "longitude", "iteration"}
+    assert np.array_equal(sim.read(slice(1, 3)).t, [halved.t * 2, state.t])
+    assert sim.statistics().cells.values.tolist() == [old.size] * 2
+
+    recorded = sim.probes["stations"]
+    assert np.array_equal(recorded.t, wanted.probes["a"].t)
+    at = sim.diagnostics(table, on="analysis")["at"]
+    np.testing.assert_allclose(recorded.t[-1], at, rtol=0, atol=1e-12)
+    assert {*recorded.coords} == {"iteration", "latitude", "longitude"}
+
+    path = sim.export(tmp_path / "state.zarr")
+    exported = xr.open_zarr(path, chunks=None)
+    assert np.array_equal(exported.t, state.t)
+    assert (exported.t.mesh, exported.mesh.face_dimension) == ("mesh", "nCells")
+    assert stratus.Mesh.read(path) == mesh == pickle.loads(pickle.dumps(sim)).grid
+    for number, source in enumerate([path, state, state.load()]):
+        assert_same_bits(cluster.simulation(f"{name}-{number}", model, source).read(), state)
+    assert cluster.simulation(name, model).committed == 2
+    assert cluster.simulation(name, model, {"t": old}, grid=mesh).committed == 2
+
+    fork = cluster.open(name).fork(f"{name}-fork", 0, model=nudging((0, 0)), later_batches=True)
+    assert fork.run(until=1).seen.sum() == len(table)
+    assert plot.slice(state, "t").get_xlabel().startswith("longitude")
+
+    off = table.assign(latitude=np.r_[60, np.nan, table.latitude[2:]])
+    assert sim.observe(off, invalid="drop").dropped == {"off_grid": 1, "not_finite": 1}
+    for call, saying in [
+        (lambda: sim.observe(off[:1]), "beyond the mesh's outermost centres"),
+        (lambda: sim.observe({"z": [0], "y": [1], "x": [1], "value": [0]}), "placed by `latitude`"),
+        (lambda: sim.observe(table.drop(columns="height")), "needs a `height`"),
+        (lambda: sim.observe(table, reach=1), "no `reach`"),
+        (lambda: sim.probe("off", off[:1]), "off the mesh"),
+        (lambda: sim.assign(halved.isel(nCells=slice(None, None, -1))), "another order"),
+        (lambda: sim.assign(halved.isel(z=slice(None, None, -1))), "not in the mesh's order"),
+        (lambda: sim.assign({"_mesh_cell": 0}), "no field `_mesh_cell`"),
+        (lambda: sim.assign({"height": 0}), "differs from the mesh's"),
+        (lambda: sim.assign({"t": np.zeros(sim._stored_shape)}), "does not fit"),
+        (lambda: cluster.simulation(name, model, grid=mesh_of(icon())), "on another mesh"),
+        (sim.url, "no Zarr URL"),
+    ]:
+        with pytest.raises(stratus.Error, match=saying):
+            call()
+
+
+@pytest.mark.parametrize("make", [mpas, icon])
+def test_the_polygons_tile_the_mesh_and_give_it_back(make):
+    mesh = mesh_of(make(), levels=None)
+    ugrid, centres = mesh.to_ugrid(), vectors(mesh.latitude, mesh.longitude)
+    nodes = vectors(ugrid.mesh_node_latitude.values, ugrid.mesh_node_longitude.values)
+    faces = ugrid.mesh_face_nodes.values
+    corners = nodes[np.where(faces < 0, faces[:, :1], faces)] - centres[:, None]
+    areas = (np.cross(corners, np.roll(corners, -1, axis=1)).sum(axis=1) * centres).sum(axis=1) / 2
+    a, b, c = centres[mesh._layout.triangles].swapaxes(0, 1)
+    assert areas.min() > 0
+    assert areas.sum() == pytest.approx(
+        np.linalg.norm(np.cross(b - a, c - a), axis=1).sum() / 2, 0.01
+    )
+    assert stratus.Mesh.read(ugrid) == mesh
+    del ugrid.mesh.attrs["face_coordinates"]
+    middles = stratus.Mesh.read(ugrid.drop_vars(["latitude", "longitude"]))
+    apart = np.linalg.norm(vectors(middles.latitude, middles.longitude) - centres, axis=1)
+    assert apart.max() * EARTH_M < 0.6 * make().spacing_m
+
+
+def test_radar_gates_on_a_mesh_have_places_and_compass_directions(tmp_path):
+    made = stratus.MpasExperiment(tmp_path, members=1, shape=(6, 24, 24))
+    mesh = stratus.MemberFiles(made.paths).grid
+    table = stratus.radar.read(made.scan(tmp_path / "volume.nc"), mesh).table.to_pandas()
+    assert len(table) > 100
+    assert mesh.contains(table.latitude, table.longitude).all()
+    east = (table.longitude + 97.3) * np.cos(np.radians(35.3))
+    turn = np.arctan2(table.ex, table.ey) - np.arctan2(east, table.latitude - 35.3)
+    assert np.cos(turn[table.vr != 0]).min() > 0.999
