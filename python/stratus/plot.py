@@ -104,7 +104,7 @@ def products(found: "xr.Dataset", *names: str, **style: Any) -> list[Axes]:
             ax.bar([f"{low:g} to {high:g}" for low, high in edges], counts)
             ax.set(xlabel=counts["bin"].attrs.get("units"), ylabel="cells")
             ax.tick_params("x", labelrotation=45)
-        elif len(axes) > 1:
+        elif len(axes) > 1 or _has_centres(values):
             slice(found[[name]], name, arrows=False, ax=ax, **style)
         elif axes:
             along = values[axes[0]]

@@ -7,11 +7,13 @@ import xarray as xr
 
 from stratus.client.fields import NO_EXPORT, Declaration
 from stratus.client.lease import Lease, reading_again
+from stratus.client.mesh_state import layout_of
 from stratus.client.state import State
 from stratus.client.transport import Request
 from stratus.errors import InvalidError
 from stratus.grid import AXES
-from stratus.products.recipe import Recipe
+from stratus.mesh.definition import stated_mesh
+from stratus.products.on_mesh import MeshSource, recipe_for
 from stratus.products.sources import Source
 
 if TYPE_CHECKING:
@@ -23,7 +25,7 @@ class Derivation:
 
     def __init__(self, sim: "Reading", iteration: Any, products: Mapping[str, Any]) -> None:
         self._commits: list[tuple[Reading, Lease, Source]] = []
-        self.recipe = Recipe(products, self._add(sim, iteration), self._find)
+        self.recipe = recipe_for(products, self._add(sim, iteration), self._find)
 
     def compute(self) -> xr.Dataset:
         """Has the nodes compute them."""
@@ -54,16 +56,17 @@ class Derivation:
         for _, taken, source in self._commits:
             if taken.path == lease.path:
                 return source
-        dims = description["metadata"].get("dimensions") or AXES[-len(sim.shape) :]
-        source = Source(
-            State(description, lease).dataset(),
-            dims,
-            description["periodic"],
-            len(self._commits),
-            Declaration.of(description).missing_state,
-        )
+        dims = description["metadata"].get("dimensions") or AXES[-len(description["shape"]) :]
+        state, missing = State(description, lease), Declaration.of(description).missing_state
+        about = dims, description["periodic"], len(self._commits), missing
+        if mesh := stated_mesh(description):
+            slots = layout_of(state).slots
+            source = MeshSource(state.slots(), *about, cells=state.dataset(), slots=slots)
+        else:
+            source = Source(state.dataset(), *about)
         for first, _, other in self._commits[:1]:
-            if not all(
+            layouts = [it and it["layout"] for it in (mesh, stated_mesh(first._description))]
+            if layouts[0] != layouts[1] or not all(
                 _is_same_axis(source, other, *pair) for pair in zip(dims, other.dims, strict=False)
             ):
                 raise InvalidError(f"{sim.name} has another grid than {first.name}.")

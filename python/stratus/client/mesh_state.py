@@ -151,6 +151,11 @@ def chunks_of(sizes: dict[Any, int], cells: str, field: Any) -> dict[Any, int]:
     return {name: chunks[name] for name in sizes if name != "iteration"}
 
 
+def layout_of(state: "State") -> Layout:
+    """The layout that a commit holds."""
+    return _Slots(state.slots()).layout
+
+
 def stored_mesh(state: "State") -> Mesh:
     """The mesh that a commit holds."""
     slots = _Slots(dataset := state.slots())

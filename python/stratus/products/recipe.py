@@ -97,7 +97,10 @@ class Recipe:
             case "apply":
                 return arrays.applied(options["name"], operands)
             case _:
-                return _changed(operands[0], expression.operation, options)
+                return self._change(operands[0], expression, source)
+
+    def _change(self, array: Array, expression: Expression, source: Source) -> Array:
+        return _changed(array, expression.operation, expression.options)
 
     def _output(self, name: str, array: Array) -> dict[str, Any]:
         term = array.term
