@@ -1090,3 +1090,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [7004](7004-a-drain-under-load-took-over-two-minutes.md) A drain under load took over two minutes
 - [7005](7005-lowered-budgets-refused-a-run.md) Budgets that were lowered for a moment refused a run for good
 - [8001](8001-eleven-faults-of-the-dashboard.md) Eleven faults of the dashboard
+- [8802](8802-a-rehearsal-found-a-half-written-manifest.md) A rehearsal called a half-written manifest damage

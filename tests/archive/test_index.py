@@ -112,6 +112,18 @@ def test_old_indexes_are_pruned_and_damaged_ones_are_named_or_passed_over(origin
         } == before
 
 
+@pytest.mark.parametrize("ending", ["json", "json.copy"])
+def test_an_index_whose_writer_stopped_between_its_copies_is_no_damage(copy, ending):
+    (lacking := max(copy.glob(f"*/forecast-*/indexes/*.{ending}"))).unlink()
+    for may_write in False, True:
+        with local_cluster(2) as cluster:
+            cluster.archive.restore(
+                copy, without="fork", read_only=not may_write, take_over=may_write
+            )
+            assert not cluster.archive.verify().problems
+            assert lacking.exists() == may_write
+
+
 def test_a_restore_has_copied_its_index_or_else_uses_the_manifests(original, copy, bucket, gateway):
     upload(copy, bucket)
     with local_cluster(2) as cluster:

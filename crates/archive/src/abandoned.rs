@@ -93,6 +93,7 @@ impl Store {
         listing: &mut Listing,
         own: &Known,
     ) -> Result<()> {
+        let counted = listing.lineage.stretches;
         let opened = unless_damaged(Folder::open(self.clone(), listing.clone()).await)?;
         if let Some((Folder { lineage, .. }, settings)) = opened {
             *listing = Listing { lineage, is_continued: false, settings };
@@ -104,6 +105,9 @@ impl Store {
             folder.lineage.stretches -= u64::from(last.map(|it| it.stretch) == own.pending);
         }
         let Some(branch) = folder.lineage.branch_from(&own.lineage) else { return Ok(()) };
+        if folder.lineage.stretches > counted {
+            folder.complete().await?;
+        }
         let mut abandoned = listing.clone();
         abandoned.lineage.branch = branch;
         // It may have been recorded in an earlier term, and undeleted and continued since.

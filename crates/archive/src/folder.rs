@@ -122,8 +122,17 @@ impl Folder {
     /// Finishes the writing of the last manifest, whose cluster may have been lost in the middle.
     pub async fn complete(&self) -> Result<()> {
         let Some(number) = self.lineage.stretches.checked_sub(1) else { return Ok(()) };
-        unless_damaged(self.store.rewrite(&self.manifest_path(number)).await)?;
+        self.store.complete(&self.manifest_path(number)).await?;
         self.write_count(number).await
+    }
+
+    /// Whether the archive itself shows that the last manifest has had both its copies, and whether
+    /// its count has. A count is written after its manifest, and replaces its author's last count.
+    pub async fn finished_files(&self) -> Result<[bool; 2]> {
+        let Some(last) = self.lineage.stretches.checked_sub(1) else { return Ok([true; 2]) };
+        let count = unless_damaged(self.store.get_json::<Count>(&self.count_path(last)).await)?;
+        let has_earlier_count = last > 0 && self.author(last - 1) == self.author(last);
+        Ok([count.is_some_and(|it| it.stretches > last), has_earlier_count])
     }
 
     async fn write_count(&self, number: u64) -> Result<()> {

@@ -53,6 +53,12 @@ impl Folder {
         Ok(None)
     }
 
+    /// Finishes the writing of the newest index, whose cluster may have been lost in the middle.
+    pub async fn complete_index(&self) -> Result<()> {
+        let Some((file, _)) = self.newest_index().await? else { return Ok(()) };
+        self.store.complete(&file).await
+    }
+
     async fn index(&self, number: u64) -> Result<HistoryIndex> {
         self.through(number, self.store.get_json(&self.index_path(number)).await?).await
     }
@@ -129,7 +135,7 @@ impl Archiver {
 
     async fn write_segment(&self, store: &Store, segment: &Segment) -> Result<()> {
         if store.has_segment(segment).await? {
-            return Ok(());
+            return store.complete(&pages(segment).next_back().unwrap_or_default()).await;
         }
         let copy = |page: u32| async move {
             let (file, number) = segment.locate(page);

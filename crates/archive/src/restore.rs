@@ -170,14 +170,18 @@ impl Archiver {
         }
         let listing = listing.ok_or_else(|| no_simulation(&name))?;
         let counted = listing.lineage.stretches;
-        let (folder, settings) = Folder::open(store, listing).await?;
-        if folder.lineage.stretches > counted && self.owns(&folder.store).await? {
+        let (folder, settings) = Folder::open(store.clone(), listing).await?;
+        let may_write = self.owns(&store).await?;
+        if may_write && folder.lineage.stretches > counted {
             folder.complete().await?;
         }
         let (damaged, failed) = (alike.and_then(|it| it.damaged.clone()), attempt.map(|it| it.id));
         let Some(plan) = folder.plan_original(choice.at, settings, damaged).await? else {
             return Ok(None);
         };
+        if may_write {
+            Folder { store, lineage: plan.1.lineage.clone() }.complete_index().await?;
+        }
         self.create(requester, name, plan, failed).await.map(Some)
     }
 
@@ -231,7 +235,10 @@ impl Archiver {
             // After an error the next recall starts again, in case the archive has been mended.
             self.node.ask_for(requester, Request::Delete { sim: copy.id }).await?;
             if !copy.can_begin_again {
-                return Err(Error::Invalid(failure).into());
+                let lacks_room = failure.contains(Error::NO_ROOM_TO_RECALL);
+                return Err(
+                    if lacks_room { Error::Expired } else { Error::Invalid }(failure).into()
+                );
             }
             damaged = copy.damaged;
         }

@@ -15,6 +15,7 @@ use stratus_protocol::Error;
 use twox_hash::XxHash3_64;
 
 use crate::bucket::Bucket;
+use crate::fault::unless_damaged;
 use crate::medium::{Dated, MAX_DELETED_FILES, Medium};
 use crate::mount::Mount;
 use crate::{Fault, RETRY_PAUSE, Result};
@@ -71,7 +72,7 @@ impl Store {
 
     /// `None` if the file is missing. It does not count as missing while the whole archive is, as
     /// under an empty mount point, or sound files would be passed over.
-    async fn find(&self, file: &str) -> Result<Option<Dated<Bytes>>> {
+    pub async fn find(&self, file: &str) -> Result<Option<Dated<Bytes>>> {
         let found = self.answer(self.medium.get(file).await)?;
         if found.is_some() || file.starts_with(MARKER_FILE) {
             return Ok(found);
@@ -191,10 +192,17 @@ impl Store {
         Ok(self.find_copy(file, decode).await?.ok_or_else(|| self.damaged(file, "is missing"))?.0)
     }
 
-    /// Whether one copy of a document exists, and the other does not.
-    pub async fn has_one_copy(&self, file: &str) -> Result<bool> {
+    pub async fn has_both_copies(&self, file: &str) -> Result<bool> {
         let [first, second] = copies(file);
-        Ok(self.has(&first).await? != self.has(&second).await?)
+        Ok(self.has(&first).await? && self.has(&second).await?)
+    }
+
+    /// Adds the copy of a document that an interrupted writer has left out, if the other is sound.
+    pub async fn complete(&self, file: &str) -> Result<()> {
+        if !self.has_both_copies(file).await? {
+            unless_damaged(self.rewrite(file).await)?;
+        }
+        Ok(())
     }
 
     /// Writes the file `to` from another that has a checksum.

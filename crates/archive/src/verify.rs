@@ -2,6 +2,9 @@
 //! damaged file is written again if it has a sound copy, or if the cluster still holds its values.
 //!
 //! The work is done in short steps, so any node can take the next, and several can work at once.
+//!
+//! A writer can stop between the two copies of a document, and pruning deletes one before the other.
+//! So a missing file is damage only if its writing is known to have finished, and it is still needed.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -9,8 +12,8 @@ use std::time::Instant;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use stratus_grid::{Digest, Region};
-use stratus_protocol::Iteration;
-use stratus_protocol::ledger::{Ack, Definition};
+use stratus_protocol::ledger::{Ack, ArchiveMode, Definition};
+use stratus_protocol::{Iteration, Ledger, Request};
 
 use crate::catalog::catalog_file;
 use crate::cells::Zarr;
@@ -29,6 +32,8 @@ use crate::{Archiver, Fault, Result, STEP_TIME, index, table};
 pub struct Position {
     stretch: u64,
     item: usize,
+    /// How many of the stretch's states and batches were needed. With others, `item` is another.
+    needed: usize,
     /// The digest of the chunks so far of a state, unless one of them was damaged.
     digest: Option<Digest>,
 }
@@ -45,12 +50,60 @@ pub struct Verified {
 
 /// What is read at once.
 enum Item {
-    Document(String),
-    Batch { file: String, id: String, ack: Ack },
+    /// A document, and whether its writing is known to have finished.
+    Document(String, bool),
+    Batch {
+        file: String,
+        id: String,
+        ack: Ack,
+    },
     BeginState,
     Chunk(Source, Arc<Zarr>, Region),
     Metadata(Source, Arc<Zarr>, Value),
     EndState(String, Digest),
+}
+
+/// What the ledger knows of the files that were written last, and of those that may be gone.
+#[derive(Clone, Copy)]
+struct Knowledge {
+    /// Whether the files are another cluster's, which may be writing them or have been lost.
+    is_rehearsal: bool,
+    /// The stretches that the last finished index covers.
+    indexed: u64,
+    prunings: u64,
+}
+
+impl Knowledge {
+    fn of(ledger: &Ledger, name: &str) -> Option<(Subject, Knowledge)> {
+        let sim = ledger.named(name)?;
+        let knowledge = Knowledge {
+            is_rehearsal: ledger.archive.config.as_ref()?.mode == ArchiveMode::ReadOnly,
+            indexed: sim.watermark.as_ref()?.indexed,
+            prunings: ledger.archive.prunings,
+        };
+        Some((Subject::of(ledger, sim)?, knowledge))
+    }
+
+    /// The documents that are checked with the newest manifest. That names all the `probes`, and
+    /// only the newest index is needed.
+    async fn newest_items(self, folder: &Folder, probes: &[String]) -> Result<Vec<Item>> {
+        let (stretches, last) = (folder.lineage.stretches, folder.lineage.stretches - 1);
+        let [is_manifest_finished, is_count_finished] =
+            if self.is_rehearsal { folder.finished_files().await? } else { [true; 2] };
+        let mut items = vec![
+            Item::Document(folder.path(DEFINITION_FILE), true),
+            Item::Document(folder.manifest_path(last), is_manifest_finished),
+            Item::Document(folder.count_path(last), is_count_finished),
+        ];
+        items.extend(probes.iter().map(|it| Item::Document(folder.path(it), true)));
+        if let Some((file, index)) = folder.newest_index().await? {
+            let pages = index.tables.segments().flat_map(index::pages);
+            items.extend(pages.map(|page| Item::Document(page, true)));
+            let is_finished = !self.is_rehearsal && self.indexed >= index::indexable(stretches);
+            items.push(Item::Document(file, is_finished));
+        }
+        Ok(items)
+    }
 }
 
 impl Verified {
@@ -87,15 +140,22 @@ impl Archiver {
     pub async fn verify_catalog(&self, from: Option<Position>) -> Result<Verified> {
         let (store, mut verified) = (self.store().await?, Verified::default());
         let (marked, newest) = (store.check_marker().await?, store.newest_catalog_name().await?);
+        let catalog = newest.map(catalog_file);
         // Each file, and whether its writing is known to have finished.
         let mut files = vec![(MARKER_FILE.into(), true)];
         files.extend(marked.map(|[term, _]| (owner_file(term), true)));
-        files.extend(newest.map(|name| (catalog_file(name), newest == marked)));
+        files.extend(catalog.clone().map(|file| (file, newest == marked)));
         files.extend(store.deletion_records().await?.into_iter().map(|it| (it.file, false)));
         let (mut at, end) = (from.unwrap_or_default(), Instant::now() + STEP_TIME);
         while let Some((file, is_finished)) = files.get(at.item).filter(|_| Instant::now() < end) {
-            if *is_finished || !store.has_one_copy(file).await? {
-                self.check_document(&store, file, &mut verified).await?;
+            let earlier = verified.problems.len();
+            self.check_document(&store, file, *is_finished, &mut verified).await?;
+            // A catalog can be pruned as soon as a later one is marked.
+            if verified.problems.len() > earlier
+                && catalog.as_ref() == Some(file)
+                && store.check_marker().await? > newest
+            {
+                verified.problems.truncate(earlier);
             }
             at.item += 1;
         }
@@ -111,9 +171,8 @@ impl Archiver {
     ) -> Result<Verified> {
         let mut verified = Verified::default();
         let wanted = name.clone();
-        let subject =
-            self.node.look(move |it| Ok(it.named(&wanted).and_then(|sim| Subject::of(it, sim))));
-        let Some(subject) = subject.await? else { return Ok(verified) };
+        let found = self.node.look(move |it| Ok(Knowledge::of(it, &wanted))).await?;
+        let Some((subject, known)) = found else { return Ok(verified) };
         let (sim, definition) = (subject.sim, subject.definition.clone());
         let mut pruner = Pruner::new(self.store().await?, subject);
         let folder = pruner.folder.clone();
@@ -127,33 +186,34 @@ impl Archiver {
             Some(position) => position,
             None => {
                 let stretch = folder.first_manifest(|it| it.written_s >= since_s).await?;
-                self.check_document(&folder.store, &folder.path(DEFINITION_FILE), &mut verified)
-                    .await?;
                 Position { stretch, ..Position::default() }
             }
         };
-        let end = Instant::now() + STEP_TIME;
+        let (end, mut confirmed) = (Instant::now() + STEP_TIME, 0);
         while at.stretch < folder.lineage.stretches {
-            let mut items = vec![Item::Document(folder.manifest_path(at.stretch))];
-            let mut has_copies = false;
+            let (mut items, mut probes, mut has_copies) = (Vec::new(), Vec::new(), false);
             if let Some(mut manifest) = verified.note(folder.manifest(at.stretch).await)? {
                 has_copies = manifest.has_copies;
                 pruner.take_unneeded(&mut manifest, folder.lineage.pruned.before).await?;
-                items.extend(items_of(&name, &folder, &definition, &manifest));
-                // The newest manifest names all the probes, and only the newest index is needed.
-                if at.stretch + 1 == folder.lineage.stretches {
-                    items.push(Item::Document(folder.count_path(at.stretch)));
-                    items.extend(manifest.probes.iter().map(|it| Item::Document(folder.path(it))));
-                    if let Some((file, index)) = folder.newest_index().await? {
-                        let pages = index.tables.segments().flat_map(index::pages);
-                        items.extend(pages.chain([file]).map(Item::Document));
-                    }
-                }
+                items = items_of(&name, &folder, &definition, &manifest);
+                probes = manifest.probes;
+            }
+            if at.needed != items.len() {
+                at = Position { stretch: at.stretch, needed: items.len(), ..Position::default() };
+            }
+            match at.stretch + 1 == folder.lineage.stretches {
+                true => items.extend(known.newest_items(&folder, &probes).await?),
+                false => items.push(Item::Document(folder.manifest_path(at.stretch), true)),
             }
             for item in items.into_iter().skip(at.item) {
-                self.check(item, &copier, (has_copies, oldest), &mut at.digest, &mut verified)
-                    .await?;
-                at.item += 1;
+                let mut digest = at.digest;
+                self.check(item, &copier, (has_copies, oldest), &mut digest, &mut verified).await?;
+                if verified.problems.len() > confirmed && self.has_pruned_since(known).await? {
+                    // The next step knows whether the file is still needed.
+                    verified.problems.truncate(confirmed);
+                    return Ok(Verified { next: Some(at), ..verified });
+                }
+                (at.item, at.digest, confirmed) = (at.item + 1, digest, verified.problems.len());
                 if Instant::now() > end {
                     return Ok(Verified { next: Some(at), ..verified });
                 }
@@ -161,6 +221,11 @@ impl Archiver {
             at = Position { stretch: at.stretch + 1, ..Position::default() };
         }
         Ok(verified)
+    }
+
+    async fn has_pruned_since(&self, known: Knowledge) -> Result<bool> {
+        self.node.ask(Request::Sync).await?;
+        self.node.look(move |it| Ok(it.archive.prunings != known.prunings)).await
     }
 
     /// Notes the outcome of a check. Returns whether it is damage, in an archive that may be written.
@@ -217,10 +282,15 @@ impl Archiver {
         &self,
         store: &Store,
         file: &str,
+        is_finished: bool,
         verified: &mut Verified,
     ) -> Result<()> {
         for copy in copies(file) {
-            let outcome = store.get(&copy).await.and_then(|contents| store.check(&copy, &contents));
+            let outcome = store.find(&copy).await.and_then(|found| match found {
+                Some((contents, _)) => store.check(&copy, &contents),
+                None if is_finished => Err(store.damaged(&copy, "is missing")),
+                None => Ok(()),
+            });
             if self.is_to_be_mended(store, outcome, verified).await? {
                 verified.note_repair(store.rewrite(file).await);
             }
@@ -238,7 +308,9 @@ impl Archiver {
     ) -> Result<()> {
         let store = &folder.store;
         match item {
-            Item::Document(file) => self.check_document(store, &file, verified).await?,
+            Item::Document(file, is_finished) => {
+                self.check_document(store, &file, is_finished, verified).await?
+            }
             Item::Batch { file, id, ack } => {
                 let bytes = table::packed_bytes(&definition.model.observation, &ack);
                 let (paths, mut outcomes) = (&both_paths(&file), Vec::new());
