@@ -453,3 +453,4 @@ These decisions explain today's design.
 - [7900](7900-an-outside-check-of-the-new-rules-together.md) An outside check of the new rules, used together
 - [7000](7000-steady-tests.md) Each test process has its own cores
 - [8000](8000-where-a-full-cycles-time-goes.md) Where a full cycle's time goes
+- [8801](8801-where-a-drains-time-goes.md) A drain has each chain read once, and hands over small blocks together

@@ -19,20 +19,29 @@ use crate::peers::{fetch_one, propose};
 use crate::runtime::cancel_on;
 use crate::{Ledger, Name, NodeId, Requester, storage};
 
-/// Waits until a listed holder that stays has found its copy of a record sound. A holder whose copy
-/// is damaged drops it. Returns false as soon as the wait `is_pointless`.
-pub(super) async fn has_sound_copy_elsewhere(
+async fn has_sound_copy_elsewhere(
     cx: &Rc<Membership>,
     name: Name,
     is_pointless: impl Fn(&Ledger) -> bool,
 ) -> bool {
+    check_elsewhere(cx, name, is_pointless).await.is_some()
+}
+
+/// Waits until a listed holder that stays has found its copy of a record sound, and returns all that
+/// it has read for that. A holder whose copy is damaged drops it. Returns `None` as soon as the wait
+/// `is_pointless`.
+pub(super) async fn check_elsewhere(
+    cx: &Rc<Membership>,
+    name: Name,
+    is_pointless: impl Fn(&Ledger) -> bool,
+) -> Option<Vec<Name>> {
     if is_pointless(&cx.ledger()) {
-        return false;
+        return None;
     }
     let sources = |ledger: &Ledger| ledger.non_draining(&ledger.holders(name));
-    let accept = |answer, _| matches!(answer, PeerResponse::Sound).then_some(());
+    let accept = |answer, _| if let PeerResponse::Sound(read) = answer { Some(read) } else { None };
     let asking = fetch_one(&cx.peers, sources, || DataRequest::Check(name), accept);
-    cancel_on(cx.when(is_pointless), asking).await.is_some()
+    cancel_on(cx.when(is_pointless), asking).await
 }
 
 /// Releases those of `names` that have all their copies elsewhere, and for which this node is not

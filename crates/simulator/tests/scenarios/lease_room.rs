@@ -4,7 +4,7 @@ use stratus_protocol::{Error, Iteration, Request};
 use stratus_simulator::World;
 use stratus_store::Failure;
 
-use crate::scene::{SECOND, Scene, each_seed};
+use crate::scene::{SECOND, Scene, each_seed, receivers};
 
 fn pin(scene: &mut Scene, iteration: Iteration) {
     let (sim, iteration) = (scene.sim, Some(iteration));
@@ -125,6 +125,58 @@ fn a_drain_hands_over_the_leased_blocks_that_it_has_only_as_bases_of_a_chain() {
         scene.world.await_repair();
         scene.world.drain(first);
         keep_reading(&mut scene, &leased, 60, |it| !it.hosts().contains(&first));
+    });
+}
+
+/// A cluster in which readers have leased each of 49 commits, as it was made.
+fn with_every_commit_leased(seed: u64) -> Scene {
+    let mut scene = Scene::new(seed, 5, |it| it.retention = 100);
+    for iteration in 1..50 {
+        scene.world.run(scene.sim, iteration).unwrap();
+        pin(&mut scene, iteration);
+    }
+    scene.world.await_repair();
+    scene
+}
+
+#[test]
+fn a_drain_has_each_chain_of_leased_blocks_read_once_and_not_for_each_record() {
+    each_seed(|seed| {
+        let mut scene = with_every_commit_leased(seed);
+        let leaving = scene.follower();
+        let (node, ledger) = (scene.member(leaving).id, scene.world.ledger());
+        let holders = ledger.checkpoints.values().flat_map(|it| it.all_holders());
+        let records = holders.filter(|it| it.contains(&node)).count();
+        scene.world.capture_trace();
+        scene.world.drain(leaving);
+        scene.world.until("it has left", |it| !it.hosts().contains(&leaving));
+        let checks = receivers(&scene.world.captured_trace(), " Check(").len();
+        assert!(records > 49 && (1..records / 4).contains(&checks), "{checks} for {records}");
+    });
+}
+
+#[test]
+fn a_drain_beside_a_run_hands_over_its_small_blocks_many_at_a_time() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 4, |_| {});
+        for iteration in 1..=24 {
+            scene.world.run(scene.sim, iteration).unwrap();
+            let tag = Request::Tag { sim: scene.sim, tag: format!("t{iteration}"), iteration };
+            scene.world.call(tag).unwrap();
+        }
+        scene.world.await_repair();
+        let (leaving, flush) = (scene.follower(), SECOND / 10);
+        let node = scene.member(leaving).id;
+        let left = |world: &World| world.ledger().values_that_need(node).count() as u32;
+        scene.world.set_times(flush, SECOND / 4_000);
+        scene.start_running(1_000_000);
+        let (values, mut flushes) = (left(&scene.world), 0);
+        scene.world.drain(leaving);
+        while scene.world.hosts().contains(&leaving) && left(&scene.world) > values / 10 {
+            scene.world.pass(flush);
+            flushes += 1;
+        }
+        assert!(flushes < values / 4, "{values} values took the time of {flushes} flushes");
     });
 }
 
