@@ -12,6 +12,10 @@ If all three are then started on those, they wait: "the voters' disks are old co
 
 **What works.** Stop every node, delete `members/frontier-*`, and start them all on the newest folders.
 
-**Fix.** The message and the documents give those steps, and warn against one machine at a time. Nothing stops an operator who ignores that.
+**Fix.** The message and the documents give those steps. And while a ledger is behind its archive, its nodes list only the epochs since it found that out. A folder from an earlier epoch then looks like one of another history,
+so no message passes either way, and neither its log nor its records change. Taking the archive over, or unsetting it, brings the list back.
+
+The frontier could not tell such a folder, since a shared `members/` gives it the old history's. The rule also keeps out an old copy that starts late, which costs nothing while no simulation is served.
+It begins only when the archive has been read, usually within a second of the start. A newest folder that is already running at the election stops it by its frontier.
 
 **Test.** `test_the_advice_to_start_the_newest_folders_brings_back_the_later_work`.

@@ -11,7 +11,7 @@ import stratus
 from archive.forecast import Forecast, rows
 from archive.test_restore import local_cluster
 from cluster.cases import eventually
-from cluster.voting import await_demotion, cut_power, start
+from cluster.voting import await_demotion, complaint, cut_power, start
 from stratus.bounded_map import bounded_map
 
 REFUSED = [
@@ -93,16 +93,22 @@ def test_voters_that_were_copied_back_refuse_work_until_they_take_the_archive_ov
         assert cluster.open("later").status()["digest"] == digest
 
 
-def test_the_advice_to_start_the_newest_folders_brings_back_the_later_work(folder):
+@pytest.mark.parametrize("is_tried_singly", [False, True])
+def test_the_advice_to_start_the_newest_folders_brings_back_the_later_work(folder, is_tried_singly):
     with local_cluster(3, dir=folder.with_name("cluster")) as cluster:
         Forecast(cluster)
         digest = fall_behind(cluster, folder)
         pair = cluster.nodes[:2]
         for node in pair:
             node.stop()
+            put_back([node.dir], cluster.dir, folder.with_name("newest"))
+            if is_tried_singly and node is pair[0]:
+                # The other still runs the old history, and must leave this folder as it is.
+                node.start()
+                eventually(lambda: "empty no folder" in complaint(pair[0]))
+                node.stop()
         for frontier in cluster.dir.glob("members/frontier-*"):
             frontier.unlink()
-        put_back([node.dir for node in pair], cluster.dir, folder.with_name("newest"))
         start(cluster.nodes)
         sim = cluster.open("forecast")
         assert sim.status()["digest"] == digest

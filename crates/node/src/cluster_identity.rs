@@ -11,6 +11,7 @@
 //! sender's latest epoch, and two nodes communicate only if the epochs of one include the latest
 //! epoch of the other. Only the node with the later epoch can check that. If that node is the
 //! caller, its first request is refused, and it resends the request with the epoch that it checked.
+//! A cluster that is behind its archive lists no earlier epochs, so it overwrites no newer folder.
 //!
 //! The header also has the sender's [`Frontier`], which so reaches every node of one history. A
 //! refusal names the clusters that its sender has founded and [abandoned](crate::founding).
@@ -381,6 +382,7 @@ fn describe_conflict(with: SocketAddr) -> String {
         "the node at {with} belongs to another cluster, which has the same certificates, and is \
          ignored. If `stratus found` was run by mistake, stop the nodes of the new cluster, empty their \
          folders and start them with --join. If the cluster was restored from a backup, do the \
-         same for the nodes whose folders were not restored"
+         same for the nodes whose folders were not restored. But if `stratus archive status` says \
+         that the archive has later work, empty no folder, and follow its advice"
     )
 }

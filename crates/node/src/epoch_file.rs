@@ -15,8 +15,8 @@ const LINE_BYTES: usize = 2 * 16 + 2;
 pub(crate) struct EpochFile {
     dir: PathBuf,
     epochs: RwLock<Epochs>,
-    /// The latest epoch in the file. Held while the file is being replaced.
-    saved: Mutex<Option<EpochId>>,
+    /// The epochs in the file. Held while the file is being replaced.
+    saved: Mutex<Epochs>,
 }
 
 impl EpochFile {
@@ -34,7 +34,7 @@ impl EpochFile {
         };
         let mut epochs = Epochs::default();
         bytes.chunks(LINE_BYTES).filter_map(parse_line).for_each(|epoch| epochs.begin(epoch));
-        Ok(Self { dir: dir.to_owned(), saved: epochs.latest().into(), epochs: epochs.into() })
+        Ok(Self { dir: dir.to_owned(), saved: epochs.clone().into(), epochs: epochs.into() })
     }
 
     pub fn latest(&self) -> Option<EpochId> {
@@ -60,7 +60,7 @@ impl EpochFile {
     /// Saves the epochs if the file is out of date. This must succeed before a record is written.
     pub fn flush(&self) -> io::Result<()> {
         let mut saved = self.saved.lock();
-        if *saved == self.latest() {
+        if *saved == *self.epochs.read() {
             return Ok(());
         }
         let epochs = self.epochs.read().clone();
@@ -72,7 +72,7 @@ impl EpochFile {
         file.sync_data()?;
         fs::rename(draft, path)?;
         File::open(&self.dir)?.sync_all()?;
-        *saved = epochs.latest();
+        *saved = epochs;
         Ok(())
     }
 }

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use serde::{Deserialize, Serialize};
 
 use super::lineage::Lineage;
-use crate::{EpochId, Error, Format, Index, Iteration, Ledger, Run, SimId};
+use crate::{EpochId, Epochs, Error, Format, Index, Iteration, Ledger, Run, SimId};
 
 /// Manifests that are written at the same time can be reported in another order, so the last to be
 /// reported need not be the last that was written.
@@ -19,7 +19,7 @@ const LAST_MANIFESTS: usize = 8;
 pub const BEHIND: &str = "the archive has later work of this cluster, which its voters lack, as if \
     their folders had been copied back. So it serves no simulation. If the newest folders exist, stop \
     ALL nodes, delete `members/frontier-*` in every cluster folder, and only then start all on those \
-    folders: one that joins a running node is overwritten. Or restore the archive on a new cluster. \
+    folders. Or restore the archive on a new cluster. \
     To go on from here, and keep the later commits as a branch, run `stratus archive set LOCATION \
     --take-over`";
 
@@ -30,6 +30,8 @@ pub struct Continuity {
     pub comparison: Comparison,
     /// Each epoch that has ended since the last catalog, with the first entry of the next.
     ended: BTreeMap<EpochId, Index>,
+    /// The epoch in which the ledger was last found to be behind.
+    fell_behind_in: Option<EpochId>,
     /// The last entry that changed the archive's configuration. Older reports do not count.
     configured_at: Index,
     /// The term and the index of the newest catalog.
@@ -56,6 +58,11 @@ impl Continuity {
         self.ended.get(&epoch).is_some_and(|&end| end <= index)
     }
 
+    /// Whether the ledger is behind, if it has ever been.
+    pub fn is_still_behind(&self) -> Option<bool> {
+        self.fell_behind_in.map(|_| self.comparison == Comparison::Behind)
+    }
+
     /// An error while the comparison is due.
     pub fn check_compared(&self) -> Result<(), Error> {
         let message = "the cluster has restarted, and is reading its archive; try again";
@@ -75,6 +82,14 @@ impl Continuity {
 }
 
 impl Ledger {
+    /// The epochs whose folders may join. A folder that was last used before the ledger fell behind
+    /// may have the later work, which a join would overwrite. So it waits for the operator's choice.
+    pub fn welcome_epochs(&self) -> Epochs {
+        let Continuity { comparison, fell_behind_in, .. } = self.archive.continuity;
+        let first = fell_behind_in.filter(|_| comparison == Comparison::Behind);
+        first.map_or_else(|| self.epochs.clone(), |it| self.epochs.since(it))
+    }
+
     /// The lineages whose last manifests are the newest in the archive.
     pub fn last_archived_lineages(&self) -> impl Iterator<Item = &Lineage> {
         let sims = self.archive.continuity.last_finished.iter();
@@ -113,7 +128,8 @@ impl Ledger {
     pub(super) fn note_configuration(&mut self) {
         let continuity = &mut self.archive.continuity;
         if self.archive.config.is_none() {
-            *continuity = Continuity::default();
+            *continuity =
+                Continuity { fell_behind_in: continuity.fell_behind_in, ..<_>::default() };
         }
         (continuity.comparison, continuity.configured_at) = (Comparison::Passed, self.index);
     }
@@ -145,7 +161,9 @@ impl Ledger {
     /// Leaves the archive to the later history that a node has found in it, as of an entry.
     pub(super) fn fall_behind(&mut self, location: &str, as_of: Index) {
         if as_of >= self.archive.continuity.configured_at && self.lose_archive(location) {
-            self.archive.continuity.comparison = Comparison::Behind;
+            let continuity = &mut self.archive.continuity;
+            continuity.comparison = Comparison::Behind;
+            continuity.fell_behind_in = self.epochs.latest();
         }
     }
 }

@@ -37,6 +37,12 @@ impl Epochs {
         self.0.iter().copied()
     }
 
+    /// The epochs from `first` on, or all if that is no longer among them.
+    pub(crate) fn since(&self, first: EpochId) -> Epochs {
+        let place = self.iter().position(|it| it == first).unwrap_or(0);
+        Epochs(self.iter().skip(place).collect())
+    }
+
     /// Appends `epoch`, unless it has begun already.
     pub fn begin(&mut self, epoch: EpochId) {
         if !self.0.contains(&epoch) {
