@@ -257,7 +257,7 @@ def recall(
             copy = transport.json("POST", route, kind="recall", held_s=RECALL_HELD_S)
             if copy["is_ready"]:
                 return f"/v1/simulations/~{copy['id']}", str(copy["iteration"])
-    except (errors.NotFoundError, errors.ExpiredError):
+    except errors.NotFoundError:
         raise expired from None
 
 

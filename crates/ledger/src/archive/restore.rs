@@ -157,6 +157,11 @@ impl Restore {
     /// Whether the owner's quota applies. A simulation that existed comes back even if its owner's
     /// limit has been lowered since, or is smaller in this cluster.
     pub fn needs_quota(&self) -> bool {
+        self.is_copy()
+    }
+
+    /// Whether it makes a temporary copy of one commit.
+    pub fn is_copy(&self) -> bool {
         matches!(self.kind, Restored::CopyOf(_))
     }
 }
@@ -435,7 +440,12 @@ impl Ledger {
             Contents::Rows(ack) => (ack.rows.into(), definition.parcel_bytes(ack.rows.into())),
             Contents::Piece(_, fields, block) => (0, fields.piece_bytes(definition, *block)),
         };
-        self.check_space(bytes)?;
+        if sim.gives_way {
+            self.check_free_room(bytes)?;
+            self.leased_parcel_bytes += bytes;
+        } else {
+            self.check_space(bytes)?;
+        }
         self.upload_bytes += bytes;
         self.parcels.insert(parcel, Parcel { holders, rows, bytes });
         let sim = self.simulation_mut(id)?;

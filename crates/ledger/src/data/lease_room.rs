@@ -3,6 +3,7 @@
 //! What only leases keep, their [spans](super::leased_spans), is no part of the reservation. So no work
 //! is refused or paused for it. If the reservation and the spans do not fit together, and some work
 //! is about to write, the same entry ends leases until they do. An idle cluster ends none.
+//! [Copies from the archive](super::recalled_copies) are counted with the spans, and go before them.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,10 +15,13 @@ use crate::{Cause, Format, Iteration, Ledger, Member, NodeHealth, ParcelId, Run,
 type SpanId = (SimId, Iteration);
 
 impl Ledger {
-    /// One copy of the anchors and inputs that only leases keep, and for which nothing is reserved.
+    /// One copy of the anchors and inputs that only readers keep, and for which nothing is reserved.
     pub fn leased_copy_bytes(&self) -> u64 {
         match self.format() >= Format::V11 {
-            true => self.simulations.footprint().leased_anchor_bytes + self.leased_parcel_bytes,
+            true => {
+                let anchors = self.simulations.footprint().leased_anchor_bytes;
+                anchors + self.leased_parcel_bytes + self.recalled_run_bytes()
+            }
             false => 0,
         }
     }
@@ -47,7 +51,7 @@ impl Ledger {
         // Unlike the reservation itself, this does not depend on how many machines are up.
         let demand = |it: &Ledger| {
             let all = it.simulations.footprint();
-            it.lasting_bytes() + all.state_bytes + all.replay_bytes
+            it.lasting_bytes() + all.reserved_state_bytes() + all.replay_bytes
         };
         let before = demand(self);
         let outcome = change(self);
@@ -60,8 +64,9 @@ impl Ledger {
     /// Whether a run, a drain or a write that has failed needs the reservation.
     fn has_work_to_write(&self) -> bool {
         let is_writing = |run: &Run| {
-            let is_for_a_lease = |k| self.simulations[&run.sim].has_expired(k);
-            !run.replay_to.is_some_and(is_for_a_lease)
+            let sim = &self.simulations[&run.sim];
+            !sim.gives_way
+                && !run.replay_to.is_some_and(|k| sim.has_expired(k))
                 && (!run.open.is_empty() || self.can_advance(run))
         };
         self.active_runs().any(|(_, run)| is_writing(run))
@@ -69,13 +74,14 @@ impl Ledger {
             || self.is_any_draining() && self.has_machines(2, Member::is_staying)
     }
 
-    /// Ends the leases that are in the way of other work. Returns their simulations.
+    /// Ends the copies and leases that are in the way of other work. Returns their simulations.
     pub(crate) fn end_leases_for_room(&mut self) -> BTreeSet<SimId> {
-        let (wanted, mut changed) = (self.wanted_room_bytes.take(), BTreeSet::new());
+        let wanted = self.wanted_room_bytes.take();
         let bytes = wanted.unwrap_or(0);
         if !self.do_leases_crowd_out(bytes) || wanted.is_none() && !self.has_work_to_write() {
-            return changed;
+            return BTreeSet::new();
         }
+        let (mut deleted, mut changed) = (self.delete_copies_for_room(bytes), BTreeSet::new());
         // Spans can share inputs, so one round may free less than it counts.
         let mut ended = BTreeSet::new();
         while let mut lacking @ 1.. = self.leased_bytes_in_the_way(bytes) {
@@ -92,6 +98,7 @@ impl Ledger {
                 break;
             }
         }
+        changed.append(&mut deleted);
         changed
     }
 
@@ -150,9 +157,15 @@ impl Ledger {
     }
 
     pub(crate) fn count_leased_parcels(&mut self) {
-        let has_spans = self.simulations.footprint().span_bytes > 0;
-        let parcels = has_spans.then(|| self.parcels_of_spans()).into_iter().flatten();
-        let stored = parcels.filter_map(|(it, _)| self.parcels.get(&it));
+        let (all, mut parcels) = (self.simulations.footprint(), BTreeSet::new());
+        if all.span_bytes > 0 {
+            parcels.extend(self.parcels_of_spans().into_keys());
+        }
+        // A copy can get its inputs before it has a footprint.
+        if all.recalled_state_bytes > 0 || self.leased_parcel_bytes > 0 {
+            parcels.extend(self.recalled_parcels());
+        }
+        let stored = parcels.iter().filter_map(|it| self.parcels.get(it));
         self.leased_parcel_bytes = stored.map(|it| it.bytes).sum();
     }
 }

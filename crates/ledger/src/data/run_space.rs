@@ -82,7 +82,7 @@ impl Ledger {
             sim.next_added_checkpoint(0).is_some_and(|k| self.is_open(sim.id, k))
         };
         let growing = self.simulations.active().filter(|it| it.is_growing() && !is_open(it));
-        let mut growing = Vec::from_iter(growing);
+        let mut growing = Vec::from_iter(growing.filter(|it| !it.gives_way));
         if growing.is_empty() || self.format() < Format::V10 {
             return;
         }
@@ -149,8 +149,9 @@ impl Ledger {
     fn lacks_space_for_both(&self, sim: &Simulation, anchor: Iteration) -> bool {
         let can_copy = |member: &Member| member.is_staying() && member.is_reachable();
         // Any other simulation may be at an anchor too.
-        let all =
-            self.simulations.active().filter(|it| it.id != sim.id).map(Simulation::commit_bytes);
+        let others = self.simulations.active().filter(|it| it.id != sim.id && !it.gives_way);
+        let unreserved = if sim.gives_way { self.leased_copy_bytes() } else { 0 };
+        let all = others.map(Simulation::commit_bytes).chain([unreserved]);
         let own = if sim.anchors.contains(&anchor) { 0 } else { sim.commit_bytes() };
         self.has_machines(self.copies_wanted(), can_copy)
             && self.check_space(own + all.sum::<u64>()).is_err()

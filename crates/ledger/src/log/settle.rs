@@ -33,7 +33,10 @@ impl Ledger {
         }
         self.allot_checkpoints();
         for id in self.end_leases_for_room() {
-            owners.extend(self.update_fork_base(id).into_iter().chain([id]));
+            if self.simulations.contains_key(&id) {
+                owners.extend(self.update_fork_base(id));
+            }
+            owners.insert(id);
             self.mark_settled(id);
         }
         self.runs.mark_settled();
