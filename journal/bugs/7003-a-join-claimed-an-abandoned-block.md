@@ -10,4 +10,4 @@ Blocks were abandoned in that time. The node claimed one, whose digest equalled 
 
 **Fix.** It releases abandoned records again after that wait. Nothing waits between that and the claim.
 
-**Test.** `the_seed_that_claimed_an_abandoned_block_passes`. It needs a scenario, since the next change to the protocol gives the seed another history.
+**Tests.** `a_node_does_not_claim_a_block_that_is_abandoned_while_it_frees_a_wrong_base`, and the seed itself.

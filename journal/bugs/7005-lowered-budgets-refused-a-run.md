@@ -8,4 +8,4 @@ Status: current
 
 **Fix.** The exception holds for budgets, as it did for capacities.
 
-**Test.** That audit, if a run is asked for in those seconds. It needs a scenario.
+**Test.** `a_run_that_is_asked_for_while_all_budgets_are_tiny_goes_on_when_they_are_back`.

@@ -346,6 +346,28 @@ fn disks_with_room_again_serve_no_probation_while_a_third_copy_needs_them() {
 }
 
 #[test]
+fn a_run_that_is_asked_for_while_all_budgets_are_tiny_goes_on_when_they_are_back() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 4, |it| it.retention = 100);
+        let (sim, whole) = (scene.sim, scene.member(scene.follower()).budget_bytes);
+        let restart_with = |world: &mut World, bytes| {
+            world.set_budgets(1 << 30, bytes);
+            for host in world.hosts() {
+                world.kill(host);
+                world.start(host);
+            }
+            world.until("the ledger knows", |world| {
+                world.ledger().members.iter().all(|member| member.budget_bytes == bytes)
+            });
+        };
+        restart_with(&mut scene.world, Scene::STATE_BYTES);
+        scene.start_running(60);
+        restart_with(&mut scene.world, whole);
+        scene.world.until("it ends", |it| it.ledger().simulations[&sim].committed == Some(60));
+    });
+}
+
+#[test]
 fn a_run_with_no_room_for_two_anchors_and_its_next_commit_waits_for_the_third_copy() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 5, |_| {});
