@@ -25,3 +25,9 @@ Variants took turns, cycle by cycle, on one cluster of four nodes and four share
 
 The last three were not timed alone. Together, `python -m bench.archive --nodes 4 --shares 4 --cycles 3 --pairs 3` gave 0.99 and 1.02.
 On two hosts so busy that cycles with no archive took 3.5 to 4.8 s, it gave 1.01 and 1.31.
+
+**Taken up again after 7741e765,** and not timed again. Three points needed a look:
+
+- That release was built without LZ4, and would call the new chunks damaged. So the archive's format is now 5, which it refuses by name.
+- A mended chunk of an older state has LZ4, under a document that names Zstandard. Each Blosc frame names its own compressor, and `test_format_3.py` has xarray read such a store.
+- The crate `lz4-sys` is under the MIT licence, and the library in it under BSD-2-Clause.

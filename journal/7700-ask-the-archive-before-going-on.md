@@ -28,4 +28,4 @@ If the archive's owner is an epoch that the ledger lacks, the owner's record say
 Finding out in the background would acknowledge a few batches first. So each epoch holds back batches, runs and named tokens until its first catalog, which takes well under a second. After 10 s without one the cluster goes on, since an archive that is away must not stop the forecast, and
 it refuses work later if the archive then proves to be ahead. The refusal is a 503, so that the cycling service waits and rejects no file.
 
-The archive's format stays 4. The new fields have defaults, and an earlier release ignores them and the questions.
+This left the archive's format at 4. The new fields have defaults, and an earlier release ignores them and the questions.

@@ -7,9 +7,11 @@ import os
 import tarfile
 from pathlib import Path
 
+import xarray as xr
+
 from archive.forecast import CYCLE, Forecast
 from archive.s3 import client, upload
-from archive.test_restore import local_cluster
+from archive.test_restore import flip, local_cluster
 from formats import contents, late_archive
 
 
@@ -37,6 +39,23 @@ def test_it_is_restored_continued_pruned_and_restored_again(tmp_path):
         }
         for k in 30, 7 * CYCLE:
             forecast.check(cluster.open("forecast").read(k), k)
+
+
+def test_a_mended_chunk_is_read_under_the_document_of_its_older_compression(tmp_path):
+    with tarfile.open(Path(__file__).with_name("format-3.tar.xz")) as packed:
+        packed.extractall(tmp_path, filter="data")
+    state = min(tmp_path.glob("archive/*/forecast-*/assignments/*"))
+    assert '"zstd"' in (state / "t/zarr.json").read_text()
+    before, chunk = xr.open_zarr(state, consolidated=False).load(), state / "t/c/0/0/0"
+    old = chunk.read_bytes()
+    with local_cluster(2) as cluster:
+        cluster.archive.restore(tmp_path / "archive", take_over=True)
+        # The first verification adds the second copy, from which the next one mends.
+        assert not cluster.archive.verify().problems
+        flip(chunk)
+        assert [it.endswith("written again") for it in cluster.archive.verify().problems] == [True]
+    assert chunk.read_bytes() != old
+    assert xr.open_zarr(state, consolidated=False).load().identical(before)
 
 
 def test_an_upgraded_cluster_archives_the_commits_that_it_had_left_out(tmp_path, bucket):

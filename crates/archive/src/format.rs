@@ -42,8 +42,9 @@ use crate::Result;
 use crate::store::{MARKER_FILE, Store, encode_json};
 
 /// Raise this if an earlier release would misread a document, a chunk or a table.
-const FORMAT: u32 = 4;
-/// Its documents only lack fields that have defaults, so they are read as they are.
+const FORMAT: u32 = 5;
+/// Its documents only lack fields that have defaults, and a chunk names its own compression. So
+/// the files of formats 3 and 4 are read as they are.
 const OLDEST_FORMAT: u32 = 3;
 
 /// Marks a location as an archive.
