@@ -35,14 +35,15 @@ def last_stretch(folder, cycles):
     """Archives a forecast. Returns its last manifest and its count, as `cuts` takes them."""
     with local_cluster(2) as cluster:
         cluster.archive.set(folder)
-        forecast, old_count = Forecast(cluster), None
+        sim = Forecast(cluster).sim
         cluster.archive.wait()
-        for _ in range(cycles):
-            old_count = next(folder.glob("*/*/history/*/count.json")).read_bytes()
-            forecast.sim.run(forecast.sim.committed + 1)
+        (count,) = folder.glob("*/*/history/*/count.json")
+        first_count = count.read_bytes()
+        if cycles:
+            sim.run(cycles)
             cluster.archive.wait()
     manifest = max(folder.glob("*/*/history/*/0*.json"))
-    count = manifest.with_name("count.json")
+    old_count = first_count if int(manifest.stem) else None
     return (manifest, None, manifest.read_bytes()), (count, old_count, count.read_bytes())
 
 
@@ -57,7 +58,7 @@ def test_a_rehearsal_finds_no_damage_wherever_the_last_manifests_writer_stopped(
             assert all(path.exists() == (held is not None) for path, held in cut.items())
 
         # The count shows that the manifest had both copies. So does an earlier count of itself.
-        for path, _, new in documents[: 1 + cycles]:
+        for path, _, new in documents if documents[1][1] else documents[:1]:
             for copy in copies(path):
                 copy.unlink()
                 assert cluster.archive.verify().problems == [
