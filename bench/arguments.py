@@ -83,6 +83,7 @@ def _describe_measuring(add) -> None:
     add("--logs", type=Path, help="a folder in which to keep the nodes' logs")
     add("--cores", type=int, help="confine everything to this many cores")
     add("--memory", help="each node's --memory; default: an equal share of its machine")
+    add("--disk", help="each node's --disk; default: most of what is free")
     add("--link-mb-s", type=float, help="cap each node's link on one box, each way; needs root")
     add("--check", choices=("whole", "windows"), help="default: whole, up to stand-in on one box")
     add(

@@ -40,6 +40,7 @@ class HostNode:
             *("--listen", f"{ip}:{args.port}", "--http", f"{ip}:{args.port + 1}"),
             *("--machine", args.hosts[args.rank], "--join", ",".join(seeds)),
             *(("--memory", args.memory) if args.memory else ()),
+            *(("--disk", args.disk) if args.disk else ()),
             *(("--rack", racks(args)[args.rank % args.nodes]) if args.racks else ()),
         ]
         self._log = args.logs / f"{args.rank}.log"
@@ -134,6 +135,7 @@ def on_one_box(args: Namespace) -> Iterator[Site]:
         racks=racks(args) or None,
         configure=place,
         memory=args.memory,
+        disk=args.disk,
         timeout_s=args.timeout_s,
     ) as local:
         try:

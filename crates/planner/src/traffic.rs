@@ -1,7 +1,7 @@
-//! What a plan sends over each node's link in one iteration, and how long that takes.
+//! What a plan sends over each node's link in one iteration, and how long the node then needs.
 //!
-//! That time is added to the time of the node's steps. The two hardly overlap: traffic takes
-//! processor time, a record follows its step, and large shares have few open iterations (journal 1540).
+//! A byte takes processor time, which adds to that of the steps. It also takes time on the link,
+//! which works while the processors do, and so counts only as the link fills (journal 8500).
 //!
 //! Halos are estimated from the number of cells in each range of adjacent blocks, as if the range
 //! were a cube. Finding every block's neighbours would take longer than the rest of the planning.
@@ -11,6 +11,10 @@ use crate::granularity::halo_share;
 use crate::tiling::WorkUnit;
 use crate::workers::Workers;
 use crate::{Assignment, Problem};
+
+/// The part of a link's tested rate that an iteration can use. Records come in bursts, and from few
+/// peers at a time.
+const USABLE_LINK: f64 = 0.5;
 
 /// A block, and the workers that hold it.
 #[derive(Clone, Copy)]
@@ -38,8 +42,14 @@ pub fn held_blocks<'a>(
 pub struct Traffic<'a> {
     problem: &'a Problem<'a>,
     costs: &'a Costs,
-    /// For each worker, the work that a node of mean speed does while the link carries a byte.
-    byte_ns: Vec<f64>,
+    byte_ns: Vec<ByteCost>,
+}
+
+/// The time for a worker to send one byte and receive one, on the scale of the blocks' costs.
+#[derive(Clone, Copy, Default)]
+struct ByteCost {
+    processor_ns: f64,
+    link_ns: f64,
 }
 
 impl<'a> Traffic<'a> {
@@ -49,14 +59,29 @@ impl<'a> Traffic<'a> {
         let work_ns_per_s = 1e9 * mean_cores / costs.real_time(problem);
         let byte_ns = |worker_index| {
             let known = problem.resources.of(workers.node(worker_index));
-            known.map_or(0.0, |it| work_ns_per_s / it.link_bytes_per_s)
+            known.map_or_else(ByteCost::default, |it| {
+                let full_ns = work_ns_per_s / it.link_bytes_per_s;
+                ByteCost {
+                    processor_ns: full_ns * (it.link_cores / it.cores).min(1.0),
+                    link_ns: if it.has_wire { full_ns / USABLE_LINK } else { 0.0 },
+                }
+            })
         };
         Traffic { problem, costs, byte_ns: (0..workers.len()).map(byte_ns).collect() }
     }
 
-    /// The time in which a worker sends and receives these bytes, on the scale of the blocks' costs.
-    pub fn ns(&self, worker_index: usize, [sent, received]: [f64; 2]) -> f64 {
-        self.byte_ns[worker_index] * sent.midpoint(received)
+    /// The time that a worker needs for steps that take it `steps_ns`, and for these bytes.
+    ///
+    /// It is a smooth maximum of its processors' time and its link's: 2% above the longer if the other
+    /// is half as long, and 19% above if they are equal, since they then wait for each other.
+    pub fn time_ns(&self, worker_index: usize, steps_ns: f64, [sent, received]: [f64; 2]) -> f64 {
+        let cost = self.byte_ns[worker_index];
+        let processor_ns = steps_ns + cost.processor_ns * sent.midpoint(received);
+        let link_ns = cost.link_ns * sent.max(received);
+        match link_ns > 0.0 {
+            true => (processor_ns.powi(4) + link_ns.powi(4)).sqrt().sqrt(),
+            false => processor_ns,
+        }
     }
 
     /// What a second holder receives for one block, apart from halos: its rows or its record.
@@ -88,11 +113,5 @@ impl<'a> Traffic<'a> {
             }
         }
         bytes
-    }
-
-    /// The time that each worker spends on its traffic.
-    pub fn times_ns(&self, blocks: &[HeldBlock<'_>]) -> Vec<f64> {
-        let each = self.bytes(blocks).into_iter().enumerate();
-        each.map(|(worker_index, bytes)| self.ns(worker_index, bytes)).collect()
     }
 }

@@ -157,8 +157,8 @@ impl<'a> Search<'a> {
     }
 
     fn strain(&self, index: usize, Load { work_ns, sent_bytes, received_bytes, .. }: Load) -> f64 {
-        (work_ns / self.workers.speed(index) + self.traffic.ns(index, [sent_bytes, received_bytes]))
-            .powi(POWER)
+        let steps_ns = work_ns / self.workers.speed(index);
+        self.traffic.time_ns(index, steps_ns, [sent_bytes, received_bytes]).powi(POWER)
     }
 
     /// The best number of twins for a range that is not counted in the loads.

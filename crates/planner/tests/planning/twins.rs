@@ -2,11 +2,18 @@
 
 use stratus_planner::{Capacity, NodeId, NodeResources, Plan, Problem, Resources, plan};
 
-use crate::figures::moved;
+use crate::figures::{block_costs_s, moved};
 use crate::weather::{Random, Shape, Weather, nodes};
 
 const AMPLE_CELLS: f64 = 1e9;
 const SHARE_CELLS: f64 = 8.0 * 5.04e6;
+const STORM: Resources<'static> = Resources {
+    nodes: &[],
+    record_cell_bytes: 2.3,
+    halo_cell_bytes: 2.9,
+    row_bytes: 0.8,
+    last: None,
+};
 
 fn plan_for(
     weather: &Weather,
@@ -29,16 +36,13 @@ fn plan_to_gain(
     let of = |(it, mb_s): (&Capacity, &f64)| NodeResources {
         node: it.node,
         link_bytes_per_s: mb_s * 1e6,
+        link_cores: 2.0,
+        has_wire: true,
         cores: 8.0,
         max_cells,
     };
-    let resources = Resources {
-        nodes: &Vec::from_iter(nodes.iter().zip(links_mb_s).map(of)),
-        record_cell_bytes: 2.3,
-        halo_cell_bytes: 2.9,
-        row_bytes: 0.8,
-        last: None,
-    };
+    let resources =
+        Resources { nodes: &Vec::from_iter(nodes.iter().zip(links_mb_s).map(of)), ..STORM };
     plan(&Problem { resources, previous, min_gain, ..weather.problem(&nodes) })
 }
 
@@ -100,11 +104,44 @@ fn noise_in_the_links_changes_no_plan_back_and_forth() {
 }
 
 #[test]
-fn twins_stay_when_links_seem_five_times_as_cheap_beside_the_steps() {
+fn twins_stay_when_links_seem_twice_as_cheap_and_go_when_links_are_fast() {
     let weather = storm(0);
     let first = plan_for(&weather, &[300.0; 6], AMPLE_CELLS, None).unwrap();
-    let next = plan_for(&weather, &[1500.0; 6], AMPLE_CELLS, Some(&first)).unwrap_or(first);
-    assert!(twinned(&weather, &next, |_| true) > 0.9);
+    let [doubled, fast] = [600.0, 4000.0].map(|mb_s| {
+        let next = plan_for(&weather, &[mb_s; 6], AMPLE_CELLS, Some(&first));
+        twinned(&weather, next.as_ref().unwrap_or(&first), |_| true)
+    });
+    assert!(doubled > 0.9 && fast == 0.0, "{doubled} {fast}");
+}
+
+#[test]
+fn a_link_takes_the_records_that_it_can_carry_while_the_processors_compute() {
+    let weather = storm(0);
+    for mb_s in [430.0, 600.0, 1000.0] {
+        let plan = plan_for(&weather, &[mb_s; 6], AMPLE_CELLS, None).unwrap();
+        let copied = 1.0 - twinned(&weather, &plan, |_| true);
+        let link_s = copied * SHARE_CELLS * 2.3 / (mb_s * 1e6);
+        let steps_s = 0.8 * block_costs_s(&plan, &weather).iter().sum::<f64>() / 48.0;
+        assert!((0.2..0.6).contains(&(link_s / steps_s)), "{link_s} s beside {steps_s} s");
+    }
+}
+
+#[test]
+fn large_nodes_on_one_host_receive_records_however_many_cores_they_have() {
+    let weather = Weather::real_load(16, Shape::Storm(0), 1);
+    for threads in [1, 8, 64] {
+        let nodes = Vec::from_iter(nodes(4).into_iter().map(|it| Capacity { threads, ..it }));
+        let of = |it: &Capacity| NodeResources {
+            node: it.node,
+            link_bytes_per_s: 600e6,
+            link_cores: 1.0,
+            has_wire: false,
+            cores: threads.into(),
+            max_cells: AMPLE_CELLS,
+        };
+        let resources = Resources { nodes: &Vec::from_iter(nodes.iter().map(of)), ..STORM };
+        assert!(!plan(&Problem { resources, ..weather.problem(&nodes) }).unwrap().has_twins());
+    }
 }
 
 /// The cells that nodes read from other nodes, as a share of the grid. Corners count more than once.
