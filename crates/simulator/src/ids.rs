@@ -23,7 +23,7 @@ impl HostId {
     /// The host's initial address, which is its address until it swaps with another host.
     pub fn address(self) -> SocketAddr {
         SocketAddr::from((
-            Ipv4Addr::from(u32::from(Ipv4Addr::LOCALHOST) + self.0 as u32),
+            Ipv4Addr::from(u32::from(Ipv4Addr::new(10, 0, 0, 1)) + self.0 as u32),
             self.0 as u16,
         ))
     }
