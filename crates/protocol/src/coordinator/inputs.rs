@@ -23,7 +23,11 @@ pub(super) enum Base {
 
 impl Base {
     /// The decision to compute the open iterations again, unless all `inputs` are this commit's.
-    pub fn check(&self, view: &RunView, inputs: &[(Block, Digest)]) -> Option<Decision> {
+    pub fn check(
+        &self,
+        view: &RunView,
+        mut inputs: impl Iterator<Item = (Block, Digest)>,
+    ) -> Option<Decision> {
         let (plan, digests) = self.digests(view)?;
         let (grid, reach) = (&view.sim().definition.grid, view.sim().definition.model.reach);
         let committed = |block: Block| {
@@ -35,7 +39,7 @@ impl Base {
             positions.dedup();
             positions.into_iter().map(|position| digests[position]).sum::<Digest>()
         };
-        let (block, _) = inputs.iter().find(|&&(block, read)| read != committed(block))?;
+        let (block, _) = inputs.find(|&(block, read)| read != committed(block))?;
         tracing::warn!(
             sim = view.sim().name,
             ?block,
