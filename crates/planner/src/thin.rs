@@ -26,14 +26,23 @@ const MIN_SPEED: f64 = 0.5;
 const INERTIA: f64 = 1.25;
 const RANKS: usize = 4;
 
-/// A block for each worker, in key order. `None` unless the shares are thin.
-pub fn divide(problem: &Problem<'_>, tiler: &Tiler<'_>) -> Option<Vec<WorkUnit>> {
+/// Whether the shares are thin. `tiler` must not know the previous plan, nor must its workers depend on
+/// it: a thin plan and an ordinary one name different nodes, and would otherwise alternate.
+pub fn applies(problem: &Problem<'_>, tiler: &Tiler<'_>) -> bool {
     let (count, root) = (runners(tiler).count(), tiler.unit(Block::ROOT, None));
     let max_share_ns = MAX_SHARE_NS * count.min(MANY_NODES) as f64 / MANY_NODES as f64;
     // Among few nodes, a lost one would double another's share, unless idle ones can replace it.
     let can_lose_one = count >= MANY_NODES || problem.nodes.len() >= 2 * tiler.workers.len();
-    let is_thin = can_lose_one && weight(&root) <= max_share_ns * count as f64;
-    (is_thin && !problem.memory.is_short).then_some(())?;
+    can_lose_one
+        && weight(&root) <= max_share_ns * count as f64
+        && !problem.memory.is_short
+        // A crowded block that cannot be cut needs shards.
+        && max_weight(&divide(problem, tiler)) <= 2.0 * max_share_ns
+}
+
+/// A block for each worker, in key order.
+pub fn divide(problem: &Problem<'_>, tiler: &Tiler<'_>) -> Vec<WorkUnit> {
+    let (count, root) = (runners(tiler).count(), tiler.unit(Block::ROOT, None));
     let entry = |unit: &WorkUnit| {
         let before = tiler.previous(unit.block).map(|it| problem.grid.region(it.block));
         let was_cut = before.is_some_and(|it| it.volume() < unit.region.volume());
@@ -48,8 +57,7 @@ pub fn divide(problem: &Problem<'_>, tiler: &Tiler<'_>) -> Option<Vec<WorkUnit>>
         }
     }
     units.sort_by_key(WorkUnit::place);
-    // A crowded block that cannot be cut needs shards.
-    (max_weight(&units) <= 2.0 * max_share_ns).then_some(units)
+    units
 }
 
 /// The holders of `units`, or `None` if the previous plan is about as good.

@@ -117,9 +117,8 @@ proptest! {
     }
 }
 
-/// An open bug: a thin plan and an ordinary one alternate (journal 7001).
+/// These nodes are thin or not, depending on which of them a plan has named (journal 7001).
 #[test]
-#[should_panic(expected = "does not come to rest")]
 fn plans_come_to_rest_beside_a_few_very_fast_nodes() {
     let machines = [
         0, 0, 4, 2, 1, 5, 2, 0, 0, 5, 0, 3, 0, 4, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 3, 2, 2, 1, 0, 0,
