@@ -23,7 +23,7 @@ impl Simulation {
     }
 
     /// The most anchors that the retention keeps.
-    fn retained_anchors(&self) -> u64 {
+    pub(super) fn retained_anchors(&self) -> u64 {
         self.definition.retention.div_ceil(ANCHOR_INTERVAL) + 1
     }
 
@@ -100,8 +100,9 @@ impl Ledger {
         }
     }
 
-    /// Refuses a run whose retained anchors would not fit even if the simulation were alone. Of those
-    /// checkpoints that never expire, only the next counts: such a run goes as far as the disks allow.
+    /// Refuses a run whose retained anchors would not fit beside its batches, even if the simulation
+    /// were alone. Of those checkpoints that never expire, only the next counts: such a run goes as far
+    /// as the disks allow.
     pub(crate) fn check_space_to_finish(
         &self,
         sim: &Simulation,
@@ -116,8 +117,33 @@ impl Ledger {
             (until / ANCHOR_INTERVAL).saturating_sub(newest / ANCHOR_INTERVAL).min(most_anchors);
         let has_multiple = sim.multiples_through(until) > sim.multiples_through(newest);
         let bytes = anchors.max(has_multiple.into()).saturating_mul(sim.commit_bytes());
-        let advice = "shorten the run or the retention, or add a machine";
-        self.check_space_alone(sim, bytes, &format!("a run to iteration {until}"), advice)
+        let (work, advice) =
+            (format!("a run to iteration {until}"), "shorten the run or the retention");
+        if self.format() < Format::V11 {
+            return self.check_space_alone(
+                sim,
+                bytes,
+                &work,
+                &format!("{advice}, or add a machine"),
+            );
+        }
+        // No batch expires before an anchor does, and no anchor expires while the run adds some.
+        let bytes =
+            bytes.saturating_add(if anchors > 0 { self.retained_batch_bytes(sim) } else { 0 });
+        let advice = format!(
+            "{advice}, or add disks or machines. An anchor takes {:.3} GB, and one is kept with its \
+             batches for every {ANCHOR_INTERVAL} iterations of retention",
+            (sim.commit_bytes() * self.copies_wanted() as u64) as f64 / 1e9
+        );
+        self.check_space_alone(sim, bytes, &work, &advice)
+    }
+
+    /// One copy of the batches that the retention of `sim` keeps.
+    fn retained_batch_bytes(&self, sim: &Simulation) -> u64 {
+        let is_retained = sim.retained_cohorts();
+        let retained = sim.cohorts.iter().filter(|&(&cohort, _)| is_retained(cohort));
+        let parcels = BTreeSet::from_iter(retained.flat_map(|(_, refs)| refs).map(|it| it.parcel));
+        parcels.iter().filter_map(|it| self.parcels.get(it)).map(|it| it.bytes).sum()
     }
 
     /// The last iteration up to `last` that `run` has the disk space to open, and that its archive allows.
