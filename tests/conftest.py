@@ -10,6 +10,9 @@ from stratus.local import shares
 #: What a cluster with no `disk=` may use. A share of the free space would differ from run to run.
 DISK_BYTES = 16 << 30
 
+# Small grids stand in for large ones, so they must be divided among nodes however quick they are.
+os.environ.setdefault("STRATUS_TREAT_RUNS_AS_LARGE", "1")
+
 # `make soak` draws new examples, with `--hypothesis-profile fresh`.
 hypothesis.settings.register_profile("fresh", derandomize=False)
 hypothesis.settings.register_profile("fixed", derandomize=True, database=None)

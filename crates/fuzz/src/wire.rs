@@ -39,6 +39,7 @@ pub(crate) fn messages(input: &[u8]) {
         relays: Default::default(),
         min_prefetch_bytes: Config::MIN_PREFETCH_BYTES,
         twins: Default::default(),
+        treats_runs_as_large: false,
         trial_bytes: Config::TRIAL_BYTES,
         address: ([127, 0, 0, 1], 1).into(),
         url: String::new(),

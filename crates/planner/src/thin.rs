@@ -64,11 +64,23 @@ pub fn divide(problem: &Problem<'_>, tiler: &Tiler<'_>) -> Vec<WorkUnit> {
 pub fn assign(
     problem: &Problem<'_>,
     tiler: &Tiler<'_>,
-    mut units: Vec<WorkUnit>,
+    units: Vec<WorkUnit>,
 ) -> Option<Vec<Assignment>> {
-    if problem.previous.is_some_and(|plan| may_keep(problem, plan, tiler, &units)) {
-        return None;
-    }
+    let is_kept = problem.previous.is_some_and(|plan| may_keep(problem, plan, tiler, &units));
+    (!is_kept).then(|| place(tiler, units))
+}
+
+/// The whole grid as one block with a twin, so that no step or flush waits for a message. `None` if
+/// the previous plan is that already.
+pub fn assign_whole(problem: &Problem<'_>, tiler: &Tiler<'_>) -> Option<Vec<Assignment>> {
+    let units = vec![tiler.unit(Block::ROOT, None)];
+    let whole = problem.previous.filter(|plan| plan.is_whole());
+    let is_kept = whole.is_some_and(|plan| may_keep(problem, plan, tiler, &units));
+    let twinned = |it: Assignment| Assignment { has_twin: it.nodes.len() > 1, ..it };
+    (!is_kept).then(|| place(tiler, units).into_iter().map(twinned).collect())
+}
+
+fn place(tiler: &Tiler<'_>, mut units: Vec<WorkUnit>) -> Vec<Assignment> {
     let mut is_free = vec![false; tiler.workers.len()];
     runners(tiler).for_each(|worker_index| is_free[worker_index] = true);
     let overlaps = units.iter().enumerate().flat_map(|(at, unit)| {
@@ -98,7 +110,7 @@ pub fn assign(
         shards: Vec::new(),
         has_twin: false,
     };
-    Some(units.iter().zip(ranked).map(assign).collect())
+    units.iter().zip(ranked).map(assign).collect()
 }
 
 /// Adds a worker to each block's `ranked` ones, so that each worker has this rank about once. A block

@@ -244,6 +244,7 @@ impl World {
             min_prefetch_bytes: 2,
             twins: self.twin_config(),
             trial_bytes: 1024,
+            treats_runs_as_large: !self.has_quick_runs,
             last_crash: self[host].last_crash.clone(),
             checker: |_| Ok(Default::default()),
             loader: kernel::loader(processor.gauge.clone()),

@@ -95,6 +95,7 @@ impl World {
             self.meter_links(&rates);
             self.oracle.wrong_bits.is_twin_due = true;
         }
+        self.has_quick_runs = seed % 11 > 8;
         self.found((0..machines).chain(extra));
         self.clients.sets_batches_aside = seed % 7 < 2;
         self.start_clients();

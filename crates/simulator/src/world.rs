@@ -39,6 +39,8 @@ pub struct World {
     pub racks: Racks,
     /// The rate that each host's link shows, if links are [metered](World::meter_links).
     pub(crate) link_bytes_per_s: Vec<u64>,
+    /// Whether nodes that start from now on give short iterations one block and a wide window.
+    pub has_quick_runs: bool,
     pub(crate) hosts: Vec<Host>,
     pub(crate) network: Network,
     pub(crate) consensus: Consensus,
@@ -91,6 +93,7 @@ impl World {
             relays: RelayConfig::default(),
             racks: Racks::default(),
             link_bytes_per_s: Vec::new(),
+            has_quick_runs: false,
             hosts: Vec::new(),
             network: Network::default(),
             consensus: Consensus::default(),

@@ -83,6 +83,7 @@ fn plan_in_steps(
             measurements: &[],
             previous: None,
             min_gain: 1.0,
+            is_tiny: false,
             memory: Default::default(),
         };
         let mut plans = 0;

@@ -94,6 +94,7 @@ impl Weather {
             measurements: &[],
             previous: None,
             min_gain: 1.0,
+            is_tiny: false,
             memory: Default::default(),
             resources: Default::default(),
         }

@@ -31,7 +31,8 @@ use super::priority::PriorityThrottle;
 use super::request_turns::RequestTurns;
 use super::run_limits::RunLimits;
 use super::settings::{
-    MAX_WINDOW, MEMORY_TURN, OVERRUN_DIVISOR, SMALL_LEDGER_BYTES, SMALL_RUNS_DIVISOR,
+    MAX_WINDOW, MEMORY_TURN, OVERRUN_DIVISOR, QUICK_RUNS_DIVISOR, SMALL_LEDGER_BYTES,
+    SMALL_RUNS_DIVISOR,
 };
 use crate::ledger::{Decision, Run};
 use crate::{Index, Iteration, Ledger, Name, RunId, SimId, Time};
@@ -102,6 +103,17 @@ impl Admission {
     /// The most iterations that a run may have open.
     pub fn window(&self, id: RunId) -> u64 {
         self.places.get(&id).map_or(0, |place| place.window)
+    }
+
+    /// How many iterations beyond its window a run has the memory for.
+    pub fn spare_iterations(&self, id: RunId) -> u64 {
+        let (Some(spare), Some(Place { need, .. })) = (self.spare_bytes, self.places.get(&id))
+        else {
+            return 0;
+        };
+        let bytes =
+            (spare / 2).min(self.capacity_bytes / QUICK_RUNS_DIVISOR) / self.places.len() as u64;
+        bytes / need.bytes(MAX_WINDOW).saturating_sub(need.bytes(MAX_WINDOW - 1)).max(1)
     }
 
     /// Whether a run has iterations to go, and no memory for them.

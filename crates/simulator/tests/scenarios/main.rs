@@ -26,6 +26,7 @@ mod memory;
 mod partitions;
 mod prefetching;
 mod probes;
+mod quick_runs;
 mod racks;
 mod relays;
 mod requesters;
