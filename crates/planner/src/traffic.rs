@@ -1,7 +1,8 @@
 //! What a plan sends over each node's link in one iteration, and how long the node then needs.
 //!
 //! A byte takes processor time, which adds to that of the steps. It also takes time on the link,
-//! which works while the processors do, and so counts only as the link fills (journal 8500).
+//! which works while the processors do, and so counts only as the link fills. But nothing hides
+//! the large records with which a cycle begins and ends (journal 8500).
 //!
 //! Halos are estimated from the number of cells in each range of adjacent blocks, as if the range
 //! were a cube. Finding every block's neighbours would take longer than the rest of the planning.
@@ -48,7 +49,8 @@ pub struct Traffic<'a> {
 /// The time for a worker to send one byte and receive one, on the scale of the blocks' costs.
 #[derive(Clone, Copy, Default)]
 struct ByteCost {
-    processor_ns: f64,
+    /// The time that adds to that of the steps.
+    serial_ns: f64,
     link_ns: f64,
 }
 
@@ -61,10 +63,10 @@ impl<'a> Traffic<'a> {
             let known = problem.resources.of(workers.node(worker_index));
             known.map_or_else(ByteCost::default, |it| {
                 let full_ns = work_ns_per_s / it.link_bytes_per_s;
-                ByteCost {
-                    processor_ns: full_ns * (it.link_cores / it.cores).min(1.0),
-                    link_ns: if it.has_wire { full_ns / USABLE_LINK } else { 0.0 },
-                }
+                let processor_ns = full_ns * (it.link_cores / it.cores).min(1.0);
+                let link_ns = if it.has_wire { full_ns / USABLE_LINK } else { 0.0 };
+                let exposed_ns = link_ns * problem.resources.exposed_share;
+                ByteCost { serial_ns: processor_ns + exposed_ns, link_ns: link_ns - exposed_ns }
             })
         };
         Traffic { problem, costs, byte_ns: (0..workers.len()).map(byte_ns).collect() }
@@ -76,11 +78,11 @@ impl<'a> Traffic<'a> {
     /// is half as long, and 19% above if they are equal, since they then wait for each other.
     pub fn time_ns(&self, worker_index: usize, steps_ns: f64, [sent, received]: [f64; 2]) -> f64 {
         let cost = self.byte_ns[worker_index];
-        let processor_ns = steps_ns + cost.processor_ns * sent.midpoint(received);
+        let serial_ns = steps_ns + cost.serial_ns * sent.midpoint(received);
         let link_ns = cost.link_ns * sent.max(received);
         match link_ns > 0.0 {
-            true => (processor_ns.powi(4) + link_ns.powi(4)).sqrt().sqrt(),
-            false => processor_ns,
+            true => (serial_ns.powi(4) + link_ns.powi(4)).sqrt().sqrt(),
+            false => serial_ns,
         }
     }
 
