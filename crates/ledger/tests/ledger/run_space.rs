@@ -119,3 +119,20 @@ fn of_two_assignments_that_do_not_fit_together_one_is_completed() {
         .map(|quarter| ["a", "b"].map(|id| send_quarter(&mut it, sim, id, quarter).is_ok()));
     assert_eq!(taken, [[true, true], [true, false], [true, false], [true, false]]);
 }
+
+#[test]
+fn a_run_whose_anchor_fits_only_without_its_batches_is_refused_with_what_it_needs() {
+    let mut it = Forecast::new(1);
+    let sim = experiment(&mut it, "large");
+    it.sim = sim;
+    leave_room(&mut it, STATE_BYTES * 101 / 100);
+    for number in 0..4 {
+        let batch = it.record(number.to_string(), 0);
+        it.cluster.command(batch).unwrap();
+    }
+    let refusal = run(&mut it, sim, 50);
+    assert!(matches!(&refusal, Err(Error::TooLarge(why)) if why.contains("GB")), "{refusal:?}");
+    it.cluster.command(Command::SetRetention { sim, retention: 0 }).unwrap();
+    run(&mut it, sim, 50).unwrap();
+    assert!(may_reach_anchor(&it, sim));
+}

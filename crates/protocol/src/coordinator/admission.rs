@@ -31,8 +31,7 @@ use super::priority::PriorityThrottle;
 use super::request_turns::RequestTurns;
 use super::run_limits::RunLimits;
 use super::settings::{
-    MAX_WINDOW, MEMORY_TURN, OVERRUN_DIVISOR, QUICK_RUNS_DIVISOR, SMALL_LEDGER_BYTES,
-    SMALL_RUNS_DIVISOR,
+    MAX_WINDOW, MEMORY_TURN, OVERRUN_DIVISOR, SMALL_LEDGER_BYTES, SMALL_RUNS_DIVISOR,
 };
 use crate::ledger::{Decision, Run};
 use crate::{Index, Iteration, Ledger, Name, RunId, SimId, Time};
@@ -111,9 +110,7 @@ impl Admission {
         else {
             return 0;
         };
-        let bytes =
-            (spare / 2).min(self.capacity_bytes / QUICK_RUNS_DIVISOR) / self.places.len() as u64;
-        bytes / need.bytes(MAX_WINDOW).saturating_sub(need.bytes(MAX_WINDOW - 1)).max(1)
+        spare / 2 / self.places.len() as u64 / need.iteration_bytes().max(1)
     }
 
     /// Whether a run has iterations to go, and no memory for them.

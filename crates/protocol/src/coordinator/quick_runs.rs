@@ -7,32 +7,18 @@ use std::time::Duration;
 
 use stratus_planner::{IterationCost, Plan};
 
-use super::run_limits::RunLimits;
 use super::settings::{
     MAX_QUICK_WINDOW, MAX_TINY_BYTES, MAX_TINY_CPU_S, MAX_WINDOW, MIN_TINY_ITERATIONS,
-    SHARED_WINDOW, TINY_NEW_ROWS, WINDOW_TIME,
+    TINY_NEW_ROWS, WINDOW_TIME,
 };
 use super::view::RunView;
 use crate::Iteration;
 
-/// How many iterations after `done` may be open beyond [`MAX_WINDOW`], if each takes `iteration`.
-pub(super) fn further_iterations(
-    view: &RunView,
-    done: Iteration,
-    iteration: Option<Duration>,
-    limits: &RunLimits,
-) -> u64 {
-    let is_alone = view.allowance.window >= SHARED_WINDOW as u64 && view.allowance.rest.is_zero();
-    let Some(iteration) = iteration.filter(|_| is_alone && !view.cx.config.treats_runs_as_large)
-    else {
-        return 0;
-    };
-    let wanted = (WINDOW_TIME.div_duration_f64(iteration) as u64).min(MAX_QUICK_WINDOW);
-    let in_memory = view.coordinator.admission.borrow().spare_iterations(view.id);
-    let window = wanted.min(MAX_WINDOW + in_memory.min(limits.spare_iterations));
-    // Neither the time nor the memory of an iteration with new input is known.
-    let known = (done + 1..=done + window).take_while(|&k| !view.sim().has_input(k));
-    (known.count() as u64).saturating_sub(MAX_WINDOW)
+/// The window that a run would like, if each of its iterations takes `iteration`.
+pub(super) fn wanted_window(view: &RunView, iteration: Option<Duration>) -> u64 {
+    let iteration = iteration.filter(|_| !view.cx.config.treats_runs_as_large);
+    let covering = iteration.map_or(0, |it| WINDOW_TIME.div_duration_f64(it) as u64);
+    covering.clamp(MAX_WINDOW, MAX_QUICK_WINDOW)
 }
 
 /// Whether iteration `next` should have one block. `cost` is that of a recent commit.

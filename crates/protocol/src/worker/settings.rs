@@ -27,6 +27,11 @@ pub const MIN_EVICTION_PERIOD: Duration = Duration::from_millis(10);
 /// The most time between two reviews, if the ledger does not change.
 pub const MAX_EVICTION_PERIOD: Duration = Duration::from_secs(1);
 
+// Used by `mod.rs`.
+
+/// A node reports this many times or more in one window, so the leader seldom waits for a receipt.
+pub const MIN_REPORTS_PER_WINDOW: u64 = 7;
+
 // Used by `observations.rs`.
 
 /// Rows are kept for this many iterations after their last use, because a degraded node usually

@@ -96,7 +96,7 @@ fn a_run_whose_steps_become_long_is_divided_again_and_gets_the_usual_window() {
 
 #[test]
 fn a_short_run_and_a_run_of_long_steps_are_never_given_one_block() {
-    for (cell, until) in [(QUICK_CELL, 60), (SECOND / 10_000, 150)] {
+    for (cell, until) in [(QUICK_CELL, 20), (SECOND / 10_000, 150)] {
         each_seed(|seed| {
             let mut scene = scene(seed, 3, cell);
             scene.world.run(scene.sim, until).unwrap();

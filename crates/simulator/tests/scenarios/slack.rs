@@ -46,6 +46,26 @@ fn every_step_that_does_not_depend_on_a_stalled_node_is_taken() {
 }
 
 #[test]
+fn a_stalled_disk_widens_the_window_and_a_stalled_processor_does_not() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |it| it.model.reads_statistics = false);
+        scene.world.set_times(SECOND / 1000, SECOND / 100_000);
+        scene.world.run(scene.sim, 3).unwrap();
+        let (sim, host) = (scene.sim, scene.follower());
+        scene.world.set_disk_hung(host, true);
+        scene.start_running(40);
+        scene.world.until("it is wider", |it| it.ledger().head(sim).unwrap().1.open.len() > 6);
+        assert_eq!(scene.head().done, 3);
+        scene.world.set_disk_hung(host, false);
+        scene.world.run(sim, 40).unwrap();
+
+        let (mut scene, _) = stall_a_node(seed);
+        scene.world.pass(SECOND);
+        assert!(scene.head().open.len() <= 6);
+    });
+}
+
+#[test]
 fn a_node_with_steps_to_run_requests_no_copies_for_later_iterations() {
     each_seed(|seed| {
         let (mut scene, host) = stall_a_node(seed);
