@@ -36,5 +36,5 @@ pub(super) fn is_tiny(
     !view.cx.config.treats_runs_as_large
         && view.sim().definition.state_bytes() <= MAX_TINY_BYTES
         && (is_whole || view.ledger.goal(view.run) >= next + MIN_TINY_ITERATIONS)
-        && cost.map_or(is_whole, is_quick)
+        && cost.map_or_else(|| is_whole && view.live_rows(next) <= TINY_NEW_ROWS, is_quick)
 }
