@@ -1,6 +1,6 @@
 # 7001. Two plans can alternate for ever
 
-Status: one cause is fixed, and one is open
+Status: fixed
 
 **Who found it.** The planner's property test, once its seed was fixed. Seeds 1 and 5 of the first 13 failed, so with a new seed in each run it was a flaky test.
 Harm: other. The bits do not depend on the plan.
@@ -14,7 +14,7 @@ So the next plan has other workers, another mean speed, and other runners.
 
 **Fix.** For the first: where the named nodes are all present but not spread, the choice has at least as many as the work deserves. The seed stays, and is among the test's saved cases.
 
-**Open.** The second needs the plan to record its workers, which changes a stored type. To decide thinness before choosing the workers would also end it, but changes the plans of large clusters, and has not been measured.
-`make soak` draws new seeds, and can meet it.
+For the second: whether shares are thin is now decided for the workers that would be chosen with no previous plan. So it depends on the nodes and the work alone.
+A large cluster uses all its nodes either way, so its plans are unchanged. To record a plan's workers would have changed a stored type.
 
-**Test.** `plans_cover_the_grid_keep_copies_apart_and_come_to_rest` with the saved case; `plans_come_to_rest_beside_a_few_very_fast_nodes` shows the open one.
+**Test.** `plans_cover_the_grid_keep_copies_apart_and_come_to_rest` with the saved case; `plans_come_to_rest_beside_a_few_very_fast_nodes` for the second.
