@@ -1,6 +1,6 @@
 """Times the commits of a small heat stencil on a local cluster, and checks the answer.
 
-    python -m bench.small_runs --nodes 8 --side 64 --iterations 5000
+python -m bench.small_runs --nodes 8 --side 64 --iterations 5000
 """
 
 import argparse
