@@ -25,8 +25,10 @@ _FLAGS = ("-O2", "-ffp-contract=off", "-pthread")
 INSTRUCTION_SETS = {"avx512dq": "-march=skylake-avx512", "avx2": "-march=haswell"}
 # The program that has the fastest known step for each.
 _FASTEST_STEPS = {"avx512dq": "sliding", "avx2": "arithmetic"}
+# The steps that the rival can take with each, and their compiler flags.
+_RIVAL_STEPS = {"avx512dq": {"column": [], "sliding": ["-DSLIDING"]}, "avx2": {"column": []}}
 # With narrower strips, a rank would mostly exchange halos.
-_MIN_COLUMNS_PER_RANK = 16
+_MIN_SLICES_PER_RANK = {"column": 16, "sliding": 10}
 # The first run pays for memory that the machine has never used.
 _RIVAL_RUNS = 2
 
@@ -76,9 +78,12 @@ def measure(args: Namespace, storm: SyntheticStorm, cores: int) -> Baselines:
             found.digests.append(programs.digest(box))
         if fits and not args.hosts:
             job.say("timing the rival")
-            ranks = min(cores, storm.shape[2] // _MIN_COLUMNS_PER_RANK)
-            found.figures["rival_s"] = programs.rival(ranks)
-            found.digests.append(programs.digest(box))
+            times = {}
+            for step in programs.rival_steps:
+                length = storm.shape[2 if step == "column" else 1]
+                times[step] = programs.rival(min(cores, length // _MIN_SLICES_PER_RANK[step]), step)
+                found.digests.append(programs.digest(box))
+            found.figures |= {"rival_s": min(times.values()), "rival_s_by_step": times}
     return found
 
 
@@ -88,16 +93,17 @@ class Programs:
     def __init__(self, initial: np.ndarray, rows: np.ndarray, instructions: str, folder: Path):
         self._initial, self._target, self._folder = initial, INSTRUCTION_SETS[instructions], folder
         self._state, self._rows = folder / "state", folder / "rows"
-        self._fastest = _FASTEST_STEPS[instructions]
+        self._fastest, self.rival_steps = _FASTEST_STEPS[instructions], _RIVAL_STEPS[instructions]
         _write(rows, self._rows)
 
     def limit(self) -> float:
         """Runs the arithmetic alone, and returns its CPU seconds."""
         return self._run([self._build("cc", self._fastest)])
 
-    def rival(self, ranks: int) -> float:
+    def rival(self, ranks: int, step: str) -> float:
         """Runs the MPI program, and returns the wall-clock seconds of its fastest run."""
-        command = [_MPI / "mpiexec", "-n", ranks, self._build(_MPI / "mpicc", "mpi")]
+        program = self._build(_MPI / "mpicc", "mpi", *self.rival_steps[step])
+        command = [_MPI / "mpiexec", "-n", ranks, program]
         return min(self._run(command, self._folder) for _ in range(_RIVAL_RUNS))
 
     def digest(self, box: Box) -> str:
@@ -105,9 +111,9 @@ class Programs:
         state = np.fromfile(self._state, "f4").reshape(self._initial.shape)
         return job.digest(to_fields(state[box.slices]))
 
-    def _build(self, compiler: str | Path, name: str) -> Path:
+    def _build(self, compiler: str | Path, name: str, *flags: str) -> Path:
         program = self._folder / name
-        command = [compiler, *_FLAGS, self._target, _HERE / f"{name}.c", "-o", program]
+        command = [compiler, *_FLAGS, *flags, self._target, _HERE / f"{name}.c", "-o", program]
         subprocess.run(command, check=True)
         return program
 

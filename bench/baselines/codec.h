@@ -93,7 +93,7 @@ static void fit(const Cell *now, Past past, int order, long n, __m128 c[ORDER]) 
 }
 
 /* Turns 32 cells of 16 bytes into 16 vectors of 32 bytes, or back. */
-static inline void transpose(__m256i v[16]) {
+static inline void transpose_bytes(__m256i v[16]) {
     UNROLLED (int round = 0; round < 4; round++) {
         __m256i t[16];
         UNROLLED (int i = 0; i < 8; i++) {
@@ -147,8 +147,8 @@ static uint8_t *encode(const Cell *now, Past past, int order, long first, long n
             all |= miss;
             v[i] = (__m256i)miss;
         }
-        transpose(v);
-        transpose(v + 16);
+        transpose_bytes(v);
+        transpose_bytes(v + 16);
         for (int field = 0; field < 4; field++)
             put_field(&b, v + 4 * field, all[field] | all[field + 4]);
     }
@@ -180,8 +180,8 @@ static uint8_t *decode(Cell *now, Past past, long first, long n, uint8_t *in) {
                 }
             }
         }
-        transpose(v);
-        transpose(v + 16);
+        transpose_bytes(v);
+        transpose_bytes(v + 16);
         for (int i = 0; i < 32 && at + 2 * i < first + n; i++) {
             uwords miss = (uwords)v[i];
             _mm256_storeu_si256(

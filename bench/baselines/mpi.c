@@ -2,12 +2,18 @@
  *
  *     mpiexec -n RANKS mpi NZ NY NX STATE ROWS FOLDER
  *
- * Each rank has a strip of x of equal cost. Halos travel raw, records are compressed, and an
+ * Each rank has a strip of equal cost. Halos travel raw, records are compressed, and an
  * iteration is flushed while the next is computed. It has no encryption, checksums, ingest, readers
- * or recovery. It replaces STATE with the answer, and prints the seconds that the cycle took. */
+ * or recovery. It replaces STATE with the answer, and prints the seconds that the cycle took.
+ *
+ * It takes the column step, or the sliding step if SLIDING is defined. */
 #define _GNU_SOURCE
 #include "codec.h"
-#include "step.h"
+#ifdef SLIDING
+#include "sliding/strips.h"
+#else
+#include "strips.h"
+#endif
 #include <mpi.h>
 #include <pthread.h>
 
@@ -23,13 +29,13 @@ enum {
 };
 enum { RECORD_TAG, HALO_TAG };
 
-/* This rank's part of the grid. Its job includes the halo, and x is counted from the halo's edge.
- */
+/* This rank's part of the grid. Its shape includes the halo, from whose edge slices are counted. */
 typedef struct {
     int rank, ranks;
     long left;   /* where the halo begins in the whole grid */
-    long x0, x1; /* the columns that this rank computes */
-    Job job;
+    long x0, x1; /* the slices that this rank computes */
+    Shape shape;
+    Stepper stepper;
     Row *rows;
     long row_count;
     Cell *state[STATES];
@@ -58,15 +64,16 @@ static int create_file(const char *folder, int rank) {
     return file;
 }
 
-/* Cuts x into one strip for each rank, of equal cost and at least a halo wide. */
+/* Cuts the grid into one strip for each rank, of equal cost and at least a halo wide. */
 static void divide(const Input *input, int rank, int ranks, long *cut) {
-    long nx = input->nx, n = input->row_count;
+    Shape whole = shape_of(input);
+    long nx = whole.length, n = input->row_count;
     long *cost = calloc(nx, sizeof *cost);
     for (long i = n * rank / ranks; i < n * (rank + 1) / ranks; i++)
-        cost[nearest(input->rows[i].x)] += OBSERVATION_COST;
+        cost[nearest(POSITION(input->rows[i]))] += OBSERVATION_COST;
     MPI_Allreduce(MPI_IN_PLACE, cost, nx, MPI_LONG, MPI_SUM, WORLD);
     long total = 0, before = 0, x = 0;
-    for (long i = 0; i < nx; i++) total += cost[i] += input->nz * input->ny;
+    for (long i = 0; i < nx; i++) total += cost[i] += whole.lines * whole.depth;
     cut[0] = 0;
     for (int part = 1; part <= ranks; part++) {
         long earliest = cut[part - 1] + HALO, latest = nx - HALO * (ranks - part);
@@ -78,23 +85,23 @@ static void divide(const Input *input, int rank, int ranks, long *cut) {
 }
 
 static Part take_part(const Input *input, int rank, int ranks) {
-    long cut[ranks + 1], nz = input->nz, ny = input->ny;
+    Shape whole = shape_of(input);
+    long cut[ranks + 1], nz = whole.depth, ny = whole.lines;
     divide(input, rank, ranks, cut);
-    long left = MAX(cut[rank] - HALO, 0), width = MIN(cut[rank + 1] + HALO, input->nx) - left;
-    Part part = {rank, ranks, left, cut[rank] - left, cut[rank + 1] - left};
+    long left = MAX(cut[rank] - HALO, 0), width = MIN(cut[rank + 1] + HALO, whole.length) - left;
+    Part part = {rank, ranks, left, cut[rank] - left, cut[rank + 1] - left, {ny, width, nz}};
     part.rows = allocate(input->row_count * sizeof(Row));
     for (const Row *row = input->rows; row < input->rows + input->row_count; row++) {
-        long x = nearest(row->x);
+        long x = nearest(POSITION(*row));
         if (x < cut[rank] - REACH || x >= cut[rank + 1] + REACH) continue;
         part.rows[part.row_count] = *row;
-        part.rows[part.row_count++].x -= left;
+        POSITION(part.rows[part.row_count++]) -= left;
     }
-    part.job = (Job){nz, ny, width, .divisor = allocate(divisor_bytes(nz * ny * width))};
-    sort_observations(&part.job, part.rows, part.row_count);
+    Input strip = *input;
+    strip.rows = part.rows, strip.row_count = part.row_count;
+    part.stepper = new_stepper(strip, width, part.x0, part.x1);
     for (int k = 0; k < STATES; k++) part.state[k] = allocate(nz * ny * width * sizeof(Cell));
-    for (long y = 0; y < ny; y++)
-        memcpy(part.state[0] + y * width * nz, input->state + (y * input->nx + left) * nz,
-               width * nz * sizeof(Cell));
+    move_slices(input, left, width, part.state[0], width, 0);
     MPI_Type_vector(ny, HALO * nz * 4, width * nz * 4, MPI_FLOAT, &part.edge);
     MPI_Type_commit(&part.edge);
     return part;
@@ -114,9 +121,9 @@ static uint8_t *write_record(const Part *part, int k, uint8_t *out) {
     const Cell *now = part->state[k % STATES], *past[ORDER + 1];
     find_past(part, k, past);
     if (k == 1) out = mempcpy(out, part->rows, part->row_count * sizeof(Row));
-    for (long y = 0; y < part->job.ny; y++) {
-        long at = (y * part->job.nx + part->x0) * part->job.nz;
-        for (long end = at + (part->x1 - part->x0) * part->job.nz, run; at < end; at += run) {
+    for (long y = 0; y < part->shape.lines; y++) {
+        long at = (y * part->shape.length + part->x0) * part->shape.depth;
+        for (long end = at + (part->x1 - part->x0) * part->shape.depth, run; at < end; at += run) {
             run = next_run(end - at);
             out = k == 1 ? mempcpy(out, now + at, run * sizeof(Cell))
                          : encode(now, past, MIN(k - 2, ORDER), at, run, out);
@@ -131,7 +138,7 @@ static int exchange(const Part *part, Cell *now, uint8_t *record, uint8_t *end, 
     int rank = part->rank, ranks = part->ranks;
     int west = rank > 0 ? rank - 1 : MPI_PROC_NULL;
     int east = rank + 1 < ranks ? rank + 1 : MPI_PROC_NULL;
-    long nz = part->job.nz;
+    long nz = part->shape.depth;
     MPI_Request requests[6];
     MPI_Status statuses[6];
     MPI_Irecv(end, room, MPI_BYTE, (rank + ranks - ranks / 2) % ranks, RECORD_TAG, WORLD, requests);
@@ -153,17 +160,15 @@ static void commit(pthread_t writer) {
 }
 
 /* Runs the iterations, and returns the last record. */
-static uint8_t *iterate(const Input *input, const Part *part, int file) {
+static uint8_t *iterate(const Input *input, Part *part, int file) {
     long cells = input->nz * input->ny * input->nx;
     long room = MIN(cells * MAX_CODED_CELL_BYTES + input->row_count * sizeof(Row), INT32_MAX);
     uint8_t *records[2] = {allocate(2 * room), allocate(2 * room)};
-    Ring ring = new_ring(input->nz);
-    find_divisors(&part->job, ring, part->x0, part->x1);
     pthread_t writer;
     Flush pending;
     for (int k = 1; k <= ITERATIONS; k++) {
         Cell *now = part->state[k % STATES];
-        step(&part->job, ring, part->x0, part->x1, part->state[(k - 1) % STATES], now);
+        step_strip(&part->stepper, part->state[(k - 1) % STATES], now);
         uint8_t *record = records[k % 2], *end = write_record(part, k, record);
         end += exchange(part, now, record, end, room);
         if (k > 1) commit(writer);
@@ -178,18 +183,18 @@ static uint8_t *iterate(const Input *input, const Part *part, int file) {
 static void write_answer(const Input *input, const Part *part, uint8_t *record) {
     const Cell *past[ORDER + 1];
     find_past(part, ITERATIONS, past);
-    long nz = input->nz, cells = (part->x1 - part->x0) * nz;
+    long nz = part->shape.depth, lines = part->shape.lines, cells = (part->x1 - part->x0) * nz;
     Cell *now =
-        memset(part->state[ITERATIONS % STATES], 0, input->ny * part->job.nx * nz * sizeof(Cell));
-    for (long y = 0; y < input->ny; y++) {
-        long first = (y * part->job.nx + part->x0) * nz;
+        memset(part->state[ITERATIONS % STATES], 0, lines * part->shape.length * nz * sizeof(Cell));
+    for (long y = 0; y < lines; y++) {
+        long first = (y * part->shape.length + part->x0) * nz;
         for (long done = 0, run; done < cells; done += run) {
             run = next_run(cells - done);
             record = decode(now, past, first + done, run, record);
         }
-        memcpy(input->state + (y * input->nx + part->left + part->x0) * nz, now + first,
-               cells * sizeof(Cell));
     }
+    move_slices(input, part->left + part->x0, part->x1 - part->x0, now + part->x0 * nz,
+                part->shape.length, 1);
 }
 
 int main(int argc, char **argv) {

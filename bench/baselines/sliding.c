@@ -26,8 +26,8 @@ int main(int argc, char **argv) {
     exchange(&input, state, pitch);
 
     clock_t start = clock();
-    Sweeper sweeper = new_sweeper(&input, divisors);
-    for (int k = 1; k <= ITERATIONS; k++) step(&sweeper, state);
+    Sweeper sweeper = new_sweeper(&input, divisors, 0, input.ny);
+    for (int k = 1; k <= ITERATIONS; k++) step(&sweeper, state, state);
     printf("%.4f\n", (double)(clock() - start) / CLOCKS_PER_SEC);
 
     exchange(&input, state, pitch);

@@ -102,8 +102,9 @@ def test_the_baselines_give_the_right_bits(instructions, tmp_path):
     with baselines.first_cycle(storm, instructions, tmp_path) as programs:
         programs.limit()
         assert programs.digest(whole) == right
-        programs.rival(ranks=3)
-        assert programs.digest(whole) == right
+        for step in programs.rival_steps:
+            programs.rival(3, step)
+            assert programs.digest(whole) == right
 
 
 def test_forty_users_get_right_answers_beside_the_storm(tmp_path):

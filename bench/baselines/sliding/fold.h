@@ -132,8 +132,14 @@ INLINE void slide(const Line *line, int pass, Totals *const slab[5]) {
     }
 }
 
-static __attribute__((noinline)) void fold_dense(const Line *line, Totals *const slab[5]) {
-    UNROLLED (int pass = 0; pass < 3; pass++) slide(line, pass, slab);
+/* A pass is skipped if all its rows are in the `spare` slab. */
+static __attribute__((noinline)) void fold_dense(const Line *line, Totals *const slab[5],
+                                                 const Totals *spare) {
+    UNROLLED (int pass = 0; pass < 3; pass++) {
+        int is_used = 0;
+        UNROLLED (int n = 0; n <= LANES; n++) is_used |= slab[(LANES * pass + n) / 5] != spare;
+        if (is_used) slide(line, pass, slab);
+    }
     UNROLLED (int dy = 0; dy < 5; dy++) {
         slab[dy]->first = MIN(slab[dy]->first, line->first);
         slab[dy]->end = MAX(slab[dy]->end, line->end);
