@@ -54,7 +54,7 @@ def run(args: Namespace, ranks: Ranks) -> dict | None:
         return None
 
     result["lost_machines"] = ranks.size - len(ranks.present)
-    result |= record.start_up | _verdict(args, storm, record, compared)
+    result |= record.start_up | record.path | _verdict(args, storm, record, compared)
     if args.link_mb_s or not args.hosts:
         check.settle(result)
     (args.logs / "cycles.json").write_text(json.dumps(figures.rounded(record.cycles)))

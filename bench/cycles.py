@@ -41,6 +41,8 @@ class Record:
     digests: list[str] = field(default_factory=list)
     steps: list[check.Step] = field(default_factory=list)
     first_cycle_window: dict | None = None
+    #: Whether the steps took the fast path, and with which instructions.
+    path: dict = field(default_factory=dict)
 
 
 class Day:
@@ -138,6 +140,8 @@ class Day:
             self.record.cycles.append(figures.cycle(self._storm, cycle, timing, counters, usages))
             # Print each cycle now, so that an interrupted run still gives some results.
             job.say(f"cycle {cycle + 1}: {json.dumps(figures.rounded(self.record.cycles[-1]))}")
+            profile = self._sim.profile()
+            self.record.path = {"path": profile.path, "path_instructions": profile.instructions}
             self._keep_answer(cycle)
         ranks.barrier()
 

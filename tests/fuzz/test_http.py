@@ -108,7 +108,11 @@ class Fuzzer:
                 ("POST", f"{sim}/fork", fork | pick([{}, {"model": self.definition["model"]}])),
                 (pick(["PUT", "DELETE"]), f"{sim}/tags/{maybe('a')}", {"iteration": small}),
                 ("GET", f"{sim}/wait?until={maybe(small)}&timeout_s={pick([0, -1, '-inf'])}", None),
-                ("GET", sim + pick(["", "/history", "/blocks", "/pieces", "/probes"]), None),
+                (
+                    "GET",
+                    sim + pick(["", "/history", "/blocks", "/pieces", "/probes", "/profile"]),
+                    None,
+                ),
                 ("GET", f"{sim}/acknowledgments/{maybe(self.random.randrange(99))}", None),
                 ("GET", "/v1/whoami", None),
                 ("POST", "/v1/lost-voters", {"code": "0", "voters": ["0:1.1"]}),

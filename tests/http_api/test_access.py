@@ -28,6 +28,7 @@ ROUTES = {
     ("GET", SIM + "/history"): ("read", None),
     ("GET", SIM + "/pieces"): ("read", None),
     ("GET", SIM + "/probes"): ("read", None),
+    ("GET", SIM + "/profile"): ("read", None),
     ("GET", SIM + "/probes/{name}/readings"): ("read", None),
     ("GET", SIM + "/wait"): ("read", None),
     ("POST", SIM + "/iterations/{k}/pin"): ("read", None),

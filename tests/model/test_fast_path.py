@@ -72,3 +72,20 @@ def test_a_loop_whose_length_depends_on_the_data_is_named():
 
     assert "its trigger has a loop" in model.fast_path().reason
     assert cited(model) in (["while size > 1:"], ["size /= 2"])
+
+
+def test_a_model_of_two_axes_is_examined_without_saying_so():
+    assert specimens.heat.fast_path() == specimens.heat.fast_path(2)
+
+
+def test_a_vector_that_is_indexed_by_the_data_is_named_and_no_line_of_the_compiler_is():
+    model = Model({"q": ("f4", 20), "best": "i4"})
+
+    @model.aggregate
+    def aggregate(cell, total):
+        doubled = 2 * cell.q
+        doubled[cell.best] = 0
+        cell.q = doubled
+
+    assert "doubled = 2 * cell.q" in cited(model)
+    assert {site.file for site in model.fast_path().lines} == {__file__}

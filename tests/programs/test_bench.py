@@ -38,6 +38,7 @@ def test_a_calm_run_is_right_and_reports_its_limit(tmp_path):
     result = result_of(start("bench", "--size", "tiny", "--nodes", 3, "--dir", tmp_path))
     assert result["correct"]
     assert result["checks"]["baselines"]
+    assert result["path"] == "fast"
     assert min(result["core_s_over_limit"], result["cycle_over_rival"]) > 0
     assert all(result[key] > 0 for key in KEYS)
     spent = result["time_s"]["mean_node"]

@@ -143,6 +143,19 @@ pub struct Source {
     /// How many leading axes the user's grid lacks.
     #[serde(default)]
     pub missing_axes: u8,
+    /// Each stage, and then the trigger and the aggregate. A model of an earlier release has none.
+    /// Binary formats leave them out, so the module's file keeps them apart.
+    #[serde(default, with = "only_in_text")]
+    pub functions: Vec<Function>,
+}
+
+/// One of the user's functions, for a [`Profile`](crate::Profile).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Function {
+    /// What the user calls it.
+    pub name: String,
+    /// The lines that can keep it off the fast path, each with a note.
+    pub slow_lines: Vec<String>,
 }
 
 impl Source {
@@ -268,6 +281,30 @@ impl PartialEq for Model {
             && (self.reads_statistics, self.seed) == (other.reads_statistics, other.seed)
             && (&self.diagnostics, &self.stages) == (&other.diagnostics, &other.stages)
             && (self.takes_outside, &self.kinds) == (other.takes_outside, &other.kinds)
+    }
+}
+
+mod only_in_text {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    pub fn serialize<T: Serialize, S: Serializer>(
+        value: &T,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            value.serialize(serializer)
+        } else {
+            serializer.serialize_unit()
+        }
+    }
+
+    pub fn deserialize<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<T, D::Error> {
+        match deserializer.is_human_readable() {
+            true => T::deserialize(deserializer),
+            false => <()>::deserialize(deserializer).map(|()| T::default()),
+        }
     }
 }
 

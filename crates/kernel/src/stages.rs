@@ -11,7 +11,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use stratus_grid::{Cells, Margin, Region, Schema};
 
-use crate::{Failure, Input, Kernel, Model, NewCells, Outcome, Reach, Safepoint, Source, Totals};
+use crate::{
+    Failure, Input, Kernel, Model, NewCells, Outcome, Profile, Reach, Safepoint, Source, Totals,
+};
 
 /// How a model divides an iteration.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -86,6 +88,7 @@ impl Model {
             sites: sites.by_ref().take(site_count).collect(),
             assignments: assignments.by_ref().take(state.variables().len()).collect(),
             missing_axes: self.source.missing_axes,
+            functions: Vec::new(),
         };
         let last = Model { state: state.clone(), stages: None, reach: *reach, ..self.clone() };
         let mut sweeps = Vec::from_iter(stages.iter().map(|stage| Model {
@@ -163,7 +166,8 @@ impl Staged {
                 Ok(())
             };
             for (number, (kernel, stage)) in (1..).zip(self.stages.iter().zip(&self.plan.stages)) {
-                sweep(&**kernel, stage.neighbours, &[]).map_err(|it| in_stage(number, it))?;
+                Profile::in_stage(number as usize - 1, || sweep(&**kernel, stage.neighbours, &[]))
+                    .map_err(|it| in_stage(number, it))?;
             }
             if substep + 1 < substeps {
                 sweep(&*self.last, self.plan.reach.halo(), input.observations)?;
@@ -250,12 +254,25 @@ fn filled(region: Region, mut bytes: Vec<u8>, parts: &[Cells], kept_bytes: usize
         let Some(shared) = part.region().intersect(&region) else { continue };
         for (first, run) in part.runs(shared) {
             let targets = bytes[region.index_of(first) * cell_bytes..].chunks_exact_mut(cell_bytes);
-            for (source, target) in run.chunks_exact(part.cell_bytes()).zip(targets) {
-                target[..kept_bytes].copy_from_slice(&source[..kept_bytes]);
+            let pairs = run.chunks_exact(part.cell_bytes()).zip(targets);
+            match kept_bytes {
+                4..8 => pairs.for_each(|(from, to)| copy_ends::<4>(from, to, kept_bytes)),
+                8..16 => pairs.for_each(|(from, to)| copy_ends::<8>(from, to, kept_bytes)),
+                16..=32 => pairs.for_each(|(from, to)| copy_ends::<16>(from, to, kept_bytes)),
+                _ => pairs
+                    .for_each(|(from, to)| to[..kept_bytes].copy_from_slice(&from[..kept_bytes])),
             }
         }
     }
     Cells::new(region, bytes)
+}
+
+/// Copies from `N` to twice as many bytes. A call of `memcpy` would take several times as long.
+#[inline(always)]
+fn copy_ends<const N: usize>(from: &[u8], to: &mut [u8], bytes: usize) {
+    for start in [0, bytes - N] {
+        to[start..][..N].copy_from_slice(&from[start..][..N]);
+    }
 }
 
 /// A stage's kernel runs it as an aggregate, and names it so.

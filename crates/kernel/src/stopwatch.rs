@@ -22,6 +22,11 @@ impl PhaseTimes {
         SPENT.take()
     }
 
+    #[cfg(feature = "wasm")]
+    pub(crate) fn so_far() -> PhaseTimes {
+        SPENT.get()
+    }
+
     /// Runs `work`, whose time belongs to no part.
     pub(crate) fn apart<T>(work: impl FnOnce() -> T) -> T {
         let start = Instant::now();

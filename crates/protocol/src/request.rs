@@ -169,6 +169,8 @@ pub enum Request {
     RestoreCluster(Box<ClusterRestore>),
     /// Do a part of the work of archiving or restoring.
     Archive(ArchiveRequest),
+    /// What a simulation's steps have cost: [`Response::Profile`].
+    Profile { sim: SimId },
     /// What the coordinator sees: [`Response::Status`].
     Status,
     /// As `Status`, and includes the blocks of this simulation even if it is idle.
@@ -230,7 +232,7 @@ impl Request {
             TryRead { .. } | Replay { .. } | ReadInMemory { .. } | ReadSeries { .. } => false,
             StorePiece { .. } | ConfirmPieces { .. } | Archive(_) => false,
             FindBatch { .. } | Diagnose { .. } | Readings { .. } | WaitForStop { .. } => false,
-            BackgroundSync | Status | Blocks { .. } | Derive(_) => false,
+            BackgroundSync | Status | Blocks { .. } | Profile { .. } | Derive(_) => false,
         }
     }
 }
@@ -258,6 +260,19 @@ pub enum Response {
     Readings(Page<(Iteration, Bytes)>),
     /// Batches, with their ids.
     Batches(Page<(String, Ack)>),
+    /// What a simulation's steps have cost.
+    Profile(Box<SimulationProfile>),
+}
+
+/// What a simulation's steps have cost, on each node since that node started.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SimulationProfile {
+    /// The sum over the nodes that answered, in processor time.
+    pub sum: stratus_kernel::Profile,
+    /// As in the model's [`Source`](stratus_kernel::Source).
+    pub functions: Vec<stratus_kernel::Function>,
+    /// How many nodes did not answer.
+    pub silent_nodes: usize,
 }
 
 /// One page of a list. A page can be shorter than requested, or empty, without being the last.

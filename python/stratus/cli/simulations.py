@@ -1,5 +1,6 @@
 """Commands about simulations that exist."""
 
+import dataclasses
 import json
 
 import click
@@ -30,6 +31,16 @@ def list_(cluster: Cluster, as_json: bool) -> None:
 def history(cluster: Cluster, name: str, start: int | None, stop: int | None) -> None:
     """List a simulation's commits, digests and statistics."""
     click.echo(cluster.open(name).history(start, stop).to_pandas().to_string())
+
+
+@click.command()
+@click.argument("name")
+@click.option("--json", "as_json", is_flag=True)
+@login.connected()
+def profile(cluster: Cluster, name: str, as_json: bool) -> None:
+    """Show where a simulation's steps spend their time."""
+    found = cluster.open(name).profile()
+    click.echo(json.dumps(dataclasses.asdict(found), indent=2) if as_json else repr(found))
 
 
 @click.command()
@@ -165,6 +176,7 @@ def delete(cluster: Cluster, name: str, yes: bool) -> None:
 COMMANDS = (
     list_,
     history,
+    profile,
     tag,
     retention,
     readers,

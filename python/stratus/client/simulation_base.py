@@ -4,6 +4,7 @@ from typing import Any
 
 from stratus import errors
 from stratus.client.position import Position
+from stratus.client.profile import Profile
 from stratus.client.transport import Transport
 from stratus.client.unnamed import UnnamedInput
 from stratus.client.waiting import committed
@@ -54,6 +55,15 @@ class SimulationBase:
         described = self._transport.json("GET", self._path)
         # A restart changes this, though nothing happens to the simulation.
         return {key: value for key, value in described.items() if key != "instance"}
+
+    def profile(self) -> Profile:
+        """The time of each stage, the trigger and the aggregate, and the path that each takes.
+
+        Print it. For a function that is off the fast path, it names the lines that are the reason.
+        """
+        return Profile.from_json(
+            self._transport.json("GET", f"{self._path}/profile", kind="profile")
+        )
 
     def _get(self, route: str) -> dict[str, Any]:
         return self._transport.json("GET", self._path + route, kind="history")

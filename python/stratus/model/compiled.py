@@ -29,6 +29,8 @@ _WARNED: dict[str, dict[Any, Any]] = {}
 #: The most recent modules by key, since one run compiles its model several times.
 _MODULES: dict[tuple[str, int], bytes] = {}
 MAX_KEPT_MODULES = 32
+#: The most lines that a profile cites for one function.
+MAX_SLOW_LINES = 8
 
 
 @dataclass(frozen=True)
@@ -120,6 +122,13 @@ def compile_model(
         "sites": [str(site) for site in translation.sites],
         "assignments": ["\n".join(map(str, sites)) for sites in translation.assignments],
         "missing_axes": 3 - model.ndim,
+        "functions": [
+            {
+                "name": code[part].__code__.co_name if code[part] else "",
+                "slow_lines": [str(site) for site in translation.obstacles[part][:MAX_SLOW_LINES]],
+            }
+            for part in ("trigger", "aggregate")
+        ],
     }
     return CompiledModel(
         model,

@@ -276,12 +276,23 @@ class Model:
             resolved = dataclasses.replace(resolved, outside=False)
         return compile_model(resolved, self.lifetime, interface, **self._code())
 
-    def fast_path(self, ndim: int = 3) -> FastPath:
+    def fast_path(self, ndim: int | None = None) -> FastPath:
         """Whether nodes take the fast path for this model, and if not, which lines prevent it.
 
-        Print the result, or use it as a boolean. Both paths give the same bits.
+        Print the result, or use it as a boolean. Both paths give the same bits. `ndim` is the
+        number of the grid's axes. By default it is the most for which the model compiles.
         """
-        return examine(self.compile(ndim))
+        failures = []
+        for axes in (3, 2, 1) if ndim is None else (ndim,):
+            try:
+                compiled = self.compile(axes)
+            except ModelError as error:
+                failures.append(error)
+            else:
+                return examine(compiled)
+        if len(set(map(str, failures))) > 1:
+            failures[0].add_note("That is for three axes. For a grid with fewer, give `ndim`.")
+        raise failures[0]
 
     def cache_key(self, ndim: int = 3) -> str:
         """The `key` that `compile` would give now. It changes with anything that the code uses."""

@@ -70,7 +70,9 @@ def join(model: ResolvedModel, parts: list[CompiledModel]) -> CompiledModel:
             "neighbours": tuple((model.substeps * halo).tolist()),
         },
         module=b"".join(part.module for part in parts),
-        source=last.source | {key: _joined(parts, key) for key in ("sites", "assignments")},
+        source=last.source
+        | {key: _joined(parts, key) for key in ("sites", "assignments")}
+        | {"functions": [it.source["functions"][1] for it in stages] + last.source["functions"]},
         key=joined_key([part.key for part in parts]),
         obstacles=_obstacles(parts),
         uses_eigh=any(part.uses_eigh for part in parts),

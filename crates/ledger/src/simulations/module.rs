@@ -71,14 +71,20 @@ impl Definition {
             reads_row_numbers,
             compile_bytes: 0,
         });
-        let contents = (module, std::mem::take(&mut self.model.source));
+        let source = std::mem::take(&mut self.model.source);
+        let contents = (module, &source, &source.functions);
         Some(postcard::to_stdvec(&contents).expect("bytes and strings can be encoded").into())
     }
 
     /// The whole model, given the bytes from [`Definition::take_module`]. `None` for any other
     /// bytes.
     pub fn model_with(&self, file: &[u8]) -> Option<Model> {
-        let (module, source): (Bytes, Source) = postcard::from_bytes(file).ok()?;
+        let ((module, mut source), rest): ((Bytes, Source), _) =
+            postcard::take_from_bytes(file).ok()?;
+        // Before storage format 11, the file ended here.
+        if !rest.is_empty() {
+            source.functions = postcard::from_bytes(rest).ok()?;
+        }
         let is_its = self.stored_module?.hash == XxHash3_128::oneshot(&module);
         is_its.then(|| Model { module, source, ..self.model.clone() })
     }

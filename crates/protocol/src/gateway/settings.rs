@@ -44,6 +44,13 @@ pub const MAX_RENEWAL_AGE: Duration = Duration::from_secs(55);
 /// How long a request waits for a leader. After this, the client should try another node.
 pub const LEADER_TIMEOUT: Duration = Duration::from_secs(10);
 
+// Used by `profile.rs`.
+
+/// A node that takes longer than this to give its profile is left out.
+pub const PROFILE_TIMEOUT: Duration = Duration::from_secs(3);
+/// How many nodes are asked at once.
+pub const PROFILES_AT_ONCE: usize = 128;
+
 // Used by `read.rs`.
 
 /// A read fails after this long without progress. It is long enough for the leader to declare a

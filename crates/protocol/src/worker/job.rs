@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use stratus_grid::{Block, Cells};
-use stratus_kernel::{Failure, Input, Kernel, Observations, PhaseTimes};
+use stratus_kernel::{Failure, Input, Kernel, Observations, PhaseTimes, Profile};
 
 use super::{BlockTask, IterationWork};
 use crate::ledger::{Assignment, Definition};
@@ -80,7 +80,7 @@ impl IterationWork {
             let statistics = &statistics;
             let input =
                 Input { grid, region, iteration, substep: 0, state, observations, statistics };
-            (work(&*kernel, &input, &definition), PhaseTimes::take())
+            (Profile::of(|| work(&*kernel, &input, &definition)), PhaseTimes::take())
         };
         let priority = Priority::Step {
             class: -i64::from(self.priority),
@@ -95,10 +95,12 @@ impl IterationWork {
         cx.meter.usage.borrow_mut().stepping_s +=
             timed.wall.as_secs_f64() / cx.config.threads as f64;
         cx.store.step_queue.note_time(self.state, timed.wall);
-        let (value, spent) = timed.value;
+        let ((value, profile), spent) = timed.value;
         // The kernel's clock also runs while the step is paused.
         let elapsed = timed.wall.max(spent.trigger + spent.aggregate);
         let running = timed.cpu.div_duration_f64(elapsed).min(1.0);
+        let profile = Profile { step_s: timed.cpu.as_secs_f64(), ..profile };
+        cx.kernels.add_to_profile(self.state.sim, profile, running);
         cx.meter.count(|counters| {
             counters.trigger_s += spent.trigger.as_secs_f64() * running;
             counters.aggregate_s += spent.aggregate.as_secs_f64() * running;

@@ -54,13 +54,21 @@ impl Instructions {
 
     /// The fastest, unless `STRATUS_VECTORS` names another. Any other name, such as `none`, turns
     /// the fast path off.
-    pub fn choose() -> Result<Instructions, Obstacle> {
+    fn chosen() -> Option<(&'static str, Instructions)> {
         let wanted = std::env::var("STRATUS_VECTORS").ok();
         let mut supported = Instructions::supported().into_iter();
-        let found = supported.find(|(name, _)| wanted.as_ref().is_none_or(|it| it == name));
-        let obstacle = || Part::Declaration.obstacle("runs with STRATUS_VECTORS set");
-        found.map(|(_, instructions)| instructions).ok_or_else(obstacle)
+        supported.find(|(name, _)| wanted.as_ref().is_none_or(|it| it == name))
     }
+
+    pub fn choose() -> Result<Instructions, Obstacle> {
+        let obstacle = || Part::Declaration.obstacle("runs with STRATUS_VECTORS set");
+        Instructions::chosen().map(|(_, instructions)| instructions).ok_or_else(obstacle)
+    }
+}
+
+/// The name of the instructions that the fast path uses, unless it is off.
+pub(in crate::wasm) fn instruction_set() -> Option<&'static str> {
+    Instructions::chosen().map(|(name, _)| name)
 }
 
 /// Evaluates `body` with `s` bound to the implementation that `instructions` holds.
