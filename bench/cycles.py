@@ -17,7 +17,7 @@ from bench.counters import NodeCounters
 from bench.faults import Fault, FaultInjector
 from bench.job import Box
 from bench.ranks import Ranks
-from bench.readers import Readers
+from bench.readers import Readers, composite_s
 from bench.scenarios import SCENARIOS, Scenario
 from bench.senders import Senders
 from bench.site import Site
@@ -108,6 +108,9 @@ class Day:
             # The first read imports xarray. Do that now, so that it takes no CPU from a timed
             # cycle.
             check.read(sim.read(0), check.windows(self._storm, 0)["corner"])
+        if SCENARIOS[self._args.scenario].map_readers:
+            # So is the product compiled.
+            composite_s(sim, 0)
         return sim
 
     def _cycle(self, cycle: int, scenario: Scenario) -> None:
@@ -125,6 +128,10 @@ class Day:
         ranks.barrier()
         timing = figures.Timing(start=time.monotonic())
         ranks.broadcast()
+        pool, last = ThreadPoolExecutor(max(scenario.map_readers, 1)), cycle * job.ITERATIONS
+        maps = [
+            pool.submit(composite_s, self._sim, last) for _ in ranks.share(scenario.map_readers)
+        ]
         self._ingest(senders, scenario, timing)
         if counters is None:
             self._injector.inflict(())
@@ -132,6 +139,8 @@ class Day:
             self._iterate(cycle, scenario, counters, timing)
         ranks.broadcast()
         self._clocks.append((timing.start, time.monotonic()))
+        if scenario.map_readers and (maps_s := ranks.gather_lists([it.result() for it in maps])):
+            job.say(f"the slowest reader had the composite in {max(maps_s):.2f} s")
 
         self._injector.resume()
         usages = usage, ranks.gather_lists(site.usage(self._injector.unpowered))
@@ -174,6 +183,8 @@ class Day:
         pool.shutdown(wait=False)
         sim.wait(until, timeout_s=self._args.timeout_s)
         timing.cycle_s = timing.elapsed_s()
+        if SCENARIOS[self._args.scenario].map_readers:
+            job.say(f"the composite arrived {composite_s(sim, until):.2f} s after its commit")
         followed.result()
         marked.result()
         timing.faults += inflicted.result()

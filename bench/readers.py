@@ -45,6 +45,13 @@ class Readers:
         ]
 
 
+def composite_s(sim: stratus.Simulation, iteration: int) -> float:
+    """The seconds that the composite of the whole grid takes to arrive."""
+    start = time.monotonic()
+    sim.derive(iteration, composite=stratus.products.composite())
+    return time.monotonic() - start
+
+
 def _read(pipe: Connection, sim: stratus.Simulation, count: int) -> None:
     reads = []
 

@@ -23,6 +23,8 @@ class Scenario:
     even: bool = False
     slow_node: bool = False
     readers: int = 0
+    #: How many get the last cycle's composite as each cycle begins.
+    map_readers: int = 0
     users: int = 0
     small_batches: bool = False
     fault: (
@@ -80,6 +82,12 @@ SCENARIOS = {
     ),
     "small-batches": Scenario(
         "40 senders send batches of 100 rows, and a node is killed half way", small_batches=True
+    ),
+    "maps": Scenario(
+        "the composite is derived after each cycle, and 40 readers get it during the next",
+        cycles=2,
+        calm_first=True,
+        map_readers=READERS,
     ),
     "shared": Scenario(
         "40 users work beside the storm: 35 on small experiments, 5 slow, oversized or greedy",

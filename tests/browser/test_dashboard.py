@@ -118,6 +118,18 @@ def test_the_link_opens_with_no_warning_and_its_page_stops_asking_once_it_has_en
     assert not heard
 
 
+def test_a_composite_shows_the_strongest_echo_of_any_level(cluster, forecast, page, expect):
+    page.goto(cluster.dashboard())
+    page.select_option("#field", "dbz")
+    expect(page.locator("#slice-legend")).to_contain_text("dBZ")
+    with page.expect_response(re.compile("/products$")) as answer:
+        page.check("#composite")
+    wanted = forecast.read().dbz.max("z").values
+    assert answer.value.body() == wanted.tobytes()
+    assert colours(page, "#slice") > 50
+    photograph(page, "composite")
+
+
 def test_a_storm_with_a_paused_node_names_the_node(cluster, forecast, weather, page, expect):
     page.goto(cluster.dashboard())
     page.select_option("#field", "dbz")

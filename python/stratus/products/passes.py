@@ -19,8 +19,9 @@ from stratus.products import terms
 from stratus.products.terms import OPERATIONS, Term
 
 Z, Y, X, MEMBER = range(4)
-#: How a pass combines the values of a term. "value" keeps the only one.
-Fold = Literal["value", "sum", "max", "min", "count", "quantile"]
+#: How a pass combines the values of a term. "value" keeps the only one. Results that are all
+#: "highest" or all "lowest" of one term keep that many of its values, with the most extreme first.
+Fold = Literal["value", "sum", "max", "min", "count", "quantile", "highest", "lowest"]
 
 
 class Walk(NamedTuple):
@@ -79,7 +80,7 @@ class Pass:
 
     def _type(self, fold: Fold, term: Term) -> tuple[str, bool, float]:
         """A result's type, whether it may be missing, and its bound."""
-        if fold in ("value", "max", "min"):
+        if fold in ("value", "max", "min", "highest", "lowest"):
             return term.float_type, term.may_be_missing, term.bound
         count = self.walk.steps if self.walk else math.prod(self.shape)
         bound = term.bound * (2 if fold == "quantile" else count)
@@ -125,7 +126,10 @@ class Pass:
                 statistics[f"s{number}"] = Sum(quantum=1) if fold == "count" else Sum()
             else:
                 state[f"r{number}"] = dtype + "?" * may_be_missing
-                code.fold(f"cell.r{number}", fold, value, may_be_missing)
+                if fold in ("highest", "lowest"):
+                    code.insert(f"cell.r{number}", fold == "highest", value, terms.LARGEST[dtype])
+                else:
+                    code.fold(f"cell.r{number}", fold, value, may_be_missing)
         if self.total:
             emitted = (f"{name}={value}" for name, value in zip(statistics, values, strict=True))
             code.lines.append(f"emit.statistics({', '.join(emitted)})")
@@ -208,6 +212,15 @@ class _Code:
             self.lines.append(f"{result} += {value}")
             if may_overflow:
                 self.lines.append(f"{result} = {result} if abs({result}) < math.inf else math.nan")
+
+    def insert(self, result: str, keeps_greater: bool, value: str, largest: float) -> None:
+        """Keeps the more extreme of a result and a value, and leaves the other for the next."""
+        worst, test = (-largest, ">") if keeps_greater else (largest, "<")
+        self.lines += [
+            f"held = {worst!r} if cell.iteration == 1 else {result}",
+            f"{result} = {value} if {value} {test} held else held",
+            f"{value} = held if {value} {test} held else {value}",
+        ]
 
     def take_quantile(self, value: str, size: int, q: float) -> None:
         """Repeats the lines so far for each of `size` values."""

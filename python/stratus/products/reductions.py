@@ -18,6 +18,8 @@ from stratus.products.terms import Term
 #: Axes are reduced in this order. The first two need nothing from another column.
 ORDER = (Z, MEMBER, Y, X)
 MAX_RADIUS = 1 << 16
+#: A quantile that needs more of the values at one end sorts them all.
+MAX_KEPT = 12
 
 
 def reduced(
@@ -116,8 +118,46 @@ def quantile(array: Array, q: float, dim: str) -> Array:
     """A quantile along one dimension."""
     slot = array.slot(dim)
     walk, new = Walk(slot, 0, 0, array.axes[slot].length), array.without_axis(slot)
+    lows = [(count, math.floor((count - 1) * q)) for count in range(1, walk.steps + 1)]
+    kept = max(count - low if q > 0.5 else min(low + 2, count) for count, low in lows)
+    if kept <= MAX_KEPT and walk.steps > 1:
+        return replace(new, term=_quantile_from_one_end(array.term, new, walk, q, kept))
     [term] = Pass(new.shape, new.anchors, (("quantile", array.term),), walk, q=q).outputs()
     return replace(new, term=term)
+
+
+def _quantile_from_one_end(term: Term, new: Array, walk: Walk, q: float, kept: int) -> Term:
+    """It keeps only the values that it may need, with no sort and so on the fast path."""
+
+    def of(name: str, *operands: Any) -> Term:
+        given = (it if isinstance(it, Term) else terms.number(it) for it in operands)
+        return terms.applied(name, *given)
+
+    fold: Fold = "highest" if q > 0.5 else "lowest"
+    worst = terms.LARGEST[term.float_type] * (-1 if q > 0.5 else 1)
+    results: list[tuple[Fold, Term]] = [(fold, of("fill", term, worst))] * kept
+    if term.may_be_missing:
+        results.append(("count", of("logical_not", of("is_missing", term))))
+    found = Pass(new.shape, new.anchors, tuple(results), walk).outputs()
+    last = of("subtract", found.pop() if term.may_be_missing else walk.steps, 1)
+
+    def ranked(rank: Term) -> Term:
+        position, chosen = of("subtract", last, rank) if q > 0.5 else rank, found[0]
+        for number, value in enumerate(found[1:], 1):
+            chosen = of("where", of("equal", position, number), value, chosen)
+        return chosen
+
+    # This is NumPy's arithmetic.
+    low = of("floor", place := of("multiply", last, q))
+    a, b, t = (
+        ranked(low),
+        ranked(of("minimum", of("add", low, 1), last)),
+        of("subtract", place, low),
+    )
+    upwards = of("add", a, of("multiply", gap := of("subtract", b, a), t))
+    downwards = of("subtract", b, of("multiply", gap, of("subtract", 1, t)))
+    between = of("where", of("less", t, 0.5), upwards, downwards)
+    return of("where", of("less", last, 0), math.nan, between) if term.may_be_missing else between
 
 
 def histogram(array: Array, edges: np.ndarray, by_level: bool) -> Array:

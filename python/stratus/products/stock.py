@@ -33,7 +33,9 @@ def vil(reflectivity: Any = "dbz", cap: float | None = 56.0) -> Expression:
     linear = np.exp(dbz.clip(max=cap) * (math.log(10) / 10)).fillna(0)
     mean, heights = (linear.isel(**lower) + linear.isel(**upper)) / 2, dbz.heights()
     depth = abs(heights.isel(**upper) - heights.isel(**lower))
-    liquid = (_WATER_FACTOR * mean**_WATER_EXPONENT * depth).sum("z").where(dbz.count("z"))
+    # A power takes twice as long.
+    water = _WATER_FACTOR * np.exp(np.log(mean) * _WATER_EXPONENT).fillna(0)
+    liquid = (water * depth).sum("z").where(dbz.count("z"))
     return liquid.assign_attrs(long_name="vertically integrated liquid", units="kg m-2")
 
 
