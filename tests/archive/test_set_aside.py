@@ -41,7 +41,8 @@ def test_earlier_commits_stay_for_their_retention_or_their_tag():
         sim.tag("later", 208)
         forecast.cycles(range(7, 11))
         for tag, iteration in ("before", 205), ("later", 208), (None, 385):
-            forecast.check(sim.read(tag), iteration)
+            forecast.check(state := sim.read(tag), iteration)
+            assert sim.derive(tag, top=stratus.field("t").max()).top == state.t.max()
         assert [it.digest for it in sim.history(0, 211).commits] == [
             it["digest"] for it in before[1]
         ]

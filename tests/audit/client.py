@@ -21,7 +21,7 @@ from zarr.storage import MemoryStore
 import stratus
 from stratus.client.trust import trusting_own_nodes
 
-from . import workload
+from . import products, workload
 from .arithmetic import FIELDS
 from .record import NO_ANSWER, Event, Recorder
 
@@ -242,6 +242,14 @@ class Client:
         sent["if_stored"] = if_stored
         return self.call(
             "read", node, route, decode=lambda b: {"cells": workload.fingerprint(b)}, **sent
+        )
+
+    def derive(self, node: str, iteration: int) -> Event:
+        """Asks for products of a commit. They are held to all that is promised of a read."""
+        route, body = f"POST $/iterations/{iteration}/products", products.request((*self.shape,))
+        sent = {"iteration": iteration, "low": (0, 0, 0), "high": self.shape, "is_product": True}
+        return self.call(
+            "read", node, route, body, lambda b: {"cells": workload.fingerprint(b)}, None, **sent
         )
 
     def read_chunk(self, node: str, iteration: int, field: str, cell: Sequence[int]) -> Event:

@@ -147,6 +147,7 @@ class Family:
         self._send(member, 10, 0)
         self._read_windows(member, 4)
         self._attempt(partial(member.client.read, iteration=member.committed))
+        self._attempt(partial(member.client.derive, iteration=member.committed))
         self._attempt(member.client.history)
         self._attempt(member.client.delete)
         self._members.remove(member)

@@ -9,7 +9,7 @@ import xarray as xr
 
 import stratus
 
-from . import arithmetic, workload
+from . import arithmetic, products, workload
 from .record import Event
 from .verdict import Judge, Promise
 
@@ -20,10 +20,14 @@ def cells(state: xr.Dataset | arithmetic.Columns) -> str:
 
 
 def seen(sim: stratus.Simulation) -> dict[str, Any]:
-    """A storm simulation's digests, each batch's first iteration, and the newest cells."""
+    """A storm simulation's digests, each batch's first iteration, and its newest cells."""
     digests = [commit.digest for commit in sim.history(0).commits]
     batches = {ack.id: ack.first_iteration for ack in sim.batches()}
-    return {"digests": digests, "batches": batches, "cells": cells(sim.read(len(digests) - 1))}
+    state, derived = sim.read(last := len(digests) - 1).load(), sim.derive(last, **products.ASKED)
+    found = b"".join(derived[name].values.tobytes() for name in products.ASKED)
+    agree = found == products.answer({name: state[name].values for name in arithmetic.FIELDS})
+    newest = cells(state) if agree else "the products are not those of the cells"
+    return {"digests": digests, "batches": batches, "cells": newest}
 
 
 def restores_are_whole(

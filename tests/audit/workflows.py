@@ -58,6 +58,7 @@ class Workflows:
         self._run(rng, fork, base + 3)
         if self.attempt(rng, fork.history):
             for iteration in (base + 3, base):
+                self.attempt(rng, partial(fork.derive, iteration=iteration))
                 self.attempt(rng, partial(fork.read, iteration=iteration))
             if poison:
                 self._poison(rng, fork, base + 3)
