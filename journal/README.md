@@ -186,6 +186,8 @@ These decisions explain today's design.
 - [394](394-random-numbers.md) Random numbers are a function of the place
 - [395](395-the-retrieval.md) The multi-Doppler retrieval
 - [510](510-cheaper-rows-and-fewer-cuts.md) Stencils: transposing with permutations, and fewer cuts
+- [8600](8600-products-are-passes-of-ordinary-models.md) A product is some passes of ordinary models, in tiles beside the blocks
+- [8601](8601-what-models-lacked.md) Extremes in statistics, stages after the aggregate, surfaces, and forks with other fields
 - [8700](8700-meshes-in-slots.md) A mesh's columns get slots in a regular grid
 
 ## Clients

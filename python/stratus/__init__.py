@@ -40,7 +40,7 @@ if TYPE_CHECKING:
     from stratus.local import LocalCluster
     from stratus.member_files import MemberFiles
     from stratus.mesh import Mesh
-    from stratus.model import Max, Min, Model, Ordered, Sum
+    from stratus.model import Max, Min, Model, Ordered, Sum, Surface
     from stratus.model.nearby import nearby
     from stratus.model.solve_root import solve_root
     from stratus.mpas_experiment import MpasExperiment
@@ -83,6 +83,7 @@ __all__ = [
     "SkippedFilesWarning",
     "SpeedWarning",
     "Sum",
+    "Surface",
     "TimeAxis",
     "TwinExperiment",
     "UnavailableError",
@@ -111,7 +112,7 @@ _HOMES = {
     "local": ["LocalCluster"],
     "member_files": ["MemberFiles"],
     "mesh": ["Mesh"],
-    "model": ["Max", "Min", "Model", "Ordered", "Sum", "nearby", "solve_root"],
+    "model": ["Max", "Min", "Model", "Ordered", "Sum", "Surface", "nearby", "solve_root"],
     "mpas_experiment": ["MpasExperiment"],
     "products": ["field"],
     "reference": ["reference"],

@@ -261,3 +261,22 @@ def test_the_first_and_last_face_of_a_periodic_axis_get_one_change(experiment):
     files.write(state)
     change = (contents(files.paths).U - before.U).values
     np.testing.assert_allclose(change[..., [0, -2, -1]], 0.5, atol=1e-4)
+
+
+def test_a_surface_comes_from_a_variable_of_two_dimensions_and_goes_back(experiment):
+    rng = np.random.default_rng(0)
+    for path in experiment.paths:
+        with netCDF4.Dataset(path, "r+") as file:
+            pressure = file.createVariable("PSFC", "f4", ("Time", "south_north", "west_east"))
+            pressure[0] = rng.normal(1e5, 100, SHAPE[1:])
+    files, before = MemberFiles(experiment.paths), contents(experiment.paths).PSFC.values
+    model = stratus.Model({"T": ("f4", 5), "PSFC": stratus.Surface(("f4", 5))})
+
+    @model.aggregate
+    def rise(cell, total):
+        cell.PSFC += 8 + cell.z
+
+    state = stratus.reference(model, files, [], 1)
+    assert state.PSFC.dims == ("y", "x", "member")
+    files.write(state)
+    np.testing.assert_array_equal(contents(experiment.paths).PSFC, before + 8)

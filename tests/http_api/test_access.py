@@ -32,6 +32,7 @@ ROUTES = {
     ("GET", SIM + "/probes/{name}/readings"): ("read", None),
     ("GET", SIM + "/wait"): ("read", None),
     ("POST", SIM + "/iterations/{k}/pin"): ("read", None),
+    ("POST", SIM + "/iterations/{k}/products"): ("read", dict),
     ("POST", SIM + "/iterations/{k}/recall"): ("read", None),
     ("POST", SIM + "/release"): ("read", lambda: {"readers": [1]}),
     ("GET", SIM + "/iterations/{k}/cells"): ("read", None),
@@ -94,8 +95,8 @@ def send(client, route, sim):
 
 def allowed(route):
     """The status for a reader. Only a reader is told that there is no such batch or archive."""
-    if route == ("POST", SIM + "/diagnostics"):
-        # The model declares none.
+    if route in [("POST", SIM + "/diagnostics"), ("POST", SIM + "/iterations/{k}/products")]:
+        # The model declares no diagnostics, and the recipe is empty.
         return 400
     return 404 if route[1].endswith(("/diagnostics", "/recall")) else 200
 

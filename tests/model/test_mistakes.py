@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 import stratus
-from stratus import Min, Model, ModelError, Ordered, Sum, nearby
+from stratus import Model, ModelError, Ordered, Sum, nearby
 
 TABLE = np.arange(3.0)
 LIST = [1, 2]
@@ -303,7 +303,7 @@ def test_what_would_mislead_is_refused(function, saying):
         {"observation": {"two words": "f4"}},
         {"transition": {"t": Sum}},
         {"transition": {"a": Ordered(), "b": Sum(2**-24)}},
-        {"statistics": {"least": Min()}},
+        {"statistics": {"all": Ordered()}},
         {"reach": 1.5},
         {"reach": (1, -1)},
         {"lifetime": 0},

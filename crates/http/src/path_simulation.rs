@@ -82,8 +82,20 @@ impl PathSimulation {
             .with_message(format!("{name:?} belongs to {owner}, and this token may not {deed} it"))
     }
 
-    /// The simulation with this name or id. The caller's right to it is not yet checked.
-    pub async fn find(server: &Server, caller: &Caller, name: String) -> Result<PathSimulation> {
+    /// The commit that a query names as `SIMULATION/ITERATION`, if the caller may read it.
+    pub async fn readable_commit(
+        server: &Server,
+        caller: &Caller,
+        named: &str,
+    ) -> Result<(PathSimulation, u64)> {
+        let parts = named.split_once('/').and_then(|(name, k)| Some((name, k.parse().ok()?)));
+        let invalid = || Kind::Invalid.with_message("name a commit as SIMULATION/ITERATION");
+        let (name, iteration) = parts.ok_or_else(invalid)?;
+        let sim = PathSimulation::find(server, caller, name.into()).await?;
+        if sim.is_readable_by(caller) { Ok((sim, iteration)) } else { Err(sim.refusal("read")) }
+    }
+
+    async fn find(server: &Server, caller: &Caller, name: String) -> Result<PathSimulation> {
         let cluster = &server.cluster;
         let (id, instance) =
             name.split_once('.').map_or((&*name, None), |it| (it.0, Some(it.1.to_owned())));

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratus_grid::{Dtype, Field, Grid, Margin, Origin, Region, RowFormat, Schema};
 
-use crate::{Stages, exact};
+use crate::{Stages, Statistic, exact};
 
 /// The longest reach along one axis, in cells.
 pub(crate) const MAX_REACH: u32 = 128;
@@ -89,22 +89,6 @@ impl Reach {
     /// How far beyond a block its step reads the old state.
     pub fn halo(&self) -> Margin {
         from_fn(|axis| (self.emit[axis] + self.read[axis]).max(self.neighbours[axis]))
-    }
-}
-
-/// An exact sum over an iteration's observations and cells, recorded with its commit.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Statistic {
-    /// What the model calls it.
-    pub name: String,
-    /// Each value is rounded to a multiple of this, unless it is zero.
-    pub quantum: f64,
-}
-
-impl Statistic {
-    /// Whether values are added with no rounding, in a long accumulator.
-    pub fn is_exact(&self) -> bool {
-        self.quantum == 0.0
     }
 }
 
@@ -224,7 +208,7 @@ pub struct Model {
 
 impl Model {
     /// Each statistic, with its place among the words that a step or a commit records. Words are
-    /// added one by one.
+    /// [combined](crate::add_words) one by one.
     pub fn statistic_places(&self) -> impl Iterator<Item = (&Statistic, Range<usize>)> {
         self.statistics.iter().scan(0, |end, statistic| {
             let start = *end;
@@ -253,6 +237,7 @@ impl Model {
         let value = |(statistic, place): (&Statistic, Range<usize>)| {
             words.get(place).map(|words| match statistic.is_exact() {
                 true => exact::round(0, words).clamp(f64::MIN, f64::MAX),
+                false if statistic.is_extreme() => statistic.extreme(words[0]),
                 false => words[0] as f64 * statistic.quantum,
             })
         };

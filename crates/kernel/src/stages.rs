@@ -1,11 +1,12 @@
 //! Iterations of several sweeps, of which only the last is stored.
 //!
-//! An iteration is some substeps. A substep is each stage in order, and then the trigger and the
-//! aggregate. Every such *sweep* is a step of an ordinary model whose cells also have the scratch
-//! fields, so it takes whichever path that model would. A sweep computes the block and as many cells
-//! around it as the later sweeps read. Nodes therefore exchange one wide halo, and see no stages.
+//! An iteration is some substeps. A substep is some stages, then the trigger and the aggregate, and
+//! then any later stages. Every such *sweep* is a step of an ordinary model whose cells also have the
+//! scratch fields, so it takes whichever path that model would. A sweep computes the block and as many
+//! cells around it as the later sweeps read. Nodes therefore exchange one wide halo, and see no stages.
 
 use std::array::from_fn;
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -22,7 +23,8 @@ pub struct Stages {
     pub scratch: Schema,
     /// The number of substeps in an iteration.
     pub substeps: u32,
-    /// The sweeps that come before the trigger and the aggregate.
+    /// The stages in order. An entry with no module marks the place of the trigger and the aggregate,
+    /// which otherwise come last.
     pub stages: Vec<Stage>,
     /// The reach of the trigger and the aggregate alone.
     pub reach: Reach,
@@ -39,29 +41,49 @@ pub struct Stage {
     pub sites: u32,
 }
 
+/// How far some stages read in all, to compute a region and `margin` around it.
+fn widened(margin: Margin, stages: &[Stage]) -> Margin {
+    from_fn(|axis| margin[axis] + stages.iter().map(|it| it.neighbours[axis]).sum::<u32>())
+}
+
 impl Stages {
+    /// The stages before the aggregate, and those after it.
+    pub(crate) fn divided(&self) -> (&[Stage], &[Stage]) {
+        let mut parts = self.stages.splitn(2, |it| it.module_bytes == 0);
+        (parts.next().unwrap_or_default(), parts.next().unwrap_or_default())
+    }
+
+    /// Every stage that has a module.
+    pub fn modules(&self) -> impl Iterator<Item = &Stage> {
+        self.stages.iter().filter(|it| it.module_bytes > 0)
+    }
+
     /// The reach of a whole iteration. Observations matter as far out as the first substep computes.
     pub(crate) fn whole_reach(&self) -> Reach {
         let times = |count: u32| self.substep_halo().map(|cells| cells * count);
-        let emit = from_fn(|axis| self.reach.emit[axis] + times(self.substeps - 1)[axis]);
+        let last = self.after(self.reach.emit);
+        let emit = from_fn(|axis| last[axis] + times(self.substeps - 1)[axis]);
         Reach { emit, read: [0; 3], neighbours: times(self.substeps) }
     }
 
     fn substep_halo(&self) -> Margin {
-        self.before(self.reach.halo())
+        self.after(self.before(self.reach.halo()))
     }
 
-    /// How far the stages read, to compute a region and `margin` around it.
     fn before(&self, margin: Margin) -> Margin {
-        let stages = |axis: usize| self.stages.iter().map(|it| it.neighbours[axis]).sum::<u32>();
-        from_fn(|axis| stages(axis) + margin[axis])
+        widened(margin, self.divided().0)
+    }
+
+    fn after(&self, margin: Margin) -> Margin {
+        widened(margin, self.divided().1)
     }
 }
 
 impl Model {
     /// Whether a block's observations can be triggered on several nodes.
     pub fn is_divisible(&self) -> bool {
-        !self.ordered && self.stages.as_ref().is_none_or(|stages| stages.substeps == 1)
+        let folds_once = |plan: &Stages| plan.substeps == 1 && plan.after([0; 3]) == [0; 3];
+        !self.ordered && self.stages.as_ref().is_none_or(folds_once)
     }
 
     /// How far from an observation the state matters to its diagnostics.
@@ -72,13 +94,14 @@ impl Model {
     /// How far beyond a block its sweeps compute, on average.
     pub fn overlap(&self) -> Margin {
         let Some(plan) = &self.stages else { return [0; 3] };
-        let first = plan.stages.first().map_or(plan.reach.halo(), |stage| stage.neighbours);
+        let first = plan.divided().0.first().map_or(plan.reach.halo(), |stage| stage.neighbours);
         from_fn(|axis| self.reach.halo()[axis].saturating_sub(first[axis]) / 2)
     }
 
-    /// The ordinary model for each sweep of a substep. The declaration must have been checked.
+    /// The ordinary model for each stage, and then that for the trigger and the aggregate. The
+    /// declaration must have been checked.
     pub(crate) fn sweeps(&self) -> Vec<Model> {
-        let Some(Stages { scratch, stages, reach, .. }) = &self.stages else {
+        let Some(plan @ Stages { scratch, reach, .. }) = &self.stages else {
             return vec![self.clone()];
         };
         let state = Schema([&self.state.0[..], &scratch.0].concat());
@@ -91,7 +114,7 @@ impl Model {
             functions: Vec::new(),
         };
         let last = Model { state: state.clone(), stages: None, reach: *reach, ..self.clone() };
-        let mut sweeps = Vec::from_iter(stages.iter().map(|stage| Model {
+        let mut sweeps = Vec::from_iter(plan.modules().map(|stage| Model {
             transition: Vec::new(),
             reach: Reach { emit: [0; 3], read: [0; 3], neighbours: stage.neighbours },
             ordered: false,
@@ -153,27 +176,62 @@ impl Staged {
                 let parts = around(margin).into_iter();
                 state = parts.map(|it| resized(it, &state, self.state_bytes, cell_bytes)).collect();
             }
-            let mut sweep = |kernel: &dyn Kernel, reach: Margin, observations| {
-                margin = from_fn(|axis| margin[axis] - reach[axis]);
-                let step = |region| {
-                    let sweep = Input { region, substep, state: &state, observations, ..*input };
-                    kernel.step(&sweep, &[]).map(|Outcome { cells, .. }| match written {
-                        Written::All => cells,
-                        Written::Scratch => overlaid(&cells, input.state, self.state_bytes),
-                    })
-                };
-                state = around(margin).into_iter().map(step).collect::<Result<_, _>>()?;
-                Ok(())
-            };
-            for (number, (kernel, stage)) in (1..).zip(self.stages.iter().zip(&self.plan.stages)) {
-                Profile::in_stage(number as usize - 1, || sweep(&**kernel, stage.neighbours, &[]))
-                    .map_err(|it| in_stage(number, it))?;
-            }
+            let input = &Input { substep, ..*input };
+            state = self.run_stages(0..self.earlier(), input, (state, &mut margin), written)?;
             if substep + 1 < substeps {
-                sweep(&*self.last, self.plan.reach.halo(), input.observations)?;
+                margin = from_fn(|axis| margin[axis] - self.plan.reach.halo()[axis]);
+                state = swept(&*self.last, &Input { state: &state, ..*input }, around(margin))?;
+                state = self.run_stages(self.later(), input, (state, &mut margin), written)?;
             }
         }
         finish(&Input { substep: substeps - 1, state: &state, ..*input })
+    }
+
+    /// The number of stages before the aggregate.
+    fn earlier(&self) -> usize {
+        self.plan.divided().0.len()
+    }
+
+    /// The positions of the stages after it.
+    fn later(&self) -> Range<usize> {
+        self.earlier()..self.stages.len()
+    }
+
+    /// Runs some stages on a `state` that reaches `margin` beyond the input's region, and narrows that.
+    fn run_stages(
+        &self,
+        positions: Range<usize>,
+        input: &Input<'_>,
+        (mut state, margin): (Vec<Cells>, &mut Margin),
+        written: Written,
+    ) -> Result<Vec<Cells>, Failure> {
+        for (at, stage) in positions.clone().zip(self.plan.modules().skip(positions.start)) {
+            *margin = from_fn(|axis| margin[axis] - stage.neighbours[axis]);
+            let regions = input.grid.surroundings(&input.region, *margin);
+            let sweep = Input { state: &state, observations: &[], ..*input };
+            state = Profile::in_stage(at, || swept(&*self.stages[at], &sweep, regions))
+                .map_err(|it| in_stage(at + 1, it))?;
+            if let Written::Scratch = written {
+                state.iter_mut().for_each(|it| *it = overlaid(it, input.state, self.state_bytes));
+            }
+        }
+        Ok(state)
+    }
+
+    /// Runs the last aggregate and the stages after it. Only the input's own region is counted in the
+    /// statistics, so the cells around it are aggregated apart.
+    fn finish(
+        &self,
+        input: &Input<'_>,
+        shards: &[Totals],
+    ) -> Result<(Vec<Cells>, Vec<i128>), Failure> {
+        let Outcome { cells, statistics } = self.last.step(input, shards)?;
+        let mut margin = self.plan.after([0; 3]);
+        let around = input.grid.surroundings(&input.region, margin).into_iter();
+        let mut state =
+            swept(&*self.last, input, around.flat_map(|it| it.uncovered_by([input.region])))?;
+        state.push(cells);
+        Ok((self.run_stages(self.later(), input, (state, &mut margin), Written::All)?, statistics))
     }
 
     fn diagnose_after_stages(
@@ -202,11 +260,11 @@ impl Kernel for Staged {
             (self.plan.substeps, self.plan.whole_reach().neighbours),
             Written::All,
             |last| {
-                if self.plan.scratch.0.is_empty() {
+                if self.plan.scratch.0.is_empty() && self.later().is_empty() {
                     return self.last.step_into(last, shards, cells);
                 }
-                let Outcome { cells: wide, statistics } = self.last.step(last, shards)?;
-                cells.put_whole(resized(input.region, &[wide], self.state_bytes, self.state_bytes));
+                let (wide, statistics) = self.finish(last, shards)?;
+                cells.put_whole(resized(input.region, &wide, self.state_bytes, self.state_bytes));
                 Ok(statistics)
             },
         )
@@ -235,6 +293,16 @@ impl Kernel for Staged {
     fn release_workspaces(&self) {
         self.kernels().for_each(|kernel| kernel.release_workspaces());
     }
+}
+
+/// The new cells of some regions.
+fn swept(
+    kernel: &dyn Kernel,
+    input: &Input<'_>,
+    regions: impl IntoIterator<Item = Region>,
+) -> Result<Vec<Cells>, Failure> {
+    let step = |region| kernel.step(&Input { region, ..*input }, &[]).map(|it| it.cells);
+    regions.into_iter().map(step).collect()
 }
 
 /// The cells of `region`, each with its first `kept_bytes` from `parts` and then zeros.
@@ -276,7 +344,7 @@ fn copy_ends<const N: usize>(from: &[u8], to: &mut [u8], bytes: usize) {
 }
 
 /// A stage's kernel runs it as an aggregate, and names it so.
-fn in_stage(number: u32, failure: Failure) -> Failure {
+fn in_stage(number: usize, failure: Failure) -> Failure {
     let message = failure.message.replacen("the aggregate", &format!("stage {number}"), 1);
     Failure { message, ..failure }
 }

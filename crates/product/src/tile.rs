@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use stratus_grid::{Cells, Grid, Region};
-use stratus_kernel::{Failure, Input, Kernel, Outcome};
+use stratus_kernel::{Failure, Input, Kernel, Outcome, add_words};
 
 use crate::copy::{Loop, copy_input, copy_line, runs};
 use crate::recipe::MEMBER;
@@ -87,7 +87,7 @@ impl Product {
             let members = if by_member { member..member + 1 } else { 0..pass.shape[MEMBER] };
             for batch in tile.batches(region, members.len() as u32) {
                 let more = tile.run(batch, members.clone())?.statistics;
-                sums.iter_mut().zip(more).for_each(|(word, more)| *word += more);
+                add_words(sums, more);
             }
         }
         Ok(words)

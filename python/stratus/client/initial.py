@@ -27,7 +27,7 @@ from stratus.grid import Grid, circles_the_earth, grid_of, heights_digest
 from stratus.member_files import MemberFiles, as_member_files
 from stratus.member_files.spooled import TILE_BYTES, spooled_digest
 from stratus.mesh import Mesh
-from stratus.model import vectors
+from stratus.model import surfaces, vectors
 from stratus.model.resolved import record_dtype
 
 if TYPE_CHECKING:
@@ -281,6 +281,8 @@ class Initial:
 
     def _values(self, name: str, given: _Given, shape: Sequence[int], box: Box) -> list[np.ndarray]:
         """A field's checked values, which broadcast to a box. Each has some members, last."""
+        if surfaces.is_marked(self._model.attributes.get(name), shape):
+            box = (slice(0, 1), *box[1:])
 
         def read(key: str) -> np.ndarray:
             values = fields.read(key, given.split[key], shape, box, self._model, given.fills)
@@ -320,6 +322,11 @@ class Initial:
             if size := vectors.size_of(self._model.state[name]):
                 members.check_not_an_axis(name, field, size, self.shape)
         fields.check_shapes(given.split, shape)
+        for key, field in () if self._is_copied else given.split.items():
+            name, is_whole = key.partition("[")[0], np.ndim(field) == 3
+            levels = field.sizes.get("z", 1) if is_labelled(field) else is_whole and len(field)
+            if levels > 1 and surfaces.is_marked(self._model.attributes.get(name), shape):
+                raise InvalidError(f"`{name}` is a Surface, but is given on {levels} levels.")
 
     def _fitted(self, given: _Given, box: Box) -> _Given:
         fitted = {

@@ -118,16 +118,27 @@ class Reading(SimulationBase):
         return History.of(commits, acks, lifetime, status["tags"])
 
     def statistics(self, start: int | None = None, stop: int | None = None) -> "xr.Dataset":
-        """The exact sums that the model declares, for the iterations that `history` would list."""
-        import pandas as pd
+        """The statistics that the model declares, for the iterations that `history` would list.
 
-        names = [statistic["name"] for statistic in self._description["model"]["statistics"]]
+        A vector, such as `counts`, also has the dimension `counts_index`.
+        """
+        import numpy as np
+        import xarray as xr
+
+        from stratus.model import statistics
+
+        described = self._description["model"]["statistics"]
+        folds, names = statistics.declared(described), [it["name"] for it in described]
         sums = {
             c["iteration"]: c["statistics"] for c in self._commits(start, stop) if c["iteration"]
         }
-        iterations = pd.Index(list(sums), dtype="int64", name="iteration")
-        table = pd.DataFrame(list(sums.values()), iterations, names, dtype="float64")
-        return with_times(table.to_xarray(), None if "time" in names else self.time_axis)
+        rows = [statistics.by_name(folds, map(it.get, names)) for it in sums.values()]
+        table = xr.Dataset(coords={"iteration": np.array(list(sums), "i8")})
+        for name, fold in folds.items():
+            values = np.array([row[name] for row in rows], "f8").reshape(-1, fold.size or 1)
+            dimensions = "iteration", f"{name}_index"
+            table[name] = (dimensions, values) if fold.size else ("iteration", values[:, 0])
+        return with_times(table, None if "time" in names else self.time_axis)
 
     def batches(self, start: int = 0, stop: int | None = None) -> Iterator[Ack]:
         """The batches with sequences from `start` to before `stop`, fetched a page at a time."""

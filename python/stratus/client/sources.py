@@ -13,6 +13,7 @@ from stratus.grid import TOLERANCE, Grid, grid_of, heights_digest
 from stratus.member_files import as_member_files
 from stratus.mesh import mesh_of
 from stratus.mesh.definition import stated_mesh
+from stratus.model import surfaces
 
 if TYPE_CHECKING:
     from stratus.client.simulation import Simulation
@@ -34,6 +35,8 @@ def completed(
     if mesh := mesh_of(grid):
         if shape is not None and tuple(shape) != mesh.shape:
             raise InvalidError(f"`shape` is {shape}, but the mesh's is {mesh.shape}. Give one.")
+        if any(surfaces.is_marked(it, mesh._grid.shape) for it in model.attributes.values()):
+            raise ModelError("A mesh with levels cannot have a Surface yet. Use an ordinary field.")
         model = model.on(mesh)
         cells = None if initial is None else MeshInitial(initial, model, mesh, existing)
         return model, mesh._grid, cells
@@ -46,13 +49,13 @@ def completed(
             model = model.with_heights(getattr(files and files.grid, "heights", None))
     model = model.on(grid)
     if initial is None:
-        return model, grid, None
+        return surfaces.on_levels(model, existing["shape"] if existing else shape or ()), grid, None
     source = Initial(initial, model, grid, shape, existing, is_shared)
     if grid is None and existing is None:
         if over_terrain := source.grid_over_terrain():
             return completed(model, initial, over_terrain, None, shape, is_shared)
         _check_made_for(model, source.grid or Grid(source.shape))
-    return model, grid, source
+    return surfaces.on_levels(model, source.shape), grid, source
 
 
 def resumed_on(simulation: "Simulation", grid: Any, model: "Model", initial: Any) -> Any:

@@ -106,7 +106,8 @@ def _quanta(model: dict[str, Any]) -> dict[str, float]:
     for field in model["transition"]:
         if (fold := field["fold"]) == "exact" or isinstance(fold, dict):
             quanta[f"`{field['name']}`"] = 0 if fold == "exact" else fold["sum"]
-    return quanta | {f"the statistic `{it['name']}`": it["quantum"] for it in model["statistics"]}
+    sums = [it for it in model["statistics"] if it["quantum"] not in ("max", "min")]
+    return quanta | {f"the statistic `{it['name']}`": it["quantum"] for it in sums}
 
 
 def _written(quantum: float) -> str:

@@ -94,10 +94,10 @@ def _disagreements(
     counted = len(trial.new) * sample.counts_cells
     if not trial.has_statistics or (sample.counts_cells and counted < cells.size):
         return
-    pairs = zip(model.statistics.items(), statistics, trial.statistic_values(), strict=True)
-    for (name, fold), a, b in pairs:
+    folds = trial.resolved.statistic_lanes.items()
+    for (name, fold), a, b in zip(folds, statistics, trial.statistic_values(), strict=True):
         # The last bits of an exact sum's terms may differ too, and its terms may cancel.
-        quantum = fold.quantum or EXACT_SLACK
+        quantum = getattr(fold, "quantum", None) or EXACT_SLACK
         slack = (len(trial.rows) + counted) * (1.5 * quantum if quantum < 1 else 0)
         if not math.isclose(a, b, rel_tol=TOLERANCE["f8"], abs_tol=slack):
             functions = [model.trigger_function, sample.counts_cells and model.aggregate_function]

@@ -14,6 +14,7 @@ from stratus.errors import ModelError
 from stratus.grid import Grid
 from stratus.model import Model, plain
 from stratus.model.plain import Index
+from stratus.model.vectors import flattened
 
 Box = tuple[slice, ...]
 
@@ -75,7 +76,7 @@ def _spans(start: int, stop: int, length: int, wraps: bool) -> list[slice]:
 
 def made_up_statistics(model: Model) -> list[float]:
     """What trials read as `state.statistics`. Real ones start as zeros, which would hide errors."""
-    return [1 + number / 8 for number in range(len(model.statistics))]
+    return [1 + number / 8 for number in range(len(flattened(model.statistics)))]
 
 
 class Trial(plain.Step):

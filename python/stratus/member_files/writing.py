@@ -19,6 +19,7 @@ from stratus.bounded_map import bounded_map
 from stratus.decoding import is_in_memory
 from stratus.member_files import updates
 from stratus.member_files.member import Member, Variable, labelled
+from stratus.model.surfaces import MARK
 from stratus.netcdf import LOCK
 
 #: A lazy field that has this in its encoding is fetched from a cluster, and not through NetCDF.
@@ -69,7 +70,8 @@ def write(
         with labelled(labels[number]), LOCK:
             if number not in members:
                 members[number] = open_member(drafts[number], "r+")
-            if analysis.shape != tuple((member := members[number]).sizes.values()):
+            sizes = tuple((member := members[number]).sizes.values())
+            if analysis.shape != (sizes[1:] if MARK in fields[name].attrs and sizes[2:] else sizes):
                 raise ValueError(f"its grid is {member.sizes}, but the state's is {analysis.shape}")
             return number, member.variable(name), analysis
 

@@ -5,5 +5,16 @@ from stratus.model.definition import Model
 from stratus.model.folds import Max, Min, Ordered, Sum
 from stratus.model.nearby import nearby
 from stratus.model.solve_root import solve_root
+from stratus.model.surfaces import Surface
 
-__all__ = ["CompiledModel", "Max", "Min", "Model", "Ordered", "Sum", "nearby", "solve_root"]
+__all__ = [
+    "CompiledModel",
+    "Max",
+    "Min",
+    "Model",
+    "Ordered",
+    "Sum",
+    "Surface",
+    "nearby",
+    "solve_root",
+]

@@ -78,8 +78,11 @@ class CompiledModel:
             "lifetime": None if self.lifetime is None else int(self.lifetime),
             "ordered": model.ordered,
             "statistics": [
-                {"name": name, "quantum": float(fold.quantum or 0)}
-                for name, fold in model.statistics.items()
+                {
+                    "name": name,
+                    "quantum": float(it.quantum or 0) if isinstance(it, Sum) else _fold(it),
+                }
+                for name, it in model.statistic_lanes.items()
             ],
             "reads_statistics": self.reads_statistics,
             "diagnostics": vectors.described(model.diagnostics, ()),
@@ -90,6 +93,10 @@ class CompiledModel:
             "module": base64.b64encode(self.module).decode(),
             "source": self.source,
         }
+
+
+def _quantum(fold: Fold) -> Any:
+    return float(fold.quantum or 0) if isinstance(fold, Sum) else _fold(fold)
 
 
 def _fold(fold: Fold) -> Any:

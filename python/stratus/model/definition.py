@@ -14,11 +14,11 @@ import numpy as np
 
 from stratus.errors import ModelError
 from stratus.grid import AXES, Grid
-from stratus.model import signatures, stages, vectors
+from stratus.model import signatures, stages, surfaces, vectors
 from stratus.model.compiled import CompiledModel, cache_key, compile_model
 from stratus.model.compiler.abi import ABSOLUTE_VERSION, VERSION
 from stratus.model.fast_path import FastPath, examine
-from stratus.model.folds import Fold, Ordered, Sum
+from stratus.model.folds import Fold, Max, Min, Ordered, Sum
 from stratus.model.redefinition import Stage, present_run, with_stage
 from stratus.model.resolved import MAX_EMIT_REACH, MAX_REACH, Margin, ResolvedModel
 
@@ -44,6 +44,7 @@ class Model:
     Args:
         state: A cell's fields, each "f4", "f8", "i4" or "i8"; or a vector, as in `("f4", 40)`.
             A float field whose type ends in "?", as in "f4?", may be missing, which is NaN.
+            `Surface("f4")` has no vertical axis.
         observation: An observation's fields. `z`, `y` and `x` are implied, as "f4" unless given.
         transition: What a trigger emits, each field a `Sum`, `Min`, `Max` or `Ordered`. With
             `size=40`, the field is a vector.
@@ -55,8 +56,8 @@ class Model:
         outside: Whether an observation may lie up to `reach` cells beyond the grid's edges.
         read: How far from that cell a trigger reads `state[...]`. The default is `reach`, or 1.
         neighbours: How far from its own cell `aggregate(cell, total, state)` reads `state`.
-        statistics: Exact sums over each iteration, which `emit.statistics` adds to in either
-            function. The next iteration reads them as `state.statistics.name`.
+        statistics: Each a `Sum`, `Min` or `Max` over an iteration, of what `emit.statistics` is
+            given in either function. The next iteration reads them as `state.statistics.name`.
         parameters: Numbers and arrays that the functions read as `state.parameters.name`.
         diagnostics: What `emit.diagnostics` can say of each observation, with types as in `state`.
         defaults: The initial values of any fields of the state that `initial` may leave out.
@@ -78,7 +79,7 @@ class Model:
         outside: bool = False,
         read: Reach | None = None,
         neighbours: Reach = 0,
-        statistics: Mapping[str, Sum] | None = None,
+        statistics: Mapping[str, Fold] | None = None,
         parameters: Mapping[str, Any] | None = None,
         diagnostics: Mapping[str, Any] | None = None,
         defaults: Mapping[str, Any] | None = None,
@@ -87,6 +88,7 @@ class Model:
         attributes: Mapping[str, Mapping[str, Any]] | None = None,
         cross_check: bool = True,
     ) -> None:
+        given, state = state, surfaces.plain(state)
         self.state = _fields("state", state, reserved=(*AXES, "iteration"))
         self.observation = dict.fromkeys(AXES, "f4") | _fields("observation", observation or {})
         _check_names("kinds", kinds or {})
@@ -101,7 +103,7 @@ class Model:
         self.missing_state = _may_be_missing(state, self.state)
         self.missing_observation = _may_be_missing(observation or {}, self.observation, AXES)
         self.transition = _folds("transition", transition or {}, Fold, "Sum, Min, Max or Ordered")
-        self.statistics = _folds("statistics", statistics or {}, Sum, "Sum")
+        self.statistics = _folds("statistics", statistics or {}, Sum | Min | Max, "Sum, Min or Max")
         self.diagnostics = _fields("diagnostics", diagnostics or {})
         self.scratch = _fields("scratch", scratch or {}, reserved=(*AXES, "iteration", *self.state))
         self.missing_state += _may_be_missing(scratch or {}, self.scratch)
@@ -115,6 +117,10 @@ class Model:
         self.lifetime = lifetime
         self.parameters = SimpleNamespace(**dict(parameters or {}))
         self.attributes = _attributes(attributes or {}, self.state)
+        for name in (name for name in state if isinstance(given[name], surfaces.Surface)):
+            self.attributes[name] = self.attributes.get(name, {}) | {surfaces.MARK: 1}
+        #: Set in the model that has the stages which its surfaces need.
+        self.copies_surfaces = False
         self.cross_check = cross_check
         #: The grid whose distances the functions have built in, if any. `on` refuses any other.
         self.made_for: Grid | Mesh | None = None
@@ -145,7 +151,12 @@ class Model:
         return function
 
     def stage(
-        self, function: Any = None, *, neighbours: Reach | None = None, again: bool = False
+        self,
+        function: Any = None,
+        *,
+        neighbours: Reach | None = None,
+        after: bool = False,
+        again: bool = False,
     ) -> Any:
         """Decorates `stage(cell, state)`, a sweep that comes before the trigger and the aggregate.
 
@@ -154,12 +165,13 @@ class Model:
 
         Args:
             neighbours: How far the stage reads `state`. The default is the model's `neighbours`.
+            after: Whether it follows the aggregate instead, and so sees what the commit will have.
             again: Whether to add it, and replace nothing, although a stage has its name.
         """
         if function is None:
-            return functools.partial(self.stage, neighbours=neighbours, again=again)
+            return functools.partial(self.stage, neighbours=neighbours, after=after, again=again)
         reach = None if neighbours is None else _cells("neighbours", neighbours)
-        stage = Stage(signatures.STAGE.checked(function), reach, present_run())
+        stage = Stage(signatures.STAGE.checked(function), reach, present_run(), bool(after))
         changed = (*self.stages, stage) if again else with_stage(self.stages, stage)
         if len(changed) > stages.MAX_STAGES:
             raise ModelError(f"A model may have {stages.MAX_STAGES} stages. Use `substeps`.")
@@ -172,7 +184,7 @@ class Model:
         return self._sweep is None and bool(self.stages or self.scratch or self.substeps > 1)
 
     def sweeps(self) -> list["Model"]:
-        """A model for each sweep of a substep: the stages, and then the trigger and aggregate."""
+        """A model for each sweep of a substep, in order. One has the trigger and the aggregate."""
         return stages.sweeps(self) if self.is_staged else [self]
 
     def with_parameters(self, **values: Any) -> "Model":
@@ -379,20 +391,21 @@ def _check_vectors(model: Model) -> None:
         count = sum(vectors.size_of(it) or 1 for it in getattr(model, what).values())
         if count > vectors.MAX_VALUES:
             raise ModelError(f"{what} has {count} values, and may have {vectors.MAX_VALUES}.")
-    scalars = {axis: model.observation[axis] for axis in AXES} | model.statistics
-    for name in (name for name, declared in scalars.items() if vectors.size_of(declared)):
-        raise ModelError(f"{name!r} cannot be a vector, because it is a position or a statistic.")
+    for name in (axis for axis in AXES if vectors.size_of(model.observation[axis])):
+        raise ModelError(f"{name!r} cannot be a vector, because it is a position.")
     for dimensions in vectors.member_dimensions(model.state).values():
         for name in model.state.keys() & dimensions:
             raise ModelError(f"{name!r} names the dimension of a vector. Rename that field.")
 
 
-def _check_statistics(statistics: Mapping[str, Sum]) -> None:
-    exact = sum(fold.quantum is None for fold in statistics.values())
-    if len(statistics) > MAX_STATISTICS or exact > MAX_EXACT_STATISTICS:
+def _check_statistics(statistics: Mapping[str, Fold]) -> None:
+    count = sum(fold.size or 1 for fold in statistics.values())
+    exact = sum(it.size or 1 for it in statistics.values() if isinstance(it, Sum) and it.exact)
+    if count > MAX_STATISTICS or exact > MAX_EXACT_STATISTICS:
         raise ModelError(
             f"A model may have {MAX_STATISTICS} statistics, and {MAX_EXACT_STATISTICS} of them may "
-            "be exact. Give the others a quantum, such as Sum(quantum=2**-40)."
+            "be exact sums. Each member of a vector counts. Give the other sums a quantum, such as "
+            "Sum(quantum=2**-40)."
         )
 
 

@@ -17,7 +17,7 @@ import numpy as np
 
 from stratus.errors import ModelError
 from stratus.grid import AXES, Grid
-from stratus.model import signatures, vectors
+from stratus.model import signatures, statistics, vectors
 from stratus.model.definition import Model
 from stratus.model.folds import Max, Min, Sum
 from stratus.model.random_numbers import Stream
@@ -171,10 +171,13 @@ class Step:
         #: What the trigger gave, by the observation's origin.
         self.diagnostics: dict[int, dict[str, Any]] = defaultdict(dict)
         self.received: dict[Index, list[dict[str, Any]]] = defaultdict(list)
-        self.statistics = dict.fromkeys(self.model.statistics, 0)
-        self.statistics_before = SimpleNamespace(
-            **dict(zip(model.statistics, moment.statistics, strict=True))
-        )
+        #: For a sum, its quanta so far. For an extreme, its value.
+        self.statistics = {
+            name: 0 if isinstance(fold, Sum) else _fold(name, fold, [])
+            for name, fold in self.resolved.statistic_lanes.items()
+        }
+        before = statistics.by_name(model.statistics, moment.statistics)
+        self.statistics_before = _Input(**before)
 
     def trigger(self, row: np.void, reach: Margin | None = None) -> None:
         """Triggers one row of a batch, which may have its own `reach`."""
@@ -197,8 +200,10 @@ class Step:
         self.received[index].append(_checked(values, self.resolved.lanes))
 
     def count(self, /, **values: float) -> None:
-        for name, quanta in _checked(values, self.model.statistics).items():
-            self.statistics[name] += quanta
+        lanes = self.resolved.statistic_lanes
+        for name, value in _checked(_members(values, self.model.statistics), lanes).items():
+            both, fold = [self.statistics[name], value], lanes[name]
+            self.statistics[name] = sum(both) if isinstance(fold, Sum) else _fold(name, fold, both)
 
     def aggregate(self, index: Index, new: Any) -> None:
         place = dict(zip(AXES, (0, 0, *index)[-3:], strict=True))
@@ -221,20 +226,22 @@ class Step:
             _checked(stored, dict.fromkeys(stored))
 
     def statistic_values(self) -> list[float]:
-        """Each statistic so far. An exact one that is too large becomes the largest float."""
-        most = int(sys.float_info.max) * EXACT_QUANTA
-        sums = zip(self.statistics.values(), self.model.statistics.values(), strict=True)
-        return [
-            1.0 * quanta * fold.quantum
-            if fold.quantum
-            else max(min(quanta, most), -most) / EXACT_QUANTA
-            for quanta, fold in sums
-        ]
+        """Each statistic so far. One that is too large becomes the largest float."""
+
+        def value(held: Any, fold: Any) -> float:
+            if not isinstance(fold, Sum):
+                return max(min(held, sys.float_info.max), -sys.float_info.max)
+            most = int(sys.float_info.max) * EXACT_QUANTA
+            if fold.quantum:
+                return 1.0 * held * fold.quantum
+            return max(min(held, most), -most) / EXACT_QUANTA
+
+        return list(map(value, self.statistics.values(), self.resolved.statistic_lanes.values()))
 
     def check_statistics(self) -> None:
         """Raises if the whole sum of an exact statistic is too large for a float."""
-        for name, fold in self.model.statistics.items():
-            if fold.quantum is None:
+        for name, fold in self.resolved.statistic_lanes.items():
+            if isinstance(fold, Sum) and fold.exact:
                 with self._blaming(f"the statistic `{name}`"):
                     _fold(name, fold, [self.statistics[name]])
 
@@ -347,10 +354,10 @@ def iterate(
                     step.trigger(row, reach)
             for index in np.ndindex(cells.shape):
                 step.aggregate(index, cells)
+            substeps += [] if step.resolved.stage else [step]
         cells = with_fields(cells, model.state)
-        substeps.append(step.diagnostics)
-    step.check_statistics()
-    return Result(cells, step.statistic_values(), substeps[0])
+    substeps[-1].check_statistics()
+    return Result(cells, substeps[-1].statistic_values(), substeps[0].diagnostics)
 
 
 def with_fields(cells: np.ndarray, fields: dict[str, str], fill: int = 0) -> np.ndarray:

@@ -24,6 +24,8 @@ class Stage(NamedTuple):
     neighbours: int | tuple[int, ...] | None
     #: The `present_run` that added it.
     run: int
+    #: Whether it follows the aggregate.
+    after: bool = False
 
 
 def present_run() -> int:

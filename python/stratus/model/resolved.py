@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from stratus.cached import cached_property
-from stratus.model.folds import Fold, Ordered, Sum
+from stratus.model.folds import Fold, Ordered
 from stratus.model.vectors import flattened, numpy_type, vector_type
 
 #: An observation's origin is its batch's number, followed by this many bits of row number.
@@ -26,7 +26,7 @@ class ResolvedModel:
     state: dict[str, str]
     observation: dict[str, str]
     transition: dict[str, Fold]
-    statistics: dict[str, Sum]
+    statistics: dict[str, Fold]
     emit: Margin
     read: Margin
     neighbours: Margin
@@ -50,6 +50,11 @@ class ResolvedModel:
     def lanes(self) -> dict[str, Fold]:
         """The transition as nodes fold it, with a field for each member of a vector."""
         return flattened(self.transition)
+
+    @cached_property
+    def statistic_lanes(self) -> dict[str, Fold]:
+        """The statistics as nodes record them, with one for each member of a vector."""
+        return flattened(self.statistics)
 
     @cached_property
     def transition_dtype(self) -> np.dtype:

@@ -20,7 +20,7 @@ if TYPE_CHECKING:
     from stratus.model.definition import Model
 
 #: Nodes have the same limits.
-MAX_STAGES, MAX_SUBSTEPS = 16, 1 << 16
+MAX_STAGES, MAX_SUBSTEPS, MAX_STAGED_LEVELS = 16, 1 << 16, 1024
 
 
 def checked_substeps(substeps: Any) -> int:
@@ -33,8 +33,8 @@ def sweeps(model: "Model") -> list["Model"]:
     """A model for each sweep, whose state includes the scratch fields."""
     last = copy.copy(model)
     last.state, last.scratch, last.stages, last._sweep = model.state | model.scratch, {}, (), 0
-    found = []
-    for number, (function, neighbours, _) in enumerate(model.stages, 1):
+    found, in_order = [], sorted(model.stages, key=lambda stage: stage.after)
+    for number, (function, neighbours, *_) in enumerate(in_order, 1):
         sweep = copy.copy(last)
         sweep.transition, sweep.diagnostics, sweep.reach, sweep.read = {}, {}, 0, 0
         sweep.kinds = {}
@@ -43,7 +43,8 @@ def sweeps(model: "Model") -> list["Model"]:
         found.append(sweep)
     if last.aggregate_function is None:
         last.aggregate_function = _leave_unchanged
-    return [*found, last]
+    found.insert(sum(not stage.after for stage in in_order), last)
+    return found
 
 
 def _leave_unchanged(cell: Any, total: Any) -> None:
@@ -52,20 +53,28 @@ def _leave_unchanged(cell: Any, total: Any) -> None:
 
 def join(model: ResolvedModel, parts: list[CompiledModel]) -> CompiledModel:
     """The compiled model that runs `parts` in turn, once for each substep."""
-    *stages, last = parts
+    place = [part.resolved.stage for part in parts].index(0)
+    last, stages, later = parts[place], parts[:place] + parts[place + 1 :], parts[place + 1 :]
+    key, parts = joined_key([part.key for part in parts]), [*stages, last]
+    described = [_describe(stage) for stage in stages]
+    if later:
+        described.insert(place, {"neighbours": (0, 0, 0), "module_bytes": 0, "sites": 0})
     reach = last.reach | {"neighbours": last.neighbours}
     halo = np.maximum(np.add(reach["emit"], reach["read"]), reach["neighbours"])
     halo += sum(np.array(stage.neighbours) for stage in stages)
-    if (widest := int(halo.max())) * model.substeps > MAX_REACH:
-        raise ModelError(
-            f"An iteration reads {widest * model.substeps} cells away ({widest} in each of its "
-            f"substeps), and may read {MAX_REACH}. Use fewer substeps, or shorter reaches."
-        )
+    limits = (MAX_STAGED_LEVELS, MAX_REACH, MAX_REACH)
+    for widest, most in zip(halo.tolist(), limits, strict=True):
+        if widest * model.substeps > most:
+            raise ModelError(
+                f"An iteration reads {widest * model.substeps} cells away ({widest} in each of its "
+                f"substeps), and may read {most}. Use fewer substeps, or shorter reaches."
+            )
+    emit = sum((np.array(stage.neighbours) for stage in later), np.array(reach["emit"]))
     return dataclasses.replace(
         last,
         resolved=model,
         reach={
-            "emit": tuple((reach["emit"] + (model.substeps - 1) * halo).tolist()),
+            "emit": tuple((emit + (model.substeps - 1) * halo).tolist()),
             "read": (0, 0, 0),
             "neighbours": tuple((model.substeps * halo).tolist()),
         },
@@ -73,14 +82,14 @@ def join(model: ResolvedModel, parts: list[CompiledModel]) -> CompiledModel:
         source=last.source
         | {key: _joined(parts, key) for key in ("sites", "assignments")}
         | {"functions": [it.source["functions"][1] for it in stages] + last.source["functions"]},
-        key=joined_key([part.key for part in parts]),
+        key=key,
         obstacles=_obstacles(parts),
         uses_eigh=any(part.uses_eigh for part in parts),
         reads_statistics=any(part.reads_statistics for part in parts),
         stages={
             "scratch": last.to_json()["state"][len(flattened(model.state)) :],
             "substeps": model.substeps,
-            "stages": [_describe(stage) for stage in stages],
+            "stages": described,
             "reach": reach,
         },
     )

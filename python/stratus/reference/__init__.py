@@ -20,6 +20,7 @@ from stratus.grid import Grid, for_kernel
 from stratus.mesh import Mesh
 from stratus.model import Model, plain
 from stratus.model.random_numbers import checked_seed
+from stratus.model.vectors import flattened
 from stratus.products.local import derive
 from stratus.progress import bar
 from stratus.reference.probes import Watch
@@ -97,7 +98,8 @@ def reference(
         model, initial, batches, assignments, invalid, shape, periodic, grid, time_axis
     )
     model = problem.model
-    rule = None if stop is None else (position(stop, model.statistics), float(stop.threshold))
+    names = flattened(model.statistics)
+    rule = None if stop is None else (position(stop, names), float(stop.threshold))
     span = _Span(int(start), int(until), problem.statistic_values(statistics or {}), rule)
     seed, watch = checked_seed(seed), Watch(probes or {}, model, problem.grid, problem.labels)
     if not compiled:

@@ -24,9 +24,10 @@ from stratus.client.state import as_coordinates
 from stratus.errors import InvalidError
 from stratus.grid import AXES, Grid
 from stratus.mesh import mesh_of
-from stratus.model import vectors
+from stratus.model import surfaces, vectors
 from stratus.model.definition import Model
 from stratus.model.rows import packed
+from stratus.model.statistics import LARGEST, by_name
 from stratus.time_axis import TimeAxis, is_time
 from stratus.units import check_like_fields
 
@@ -99,15 +100,18 @@ class Problem:
         return problem
 
     def statistic_values(self, given: Mapping[str, float]) -> list[float]:
-        """A value for each of the model's statistics, from those that a user gave by name."""
+        """A value for each member of each statistic, from those that a user gave by name."""
+        folds = self.model.statistics
         for name, value in given.items():
-            if name not in self.model.statistics or not isinstance(value, Real):
+            shapes = [(), (folds[name].size,)] if name in folds else []
+            if np.shape(value) not in shapes or np.asarray(value).dtype.kind not in "biuf":
                 known = ", ".join(self.model.statistics) or "none"
                 raise InvalidError(
                     f"`statistics` takes a number for each of the model's statistics ({known}), "
                     f"not {name}={value!r}."
                 )
-        return [float(given.get(name, 0)) for name in self.model.statistics]
+        values = [np.full(it.size or 1, given.get(name, 0), "f8") for name, it in folds.items()]
+        return np.concatenate([[], *values]).clip(-LARGEST, LARGEST).tolist()
 
     def dataset(
         self,
@@ -122,7 +126,11 @@ class Problem:
             name: (axes + members, cells[name].copy(), model.attributes.get(name))
             for name, members in vectors.member_dimensions(model.state).items()
         }
-        totals = {name: [row[at] for row in statistics] for at, name in enumerate(model.statistics)}
+        for name, (dimensions, values, stated) in fields.items():
+            if surfaces.is_marked(stated, cells.shape):
+                fields[name] = dimensions[1:], values[0].copy(), stated
+        rows = [by_name(model.statistics, row) for row in statistics]
+        totals = {name: [np.array(it[name]).tolist() for it in rows] for name in model.statistics}
         sizes = dict(zip(self.grid.axes, self.grid.shape, strict=True))
         coordinates = as_coordinates(self.grid.to_metadata(), sizes) if self.placed else {}
         coordinates["iteration"] = iteration

@@ -85,14 +85,7 @@ async fn other_commits(
     let (named, mut found) = (Vec::from_iter(with.iter().flat_map(|it| it.split(','))), Vec::new());
     check_length("with", named.len(), MAX_OTHER_COMMITS)?;
     for commit in named {
-        let parts = commit.split_once('/').and_then(|(name, k)| Some((name, k.parse().ok()?)));
-        let invalid = || Kind::Invalid.with_message("'with' lists commits as SIMULATION/ITERATION");
-        let (name, iteration) = parts.ok_or_else(invalid)?;
-        let sim = PathSimulation::find(server, caller, name.into()).await?;
-        if !sim.is_readable_by(caller) {
-            return Err(sim.refusal("read"));
-        }
-        found.push((sim, iteration));
+        found.push(PathSimulation::readable_commit(server, caller, commit).await?);
     }
     Ok(found)
 }

@@ -103,7 +103,7 @@ pub(super) mod record {
     pub const MAX_BOXES_BYTES: usize = 1 << 20;
     /// The value of a `Min` or `Max` field that a transition leaves out. No arithmetic produces
     /// this NaN.
-    pub const ABSENT: u64 = 0x7ff8_5354_5241_5455;
+    pub const ABSENT: u64 = crate::statistics::ABSENT;
 }
 
 /// What `fail` reports.

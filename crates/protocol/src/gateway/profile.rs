@@ -41,8 +41,9 @@ pub(super) async fn gather(cx: &Rc<Gateway>, sim: SimId) -> ClientResult {
             None => all.silent_nodes += 1,
         }
     }
-    all.sum
-        .stages
-        .resize(definition.model.stages.as_ref().map_or(0, |it| it.stages.len()), <_>::default());
+    all.sum.stages.resize(
+        definition.model.stages.as_ref().map_or(0, |it| it.modules().count()),
+        <_>::default(),
+    );
     Ok(Response::Profile(Box::new(all)))
 }

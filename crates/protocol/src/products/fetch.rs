@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use stratus_grid::{Block, Cells, Grid, Region};
-use stratus_kernel::Failure;
+use stratus_kernel::{Failure, add_words};
 use stratus_planner::Plan;
 use stratus_product::{Pass, Product};
 
@@ -109,7 +109,7 @@ impl Tiles<'_> {
         }
         let (mut sums, (words, rest)) = (self.sums.borrow_mut(), body.as_chunks());
         (words.len() == sums.len() && rest.is_empty()).then_some(())?;
-        sums.iter_mut().zip(words).for_each(|(sum, &word)| *sum += i128::from_le_bytes(word));
+        add_words(&mut sums, words.iter().copied().map(i128::from_le_bytes));
         Some(())
     }
 }

@@ -8,7 +8,7 @@ use futures_util::TryStreamExt;
 use futures_util::future::{try_join, try_join_all};
 use futures_util::stream::FuturesUnordered;
 use stratus_grid::{Block, Cells, Region};
-use stratus_kernel::{Failure, Kernel, PhaseTimes};
+use stratus_kernel::{Failure, Kernel, PhaseTimes, add_words};
 use stratus_product::{Part, Parts, Product, Read, Store};
 
 use super::cache::{Key, once};
@@ -65,7 +65,7 @@ async fn respond(
                 columns.into_iter().map(|it| job.column_sums(pass, it)),
             );
             while let Some(words) = columns.try_next().await? {
-                sums.iter_mut().zip(words.iter()).for_each(|(sum, word)| *sum += word);
+                add_words(&mut sums, words.iter().copied());
             }
             Ok(vec![sums.into_iter().flat_map(i128::to_le_bytes).collect()])
         }

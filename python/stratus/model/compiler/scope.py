@@ -251,13 +251,15 @@ class Scope:
         return self.builder.call("emit", self.pointer, site, *index, *words, op="emit")
 
     def count(self, values: dict[str, Value], site: Value) -> None:
-        words = [values.get(name, self.word(0)) for name in self.model.statistics]
-        self.append(Record.STATISTICS, site, words)
+        self.append(Record.STATISTICS, site, self._lanes(values, self.model.statistic_lanes))
 
     def transition(self, values: dict[str, Value]) -> list[Value]:
+        return self._lanes(values, self.model.lanes)
+
+    def _lanes(self, values: dict[str, Value], folds: dict[str, Any]) -> list[Value]:
         return [
             values.get(name, self.word(ABSENT if isinstance(fold, Min | Max) else 0))
-            for name, fold in self.model.lanes.items()
+            for name, fold in folds.items()
         ]
 
     def write_values(self, values: dict[str, Value]) -> None:

@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from stratus.grid import AXES
+from stratus.model import statistics
 from stratus.model.compiler import advice, arrays, lists, objects, random_numbers
 from stratus.model.compiler.abi import Slot
 from stratus.model.compiler.arithmetic import as_float, as_index, as_integer, cast
@@ -232,14 +233,27 @@ class State(View):
 
 
 class Statistics(Fields):
-    """`state.statistics`: the sums of the iteration before."""
+    """`state.statistics`: those of the iteration before."""
 
     def __init__(self, model: ResolvedModel) -> None:
         super().__init__("state.statistics", dict.fromkeys(model.statistics, "f8"))
 
     def get(self, flow: "ModelFlow", name: str) -> Any:
         flow.reads_statistics = True
-        return flow.scope["frame"].load(F64, 8 * (Slot.STATISTICS + self.names().index(name)))
+        fold = flow.model.statistics[name]
+        first = list(flow.model.statistic_lanes).index(member_names(name, fold)[0])
+
+        def member(number: int) -> Value:
+            value = flow.scope["frame"].load(F64, 8 * (Slot.STATISTICS + first + number))
+            if not (empty := statistics.of_nothing(fold)):
+                return value
+            is_empty = value.equals(math.copysign(statistics.LARGEST, empty))
+            return flow.value(empty, F64).where(is_empty, value)
+
+        if not fold.size:
+            return member(0)
+        members = arrays.as_array(flow, tuple(map(member, range(fold.size))))
+        return widened_copy(flow, members)
 
 
 def _state_cell(flow: "ModelFlow", values: list[Value]) -> Instance:

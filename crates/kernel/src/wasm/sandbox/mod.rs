@@ -27,7 +27,7 @@ use super::formula::{Stencil, StencilStep};
 use super::shard::{Shard, ShardWriter};
 use super::span::check_input_within;
 use super::watchdog::{Safepoint, watch};
-use crate::{Failure, Input, Model, NewCells, Outcome, PhaseTimes, Totals};
+use crate::{Failure, Input, Model, NewCells, Outcome, PhaseTimes, Totals, add_words};
 use arena::ArenaSize;
 use groups::Group;
 use instance::Instance;
@@ -56,10 +56,6 @@ struct Swept {
     /// The most that its open lists held.
     list_bytes: usize,
     diagnoses: Vec<u8>,
-}
-
-fn add_words(words: &mut [i128], more: impl IntoIterator<Item = i128>) {
-    words.iter_mut().zip(more).for_each(|(word, more)| *word += more);
 }
 
 impl Sandbox {

@@ -64,7 +64,7 @@ impl Fuel {
 pub(super) struct Trigger {
     pub graph: Graph,
     pub spreads: Vec<Spread>,
-    /// Each set of statistics that it emits. An item that does not emit a set has zeros.
+    /// Each set of statistics that it emits. An item that does not emit a set has [`unemitted_bits`].
     pub statistics: Vec<Vec<Id>>,
     /// Nonzero for an item that fails.
     pub fails: Id,
@@ -90,6 +90,11 @@ pub(super) struct Aggregate {
 /// The value that leaves a total unchanged.
 pub(super) fn neutral_bits(fold: Fold) -> u64 {
     if matches!(fold, Fold::Sum(_) | Fold::Exact) { 0 } else { record::ABSENT }
+}
+
+/// The same for a statistic.
+pub(super) fn unemitted_bits(statistic: &crate::Statistic) -> u64 {
+    if statistic.is_extreme() { record::ABSENT } else { 0 }
 }
 
 /// A formula that is nonzero exactly where `path` is, or `None` if `path` is always zero.
@@ -180,7 +185,7 @@ fn read_logs(model: &Model, machine: &mut Machine<'_>) -> Option<(Vec<Spread>, V
                     spreads.push(Spread { values, weights: [z?, y?, x?] });
                 }
                 Byte::Known(record::STATISTICS) if is_first_item => {
-                    let values = model.statistics.iter().map(|_| take(Some(0)));
+                    let values = model.statistics.iter().map(|it| take(Some(unemitted_bits(it))));
                     statistics.push(values.collect::<Option<_>>()?);
                 }
                 _ => return None,

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use stratus_grid::Dtype;
 
-use super::super::graph::{Graph, Id, Node, Source, ZERO};
+use super::super::graph::{Graph, Id, Node, Source};
 use super::super::lift::{self, lift_aggregate};
 use super::super::program::Program;
 use super::super::rows::Access;
@@ -66,7 +66,10 @@ impl Formula {
         let (mut results, mut counted) =
             (Vec::from_iter(fields.into_iter().zip(cell(NEW))), vec![]);
         let values = statistics.iter().flat_map(|values| model.statistic_places().zip(values));
-        for ((statistic, words), &id) in values.filter(|&(_, &id)| id != ZERO) {
+        for ((statistic, words), &id) in values {
+            if graph.bits(id) == Some(lift::unemitted_bits(statistic)) {
+                continue;
+            }
             results.push((id, Access::whole(totals.end + counted.len(), Dtype::F8)));
             counted.push((words, statistic.quantum));
         }

@@ -285,6 +285,9 @@ impl StencilStep<'_> {
         unsafe { cells.set_len(cells.len() + bytes) };
         for ((words, quantum), strip) in formula.statistics.iter().zip(&strips[1..]) {
             match &mut self.statistics[words.clone()] {
+                [word] if quantum.is_infinite() => {
+                    crate::statistics::add_extremes(word, *quantum, &strip[..patch.cells()])?
+                }
                 [quanta] => add_rounded(quanta, *quantum, &strip[..patch.cells()])?,
                 words => exact::add_all(words, &strip[..patch.cells()])?,
             }

@@ -354,6 +354,11 @@ impl Collector {
             let (value, words) = (f64::from_le_bytes(word), &mut self.statistics[place]);
             let added = match declared.is_exact() {
                 true => value.is_finite().then(|| exact::add(words, value)),
+                false if declared.is_extreme() => crate::statistics::add_extremes(
+                    &mut words[0],
+                    declared.quantum,
+                    &[value.to_bits()],
+                ),
                 false => round(value / declared.quantum).map(|it| words[0] += i128::from(it)),
             };
             added.ok_or(FoldError::Statistic(index, value))?;

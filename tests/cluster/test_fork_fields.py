@@ -1,0 +1,90 @@
+"""A fork may add fields that have defaults, and drop others."""
+
+import numpy as np
+import pytest
+
+import stratus
+from stratus import Sum
+
+SHAPE = (3, 70, 90)
+ROWS = {"z": [1, 2], "y": [5, 60], "x": [80, 3], "t": [2.0, 3.0]}
+
+
+def model(state, observation=None, **options):
+    observed = {"t": "f4"} | (observation or {})
+    made = stratus.Model(state, observed, {"t": Sum()}, lifetime=4, cross_check=False, **options)
+
+    @made.trigger
+    def place(obs, state, emit):
+        emit(int(obs.z), int(obs.y), int(obs.x), t=obs.t)
+
+    @made.aggregate
+    def warm(cell, total):
+        cell.t += total.t + 1
+
+    return made
+
+
+PARENT = model({"old": "i4", "t": "f4", "u": ("f4?", 3)})
+
+
+@pytest.fixture(scope="module")
+def parent():
+    rng = np.random.default_rng(0)
+    u = np.where(rng.random((*SHAPE, 3)) < 0.1, np.nan, 1.5)
+    with stratus.LocalCluster(nodes=3) as cluster:
+        initial = {"old": 7, "t": rng.random(SHAPE), "u": u}
+        sim = cluster.simulation("parent", PARENT, initial, retention=None)
+        sim.observe(ROWS, id="rows")
+        sim.run(3)
+        yield sim
+
+
+def test_a_fork_with_other_fields_goes_on_from_its_parents_cells_and_batches(parent):
+    ramp = np.arange(90.0)
+    other = model(
+        {"ramp": "f8", "u": ("f4?", 3), "t": "f4", "w": ("i4", 2)},
+        defaults={"ramp": ramp, "w": 4, "t": -1},
+        attributes={"ramp": {"units": "m"}},
+    )
+    fork, before = parent.fork("other", 2, model=other), parent.read(2)
+    assert fork.committed == 2
+    initial = {"t": before.t.values, "u": before.u.values}
+    wanted = stratus.reference(other, initial, [(parent.batch("rows"), ROWS)], 6, start=2)
+    found = fork.run(6)
+    assert list(found) == ["ramp", "u", "t", "w"]
+    assert all(found[name].values.tobytes() == wanted[name].values.tobytes() for name in found)
+    assert found.ramp.units == "m"
+    assert parent.fork("other", 2, model=other).id == fork.id
+    assert (fork.fork("back", model=model({"t": "f4"})).read().t == found.t).all()
+
+
+@pytest.mark.parametrize(
+    ("other", "why"),
+    [
+        (model({"t": "f4", "new": "f4"}), "needs its first value"),
+        (model({"t": "f8"}), "cannot change the type"),
+        (model({"t": "f4", "u": ("f4", 3)}), "cannot change the type"),
+        (model({"t": "f4"}, {"error": "f4"}), "leave those out with `without`"),
+    ],
+)
+def test_a_fork_that_cannot_keep_its_values_is_refused(parent, other, why):
+    with pytest.raises(stratus.InvalidError, match=why):
+        parent.fork("refused", 2, model=other)
+
+
+def test_a_fork_with_other_fields_outlives_its_parent_and_its_cluster(tmp_path):
+    other = model({"t": "f4", "new": "f4"}, defaults={"new": 5})
+    with stratus.LocalCluster(nodes=2) as cluster:
+        cluster.archive.set(tmp_path)
+        sim = cluster.simulation("parent", PARENT, {"old": 0, "t": 0, "u": 0}, shape=(3, 61, 81))
+        sim.observe(ROWS)
+        sim.run(2)
+        fork = sim.fork("fork", model=other)
+        sim.delete()
+        wanted = fork.run(5).load()
+        cluster.archive.wait()
+    assert (wanted.t.max(), wanted.new.min()) == (5 + 4 * 3, 5)
+    with stratus.LocalCluster(nodes=2) as cluster:
+        assert cluster.archive.restore(tmp_path, take_over=True) == {"fork": 5}
+        assert cluster.open("fork").read().equals(wanted)
