@@ -1,6 +1,6 @@
 //! Measures the codec on saved iterations of one block of four float32 fields.
 //!
-//!     cargo run --release -p stratus-codec --example measure -- PLANES COPIES DEPTH FILE...
+//!     cargo run --release -p stratus-codec --example measure -- CODING PLANES COPIES DEPTH FILE...
 //!
 //! Each file is one iteration's cells, oldest first, and together they make one chain. Each is coded
 //! against DEPTH earlier ones. COPIES of the block are coded in turn, as a node's blocks are, so
@@ -11,7 +11,7 @@ use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use stratus_codec::{Encoder, decode, decode_chain};
+use stratus_codec::{Coding, Encoder, decode, decode_chain};
 use stratus_grid::{Cells, Dtype, Field, Region, Schema};
 
 fn timed<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
@@ -24,11 +24,11 @@ fn timed<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
 /// Makes `bytes` a plane at a time, as a step does. Only the coding is added to `time`.
 fn step(
     bytes: &[u8],
-    (region, schema): (Region, &Schema),
+    (coding, region, schema): (Coding, Region, &Schema),
     past: &[Cells],
     time: &mut Duration,
 ) -> (Cells, Bytes) {
-    let mut encoder = timed(time, || Encoder::new(region, schema, past.to_vec()));
+    let mut encoder = timed(time, || Encoder::new(coding, region, schema, past.to_vec()));
     let (mut pending, mut offset) = (Vec::new(), 0);
     for plane in bytes.chunks(bytes.len() / region.extent()[0] as usize) {
         black_box(past.first().map(|old| old.bytes()[offset..][..plane.len()].to_vec()));
@@ -41,9 +41,15 @@ fn step(
 
 fn main() -> Result<(), Box<dyn Error>> {
     let mut arguments = std::env::args().skip(1);
+    let coding = match arguments.next().as_deref() {
+        Some("compact") => Coding::Compact,
+        Some("quick") => Coding::Quick,
+        Some("shallow") => Coding::Shallow,
+        _ => return Err("the coding is compact, quick or shallow".into()),
+    };
     let mut number = || {
         let number = arguments.next().and_then(|it| it.parse::<usize>().ok());
-        number.ok_or("usage: measure PLANES COPIES DEPTH FILE...")
+        number.ok_or("usage: measure CODING PLANES COPIES DEPTH FILE...")
     };
     let (planes, copies, depth) = (number()?, number()?, number()?);
     let schema = Schema(vec![Field::new("", Dtype::F4); 4]);
@@ -53,7 +59,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         let bytes = std::fs::read(path)?;
         let high = [planes, 1, bytes.len() / schema.bytes() / planes].map(|length| length as u32);
         let region = Region { low: [0; 3], high };
-        let step = |past: &Vec<Cells>| step(&bytes, (region, &schema), past, &mut times[0]);
+        let step = |past: &Vec<Cells>| step(&bytes, (coding, region, &schema), past, &mut times[0]);
         let made = Vec::from_iter(pasts.iter().map(step));
         chain.push(made[0].1.clone());
         for (past, (cells, coded)) in pasts.iter_mut().zip(made) {

@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use stratus_grid::{Cells, Region, Schema};
 
+use crate::Coding;
 use crate::pack::Unpacker;
 use crate::planes::{self, PLANES};
 use crate::predict::{MAX_PAST, ORDER};
@@ -122,7 +123,7 @@ fn follow(
     if links.is_empty() {
         return Some(Vec::new());
     }
-    let (tiles, raw_bytes) = (Tiles::new(schema), known[0].bytes().len());
+    let (mut tiles, raw_bytes) = (Tiles::new(schema, Coding::default()), known[0].bytes().len());
     let kept = links.len().min(MAX_PAST);
     let mut made = Vec::from_iter((0..kept).map(|_| vec![0; raw_bytes]));
     // One tile for each iteration that is not returned. A tile is reused once no later iteration

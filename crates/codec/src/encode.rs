@@ -8,10 +8,28 @@ use crate::planes;
 use crate::predict::{MAX_PAST, Past};
 use crate::tile::Tiles;
 
-/// Codes `cells`. `previous` holds the same region in the iterations before, newest first.
+/// How a record trades bytes for processor time. The decoder reads each without being told.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Coding {
+    /// The fewest bytes.
+    #[default]
+    Compact,
+    /// About half the time, to encode and to decode, for up to a fifth more bytes.
+    Quick,
+    /// The same, and it reads only the two newest of the earlier iterations, and the oldest. Cells that
+    /// change smoothly then take another tenth more bytes, and others up to twice as many.
+    Shallow,
+}
+
+/// Codes `cells` compactly. `previous` holds the same region in the iterations before, newest first.
 pub fn encode(cells: &Cells, schema: &Schema, previous: &[Cells]) -> Bytes {
+    encode_as(Coding::Compact, cells, schema, previous)
+}
+
+/// The same, in any coding.
+pub fn encode_as(coding: Coding, cells: &Cells, schema: &Schema, previous: &[Cells]) -> Bytes {
     let previous = &previous[..previous.len().min(MAX_PAST)];
-    let mut record = Record::new(cells.region(), schema, previous);
+    let mut record = Record::new(coding, cells.region(), schema, previous);
     for tile in record.tiles.within(0..record.raw_bytes) {
         let past = previous.iter().map(|past| &past.bytes()[tile.clone()]);
         record.push(&cells.bytes()[tile.clone()], past);
@@ -21,6 +39,7 @@ pub fn encode(cells: &Cells, schema: &Schema, previous: &[Cells]) -> Bytes {
 
 /// A record that is being written.
 struct Record {
+    coding: Coding,
     past_len: usize,
     raw_bytes: usize,
     tiles: Tiles,
@@ -28,13 +47,13 @@ struct Record {
 }
 
 impl Record {
-    fn new(region: Region, schema: &Schema, previous: &[Cells]) -> Record {
+    fn new(coding: Coding, region: Region, schema: &Schema, previous: &[Cells]) -> Record {
         let (past_len, raw_bytes) = (previous.len(), region.volume() * schema.bytes());
         let fits = |past: &Cells| past.region() == region && past.bytes().len() == raw_bytes;
         assert!(previous.iter().all(fits), "another block's past");
         // Reserves the typical coded size, so that the buffer seldom has to grow.
         let packer = Packer::with_capacity(raw_bytes / [usize::MAX, 1, 2, 4][past_len.min(3)]);
-        Record { past_len, raw_bytes, tiles: Tiles::new(schema), packer }
+        Record { coding, past_len, raw_bytes, tiles: Tiles::new(schema, coding), packer }
     }
 
     fn may_be_shorter(&self) -> bool {
@@ -56,7 +75,7 @@ impl Record {
     fn finish(mut self, cells: &Cells, schema: &Schema) -> Bytes {
         assert_eq!(cells.bytes().len(), self.raw_bytes, "these are other cells");
         if self.past_len == 0 {
-            let coded = planes::encode(cells.bytes(), cells.region(), schema);
+            let coded = planes::encode(cells.bytes(), cells.region(), schema, self.coding);
             return coded.map_or_else(|| cells.bytes().clone(), Bytes::from);
         }
         if !self.may_be_shorter() {
@@ -67,7 +86,7 @@ impl Record {
     }
 }
 
-/// Gives the same bytes as [`encode`], but takes the cells while they are still in the processor's
+/// Gives the same bytes as [`encode_as`], but takes the cells while they are still in the processor's
 /// cache, and collects them.
 ///
 /// If nothing else holds the oldest of the earlier iterations, the new cells are written over it.
@@ -85,9 +104,14 @@ pub struct Encoder<'a> {
 
 impl<'a> Encoder<'a> {
     /// `previous` holds the cells of `region` in earlier iterations, newest first.
-    pub fn new(region: Region, schema: &'a Schema, mut previous: Vec<Cells>) -> Encoder<'a> {
+    pub fn new(
+        coding: Coding,
+        region: Region,
+        schema: &'a Schema,
+        mut previous: Vec<Cells>,
+    ) -> Encoder<'a> {
         previous.truncate(MAX_PAST);
-        let record = Record::new(region, schema, &previous);
+        let record = Record::new(coding, region, schema, &previous);
         let cells = match previous.pop().map(|oldest| Bytes::from(oldest).try_into_mut()) {
             Some(Ok(oldest)) => oldest.into(),
             shared => {
@@ -98,9 +122,9 @@ impl<'a> Encoder<'a> {
         Encoder { region, schema, previous, cells, done_bytes: 0, record }
     }
 
-    /// Whether the new cells replace the oldest iteration.
-    pub fn is_overwriting(&self) -> bool {
-        self.previous.len() < self.record.past_len
+    /// How much [`Encoder::advance`] takes at a time.
+    pub fn tile_bytes(&self) -> usize {
+        self.record.tiles.tile_bytes()
     }
 
     /// Takes the whole tiles with which `next` begins, and returns their size.

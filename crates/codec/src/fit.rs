@@ -23,7 +23,8 @@ type Column<T> = [T; SAMPLES];
 /// The sampled values of one field: now, and then in each iteration before.
 struct Sample<const N: usize>([Column<[u8; N]>; MAX_PAST + 1]);
 
-/// The predictor for `field` of `fields`, with weights for `order` changes.
+/// The predictor for `field` of `fields`, with weights for `order` changes. The quick coding needs no
+/// width, and gains nothing from a robust fit.
 #[inline(always)]
 pub fn fit<S: Simd, T: Number<N>, const N: usize>(
     simd: S,
@@ -31,6 +32,7 @@ pub fn fit<S: Simd, T: Number<N>, const N: usize>(
     past: Past,
     (field, fields): (usize, usize),
     order: usize,
+    is_quick: bool,
 ) -> Predictor<N> {
     let cells = values.len() / N / fields;
     // One cell from each stretch of the tile, at offsets that do not line up with its rows.
@@ -43,7 +45,11 @@ pub fn fit<S: Simd, T: Number<N>, const N: usize>(
     }
     // Plain least squares is best if errors are alike, but a few large changes can mislead it.
     let mut changes = sample.changes::<S, T>(simd);
-    let plain = sample.with_weights::<S, T>(simd, least_squares(&changes, order));
+    let weights = least_squares(&changes, order);
+    if is_quick {
+        return Predictor { weights: weights.map(T::weight_bytes), residual_width: <_>::default() };
+    }
+    let plain = sample.with_weights::<S, T>(simd, weights);
     if plain.0 <= GOOD_BITS * SAMPLES as i16 {
         return plain.1;
     }

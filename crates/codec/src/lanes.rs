@@ -1,10 +1,12 @@
-//! The operations on 16-bit lanes that only AVX-512 has instructions for.
+//! The operations that only AVX-512 has instructions for.
 //!
 //! Elsewhere the library would do them one lane at a time, so they use tables and multiplications.
 //! Every function is inlined, so that it is compiled with its caller's instruction set.
 
+use std::array::from_fn;
+
 use fearless_simd::prelude::*;
-use fearless_simd::{mask16x16, mask16x32, u8x16, u8x64, u16x16, u16x32};
+use fearless_simd::{Level, mask8x64, mask16x16, mask16x32, u8x16, u8x64, u16x16, u16x32, u32x16};
 
 /// For each subset of eight lanes, the shuffles that move them together, and apart again.
 static SHUFFLES: [[[u8; 16]; 256]; 2] = {
@@ -21,12 +23,23 @@ static SHUFFLES: [[[u8; 16]; 256]; 2] = {
     shuffles
 };
 
+#[cfg(test)]
+thread_local!(pub static LEVEL: std::cell::Cell<Level> = Level::new().into());
+
+/// This processor's instruction set, unless a test has chosen another.
+pub fn level() -> Level {
+    #[cfg(test)]
+    return LEVEL.get();
+    #[cfg(not(test))]
+    Level::new()
+}
+
 /// Evaluates `$body` with this processor's instructions. The library's `dispatch!` would also compile
 /// it for SSE4.2, which takes minutes.
 #[cfg(target_arch = "x86_64")]
 macro_rules! vectorised {
     ($simd:ident => $body:expr) => {
-        match fearless_simd::Level::new() {
+        match crate::lanes::level() {
             fearless_simd::Level::Avx512($simd) => fearless_simd::Simd::vectorize(
                 $simd,
                 #[inline(always)]
@@ -47,7 +60,7 @@ macro_rules! vectorised {
 #[cfg(not(target_arch = "x86_64"))]
 macro_rules! vectorised {
     ($simd:ident => $body:expr) => {
-        fearless_simd::dispatch!(fearless_simd::Level::new(), $simd => $body)
+        fearless_simd::dispatch!(crate::lanes::level(), $simd => $body)
     };
 }
 pub(crate) use vectorised;
@@ -92,6 +105,118 @@ pub fn load_chosen<S: Simd>(simd: S, chosen: u16, bytes: &[u8; 32]) -> u16x16<S>
     let second = u8x16::from_slice(simd, &bytes[2 * low.count_ones() as usize..][..16]);
     let first = first.swizzle_dyn_within_blocks(SHUFFLES[1][usize::from(low)]);
     first.combine(second.swizzle_dyn_within_blocks(SHUFFLES[1][usize::from(high)])).bitcast()
+}
+
+/// Stores the first `sizes` bytes of each word of eight, one after another, and returns their sum.
+/// `out` must have 8 bytes to spare.
+#[inline(always)]
+pub fn join_words<S: Simd>(
+    simd: S,
+    words: &[[u8; 128]],
+    sizes: &[[u32; 16]],
+    out: &mut [u8],
+) -> usize {
+    let mut end = 0;
+    for (words, sizes) in words.iter().zip(sizes) {
+        let (room, mut used) = (out[end..].first_chunk_mut::<{ 128 + 8 }>().expect("room"), 0);
+        if const { is_avx512::<S>() } {
+            for (&half, is_used) in words.as_chunks().0.iter().zip(used_bytes(simd, sizes)) {
+                u8x64::load_array(simd, half)
+                    .compress(is_used)
+                    .store_slice(&mut room[used..][..64]);
+                used += is_used.to_bitmask().count_ones() as usize;
+            }
+        } else {
+            for (word, &size) in words.as_chunks::<8>().0.iter().zip(sizes) {
+                room[used % 128..][..8].copy_from_slice(word);
+                used += size as usize;
+            }
+        }
+        end += used;
+    }
+    end
+}
+
+/// The inverse of [`join_words`]. The other bytes of each word are arbitrary. It fails unless `bytes`
+/// have 136 to spare.
+#[inline(always)]
+pub fn split_words<S: Simd>(
+    simd: S,
+    bytes: &[u8],
+    sizes: &[[u32; 16]],
+    words: &mut [[u8; 128]],
+) -> Option<usize> {
+    let mut end = 0;
+    for (words, sizes) in words.iter_mut().zip(sizes) {
+        let (next, mut used) = (bytes.get(end..)?.first_chunk::<{ 128 + 8 }>()?, 0);
+        if const { is_avx512::<S>() } {
+            for (half, is_used) in words.as_chunks_mut().0.iter_mut().zip(used_bytes(simd, sizes)) {
+                u8x64::from_slice(simd, &next[used..][..64]).expand(is_used).store_array(half);
+                used += is_used.to_bitmask().count_ones() as usize;
+            }
+        } else {
+            for (word, &size) in words.as_chunks_mut::<8>().0.iter_mut().zip(sizes) {
+                word.copy_from_slice(&next[used % 128..][..8]);
+                used += size as usize;
+            }
+        }
+        end += used;
+    }
+    Some(end)
+}
+
+/// For each half of 16 words of eight bytes, the bytes that lie within the words' `sizes`.
+#[inline(always)]
+fn used_bytes<S: Simd>(simd: S, sizes: &[u32; 16]) -> [mask8x64<S>; 2] {
+    let sizes = u32x16::load_array(simd, *sizes).to_bytes();
+    let places = u8x64::load_array(simd, from_fn(|n| n as u8 % 8));
+    let first = sizes.swizzle_dyn(u8x64::load_array(simd, from_fn(|n| n as u8 / 8 * 4)));
+    let second = sizes.swizzle_dyn(u8x64::load_array(simd, from_fn(|n| n as u8 / 8 * 4 + 32)));
+    [places.simd_lt(first), places.simd_lt(second)]
+}
+
+/// Transposes the four quarters of four vectors.
+#[inline(always)]
+pub fn quarters<S: Simd>([a, b, c, d]: [u32x16<S>; 4]) -> [u32x16<S>; 4] {
+    let ((a, c), (b, d)) = (swap_halves(a, c), swap_halves(b, d));
+    let ((a, b), (c, d)) = (swap_quarters(a, b), swap_quarters(c, d));
+    [a, b, c, d]
+}
+
+/// Swaps the second half of one vector with the first of the other.
+#[inline(always)]
+fn swap_halves<S: Simd>(a: u32x16<S>, b: u32x16<S>) -> (u32x16<S>, u32x16<S>) {
+    let (a, b) = (a.split(), b.split());
+    (a.0.combine(b.0), a.1.combine(b.1))
+}
+
+/// The same within each half.
+#[inline(always)]
+fn swap_quarters<S: Simd>(a: u32x16<S>, b: u32x16<S>) -> (u32x16<S>, u32x16<S>) {
+    if const { is_avx512::<S>() } {
+        let even = u8x64::load_array(a.simd, from_fn(|n| (n & !16 | (n & 16) << 2) as u8));
+        let (a, b) = (a.to_bytes(), b.to_bytes());
+        return (
+            a.concat_swizzle_dyn(b, even).bitcast(),
+            a.concat_swizzle_dyn(b, even + 16).bitcast(),
+        );
+    }
+    let (a, b) = (a.split(), b.split());
+    let (a, b) = ((a.0.split(), a.1.split()), (b.0.split(), b.1.split()));
+    let first = a.0.0.combine(b.0.0).combine(a.1.0.combine(b.1.0));
+    (first, a.0.1.combine(b.0.1).combine(a.1.1.combine(b.1.1)))
+}
+
+/// Brings a line into the second-level cache. The address need not be valid.
+#[inline(always)]
+pub fn prefetch(line: *const u8) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: every x86-64 processor has the instruction, and no address can make it fail.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(line.cast());
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = line;
 }
 
 /// The shifted lanes, and the bits that were shifted out. Each count must be below 16.

@@ -27,6 +27,17 @@ pub trait Number<const N: usize> {
 
     fn advance<S: Simd>(values: u8x64<S>, changes: Self::Floats<S>) -> Guess<S>;
 
+    /// A little less than half a unit in the last place of each value, towards the next bit pattern.
+    /// A guess that includes it is rounded up, so the signed residuals -1 and 0 are equally likely.
+    fn nudge<S: Simd>(values: u8x64<S>) -> Self::Floats<S>;
+
+    /// The differences of the bit patterns, as signed 32-bit words. A small difference of eight bytes
+    /// has a high word of zero, whatever its sign.
+    fn misses<S: Simd>(values: u8x64<S>, guesses: u8x64<S>) -> u32x16<S>;
+
+    /// The inverse of [`Number::misses`].
+    fn with_misses<S: Simd>(guesses: u8x64<S>, misses: u32x16<S>) -> u8x64<S>;
+
     /// The biased exponent of each float, in each of its 32-bit words. It is 0 for zeros,
     /// subnormals and integers.
     fn exponents<S: Simd>(values: u8x64<S>) -> u32x16<S>;
@@ -92,6 +103,29 @@ macro_rules! number {
                     are_low ^= $signed::from_bytes(values) >> (8 * $bytes - 1);
                 }
                 Guess { values, are_low: are_low.to_bytes() }
+            }
+
+            #[inline(always)]
+            fn nudge<S: Simd>(values: u8x64<S>) -> $floats<S> {
+                const SHARE: $float = 15.0 / 32.0;
+                let powers = $unsigned::from_bytes(values) & <$float>::NEG_INFINITY.to_bits();
+                match $is_float {
+                    true => powers.bitcast::<$floats<S>>() * (SHARE * <$float>::EPSILON),
+                    false => $floats::splat(values.simd, SHARE),
+                }
+            }
+
+            #[inline(always)]
+            fn misses<S: Simd>(values: u8x64<S>, guesses: u8x64<S>) -> u32x16<S> {
+                let misses = $unsigned::from_bytes(values) - $unsigned::from_bytes(guesses);
+                if $bytes == 4 { misses } else { (misses + (1 << 31)) ^ 1 << 31 }.bitcast()
+            }
+
+            #[inline(always)]
+            fn with_misses<S: Simd>(guesses: u8x64<S>, misses: u32x16<S>) -> u8x64<S> {
+                let misses: $unsigned<S> = misses.bitcast();
+                let misses = if $bytes == 4 { misses } else { (misses ^ 1 << 31) - (1 << 31) };
+                ($unsigned::from_bytes(guesses) + misses).to_bytes()
             }
 
             #[inline(always)]

@@ -66,6 +66,18 @@ impl Packer {
         self.top += bytes.len();
     }
 
+    /// Some room above the top. [`Packer::advance`] pushes what is written there.
+    #[inline(always)]
+    pub fn room<const BYTES: usize>(&mut self) -> &mut [u8; BYTES] {
+        self.make_room(BYTES);
+        self.bytes[self.top..].first_chunk_mut().expect("room was made")
+    }
+
+    #[inline(always)]
+    pub fn advance(&mut self, bytes: usize) {
+        self.top += bytes;
+    }
+
     /// Makes room for this many `rows`.
     #[inline(always)]
     pub fn pusher<S: Simd>(&mut self, simd: S, rows: usize) -> Pusher<'_, S> {
@@ -197,6 +209,11 @@ impl<'a> Unpacker<'a> {
         Some(&self.bytes[self.top..][..count])
     }
 
+    /// Pops `count` bytes, and returns them with all that follows them in the record.
+    pub fn pop_with_rest(&mut self, count: usize) -> Option<&'a [u8]> {
+        self.pop_bytes(count).map(|_| &self.bytes[self.top..])
+    }
+
     /// Pops a row, given the widths that it was pushed with.
     #[inline(always)]
     pub fn pop<S: Simd>(&mut self, widths: u16x32<S>) -> Option<[u32x16<S>; 2]> {
@@ -295,7 +312,7 @@ pub fn halves<S: Simd>([first, second]: [u32x16<S>; 2]) -> (u16x32<S>, u16x32<S>
 }
 
 #[cfg(test)]
-mod tests {
+pub mod tests {
     use fearless_simd::{Level, dispatch};
     use proptest::prelude::*;
 
@@ -305,7 +322,7 @@ mod tests {
     type Rows = [[(u32, u16); LANES]];
 
     /// The instruction sets that this processor has.
-    fn levels() -> impl Iterator<Item = Level> {
+    pub fn levels() -> impl Iterator<Item = Level> {
         let levels = [
             Some(Level::new()),
             #[cfg(target_arch = "x86_64")]

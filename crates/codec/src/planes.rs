@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use stratus_grid::{Region, Schema};
 
+use crate::Coding;
 use crate::pack::{Packer, Unpacker};
 use crate::predict::{ORDER, Past};
 use crate::tile::Tiles;
@@ -19,8 +20,8 @@ pub const PLANES: u8 = 0x80;
 const MIN_PLANE_CELLS: usize = 256;
 
 /// Gives `None` unless the result is shorter than `cells`.
-pub fn encode(cells: &[u8], region: Region, schema: &Schema) -> Option<Box<[u8]>> {
-    let (plane_bytes, mut tiles) = (plane_bytes(region, schema)?, Tiles::new(schema));
+pub fn encode(cells: &[u8], region: Region, schema: &Schema, coding: Coding) -> Option<Box<[u8]>> {
+    let (plane_bytes, mut tiles) = (plane_bytes(region, schema)?, Tiles::new(schema, coding));
     let (last, mut packer) = (cells.len() - plane_bytes, Packer::with_capacity(cells.len()));
     for tile in within_planes(&tiles, last, plane_bytes) {
         let (past, order) = planes_after(&cells[tile.start + plane_bytes..], &tile, plane_bytes);
@@ -33,7 +34,8 @@ pub fn encode(cells: &[u8], region: Region, schema: &Schema) -> Option<Box<[u8]>
 
 /// The inverse of [`encode`], once the mark has been popped.
 pub fn decode(mut unpacker: Unpacker, region: Region, schema: &Schema) -> Option<Vec<u8>> {
-    let (plane_bytes, tiles) = (plane_bytes(region, schema)?, Tiles::new(schema));
+    let (plane_bytes, mut tiles) =
+        (plane_bytes(region, schema)?, Tiles::new(schema, Coding::default()));
     let mut cells = vec![0; region.volume() * schema.bytes()];
     let last = cells.len() - plane_bytes;
     cells[last..].copy_from_slice(unpacker.pop_bytes(plane_bytes)?);

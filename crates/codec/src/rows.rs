@@ -36,6 +36,7 @@ macro_rules! specialised {
         }
     };
 }
+pub(crate) use specialised;
 
 impl Prediction<'_> {
     /// Pushes the residuals of `values`.
@@ -164,7 +165,7 @@ fn predict<S: Simd, T: Number<N>, const N: usize, const TERMS: usize>(
 }
 
 #[inline(always)]
-fn half<S: Simd>(simd: S, row: &Row, index: usize) -> u8x64<S> {
+pub fn half<S: Simd>(simd: S, row: &Row, index: usize) -> u8x64<S> {
     u8x64::load_array_ref(simd, &row.as_chunks().0[index])
 }
 

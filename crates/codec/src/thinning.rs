@@ -5,19 +5,12 @@
 //! sum predicts equally well. Not reading that iteration saves a quarter of the wait. Each tile
 //! records whether it was thinned, so the rule in this file is not part of the format.
 
-use crate::predict::Past;
-
 /// The first tiles of a block are never thinned. Their sizes are the baseline.
 const TRIAL_TILES: usize = 2;
 /// Thinning starts only if those tiles took at most this fraction of their raw size.
 const SMOOTH_RATIO: f64 = 0.11;
 /// Thinning stops for the rest of the block when a tile exceeds the baseline by this factor.
 const MAX_LOSS: f64 = 1.12;
-
-/// Leaves out one iteration, so that the second of three changes spans two iterations.
-pub fn thinned([a, b, _, d, e]: Past) -> Past {
-    [a, b, d, e, e]
-}
 
 #[derive(Default)]
 pub struct Thinning {

@@ -21,14 +21,17 @@ pub struct NewCells<'a> {
     pending: Vec<u8>,
     confirmed_bytes: usize,
     taken_bytes: usize,
+    all_bytes: usize,
+    /// The sink is called once this much waits for it, or the last cells do.
+    least_bytes: usize,
     /// How much of what is appended next was confirmed before the step began again.
     repeated_bytes: usize,
 }
 
 impl<'a> NewCells<'a> {
-    /// Cells that go to `sink`.
-    pub fn for_sink(sink: Sink<'a>) -> NewCells<'a> {
-        NewCells { sink: Some(sink), ..NewCells::default() }
+    /// Cells that go to `sink`, which takes at least `least_bytes` at a time.
+    pub fn for_sink(least_bytes: usize, sink: Sink<'a>) -> NewCells<'a> {
+        NewCells { sink: Some(sink), least_bytes, ..NewCells::default() }
     }
 
     /// All the cells of a finished step that had no sink.
@@ -41,6 +44,7 @@ impl<'a> NewCells<'a> {
     /// replace those that are computed again. So the result is what the sink saw, even for a
     /// hand-written module that differs from its formulas.
     pub fn begin(&mut self, all_bytes: usize) {
+        self.all_bytes = all_bytes;
         self.pending.truncate(self.confirmed_bytes);
         self.repeated_bytes = self.taken_bytes + self.confirmed_bytes;
         if self.sink.is_none() {
@@ -65,7 +69,8 @@ impl<'a> NewCells<'a> {
         let repeated = self.repeated_bytes.min(self.unconfirmed().len());
         self.pending.drain(self.confirmed_bytes..self.confirmed_bytes + repeated);
         self.repeated_bytes -= repeated;
-        if let Some(sink) = &mut self.sink {
+        let is_due = self.pending.len() >= self.least_bytes.min(self.all_bytes - self.taken_bytes);
+        if let Some(sink) = self.sink.as_mut().filter(|_| is_due) {
             let taken = PhaseTimes::apart(|| sink(&self.pending));
             self.pending.drain(..taken);
             self.taken_bytes += taken;

@@ -75,6 +75,11 @@ pub const NEAR_LINK_RATE: f64 = 0.8;
 
 // Used by `meter.rs`.
 
+/// The disk is compared with the steps over about this much time in open iterations.
+pub const DISK_MEMORY: Duration = Duration::from_secs(20);
+/// It is behind once it has been busy for this much longer, which the first records of a cycle do not cause.
+pub const DISK_LEEWAY: Duration = Duration::from_secs(1);
+
 /// Smaller responses are not timed, because their time measures latency and not bandwidth.
 pub const MIN_TIMED_BYTES: usize = 32 << 10;
 /// The processor time for less traffic than this is mostly that of waking, and of other work.

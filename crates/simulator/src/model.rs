@@ -16,6 +16,9 @@ pub const ENDLESS: u32 = u32::MAX - 1;
 /// So a right iteration follows a wrong one.
 pub const ROUNDING: [u8; 8] = [1; 8];
 
+/// A model with this module changes each word by one at most, so its records are very small.
+pub const SMOOTH: [u8; 8] = [3; 8];
+
 /// The size of an observation: z, y and x as float32, and a 32-bit value.
 pub(crate) const FIELD_BYTES: usize = 16;
 
@@ -190,7 +193,8 @@ impl Rule {
             around(grid, cell, neighbours, |cell, _| hash = hash_cell(hash, state(cell)));
         }
         let kept = if is_rounded { !0x80 } else { u32::MAX };
-        let mask = if self.salt & 1 == 0 { u32::MAX } else { 0xfff };
+        let usual = if self.salt & 1 == 0 { u32::MAX } else { 0xfff };
+        let mask = if self.salt.to_le_bytes() == SMOOTH { 1 } else { usual };
         for &word in state(cell).as_chunks().0 {
             hash = mix(hash, 1);
             let word = u32::from_le_bytes(word) & kept;

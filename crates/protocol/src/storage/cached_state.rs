@@ -13,12 +13,20 @@ pub(super) struct CachedState {
     cells: Mutex<Option<Cells>>,
     bytes: usize,
     is_offered: AtomicBool,
+    /// Whether their record has shown that few states predict the block well. Decoded cells are
+    /// assumed to be smooth.
+    pub is_smooth: bool,
 }
 
 impl CachedState {
-    pub fn new(cells: Cells) -> CachedState {
+    pub fn new(cells: Cells, is_smooth: bool) -> CachedState {
         let bytes = cells.bytes().len();
-        CachedState { cells: Mutex::new(Some(cells)), bytes, is_offered: AtomicBool::new(false) }
+        CachedState {
+            cells: Mutex::new(Some(cells)),
+            bytes,
+            is_offered: AtomicBool::new(false),
+            is_smooth,
+        }
     }
 
     /// Their size, which still counts while a step overwrites them.
@@ -36,9 +44,9 @@ impl CachedState {
         self.is_offered.store(is_offered, Relaxed);
     }
 
-    /// The cells for the last record that is coded against them.
+    /// Takes the cells, for the last record that is coded against them.
     pub fn take_if_offered(&self) -> Option<Cells> {
-        if self.is_offered.load(Relaxed) { self.lock().take() } else { self.cells() }
+        self.lock().take_if(|_| self.is_offered.load(Relaxed))
     }
 
     fn lock(&self) -> MutexGuard<'_, Option<Cells>> {

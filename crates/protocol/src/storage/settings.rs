@@ -34,6 +34,18 @@ pub const SPARE_BYTES: usize = 192 << 20;
 /// rebuilding a lost block would have to recompute its neighbours too.
 pub const SUPERSEDED_DISK_DIVISOR: u64 = 32;
 
+// Used by `coding.rs`.
+
+/// A link of at least this rate costs so little a byte that the quick coding's extra bytes pay.
+pub const FAST_LINK_BYTES_PER_S: f64 = 6e8;
+/// The states that the shallow coding reads.
+pub const SHALLOW_PAST: usize = 3;
+/// A block stays with that coding while its records take at most its size divided by this. A rougher
+/// block's records are up to twice as large as with five states.
+pub const SMOOTH_DIVISOR: usize = 6;
+/// A block returns to that coding once more states give records that are half as large again.
+pub const DEEP_SMOOTH_DIVISOR: usize = 2 * SMOOTH_DIVISOR;
+
 // Used by `compaction.rs`.
 
 /// The time between two searches for chains to rewrite. A search visits every chain.

@@ -63,8 +63,9 @@ pub const MIN_TWIN_PATIENCE: Duration = Duration::from_millis(250);
 
 // Used by `warm_memory.rs`.
 
-/// Beside a block's history, its new state and its records take about this many states.
-pub const NEW_STATES: usize = 2;
+/// Beside a block's history, its records and the cells that await their commit take about this many
+/// states.
+pub const NEW_STATES: usize = 1;
 /// Before its blocks are known, a node touches its memory in buffers of this size.
 pub const WARMED_BUFFER_BYTES: usize = 16 << 20;
 /// The smallest page size of the supported systems.

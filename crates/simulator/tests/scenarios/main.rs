@@ -9,6 +9,7 @@ mod arrivals;
 mod assignments;
 mod broken_chains;
 mod chains;
+mod codings;
 mod cones;
 mod copies;
 mod departures;

@@ -147,7 +147,7 @@ pub(super) fn step_by(formulas: &Formulas, input: &Input<'_>) -> Result<Outcome,
 /// All that a sink is given by `step`, and the step's result.
 fn shown<T>(step: impl FnOnce(&mut NewCells<'_>) -> T) -> (Vec<u8>, T) {
     let mut shown = Vec::new();
-    let result = step(&mut NewCells::for_sink(&mut |cells| {
+    let result = step(&mut NewCells::for_sink(0, &mut |cells| {
         shown.extend(cells);
         cells.len()
     }));

@@ -1,0 +1,82 @@
+//! Each node codes its records by what is scarce, and keeps only the states that they need.
+
+use stratus_grid::{Dtype, Field, Grid, Schema};
+use stratus_protocol::StateId;
+use stratus_simulator::{HostId, World, model};
+
+use crate::scene::{SECOND, Scene, each_seed};
+
+/// Every block has a twin.
+const SLOWEST_LINK: u64 = 1000;
+/// Records are sent, and their bytes count.
+const SLOW_LINK: u64 = 400 << 20;
+const FAST_LINK: u64 = 1 << 30;
+
+const ROUGH: [u8; 8] = [5; 8];
+
+fn scene(seed: u64, bytes_per_s: u64, module: [u8; 8]) -> Scene {
+    let mut world = World::new(seed);
+    world.set_budgets(1 << 30, 1 << 30);
+    world.set_times(SECOND / 1000, SECOND / 100_000);
+    world.meter_links(&[bytes_per_s]);
+    let mut scene = Scene::in_world(world, seed, 3, |it| {
+        it.grid = Grid::new([1, 96, 96], [false; 3]).unwrap();
+        it.model.state = Schema(vec![Field::new("value", Dtype::I4); 4]);
+        it.model.state.0.iter_mut().zip('a'..).for_each(|(it, name)| it.name = name.into());
+        (it.model.reads_statistics, it.model.module) = (false, module.to_vec().into());
+    });
+    scene.world.pass(3 * SECOND);
+    scene
+}
+
+/// How many states each record of `iteration` was coded against, on all disks.
+fn past_lens(scene: &mut Scene, iteration: u64) -> Vec<u8> {
+    let state = StateId { sim: scene.sim, iteration };
+    scene.world.hosts().into_iter().flat_map(|it| scene.world.past_lens(it, state)).collect()
+}
+
+/// Runs one iteration at a time, so that each step finds every earlier one committed.
+fn step_to(scene: &mut Scene, last: u64) {
+    for iteration in scene.simulation().committed.unwrap() + 1..=last {
+        scene.world.run(scene.sim, iteration).unwrap();
+        scene.world.pass(SECOND / 2);
+    }
+}
+
+#[test]
+fn smooth_blocks_are_coded_against_three_states_unless_their_records_cross_a_slow_link() {
+    for (bytes_per_s, module, expected) in [
+        (SLOWEST_LINK, model::SMOOTH, 3),
+        (FAST_LINK, model::SMOOTH, 3),
+        (SLOW_LINK, model::SMOOTH, 5),
+        (FAST_LINK, ROUGH, 5),
+    ] {
+        let mut scene = scene(0, bytes_per_s, module);
+        step_to(&mut scene, 9);
+        let found = past_lens(&mut scene, 9);
+        assert_eq!(found, vec![expected; found.len().max(1)], "at {bytes_per_s} bytes a second");
+    }
+}
+
+#[test]
+fn three_states_survive_late_cancellations_changing_links_and_a_lost_disk() {
+    each_seed(|seed| {
+        let mut scene = scene(seed, [SLOWEST_LINK, FAST_LINK][seed as usize % 2], model::SMOOTH);
+        let (sim, host) = (scene.sim, scene.follower());
+        step_to(&mut scene, 5);
+        scene.world.cancel_steps_late(host, 1);
+        step_to(&mut scene, 6);
+        assert_eq!(past_lens(&mut scene, 6).into_iter().min(), Some(2), "a state was overwritten");
+
+        scene.world.meter_links(&[FAST_LINK, SLOW_LINK, SLOWEST_LINK]);
+        scene.start_running(24);
+        scene
+            .world
+            .until("it has gone on", |it| it.ledger().simulations[&sim].committed > Some(12));
+        scene.world.hosts().into_iter().for_each(|host| scene.world.cut_power(host));
+        scene.world.replace_disk(HostId(seed as usize % 3), None);
+        scene.world.heal();
+        scene.world.run(sim, 24).unwrap();
+        scene.world.read(sim, 24).unwrap();
+    });
+}
