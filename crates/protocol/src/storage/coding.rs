@@ -14,6 +14,11 @@ pub(crate) fn for_link(cx: &Context) -> Coding {
     if is_fast { Coding::Quick } else { Coding::Compact }
 }
 
+/// Whether the link has been tested, and is not fast.
+pub(super) fn has_slow_link(cx: &Context) -> bool {
+    cx.meter.link.bytes_per_s().is_some_and(|rate| rate < FAST_LINK_BYTES_PER_S)
+}
+
 /// The coding of a block's record, which a second holder fetches if it `is_sent`.
 pub(super) fn for_record(cx: &Context, is_sent: bool, is_smooth: bool) -> Coding {
     match () {

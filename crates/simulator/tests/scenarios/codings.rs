@@ -80,3 +80,48 @@ fn three_states_survive_late_cancellations_changing_links_and_a_lost_disk() {
         scene.world.read(sim, 24).unwrap();
     });
 }
+
+/// A scene whose run has just ended at an anchor.
+fn at_an_anchor(seed: u64) -> Scene {
+    let mut scene = scene(seed, SLOW_LINK, model::SMOOTH);
+    scene.world.run(scene.sim, 50).unwrap();
+    scene
+}
+
+#[test]
+fn an_anchor_that_ends_a_run_crosses_a_slow_link_as_a_difference_and_is_then_rewritten() {
+    each_seed(|seed| {
+        let mut scene = at_an_anchor(seed);
+        assert!(past_lens(&mut scene, 50).iter().any(|&past_len| past_len > 0));
+        scene.world.pass(5 * SECOND);
+        assert!(past_lens(&mut scene, 50).iter().all(|&past_len| past_len == 0));
+        assert_eq!(past_lens(&mut scene, 49), [], "the chain is released");
+        scene.world.run(scene.sim, 51).unwrap();
+        assert!(past_lens(&mut scene, 51).iter().all(|&past_len| past_len == 1));
+    });
+}
+
+#[test]
+fn no_record_is_coded_against_an_anchor_that_is_still_a_difference() {
+    each_seed(|seed| {
+        let mut scene = at_an_anchor(seed);
+        if seed % 2 == 1 {
+            scene.world.hosts().into_iter().for_each(|host| scene.world.cut_power(host));
+            scene.world.heal();
+        }
+        scene.world.run(scene.sim, 56).unwrap();
+        scene.world.pass(10 * SECOND);
+        assert!(past_lens(&mut scene, 50).iter().all(|&past_len| past_len == 0));
+        scene.world.read(scene.sim, 50).unwrap();
+        scene.world.await_repair();
+    });
+}
+
+#[test]
+fn an_anchor_in_the_middle_of_a_run_is_whole_at_once() {
+    let mut scene = scene(0, SLOW_LINK, model::SMOOTH);
+    let sim = scene.sim;
+    scene.start_running(52);
+    scene.world.until("it is there", |it| it.ledger().simulations[&sim].committed >= Some(50));
+    assert!(past_lens(&mut scene, 50).iter().all(|&past_len| past_len == 0));
+}

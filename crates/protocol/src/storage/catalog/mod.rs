@@ -31,7 +31,7 @@ pub(super) use write::replace;
 pub(crate) use write::{arrival, flushed, store};
 
 use super::LocalStore;
-use crate::ledger::{Holdings, Pages};
+use crate::ledger::{ANCHOR_INTERVAL, Holdings, Pages};
 use crate::message::RecordMeta;
 use crate::{BlockId, Effect, FileId, Index, Ledger, Name, StateId};
 
@@ -66,6 +66,13 @@ impl Catalog {
     /// The label of a record that is flushed or is being written.
     pub fn label(&self, name: Name) -> Option<&RecordMeta> {
         self.entry(name).map(|entry| &entry.label)
+    }
+
+    /// The label of a block, if the next may be coded against it. An anchor that is still a
+    /// difference ends its chain, since only the end of a chain can be rewritten whole.
+    pub fn base_label(&self, id: BlockId) -> Option<&RecordMeta> {
+        let label = self.label(Name::Block(id));
+        label.filter(|it| it.past_len == 0 || !id.iteration.is_multiple_of(ANCHOR_INTERVAL))
     }
 
     /// The size of a record's payload.
