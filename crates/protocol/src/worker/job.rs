@@ -33,7 +33,7 @@ impl IterationWork {
         let kernel = self.cx.kernels.get(id.sim, &self.definition).await?;
         let interior = sources.iter().all(|&source| gather.is_local(source))
             && !self.is_read_by_a_twin(id.block, sources);
-        let state = gather.parts(sources).await;
+        let state = gather.take_parts(sources).await;
         self.await_start().await;
         let observations = self.cx.observations.rows(self, block_task.area()).await;
         let turn = match block_task {

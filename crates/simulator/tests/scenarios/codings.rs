@@ -81,6 +81,25 @@ fn three_states_survive_late_cancellations_changing_links_and_a_lost_disk() {
     });
 }
 
+#[test]
+fn a_twin_keeps_three_states_however_far_the_commits_lag() {
+    let mut scene = scene(0, SLOWEST_LINK, model::SMOOTH);
+    step_to(&mut scene, 5);
+    let (stalled, host) = (scene.follower(), scene.last_follower());
+    let (node, plan) = (scene.member(host).id, scene.world.ledger().plan_of(scene.head()).unwrap());
+    let [own, twinned] =
+        [0, 1].map(|rank| plan.assignments.iter().filter(|it| it.nodes[rank] == node).count());
+    let steps = scene.world.counters(host).steps;
+    scene.world.set_disk_hung(stalled, true);
+    scene.start_running(11);
+    let all = steps + 6 * (own + twinned) as u64;
+    scene.world.until("the window is computed", |it| it.counters(host).steps == all);
+    assert_eq!(scene.simulation().committed, Some(5));
+    assert!(twinned > 0 && scene.world.cached_values(host) <= 7 * own + 3 * twinned);
+    scene.world.set_disk_hung(stalled, false);
+    scene.world.run(scene.sim, 11).unwrap();
+}
+
 /// A scene whose run has just ended at an anchor.
 fn at_an_anchor(seed: u64) -> Scene {
     let mut scene = scene(seed, SLOW_LINK, model::SMOOTH);
