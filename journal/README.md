@@ -456,3 +456,6 @@ These decisions explain today's design.
 - [7000](7000-steady-tests.md) Each test process has its own cores
 - [8000](8000-where-a-full-cycles-time-goes.md) Where a full cycle's time goes
 - [8801](8801-where-a-drains-time-goes.md) A drain has each chain read once, and hands over small blocks together
+- [8100](8100-a-step-writes-over-its-oldest-state.md) A step writes over its oldest state
+- [8101](8101-three-states-and-a-quick-coding.md) Three states and a quick coding, where bytes are cheap
+- [8102](8102-an-anchor-after-the-commit.md) A run's last anchor is made whole after its commit
