@@ -39,7 +39,7 @@ We expected the planner to. But a node knows all that matters, and any node deco
 | a record | coding |
 |---|---|
 | while the disk has lately been busy for longer than the steps | compact |
-| that crosses a link below 0.6 GB/s, or an untested one | compact |
+| that crosses a link below 0.6 GB/s, or an untested one. Loopback counts as fast | compact |
 | of a block whose three-state records take at most a sixth of its size | shallow |
 | any other | quick |
 

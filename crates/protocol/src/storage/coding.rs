@@ -8,15 +8,15 @@ use stratus_codec::Coding;
 use super::settings::{DEEP_SMOOTH_DIVISOR, FAST_LINK_BYTES_PER_S, SHALLOW_PAST, SMOOTH_DIVISOR};
 use crate::context::Context;
 
-/// The coding of what is sent to another node.
-pub(crate) fn for_link(cx: &Context) -> Coding {
-    let is_fast = cx.meter.link.bytes_per_s().is_some_and(|rate| rate >= FAST_LINK_BYTES_PER_S);
-    if is_fast { Coding::Quick } else { Coding::Compact }
+/// Whether this node's link is fast, once it has been tested. Loopback is as fast as the processors.
+pub(super) fn has_fast_link(cx: &Context) -> Option<bool> {
+    let rate = cx.meter.link.bytes_per_s()?;
+    Some(rate >= FAST_LINK_BYTES_PER_S || cx.config.address.ip().is_loopback())
 }
 
-/// Whether the link has been tested, and is not fast.
-pub(super) fn has_slow_link(cx: &Context) -> bool {
-    cx.meter.link.bytes_per_s().is_some_and(|rate| rate < FAST_LINK_BYTES_PER_S)
+/// The coding of what is sent to another node.
+pub(crate) fn for_link(cx: &Context) -> Coding {
+    if has_fast_link(cx) == Some(true) { Coding::Quick } else { Coding::Compact }
 }
 
 /// The coding of a block's record, which a second holder fetches if it `is_sent`.
