@@ -42,6 +42,11 @@ impl Place {
         (self.0 >> X_SHIFT) as usize % Place::MAX_X
     }
 
+    #[inline(always)]
+    pub fn record(self) -> usize {
+        self.0 as usize % Place::MAX_RECORDS
+    }
+
     /// How many cells further along the row `next` is.
     #[inline(always)]
     pub fn cells_to(self, next: Place) -> usize {
@@ -69,6 +74,8 @@ pub(super) struct Spreads {
     count: usize,
     /// Each lies within the ring, and names one of the records.
     pub places: Vec<Place>,
+    /// For each record, its largest transition in quanta. It is empty unless the totals are narrow.
+    pub bounds: Vec<f64>,
 }
 
 /// Some of the places of [`Spreads`].
@@ -85,8 +92,7 @@ impl<'a> List<'a> {
     /// A whole vector may be read from any word of the record, or of the one after it.
     #[inline(always)]
     pub fn record(&self, place: Place) -> *const u64 {
-        let number = place.0 as usize % Place::MAX_RECORDS;
-        self.lines.as_ptr().cast::<u64>().wrapping_add(number * self.record_words)
+        self.lines.as_ptr().cast::<u64>().wrapping_add(place.record() * self.record_words)
     }
 
     /// The words of a record.
@@ -121,6 +127,7 @@ impl Spreads {
     pub fn clear(&mut self) {
         self.count = 0;
         self.places.clear();
+        self.bounds.clear();
     }
 
     /// The number of records.
@@ -129,7 +136,9 @@ impl Spreads {
     }
 
     pub fn bytes(&self) -> usize {
-        size_of_val(&*self.lines) + size_of::<Place>() * self.places.capacity()
+        size_of_val(&*self.lines)
+            + size_of::<Place>() * self.places.capacity()
+            + size_of::<f64>() * self.bounds.capacity()
     }
 
     pub fn all<'a>(&'a self, has_values: &'a [bool]) -> List<'a> {
