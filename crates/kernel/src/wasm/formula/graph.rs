@@ -131,13 +131,6 @@ impl Graph {
         }
     }
 
-    /// Gives a node another operation, which must have the same value.
-    pub fn replace_operation(&mut self, id: Id, with: Operation) {
-        if let Node::Apply(operation, _) = &mut self.nodes[id.0 as usize] {
-            *operation = with;
-        }
-    }
-
     /// For each node, whether `results` need it.
     pub fn needed_by(&self, results: impl IntoIterator<Item = Id>) -> Vec<bool> {
         let mut needed = vec![false; self.nodes.len()];

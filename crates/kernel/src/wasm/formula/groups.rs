@@ -11,14 +11,11 @@ use crate::wasm::lane::is_power_of_two;
 use crate::{Fold, Model};
 
 /// Up to four fields of one kind.
-#[derive(Clone)]
 pub(super) struct Group {
     pub kind: Kind,
     pub fields: Vec<usize>,
     /// The lanes that a cell takes: 1, 2 or 4.
     pub lanes: usize,
-    /// Whether its totals have 32 bits, so that two share a lane of the ring.
-    pub is_narrow: bool,
     /// For each field: a sum's quantum, -1 for a `Min`, and otherwise 1.
     pub units: [f64; QUAD],
     /// The word of a [record](super::spreads) that has the first field's value.
@@ -58,12 +55,6 @@ impl Kind {
 }
 
 impl Group {
-    /// The lanes that a cell takes in a segment of the ring.
-    #[inline(always)]
-    pub fn ring_lanes(&self) -> usize {
-        self.lanes >> usize::from(self.is_narrow)
-    }
-
     /// The segments that it has in a row of the ring.
     #[inline(always)]
     pub fn segments(&self) -> usize {
@@ -75,20 +66,6 @@ impl Group {
     pub fn quantum<const N: usize, S: Simd<N>>(&self, s: S) -> [S::Vector; 2] {
         [s.splat(self.units[0]), s.splat(self.units[0].recip())]
     }
-}
-
-/// The same groups, with totals of 32 bits for each that has a [narrow fold](super::fold); or `None` if
-/// none has.
-pub(super) fn narrowed(groups: &[Group]) -> Option<Vec<Group>> {
-    let narrow =
-        |it: &Group| Group { is_narrow: it.kind == Kind::Sum && it.lanes == QUAD, ..it.clone() };
-    Some(Vec::from_iter(groups.iter().map(narrow))).filter(|groups| are_narrow(groups))
-}
-
-/// Whether any of the groups is narrow.
-#[inline(always)]
-pub(super) fn are_narrow(groups: &[Group]) -> bool {
-    groups.iter().any(|group| group.is_narrow)
 }
 
 /// Whether a spread has a value for a field. The compiler fills in the fields that are left out.
@@ -137,14 +114,7 @@ pub(super) fn group_fields(
         let lanes = fields.len().next_power_of_two();
         let units = from_fn(|n| fields.get(n).map_or(1.0, |&field| kind(field).1));
         end += lanes;
-        Group {
-            kind: kind(fields[0]).0,
-            lanes,
-            is_narrow: false,
-            units,
-            first_value: end - lanes,
-            fields,
-        }
+        Group { kind: kind(fields[0]).0, lanes, units, first_value: end - lanes, fields }
     };
     (lists.into_iter().map(group).collect(), count)
 }

@@ -59,8 +59,6 @@ operations! { |a, b, c, tables|
     Subtract => (float(a) - float(b)).to_bits(),
     Multiply => (float(a) * float(b)).to_bits(),
     Divide => (float(a) / float(b)).to_bits(),
-    /// The same as `Divide`, where [`division`](super::division) allows the use of `1 / b`.
-    DivideByInverse => (float(a) / float(b)).to_bits(),
     MultiplyAdd => float(a).mul_add(float(b), float(c)).to_bits(),
     ScaleByPowerOfTwo => libm::ldexp(float(a), b as i32).to_bits(),
     Root => float(a).sqrt().to_bits(),

@@ -5,7 +5,6 @@
 //! lane is zero.
 //!
 //! - A sum's total in quanta is in the low 51 bits, so it must stay below [`MAX_TOTAL`].
-//! - In a narrow group, a lane has the totals of two fields, each as an int32.
 //! - An extreme's lane holds the greatest value so far, exclusive-ored with minus infinity.
 //! - An exact sum is `high + low` and a [spill](super::spills). Its `low` is in a second segment.
 //!
@@ -101,7 +100,7 @@ impl Shape {
         let [nz, ny, nx] = region.extent().map(|length| length as usize);
         let (cells, mut end) = (nx.next_multiple_of(LINE_LANES) + 3 * SPARE_CELLS, 0);
         let segments = Vec::from_iter(groups.iter().map(|group| {
-            let segment = end..end + cells * group.ring_lanes();
+            let segment = end..end + cells * group.lanes;
             end += segment.len() * group.segments();
             segment
         }));
@@ -212,9 +211,9 @@ impl Ring {
             }
         }
         let segment = self.segment(number, [z, ys.start]);
-        assert!((SPARE_CELLS + xs.end) * group.ring_lanes() <= segment.len());
-        let first = self.lanes()[segment.start + (SPARE_CELLS + xs.start) * group.ring_lanes()..]
-            .as_mut_ptr();
+        assert!((SPARE_CELLS + xs.end) * group.lanes <= segment.len());
+        let first =
+            self.lanes()[segment.start + (SPARE_CELLS + xs.start) * group.lanes..].as_mut_ptr();
         [first.cast(), first.wrapping_add(segment.len()).cast()]
     }
 
@@ -228,8 +227,8 @@ impl Ring {
         [ys, xs]: [&Range<usize>; 2],
     ) {
         let (segment, row_lanes) = (self.segment(number, [z, ys.start]), self.shape.row_lanes);
-        let first = segment.start + (SPARE_CELLS + xs.start) * group.ring_lanes();
-        let count = (xs.len() * group.ring_lanes()).next_multiple_of(N);
+        let first = segment.start + (SPARE_CELLS + xs.start) * group.lanes;
+        let count = (xs.len() * group.lanes).next_multiple_of(N);
         // A constant would make this a call of `memset`, which is slow to start.
         let zeros = s.in_order(s.splat(0.0));
         for first in (0..group.segments()).map(|it| first + it * segment.len()) {
@@ -242,7 +241,7 @@ impl Ring {
         }
     }
 
-    /// Moves the totals of one of the region's rows into a shard. No group may be narrow.
+    /// Moves the totals of one of the region's rows into a shard.
     pub fn export(
         &mut self,
         groups: &[Group],
@@ -255,7 +254,7 @@ impl Ring {
         for (number, group) in groups.iter().enumerate() {
             let segment = self.segment(number, [z, y]);
             for (x, totals) in row.chunks_mut(fields).enumerate() {
-                let first = segment.start + (SPARE_CELLS + x) * group.ring_lanes();
+                let first = segment.start + (SPARE_CELLS + x) * group.lanes;
                 for (lane, &field) in (first..).zip(&group.fields) {
                     let bits = std::mem::take(self.lane(lane));
                     totals[field] = match group.kind {

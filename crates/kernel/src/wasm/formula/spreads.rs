@@ -42,11 +42,6 @@ impl Place {
         (self.0 >> X_SHIFT) as usize % Place::MAX_X
     }
 
-    #[inline(always)]
-    pub fn record(self) -> usize {
-        self.0 as usize % Place::MAX_RECORDS
-    }
-
     /// How many cells further along the row `next` is.
     #[inline(always)]
     pub fn cells_to(self, next: Place) -> usize {
@@ -74,8 +69,6 @@ pub(super) struct Spreads {
     count: usize,
     /// Each lies within the ring, and names one of the records.
     pub places: Vec<Place>,
-    /// For each record, its largest transition in quanta. It is empty unless the totals are narrow.
-    pub bounds: Vec<f64>,
 }
 
 /// Some of the places of [`Spreads`].
@@ -92,7 +85,8 @@ impl<'a> List<'a> {
     /// A whole vector may be read from any word of the record, or of the one after it.
     #[inline(always)]
     pub fn record(&self, place: Place) -> *const u64 {
-        self.lines.as_ptr().cast::<u64>().wrapping_add(place.record() * self.record_words)
+        let number = place.0 as usize % Place::MAX_RECORDS;
+        self.lines.as_ptr().cast::<u64>().wrapping_add(number * self.record_words)
     }
 
     /// The words of a record.
@@ -127,7 +121,6 @@ impl Spreads {
     pub fn clear(&mut self) {
         self.count = 0;
         self.places.clear();
-        self.bounds.clear();
     }
 
     /// The number of records.
@@ -136,9 +129,7 @@ impl Spreads {
     }
 
     pub fn bytes(&self) -> usize {
-        size_of_val(&*self.lines)
-            + size_of::<Place>() * self.places.capacity()
-            + size_of::<f64>() * self.bounds.capacity()
+        size_of_val(&*self.lines) + size_of::<Place>() * self.places.capacity()
     }
 
     pub fn all<'a>(&'a self, has_values: &'a [bool]) -> List<'a> {

@@ -4,17 +4,15 @@
 //! What waits between planes is whichever is smaller. In a dense region, spreads are folded at once,
 //! and the ring holds the totals of all the planes within reach. In a sparse region the spreads wait.
 //! They are folded into one *band* of rows at a time, just before that band is aggregated, so the
-//! totals never leave the first-level cache. Those totals are *narrow*, with 32 bits, up to the first plane
-//! in which one might need more.
+//! totals never leave the first-level cache.
 
 use std::ops::Range;
 
-use stratus_grid::{Cells, Region};
+use stratus_grid::Cells;
 
 use super::ahead::Ahead;
-use super::bounds::{Bins, MAX_NARROW_TOTAL};
 use super::fold::{Folder, slide};
-use super::groups::{Group, are_narrow};
+use super::groups::Group;
 use super::merger::{self, Merger};
 use super::plan::Plan;
 use super::ring::{MAX_TOTAL, Ring, Shape};
@@ -42,7 +40,6 @@ pub(super) struct Memory {
     waiting: Vec<Vec<Spreads>>,
     slides: slide::Memory,
     merged: merger::Memory,
-    bins: Bins,
 }
 
 /// Some rows of a plane, whose totals are complete. Indices count from the region's first cell.
@@ -50,8 +47,6 @@ pub(super) struct Band<'a> {
     pub z: usize,
     pub ys: Range<usize>,
     pub ring: &'a mut Ring,
-    /// The groups that the ring has.
-    pub groups: &'a [Group],
     /// Where the next band's fold starts to prefetch.
     pub ahead: &'a mut Option<Ahead>,
     pub pacer: &'a mut Pacer,
@@ -76,9 +71,6 @@ pub(super) struct Sweep<'a> {
     triggered: usize,
     /// For each of the last planes, the most quanta that its observations add to a total.
     bounds: Vec<f64>,
-    /// The same for the total of any one cell, while the totals are narrow.
-    cell_bounds: Vec<f64>,
-    bins: &'a mut Bins,
     triggerer: &'a mut Triggerer,
     waiting: &'a mut [Vec<Spreads>],
     folder: Folder<'a>,
@@ -97,12 +89,11 @@ impl Memory {
             waiting,
             slides: <_>::default(),
             merged: <_>::default(),
-            bins: Bins::default(),
         }
     }
 
     pub fn bytes(&self) -> usize {
-        bytes(&self.ring, &self.waiting) + self.merged.bytes() + self.bins.bytes()
+        bytes(&self.ring, &self.waiting) + self.merged.bytes()
     }
 }
 
@@ -114,51 +105,32 @@ fn spread_bytes(plane: &[Spreads]) -> usize {
     plane.iter().map(Spreads::bytes).sum()
 }
 
-/// Whether a region is sparse, given the most rows that one of its planes has.
-fn is_sparse(plan: &Plan, region: &Region, most_rows: usize) -> bool {
-    let [_, ny, nx] = region.extent().map(|length| length as usize);
+/// The rows in a band, or `None` if the region is dense.
+fn band_rows(plan: &Plan, input: &Input<'_>, groups: &[Group], most_rows: usize) -> Option<usize> {
+    let [_, ny, nx] = input.region.extent().map(|length| length as usize);
     let most = most_rows * plan.trigger.spreads.len();
-    most * SPARSE_CELLS <= ny * nx && most < Place::MAX_RECORDS
-}
-
-fn band_rows(region: &Region, groups: &[Group]) -> usize {
-    static B: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-        std::env::var("K_BAND").map_or(BAND_BYTES, |it| it.parse::<usize>().unwrap() << 10)
-    });
-    let lanes: usize = groups.iter().map(|it| it.ring_lanes() * it.segments()).sum();
-    (*B / (8 * region.extent()[2] as usize * lanes.max(1))).max(1)
-}
-
-fn shape(
-    plan: &Plan,
-    region: &Region,
-    groups: &[Group],
-    band_rows: Option<usize>,
-) -> Result<Shape, Stop> {
-    let [depth, height, _] = plan.widths;
-    let open = band_rows.map_or([depth, usize::MAX], |rows| [1, rows + height - 1]);
-    Shape::new(region, height, groups, open).ok_or(Stop::UNUSUAL)
+    let lanes = |it: &Group| it.lanes * it.segments();
+    let row_bytes = 8 * nx * groups.iter().map(lanes).sum::<usize>().max(1);
+    (most * SPARSE_CELLS <= ny * nx && most < Place::MAX_RECORDS)
+        .then(|| (BAND_BYTES / row_bytes).max(1))
 }
 
 impl<'a> Sweep<'a> {
-    /// Starts a step that folds the first so many of the plan's groups. They are narrow only if that is
-    /// allowed.
+    /// Starts a step that folds `groups`, which are the first of the plan's.
     pub fn begin(
         Formulas { model, plan, safepoint, .. }: &'a Formulas,
         input: &'a Input<'a>,
-        Memory { triggerer, ring, waiting, slides, merged, bins }: &'a mut Memory,
-        (folded, allows_narrow): (usize, bool),
+        Memory { triggerer, ring, waiting, slides, merged }: &'a mut Memory,
+        groups: &'a [Group],
     ) -> Result<Sweep<'a>, Stop> {
         check_input(model, input).or(Err(Stop::UNUSUAL))?;
-        let (region, widths @ [depth, ..]) = (input.region, plan.widths);
+        let (region, widths @ [depth, height, _]) = (input.region, plan.widths);
         let images = Images::new(input.grid, &region, model.reach.emit).ok_or(Stop::UNUSUAL)?;
         let [observed, ..] = around(input.grid, &region, model.reach.emit);
         let merger = Merger::new(input, model.reach.emit, merged);
-        let is_sparse = is_sparse(plan, &region, merger.most_rows());
-        let narrow = plan.narrow_groups.as_ref().filter(|_| is_sparse && allows_narrow);
-        let groups = &narrow.unwrap_or(&plan.groups)[..folded];
-        let band_rows = is_sparse.then(|| band_rows(&region, groups));
-        let shape = shape(plan, &region, groups, band_rows)?;
+        let band_rows = band_rows(plan, input, groups, merger.most_rows());
+        let open = band_rows.map_or([depth, usize::MAX], |rows| [1, rows + height - 1]);
+        let shape = Shape::new(&region, height, groups, open).ok_or(Stop::UNUSUAL)?;
         let mut pacer = Pacer::new(*safepoint);
         let other_bytes = OldState::copied_bytes(model, input);
         pacer.pause(shape.bytes() + other_bytes).map_err(Stop::Cancelled)?;
@@ -174,18 +146,12 @@ impl<'a> Sweep<'a> {
             band_rows,
             triggered: 0,
             bounds: vec![0.0; depth],
-            cell_bounds: vec![0.0; depth],
-            bins,
             triggerer,
             waiting,
             folder: Folder { groups, widths, ring, ahead: None, slides },
             pacer,
             other_bytes,
         })
-    }
-
-    pub fn is_narrow(&self) -> bool {
-        are_narrow(self.folder.groups)
     }
 
     /// The largest piece of the old cells, which may be a copy.
@@ -203,18 +169,7 @@ impl<'a> Sweep<'a> {
         while self.triggered < z + self.plan.widths[0] {
             PhaseTimes::on(|spent| &mut spent.trigger, || self.trigger_next(s))?;
         }
-        if self.is_narrow() && self.cell_bounds.iter().sum::<f64>() >= MAX_NARROW_TOTAL {
-            self.widen()?;
-        }
         PhaseTimes::on(|spent| &mut spent.aggregate, || self.finish_bands(s, z, finish))
-    }
-
-    /// Gives the rest of the step wide totals. In a sparse region, the ring is empty between planes.
-    fn widen(&mut self) -> Result<(), Stop> {
-        let (groups, region) = (&self.plan.groups[..self.folder.groups.len()], &self.input.region);
-        (self.folder.groups, self.band_rows) = (groups, Some(band_rows(region, groups)));
-        self.folder.ring.begin(shape(self.plan, region, groups, self.band_rows)?);
-        Ok(())
     }
 
     fn trigger_next<const N: usize>(&mut self, s: impl Simd<N>) -> Result<(), Stop> {
@@ -226,7 +181,6 @@ impl<'a> Sweep<'a> {
         let other_bytes = all_bytes + self.merger.memory.bytes() - spread_bytes(waiting);
         waiting.iter_mut().for_each(Spreads::clear);
         (self.triggered, self.bounds[number % depth]) = (number + 1, 0.0);
-        self.cell_bounds[number % depth] = 0.0;
         if !self.observed.contains(&z) {
             return Ok(());
         }
@@ -255,14 +209,7 @@ impl<'a> Sweep<'a> {
         fold(waiting, 1);
         // Only on a periodic axis can the places be out of order.
         waiting.iter_mut().for_each(|spreads| spreads.places.sort_by_key(|place| place.y()));
-        (self.bounds.iter().sum::<f64>() < MAX_TOTAL).then_some(()).ok_or(Stop::UNUSUAL)?;
-        if are_narrow(groups) && self.bounds[number % depth] > 0.0 {
-            let ([_, ny, nx], [_, height, width]) =
-                (region.extent().map(|it| it as usize), plan.widths);
-            self.cell_bounds[number % depth] =
-                self.bins.most_in_a_cell(waiting, [ny, nx], [height, width]);
-        }
-        Ok(())
+        (self.bounds.iter().sum::<f64>() < MAX_TOTAL).then_some(()).ok_or(Stop::UNUSUAL)
     }
 
     fn finish_bands<const N: usize>(
@@ -285,8 +232,8 @@ impl<'a> Sweep<'a> {
         );
         for ys in (0..ny).step_by(rows).map(|y| y..ny.min(y + rows)) {
             self.folder.add_layers(s, &mut layers, ys.end + height - 1);
-            let (Folder { ring, ahead, groups, .. }, pacer) = (&mut self.folder, &mut self.pacer);
-            finish(&mut Band { z, ys, ring, groups, ahead, pacer, memory_bytes })?;
+            let (Folder { ring, ahead, .. }, pacer) = (&mut self.folder, &mut self.pacer);
+            finish(&mut Band { z, ys, ring, ahead, pacer, memory_bytes })?;
         }
         self.folder.ahead.take_if(|_| self.band_rows.is_none());
         Ok(())

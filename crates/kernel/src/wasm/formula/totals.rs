@@ -21,23 +21,21 @@ const ROWS: usize = 3;
 const WHOLE: f64 = (1_u64 << 52) as f64;
 
 pub(super) struct Format<'a> {
-    /// All the plan's groups, narrow or not, and how many of them vary.
-    pub groups: &'a [Group],
-    pub varying: usize,
+    pub plan: &'a Plan,
     /// The width of the fixed totals, if they are in the cache.
     pub cached: Option<Width>,
 }
 
 impl Format<'_> {
     fn field_count(&self) -> usize {
-        self.groups.iter().map(|group| group.fields.len()).sum()
+        self.plan.groups.iter().map(|group| group.fields.len()).sum()
     }
 
     /// A field's group and lane, and whether the group is fixed.
     fn find(&self, field: usize) -> (&Group, usize, bool) {
-        let found = self.groups.iter().enumerate().find_map(|(number, group)| {
+        let found = self.plan.groups.iter().enumerate().find_map(|(number, group)| {
             let lane = group.fields.iter().position(|&it| it == field)?;
-            Some((group, lane, number >= self.varying))
+            Some((group, lane, number >= self.plan.varying))
         });
         found.expect("every field is in a group")
     }
@@ -65,7 +63,6 @@ impl TotalsFormat for Format<'_> {
         let total = match (self.cached.filter(|_| is_fixed), group.kind) {
             (Some(width), kind) if width.of(kind) == Dtype::I4 => to_float(graph, stored, 32),
             (Some(_), _) => return stored,
-            (None, _) if group.is_narrow => to_float(graph, stored, 32),
             // One addition rounds correctly.
             (None, Kind::Exact) => graph.binary(Add, stored, low),
             (None, Kind::Extreme) => graph.with_constant(Xor, stored, f64::NEG_INFINITY.to_bits()),
@@ -83,9 +80,6 @@ impl TotalsFormat for Format<'_> {
         let row = ROWS * group.fields[0] + segment;
         match self.cached.filter(|_| is_fixed) {
             Some(width) => Access::whole(ROWS * field, width.of(group.kind)),
-            None if group.is_narrow => {
-                Access { row, item_bytes: 4 * group.lanes, offset: 4 * lane, dtype: Dtype::I4 }
-            }
             None => Access { row, item_bytes: 8 * group.lanes, offset: 8 * lane, dtype: Dtype::I8 },
         }
     }
@@ -101,9 +95,9 @@ impl TotalsFormat for Format<'_> {
 }
 
 /// Where one step's totals are.
-pub(super) struct Totals {
-    /// How many of the plan's groups are in the ring.
-    pub folded: usize,
+pub(super) struct Totals<'a> {
+    /// The groups that are in the ring.
+    pub folded: &'a [Group],
     pub fixed: Fixed,
     /// The fixed fields, and a strip for the copies of each.
     fixed_fields: Vec<usize>,
@@ -112,13 +106,13 @@ pub(super) struct Totals {
     done: usize,
 }
 
-impl Totals {
-    pub fn new(plan: &Plan, fixed: Fixed) -> Totals {
-        let others = &plan.groups[plan.varying..];
+impl<'a> Totals<'a> {
+    pub fn new(plan: &'a Plan, fixed: Fixed) -> Totals<'a> {
+        let (varying, others) = plan.groups.split_at(plan.varying);
         let fixed_fields = Vec::from_iter(others.iter().flat_map(|it| it.fields.iter().copied()));
         let (folded, copied) = match fixed {
-            Fixed::Known(_) => (plan.varying, 0),
-            _ => (plan.groups.len(), fixed_fields.len()),
+            Fixed::Known(_) => (varying, 0),
+            _ => (&plan.groups[..], fixed_fields.len()),
         };
         Totals { folded, fixed, fixed_fields, copies: vec![[0.0; _]; copied], done: 0 }
     }
@@ -130,12 +124,12 @@ impl Totals {
 }
 
 // SAFETY: each row comes from a slice that has the cells.
-unsafe impl Supplier for (&mut Totals, &mut Band<'_>) {
+unsafe impl Supplier for (&mut Totals<'_>, &mut Band<'_>) {
     #[inline(always)]
     fn supply(&mut self, patch: &mut Patch, rows: &mut [*mut u8], strides: &mut [usize]) {
-        let (totals, Band { z, ring, groups, .. }) = self;
+        let (totals, Band { z, ring, .. }) = self;
         patch.ys.end = patch.ys.end.min(ring.next_wrap(patch.ys.start));
-        for (number, group) in groups.iter().enumerate() {
+        for (number, group) in totals.folded.iter().enumerate() {
             let segments = ring.complete((number, group), *z, [&patch.ys, &patch.xs]);
             rows[ROWS * group.fields[0]..][..2].copy_from_slice(&segments);
             strides[ROWS * group.fields[0]..][..2].fill(ring.row_bytes());
@@ -157,8 +151,8 @@ unsafe impl Supplier for (&mut Totals, &mut Band<'_>) {
 
     #[inline(always)]
     fn release<const N: usize>(&mut self, s: impl Simd<N>, patch: &Patch) {
-        let (totals, Band { z, ring, groups, .. }) = self;
-        for group in groups.iter().enumerate() {
+        let (totals, Band { z, ring, .. }) = self;
+        for group in totals.folded.iter().enumerate() {
             ring.clear(s, group, *z, [&patch.ys, &patch.xs]);
         }
         if let Fixed::Recorded(kept) = &mut totals.fixed {

@@ -1,10 +1,9 @@
 //! Adds [spreads](super::spreads) to the totals in the [ring](super::ring).
 //!
-//! A transition is `((wz * wy) * wx) * value`. A lone spread is added by [`rows`] or [`narrow`]. Where a row of
+//! A transition is `((wz * wy) * wx) * value`. A lone spread is added by [`rows`]. Where a row of
 //! cells has more spreads than cells, totals stay in registers that [`slide`] along it.
 
 mod face;
-pub(super) mod narrow;
 mod rows;
 pub(super) mod slide;
 
@@ -208,17 +207,6 @@ impl Folder<'_> {
         layers: &mut [Layer<'_>],
         end_y: usize,
     ) {
-        if self.groups[number].is_narrow {
-            return vectorised!(
-                s,
-                match self.widths[2] {
-                    1 => narrow::add_rows::<1>(s.narrow(), self, number, layers, end_y),
-                    3 => narrow::add_rows::<3>(s.narrow(), self, number, layers, end_y),
-                    5 => narrow::add_rows::<5>(s.narrow(), self, number, layers, end_y),
-                    _ => narrow::add_rows::<7>(s.narrow(), self, number, layers, end_y),
-                }
-            );
-        }
         with_form!(self.groups[number], self.widths[2], |it| {
             vectorised!(s, it.add_rows(s, self, number, layers, end_y))
         });

@@ -212,10 +212,9 @@ impl<'a> Assembler<'a> {
                     self.encode(opcode::LOAD, copy, 0, self.operand(mask));
                     copy
                 });
-                let names_mask = opcode == opcode::BLEND && !self.is_wide;
-                let opcode = if names_mask { opcode::BLEND_WORDS } else { opcode };
+                let opcode = if self.is_wide { opcode } else { opcode::BLEND_WORDS };
                 self.encode(opcode, target, zeros, self.operand(ones));
-                self.code.extend(names_mask.then_some((target as u8) << 4));
+                self.code.extend((!self.is_wide).then_some((target as u8) << 4));
                 self.registers[target] = Some(result);
             }
             Step::Store(value, home) => {

@@ -49,9 +49,6 @@ pub(super) mod opcode {
     /// For AVX-512, a blend whose mask has the numbers of words in `zeros` and then `ones`.
     pub const PERMUTE_TWO: Opcode = plain(2, 0x76);
     pub const PERMUTE_TWO_IN_PLACE: Opcode = plain(2, 0x7e);
-    /// Blends that compute `mask + zeros * ones` and `mask - zeros * ones`, with one rounding.
-    pub const ADD_PRODUCT: Opcode = plain(2, 0xb8);
-    pub const SUBTRACT_PRODUCT: Opcode = plain(2, 0xbc);
     pub const ROOT: Opcode = plain(1, 0x51);
     pub const AND: Opcode = plain(1, 0x54);
     pub const OR: Opcode = plain(1, 0x56);
@@ -85,8 +82,7 @@ pub(super) mod opcode {
 pub(super) enum Step {
     /// An operation on one value has only `b`.
     Compute { opcode: Opcode, result: Value, a: Option<Value>, b: Value },
-    /// Chooses between two values by a mask, whose words are all ones or all zeros. Other operations on
-    /// three values have this form too.
+    /// Chooses between two values by a mask, whose words are all ones or all zeros.
     Blend { opcode: Opcode, result: Value, mask: Value, ones: Value, zeros: Value },
     /// Writes a value to memory.
     Store(Value, Home),

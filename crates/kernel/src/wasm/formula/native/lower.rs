@@ -1,8 +1,7 @@
 //! Turns a formula's operations into the processor's instructions, on unlimited registers.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
-use super::super::division::MAX_EXPONENT;
 use super::super::graph::Id;
 use super::super::operation::Operation;
 use super::super::rows::Access;
@@ -36,7 +35,6 @@ pub struct Lowering<'a> {
     pub(super) found: HashMap<[usize; 4], Value>,
     /// For a condition, a value that is all ones or all zeros, and whether ones mean true.
     masks: HashMap<Value, (Value, bool)>,
-    tested_divisors: HashSet<Value>,
     pub(super) steps: Vec<Step>,
     /// A row, and other steps that would write it.
     interleaved: Option<(usize, Vec<Step>)>,
@@ -59,7 +57,6 @@ impl<'a> Lowering<'a> {
             unwidened,
             found,
             masks,
-            tested_divisors: HashSet::new(),
             steps,
             interleaved,
         }
@@ -88,8 +85,6 @@ impl<'a> Lowering<'a> {
             Operation::Subtract => self.binary(SUBTRACT, a, b),
             Operation::Multiply => self.binary(MULTIPLY, a, b),
             Operation::Divide => self.binary(DIVIDE, a, b),
-            Operation::DivideByInverse => self.divide_by_inverse(a, b),
-            Operation::MultiplyAdd => self.blend(ADD_PRODUCT, c, a, b),
             Operation::And => self.binary(AND, a, b),
             Operation::Or => self.binary(OR, a, b),
             Operation::Xor => match self.steps.last() {
@@ -136,20 +131,6 @@ impl<'a> Lowering<'a> {
         };
         self.values.insert(id, result);
         Some(())
-    }
-
-    /// See [`division`](super::super::division).
-    fn divide_by_inverse(&mut self, a: Value, b: Value) -> Value {
-        let one = self.constant(1_f64.to_bits());
-        let inverse = self.binary(DIVIDE, one, b);
-        if self.tested_divisors.insert(b) {
-            let size = self.with_constant(AND, b, !SIGN);
-            let least = 1_f64.to_bits() - (MAX_EXPONENT << 52);
-            self.stop_unless_within(size, least, 52 + (2 * MAX_EXPONENT).ilog2());
-        }
-        let near = self.binary(MULTIPLY, a, inverse);
-        let remainder = self.blend(SUBTRACT_PRODUCT, a, b, near);
-        self.blend(ADD_PRODUCT, near, inverse, remainder)
     }
 
     /// The operations that AVX2 has no single instruction for.

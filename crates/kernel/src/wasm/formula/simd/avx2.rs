@@ -6,7 +6,7 @@ use std::arch::x86_64::{
     _mm256_permute2f128_pd as halves, _mm256_unpackhi_pd as odds, _mm256_unpacklo_pd as evens,
 };
 
-use super::{Narrow, QUAD, Simd};
+use super::{QUAD, Simd};
 use crate::wasm::lane::ROUNDER;
 
 #[derive(Clone, Copy)]
@@ -22,34 +22,6 @@ impl Avx2 {
     fn cross(self, pairs: __m256) -> __m256 {
         // SAFETY: `self` exists only if the processor has the instructions.
         unsafe { _mm256_castpd_ps(_mm256_permute4x64_pd::<0b11_01_10_00>(_mm256_castps_pd(pairs))) }
-    }
-}
-
-impl Narrow for Avx2 {
-    #[inline(always)]
-    unsafe fn each_twice(self, words: *const u64) -> __m256d {
-        // SAFETY: the processor has the instructions, and the caller guarantees the memory.
-        unsafe { _mm256_permute_pd::<0b1100>(self.in_order(self.repeat::<2>(words))) }
-    }
-
-    #[inline(always)]
-    unsafe fn add_to_cell(self, cell: *mut u64, values: __m256d) {
-        // SAFETY: the processor has the instructions, and the caller guarantees the memory.
-        unsafe {
-            let sums = _mm_add_epi32(_mm_loadu_si128(cell.cast()), _mm256_cvtpd_epi32(values));
-            _mm_storeu_si128(cell.cast(), sums);
-        }
-    }
-
-    #[inline(always)]
-    unsafe fn add_to_two_cells(self, cells: *mut u64, front: __m256d, back: __m256d) {
-        // SAFETY: the processor has the instructions, and the caller guarantees the memory.
-        unsafe {
-            let front = _mm256_castpd_ps(self.add(front, self.splat(ROUNDER)));
-            let back = _mm256_castpd_ps(self.add(back, self.splat(ROUNDER)));
-            let low_halves = _mm256_castps_si256(_mm256_shuffle_ps::<0b10_00_10_00>(front, back));
-            self.store(cells, floats(_mm256_add_epi32(bits(self.load(cells)), low_halves)));
-        }
     }
 }
 
@@ -78,11 +50,6 @@ impl Simd<4> for Avx2 {
             bits(totals),
             bits(_mm256_add_pd(values, _mm256_set1_pd(ROUNDER))),
         ));
-    }
-
-    #[inline(always)]
-    fn narrow(self) -> impl Narrow {
-        self
     }
 
     #[inline(always)]

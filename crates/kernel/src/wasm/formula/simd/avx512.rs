@@ -3,20 +3,20 @@
 use std::arch::asm;
 use std::arch::x86_64::{_mm512_castpd_si512 as bits, _mm512_castsi512_pd as floats, *};
 
-use super::{Avx2, Narrow, QUAD, Simd};
+use super::{Avx2, QUAD, Simd};
 
 const DOWN: i32 = _MM_FROUND_TO_NEG_INF | _MM_FROUND_NO_EXC;
 const UP: i32 = _MM_FROUND_TO_POS_INF | _MM_FROUND_NO_EXC;
 
 #[derive(Clone, Copy)]
-pub struct Avx512(Avx2);
+pub struct Avx512(());
 
 impl Avx512 {
     pub fn detect() -> Option<Avx512> {
         let found = is_x86_feature_detected!("avx512f")
             && is_x86_feature_detected!("avx512dq")
             && is_x86_feature_detected!("avx512vl");
-        Avx2::detect().filter(|_| found).map(Avx512)
+        Avx2::detect().filter(|_| found).map(|_| Avx512(()))
     }
 
     /// # Safety
@@ -56,11 +56,6 @@ impl Simd<8> for Avx512 {
         accumulate(totals, values) => {
             floats(_mm512_add_epi64(bits(totals), _mm512_cvtpd_epi64(values)))
         };
-    }
-
-    #[inline(always)]
-    fn narrow(self) -> impl Narrow {
-        self.0
     }
 
     #[inline(always)]

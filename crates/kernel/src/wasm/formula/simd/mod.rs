@@ -99,29 +99,12 @@ macro_rules! vectorised {
 }
 pub(super) use vectorised;
 
-/// Operations on cells that have four totals of 32 bits each. The totals wrap around.
-///
-/// As in [`Simd`], an `unsafe` method requires only that its memory is valid.
-pub(super) trait Narrow: Simd<QUAD> {
-    /// The first of two words twice, and then the second twice.
-    unsafe fn each_twice(self, words: *const u64) -> Self::Vector;
-
-    /// Rounds four values, each of which must fit a total, and adds them to a cell.
-    unsafe fn add_to_cell(self, cell: *mut u64, values: Self::Vector);
-
-    /// The same for two cells. `front` has the first two values of each, and `back` the other two.
-    unsafe fn add_to_two_cells(self, cells: *mut u64, front: Self::Vector, back: Self::Vector);
-}
-
 /// Vectors of `N` lanes. A value of this type proves that the processor has the instructions.
 ///
 /// An `unsafe` method requires only that the memory which it reads or writes is valid.
 pub(super) trait Simd<const N: usize>: Copy {
     /// It must have the layout of `[f64; N]`.
     type Vector: Copy;
-
-    /// The operations on narrow totals that the same processor has.
-    fn narrow(self) -> impl Narrow;
 
     /// Whether a vector is one register, and programs are assembled for these instructions.
     const IS_X86: bool = true;

@@ -2,8 +2,8 @@
 
 use std::array::from_fn;
 
-use super::{Narrow, QUAD, Simd};
-use crate::wasm::lane::{ROUNDER, round_small};
+use super::{QUAD, Simd};
+use crate::wasm::lane::ROUNDER;
 
 type Vector = [f64; 4];
 
@@ -31,30 +31,6 @@ unsafe fn load_narrow(bytes: *const u8) -> Vector {
     [a.into(), b.into(), c.into(), d.into()]
 }
 
-impl Narrow for Portable {
-    #[inline(always)]
-    unsafe fn each_twice(self, words: *const u64) -> Vector {
-        // SAFETY: the caller guarantees that the memory is valid.
-        unsafe { self.pick(words, &[0, 0, 1, 1]) }
-    }
-
-    #[inline(always)]
-    unsafe fn add_to_cell(self, cell: *mut u64, values: Vector) {
-        // SAFETY: the caller guarantees that the memory is valid.
-        let totals = unsafe { &mut *cell.cast::<[i32; QUAD]>() };
-        *totals = from_fn(|n| totals[n].wrapping_add(round_small(values[n]) as i32));
-    }
-
-    #[inline(always)]
-    unsafe fn add_to_two_cells(self, cells: *mut u64, front: Vector, back: Vector) {
-        // SAFETY: the caller guarantees that the memory is valid.
-        unsafe {
-            self.add_to_cell(cells, [front[0], front[1], back[0], back[1]]);
-            self.add_to_cell(cells.add(2), [front[2], front[3], back[2], back[3]]);
-        }
-    }
-}
-
 impl Simd<4> for Portable {
     type Vector = Vector;
 
@@ -72,11 +48,6 @@ impl Simd<4> for Portable {
         xor(a, b) => f64::from_bits(a.to_bits() ^ b.to_bits());
         greater(a, b) => if b >= a && b.total_cmp(&a).is_gt() { b } else { a };
         accumulate(a, b) => f64::from_bits(a.to_bits().wrapping_add((b + ROUNDER).to_bits()));
-    }
-
-    #[inline(always)]
-    fn narrow(self) -> impl Narrow {
-        self
     }
 
     #[inline(never)]

@@ -4,13 +4,12 @@ use std::ops::Range;
 
 use stratus_grid::Dtype;
 
-use super::super::division::share_divisions;
 use super::super::graph::{Graph, Id, Node, Source};
 use super::super::lift::{self, lift_aggregate};
 use super::super::program::Program;
 use super::super::rows::Access;
 use super::window::Reads;
-use crate::{Fold, Model};
+use crate::Model;
 
 /// The new and the old cells, each cell's x, and the cells that the window will take next.
 pub(super) const NEW: usize = 0;
@@ -77,15 +76,6 @@ impl Formula {
         for field in 0..model.transition.len() {
             let total = format.total(&mut graph, field);
             results.extend(format.copy(field).map(|access| (total, in_totals(access))));
-        }
-
-        let sums = model.transition.iter().enumerate().filter_map(|(field, it)| match it.fold {
-            Fold::Sum(quantum) => Some((format.total(&mut graph, field), quantum)),
-            _ => None,
-        });
-        let sums = Vec::from_iter(sums);
-        if std::env::var("K_NODIV").is_err() {
-            share_divisions(&mut graph, &sums);
         }
 
         let needed = graph.needed_by(results.iter().map(|&(id, _)| id).chain(fails));
