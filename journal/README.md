@@ -459,3 +459,7 @@ These decisions explain today's design.
 - [8100](8100-a-step-writes-over-its-oldest-state.md) A step writes over its oldest state
 - [8101](8101-three-states-and-a-quick-coding.md) Three states and a quick coding, where bytes are cheap
 - [8102](8102-an-anchor-after-the-commit.md) A run's last anchor is made whole after its commit
+- [8200](8200-the-step-is-bound-by-its-operations.md) The step is bound by its count of operations
+- [8201](8201-observations-in-every-iteration.md) Observations that arrive in every iteration
+- [8202](8202-vectors-on-the-fast-path.md) Vector fields take the fast path, and what stencils still cost
+- [8203](8203-a-profile-for-users.md) A profile is summed from real steps
