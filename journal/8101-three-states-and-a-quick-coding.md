@@ -38,17 +38,42 @@ We expected the planner to. But a node knows all that matters, and any node deco
 
 | a record | coding |
 |---|---|
-| while the disk has lately been busy for longer than the steps | compact |
+| while the disk has lately been busy for over a fifth of the steps' time | compact |
 | that crosses a link below 0.6 GB/s, or an untested one. Loopback counts as fast | compact |
-| of a block whose three-state records take at most a sixth of its size | shallow |
-| any other | quick |
+| any other | shallow if the block is smooth, and else quick |
 
-Halos follow the link's rule. At 0.6 GB/s a thread's half byte more takes under 1 ns of the link, which eight threads share.
+A block is smooth while its three-state records take at most a sixth of its size.
+ Halos follow the link's rule. At 0.6 GB/s a thread's half byte more takes under 1 ns of the link, which eight threads share.
 
 **A twin does not wait for the commit.** A state could be overwritten only once a later one was committed. But in a cluster most nodes are at the end
-of the window, six iterations ahead of the slowest. Readers and neighbours ask the runner, so a twin now keeps three states whatever the lag.
+of the window, six iterations ahead of the slowest. Readers and neighbours ask the runner, so a twin now keeps only the states that its records need, whatever the lag.
 If the runner is lost, and a reader or a late neighbour wants an earlier state, the twin decodes its chain.
 
+
+## On twelve machines
+
+The question: with twins, what do a node's memory, its steps and a cycle's end gain? Twelve Zen 4 machines of 8 cores ran three calm cycles of 96 shares,
+with 96% of the cells twinned. "After" has all of 8100 to 8102 and other changes too, but took the compact coding only once a disk was busy for longer than the steps. It ran first, on fresh machines. Every answer was right.
+
+| three cycles | before | after |
+|---|---|---|
+| a node's digests and records, processor s | 32, 31, 31 | 35, 25, 29 |
+| a node's steps | 110, 105, 102 | 108, 96, 103 |
+| all processor s | 1,577, 1,507, 1,444 | 1,601, 1,408, 1,635 |
+| the nodes' peak memory, bytes a cell | 305, 350, 350 | 266, 289, 328 |
+| flushed, GB | 86, 88, 88 | 114, 117, 154 |
+| nodes that were declared late | 0, 0, 1 | 1, 1, 3 |
+| cycle, s | 24.1, 20.7, 24.4 | 30.3, 24.2, 42.5 |
+
+**That is a loss.** Only the second cycle is a fair sample, and its steps gained 9%. In each cycle a disk stalled for 3 to 16 s, mostly just after the anchor, when every
+machine writes 1 GB at once. A third more bytes is the likely cause. We had taken a disk of 3 GB/s for free. So the quick codings now need a disk that is mostly idle. These disks were busy
+for 0.4 of the steps' time, so they keep compact records and five states, and gain only 8100's overwriting. That rule has not been run on them.
+The next thing to try there is the compact code with three states, which would add about a seventh to the bytes.
+
+In the third cycle two nodes were late at once, and the open iterations were placed again with other blocks. The leader then found that a step had read other blocks than were
+committed, and computed them once more. By the code, that is a false alarm: a reused record sums the digests of its old neighbours (`coordinator/inputs.rs`). It was not reproduced.
+
+Even with three states, memory was far from 200 bytes a cell. Three states of twinned blocks and seven of a runner's are 160, and rows, totals, records and the allocator's free pages are the rest.
 
 ## What failed, and wrong guesses
 

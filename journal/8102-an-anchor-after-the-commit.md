@@ -20,3 +20,5 @@ it now falls between cycles. A cycle's measured processor time leaves it out, un
 **Only the end of a chain can be rewritten.** So no record is coded against an anchor that is still a difference. If the next iteration comes
 before the rewrite, its record is whole, and the link carries what it would have carried for the anchor.
 
+**The gain is not measured.** Only the simulator tests it, since tests on real processes use loopback. On twelve machines ([8101](8101-three-states-and-a-quick-coding.md)) only 4% of the cells had no twin,
+so there was no such tail before, and stalled disks hid the ends of the cycles after.

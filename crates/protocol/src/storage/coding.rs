@@ -22,7 +22,7 @@ pub(crate) fn for_link(cx: &Context) -> Coding {
 /// The coding of a block's record, which a second holder fetches if it `is_sent`.
 pub(super) fn for_record(cx: &Context, is_sent: bool, is_smooth: bool) -> Coding {
     match () {
-        () if cx.meter.is_disk_behind() => Coding::Compact,
+        () if !cx.meter.is_disk_idle() => Coding::Compact,
         () if is_sent && for_link(cx) == Coding::Compact => Coding::Compact,
         () if is_smooth => Coding::Shallow,
         () => Coding::Quick,
