@@ -20,6 +20,7 @@ use crate::wasm::math::{NAMES, ON_DOUBLES};
 
 pub(super) const TOO_LONG: &str = "has a loop whose length depends on the data, or is very long";
 const RECURSIVE: &str = "is recursive";
+const NEVER_ENDS: &str = "always fails, or makes over 512 KiB of arrays";
 
 /// The compiler inlines the user's helpers, so only a recursion nests this many calls.
 const MAX_CALL_DEPTH: usize = 6;
@@ -123,7 +124,7 @@ impl<'a> Machine<'a> {
     pub fn run(&mut self, function: &Function<'_>, mut state: State) -> Result<State, String> {
         state.locals.push(known(&address::ARENA.to_le_bytes()));
         state.stack.push(known(&address::FRAME.to_le_bytes()));
-        self.inline(function, state, MAX_CALL_DEPTH)?.ok_or_else(|| "always fails".into())
+        self.inline(function, state, MAX_CALL_DEPTH)?.ok_or_else(|| NEVER_ENDS.into())
     }
 
     /// Executes a function on the arguments at the top of the stack, and puts its results there. Returns
