@@ -26,6 +26,8 @@ async fn tick(voter: &Voter) -> io::Error {
         }
         let flush = voter.me.log.writer.flush_under_way();
         lock(&voter.me.election).note_flush(flush);
+        let is_leading = voter.leading_term().is_some();
+        lock(&voter.me.election).review_heartbeats(is_leading);
         let led = lock(&voter.me.election).is_led();
         voter.event_sender.leader_is(voter.leader().filter(|_| led)).await;
         if voter.snapshot_due.swap(false, Ordering::Relaxed) {

@@ -44,6 +44,26 @@ fn commits_resume_soon_after_the_leader_is_paused() {
     assert_fails_over(3000, |world, leader| world.nodes[leader].paused_until_ms = u64::MAX);
 }
 
+/// Lets the leader's heartbeats show how punctual they are.
+fn settle_heartbeats(world: &mut World) {
+    world.run_for(3000);
+}
+
+#[test]
+fn a_punctual_leader_that_falls_silent_is_replaced_before_the_election_timeout() {
+    for seed in 0..16 {
+        let mut world = World::new(seed, if seed % 2 == 0 { 3 } else { 5 });
+        world.nodes.iter().for_each(|node| node.disk.drive().max_flush_ms = 5);
+        settle_heartbeats(&mut world);
+        match seed % 4 < 2 {
+            true => world.nodes[0].paused_until_ms = u64::MAX,
+            false => world.isolate(&[0]),
+        }
+        let elected_ms = world.until("a successor", |it| it.leader().is_some_and(|at| at != 0));
+        assert!(elected_ms < 900, "seed {seed}: {elected_ms} ms");
+    }
+}
+
 #[test]
 fn commits_resume_soon_after_a_hand_over() {
     assert_fails_over(3000, |world, leader| {
@@ -88,6 +108,38 @@ fn a_saturated_machine_holds_no_election() {
         }
         world.run_for(1000);
     });
+}
+
+#[test]
+fn disks_that_suddenly_become_slow_cause_no_election() {
+    assert_no_election(|world| {
+        world.nodes.iter().for_each(|node| node.disk.drive().max_flush_ms = 5);
+        settle_heartbeats(world);
+        world.nodes.iter().for_each(|node| node.disk.drive().max_flush_ms = 900);
+        world.run_for(2000);
+    });
+}
+
+#[test]
+fn links_that_suddenly_become_slow_cause_no_election() {
+    assert_no_election(|world| {
+        world.network.max_delay_ms = 5;
+        settle_heartbeats(world);
+        world.network.max_delay_ms = 300;
+        world.run_for(2000);
+    });
+}
+
+#[test]
+fn a_leader_whose_stalls_grow_is_given_more_time() {
+    let mut world = World::new(0, 5);
+    for stall_ms in [250, 500, 900, 900] {
+        settle_heartbeats(&mut world);
+        world.nodes[0].paused_until_ms = world.now_ms + stall_ms;
+        world.run_for(stall_ms);
+    }
+    world.commit();
+    assert_eq!(checker::elections(), 1);
 }
 
 #[test]
