@@ -64,8 +64,8 @@ def schedule(
         sim.wait(before + FAULT_ITERATION - 5)
         counters.refresh()
         sim.wait(before + FAULT_ITERATION)
-        node = counters.leader if scenario.fault == "kill-leader" else counters.busiest()
-        yield Fault([node], LONG_PAUSE_S if scenario.fault == "pause-busiest" else None)
+        node = counters.leader if scenario.fault.endswith("-leader") else counters.busiest()
+        yield Fault([node], LONG_PAUSE_S if scenario.fault.startswith("pause-") else None)
 
 
 class FaultInjector:

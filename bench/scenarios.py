@@ -12,6 +12,9 @@ USERS = 40
 
 #: Nodes are killed and lose their disks, lose their power, or are cut off from the others.
 Loss = Literal["wipe", "power", "cut"]
+NodeFault = Literal[
+    "kill-busiest", "kill-leader", "kill-holders", "pause-busiest", "pause-leader", "pause-each"
+]
 
 
 @dataclass(frozen=True)
@@ -27,9 +30,7 @@ class Scenario:
     map_readers: int = 0
     users: int = 0
     small_batches: bool = False
-    fault: (
-        Literal["kill-busiest", "kill-leader", "kill-holders", "pause-busiest", "pause-each"] | None
-    ) = None
+    fault: NodeFault | None = None
     #: What happens to a whole rack.
     rack_fault: Loss | None = None
 
@@ -57,6 +58,12 @@ SCENARIOS = {
         "the coordinator's leader is killed and loses its disk",
         calm_first=True,
         fault="kill-leader",
+    ),
+    "paused-leader": Scenario(
+        "the coordinator's leader is paused for 60 s, beside 40 readers",
+        calm_first=True,
+        readers=READERS,
+        fault="pause-leader",
     ),
     "lost-block": Scenario(
         "both holders of a block are killed at iteration 47, and lose their disks",
