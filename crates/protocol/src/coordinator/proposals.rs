@@ -56,7 +56,10 @@ impl Proposals {
         now: Time,
     ) -> (Vec<Proposal>, Vec<Responder>) {
         let is_lease = |(it, _): &(Proposal, _)| {
-            matches!(it.command, Command::TakeLease { .. } | Command::RenewLease { .. })
+            matches!(
+                it.command,
+                Command::TakeLease { .. } | Command::RenewLease { .. } | Command::Release(..)
+            )
         };
         if !has_decisions
             && now < self.last_entry_at + MAX_LEASE_DELAY
