@@ -12,6 +12,7 @@ mod chains;
 mod codings;
 mod cones;
 mod copies;
+mod costly_moves;
 mod departures;
 mod differences;
 mod eviction;

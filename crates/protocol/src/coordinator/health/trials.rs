@@ -17,6 +17,9 @@ pub struct Trials {
     nodes: BTreeMap<NodeId, Record>,
     /// About the shortest time that a healthy node has recently needed.
     best_reference: Option<Duration>,
+    /// A node's last failure counts only once it has been failing for this long. Trials follow each
+    /// other so closely that one stall of its disk would fail them all.
+    pub patience: Duration,
 }
 
 #[derive(Default)]
@@ -25,6 +28,8 @@ struct Record {
     is_doubted: bool,
     /// How many trials in a row it has failed.
     failures: u32,
+    /// When the first of those ended.
+    failing_since: Time,
     next_at: Time,
 }
 
@@ -74,10 +79,13 @@ impl Trials {
         self.best_reference =
             self.best_reference.map(|best| best.mul_f64(REFERENCE_GROWTH).min(MAX_TIMEOUT));
         let Some(record) = self.nodes.get_mut(&node) else { return };
-        let failures = if has_passed { 0 } else { MAX_TRIAL_FAILURES.min(record.failures + 1) };
+        let failing_since = if record.failures == 0 { now } else { record.failing_since };
+        let is_brief = record.failures < MAX_TRIAL_FAILURES && now < failing_since + self.patience;
+        let most = MAX_TRIAL_FAILURES - u32::from(is_brief);
+        let failures = if has_passed { 0 } else { most.min(record.failures + 1) };
         let is_settled = failures == 0 || failures == MAX_TRIAL_FAILURES;
         let next_at = now + TRIAL_PERIOD * u32::from(is_settled);
-        *record = Record { is_doubted: false, failures, next_at };
+        *record = Record { is_doubted: false, failures, failing_since, next_at };
     }
 
     pub fn has_failed(&self, node: NodeId) -> bool {
