@@ -74,6 +74,7 @@ These decisions explain today's design.
 - [113](113-voters-that-are-down.md) A voter that is down keeps its seat *(replaced by 201)*
 - [112](112-one-founding-for-each-folder.md) Bind each folder to one founding of its cluster
 - [17](017-failover-time.md) Failing over within 3 s on disks that take 300 ms to flush
+- [8400](8400-a-silent-leader.md) A silent leader is missed after 0.4 s, and its successor keeps the plan
 - [200](200-voter-ids-are-never-reused.md) A voter's id is never given to another disk
 - [201](201-voters-follow-the-enrolled-machines.md) The number of voters follows the enrolled machines
 - [205](205-epochs-for-restores.md) Epochs separate a restored cluster from the history that it abandoned
@@ -106,6 +107,9 @@ These decisions explain today's design.
 - [351](351-a-paused-node-is-waited-for.md) Wait three iterations for a silent node; a commit still needs a paused one
 - [352](352-a-rebuild-beside-a-takeover.md) A rebuild of lost blocks competes with the takeover
 - [353](353-the-cost-of-each-fault.md) The cost of each fault, on 16 machines
+- [8401](8401-wait-as-long-as-the-takeover-takes.md) Wait for a stalled node as long as its takeover would take
+- [8402](8402-a-machine-that-is-slower-than-its-speed.md) A machine that is slower than its speed, and one that returns empty
+- [8403](8403-the-long-gap-on-one-machine.md) The long gap on one machine is its disk's rate; what a read costs
 
 ## Disks and memory
 
