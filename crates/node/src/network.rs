@@ -100,6 +100,13 @@ impl Network {
     }
 }
 
+impl Drop for Network {
+    /// Callers would take their dropped requests for a failed link, and not for a node that has stopped.
+    fn drop(&mut self) {
+        self.link.stop_serving();
+    }
+}
+
 /// Converts a link error. The protocol takes `Closed` as proof that a process has ended, so every
 /// uncertain error becomes `Silent`.
 fn verdict(error: &stratus_rpc::LinkError) -> LinkError {

@@ -96,8 +96,8 @@ impl Drop for Responder {
     fn drop(&mut self) {
         self.callee.post(|state| match (state.open.remove(&self.call), self.answer.take()) {
             (Some(_), Some(answer)) => state.outbox.send(self.call, answer),
-            (Some(_), None) => state.outbox.cancel(self.call),
-            (None, _) => {}
+            (Some(_), None) if state.end.is_none() => state.outbox.cancel(self.call),
+            _ => {}
         });
     }
 }

@@ -107,6 +107,17 @@ async fn a_dropped_responder_ends_the_call() {
 }
 
 #[tokio::test]
+async fn a_peer_that_stops_serving_is_gone_although_it_drops_its_responders() {
+    let (caller, callee, mut arrivals) = pair(&config());
+    let call = caller.call(callee.address(), Lane::Control, vec![1]);
+    let parked = request(&mut arrivals).await;
+    callee.stop_serving();
+    drop((parked, arrivals));
+    assert_eq!(call.await, Err(LinkError::Gone));
+    assert_eq!(caller.call(callee.address(), Lane::Control, vec![2]).await, Err(LinkError::Gone));
+}
+
+#[tokio::test]
 async fn a_peer_that_stops_is_gone_and_is_reached_again_once_it_is_back() {
     let config = config();
     let (caller, callee, mut arrivals) = pair(&config);
