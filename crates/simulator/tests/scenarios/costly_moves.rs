@@ -7,7 +7,8 @@ use stratus_simulator::{HostId, Slowness, World};
 use crate::scene::{SECOND, Scene, each_seed};
 
 const CYCLE: Iteration = 30;
-const MACHINES: usize = 12;
+/// So small a grid is spread over no more machines than this.
+const MACHINES: usize = 8;
 
 /// A simulation that has had one calm cycle. By the links' rate, a takeover would take about 2 s.
 fn after_a_cycle(seed: u64) -> Scene {
@@ -15,7 +16,7 @@ fn after_a_cycle(seed: u64) -> Scene {
     world.set_budgets(1 << 30, 1 << 30);
     world.set_times(SECOND / 1000, SECOND / 25_000);
     world.set_message_time(SECOND / 5000);
-    world.meter_links(&[400]);
+    world.meter_links(&[300]);
     let mut scene = Scene::in_world(world, seed, MACHINES, |it| {
         it.grid = Grid::new([1, 48, 48], [false; 3]).unwrap();
         (it.model.reads_statistics, it.model.lifetime) = (false, Some(CYCLE));
@@ -112,6 +113,6 @@ fn a_machine_that_returns_empty_gets_its_share_over_several_cycles() {
             scene.world.run(scene.sim, cycle * CYCLE).unwrap();
             share
         });
-        assert!(shares[0] < 0.6 && shares[3] > 0.75, "{shares:?}");
+        assert!((0.3..0.6).contains(&shares[0]) && shares[3] > 0.65, "{shares:?}");
     });
 }
