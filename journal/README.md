@@ -110,6 +110,7 @@ These decisions explain today's design.
 - [8401](8401-wait-as-long-as-the-takeover-takes.md) Wait for a stalled node as long as its takeover would take
 - [8402](8402-a-machine-that-is-slower-than-its-speed.md) A machine that is slower than its speed, and one that returns empty
 - [8403](8403-the-long-gap-on-one-machine.md) The long gap on one machine is its disk's rate; what a read costs
+- [8404](8404-a-stop-is-not-a-failed-link.md) A stop is not a failed link
 
 ## Disks and memory
 
