@@ -9,8 +9,10 @@
 
 use std::time::Duration;
 
-use crate::leader::QUORUM_CHECK_PERIOD;
-use crate::voter::TICK;
+/// How often a leader checks its quorum.
+pub(crate) const QUORUM_CHECK_PERIOD: Duration = Duration::from_millis(100);
+/// How often a voter looks at its timers.
+pub(crate) const TICK: Duration = Duration::from_millis(25);
 
 /// The wait on a cluster in which nothing has been late. One lost packet costs less.
 const MIN_SILENCE: Duration = Duration::from_millis(400);

@@ -6,8 +6,9 @@ use std::sync::atomic::Ordering;
 use openraft::async_runtime::WatchReceiver;
 
 use crate::election::STAGGER;
+use crate::heartbeats::TICK;
 use crate::types::{VoterId, lock};
-use crate::voter::{TICK, Voter};
+use crate::voter::Voter;
 use crate::{campaign, leader};
 
 /// Returns only if openraft stops, with the reason.
