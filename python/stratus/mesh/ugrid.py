@@ -60,10 +60,11 @@ def topology(layout: Layout, dimension: str) -> xr.Dataset:
         "face_dimension": dimension,
     }
     role = {"cf_role": "face_node_connectivity", "start_index": 0}
-    unfilled = {"_FillValue": None}
+    # UXarray needs all of a face in one chunk.
+    stored, unfilled = {"_FillValue": -1, "chunks": faces.shape}, {"_FillValue": None}
     variables = {
         TOPOLOGY: ((), np.int32(0), about),
-        FACE_NODES: ((dimension, "mesh_max_face_nodes"), faces, role, {"_FillValue": -1}),
+        FACE_NODES: ((dimension, "mesh_max_face_nodes"), faces, role, stored),
         "mesh_node_longitude": ("mesh_node", east, LONGITUDE, unfilled),
         "mesh_node_latitude": ("mesh_node", north, LATITUDE, unfilled),
     }

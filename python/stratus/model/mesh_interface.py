@@ -200,8 +200,9 @@ class Observation(_InTrigger):
             dx = float(fit[0, 0] + j * fit[1, 0] + i * fit[2, 0]) - x
             dy = float(fit[0, 1] + j * fit[1, 1] + i * fit[2, 1]) - y
             dz = float(fit[0, 2] + j * fit[1, 2] + i * fit[2, 2]) - z
-            across = max(math.sqrt(dx * dx + dy * dy + dz * dz) - float(errors[row, column]), 0.0)
-            if across <= chord:
+            squared, error = dx * dx + dy * dy + dz * dz, float(errors[row, column])
+            if squared <= (chord + error) * (chord + error):
+                across = max(math.sqrt(squared) - error, 0.0)
                 yield _cell(slot, Candidate(j, i)), geometry.radius * across, up
 
     def _nearby(self):

@@ -167,10 +167,10 @@ def on_a_mesh(radii: np.ndarray, mesh: Mesh) -> Way:
     `squared` has the vertical part of the distance, unless heights vary by column.
     """
     by_column, has_levels = mesh.heights is not None, len(mesh.shape) == 2
-    levels = np.array(mesh.levels or ())
+    levels, per_radius = np.array(mesh.levels or ()), 1 / radii
 
     def is_within(kind, across, up):
-        return (across / radii[kind, 2]) ** 2 + (up / radii[kind, 0]) ** 2 < 1
+        return (across * per_radius[kind, 2]) ** 2 + (up * per_radius[kind, 0]) ** 2 < 1
 
     def reaches_nearest(obs, state, kind, level):
         cell, own = obs.nearest, level
@@ -186,7 +186,7 @@ def on_a_mesh(radii: np.ndarray, mesh: Mesh) -> Way:
             place = obs.place[:3]
             for cell, across, up in obs.candidates():
                 if is_within(kind, across, up):
-                    squared = 0.0 if by_column else (up / radii[kind, 0]) ** 2
+                    squared = 0.0 if by_column else (up * per_radius[kind, 0]) ** 2
                     emit(cell, squared=squared, about=about, place=place, anomaly=anomaly)
         return has_reached
 
