@@ -120,7 +120,8 @@ def analyses(grid: Any, places: Any, options: Any) -> dict[str, Any]:
     """Runs some analyses of storms that cover a share of the domain."""
     random, began = np.random.default_rng(1), time.perf_counter()
     kinds = {"t": Kind("t", options.radius, 3e3, outlier=None)}
-    model = letkf(options.members, fields=["t"], dtype="f4", kinds=kinds, grid=grid)
+    fields = ["t", *(f"other_{number}" for number in range(1, options.fields))]
+    model = letkf(options.members, fields=fields, dtype="f4", kinds=kinds, grid=grid)
     found: dict[str, Any] = {"filter_s": round(time.perf_counter() - began, 1)}
     members = random.standard_normal((*grid.shape, options.members), "f4")
     table = dict(zip(("latitude", "longitude"), places, strict=True))
@@ -128,7 +129,7 @@ def analyses(grid: Any, places: Any, options: Any) -> dict[str, Any]:
     table |= {"height": random.uniform(1000, 1000 * options.levels - 500, count)}
     table |= {"variance": np.ones(count), "kind": np.zeros(count, "i4")}
     with stratus.LocalCluster(nodes=options.nodes, threads=options.threads) as cluster:
-        sim = cluster.simulation("bench", model, {"t": members}, grid=grid)
+        sim = cluster.simulation("bench", model, dict.fromkeys(fields, members), grid=grid)
         clock, processors = [], []
         for iteration in range(1, options.analyses + 1):
             table["value"] = random.normal(size=count)
@@ -148,6 +149,7 @@ def main() -> None:
     parser.add_argument("--columns", type=int, default=230_000)
     parser.add_argument("--levels", type=int, default=4)
     parser.add_argument("--members", type=int, default=20)
+    parser.add_argument("--fields", type=int, default=1)
     parser.add_argument("--radius", type=float, default=18e3)
     parser.add_argument("--cover", type=float, default=0.2, help="the share of observed columns")
     parser.add_argument("--analyses", type=int, default=4, help="0 times only the mesh")

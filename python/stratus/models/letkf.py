@@ -112,8 +112,8 @@ def letkf(
         observation={"value": "f8?", "variance": "f8?"} | columns,
         transition={
             "squared": Ordered(),
-            "about": Ordered(size=4),
-            **({"place": Ordered(size=3)} if is_on_a_mesh else {}),
+            # On a mesh, the row's place follows.
+            "about": Ordered(size=7 if is_on_a_mesh else 4),
             "anomaly": Ordered(size=members),
         },
         statistics={"count": Sum(quantum=1), "miss": Sum(), "miss_squared": Sum()},
@@ -332,7 +332,7 @@ def _aggregate(
             up = (height - cell.height) * per_height[kind] if by_column else 0.0
             squared = seen.squared + up**2
             if is_on_a_mesh:
-                squared += (cell.distance(seen.place) * per_metre[kind]) ** 2
+                squared += (cell.distance(seen.about[4:]) * per_metre[kind]) ** 2
             taper = gaspari_cohn(2 * math.sqrt(squared))
             tapers[n] = taper if taper > min_taper else 0.0
         widening = cell.inflation if deviation else 1.0

@@ -183,11 +183,12 @@ def on_a_mesh(radii: np.ndarray, mesh: Mesh) -> Way:
             is_within(kind, across, up) for _, across, up in obs.candidates()
         )
         if has_reached and is_used:
-            place = obs.place[:3]
+            x, y, z, _ = obs.place
+            placed = np.array([about[0], about[1], about[2], about[3], x, y, z])
             for cell, across, up in obs.candidates():
                 if is_within(kind, across, up):
                     squared = 0.0 if by_column else (up * per_radius[kind, 0]) ** 2
-                    emit(cell, squared=squared, about=about, place=place, anomaly=anomaly)
+                    emit(cell, squared=squared, about=placed, anomaly=anomaly)
         return has_reached
 
     return Way(
