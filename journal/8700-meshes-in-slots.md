@@ -1,3 +1,63 @@
 # A mesh's columns get slots in a regular grid
 
-Nodes know only regular grids. Each column of a mesh gets a slot in one, near its neighbours, and the client turns a model for the mesh into one for the slots.
+Storm-scale forecasting is moving to MPAS and ICON, and regridding their members changes the increments by 9 to 29%.
+Nodes know only regular grids. So each column of a mesh gets a slot in one, near its neighbours, and the client turns a model for the mesh into
+an ordinary one for the slots. Halos, plans, records, repair and the archive did not change. [The guide](../docs/meshes.md) has the interface.
+
+## The map
+
+Near columns need near slots, but near slots may hold distant columns. The centres are projected by equal area, with the far hemisphere folded
+onto the near one. Each ring is shrunk to what its finest cells need. The box is then halved again and again, and a column crosses a cut only if
+its side is full. Each radius's reach in slots is then found exactly, by a tree search, so a poor map is slow and never wrong.
+
+| other maps | result |
+|---|---|
+| bisection by rank | 13 times the reach |
+| an unfolded globe | 286 times the reach |
+| rings alone, for an ellipse or two refinements | 54% and 81% of slots empty, so the plane is evened out above 40% |
+
+| real mesh | columns | empty | reach in slots for 6.45 cells | for 71.6 cells |
+|---|---|---|---|---|
+| RRFS, regional | 225,636 | 14% | 10 | 78 |
+| ICON R02B04, global | 20,480 | 30% | 17 | 149 |
+
+Seven smaller public meshes left 28 to 49% empty, and a FESOM ocean 75%. A grid in degrees, given as a mesh, is refused for its polar slivers.
+
+## Choices
+
+| question | chosen | rejected |
+|---|---|---|
+| Where is the mesh kept? | in hidden state fields of 28 bytes a cell, so forks, restores and exports have it with no new code | metadata, which is limited to 1 MiB |
+| Which triangles? | Delaunay's, from the centres alone | the files' own. ICON's members and RRFS's sample have none, and the answer would depend on the order of the cells |
+| Which triangulator? | `delaunator`, with exact predicates | `spade`, whose features made most of the workspace build again |
+| How does a model see the mesh? | through an `overlay` on `obs`, `state` and `cell`. It is plain Python, which both the compiler and the reference run | a second front end in the compiler, which the cross-check would not share |
+| How does the filter find its cells? | `obs.candidates()`, from a table of up to 32 by 32 linear fits with their worst errors. The aggregate takes the true distance | reading each centre in the trigger, which doubles every halo |
+
+## Real files
+
+They are not in the project. `bench.meshes.Independent` is an LETKF in NumPy with SciPy's triangles. Rows were made up, between centres and levels.
+
+| files | analysis | worst difference from `Independent` | largest increment |
+|---|---|---|---|
+| RRFS's mesh, `zgrid` and 3 members, from ShawnMurdzek-NOAA/direct_ceilometer_DA | 4 levels, 7,973 rows, 6,000 columns compared | 4.7e-10 | 5.7 |
+| ICON's R02B04 grid, from UXARRAY/uxarray, with made-up terrain and 8 members | 6 levels, 2,790 rows, 3,000 columns compared | 3.4e-11 | 3.3 |
+| ICON's output on 320 cells, from psyplot/psy-maps, 5 times as members | 4 pressure levels, 60 rows on centres | 5.1e-12 | 22 |
+
+- The first two had the reference's bits on 4 nodes with one killed, and after a restore from the archive. UXarray 2026.10 opens their exports,
+  and the global one's faces add up to 4π.
+- **Ties.** The first comparison on R02B04 differed by 0.5. In 1,896 of its 40,956 triangles a fourth centre lies on the same circle, and SciPy
+  took the other diagonal in 890. Both are Delaunay's. The 210 rows in such triangles are left out above.
+- In MeteoSwiss's 45 cells, from C2SM/iconarray, the winds fitted to `VN` are within 0.045 m/s of the model's own, which reach 21.7 m/s.
+- No real MPAS file with winds on edges was at hand, so that layout is tested only on made-up files. Neither model was restarted from a written file.
+
+## Cost
+
+COSTS
+
+## The filter's limits
+
+- **Wide radii.** Only emits go to 512 cells. Reads stay at 128, which sizes a table in each module's frame. A wide filter loops twice: once to
+  learn whether the row reaches any cell, and once with no early exit, which a block can clip to its own cells.
+- **1,000 members** overflowed a cell's 32 MiB with two new matrices for each set of fields, and `+=` copied one more. They now share two,
+  with `np.matmul`'s `out` and an explicit sum. A larger arena would have cost every model.
+- A filter that could be declared before compiles to the same module, so its simulations resume.
