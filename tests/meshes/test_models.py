@@ -204,6 +204,29 @@ def test_what_would_be_wrong_on_a_mesh_is_refused_with_its_line(function, saying
         stratus.reference(model, {"t": 0}, grid=mesh_of(mpas()))
 
 
+def test_a_failure_and_a_profile_name_the_users_cell_and_function(cluster, name):
+    mesh = mesh_of(mpas(), dimension="nCells")
+    model, old = stratus.Model({"t": "f8"}), np.zeros(mesh.shape)
+    old[2, 77] = 1
+
+    @model.aggregate
+    def warm(cell, total):
+        cell.t += 1
+        if cell.t >= 3:
+            raise ValueError("too warm")
+
+    saying = r"the aggregate of cell \(z=2, nCells=77\)"
+    for compiled in True, False:
+        with pytest.raises(stratus.ModelError, match=saying):
+            stratus.reference(model, {"t": old}, until=2, grid=mesh, compiled=compiled)
+    sim = cluster.simulation(name, model, {"t": old}, grid=mesh)
+    sim.run(until=1)
+    assert "warm" in str(sim.profile())
+    for waiting in sim.run, cluster.open(name).wait:
+        with pytest.raises(stratus.ModelError, match=saying):
+            waiting(2)
+
+
 def test_a_declaration_that_does_not_suit_its_grid_is_refused():
     mesh, kinds = mesh_of(mpas()), {"t": stratus.models.Kind("u", 9e3, 1e3)}
     other = stratus.models.letkf(3, kinds=kinds, grid=mesh.with_levels(mesh.heights + 1))

@@ -128,3 +128,19 @@ COLUMN = {"path": Kind(Operator(lambda obs, at, height: at.u[0], column=True), 2
 def test_what_cannot_run_is_refused_when_it_is_declared(declare, saying):
     with pytest.raises(stratus.ModelError, match=saying):
         declare()
+
+
+def test_a_product_can_go_into_an_array_of_its_shape():
+    model = stratus.Model({"u": ("f8", 6), "rows": "i4"})
+
+    @model.aggregate
+    def aggregate(cell, total):
+        factor, out = cell.u.reshape(2, 3).copy(), np.ones((cell.rows, 3))
+        np.matmul(factor.T, factor, out)
+        cell.u = out[:2].ravel()
+
+    old = np.arange(6.0).reshape(2, 3)
+    state = stratus.reference(model, {"u": old.reshape(1, 6), "rows": 3}, shape=(1,))
+    assert np.array_equal(state.u[0], (old.T @ old)[:2].ravel())
+    with pytest.raises(stratus.ModelError, match="matmul"):
+        stratus.reference(model, {"u": old.reshape(1, 6), "rows": 4}, shape=(1,))

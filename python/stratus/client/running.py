@@ -11,6 +11,7 @@ from stratus.client.reading import Reading
 from stratus.client.rule_search import RuleSearch
 from stratus.client.stored_model import warn_if_doubtful
 from stratus.client.waiting import Limit, Wait, committed, first_status
+from stratus.mesh.failures import naming_cells
 from stratus.stop import Below, position
 
 if TYPE_CHECKING:
@@ -25,6 +26,10 @@ class Running(Reading):
     _check: "CrossCheck | None" = None
     #: Whether the stored module is known to be this compiler's, or its user has been told.
     _is_vouched_for = False
+
+    @property
+    def grid(self) -> Any:
+        raise NotImplementedError
 
     @overload
     def run(
@@ -92,7 +97,8 @@ class Running(Reading):
             warn_if_doubtful(self._description)
             self._is_vouched_for = True
         if self._check:
-            run_pending(self._check, self._transport, self._path)
+            with naming_cells(lambda: self.grid):
+                run_pending(self._check, self._transport, self._path)
         limit = Limit(timeout_s)
         asking_s = limit.cut(self._transport.timeout_s)
 
@@ -115,7 +121,8 @@ class Running(Reading):
         importlib.import_module("stratus.client.state")
 
         waiting = Wait(self._transport, status, until, asked=True, stop=stop)
-        newest = waiting.finish(limit, progress)
+        with naming_cells(lambda: self.grid):
+            newest = waiting.finish(limit, progress)
         self._position.note_commit(waiting.goal, stop if waiting.goal < until else None)
         until = waiting.goal
         digest = waiting.status["digest"] if newest == until else self._digest(until, limit)
@@ -128,7 +135,8 @@ class Running(Reading):
         until = commit_at(until, self.time_axis)
         limit = Limit(timeout_s)
         status = first_status(self._transport, self._path, until, limit)
-        newest = Wait(self._transport, status, until, asked=False).finish(limit, progress)
+        with naming_cells(lambda: self.grid):
+            newest = Wait(self._transport, status, until, asked=False).finish(limit, progress)
         self._position.note_commit(until)
         return newest
 

@@ -131,7 +131,7 @@ def compile_model(
         "missing_axes": 3 - model.ndim,
         "functions": [
             {
-                "name": code[part].__code__.co_name if code[part] else "",
+                "name": _name(code[part]),
                 "slow_lines": [str(site) for site in translation.obstacles[part][:MAX_SLOW_LINES]],
             }
             for part in ("trigger", "aggregate")
@@ -202,3 +202,8 @@ def _compiler_identity() -> bytes:
         if path.suffix in (".py", ".ll"):
             identity.update(path.read_bytes())
     return identity.digest()
+
+
+def _name(function: Any) -> str:
+    """What the user calls a function. On a mesh, nodes run a wrapper that `stands_for` it."""
+    return getattr(function, "stands_for", function).__code__.co_name if function else ""

@@ -325,6 +325,7 @@ def trigger_on(function, geometry, observation):
             overlay(emit, Emit(geometry)),
         )
 
+    trigger.stands_for = function
     return trigger
 
 
@@ -351,6 +352,7 @@ def sweep_on(function, geometry, is_stage):
     def aggregate_with_statistics(cell, total, state, emit):
         return run(cell, (total,), state, (emit,))
 
-    if is_stage:
-        return stage
-    return aggregate_with_statistics if takes_emit(function, is_stage) else aggregate
+    wrapper = aggregate_with_statistics if takes_emit(function, is_stage) else aggregate
+    wrapper = stage if is_stage else wrapper
+    wrapper.stands_for = function
+    return wrapper

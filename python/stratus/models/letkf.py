@@ -11,9 +11,9 @@ from stratus.errors import ModelError
 from stratus.grid import Grid
 from stratus.levels import Levels
 from stratus.mesh import Mesh, as_grid
-from stratus.model import Model, Ordered, Sum, solve_root
+from stratus.model import Model, Ordered, Sum
 from stratus.model.resolved import MAX_REACH
-from stratus.models import localisation, reaching
+from stratus.models import localisation, reaching, transform
 from stratus.models.kinds import Kind
 from stratus.models.localisation import gaspari_cohn
 from stratus.models.operators import Operator
@@ -39,8 +39,8 @@ MAX_MATRICES_BYTES = 20 << 20
 MAX_MEMBERS_OF_MANY_SETS, MAX_SETS = 512, 4
 #: Shares a little above 1 are in use. Much more is a percentage.
 MAX_RTPS = 2
-#: Adaptive inflation: the default standard deviation of its estimate, and its greatest value.
-INFLATION_DEVIATION, MAX_INFLATION = 0.04, 2.0
+#: The default standard deviation of the estimate of adaptive inflation.
+INFLATION_DEVIATION = 0.04
 
 
 def letkf(
@@ -347,7 +347,7 @@ def _aggregate(
                 weights[n] = tapers[n] * seen.about[2] * uses[int(seen.about[0])]
             if weights.any():
                 values = [getattr(cell, name) for name in updated]
-                _update(
+                transform.update(
                     values,
                     floors,
                     (total.anomaly, misses, weights, scaled, matrices),
@@ -355,99 +355,8 @@ def _aggregate(
                     state.parameters,
                 )
         if deviation:
-            cell.inflation = _estimate(
+            cell.inflation = transform.estimate_inflation(
                 cell.inflation, deviation, total.anomaly, misses, tapers, precisions
             )
 
     return analyse
-
-
-def _update(values, floors, seen, widening, parameters):
-    """Replaces each field's members, an array in `values`, by their analysis."""
-    members, count = seen[0].shape[1], 0
-    rows, means, spreads = np.zeros(len(values), int), np.zeros(len(values)), np.zeros(len(values))
-    sides = np.zeros((len(values) + 1, members))
-    for row, old in enumerate(values):
-        # A field that is missing here, or on which the members agree, keeps its bits.
-        mean, spread = _moments(old) if _varies(old) else (0.0, 0.0)
-        if spread > 0:
-            rows[count], means[count], spreads[count] = row, mean, spread
-            count += 1
-            for member in range(members):
-                sides[count, member] = old[member] - mean
-    precision, sides[0] = _information(*seen)
-    for member in range(members):
-        precision[member, member] += (members - 1) / widening
-    solved = solve_root(precision, sides[: count + 1].T).T
-    for n in range(count):
-        new, anomalies, floor = values[rows[n]], solved[n + 1], floors[rows[n]]
-        mean, spread = means[n] + anomalies @ solved[0], _moments(anomalies)[1]
-        factor = math.sqrt(members - 1)
-        factor += parameters.rtps * (spreads[n] / spread - factor) if spread > 0 else 0.0
-        for member in range(members):
-            new[member] = max(mean + anomalies[member] * (factor * parameters.inflation), floor)
-
-
-def _information(anomalies, misses, weights, scaled, matrices):
-    """What the observations add to the precision of the members' weights, and to their pull.
-
-    They are weighed in `scaled`, as many at a time as it has rows. `matrices` are two to work in,
-    or `None` to make new ones.
-    """
-    members, pulls, count = anomalies.shape[1], np.zeros(len(scaled)), 0
-    precision = np.zeros((members, members)) if matrices is None else matrices[0]
-    pull = np.zeros(members)
-    if matrices is not None:
-        precision[:] = 0.0
-    for n, weight in enumerate(weights):
-        root, row, anomaly = np.sqrt(weight), scaled[count], anomalies[n]
-        # Two members that are read before either is written share an instruction.
-        for m in range(0, len(row) - 1, 2):
-            row[m], row[m + 1] = anomaly[m] * root, anomaly[m + 1] * root
-        row[-1] = anomaly[-1] * root
-        pulls[count] = root * misses[n]
-        count += int(weight > 0)
-        if count == len(scaled) or (count and n == len(weights) - 1):
-            part = scaled[:count]
-            if matrices is None:
-                precision += part.T @ part
-            else:
-                _add_to(precision, np.matmul(part.T, part, matrices[1]))
-            pull += pulls[:count] @ part
-            count = 0
-    return precision, pull
-
-
-def _add_to(total, matrix):
-    """`+=` would first copy a matrix that may overlap the total."""
-    for row in range(len(total)):
-        for column in range(len(total)):
-            total[row, column] += matrix[row, column]
-
-
-def _moments(values):
-    """The mean and the standard deviation."""
-    mean, squares = values.mean(), 0.0
-    for value in values:
-        squares += (value - mean) ** 2
-    return mean, np.sqrt(squares / len(values))
-
-
-def _varies(values):
-    return any(value != values[0] for value in values)
-
-
-def _estimate(inflation, deviation, anomalies, misses, tapers, precisions):
-    """Moves a cell's inflation towards the value that explains the size of the misses."""
-    count, missed, expected = 0.0, 0.0, 0.0
-    for n in np.flatnonzero(tapers):
-        weight = tapers[n] * precisions[n]
-        count, missed = count + tapers[n], missed + weight * misses[n] ** 2
-        expected += weight * (anomalies[n] @ anomalies[n]) / (anomalies.shape[1] - 1)
-    if expected <= 1e-6:
-        return inflation
-    noise = 2 / count * ((inflation * expected + count) / expected) ** 2
-    gain = deviation**2 / (deviation**2 + noise)
-    return min(
-        max(inflation + gain * ((missed - count) / expected - inflation), 1.0), MAX_INFLATION
-    )

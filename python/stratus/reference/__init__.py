@@ -18,6 +18,7 @@ from stratus.crosscheck import CrossCheck
 from stratus.errors import Error, InvalidError, ModelError
 from stratus.grid import Grid, for_kernel
 from stratus.mesh import Mesh
+from stratus.mesh.failures import naming_cells
 from stratus.model import Model, plain
 from stratus.model.random_numbers import checked_seed
 from stratus.model.vectors import flattened
@@ -102,15 +103,16 @@ def reference(
     rule = None if stop is None else (position(stop, names), float(stop.threshold))
     span = _Span(int(start), int(until), problem.statistic_values(statistics or {}), rule)
     seed, watch = checked_seed(seed), Watch(probes or {}, model, problem.grid, problem.labels)
-    if not compiled:
-        dataset = _run_plainly(problem, span, seed, watch)
-        return _with_products(watch.attached(dataset, start, time_axis), products)
-    if start < until and (check := CrossCheck.pending(model, problem.grid)):
-        for sequence, (ack, rows) in enumerate(problem.batches):
-            if ack.first_iteration <= until:
-                check.keep(sequence, ack.first_iteration, rows, ack.reach)
-        check.run(int(start), problem.cells.__getitem__)
-    cells, steps, diagnoses = _run(problem, span, seed, watch, progress)
+    with naming_cells(lambda: problem.grid):
+        if not compiled:
+            dataset = _run_plainly(problem, span, seed, watch)
+            return _with_products(watch.attached(dataset, start, time_axis), products)
+        if start < until and (check := CrossCheck.pending(model, problem.grid)):
+            for sequence, (ack, rows) in enumerate(problem.batches):
+                if ack.first_iteration <= until:
+                    check.keep(sequence, ack.first_iteration, rows, ack.reach)
+            check.run(int(start), problem.cells.__getitem__)
+        cells, steps, diagnoses = _run(problem, span, seed, watch, progress)
     dataset = problem.dataset(
         cells, start + len(steps), [step["statistics"] for step in steps], diagnoses
     )
