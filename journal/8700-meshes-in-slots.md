@@ -52,7 +52,23 @@ They are not in the project. `bench.meshes.Independent` is an LETKF in NumPy wit
 
 ## Cost
 
-COSTS
+`python -m bench.meshes --nodes 4 --threads 6`, on 32 cores of an AMD EPYC. It has 4 levels, a radius of 18 km at 3 km, and one row for each column of a fifth
+of the domain. Each figure is the median of 4 or 5 analyses in one run, after the first. The goal was 1.3 times a regular grid with as many cells.
+
+| columns | members, fields | ready, s | processor, s: grid, mesh | ratio | clock, s: grid, mesh | ratio | nodes, GiB: grid, mesh |
+|---|---|---|---|---|---|---|---|
+| 225,225 | 20, 1 | 1.5 | 9.9, 12.4 | 1.25 | 1.2, 1.6 | 1.37 | 1.7, 2.7 |
+| 225,225 | 40, 3 | 1.8 | 19.9, 23.0 | 1.15 | 1.9, 2.4 | 1.24 | 4.7, 6.7 |
+| 2,255,809 | 20, 1 | 11.4 | 98, 132 | **1.34** | 6.1, 10.7 | **1.76** | 7.7, 11.4 |
+
+Making the mesh took 155 and 635 MiB. The large mesh with 40 members of 3 fields needed more than that machine's 57 GB of disk, and was refused.
+
+- **What costs more.** The table's worst error is about 1.5 spacings, so cells get about 1.5 times as many rows, and the extra ones weigh nothing.
+  The trigger also scans 19 by 21 slots where a grid has 13 by 13. Why the large mesh keeps fewer cores busy was not found.
+- Four times as many patches along each axis would give 1.41 times the rows in place of 1.54, for 16 times the table. Not done.
+- Testing a candidate before taking its root, and keeping a row's place in the same vector as its other constants, both do less work. On a busy machine,
+  their gains were within the noise.
+- **The next step** is to let a trigger read the cell that it emits to. A block has those cells whatever its halo, so no table would be needed.
 
 ## The filter's limits
 

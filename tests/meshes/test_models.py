@@ -227,6 +227,30 @@ def test_a_failure_and_a_profile_name_the_users_cell_and_function(cluster, name)
             waiting(2)
 
 
+def test_a_forks_new_field_later_stage_and_extreme_see_only_the_meshs_cells(cluster, name):
+    mesh, parent = mesh_of(mpas()), stratus.Model({"t": "f8", "gone": "f4"})
+    parent.aggregate(lambda cell, total: None)
+    model = stratus.Model(
+        {"t": "f8", "sum": "f8"}, statistics={"least": stratus.Min()}, defaults={"sum": 7.0}
+    )
+
+    @model.aggregate
+    def aggregate(cell, total, state, emit):
+        cell.t += 1
+        emit.statistics(least=cell.t)
+
+    @model.stage(after=True)
+    def add(cell, state):
+        cell.sum += cell.t
+
+    sim = cluster.simulation(name, parent, {"t": mesh.heights, "gone": 0}, grid=mesh)
+    fork = sim.fork(f"{name}-fork", model=model)
+    state = fork.run(until=1)
+    assert cluster.open(fork.name).grid == mesh
+    assert np.array_equal(state["sum"], 7 + (mesh.heights + 1))
+    assert fork.statistics().least.item() == mesh.heights.min() + 1
+
+
 def test_a_declaration_that_does_not_suit_its_grid_is_refused():
     mesh, kinds = mesh_of(mpas()), {"t": stratus.models.Kind("u", 9e3, 1e3)}
     other = stratus.models.letkf(3, kinds=kinds, grid=mesh.with_levels(mesh.heights + 1))
