@@ -325,8 +325,7 @@ def trigger_on(function, geometry, observation):
             overlay(emit, Emit(geometry)),
         )
 
-    trigger.stands_for = function
-    return trigger
+    return _standing_for(function, trigger)
 
 
 def sweep_on(function, geometry, is_stage):
@@ -352,7 +351,12 @@ def sweep_on(function, geometry, is_stage):
     def aggregate_with_statistics(cell, total, state, emit):
         return run(cell, (total,), state, (emit,))
 
-    wrapper = aggregate_with_statistics if takes_emit(function, is_stage) else aggregate
-    wrapper = stage if is_stage else wrapper
+    if is_stage:
+        return _standing_for(function, stage)
+    has_statistics = takes_emit(function, is_stage)
+    return _standing_for(function, aggregate_with_statistics if has_statistics else aggregate)
+
+
+def _standing_for(function, wrapper):
     wrapper.stands_for = function
     return wrapper
