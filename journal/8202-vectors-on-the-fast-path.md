@@ -16,6 +16,7 @@ A vector lives in the module's arena. Lifting stopped at the call of the arena's
 
 A loop's branch used to copy the symbolic memory even if every item took it, which made long vectors quadratic. It now moves it.
 A formula may have 4,096 operations, so this serves some hundreds of members.
+The random models for the fast path now have vector fields too. Of those, 500 (seeds from 821000) gave the reference's bits under each of the three instruction sets.
 
 The advection of 800,000 cells ran for 21 commits on three nodes, on a very busy Ice Lake Xeon. These are processor seconds, from `sim.profile()` and the nodes' processes.
 
