@@ -55,6 +55,8 @@ pub struct RowFormat {
     position: [(Dtype, usize); 3],
     field_bytes: usize,
     takes_outside: bool,
+    /// If the position is three `f4`, a limit for each up to which it needs no rule for an edge.
+    plain_ends: Option<[f32; 3]>,
 }
 
 impl RowFormat {
@@ -62,7 +64,9 @@ impl RowFormat {
     pub fn new(grid: Grid, schema: &Schema) -> RowFormat {
         let mut fields = schema.offsets().map(|(field, offset)| (field.dtype, offset));
         let position = from_fn(|_| fields.next().expect("observations have z, y and x"));
-        RowFormat { grid, position, field_bytes: schema.bytes(), takes_outside: false }
+        let plain_ends = (position == [0, 4, 8].map(|offset| (Dtype::F4, offset)))
+            .then(|| grid.shape().map(|length| (length - 1).min(1 << f32::MANTISSA_DIGITS) as f32));
+        RowFormat { grid, position, field_bytes: schema.bytes(), takes_outside: false, plain_ends }
     }
 
     /// The same format, in which a position may or may not lie beyond an edge of the grid.
@@ -99,6 +103,21 @@ impl RowFormat {
     /// format takes positions beyond an edge, their nearest cell is on that edge.
     #[inline(always)]
     pub fn nearest(&self, fields: &[u8]) -> Option<Cell> {
+        if let (Some(ends), [z, y, x, ..]) = (self.plain_ends, fields.as_chunks().0) {
+            let (z, y, x) =
+                (f32::from_le_bytes(*z), f32::from_le_bytes(*y), f32::from_le_bytes(*x));
+            let is_plain = |place: f32, axis: usize| (0.0 <= place) & (place <= ends[axis]);
+            // Doubling is exact, where adding a half would round.
+            let index = |place: f32| ((2.0 * place) as i32 as u32).div_ceil(2);
+            if is_plain(z, 0) & is_plain(y, 1) & is_plain(x, 2) {
+                return Some([index(z), index(y), index(x)]);
+            }
+        }
+        self.nearest_by_rule(fields)
+    }
+
+    #[inline]
+    fn nearest_by_rule(&self, fields: &[u8]) -> Option<Cell> {
         let mut cell = [0; 3];
         for (axis, &(dtype, offset)) in self.position.iter().enumerate() {
             let (place, length) = (dtype.read(&fields[offset..]), self.grid.shape()[axis]);
@@ -112,5 +131,30 @@ impl RowFormat {
             cell[axis] = if index == length { 0 } else { index };
         }
         Some(cell)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Field;
+
+    #[test]
+    fn the_short_way_for_f4_gives_the_cell_of_the_rule() {
+        let schema = Schema(["z", "y", "x"].map(|name| Field::new(name, Dtype::F4)).into());
+        for length in [1, 2, 100, (1 << 23) + 3, (1 << 24) + 4, 1 << 30] {
+            let end = length as f32;
+            let marks = [-0.0, 0.5, 1.5, end / 2.0, end - 1.5, end - 1.0, end - 0.5, end, f32::NAN];
+            let places = marks.map(|it| [it.next_down(), it, it.next_up()]);
+            for (axis, periodic) in (0..3).flat_map(|axis| [(axis, false), (axis, true)]) {
+                let shape = from_fn(|it| if it == axis { length } else { 3 });
+                let format = RowFormat::new(Grid::new(shape, [periodic; 3]).unwrap(), &schema);
+                for &place in places.as_flattened() {
+                    let row: [_; 3] = from_fn(|it| if it == axis { place } else { 1.25 });
+                    let row = row.map(f32::to_le_bytes).concat();
+                    assert_eq!(format.nearest(&row), format.nearest_by_rule(&row), "{place}");
+                }
+            }
+        }
     }
 }

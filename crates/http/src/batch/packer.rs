@@ -196,6 +196,20 @@ impl Slots<'_> {
         let allowed = self.limits.map_or(f64::MIN..=f64::MAX, |[least, most]| least..=most);
         let max_error = self.limits.map_or(f64::INFINITY, |_| MAX_POSITION_ERROR);
         let rows = self.rows.chunks_exact_mut(self.row_bytes);
+        let is_usable = |value: T::Native| {
+            convert(value).is_some_and(|(_, stored)| {
+                allowed.contains(&stored) & ((stored - value.as_()).abs() <= max_error)
+            })
+        };
+        // Most columns have no defect, and a check that never stops early is done on vectors.
+        if column.null_count() == 0
+            && column.values().iter().fold(true, |all, &it| all & is_usable(it))
+        {
+            for (row, (bytes, _)) in rows.zip(column.values().iter().flat_map(|&it| convert(it))) {
+                row[self.offset..][..BYTES].copy_from_slice(&bytes);
+            }
+            return;
+        }
         for (index, (row, &value)) in rows.zip(column.values()).enumerate() {
             if let Some(nan) =
                 self.missing.filter(|_| column.is_null(index) || value.as_().is_nan())
