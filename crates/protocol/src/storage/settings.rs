@@ -13,7 +13,8 @@ pub const IDLE_PARCEL: Duration = Duration::from_secs(20);
 /// How long a decoded piece of an assignment stays cached. Decoding it again costs less than the new
 /// pages that keeping a whole state would take.
 pub const IDLE_PIECE: Duration = Duration::from_millis(200);
-/// Once every runner has a parcel's rows, the parcel gives way to all other values after this long.
+/// Once every runner has a parcel's rows, it gives way to all other values after this long, and only its
+/// first holder keeps it at all.
 pub const IDLE_DISTRIBUTED: Duration = Duration::from_millis(500);
 /// A block's records are three times as large with two states to code against as with this many, and
 /// only a third smaller with five.
@@ -81,10 +82,10 @@ pub const MAX_PROBE_PAUSE: Duration = Duration::from_secs(4);
 pub const WHOLE_PARCEL_DIVISOR: u64 = 8;
 pub const MIN_WHOLE_PARCEL_BYTES: u64 = 16 << 20;
 
-// Used by `parcel.rs`.
+// Used by `selection.rs`.
 
-/// A range of at most this many rows is scanned, which is quicker than dividing it further.
-pub const LINEAR_SCAN_ROWS: usize = 128;
+/// A branch with at most this many rows is scanned, which is quicker than dividing it further.
+pub const LEAF_ROWS: usize = 24;
 
 // Used by `slices.rs`.
 
