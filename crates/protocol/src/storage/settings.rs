@@ -13,9 +13,11 @@ pub const IDLE_PARCEL: Duration = Duration::from_secs(20);
 /// How long a decoded piece of an assignment stays cached. Decoding it again costs less than the new
 /// pages that keeping a whole state would take.
 pub const IDLE_PIECE: Duration = Duration::from_millis(200);
-/// Once every runner has a parcel's rows, it gives way to all other values after this long, and only its
-/// first holder keeps it at all.
+/// Once every runner has a parcel's rows, it gives way to all other values after this long.
 pub const IDLE_DISTRIBUTED: Duration = Duration::from_millis(500);
+/// From then on, only its first holder keeps a parcel of this size. A smaller one frees little memory,
+/// and would cost a request or a read of the disk all the same.
+pub const LARGE_PARCEL_BYTES: u64 = 1 << 20;
 /// A block's records are three times as large with two states to code against as with this many, and
 /// only a third smaller with five.
 pub const ESSENTIAL_PAST: u64 = 3;

@@ -43,6 +43,9 @@ pub const MANY_MEMBERS: usize = 64;
 /// The most parcels per member at which all three holders serve a parcel. Three times this many
 /// large parcels still fit in a node's spare memory.
 pub const FEW_PARCELS_EACH: usize = 5;
+/// With more members, a holder's own rows are so few that they cost less to fetch than the parcel
+/// does to index (journal 8301).
+pub const MAX_SELF_SERVING_MEMBERS: usize = 32;
 /// A client on this node's machine counts as finished when none of its parcels has been recorded
 /// for this long. A client that fills its link sends several parcels a second.
 pub const SENDER_IDLE_TIME: Duration = Duration::from_secs(2);
