@@ -32,6 +32,21 @@ fn a_batch_is_acknowledged_however_slowly_its_copies_move() {
 }
 
 #[test]
+fn a_batch_whose_chain_is_too_slow_for_its_holders_to_wait_is_acknowledged_too() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3 + seed as usize % 4, |_| {});
+        let (gateway, mut batch) = (scene.follower(), batch_for_slow_links(&mut scene, 60_000));
+        if let Request::Observe { sender, .. } = &mut batch {
+            *sender = Some(gateway.address().ip());
+        }
+        scene.world.capture_trace();
+        let reply = scene.world.call_once(gateway, batch, 240 * SECOND);
+        assert!(matches!(reply, Some(Ok(_))), "{reply:?}");
+        assert!(scene.world.captured_trace().iter().any(|it| it.contains(" Pass {")));
+    });
+}
+
+#[test]
 fn an_upload_ends_if_its_holders_hang_while_it_moves_and_no_leader_can_say_so() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 3, |_| {});
