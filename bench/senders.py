@@ -18,7 +18,7 @@ _MIN_CLIENTS = 4
 _MAX_ROWS_A_CLIENT = 18_750_000
 _SMALL_ROWS = 100
 # Batches in flight for each client: the default of `Simulation.ingest`.
-_IN_FLIGHT = 8
+_IN_FLIGHT = 16
 # Small batches come from 40 senders, in enough processes that Python is not the bottleneck.
 _SMALL_PROCESSES = 10
 _SMALL_IN_FLIGHT = 4
