@@ -468,3 +468,6 @@ These decisions explain today's design.
 - [8201](8201-observations-in-every-iteration.md) Observations that arrive in every iteration
 - [8202](8202-vectors-on-the-fast-path.md) Vector fields take the fast path, and what stencils still cost
 - [8203](8203-a-profile-for-users.md) A profile is summed from real steps
+- [8300](8300-what-limits-ingest.md) What limits ingest, and why rows still cross three links
+- [8301](8301-cheaper-rows.md) Cheaper rows, and one cached copy of a parcel
+- [8302](8302-keys-for-the-first-plan.md) More keys for a cycle's first plan

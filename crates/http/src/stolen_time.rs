@@ -1,6 +1,6 @@
 //! Measures how much of a virtual machine's processor time its host takes away.
 //!
-//! Decoding, sorting and coding a client's batches is two thirds of what they cost its machine. A
+//! Decoding, sorting and coding a client's batches is about half of what ingest costs its machine. A
 //! machine that gets under half of its cores then ends a cycle's ingest seconds after the others. So
 //! its node asks the client to use other nodes, although each row then crosses one more link.
 
