@@ -216,7 +216,7 @@ impl World {
         if self[host].disk.failure() == Some(Failure::Reads) {
             self.leave_ghost(host);
         }
-        let processor = Processor::new(self.rng.usize(1..4));
+        let processor = Processor::new(self.threads.unwrap_or_else(|| self.rng.usize(1..4)));
         let number = self.rng.u64(..);
         let config = Config {
             address: self[host].address,

@@ -41,6 +41,8 @@ pub struct World {
     pub(crate) link_bytes_per_s: Vec<u64>,
     /// Whether nodes that start from now on give short iterations one block and a wide window.
     pub has_quick_runs: bool,
+    /// The threads of nodes that start from now on, unless each draws a number.
+    pub threads: Option<usize>,
     pub(crate) hosts: Vec<Host>,
     pub(crate) network: Network,
     pub(crate) consensus: Consensus,
@@ -94,6 +96,7 @@ impl World {
             racks: Racks::default(),
             link_bytes_per_s: Vec::new(),
             has_quick_runs: false,
+            threads: None,
             hosts: Vec::new(),
             network: Network::default(),
             consensus: Consensus::default(),
