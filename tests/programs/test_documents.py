@@ -41,6 +41,7 @@ def run(script, folder):
     (folder / "document.py").write_text(script)
     path = f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"
     environment = os.environ | {"PATH": path, "MPLBACKEND": "agg"}
+    environment.pop("STRATUS_TREAT_RUNS_AS_LARGE", None)
     subprocess.run([sys.executable, "document.py"], cwd=folder, env=environment, check=True)
 
 

@@ -1,5 +1,6 @@
 //! Runs whose iterations are shorter than a message.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use stratus_protocol::Request;
@@ -51,6 +52,31 @@ fn one_entry_commits_many_short_iterations_of_one_block() {
         let entries = scene.world.ledger().index.0 - before;
         assert!(entries < 100, "{entries} entries for 300 commits");
         stop_and_check(scene);
+    });
+}
+
+/// The most iterations that one entry starts, until `iterations` more are committed.
+fn most_started_together(scene: &mut Scene, iterations: u64) -> u64 {
+    let (sim, goal) = (scene.sim, scene.simulation().committed.unwrap() + iterations);
+    let seen = Cell::new((scene.simulation().started, 0));
+    scene.world.until("it goes on", |it| {
+        let (sim, (started, most)) = (&it.ledger().simulations[&sim], seen.get());
+        seen.set((sim.started, sim.started.saturating_sub(started).max(most)));
+        sim.committed >= Some(goal)
+    });
+    seen.get().1
+}
+
+#[test]
+fn up_to_48_iterations_of_one_block_start_together_and_six_of_a_divided_state() {
+    each_seed(|seed| {
+        let most = most_started_together(&mut under_way(seed, 3), 200);
+        assert!((7..=48).contains(&most), "{most} started together");
+
+        let mut divided = Scene::new(seed, 3, |it| it.model.reads_statistics = false);
+        divided.world.set_times(10 * FLUSH, QUICK_CELL);
+        divided.start_running(100);
+        assert!((2..=6).contains(&most_started_together(&mut divided, 60)));
     });
 }
 
