@@ -1,6 +1,6 @@
 # 1540. Let the planner choose twins
 
-Status: current
+Status: current, with the cost model of [8500](8500-what-a-copy-costs.md)
 
 **Problem.** On six machines of eight cores a calm cycle took 33 to 43 s, of which nodes computed for 14. Second copies were 28 of
 the 31 GB on the wire. A prototype in which the second holder computes the block, as a *twin*, sent 9 GB, but lost on fast links.

@@ -471,3 +471,7 @@ These decisions explain today's design.
 - [8300](8300-what-limits-ingest.md) What limits ingest, and why rows still cross three links
 - [8301](8301-cheaper-rows.md) Cheaper rows, and one cached copy of a parcel
 - [8302](8302-keys-for-the-first-plan.md) More keys for a cycle's first plan
+- [8500](8500-what-a-copy-costs.md) What a copy costs
+- [8501](8501-sixteen-shares-on-small-disks.md) Sixteen shares on small disks
+- [8502](8502-the-leader-of-200-machines.md) The leader of 200 machines
+- [8503](8503-short-iterations.md) Short iterations
