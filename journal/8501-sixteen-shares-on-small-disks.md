@@ -27,7 +27,7 @@ On tight disks, a chain of two raw blocks goes before a wider window. By the siz
 **The question for separate machines.** Do twelve such machines then run a forecast day?
 
 **They did not, in one run** on AMD EPYC (family 25), before the new record. Ingest took 17 s, and iteration 25 was committed after 123 s, when the run was stopped. Chains of two blocks held throughout.
-But one healthy node after another was declared slow. Each takeover ended twins, from 934 of 1,078 blocks to 567 within ten seconds, and sent their records over the links, which made the next node slow. Memory was nearly full, at 24.6 GB.
+No disk filled. But seven times a node was declared slow, and only one had been slowed. Each takeover ended twins, from 934 of 1,078 blocks to 284, and sent their records over the links, which probably made the next node slow. Memory was nearly full, at 24.6 GB.
 Scaled down on an overloaded host, with readers, some disks filled both with chains and without, and neither day ended in 200 s.
 
 ## Lent space is not counted twice

@@ -34,7 +34,7 @@ def test_one_block_gives_the_reference_through_batches_and_a_lost_holder(monkeyp
         second = sim.observe(tables[1], id="second").first_iteration
         sim.wait(second + 120)
         sim.cancel()
-        state = sim.read()
-        until = state.attrs["iteration"]
+        until = sim.committed
+        state = sim.read(until)
         batches = list(zip([first, second], tables, strict=True))
         assert (state.t == stratus.reference(model, initial, batches, until=until).t).all()
