@@ -1,6 +1,6 @@
 # 8502. The leader of 200 machines
 
-Status: current, and its gain is not measured
+Status: current
 
 **Problem.** On 200 machines a plan has 9,400 blocks and an iteration should take 50 ms, so the leader gets 300,000 receipts a second on one thread.
 
@@ -23,7 +23,8 @@ The leader's thread took 65 ms a commit, with cold caches. Some of that is perio
 - Equal placements are checked once, and costs are summed by position.
 - From 100 nodes on the leader has no blocks, however many threads it has.
 
-An attempt to time this in turn on quiet machines failed: 200 nodes did not start within its time limit.
+With the first three changes, the thread took 56 ms a commit against 92, in one run each on the same busy cores. Those runs made 1.2 commits a second, so much of that is periodic work.
+Whether one leader keeps up with 20 commits a second is not shown. An attempt on quiet machines failed, because 200 nodes did not start within its time limit.
 
 **Not built: one receipt for a range.** The leader needs each block's digest to name a block in a dispute, to list a commit that was placed twice, and to check a step's inputs.
 A range has only two or three blocks with the same two holders, so it would save little without a second protocol for those cases.
