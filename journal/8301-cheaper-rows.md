@@ -20,6 +20,8 @@ Code that did not change, the coding of rows, took 0.9 times as long on the seco
 Allowing for its machine, the search takes about 0.6 of what it did. We had estimated a quarter, and have not found out where the rest goes.
 In the threads' own counters, a client's machine spent 4.2 s in jobs and decoders before, and 3.4 s after. Tunnels, TLS and pipes take 5 s more, and are unchanged.
 
+Small batches are no slower. On four cores of a very busy Ice Lake Xeon, `--nodes 4 --shares 1 --scenario small-batches` acknowledged 326 batches a second before and 328 after, in one run each.
+
 ## Memory
 
 All three holders indexed a parcel, since each served itself, and kept it for 20 s. That is 21 bytes for each cell of the storm.
