@@ -54,3 +54,6 @@ With eight threads neither changes anything, since a dense block must be shorter
 
 At full size, a machine that lost half its cores to its host was last in 15 to 29 iterations of each cycle, although its share matched its mean speed. Too large a share delays all nodes, and too small a one idles one.
 So a node below 0.85 of the usual speed has its share cut by the same factor again, by at most 40%, and for at most 2% of the cluster. Its gain has not been measured.
+
+In seed 3 of the relief's scenario, one of six equal hosts ends the first cycle at the lowest speed, and regains its share within the next. We have not found why.
+The other nodes are then late, and give up twins. So the scenario repeats its first cycle until no speed is below a half.
