@@ -64,6 +64,7 @@ def test_a_fork_with_other_fields_goes_on_from_its_parents_cells_and_batches(par
     [
         (model({"t": "f4", "new": "f4"}), "needs its first value"),
         (model({"t": "f8"}), "cannot change the type"),
+        (model({"t": stratus.Surface("f4")}), "to or from a Surface"),
         (model({"t": "f4", "u": ("f4", 3)}), "cannot change the type"),
         (model({"t": "f4"}, {"error": "f4"}), "leave those out with `without`"),
     ],
@@ -71,6 +72,19 @@ def test_a_fork_with_other_fields_goes_on_from_its_parents_cells_and_batches(par
 def test_a_fork_that_cannot_keep_its_values_is_refused(parent, other, why):
     with pytest.raises(stratus.InvalidError, match=why):
         parent.fork("refused", 2, model=other)
+
+
+def test_a_fork_gives_no_levels_to_a_surface_and_loses_no_probe_to_another_order():
+    state = {"top": stratus.Surface("f4"), "t": "f4"}
+    with stratus.LocalCluster(nodes=2) as cluster:
+        sim = cluster.simulation("parent", model(state), {"top": 0, "t": 0}, shape=(3, 4, 4))
+        sim.probe("mast", {"z": [0.0], "y": [1.0], "x": [1.0]})
+        with pytest.raises(stratus.InvalidError, match="to or from a Surface"):
+            sim.fork("deep", model=model(state | {"top": "f4"}))
+        with pytest.raises(stratus.InvalidError, match="its parent's order"):
+            sim.fork("reversed", model=model(dict(reversed(state.items()))))
+        wider = model({"new": "f4"} | state, defaults={"new": 0})
+        assert list(sim.fork("wider", model=wider).probes) == ["mast"]
 
 
 def test_a_fork_with_other_fields_outlives_its_parent_and_its_cluster(tmp_path):

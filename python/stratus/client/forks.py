@@ -15,12 +15,24 @@ from stratus.client.lease import Lease, reading_again
 from stratus.client.transport import Request, Transport
 from stratus.client.trust import node_url
 from stratus.errors import InvalidError
+from stratus.model.surfaces import is_marked
 
 if TYPE_CHECKING:
     from stratus.model import Model
 
 #: How many pieces are filled at once.
 THREADS = 32
+
+
+def check_surfaces(model: "Model", parent: Mapping[str, Any]) -> None:
+    """Raises if a field that stays would gain or lose its levels. The nodes store both alike."""
+    before, shape = parent["metadata"].get("fields", {}), parent["shape"]
+    for name in (name for name in Declaration.of(parent).state if name in model.state):
+        if is_marked(before.get(name), shape) != is_marked(model.attributes.get(name), shape):
+            raise InvalidError(
+                f"A fork cannot change the type of `{name}` to or from a Surface. Give the new "
+                "field another name."
+            )
 
 
 def new_fields(model: "Model", parent: Mapping[str, Any]) -> Initial | None:

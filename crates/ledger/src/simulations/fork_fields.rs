@@ -29,18 +29,27 @@ pub(crate) fn check_kept_fields(old: &Model, new: &Model) -> Result<(), Error> {
     Ok(())
 }
 
-/// The same fields in cells of `new`, if it has them all in the same order.
-fn moved(fields: &Fields, old: &Schema, new: &Schema) -> Option<Fields> {
+/// A probe's fields in cells of `new`, if it has them all. Readings follow the order of the fields, so
+/// another order is an error.
+fn moved(fields: &Fields, old: &Schema, new: &Schema) -> Result<Option<Fields>, Error> {
+    let probed = old.offsets().filter(|(_, at)| fields.0.iter().any(|it| it.contains(at)));
+    let kept = probed.map(|(field, _)| new.offsets().find(|(it, _)| it.name == field.name));
+    let Some(kept) = kept.collect::<Option<Vec<_>>>() else { return Ok(None) };
     let mut ranges = Vec::<std::ops::Range<usize>>::new();
-    for (field, _) in old.offsets().filter(|(_, at)| fields.0.iter().any(|it| it.contains(at))) {
-        let (_, start) = new.offsets().find(|(it, _)| it.name == field.name)?;
+    for (field, start) in kept {
         match ranges.last_mut() {
             Some(last) if last.end == start => last.end += field.dtype.bytes(),
-            Some(last) if last.end > start => return None,
+            Some(last) if last.end > start => {
+                return Err(Error::Invalid(format!(
+                    "a probe records {:?} after other fields, so the fork must declare them in its \
+                     parent's order",
+                    field.name
+                )));
+            }
             _ => ranges.push(start..start + field.dtype.bytes()),
         }
     }
-    Some(Fields(ranges))
+    Ok(Some(Fields(ranges)))
 }
 
 impl Simulation {
@@ -68,7 +77,7 @@ impl Simulation {
     pub(crate) fn move_probes(&mut self, parent: &Simulation) -> Result<(), Error> {
         let (old, new) = (&parent.definition.model.state, self.definition.clone());
         for recorder in std::mem::take(&mut self.recorders) {
-            if let Some(fields) = moved(&recorder.probe.fields, old, &new.model.state) {
+            if let Some(fields) = moved(&recorder.probe.fields, old, &new.model.state)? {
                 let probe = Probe { fields, ..Arc::unwrap_or_clone(recorder.probe) };
                 self.restore_probe(probe, recorder.first)?;
             }
