@@ -112,9 +112,11 @@ def test_runs_retention_tags_and_batches_count_against_the_disk(cluster, admin, 
     module = used(other, "disk_bytes") - 11 * state
     compiled = definition()["model"]
     lines = compiled["source"]["sites"] + compiled["source"]["assignments"]
+    functions = compiled["source"]["functions"]
+    lines += [line for it in functions for line in (it["name"], *it["slow_lines"])]
     content = len(base64.b64decode(compiled["module"])) + sum(len(it.encode()) for it in lines)
-    # The module, the two lists and each line have a length, of up to three bytes.
-    assert 0 < module - 3 * (content + PAGE_BYTES) <= 3 * 3 * (4 + len(lines))
+    # The module, each list and each line have a length, of up to three bytes.
+    assert 0 < module - 3 * (content + PAGE_BYTES) <= 3 * 3 * (5 + len(functions) + len(lines))
     # The records of 300 expired commits take less than two states.
     ada = user(disk_bytes=19 * state + module, ledger_bytes=64 << 20)
     path = ada.simulation("growing", retention=None)
