@@ -475,3 +475,4 @@ These decisions explain today's design.
 - [8501](8501-sixteen-shares-on-small-disks.md) Sixteen shares on small disks
 - [8502](8502-the-leader-of-200-machines.md) The leader of 200 machines
 - [8503](8503-short-iterations.md) Short iterations
+- [8900](8900-an-outside-check-of-the-faster-paths.md) An outside check of the faster paths, products and meshes
