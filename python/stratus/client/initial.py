@@ -323,9 +323,12 @@ class Initial:
                 members.check_not_an_axis(name, field, size, self.shape)
         fields.check_shapes(given.split, shape)
         for key, field in () if self._is_copied else given.split.items():
-            name, is_whole = key.partition("[")[0], np.ndim(field) == 3
-            levels = field.sizes.get("z", 1) if is_labelled(field) else is_whole and len(field)
-            if levels > 1 and surfaces.is_marked(self._model.attributes.get(name), shape):
+            name = key.partition("[")[0]
+            if not surfaces.is_marked(self._model.attributes.get(name), shape):
+                continue
+            first_of_three = (1, 1, 1, *np.shape(field))[-3]
+            levels = field.sizes.get("z", 1) if is_labelled(field) else first_of_three
+            if levels > 1:
                 raise InvalidError(f"`{name}` is a Surface, but is given on {levels} levels.")
 
     def _fitted(self, given: _Given, box: Box) -> _Given:
