@@ -302,7 +302,9 @@ class Writer:
             lines.append(self.fill("emit($centre, $values)", scope))
         if self.members and not self.HAS_ARRAYS:
             code = "emit.spread(obs, $window, m=state.interpolate(obs).m * $F)"
-            lines.append(self.fill(code, scope))
+            spread = self.fill(code, scope)
+            # Interpolating several members keeps a trigger in the sandbox, so long vectors do not.
+            lines += [spread] * (self.members <= 3)
         elif self.members:
             code = "m = state.interpolate(obs).m * $F - state.interpolate($between).m"
             emits = ["emit($centre, m=m)", "for $cell in nearby(obs):\n    emit($cell, m=m * i)"]
