@@ -68,3 +68,50 @@ Work, speed and link are over the median node's. A typical read took 0.16 s, and
 Each move sends whole blocks and rows over a slow link, and leaves the block with no twin: 2,007 blocks had one when a cycle began, and 1,695 when it ended.
 
 No one part is enough. Steps must halve, and ingest, the stalls and the end must together fall from 17 s to 8.
+
+## After the changes of 8100 to 8503
+
+**The next question.** On twelve machines the new build seemed slower than 18f751ad, but three of them lost 28 to 40% of their time to their hosts in its run alone.
+Most of the changes answer stalls and starved machines, which twelve seldom have. Which build is faster on the same 50?
+
+Another 50 machines, of family 26, ran a day of f2cc1f29 and then three cycles of 18f751ad. Their links carried 64, 165 and 253 MB/s. Single iterations were right in both.
+The C program needs 1,040 s of such a core. Counted as above, **the limit is 7.4 s**: 2.0 for ingest, and 5.4 with half of the cells computed twice.
+
+| | f2cc1f29 | 18f751ad |
+|---|---|---|
+| cycles, s | 21.7, **25.7**, 23.3, 23.6, 23.4 | 21.0, 19.6, **21.6** |
+| time that the hosts took from the mean machine, % | 3.1, 5.7, 6.3, 6.8, 5.8 | 4.3, 4.2, 4.3 |
+| processor s | 4,960, 4,700, 4,620, 4,640, 4,670 | 5,230, 4,770, 4,750 |
+| 90% of the clients are done, in the second and third cycle, s | 3.3, 3.2 | 4.0, 4.1 |
+| the last client is done, s | 5.7, 5.9, 5.5, 5.7, 6.5 | 5.0, 4.0, 6.2 |
+| a typical read, and the slowest 1%, s | 0.14, 0.57 | 0.14, 0.44 |
+
+**The changes gained nothing at full size, and may have cost a tenth.** The new build was slower in both comparisons. Both times its machines also lost more to their hosts,
+and it ran first, so the cause is open. Only runs in turn can settle it. The fall from 40 s to 26 is the processors' doing. The slowest cycle is 3.5 times the limit:
+
+Cycle 2 took 25.7 s. A typical batch took 0.47 s, and the slowest 1% 2.28 s.
+
+| phase | half, s | 90%, s | last, s | cores busy | in the system | sent, MB/s | written, MB/s | computing | halos or rows | copies | disk | others' commit |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| ingest | 2.8 | 3.3 | 5.9 | 40% | 23% | 228 | 211 |  |  |  |  |  |
+| iteration 1 | 6.7 | 7.0 | 7.2 | 75% | 10% | 77 | 1068 | 81% | 3% | 0% | 0% | 0% |
+| 2 to 25 | 16.5 | 16.6 | 17.4 | 59% | 9% | 40 | 231 | 79% | 12% | 0% | 0% | 0% |
+| 26 to 50 | 24.8 | 25.0 | 25.7 | 66% | 8% | 53 | 350 | 75% | 6% | 3% | 0% | 5% |
+
+| last node | tail, s | iterations | it was mostly | work | speed | link |
+| --- | --- | --- | --- | --- | --- | --- |
+| all | 12.9 | 49 |  |  |  |  |
+| 32 | 3.8 | 14 | computing, 99% | 0.81 | 0.76 | 0.68 |
+| 26 | 3.7 | 10 | computing, 101% | 0.40 | 0.83 | 1.04 |
+| 41 | 2.0 | 10 | computing, 99% | 0.51 | 0.72 | 0.37 |
+| 2 | 1.0 | 1 | disk, 90% | 1.11 | 1.04 | 1.19 |
+
+On twelve machines of family 26 with 96 shares, calm cycles took 24.3, 18.5 and 18.9 s with the new build, the last two beside 40 readers of a map, and 15.9 s twice with the old.
+
+## What stands in the way
+
+- **One client.** Nine in ten are done after 3.3 s, and the last after 5.5 to 6.5. Sending a starved machine's client to other nodes did not end that.
+- **Machines whose speed changes within a cycle.** The last nodes have only 0.4 to 0.8 of the usual work, and still compute while the others wait: cores are 59 to 69% busy until iteration 25, against 86% in the old build's quieter cycles.
+  The plan follows them too late. The first suspects for a loss are the new limits on speeds and on newcomers, and the longer patience with a stalled node.
+- **Steps still take 3,600 processor seconds,** which is 3.5 times the C program, since over 90% of the cells are computed and coded twice. Overwriting the oldest state saved 4% of that.
+  Quick records saved more, but the disks could not take them ([8101](8101-three-states-and-a-quick-coding.md)). Several iterations in one sweep have not been tried.
