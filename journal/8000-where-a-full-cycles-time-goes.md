@@ -74,7 +74,7 @@ No one part is enough. Steps must halve, and ingest, the stalls and the end must
 **The next question.** On twelve machines the new build seemed slower than 18f751ad, but three of them lost 28 to 40% of their time to their hosts in its run alone.
 Most of the changes answer stalls and starved machines, which twelve seldom have. Which build is faster on the same 50?
 
-Another 50 machines, of family 26, ran a day of f2cc1f29 and then three cycles of 18f751ad. Their links carried 64, 165 and 253 MB/s. Single iterations were right in both.
+Another 50 machines, of family 26, ran a day of f2cc1f29 and then three cycles of 18f751ad. Their links carried 64, 165 and 253 MB/s. Single iterations were right in both, and so was a window through the new build's first cycle.
 The C program needs 1,040 s of such a core. Counted as above, **the limit is 7.4 s**: 2.0 for ingest, and 5.4 with half of the cells computed twice.
 
 | | f2cc1f29 | 18f751ad |
@@ -115,3 +115,13 @@ On twelve machines of family 26 with 96 shares, calm cycles took 24.3, 18.5 and 
   The plan follows them too late. The first suspects for a loss are the new limits on speeds and on newcomers, and the longer patience with a stalled node.
 - **Steps still take 3,600 processor seconds,** which is 3.5 times the C program, since over 90% of the cells are computed and coded twice. Overwriting the oldest state saved 4% of that.
   Quick records saved more, but the disks could not take them ([8101](8101-three-states-and-a-quick-coding.md)). Several iterations in one sweep have not been tried.
+
+## On one quiet machine
+
+`--nodes 8 --cores 8`, in turn, on AMD EPYC with AVX2. Every check passed. The gain is inside the older build's range, and far from the target of 0.6.
+
+| | 7741e765 | f2cc1f29 |
+|---|---|---|
+| processor s | 50.7, 49.1, 44.9 | 43.6, 48.0, 46.9 |
+| cycle, s | 6.7, 6.6, 6.0 | 5.9, 6.5, 6.4 |
+| the rival, s | 4.8, 4.3, 5.2 | 5.0, 4.8, 4.7 |
