@@ -15,24 +15,41 @@ exclude_docs: |
 
 nav:
   - Home: README.md
-  - Use:
+  - Start:
       - Tutorial: docs/tutorial.md
+      - Concepts: docs/concepts.md
+      - Examples: examples/README.md
+  - Use:
       - Writing models: docs/models.md
-      - Client guide: docs/reference.md
+      - Stages and statistics: docs/stages.md
+      - Grids and initial states: docs/simulations.md
+      - Sending observations: docs/observations.md
+      - Reading, tags and forks: docs/reading.md
       - Running a script again: docs/running-again.md
       - Products: docs/products.md
       - Ensemble analysis: docs/ensembles.md
       - Meshes: docs/meshes.md
-      - Input formats: docs/formats.md
-      - Examples: examples/README.md
+      - Slow models: docs/slow-models.md
   - Operate:
-      - Operations: docs/operations.md
-      - The cycling service: docs/cycling-service.md
+      - Deploying: docs/operations.md
+      - Sizing and racks: docs/sizing.md
+      - Users and quotas: docs/users.md
+      - Monitoring: docs/monitoring.md
+      - Changing machines: docs/machines.md
+      - Recovery: docs/recovery.md
       - The archive: docs/archive.md
-      - Guarantees: docs/guarantees.md
-      - Known issues: docs/known-issues.md
+      - The cycling service: docs/cycling-service.md
       - Upgrades: docs/upgrades.md
       - Security: SECURITY.md
+  - Look up:
+      - Client and commands: docs/reference.md
+      - Accepted Python: docs/python.md
+      - Input formats: docs/formats.md
+      - Limits: docs/limits.md
+      - Guarantees: docs/guarantees.md
+      - Promises: docs/promises.md
+      - Voters and quorums: docs/consensus.md
+      - Known issues: docs/known-issues.md
       - Performance: docs/performance.md
       - The benchmark: bench/README.md
   - API:
@@ -45,8 +62,9 @@ nav:
       - HTTP: docs/http.md
   - Develop:
       - Architecture: ARCHITECTURE.md
-      - Consensus: docs/consensus.md
-      - Promises and their tests: docs/promises.md
+      - The protocol's accounts: crates/protocol/README.md
+      - Consensus: crates/consensus/README.md
+      - The tests of each promise: tests/README.md
       - Contributing: CONTRIBUTING.md
       - Journal: journal/README.md
   - Changelog: CHANGELOG.md

@@ -18,6 +18,7 @@ from stratus import cli
 
 ROOT = Path(__file__).parents[2]
 PUBLISHED = ["*.md", "bench/*.md", "journal/*", "docs/*.md", "docs/images/*", "examples/*.*"]
+PUBLISHED += ["crates/*/README.md", "tests/README.md"]
 LINK = re.compile(r'(?<!!)\[([^\]]+)\]\(([^):#\s]+)(#[^)\s]*)?( "[^"]*")?\)')
 
 log = logging.getLogger("mkdocs.hooks")

@@ -25,6 +25,6 @@ A state that really holds that number must be given by its path, lazily, or afte
 
 ## What stays open
 
-An export of 0.2.0 has the fill value 0, for floats too. If xarray has read a damaged one and no longer leads to its store, it is restored with zeros, though [the documents](../../docs/operations.md#back-up-and-restore) say that it is refused.
+An export of 0.2.0 has the fill value 0, for floats too. If xarray has read a damaged one and no longer leads to its store, it is restored with zeros, though [the documents](../../docs/recovery.md#back-up-and-restore) say that it is refused.
 `loaded_export_of_0_2_restores_zeros_for_a_lost_chunk.py` shows that, and that the Dataset is identical to a whole export with cells that the user has set to zero.
 A check of the digest would refuse both, and so refuse edited states that 0.2.0 took. A dict of the arrays has no digest at all. So this is a known issue.

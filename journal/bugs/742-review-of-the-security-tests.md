@@ -12,7 +12,7 @@ Status: current
 
 Three other checks, on real nodes:
 
-- The [alerts](../../docs/http.md#metrics) ran in Prometheus 2.42, with a `read` token and a scrape every 5 s. `ForecastStalled` fired within 110 s of a step that never ended,
+- The [alerts](../../docs/monitoring.md#metrics) ran in Prometheus 2.42, with a `read` token and a scrape every 5 s. `ForecastStalled` fired within 110 s of a step that never ended,
   and cleared when the run was cancelled. `NoLeader` fired within 50 s of the loss of two nodes of three.
 - With stderr on a full device, a `read` token's refused changes filled the [log's queue](735-what-the-log-still-missed.md), and that node then refused ordinary users' changes.
   It still served batches and reads, ran an administrator's forecast, revoked the token, and stopped on SIGINT.

@@ -5,7 +5,7 @@ Status: current
 **Problem.** An independent recorder found five bugs in 0.2.0 that `tests/audit` could not. It dropped packets, had pairs and small nodes, and followed late
 changes. Neither program had some faults behind the other known bugs, and users could not repeat the recorder's check.
 
-**Decision.** `tests/audit` gains those parts, and reports each id of [the promises](../../docs/promises.md#repeat-the-audit).
+**Decision.** `tests/audit` gains those parts, and reports each id of [the promises](../../tests/README.md#repeat-the-audit).
 
 | file | adds |
 |---|---|

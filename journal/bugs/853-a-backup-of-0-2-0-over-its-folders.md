@@ -10,7 +10,7 @@ and this release's `stratus restore` marked all six. On this release's nodes the
 **Cause.** The sixth node's copy has no `raft.redb`, so its newer one stays, and wins. [604](604-the-label-of-a-folder.md) finds that by the folder's label,
 and 0.2.0 wrote none. A folder that this release has used is refused.
 
-**Still open.** No fix was tried. Emptying each folder first avoids it, as [the steps](../../docs/operations.md#back-up-and-restore) say. They also said
+**Still open.** No fix was tried. Emptying each folder first avoids it, as [the steps](../../docs/recovery.md#back-up-and-restore) say. They also said
 that every such folder is refused, and now name the exception.
 
 **Test.** The known issue `backup_of_0_2_copied_over_its_folders_is_undone.py`. It has no node of 0.2.0, so it removes the labels from present folders. It passes if it empties the folders first.

@@ -1,4 +1,4 @@
-"""Repeats each experiment's calls with `stratus.reference`, by the rules in docs/reference.md."""
+"""Repeats each experiment's calls with `stratus.reference`, by the rules in docs/reading.md."""
 
 from collections import defaultdict
 from dataclasses import dataclass, field, replace

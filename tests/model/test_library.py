@@ -263,7 +263,7 @@ def run_compiled(model, cases):
 
 
 def test_every_function_that_the_guide_lists_is_compiled_and_tested():
-    guide = (Path(__file__).parents[2] / "docs/models.md").read_text()
+    guide = (Path(__file__).parents[2] / "docs/python.md").read_text()
     guide = guide.split("## The Python that you can use")[1].split("\n## ")[0]
     rows = re.findall(r"^\| (built in|`[\w.]+`)[^|]*\| `([\w. ]+)` \|$", guide, re.MULTILINE)
     listed = [(home.strip("`"), name) for home, names in rows for name in names.split()]

@@ -3,6 +3,7 @@
 `make launchers` runs the commands for Slurm.
 """
 
+import json
 import os
 import re
 import shutil
@@ -21,7 +22,8 @@ from operations.prometheus import DEPLOY
 from service.running import JOB
 from stratus.local import ports
 
-PAGES = "operations", "archive", "cycling-service"
+PAGES = ["operations", "sizing", "users", "monitoring", "machines", "recovery", "archive"]
+PAGES += ["cycling-service", "upgrades"]
 GUIDE = "".join((DEPLOY.parent / f"docs/{page}.md").read_text() for page in PAGES)
 BLOCK = re.compile(r"^ *```console\n(.*?)^ *```", re.MULTILINE | re.DOTALL)
 BIN = Path(sys.executable).parent
@@ -107,6 +109,8 @@ def test_the_guides_commands_work_in_turn(lab):
     cluster.simulation("big-experiment", nudging(), Case().initial).run(10**9, wait=False)
     for start in [it[8:] for it in lab.left if it.split()[1] in ("token", "readers")]:
         lab.run(start)
+    assert len(json.loads(lab.run("status --json"))["nodes"]) == MACHINES
+    assert stratus.__version__ in lab.run("status --cluster")
     assert stratus.__version__ in lab.run("status")
     lab.run("cancel")
     lab.run("delete")
@@ -136,6 +140,7 @@ def test_the_guides_commands_work_in_turn(lab):
     eventually(lambda: statuses(cluster)["host-18"] == "down")
     lab.run("remove")
 
+    lab.run("export forecast /backup/before-upgrade")
     lab.run("export")
     cluster.open("forecast").delete()
     (lab.root / "model.py").write_text(JOB)

@@ -11,6 +11,7 @@ from pathlib import Path
 import click
 import pytest
 
+from operations.test_guide import GUIDE
 from stratus import cli
 
 DOCS = Path(__file__).parents[2] / "docs"
@@ -18,6 +19,9 @@ BLOCK = re.compile(r"^```(python|sh)(?: file=(\S+))?\n(.*?)^```", re.MULTILINE |
 FENCE = re.compile(r"^[ \t>]*(?:```|~~~)(.*)$", re.MULTILINE)
 #: Blocks in these languages show output or a terminal, and are not run.
 SHOWN_ONLY = {"console", "text"}
+#: The guides with code that have no test of their own.
+OTHER_GUIDES = ["models", "stages", "slow-models", "simulations", "observations", "reading"]
+OTHER_GUIDES += ["running-again", "reference"]
 
 
 def as_script(document):
@@ -48,7 +52,8 @@ def run(script, folder):
 def test_the_tutorial_runs_and_can_be_run_again(tmp_path):
     for _ in range(2):
         run(as_script(DOCS / "tutorial.md"), tmp_path)
-    assert {"tutorial.png", "noon.png", "noon.zarr"} <= {path.name for path in tmp_path.iterdir()}
+    made = {"tutorial.png", "composite.png", "noon.png", "noon.zarr"}
+    assert made <= {path.name for path in tmp_path.iterdir()}
 
 
 def test_the_readme_runs(tmp_path):
@@ -72,16 +77,9 @@ def test_the_guide_to_meshes_runs_and_its_example_is_short(tmp_path):
     assert BLOCK.findall((DOCS / "meshes.md").read_text())[0][2].count("\n") < 50
 
 
-def test_the_guide_to_running_again_runs(tmp_path):
-    run(as_script(DOCS / "running-again.md"), tmp_path)
-
-
-def test_the_reference_runs(tmp_path):
-    run(as_script(DOCS / "reference.md"), tmp_path)
-
-
-def test_the_guide_to_models_runs(tmp_path):
-    run(as_script(DOCS / "models.md"), tmp_path)
+@pytest.mark.parametrize("page", OTHER_GUIDES)
+def test_a_guide_runs(page, tmp_path):
+    run(as_script(DOCS / f"{page}.md"), tmp_path)
 
 
 @pytest.mark.parametrize(
@@ -122,7 +120,7 @@ def test_the_reference_names_every_method(name, heading, variable):
 
 
 def test_the_operations_guide_uses_only_commands_and_options_that_exist():
-    text = (DOCS / "operations.md").read_text().replace("\\\n", " ")
+    text = (GUIDE + (DOCS / "consensus.md").read_text()).replace("\\\n", " ")
     lines = re.findall(r"^(?:.*[(;] ?)?stratus ([a-z].*?)(?: -- .*| [#>].*)?$", text, re.M)
     assert {"init", "node", "token"} <= {line.split()[0] for line in lines}
     for line in lines:

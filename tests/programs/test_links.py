@@ -5,11 +5,12 @@ from pathlib import Path
 
 import pytest
 
+from audit import rows
 from stratus import cli
 
 ROOT = Path(__file__).parents[2]
-FOLDERS = [".", "bench", "docs", "examples", "journal", "journal/bugs"]
-DOCUMENTS = [path for folder in FOLDERS for path in sorted((ROOT / folder).glob("*.md"))]
+FOLDERS = [".", "bench", "crates/*", "docs", "examples", "journal", "journal/bugs", "tests"]
+DOCUMENTS = [path for folder in FOLDERS for path in sorted(ROOT.glob(f"{folder}/*.md"))]
 
 
 def linked_files(document: Path) -> set[Path]:
@@ -30,6 +31,18 @@ def test_the_journals_index_lists_every_entry(folder):
     entries = {path.resolve() for path in ROOT.glob(f"{folder}/[0-9]*.md")}
     assert entries
     assert entries - linked_files(ROOT / folder / "README.md") == set()
+
+
+def test_every_promise_has_tests():
+    tested = re.findall(r"^\| (P\d+) \| \S", (ROOT / "tests/README.md").read_text(), re.MULTILINE)
+    assert len(set(tested)) == len(tested) > 80
+    assert sorted(rows.documented()) == sorted(tested)
+
+
+def test_no_guide_is_long():
+    """Divide a guide that outgrows this by task. Only pages for look-up may be longer."""
+    words = {path.stem: len(path.read_text().split()) for path in ROOT.glob("docs/*.md")}
+    assert {page for page, count in words.items() if count > 2000} <= {"http", "promises"}
 
 
 def test_the_client_guide_lists_every_command():

@@ -26,7 +26,7 @@ from stratus.model.site import Site
 EXACT_SLACK = 2**-24
 
 ADVICE = (
-    "Nothing was run. Unless docs/models.md lists the cause as a known difference, this is a bug "
+    "Nothing was run. Unless docs/python.md lists the cause as a known difference, this is a bug "
     "in the model compiler: please report it. `stratus.reference(..., compiled=False)` gives "
     "Python's answer, and `Model(..., cross_check=False)` runs the model regardless."
 )

@@ -28,7 +28,8 @@ class Mesh:
     """An unstructured mesh on the sphere, with or without levels. `Mesh.read` takes one from files.
 
     Args:
-        latitude, longitude: Each cell's centre, in degrees.
+        latitude: That of each cell's centre, in degrees.
+        longitude: Likewise.
         levels: The height of each level above sea level, in metres. An array with a row for each
             level and a column for each cell gives each cell's own height, as over terrain.
         vertical: The CF attributes of levels that are no heights, as in `{"units": "Pa"}`.

@@ -99,7 +99,7 @@ def call(
             result = run(arguments, keywords)
     except _ArgumentError as error:
         if replacement or isinstance(function, Intrinsic) or _is_library(function):
-            advice = "does not take these arguments here. docs/models.md lists what it takes."
+            advice = "does not take these arguments here. docs/python.md lists what it takes."
             raise UserCodeError(f"`{_name(function)}` {advice}") from None
         raise UserCodeError(f"`{_name(function)}` {error}.") from None
     if isinstance(function, functools._lru_cache_wrapper):
@@ -180,7 +180,7 @@ def _dispatch(flow: "ModelFlow", function: Any, arguments: Any, keywords: dict[s
             f"it cannot call `{function.__name__}`, which nodes lack, and whose last bits may "
             "depend on the processor. Compute the constant outside the function."
         )
-    raise UserCodeError(f"it cannot call `{_name(function)}`. docs/models.md lists what it can.")
+    raise UserCodeError(f"it cannot call `{_name(function)}`. docs/python.md lists what it can.")
 
 
 def _is_foldable(function: Any) -> bool:
@@ -256,7 +256,7 @@ def _construct(flow: "ModelFlow", cls: Any, arguments: Any, keywords: dict[str, 
         return tuple.__new__(cls, _bind(flow, cls.__new__, (cls, *arguments), keywords)[1:])
     if not objects.is_plain_dataclass(cls):
         if not has_own_code(cls.__init__):
-            raise UserCodeError(f"it cannot call `{_name(cls)}`. docs/models.md lists what it can.")
+            raise UserCodeError(f"it cannot call `{_name(cls)}`. docs/python.md lists what it can.")
         raise UserCodeError(
             f"it cannot call `{cls.__name__}`. The only classes that a model can call are "
             "namedtuples, and dataclasses with no `__init__`, `__post_init__`, `__setattr__`, "

@@ -317,7 +317,7 @@ def _explain_missing(flow: "ModelFlow", value: Any, name: str) -> str:
     elif isinstance(value, types.ModuleType | type):
         label = f"`{value.__name__}`"
     elif hasattr(python_type(value), name):
-        return f"`.{name}` of {label} is not supported. docs/models.md lists what is."
+        return f"`.{name}` of {label} is not supported. docs/python.md lists what is."
     return f"{label} has no `{name}`." + f" It has: {', '.join(names)}." * bool(names)
 
 
