@@ -4,7 +4,9 @@ from collections import defaultdict
 from dataclasses import dataclass, field, replace
 from typing import Any
 
+import numpy as np
 import xarray as xr
+from scipy.ndimage import maximum_filter
 
 import stratus
 
@@ -27,11 +29,17 @@ class Lineage:
     inputs: list[tuple[stratus.Ack, int]] = field(default_factory=list)
     probes: dict[int, int] = field(default_factory=dict)
     """The first iteration of each probe, by its content."""
+    set_aside: frozenset[str] = frozenset()
+    """The batches that failed their first iteration, and so take part in none."""
+
+    @property
+    def used(self) -> list[tuple[stratus.Ack, int]]:
+        return [(ack, content) for ack, content in self.inputs if ack.id not in self.set_aside]
 
     def live(self, iteration: int) -> list[str]:
         return [
             ack.id
-            for ack, _ in self.inputs
+            for ack, _ in self.used
             if 0 <= iteration - ack.first_iteration < (ack.lifetime or experiments.LIFETIME)
         ]
 
@@ -39,7 +47,7 @@ class Lineage:
         """The reference's result from each of `ends` to the next, by its last iteration."""
         batches = [
             (ack, fields(self.grid.shape, it) if ack.is_assignment else table(self.grid, it))
-            for ack, it in self.inputs
+            for ack, it in self.used
         ]
         probes = {str(content): masts(self.grid, content) for content in self.probes}
         results, start, state, sums = {}, self.base, self.state, self.statistics
@@ -87,6 +95,8 @@ class Repetition:
                 booked = (call["at"] or newest + 1, call["lifetime"])
                 self._require((ack.first_iteration, ack.lifetime) == booked, event, "not as booked")
                 lineage.inputs.append((ack, call["content"]))
+            elif call["what"] == "set_aside":
+                lineage.set_aside |= {call["id"]}
             elif call["what"] == "probe":
                 lineage.probes[call["content"]] = newest + 1
             elif call["what"] == "run":
@@ -126,8 +136,15 @@ class Repetition:
         window = self._results[call["iteration"]].isel(y=y, x=x)
         self._require(bits(window) == call["bits"], event, "other cells")
 
+    def _product(self, event: Event, call: dict[str, Any]) -> None:
+        t = self._results[call["iteration"]]["t"].values
+        edges = ["wrap" if wraps else "nearest" for wraps in self._lineage.grid.periodic]
+        near = maximum_filter(t, 2 * experiments.RADIUS + 1, mode=edges)
+        due = xr.Dataset({"near": (("y", "x"), near), "warm": np.float64((t > 0).sum())})
+        self._require(bits(due) == call["bits"], event, "other products")
+
     def _diagnostics(self, event: Event, call: dict[str, Any]) -> None:
-        ids = [ack.id for ack, _ in self._lineage.inputs if not ack.is_assignment]
+        ids = [ack.id for ack, _ in self._lineage.used if not ack.is_assignment]
         tables = dict(zip(ids, self._results[call["iteration"]].attrs["diagnostics"], strict=True))
         self._require(table_bits(tables[call["id"]]) == call["bits"], event, "other diagnostics")
 

@@ -1,9 +1,10 @@
-"""A scientist who uses assignments, bookings, probes, stop rules, forks, seeds and diagnostics.
+"""A scientist who uses assignments, probes, stop rules, forks, products, `set_aside` and more.
 
 Each simulation has one caller, who uses the Python client and never repeats a call that failed. So
 the record lists its calls in order, and `experiment_checks.py` can repeat them in one process.
 """
 
+import contextlib
 import dataclasses
 import math
 import random
@@ -26,6 +27,9 @@ SHAPES = ((40, 56), (7, 900), (160, 224))
 LIFETIME, RETENTION, KEEP_EVERY, MEMBERS = 4, 30, 37, 3
 FIELDS = ("t", "ice", "u")
 CALLS = 60
+#: A value of `t` that fails the model.
+POISON = 1e6
+RADIUS = 2
 _compiling = threading.Lock()
 
 
@@ -51,6 +55,7 @@ def model(substeps: int) -> stratus.Model:
 
     @declared.trigger
     def pull(obs, state, emit):
+        assert obs.t < POISON
         miss, dice = obs.t - state.interpolate(obs).t, obs.random()
         emit.diagnostics(miss=miss + state.statistics.mean, dice=dice)
         emit.statistics(count=1)
@@ -131,7 +136,8 @@ class Experiment:
         """Makes random calls, continues in forks, and deletes each simulation when it leaves it."""
         name, content, seed = self._name("experiment"), self._content(), self._content()
         turns = [self._observe, self._run, self._read, self._diagnose] * 3
-        turns += [self._assign, self._run_with_stop] * 2 + [self._probe, self._fork]
+        turns += [self._assign, self._run_with_stop] * 2
+        turns += [self._probe, self._fork, self._derive, self._set_aside]
         turns += [self._undelete] * archived
         try:
             self._sim = self._cluster.simulation(
@@ -212,6 +218,28 @@ class Experiment:
             windows = {k: self._sim.read(k).isel(box) for k in self._rng.sample(iterations, 1)}
         for k, window in windows.items():
             self._note("read", iteration=k, low=low, size=size, bits=bits(window))
+
+    def _derive(self, iteration: int | None = None) -> None:
+        iteration = self._retained() if iteration is None else iteration
+        near = stratus.field("t").window(y=RADIUS, x=RADIUS).max()
+        found = self._sim.derive(iteration, near=near, warm=(stratus.field("t") > 0).sum())
+        self._note("product", iteration=iteration, bits=bits(found))
+
+    def _set_aside(self) -> None:
+        """Fails the next iteration, and asks for products before and after going on."""
+        content, before = self._content(), self._newest
+        batch = table(self._grid, content)
+        batch["t"][0] = POISON
+        ack = self._sim.observe(batch, f"b{content}", invalid="drop")
+        self._note_input(ack, content=content, at=None, lifetime=None)
+        with contextlib.suppress(stratus.ModelError):
+            self._sim.run(before + 1)
+        self._derive(before)
+        self._sim.set_aside(f"b{content}")
+        self._note("set_aside", id=f"b{content}")
+        self._run()
+        for iteration in (self._newest, self._retained()):
+            self._derive(iteration)
 
     def _diagnose(self) -> None:
         iteration = self._retained()
