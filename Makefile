@@ -27,14 +27,31 @@ KNOWN_ISSUES = $(BIN)/pytest tests/known_issues -m known_issue -rxX -n $$(( ($(T
 
 .PHONY: help audit browser fuzz test lint demo bench soak random-models planted launchers setup dependencies lock tools
 .PHONY: alerts quick test-arm docs wheel test-wheel licences hooks golden known-issues
+.PHONY: rust-tests simulations python-tests
 
 help:
 	@awk -F: '/^## /{about = substr($$0, 4)} /^[a-z-]+:/ && about {printf "%-14s %s\n", $$1, about; about = ""}' Makefile
 
-## Lint everything, then run the Rust and the Python tests.
-test: lint
-	cargo test --workspace --locked
-	cargo simulate-consensus a_seed_replays
+# Simulations have a clock of their own, so they can take the cores that tests on real nodes leave idle.
+SIMULATIONS = scenarios seeds simulation
+RUST_SUITES = $(basename $(notdir $(wildcard crates/*/tests/*.rs) $(subst /main.rs,,$(wildcard crates/*/tests/*/main.rs))))
+CARGO_TEST = cargo test --workspace --locked
+
+## Lint everything, and run the Rust and the Python tests.
+test: tools
+	$(MAKE) -j lint rust-tests
+	$(MAKE) -j simulations python-tests
+
+rust-tests:
+	$(CARGO_TEST) --no-run
+	$(CARGO_TEST) --lib --bins $(addprefix --test ,$(filter-out $(SIMULATIONS),$(RUST_SUITES)))
+	$(CARGO_TEST) --doc
+
+simulations:
+	nice -n 19 $(CARGO_TEST) --quiet $(addprefix --test ,$(SIMULATIONS))
+	nice -n 19 cargo simulate-consensus --quiet a_seed_replays
+
+python-tests: setup
 	$(BIN)/pytest -n $(TEST_PROCESSES) --dist worksteal $(ARGS)
 	$(KNOWN_ISSUES)
 
