@@ -476,3 +476,4 @@ These decisions explain today's design.
 - [8502](8502-the-leader-of-200-machines.md) The leader of 200 machines
 - [8503](8503-short-iterations.md) Short iterations
 - [8900](8900-an-outside-check-of-the-faster-paths.md) An outside check of the faster paths, products and meshes
+- [9000](9000-the-two-builds-in-turn.md) The two builds in turn: the loss was noise
