@@ -2,16 +2,19 @@
 
 use std::fmt;
 use std::hint::black_box;
+use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::{Region, Span};
+use crate::{Margin, Region, Seal, SealCheck, Span};
 
 /// Every field of every cell in a region: cells in C order, each a packed record.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone)]
 pub struct Cells {
     region: Region,
     bytes: Bytes,
+    /// Cells that stay in memory for steps to read have one.
+    seal: Option<Arc<Seal>>,
 }
 
 impl Cells {
@@ -19,7 +22,28 @@ impl Cells {
     pub fn new(region: Region, bytes: impl Into<Bytes>) -> Cells {
         let bytes = bytes.into();
         assert!(bytes.len().is_multiple_of(region.volume()), "the bytes do not fill {region}");
-        Cells { region, bytes }
+        Cells { region, bytes, seal: None }
+    }
+
+    /// The same cells, with a `seal` that was taken of all of them.
+    pub fn with_seal(self, seal: Seal) -> Cells {
+        Cells { seal: Some(seal.into()), ..self }
+    }
+
+    /// The same cells, with a new [`Seal`] that has this `margin`.
+    pub fn sealed(self, margin: Margin) -> Cells {
+        let mut seal = Seal::new(self.region, self.cell_bytes(), margin);
+        seal.add(&self.bytes);
+        self.with_seal(seal)
+    }
+
+    pub(crate) fn seal(&self) -> Option<&Seal> {
+        self.seal.as_deref()
+    }
+
+    /// Whether the cells of `part` are as they were sealed, if they were.
+    pub fn is_intact(&self, part: Region) -> bool {
+        SealCheck::new(self, part).is_none_or(SealCheck::finish)
     }
 
     /// Puts `region` together from `parts`, and panics unless they cover it.
@@ -115,6 +139,14 @@ impl Cells {
         }
     }
 }
+
+impl PartialEq for Cells {
+    fn eq(&self, other: &Cells) -> bool {
+        (self.region, &self.bytes) == (other.region, &other.bytes)
+    }
+}
+
+impl Eq for Cells {}
 
 impl From<Cells> for Bytes {
     fn from(cells: Cells) -> Bytes {

@@ -112,6 +112,9 @@ pub struct Counters {
     /// How often the node's ledger differed from the leader's, and was replaced. Any value above 0
     /// is an alarm.
     pub ledger_mismatches: u64,
+    /// Cells, halos and rows that changed in the node's memory, and were read again. Any value above
+    /// 0 is an alarm.
+    pub flipped_values: u64,
     /// Requests that it received from other nodes.
     pub peer_requests: u64,
     /// Reports of other nodes that it forwarded to the leader.

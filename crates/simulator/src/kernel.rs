@@ -8,6 +8,7 @@ use stratus_grid::{Cell, Cells, Origin};
 use stratus_kernel::{Failure, Input, Kernel, NewCells, Observations, Outcome, Totals};
 use stratus_protocol::Loader;
 
+use crate::flips::Flip;
 use crate::model::{ENDLESS, POISON, Rule, around, parse};
 use crate::wrong_bits::FaultyProcessor;
 
@@ -23,6 +24,7 @@ pub(crate) struct Gauge {
     pub late_cancellations: AtomicU32,
     /// These bits are flipped in what a cone computes, as they might be by a faulty processor.
     pub cone_error: AtomicU8,
+    pub flip: Mutex<Option<Flip>>,
     pub fault: Mutex<Option<FaultyProcessor>>,
 }
 
@@ -59,6 +61,8 @@ impl Hashing {
         if self.gauge.is_memory_taken.load(Relaxed) {
             return Err(Failure::postponed());
         }
+        let mut flip = self.gauge.flip.lock().expect("unpoisoned");
+        flip.take_if(|it| it.strike(input, self.rule.reach.halo()).is_some());
         let Input { grid, region, .. } = *input;
         let rule = self.rule.reading(input.statistics.first());
         let sets = input.observations.iter();

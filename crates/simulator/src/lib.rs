@@ -23,6 +23,7 @@ mod clock;
 mod consensus;
 mod disk;
 mod faults;
+mod flips;
 mod forks;
 mod host;
 mod ids;
@@ -45,6 +46,7 @@ mod wrong_bits;
 
 pub use assignments::Assigned;
 pub use client::Reply;
+pub use flips::Flipped;
 pub use host::Slowness;
 pub use ids::HostId;
 pub use network::Loss;

@@ -95,6 +95,7 @@ impl World {
             self.meter_links(&rates);
             self.oracle.wrong_bits.is_twin_due = true;
         }
+        self.oracle.wrong_bits.is_flip_due = seed % 4 == 2;
         self.has_quick_runs = seed % 11 > 8;
         self.found((0..machines).chain(extra));
         self.clients.sets_batches_aside = seed % 7 < 2;
@@ -173,6 +174,7 @@ impl World {
         self.restart_faulty_nodes();
         self.await_repair();
         self.check_disk_accounts();
+        self.run_with_flipped_bits();
         self.remove_destroyed_machines(5, operator);
         self.until("lost voters are replaced", |world| world.are_voters_in_place());
         self.consensus.are_losses_declared = false;

@@ -49,6 +49,8 @@ pub(crate) struct WrongBits {
     pub spared: Vec<StateId>,
     /// Whether the next recovery should include a wrong step of a twin.
     pub is_twin_due: bool,
+    /// Whether it should include bits that flip in memory.
+    pub is_flip_due: bool,
     affected: Affected,
 }
 

@@ -19,6 +19,7 @@ fn every_promise_is_kept_and_the_rare_paths_are_reached() {
         "a broken chain was read",
         "a client was held back",
         "a deposed leader proposed",
+        "a flipped bit was found",
         "a folder of an abandoned history was refused",
         "a label changed",
         "a labelled rack was destroyed",

@@ -44,6 +44,11 @@ struct Overlaid {
 }
 
 impl Overlays {
+    /// Drops the shared copies, which may have been made from cells in which a bit had flipped.
+    pub async fn forget(&self) {
+        self.shared.lock().await.clear();
+    }
+
     /// Replaces `state` by the cells within `halo` of `region`, with `assignments` applied in
     /// order. No run's claim covers that copy, so this first waits for its memory, and reserves it
     /// until the guard is dropped. One step may always go.

@@ -40,12 +40,13 @@ impl IterationWork {
         cx.observations.request(self, &[area]);
         let state = with_background(gather.run(), gather.parts(&sources)).await;
         let observations = cx.observations.rows(self, Some(area)).await;
-        let step = |kernel: &dyn Kernel, input: &Input, _: &_| {
+        let step = |kernel: &dyn Kernel, input: &Input, _: &_, _: &mut _| {
             let mut cells = NewCells::default();
             let statistics = kernel.step_into(input, &[], &mut cells)?;
             let digest = Digest::of(input.grid, &cells.into_cells(input.region));
             Ok(Summary { digest, statistics })
         };
-        self.call(block, Inputs { kernel, state, observations, turn: Turn::Border }, step).await
+        let inputs = Inputs { kernel, state, observations, area: Some(area), turn: Turn::Border };
+        self.call(block, inputs, step).await
     }
 }

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use stratus_grid::{Block, Cells};
 use stratus_kernel::{Failure, Input, Kernel, Observations, PhaseTimes, Profile};
 
+use super::input_check::InputCheck;
 use super::{BlockTask, IterationWork};
 use crate::ledger::{Assignment, Definition};
-use crate::message::BlockResult;
+use crate::message::{Area, BlockResult};
 use crate::transfer::Gather;
 use crate::{Account, Ledger, Priority, StateId, Turn};
 
@@ -17,6 +18,8 @@ pub(super) struct Inputs {
     pub kernel: Arc<dyn Kernel>,
     pub state: Vec<Cells>,
     pub observations: Vec<Observations>,
+    /// Whose observations those are.
+    pub area: Option<Area>,
     pub turn: Turn,
 }
 
@@ -41,7 +44,7 @@ impl IterationWork {
             _ if interior => Turn::Interior,
             _ => Turn::Border,
         };
-        Ok(Inputs { kernel, state, observations, turn })
+        Ok(Inputs { kernel, state, observations, area: block_task.area(), turn })
     }
 
     /// The assignments of this iteration, which must have started.
@@ -53,18 +56,22 @@ impl IterationWork {
         self.cx.until(assigned).await
     }
 
-    /// Runs `work` on a block's inputs as a job, and records its cost.
+    /// Runs `work` on a block's inputs as a job, checks them, and records its cost.
     pub(super) async fn call<T: Send + 'static>(
         &self,
         block: Block,
         inputs: Inputs,
-        work: impl FnOnce(&dyn Kernel, &Input, &Definition) -> Result<T, Failure> + Send + 'static,
+        work: impl FnOnce(&dyn Kernel, &Input, &Definition, &mut InputCheck) -> Result<T, Failure>
+        + Send
+        + 'static,
     ) -> Result<T, Failure> {
         let (cx, definition, iteration) = (&self.cx, self.definition.clone(), self.state.iteration);
-        let Inputs { kernel, mut state, observations, turn } = inputs;
+        let region = definition.grid.region(block);
+        let mut check = InputCheck::new(&definition, region, &inputs);
+        let Inputs { kernel, mut state, observations, area, turn } = inputs;
         let rows: usize = observations.iter().map(Observations::count).sum();
-        let (region, assignments) = (definition.grid.region(block), self.assignments().await);
-        let _overlay = self
+        let assignments = self.assignments().await;
+        let overlay = self
             .overlays
             .apply(
                 &cx.transfer,
@@ -80,7 +87,8 @@ impl IterationWork {
             let statistics = &statistics;
             let input =
                 Input { grid, region, iteration, substep: 0, state, observations, statistics };
-            (Profile::of(|| work(&*kernel, &input, &definition)), PhaseTimes::take())
+            let done = Profile::of(|| work(&*kernel, &input, &definition, &mut check));
+            (done, PhaseTimes::take(), check.finish())
         };
         let priority = Priority::Step {
             class: -i64::from(self.priority),
@@ -95,7 +103,7 @@ impl IterationWork {
         cx.meter.usage.borrow_mut().stepping_s +=
             timed.wall.as_secs_f64() / cx.config.threads as f64;
         cx.store.step_queue.note_time(self.state, timed.wall);
-        let ((value, profile), spent) = timed.value;
+        let ((value, profile), spent, checked) = timed.value;
         // The kernel's clock also runs while the step is paused.
         let elapsed = timed.wall.max(spent.trigger + spent.aggregate);
         let running = timed.cpu.div_duration_f64(elapsed).min(1.0);
@@ -112,6 +120,10 @@ impl IterationWork {
             Turn::Twin => BlockResult::TwinCost(timed.cpu.as_secs_f32()),
             _ => BlockResult::Cost(block, timed.cpu.as_secs_f32()),
         });
+        if let Err(flipped) = checked {
+            drop(overlay);
+            return Err(self.drop_flipped(flipped, area).await);
+        }
         // A second holder can receive the runner's record, so the run need not make room for it.
         let failure = value.as_ref().err().filter(|_| turn != Turn::Twin);
         if let Some(bytes) = failure.and_then(|it| it.crowded_bytes) {

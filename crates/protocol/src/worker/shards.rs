@@ -22,13 +22,15 @@ impl IterationWork {
         gather: &Gather<'_>,
         sources: &[Block],
     ) -> Outcome {
-        let trigger = |kernel: &dyn Kernel, input: &Input, _: &_| kernel.totals(input);
+        let trigger = |kernel: &dyn Kernel, input: &Input, _: &_, _: &mut _| kernel.totals(input);
         // `compute` cannot retry a postponed shard: it waits for the step that needs it.
         let totals = async {
             let inputs = self.inputs(BlockTask::Shard(area), gather, sources).await?;
             loop {
                 match self.call(block, inputs.clone(), trigger).await {
-                    Err(it) if it.is_postponed => self.cx.rt.sleep(STEP_RETRY_DELAY).await,
+                    Err(it) if it.is_postponed && !it.is_of_machine => {
+                        self.cx.rt.sleep(STEP_RETRY_DELAY).await
+                    }
                     totals => return totals,
                 }
             }

@@ -52,6 +52,7 @@ impl World {
         let how = format_args!("{id} has queued {calls} calls, {jobs} jobs and {writes} writes");
         Promise::Bounds.require(calls.max(jobs).max(writes) <= MAX_QUEUED, how);
         self.marks.extend((counters.twin_steps > 0).then_some("a twin took a step"));
+        self.marks.extend((counters.flipped_values > 0).then_some("a flipped bit was found"));
         self.marks.extend((counters.twin_fallbacks > 0).then_some("a twin asked for a record"));
         self.marks.extend((counters.relayed_reports > 0).then_some("a report was relayed"));
         self.marks.extend((counters.relay_failures > 0).then_some("a relay failed"));

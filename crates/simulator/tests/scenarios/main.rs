@@ -18,6 +18,7 @@ mod differences;
 mod eviction;
 mod failures;
 mod faults;
+mod flips;
 mod forks;
 mod large;
 mod lease_room;

@@ -42,6 +42,7 @@ struct Stored {
     sets: Vec<Counted>,
     /// `None` if they were too large or were evicted.
     totals: Option<Arc<Kept>>,
+    checksum: u32,
 }
 
 /// A set that stored totals include.
@@ -101,7 +102,7 @@ impl<'a> Entry<'a> {
     }
 
     /// `None` if the totals are better folded anew.
-    fn compare(&self, Stored { sets, totals, .. }: Stored) -> Option<Found> {
+    fn compare(&self, Stored { sets, totals, checksum, .. }: Stored) -> Option<Found> {
         let (mut live, mut expired, mut new) =
             (self.sets.iter().copied().peekable(), vec![], vec![]);
         for Counted { identity, rows, .. } in sets {
@@ -109,12 +110,13 @@ impl<'a> Entry<'a> {
                 new.push(set.clone());
             }
             if live.next_if(|set| set.fixed_totals.identity == identity).is_none() {
-                expired.push(rows?);
+                expired.push(rows.filter(Observations::is_intact)?);
             }
         }
         new.extend(live.cloned());
         let changes: usize = expired.iter().chain(&new).map(Observations::count).sum();
-        let totals = totals.filter(|_| changes <= self.max_changes)?;
+        let totals =
+            totals.filter(|it| changes <= self.max_changes && it.checksum() == checksum)?;
         Some(Found::Near { totals: Arc::unwrap_or_clone(totals), expired, new })
     }
 
@@ -126,13 +128,20 @@ impl<'a> Entry<'a> {
                 .then(|| set.without_cache()),
         };
         let sets = self.sets.iter().map(counted).collect();
-        *self.newest.lock() = Some(Stored { place: self.place, sets, totals });
+        let checksum = totals.as_deref().map_or(0, Kept::checksum);
+        *self.newest.lock() = Some(Stored { place: self.place, sets, totals, checksum });
     }
 }
 
 impl FixedTotals {
     fn lock(&self) -> MutexGuard<'_, Option<Stored>> {
         self.stored.lock().expect("nothing panics while it holds the lock")
+    }
+
+    /// Whether no bit of the totals has flipped in memory since they were stored.
+    pub fn is_intact(&self) -> bool {
+        let stored = self.lock().as_ref().and_then(|it| Some((it.totals.clone()?, it.checksum)));
+        stored.is_none_or(|(totals, checksum)| totals.checksum() == checksum)
     }
 
     /// The memory of the totals, and of the rows that nothing else keeps.

@@ -122,6 +122,10 @@ impl Kept {
         self.0.iter().map(|&(_, quantum)| total_bytes(quantum)).sum()
     }
 
+    fn checksum(&self) -> u32 {
+        self.0.iter().map(|(bytes, _)| stratus_grid::checksum(bytes)).fold(0, u32::wrapping_add)
+    }
+
     fn bytes(&self) -> usize {
         self.0.iter().map(|(bytes, _)| bytes.len()).sum()
     }

@@ -1,0 +1,43 @@
+//! A bit that flips in memory is never committed. The checkers compare each commit with the reference.
+
+use stratus_grid::Grid;
+use stratus_simulator::Flipped;
+
+use crate::scene::{SECOND, Scene, each_seed};
+
+fn goes_on_after(what: Flipped, prepare: impl Fn(&mut Scene)) {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 4, |it| {
+            it.grid = Grid::new([6, 24, 24], [false, true, false]).unwrap();
+        });
+        prepare(&mut scene);
+        let (sim, hosts) = (scene.sim, scene.world.hosts());
+        scene.world.run(sim, 3).unwrap();
+        scene.world.pass(SECOND);
+        hosts.iter().for_each(|&host| scene.world.flip_in_memory(host, (sim, 4), what));
+        scene.world.run(sim, 12).unwrap();
+        assert!(hosts.iter().any(|&host| scene.world.counters(host).flipped_values > 0));
+        assert!(hosts.iter().all(|&host| !scene.member(host).is_faulty));
+        scene.world.recover();
+    });
+}
+
+#[test]
+fn a_flipped_cell_is_read_again() {
+    goes_on_after(Flipped::OwnCell, |_| {});
+}
+
+#[test]
+fn a_flipped_halo_is_fetched_again() {
+    goes_on_after(Flipped::HaloCell, |_| {});
+}
+
+#[test]
+fn a_flipped_row_is_fetched_again() {
+    goes_on_after(Flipped::Row, |scene| _ = scene.observe("a"));
+}
+
+#[test]
+fn a_flipped_row_of_a_shard_is_fetched_again() {
+    goes_on_after(Flipped::Row, Scene::observe_a_crowd);
+}
