@@ -4,7 +4,8 @@ The front end is an abstract interpreter. It runs the functions' bytecode on sym
 inlines every call, computes whatever is constant, and generates instructions for the rest.
 
     translate                  the entry point; `entries` has the loops that a node calls (`abi`)
-    bytecode, interpreter      decode one function, and run it
+    model_flow                 the state of one compilation, which the others are given
+    bytecode, interpreter      decode one function, and run it; `frames` is the chain of calls
     flow, merging, values      variables, branches and loops; the types of values where paths meet
     aliases                    which numbers may be arrays of no dimensions, and their other names
     calls, recursion, objects  calls and attributes; `registry` maps Python's functions to ours

@@ -5,7 +5,7 @@ import itertools
 import math
 import operator
 from collections.abc import Iterator
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -35,9 +35,6 @@ from stratus.model.compiler.values import (
     number_type,
     python_type,
 )
-
-if TYPE_CHECKING:
-    from stratus.model.compiler.translate import ModelFlow
 
 #: An array whose size in bytes might exceed this is refused by the arena, without overflow.
 MAX_BYTES = 2**31
@@ -428,7 +425,7 @@ def _select(flow: Flow, of: Array, index: Any) -> Array:
     return view(of, of.pointer.offset(offset), [it[0] for it in kept], [it[1] for it in kept])
 
 
-def get_item(flow: "ModelFlow", of: Array | Record, index: Any) -> Any:
+def get_item(flow: Flow, of: Array | Record, index: Any) -> Any:
     if isinstance(index, str):
         return field(flow, of, index)
     if isinstance(of, Record):
@@ -444,7 +441,7 @@ def get_item(flow: "ModelFlow", of: Array | Record, index: Any) -> Any:
     return item
 
 
-def set_item(flow: "ModelFlow", of: Array, index: Any, value: Any) -> None:
+def set_item(flow: Flow, of: Array, index: Any, value: Any) -> None:
     if not of.writable:
         raise UserCodeError(lists.READ_ONLY)
     if flow.is_users_line():

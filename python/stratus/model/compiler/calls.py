@@ -6,15 +6,17 @@ import functools
 import inspect
 import types
 from collections.abc import Callable
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from stratus.model.compiler import arrays, folding, lists, masked, objects, recursion, registry
 from stratus.model.compiler.errors import Retry, UserCodeError
-from stratus.model.compiler.interpreter import Frame
+from stratus.model.compiler.frames import Frame
+from stratus.model.compiler.interpreter import Interpreter
 from stratus.model.compiler.ir import Value
 from stratus.model.compiler.library import builtins, containers
+from stratus.model.compiler.model_flow import ModelFlow
 from stratus.model.compiler.registry import Intrinsic, has_own_code
 from stratus.model.compiler.values import (
     Array,
@@ -35,9 +37,6 @@ from stratus.model.compiler.values import (
     number_type,
     python_type,
 )
-
-if TYPE_CHECKING:
-    from stratus.model.compiler.translate import ModelFlow
 
 #: How deeply calls may be inlined.
 MAX_DEPTH = 50
@@ -73,7 +72,7 @@ class _Parts(NamedTuple):
 
 
 def call(
-    flow: "ModelFlow", function: Any, arguments: tuple[Any, ...], keywords: dict[str, Any]
+    flow: ModelFlow, function: Any, arguments: tuple[Any, ...], keywords: dict[str, Any]
 ) -> Any:
     """Compiles `function(*arguments, **keywords)`, and returns its value."""
     if isinstance(function, Choice):
@@ -122,11 +121,11 @@ def calls_for_the_user(frame: Frame) -> bool:
     return passes_on or not registry.is_library(frame.code, frame.globals)
 
 
-def _converts(flow: "ModelFlow", method: Method) -> bool:
+def _converts(flow: ModelFlow, method: Method) -> bool:
     return flow.may_be_array(method.subject) and _name(method.function).endswith("astype")
 
 
-def _converted(flow: "ModelFlow", subject: Scalar, result: Any) -> Any:
+def _converted(flow: ModelFlow, subject: Scalar, result: Any) -> Any:
     """The result of `astype`, which is an array if its subject is."""
     if subject in flow.no_dimensions:
         return _as_array(flow, result)
@@ -134,14 +133,14 @@ def _converted(flow: "ModelFlow", subject: Scalar, result: Any) -> Any:
     return result
 
 
-def _as_array(flow: "ModelFlow", number: Scalar) -> Scalar:
+def _as_array(flow: ModelFlow, number: Scalar) -> Scalar:
     """An array of no dimensions."""
     made = Scalar(number.value, number.type)
     flow.no_dimensions.add(made)
     return made
 
 
-def _read_only(flow: "ModelFlow", value: Any) -> Any:
+def _read_only(flow: ModelFlow, value: Any) -> Any:
     """The result of a cached function. Python shares it between calls, and compiled code cannot."""
     if isinstance(value, Choice):
         return flow.cases(value, lambda option: _read_only(flow, option))
@@ -160,7 +159,7 @@ def _read_only(flow: "ModelFlow", value: Any) -> Any:
     return value
 
 
-def _dispatch(flow: "ModelFlow", function: Any, arguments: Any, keywords: dict[str, Any]) -> Any:
+def _dispatch(flow: ModelFlow, function: Any, arguments: Any, keywords: dict[str, Any]) -> Any:
     if isinstance(function, Intrinsic):
         return _call_intrinsic(flow, function.function, arguments, keywords)
     if isinstance(function, Closure) or has_own_code(function):
@@ -219,7 +218,7 @@ def _name(function: Any) -> str:
 
 
 def _call_intrinsic(
-    flow: "ModelFlow", function: Any, arguments: Any, keywords: dict[str, Any]
+    flow: ModelFlow, function: Any, arguments: Any, keywords: dict[str, Any]
 ) -> Any:
     """Calls an intrinsic. It is never given a `Choice`, unless it is marked as taking one."""
     values = [*arguments, *keywords.values()]
@@ -244,7 +243,7 @@ def _call_intrinsic(
 _signature = functools.lru_cache(maxsize=512)(inspect.signature)
 
 
-def _construct(flow: "ModelFlow", cls: Any, arguments: Any, keywords: dict[str, Any]) -> Any:
+def _construct(flow: ModelFlow, cls: Any, arguments: Any, keywords: dict[str, Any]) -> Any:
     if issubclass(cls, BaseException):
         texts = [it if isinstance(it, str) else getattr(it, "text", "{...}") for it in arguments]
         return Message(": ".join([cls.__name__, *texts]), cls)
@@ -275,7 +274,7 @@ def _parts(function: Any) -> _Parts:
     return _Parts(function.__code__, function.__globals__, function.__closure__ or ())
 
 
-def _bind(flow: "ModelFlow", function: Any, arguments: Any, keywords: dict[str, Any]) -> list[Any]:
+def _bind(flow: ModelFlow, function: Any, arguments: Any, keywords: dict[str, Any]) -> list[Any]:
     """The first values of a function's parameters, in the order of its variables."""
     code = _parts(function).code
     if isinstance(function, Closure):
@@ -311,7 +310,7 @@ def _bind(flow: "ModelFlow", function: Any, arguments: Any, keywords: dict[str, 
     return values
 
 
-def _call_code(flow: "ModelFlow", function: Any, values: list[Any]) -> Any:
+def _call_code(flow: ModelFlow, function: Any, values: list[Any]) -> Any:
     code, globals, _ = _parts(function)
     if code.co_flags & inspect.CO_GENERATOR:
         return _make_generator(flow, function, tuple(values))
@@ -322,7 +321,7 @@ def _call_code(flow: "ModelFlow", function: Any, values: list[Any]) -> Any:
     return inline(flow, function, values)
 
 
-def _make_generator(flow: "ModelFlow", function: Any, values: tuple[Any, ...]) -> Any:
+def _make_generator(flow: ModelFlow, function: Any, values: tuple[Any, ...]) -> Any:
     place = flow.place("generator")
     is_pure = _is_library(function) and _is_immutable(values)
     state = flow.declare(place, values)
@@ -341,7 +340,7 @@ def _is_immutable(value: Any) -> bool:
 
 
 def inline(
-    flow: "ModelFlow", function: Any, values: Any, on_yield: Callable[[Any], None] | None = None
+    flow: ModelFlow, function: Any, values: Any, on_yield: Callable[[Any], None] | None = None
 ) -> Any:
     """Generates a function's code at the current place."""
     code, globals, cells = _parts(function)
@@ -351,11 +350,11 @@ def inline(
         )
     flow.note_code(code, globals)
     if on_yield:
-        return Frame(flow, code, globals, on_yield).run(list(values), cells)
+        return Interpreter(flow, code, globals, on_yield).run(list(values), cells)
     since, point = flow.clock(), flow.checkpoint()
     while True:
         try:
-            return Frame(flow, code, globals).run(list(values), cells)
+            return Interpreter(flow, code, globals).run(list(values), cells)
         except Retry as retry:
             if retry.since < since:
                 raise

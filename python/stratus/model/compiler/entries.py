@@ -2,7 +2,7 @@
 
 import contextlib
 from collections.abc import Callable, Iterator
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from stratus.model import signatures
 from stratus.model.compiler import arrays, views
@@ -10,6 +10,7 @@ from stratus.model.compiler.abi import ITEM_HEADER_BYTES, Fault, Slot
 from stratus.model.compiler.errors import Unreachable, UserCodeError
 from stratus.model.compiler.flow import Flow
 from stratus.model.compiler.ir import F64, I32, I64, VOID, Value
+from stratus.model.compiler.model_flow import ModelFlow
 from stratus.model.compiler.objects import widened_copy
 from stratus.model.compiler.records import STORED, groups, vector_at, widened
 from stratus.model.compiler.scope import Scope
@@ -18,11 +19,8 @@ from stratus.model.resolved import Margin, record_dtype
 from stratus.model.site import Site
 from stratus.model.vectors import item_of, size_of, vector_type
 
-if TYPE_CHECKING:
-    from stratus.model.compiler.translate import ModelFlow
 
-
-def add_trigger(flow: "ModelFlow", trigger: Any, diagnoses: bool = False) -> Margin:
+def add_trigger(flow: ModelFlow, trigger: Any, diagnoses: bool = False) -> Margin:
     """Returns how far the trigger can read. `trigger` may be `None`.
 
     With `diagnoses`, adds the copy of the trigger that writes diagnostics and emits nothing.
@@ -61,7 +59,7 @@ def add_trigger(flow: "ModelFlow", trigger: Any, diagnoses: bool = False) -> Mar
     return state.read
 
 
-def add_aggregate(flow: "ModelFlow", aggregate: Any) -> Margin:
+def add_aggregate(flow: ModelFlow, aggregate: Any) -> Margin:
     """Returns how far the aggregate, or the stage that takes its place, can read."""
     model, state = flow.model, views.State(flow.model.neighbours)
     cell_bytes, is_stage = record_dtype(model.state).itemsize, bool(model.stage)
@@ -120,7 +118,7 @@ def _each_absolute_cell(scope: Scope) -> Iterator[tuple[Value, ...]]:
 
 
 @contextlib.contextmanager
-def _export(flow: "ModelFlow", name: str, result: str) -> Iterator[Scope]:
+def _export(flow: ModelFlow, name: str, result: str) -> Iterator[Scope]:
     with flow.define(name, [I32], result, f'"wasm-export-name"="{name}"') as function:
         flow.scope, flow.variables = Scope(flow.model, flow, flow.is_absolute), {}
         flow.scope["frame"] = function.parameters[0].cast("zext", I64)
@@ -148,7 +146,7 @@ def _begin_item(scope: Scope, number: Value) -> None:
     scope.builder.call("begin_item", scope["frame"].to(I32), number.to(I32), *arena)
 
 
-def _call(flow: "ModelFlow", function: Callable[..., Any], *arguments: Any) -> None:
+def _call(flow: ModelFlow, function: Callable[..., Any], *arguments: Any) -> None:
     code = function.__code__
     try:
         if flow.invoke(function, *arguments) is not None:
@@ -182,7 +180,7 @@ def _transitions(scope: Scope, items: Value, number: Value) -> Array:
     return Array(dtype, 1, True, False, Mark.NONE, start.offset(0), (count,), (dtype.itemsize,))
 
 
-def _store_cell(flow: "ModelFlow", address: Value) -> None:
+def _store_cell(flow: ModelFlow, address: Value) -> None:
     def narrow(target: Array, member: Array) -> None:
         value = arrays.load(flow, member).value
         target.pointer.store(value.to(STORED[target.dtype.str[1:]]))

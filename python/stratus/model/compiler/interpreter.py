@@ -11,7 +11,7 @@ import sys
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from types import CellType, CodeType
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from stratus.model.compiler import iteration, lists, objects, operators
 from stratus.model.compiler.bytecode import (
@@ -24,7 +24,9 @@ from stratus.model.compiler.bytecode import (
 )
 from stratus.model.compiler.errors import Unreachable, UserCodeError
 from stratus.model.compiler.flow import Edge
+from stratus.model.compiler.frames import Frame
 from stratus.model.compiler.library import containers, primitives
+from stratus.model.compiler.model_flow import ModelFlow
 from stratus.model.compiler.registry import is_library
 from stratus.model.compiler.values import (
     UNBOUND,
@@ -37,10 +39,6 @@ from stratus.model.compiler.values import (
     is_constant,
     python_type,
 )
-from stratus.model.site import Site
-
-if TYPE_CHECKING:
-    from stratus.model.compiler.translate import ModelFlow
 
 #: The empty place beside a function on the stack, where a method's object would be.
 _NULL: Any = object()
@@ -53,58 +51,22 @@ _UNSUPPORTED = {
 }
 
 
-class Frame:
-    """One inlined call. `on_yield` compiles the body of the loop that consumes a generator."""
+class Interpreter(Frame):
+    """Runs one call. `on_yield` compiles the body of the loop that consumes a generator."""
 
     def __init__(
         self,
-        flow: "ModelFlow",
+        flow: ModelFlow,
         code: CodeType,
         globals: dict[str, Any],
         on_yield: Callable[[Any], None] | None = None,
     ) -> None:
-        self.flow, self.code, self.globals, self.on_yield = flow, code, globals, on_yield
-        self.parent: Frame | None = getattr(flow, "frame", None)
-        self.depth: int = self.parent.depth + 1 if self.parent else 0
-        self.place: int = flow.place(id(code)) if self.parent else -1
-        self.offset, self.line = 0, code.co_firstlineno
-        self.stack: list[Any] = []
-        self.slots: list[Variable] = []
-        #: By its place on the stack, each tuple that is being looped over, without the loop's item.
-        self._other_items: dict[int, tuple[Any, ...]] = {}
+        super().__init__(code, globals, flow.frame, flow.place(id(code)))
+        self.flow, self.on_yield = flow, on_yield
         self._keywords: tuple[str, ...] = ()
         #: The paths that have reached each offset, and those that have returned.
         self._waiting: dict[int, list[Edge | None]] = defaultdict(list)
         self._returns: list[Edge] = []
-
-    def callers(self) -> Iterator["Frame"]:
-        """This frame, and each that led to it."""
-        frame: Frame | None = self
-        while frame:
-            yield frame
-            frame = frame.parent
-
-    def innermost_of_user(self) -> "Frame":
-        """Code that Python generated, such as a dataclass's methods, has no lines to cite."""
-        own = (it for it in self.callers() if not is_library(it.code, it.globals))
-        return next(own, self)
-
-    def dead_slots(self) -> list[Variable]:
-        """The local variables whose present values are never read again."""
-        program = decode(self.code)
-        if (live := program.live.get(self.offset)) is None:
-            return []
-        slots = zip(self.slots, program.names, strict=False)
-        return [slot for slot, name in slots if name not in live]
-
-    def operands(self) -> list[Any]:
-        """What may still be read from the stack."""
-        return [self._other_items.get(place, it) for place, it in enumerate(self.stack)]
-
-    def site(self, note: str = "") -> Site:
-        named = next((it for it in self.callers() if it.code.co_name[0] != "<"), self)
-        function = self if self.code.co_name == "<lambda>" else named
-        return Site(self.code.co_filename, self.line, function.code.co_name, note)
 
     def run(self, arguments: list[Any], cells: tuple[Any, ...]) -> Any:
         """Returns the result, or raises `Unreachable` if no path returns."""
@@ -126,7 +88,7 @@ class Frame:
 
     @contextlib.contextmanager
     def _current(self) -> Iterator[None]:
-        outer, self.flow.frame = getattr(self.flow, "frame", None), self
+        outer, self.flow.frame = self.flow.frame, self
         try:
             yield
         except UserCodeError as error:
@@ -146,7 +108,7 @@ class Frame:
             failure.site = self.innermost_of_user().site()
             raise failure from cause
         finally:
-            self.flow.frame = outer  # type: ignore[assignment]
+            self.flow.frame = outer
 
     def _run_nodes(self, nodes: list[Node]) -> None:
         for node in nodes:

@@ -5,12 +5,13 @@ generator is inlined with the body at each `yield`.
 """
 
 from collections.abc import Callable, Sequence
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from stratus.model.compiler import arrays, lists, objects, spreads
 from stratus.model.compiler.errors import Retry, UserCodeError
 from stratus.model.compiler.flow import Loop
 from stratus.model.compiler.library import builtins
+from stratus.model.compiler.model_flow import ModelFlow
 from stratus.model.compiler.nearby_loops import Nearby, loop_over_nearby
 from stratus.model.compiler.registry import intrinsic
 from stratus.model.compiler.unrolling import for_range, unroll
@@ -25,16 +26,13 @@ from stratus.model.compiler.values import (
     python_type,
 )
 
-if TYPE_CHECKING:
-    from stratus.model.compiler.translate import ModelFlow
-
 Body = Callable[[Any], None]
 
 #: Tuples and lists are unrolled further than ranges, because their items may differ in type.
 SEQUENCE_SCALE = 4
 
 
-def iterate(flow: "ModelFlow", iterable: Any, body: Body) -> None:
+def iterate(flow: ModelFlow, iterable: Any, body: Body) -> None:
     """`for item in iterable: body(item)`."""
     place, value = flow.place("for"), flow.stand_in(iterable)
     if isinstance(value, Choice):
@@ -67,12 +65,12 @@ def iterate(flow: "ModelFlow", iterable: Any, body: Body) -> None:
         flow.refuse(f"it cannot loop over {describe(value)}.", value)
 
 
-def _constant_items(flow: "ModelFlow", value: Any) -> Sequence[Any] | None:
+def _constant_items(flow: ModelFlow, value: Any) -> Sequence[Any] | None:
     is_enum = isinstance(value, type) and hasattr(value, "__members__")
     return tuple(value) if isinstance(value, str) or is_enum else lists.known_items(flow, value)
 
 
-def _run_generator(flow: "ModelFlow", generator: Generator, body: Body) -> None:
+def _run_generator(flow: ModelFlow, generator: Generator, body: Body) -> None:
     arguments = flow.read(generator.state)
     if not isinstance(arguments, tuple):
         if generator.place_if_pure is not None:
@@ -83,7 +81,7 @@ def _run_generator(flow: "ModelFlow", generator: Generator, body: Body) -> None:
     flow.inline(generator.function, arguments, on_yield=body)
 
 
-def _over_virtual_list(flow: "ModelFlow", place: int, value: VirtualList, body: Body) -> None:
+def _over_virtual_list(flow: ModelFlow, place: int, value: VirtualList, body: Body) -> None:
     count = lists.length(flow, value)
 
     def visit(index: Any) -> None:
@@ -94,7 +92,7 @@ def _over_virtual_list(flow: "ModelFlow", place: int, value: VirtualList, body: 
     for_range(flow, place, count, visit, SEQUENCE_SCALE)
 
 
-def _over_range(flow: "ModelFlow", place: int, value: Instance, body: Body) -> None:
+def _over_range(flow: ModelFlow, place: int, value: Instance, body: Body) -> None:
     start, stop, step = value.values
     count = arrays.count_steps(flow, start, stop, step)
     if unroll(flow, place, count, lambda n: body(start + n * step), emits=False):
@@ -108,7 +106,7 @@ def _over_range(flow: "ModelFlow", place: int, value: Instance, body: Body) -> N
 
 
 @intrinsic(len)
-def length(flow: "ModelFlow", value: Any, /) -> Any:
+def length(flow: ModelFlow, value: Any, /) -> Any:
     stand_in = flow.stand_in(value)
     if isinstance(stand_in, Array):
         return stand_in.shape[0]
@@ -123,14 +121,14 @@ def length(flow: "ModelFlow", value: Any, /) -> Any:
     flow.refuse(f"{describe(value)} has no length.", value)
 
 
-def _as_sequence(flow: "ModelFlow", value: Any) -> Any:
+def _as_sequence(flow: ModelFlow, value: Any) -> Any:
     if isinstance(value, Instance) and value.cls is objects.StateCell:
         raise UserCodeError("a field is an attribute of a cell, as in `state[k, j, i].t`.")
     is_plain = lists.is_sequence(value) and not objects.overrides(value, "__iter__")
     return value if is_plain else flow.invoke(list, value)
 
 
-def fixed_items(flow: "ModelFlow", value: Any) -> tuple[Any, ...]:
+def fixed_items(flow: ModelFlow, value: Any) -> tuple[Any, ...]:
     """The items after a `*` in a call."""
     items = (
         None if isinstance(value, Choice) else lists.known_items(flow, _as_sequence(flow, value))
@@ -140,7 +138,7 @@ def fixed_items(flow: "ModelFlow", value: Any) -> tuple[Any, ...]:
     return tuple(items)
 
 
-def unpack(flow: "ModelFlow", value: Any, count: int) -> tuple[Any, ...]:
+def unpack(flow: ModelFlow, value: Any, count: int) -> tuple[Any, ...]:
     """The items for an assignment to `count` targets."""
     if isinstance(value, Choice):
         return flow.cases(value, lambda option: unpack(flow, option, count))

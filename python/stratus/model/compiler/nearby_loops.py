@@ -12,7 +12,7 @@ The loop is first compiled plainly, and analysed. It may then be rolled back and
 
 import contextlib
 from collections.abc import Callable
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from stratus.model.compiler import advice, spreads
 from stratus.model.compiler.abi import Slot
@@ -21,11 +21,9 @@ from stratus.model.compiler.errors import Unreachable
 from stratus.model.compiler.flow import Loop
 from stratus.model.compiler.ir import Block, Value
 from stratus.model.compiler.loop_analysis import LoopAnalysis
+from stratus.model.compiler.model_flow import ModelFlow
 from stratus.model.compiler.values import Symbolic
 from stratus.model.vectors import member_names
-
-if TYPE_CHECKING:
-    from stratus.model.compiler.translate import ModelFlow
 
 #: LLVM unrolls a row if that takes at most this many instructions. It can then compute the terms
 #: that depend only on `i` once, and not once for each row.
@@ -40,7 +38,7 @@ class Nearby(Symbolic):
     label = "nearby(obs)"
 
 
-def loop_over_nearby(flow: "ModelFlow", place: int, body: Callable[[Any], None]) -> None:
+def loop_over_nearby(flow: ModelFlow, place: int, body: Callable[[Any], None]) -> None:
     since, point = flow.clock(), flow.checkpoint()
     plain = _Nest(flow, place, since, body)
     plain.generate()
@@ -85,13 +83,13 @@ def loop_over_nearby(flow: "ModelFlow", place: int, body: Callable[[Any], None])
         flow.forget(loop, place, since)
 
 
-def _has_shared_vectors(flow: "ModelFlow", analysis: LoopAnalysis) -> bool:
+def _has_shared_vectors(flow: ModelFlow, analysis: LoopAnalysis) -> bool:
     vectors = [it for it in flow.model.transition.items() if (it[1].size or 1) > 1]
     members = [member for it in vectors for member in member_names(*it)]
     return flow.model.ordered and bool(members) and analysis.emits_the_same(members)
 
 
-def _sharing_emit(flow: "ModelFlow", place: int, since: int) -> Callable[..., None]:
+def _sharing_emit(flow: ModelFlow, place: int, since: int) -> Callable[..., None]:
     """Begins a loop that logs its vectors once, and gives what generates its one emit."""
     flow.scope["shared"] = flow.scope.word(0)
     emits: list[Block] = []
@@ -117,7 +115,7 @@ class _Nest:
 
     def __init__(
         self,
-        flow: "ModelFlow",
+        flow: ModelFlow,
         place: int,
         since: int,
         body: Callable[[Any], None],

@@ -5,13 +5,14 @@ import dataclasses
 import functools
 import inspect
 import types
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import numpy as np
 
 from stratus.model.compiler import arrays, parameters, registry
 from stratus.model.compiler.errors import UserCodeError
 from stratus.model.compiler.ir import Value
+from stratus.model.compiler.model_flow import ModelFlow
 from stratus.model.compiler.registry import Intrinsic, intrinsic
 from stratus.model.compiler.values import (
     Array,
@@ -30,9 +31,6 @@ from stratus.model.compiler.values import (
     python_type,
 )
 
-if TYPE_CHECKING:
-    from stratus.model.compiler.translate import ModelFlow
-
 _MISSING: Any = object()
 _TUPLE_FIELD = type(vars(collections.namedtuple("Pair", "a b"))["a"])
 
@@ -45,17 +43,17 @@ class View(Symbolic):
     def names(self) -> list[str]:
         raise NotImplementedError
 
-    def get(self, flow: "ModelFlow", name: str) -> Any:
+    def get(self, flow: ModelFlow, name: str) -> Any:
         """The attribute with one of the `names`."""
         raise NotImplementedError
 
-    def set(self, flow: "ModelFlow", name: str, value: Any) -> None:
+    def set(self, flow: ModelFlow, name: str, value: Any) -> None:
         raise UserCodeError(_read_only(name))
 
-    def item(self, flow: "ModelFlow", index: Any) -> Any:
+    def item(self, flow: ModelFlow, index: Any) -> Any:
         raise UserCodeError(f"a field is an attribute, as in `{self.label}.t`, and not a key.")
 
-    def call(self, flow: "ModelFlow", /, *arguments: Any, **keywords: Any) -> Any:
+    def call(self, flow: ModelFlow, /, *arguments: Any, **keywords: Any) -> Any:
         raise UserCodeError(f"it cannot call `{self.label}`.")
 
 
@@ -63,7 +61,7 @@ class StateCell:
     """The class of `state[k, j, i]`."""
 
 
-def widened_copy(flow: "ModelFlow", field: Any) -> Any:
+def widened_copy(flow: ModelFlow, field: Any) -> Any:
     """What the model gets for a field that it cannot change. A vector is copied at each use."""
     is_vector = isinstance(field, Array)
     return arrays.array(flow, field, np.dtype(field.dtype.kind + "8")) if is_vector else field
@@ -73,7 +71,7 @@ def _read_only(name: str) -> str:
     return f"`{name}` can only be read here. Only `aggregate` writes, to its `cell`."
 
 
-def from_outside(flow: "ModelFlow", value: Any, label: str) -> Any:
+def from_outside(flow: ModelFlow, value: Any, label: str) -> Any:
     """Checks a value that the model reads from a global, a closure or an attribute."""
     if not isinstance(value, np.ndarray):
         return value
@@ -88,7 +86,7 @@ def from_outside(flow: "ModelFlow", value: Any, label: str) -> Any:
     return value if value.ndim else _only_item(flow, value)
 
 
-def _only_item(flow: "ModelFlow", array: np.ndarray) -> Any:
+def _only_item(flow: ModelFlow, array: np.ndarray) -> Any:
     """A constant array of no dimensions is held as its number."""
     number = array[()]
     flow.aliases.note_constant(number)
@@ -166,7 +164,7 @@ def overrides(value: Any, name: str) -> bool:
     )
 
 
-def attribute(flow: "ModelFlow", value: Any, name: str, default: Any = _MISSING) -> Any:
+def attribute(flow: ModelFlow, value: Any, name: str, default: Any = _MISSING) -> Any:
     if isinstance(value, Choice):
         return flow.cases(value, lambda option: attribute(flow, option, name, default))
     if flow.may_be_array(value) and _tells_an_array(value, name, default):
@@ -194,7 +192,7 @@ def _tells_an_array(number: Any, name: str, default: Any) -> bool:
     return name == "__class__" or (differs and default is not _MISSING)
 
 
-def _check_method_of_number(flow: "ModelFlow", number: Any, name: str) -> None:
+def _check_method_of_number(flow: ModelFlow, number: Any, name: str) -> None:
     """The library has one set of methods for all numbers, and each class has only some."""
     is_scalar = isinstance(number, Scalar)
     cls = np.ndarray if flow.is_array(number) else python_type(number)
@@ -208,7 +206,7 @@ def _check_method_of_number(flow: "ModelFlow", number: Any, name: str) -> None:
         flow.fail(f"AttributeError: a number of the class `{cls.__name__}` has no `{name}`")
 
 
-def _is_in_python(flow: "ModelFlow", value: Any, name: str, found: Any) -> bool:
+def _is_in_python(flow: ModelFlow, value: Any, name: str, found: Any) -> bool:
     """Whether a value has an attribute in Python. Refuses one that only the compiler lacks."""
     cls, type = python_type(value), number_type(value)
     fields = value.dtype.names or () if isinstance(value, Array | Record) else ()
@@ -225,7 +223,7 @@ def _is_in_python(flow: "ModelFlow", value: Any, name: str, found: Any) -> bool:
     return exists
 
 
-def _of_constant(flow: "ModelFlow", value: Any, name: str) -> Any:
+def _of_constant(flow: ModelFlow, value: Any, name: str) -> Any:
     if isinstance(value, tuple) and name == "_replace" and hasattr(value, "_fields"):
         return _of_symbolic(flow, value, name)
     if value is flow.parameters and name in flow.variable_parameters:
@@ -243,7 +241,7 @@ def _of_constant(flow: "ModelFlow", value: Any, name: str) -> Any:
         return _MISSING
 
 
-def _note_attribute(flow: "ModelFlow", value: Any, name: str) -> None:
+def _note_attribute(flow: ModelFlow, value: Any, name: str) -> None:
     """The record has the parameters and the contents of plain data already."""
     if value is flow.parameters:
         if name not in vars(value):
@@ -259,7 +257,7 @@ def _attribute_if_any(value: Any, name: str) -> tuple[Any, ...]:
     return () if found is _MISSING else (found,)
 
 
-def _get_from_dict(flow: "ModelFlow", mapping: Any, key: Any, default: Any = None, /) -> Any:
+def _get_from_dict(flow: ModelFlow, mapping: Any, key: Any, default: Any = None, /) -> Any:
     """A constant key needs no search."""
     if is_constant(key):
         try:
@@ -270,7 +268,7 @@ def _get_from_dict(flow: "ModelFlow", mapping: Any, key: Any, default: Any = Non
     return flow.invoke(method(flow.stand_in(mapping), "get"), key, default)
 
 
-def _of_symbolic(flow: "ModelFlow", value: Any, name: str) -> Any:
+def _of_symbolic(flow: ModelFlow, value: Any, name: str) -> Any:
     if isinstance(value, Instance) and name in value.names:
         found = value.values[value.names.index(name)]
         return widened_copy(flow, found) if value.cls is StateCell else found
@@ -306,7 +304,7 @@ def _of_symbolic(flow: "ModelFlow", value: Any, name: str) -> Any:
     return _MISSING if hasattr(found, "__get__") else found
 
 
-def _explain_missing(flow: "ModelFlow", value: Any, name: str) -> str:
+def _explain_missing(flow: ModelFlow, value: Any, name: str) -> str:
     label, names = describe(value), []
     if isinstance(value, View):
         names = value.names()
@@ -321,7 +319,7 @@ def _explain_missing(flow: "ModelFlow", value: Any, name: str) -> str:
     return f"{label} has no `{name}`." + f" It has: {', '.join(names)}." * bool(names)
 
 
-def set_attribute(flow: "ModelFlow", subject: Any, name: str, value: Any) -> None:
+def set_attribute(flow: ModelFlow, subject: Any, name: str, value: Any) -> None:
     if isinstance(subject, Choice):
         flow.cases(subject, lambda option: set_attribute(flow, option, name, value))
     elif isinstance(subject, View):
@@ -335,21 +333,21 @@ def set_attribute(flow: "ModelFlow", subject: Any, name: str, value: Any) -> Non
 
 
 @intrinsic(getattr, fold=False)
-def get_by_name(flow: "ModelFlow", value: Any, name: Any, default: Any = _MISSING, /) -> Any:
+def get_by_name(flow: ModelFlow, value: Any, name: Any, default: Any = _MISSING, /) -> Any:
     if not isinstance(name, str):
         flow.refuse("the name of an attribute must be a constant string.", name)
     return attribute(flow, value, name, default)
 
 
 @intrinsic(hasattr, fold=False)
-def has_by_name(flow: "ModelFlow", value: Any, name: Any, /) -> bool:
+def has_by_name(flow: ModelFlow, value: Any, name: Any, /) -> bool:
     if not (is_constant(value) or isinstance(value, View | Instance)):
         raise UserCodeError(f"`hasattr` does not work on {describe(value)}.")
     return get_by_name(flow, value, name, View) is not View
 
 
 @intrinsic(setattr, fold=False)
-def set_by_name(flow: "ModelFlow", subject: Any, name: Any, value: Any, /) -> None:
+def set_by_name(flow: ModelFlow, subject: Any, name: Any, value: Any, /) -> None:
     if not isinstance(name, str):
         flow.refuse("the name of an attribute must be a constant string.", name)
     set_attribute(flow, subject, name, value)

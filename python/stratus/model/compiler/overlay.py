@@ -1,20 +1,18 @@
 """Compiles `stratus.model.overlay`."""
 
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from stratus.model import overlay
 from stratus.model.compiler import objects
 from stratus.model.compiler.errors import UserCodeError
+from stratus.model.compiler.model_flow import ModelFlow
 from stratus.model.compiler.objects import View
 from stratus.model.compiler.registry import intrinsic
 from stratus.model.compiler.values import Instance
 
-if TYPE_CHECKING:
-    from stratus.model.compiler.translate import ModelFlow
-
 
 @intrinsic(overlay.refuse, fold=False)
-def _refuse(flow: "ModelFlow", reason: str) -> None:
+def _refuse(flow: ModelFlow, reason: str) -> None:
     raise UserCodeError(reason)
 
 
@@ -31,22 +29,22 @@ class Overlay(View):
         kept = (name for name in self._inner.names() if not name.startswith("_"))
         return list(dict.fromkeys([*kept, *self._own]))
 
-    def get(self, flow: "ModelFlow", name: str) -> Any:
+    def get(self, flow: ModelFlow, name: str) -> Any:
         if name in self._own:
             return objects.attribute(flow, self.changes, name)
         return self._inner.get(flow, name)
 
-    def set(self, flow: "ModelFlow", name: str, value: Any) -> None:
+    def set(self, flow: ModelFlow, name: str, value: Any) -> None:
         if name in (*self._own, *getattr(self.changes.cls, "_FIXED", ())):
             raise UserCodeError(f"`{name}` is the mesh's, and can only be read.")
         self._inner.set(flow, name, value)
 
-    def item(self, flow: "ModelFlow", index: Any) -> Any:
+    def item(self, flow: ModelFlow, index: Any) -> Any:
         if method := objects.method(self.changes, "__getitem__"):
             return flow.invoke(method, index)
         return self._inner.item(flow, index)
 
-    def call(self, flow: "ModelFlow", /, *index: Any, **given: Any) -> Any:
+    def call(self, flow: ModelFlow, /, *index: Any, **given: Any) -> Any:
         if method := objects.method(self.changes, "_arguments"):
             index = (flow.invoke(method, index),)
         return self._inner.call(flow, *index, **given)
@@ -55,5 +53,5 @@ class Overlay(View):
 
 
 @intrinsic(overlay.overlay, fold=False)
-def _overlay(flow: "ModelFlow", inner: View, changes: Instance) -> Overlay:
+def _overlay(flow: ModelFlow, inner: View, changes: Instance) -> Overlay:
     return Overlay(inner, changes)

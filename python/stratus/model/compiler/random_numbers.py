@@ -2,28 +2,25 @@
 
 import math
 from collections.abc import Callable
-from typing import TYPE_CHECKING
 
 from stratus.model.compiler.abi import Slot
 from stratus.model.compiler.ir import F64, I32, I64, Value
+from stratus.model.compiler.model_flow import ModelFlow
 from stratus.model.random_numbers import MULTIPLIER, PARITY, ROTATIONS, ROW_SHIFT, STREAM_SHIFT
 from stratus.model.resolved import record_dtype
 
-if TYPE_CHECKING:
-    from stratus.model.compiler.translate import ModelFlow
-
 #: Gives the two words of the counter for the present cell or observation.
-Place = Callable[["ModelFlow"], tuple[Value, Value]]
+Place = Callable[[ModelFlow], tuple[Value, Value]]
 
 
-def of_cell(flow: "ModelFlow") -> tuple[Value, Value]:
+def of_cell(flow: ModelFlow) -> tuple[Value, Value]:
     scope, index = flow.scope, flow.scope.word(0)
     for axis in flow.model.axes:
         index = index * scope.frame(Slot.SHAPE + axis) + scope[f"centre.{axis}"]
     return index, scope.word((1 + flow.model.stage) << STREAM_SHIFT)
 
 
-def of_observation(flow: "ModelFlow") -> tuple[Value, Value]:
+def of_observation(flow: ModelFlow) -> tuple[Value, Value]:
     scope, hashed = flow.scope, flow.scope.word(0)
     for offset in range(0, record_dtype(flow.model.observation).itemsize, 4):
         hashed = (hashed ^ scope["obs"].load(I32, offset).cast("zext", I64)) * MULTIPLIER
@@ -33,17 +30,17 @@ def of_observation(flow: "ModelFlow") -> tuple[Value, Value]:
     return hashed, row.to(I64) << ROW_SHIFT
 
 
-def uniform(flow: "ModelFlow", place: Place) -> Value:
+def uniform(flow: ModelFlow, place: Place) -> Value:
     return _draw(flow, place)[0]
 
 
-def normal(flow: "ModelFlow", place: Place) -> Value:
+def normal(flow: ModelFlow, place: Place) -> Value:
     a, b = _draw(flow, place)
     radius = (flow.call_math("log", 1 - a) * -2).intrinsic("sqrt")
     return radius * flow.call_math("cos", b * math.tau)
 
 
-def _draw(flow: "ModelFlow", place: Place) -> list[Value]:
+def _draw(flow: ModelFlow, place: Place) -> list[Value]:
     scope, (first, second) = flow.scope, place(flow)
     draws = scope["draws"]
     scope["draws"] = draws + 1

@@ -1,35 +1,19 @@
 """Compiles a recursive call as a call of a real function, one for each type of its arguments."""
 
-import dataclasses
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from stratus.model.compiler import merging
 from stratus.model.compiler.errors import Unreachable, UserCodeError
 from stratus.model.compiler.flow import MAX_LOOP_PASSES
 from stratus.model.compiler.ir import BOOL, POINTER, escape, instructions
+from stratus.model.compiler.model_flow import ModelFlow, Recursion
 from stratus.model.compiler.values import UNBOUND, Closure, Variable
-
-if TYPE_CHECKING:
-    from stratus.model.compiler.translate import ModelFlow
 
 #: How many recursive functions may be generated inside one another.
 MAX_NESTED_RECURSIONS = 6
 
 
-@dataclasses.dataclass
-class Recursion:
-    """A recursive function whose code is being generated."""
-
-    function: Any
-    name: str
-    #: The variables that its closures can read, in the order in which they are passed.
-    variables: list[Variable]
-    inputs: merging.Type
-    #: The type that it is assumed to return. Without one, it is assumed never to return.
-    result: merging.Type | None = None
-
-
-def call(flow: "ModelFlow", function: Any, values: tuple[Any, ...]) -> Any:
+def call(flow: ModelFlow, function: Any, values: tuple[Any, ...]) -> Any:
     """Calls a real function. What its closures can read is passed by value."""
     variables = _captured(flow, (function, values))
     active = [
@@ -65,7 +49,7 @@ def call(flow: "ModelFlow", function: Any, values: tuple[Any, ...]) -> Any:
     return made
 
 
-def _accepts(flow: "ModelFlow", declared: merging.Type, given: merging.Type) -> bool:
+def _accepts(flow: ModelFlow, declared: merging.Type, given: merging.Type) -> bool:
     return merging.same(merging.join(flow, declared, given), declared)
 
 
@@ -73,7 +57,7 @@ def _struct(type: merging.Type | None) -> str:
     return "{" + ", ".join(merging.leaf_types(type) if type else ()) + "}"
 
 
-def _captured(flow: "ModelFlow", value: Any) -> list[Variable]:
+def _captured(flow: ModelFlow, value: Any) -> list[Variable]:
     """The variables that the closures within a value can read."""
     found: dict[Variable, None] = {}
     waiting = [value]
@@ -86,7 +70,7 @@ def _captured(flow: "ModelFlow", value: Any) -> list[Variable]:
     return list(found)
 
 
-def _define(flow: "ModelFlow", recursion: Recursion, variables: list[Variable]) -> str:
+def _define(flow: ModelFlow, recursion: Recursion, variables: list[Variable]) -> str:
     """Generates a recursive function, again until its result's type is stable. Returns the `op`
     that describes the effects of calling it."""
     outer = flow.variables, flow.loops, flow.scope, flow.recursions, flow.size
@@ -106,7 +90,7 @@ def _define(flow: "ModelFlow", recursion: Recursion, variables: list[Variable]) 
     raise UserCodeError("this recursion returns another type at each level.")
 
 
-def _generate(flow: "ModelFlow", recursion: Recursion, variables: list[Variable]) -> bool:
+def _generate(flow: ModelFlow, recursion: Recursion, variables: list[Variable]) -> bool:
     """Returns false, and widens the assumed result, if the function can return something else."""
     types = [POINTER, *merging.leaf_types(recursion.inputs)]
     with flow.define(recursion.name, types, _struct(recursion.result)) as function:

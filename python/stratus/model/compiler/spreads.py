@@ -4,25 +4,23 @@ weights at the end of the log, and logs one spread."""
 import functools
 import operator
 from collections.abc import Callable
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from stratus.model.compiler.flow import Loop
 from stratus.model.compiler.ir import BOOL, F64, I64, Block, Value
 from stratus.model.compiler.loop_analysis import Factors, LoopAnalysis
+from stratus.model.compiler.model_flow import ModelFlow
 from stratus.model.folds import Sum
-
-if TYPE_CHECKING:
-    from stratus.model.compiler.translate import ModelFlow
 
 #: With at most this many weights, the loops that compute them are unrolled.
 MAX_UNROLLED_WEIGHTS = 33
 
 
-def count_weights(flow: "ModelFlow") -> int:
+def count_weights(flow: ModelFlow) -> int:
     return sum(2 * flow.model.emit[axis] + 1 for axis in flow.model.axes)
 
 
-def suits(flow: "ModelFlow", analysis: LoopAnalysis) -> bool:
+def suits(flow: ModelFlow, analysis: LoopAnalysis) -> bool:
     """Whether a loop's only effect is one separable emit."""
     if len(analysis.effects) != 1:
         return False
@@ -38,7 +36,7 @@ def suits(flow: "ModelFlow", analysis: LoopAnalysis) -> bool:
 
 
 def _factorise_here(
-    flow: "ModelFlow", start: int, indices: dict[Value, int], values: Any
+    flow: ModelFlow, start: int, indices: dict[Value, int], values: Any
 ) -> Factors | None:
     """The factors of an emit that is being generated, in a body that began at block `start`."""
     analysis = LoopAnalysis(flow.function.blocks[start:], indices)
@@ -51,13 +49,13 @@ def _is_one(emits: list[Block]) -> bool:
     return sum(not block.discarded for block in emits) == 1
 
 
-def _write_values(flow: "ModelFlow", factors: Factors) -> None:
+def _write_values(flow: ModelFlow, factors: Factors) -> None:
     one = flow.value(1, F64)
     flow.scope.write_values({k: one if v is None else v for k, v in factors.values.items()})
 
 
 def along_each_axis(
-    flow: "ModelFlow", place: int, since: int, body: Callable[[list[Value]], None]
+    flow: ModelFlow, place: int, since: int, body: Callable[[list[Value]], None]
 ) -> list[Loop]:
     """A loop over `nearby`, as one loop along each edge from its first cell.
 
@@ -106,9 +104,7 @@ def along_each_axis(
     return loops
 
 
-def loop_over_range(
-    flow: "ModelFlow", place: int, count: Any, visit: Callable[[Loop], None]
-) -> None:
+def loop_over_range(flow: ModelFlow, place: int, count: Any, visit: Callable[[Loop], None]) -> None:
     """A loop over a range. With the loops inside it, it may be a spread."""
     bound = flow.value(count, I64)
     if flow.range_spread and place in flow.range_spread.axes:
@@ -121,7 +117,7 @@ def loop_over_range(
         _RangeSpread(flow, axes, place, since).generate(bound, visit)
 
 
-def _separable_ranges(flow: "ModelFlow", outer: Loop) -> dict[int, int] | None:
+def _separable_ranges(flow: ModelFlow, outer: Loop) -> dict[int, int] | None:
     """Maps each loop's `place` to the axis that it runs along, if the nested loops are a spread."""
     # A cell that the ranges leave out gets a weight of zero, which only a sum ignores.
     only_sums = all(isinstance(fold, Sum) for fold in flow.model.transition.values())
@@ -160,7 +156,7 @@ def _counted_by(analysis: LoopAnalysis, nest: tuple[Loop, ...], index: Value) ->
 class _Flag:
     """A boolean on the stack, which starts as false."""
 
-    def __init__(self, flow: "ModelFlow") -> None:
+    def __init__(self, flow: ModelFlow) -> None:
         self.flow, self.pointer = flow, flow.slot(1)
         self.set(False)
 
@@ -180,7 +176,7 @@ class _RangeSpread:
 
     site: Value
 
-    def __init__(self, flow: "ModelFlow", axes: dict[int, int], outermost: int, since: int) -> None:
+    def __init__(self, flow: ModelFlow, axes: dict[int, int], outermost: int, since: int) -> None:
         self.flow, self.axes, self.outermost, self.since = flow, axes, outermost, since
         self.emitted, self.known, self.on_grid = (
             {axis: _Flag(flow) for axis in flow.model.axes} for _ in range(3)

@@ -1,7 +1,7 @@
 """The objects that a model's functions are given: `obs`, `state`, `emit`, `cell` and `total`."""
 
 import math
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import numpy as np
 
@@ -12,6 +12,7 @@ from stratus.model.compiler.abi import Slot
 from stratus.model.compiler.arithmetic import as_float, as_index, as_integer, cast
 from stratus.model.compiler.errors import UserCodeError
 from stratus.model.compiler.ir import F64, I64, Value
+from stratus.model.compiler.model_flow import ModelFlow
 from stratus.model.compiler.nearby_loops import Nearby
 from stratus.model.compiler.objects import StateCell, View, widened_copy
 from stratus.model.compiler.overlay import Overlay
@@ -31,9 +32,6 @@ from stratus.model.nearby import nearby
 from stratus.model.resolved import Margin, ResolvedModel, record_dtype
 from stratus.model.vectors import flattened, item_of, member_names, size_of
 
-if TYPE_CHECKING:
-    from stratus.model.compiler.translate import ModelFlow
-
 KEYWORDS = "write each value as a keyword, as in `emit(k, j, i, t=1)`, and not in a dict."
 DISTRIBUTIONS: dict[str, Any] = {"random": random_numbers.uniform, "normal": random_numbers.normal}
 
@@ -47,7 +45,7 @@ class Fields(View):
     def names(self) -> list[str]:
         return list(self._types)
 
-    def get(self, flow: "ModelFlow", name: str) -> Any:
+    def get(self, flow: ModelFlow, name: str) -> Any:
         held, dtype = flow.scope[f"{self.label}.{name}"], self._types[name]
         if not size_of(dtype):
             return held
@@ -57,7 +55,7 @@ class Fields(View):
         self._note_vector(flow, name, vector)
         return vector
 
-    def _note_vector(self, flow: "ModelFlow", name: str, vector: Array) -> None:
+    def _note_vector(self, flow: ModelFlow, name: str, vector: Array) -> None:
         flow.stored_vectors.note_total(name, vector, flow.moment())
 
 
@@ -71,7 +69,7 @@ class Drawer(Fields):
     def names(self) -> list[str]:
         return list(self._types | DISTRIBUTIONS)
 
-    def get(self, flow: "ModelFlow", name: str) -> Any:
+    def get(self, flow: ModelFlow, name: str) -> Any:
         if name in self._types:
             return super().get(flow, name)
         return Intrinsic(lambda flow: DISTRIBUTIONS[name](flow, self._place))
@@ -87,7 +85,7 @@ def _is_observation(value: Any) -> bool:
 
 
 class Cell(Drawer):
-    def __init__(self, flow: "ModelFlow") -> None:
+    def __init__(self, flow: ModelFlow) -> None:
         types = flow.model.state | dict.fromkeys([*AXES, "iteration"], "i8")
         super().__init__("cell", types, random_numbers.of_cell)
         #: The variable that says which memory each vector has.
@@ -95,10 +93,10 @@ class Cell(Drawer):
             name: flow.declare(f"cell.{name}", Owned()) for name in types if size_of(types[name])
         }
 
-    def _note_vector(self, flow: "ModelFlow", name: str, vector: Array) -> None:
+    def _note_vector(self, flow: ModelFlow, name: str, vector: Array) -> None:
         flow.stored_vectors.note_field(name, vector, flow.variables.get(self._memory[name]))
 
-    def _store_vector(self, flow: "ModelFlow", name: str, value: Any) -> Value:
+    def _store_vector(self, flow: ModelFlow, name: str, value: Any) -> Value:
         """Returns the address of the vector's new members."""
         variable, dtype = self._memory[name], widened(self._types[name])
         if memory := flow.stored_vectors.own_memory(name, value, dtype.shape[0]):
@@ -111,7 +109,7 @@ class Cell(Drawer):
         flow.variables[variable] = memory
         return stored.pointer
 
-    def get(self, flow: "ModelFlow", name: str) -> Any:
+    def get(self, flow: ModelFlow, name: str) -> Any:
         if name == "iteration":
             return flow.scope.frame(Slot.ITERATION)
         if name in AXES:
@@ -121,7 +119,7 @@ class Cell(Drawer):
             flow.assigned_at.setdefault(name, {})[flow.site().detail] = None
         return super().get(flow, name)
 
-    def set(self, flow: "ModelFlow", name: str, value: Any) -> None:
+    def set(self, flow: ModelFlow, name: str, value: Any) -> None:
         if name not in flow.model.state:
             if name not in self.names():
                 raise UserCodeError(f"`cell` has no `{name}`. It has: {', '.join(self.names())}.")
@@ -137,7 +135,7 @@ class Cell(Drawer):
         flow.assigned_at.setdefault(name, {})[flow.site().detail] = None
 
 
-def _broadcast(flow: "ModelFlow", name: str, value: Any, dtype: np.dtype) -> Array:
+def _broadcast(flow: ModelFlow, name: str, value: Any, dtype: np.dtype) -> Array:
     """A value for the vector `name`, as an array of its length. One number fills every member."""
     if value is None:
         flow.refuse(f"`{name}` must be an array or a number, not None.", value)
@@ -151,14 +149,14 @@ def _broadcast(flow: "ModelFlow", name: str, value: Any, dtype: np.dtype) -> Arr
     return arrays.broadcast_to(flow, given, (size,))
 
 
-def _as_vector(flow: "ModelFlow", name: str, value: Any, dtype: np.dtype) -> Array:
+def _as_vector(flow: ModelFlow, name: str, value: Any, dtype: np.dtype) -> Array:
     """A new array of `dtype` that holds the value."""
     if isinstance(value, Choice):
         return flow.cases(value, lambda option: _as_vector(flow, name, option, dtype))
     return arrays.array(flow, _broadcast(flow, name, value, dtype), dtype.base)
 
 
-def _members(flow: "ModelFlow", name: str, value: Any, size: int) -> tuple[Value, ...]:
+def _members(flow: ModelFlow, name: str, value: Any, size: int) -> tuple[Value, ...]:
     if isinstance(value, Choice):
         return flow.cases(value, lambda option: _members(flow, name, option, size))
     if number_type(value):
@@ -167,7 +165,7 @@ def _members(flow: "ModelFlow", name: str, value: Any, size: int) -> tuple[Value
     return tuple(as_float(flow, arrays.load(flow, arrays.row(given, n))) for n in range(size))
 
 
-def _place(flow: "ModelFlow", what: str, given: Any, whole: bool) -> list[Value]:
+def _place(flow: ModelFlow, what: str, given: Any, whole: bool) -> list[Value]:
     """One number for each axis, from separate arguments or from one sequence."""
     ndim = flow.model.ndim
     if len(given) == 1 and isinstance(given[0], Choice):
@@ -197,7 +195,7 @@ class State(View):
     def names(self) -> list[str]:
         return ["interpolate", "iteration", "shape", "parameters", "statistics", "substep"]
 
-    def get(self, flow: "ModelFlow", name: str) -> Any:
+    def get(self, flow: ModelFlow, name: str) -> Any:
         if name == "shape":
             return tuple(flow.scope.frame(Slot.SHAPE + axis) for axis in flow.model.axes)
         if name == "iteration":
@@ -211,7 +209,7 @@ class State(View):
     def _note_read(self, reach: Any) -> None:
         self.read = tuple(map(max, self.read, reach))
 
-    def item(self, flow: "ModelFlow", index: Any) -> Any:
+    def item(self, flow: ModelFlow, index: Any) -> Any:
         if isinstance(index, str):
             raise UserCodeError("a field is an attribute of a cell, as in `state[k, j, i].t`.")
         self._note_read(self.reach)
@@ -222,7 +220,7 @@ class State(View):
         place = _place(flow, "state[...]", [index], whole=True)
         return _state_cell(flow, flow.scope.read(place, self.reach, flow.site()))
 
-    def interpolate(self, flow: "ModelFlow", *given: Any) -> Any:
+    def interpolate(self, flow: ModelFlow, *given: Any) -> Any:
         if len(given) == 1 and _is_observation(given[0]):
             self._note_read([int(axis in flow.model.axes) for axis in range(3)])
             return _state_cell(flow, flow.scope.interpolate_at_observation())
@@ -238,7 +236,7 @@ class Statistics(Fields):
     def __init__(self, model: ResolvedModel) -> None:
         super().__init__("state.statistics", dict.fromkeys(model.statistics, "f8"))
 
-    def get(self, flow: "ModelFlow", name: str) -> Any:
+    def get(self, flow: ModelFlow, name: str) -> Any:
         flow.reads_statistics = True
         fold = flow.model.statistics[name]
         first = list(flow.model.statistic_lanes).index(member_names(name, fold)[0])
@@ -256,7 +254,7 @@ class Statistics(Fields):
         return widened_copy(flow, members)
 
 
-def _state_cell(flow: "ModelFlow", values: list[Value]) -> Instance:
+def _state_cell(flow: ModelFlow, values: list[Value]) -> Instance:
     return Instance(StateCell, tuple(flow.model.state), tuple(values))
 
 
@@ -266,7 +264,7 @@ def _require_declared(what: str, name: str, declared: Any) -> None:
         raise UserCodeError(f"`{name}` is not a field of the model's {what}, which has: {known}.")
 
 
-def _values(flow: "ModelFlow", what: str, given: dict[str, Any], declared: Any) -> dict[str, Value]:
+def _values(flow: ModelFlow, what: str, given: dict[str, Any], declared: Any) -> dict[str, Value]:
     """The emitted numbers, with an entry for each member of a vector."""
     values: dict[str, Value] = {}
     for name, value in given.items():
@@ -289,13 +287,13 @@ class CellEmitter(View):
     def names(self) -> list[str]:
         return ["statistics"]
 
-    def get(self, flow: "ModelFlow", name: str) -> Any:
+    def get(self, flow: ModelFlow, name: str) -> Any:
         return Intrinsic(getattr(self, name))
 
-    def call(self, flow: "ModelFlow", /, *index: Any, **given: Any) -> None:
+    def call(self, flow: ModelFlow, /, *index: Any, **given: Any) -> None:
         raise UserCodeError("only a trigger emits transitions. An aggregate has `emit.statistics`.")
 
-    def statistics(self, flow: "ModelFlow", /, **given: Any) -> None:
+    def statistics(self, flow: ModelFlow, /, **given: Any) -> None:
         flow.scope.count(_values(flow, "statistics", given, flow.model.statistics), flow.site())
 
     statistics.takes_choices = True  # type: ignore[attr-defined]
@@ -307,11 +305,11 @@ class Emitter(CellEmitter):
     def names(self) -> list[str]:
         return ["spread", "statistics", "diagnostics"]
 
-    def call(self, flow: "ModelFlow", /, *index: Any, **given: Any) -> None:
+    def call(self, flow: ModelFlow, /, *index: Any, **given: Any) -> None:
         place = _place(flow, "emit", index, whole=True)
         flow.emit(place, _values(flow, "transition", given, flow.model.transition))
 
-    def spread(self, flow: "ModelFlow", obs: Any, /, *windows: Any, **given: Any) -> None:
+    def spread(self, flow: ModelFlow, obs: Any, /, *windows: Any, **given: Any) -> None:
         model, scope = flow.model, flow.scope
         if not _is_observation(obs) or len(windows) not in (1, model.ndim):
             raise UserCodeError("emit.spread takes `obs`, then one function or one for each axis.")
@@ -320,7 +318,7 @@ class Emitter(CellEmitter):
             write_weights(flow, axis, window)
         scope.finish_spread(flow.site())
 
-    def diagnostics(self, flow: "ModelFlow", /, **given: Any) -> None:
+    def diagnostics(self, flow: ModelFlow, /, **given: Any) -> None:
         _diagnostics(flow, given)
 
     call.takes_choices = diagnostics.takes_choices = True  # type: ignore[attr-defined]
@@ -329,22 +327,22 @@ class Emitter(CellEmitter):
 class Diagnoser(Emitter):
     """The `emit` of the trigger's copy that writes diagnostics. Its other methods do nothing."""
 
-    def __init__(self, flow: "ModelFlow") -> None:
+    def __init__(self, flow: ModelFlow) -> None:
         """Clears the record of the present item."""
         self._fields = flattened(flow.model.diagnostics)
         self._layout = record_dtype(self._fields)
         self._bytes = self._layout.itemsize + len(self._fields)
         flow.clear(self._record(flow), self._bytes)
 
-    def _record(self, flow: "ModelFlow") -> Value:
+    def _record(self, flow: ModelFlow) -> Value:
         return flow.scope.frame(Slot.OUTPUT).offset(flow.scope["item"] * self._bytes)
 
-    def call(self, flow: "ModelFlow", /, *arguments: Any, **given: Any) -> None:
+    def call(self, flow: ModelFlow, /, *arguments: Any, **given: Any) -> None:
         pass
 
     spread = statistics = call
 
-    def diagnostics(self, flow: "ModelFlow", /, **given: Any) -> None:
+    def diagnostics(self, flow: ModelFlow, /, **given: Any) -> None:
         values, record = _diagnostics(flow, given), self._record(flow)
         for number, (name, dtype) in enumerate(self._fields.items()):
             if name in values:
@@ -354,7 +352,7 @@ class Diagnoser(Emitter):
     call.takes_choices = diagnostics.takes_choices = True  # type: ignore[attr-defined]
 
 
-def _diagnostics(flow: "ModelFlow", given: dict[str, Any]) -> dict[str, Value]:
+def _diagnostics(flow: ModelFlow, given: dict[str, Any]) -> dict[str, Value]:
     """The values, with an entry for each member of a vector. Every NaN gets the same bits."""
     declared, values = flow.model.diagnostics, {}
     for name, value in given.items():
@@ -373,7 +371,7 @@ def _diagnostics(flow: "ModelFlow", given: dict[str, Any]) -> dict[str, Value]:
 
 
 @intrinsic(nearby, fold=False)
-def cells_near(flow: "ModelFlow", obs: Any) -> Any:
+def cells_near(flow: ModelFlow, obs: Any) -> Any:
     if isinstance(obs, Overlay) and (method := objects.method(obs.changes, "_nearby")):
         return flow.invoke(method)
     if not _is_observation(obs):

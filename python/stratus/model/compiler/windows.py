@@ -1,6 +1,6 @@
 """The weights of `emit.spread`, from its window along each axis."""
 
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from stratus.model.compiler.abi import WHOLE_WINDOW_VERSION
 from stratus.model.compiler.arithmetic import as_float
@@ -8,13 +8,11 @@ from stratus.model.compiler.errors import UserCodeError
 from stratus.model.compiler.flow import Loop
 from stratus.model.compiler.ir import F64, Value, instructions
 from stratus.model.compiler.loop_analysis import LoopAnalysis
+from stratus.model.compiler.model_flow import ModelFlow
 from stratus.model.compiler.spreads import MAX_UNROLLED_WEIGHTS, count_weights
 
-if TYPE_CHECKING:
-    from stratus.model.compiler.translate import ModelFlow
 
-
-def write_weights(flow: "ModelFlow", axis: int, window: Any) -> None:
+def write_weights(flow: ModelFlow, axis: int, window: Any) -> None:
     """Writes a weight for each offset within the model's reach.
 
     The host ignores those beyond the grid or the row's own reach. Python does not call the window
@@ -42,7 +40,7 @@ def write_weights(flow: "ModelFlow", axis: int, window: Any) -> None:
         loop.back_edge.hint = "unroll"
 
 
-def _may_fail(flow: "ModelFlow", axis: int, window: Any) -> bool:
+def _may_fail(flow: ModelFlow, axis: int, window: Any) -> bool:
     """Whether the window could raise at some distance, or never return."""
     point = flow.checkpoint()
     _weigh(flow, window, flow.scope.position(axis).abs())
@@ -57,7 +55,7 @@ def _may_fail(flow: "ModelFlow", axis: int, window: Any) -> bool:
     return has_loop or has_check or raises
 
 
-def _weigh(flow: "ModelFlow", window: Any, distance: Value) -> Value:
+def _weigh(flow: ModelFlow, window: Any, distance: Value) -> Value:
     """Python calls a window once for each cell, so a window must have no effects."""
     older, assigned = set(flow.variables), len(flow.assignments)
     flow.start_block(flow.block)
