@@ -1,5 +1,6 @@
 """Dependencies point one way: down the tables of ARCHITECTURE.md, and never round a cycle."""
 
+import ast
 import re
 import tomllib
 from graphlib import TopologicalSorter
@@ -11,6 +12,8 @@ ROOT = Path(__file__).parents[2]
 CRATES = sorted(path.parent for path in ROOT.glob("crates/*/Cargo.toml"))
 # The simulator's files all extend one `World`, so they have no order.
 LAYERED_CRATES = [crate for crate in CRATES if crate.name != "simulator"]
+#: Counting imports within functions, and those that only annotations need.
+MAX_FILES_IN_A_CIRCLE = 5
 
 Graph = dict[str, set[str]]
 
@@ -61,3 +64,40 @@ def test_a_crate_uses_none_above_it() -> None:
         graph[crate.name] = {n.removeprefix("stratus-") for n in names if n.startswith("stratus-")}
     rows = [row for row in table_rows("The tree") if row[0].startswith("crates/")]
     assert upward_edges(graph, rows) == []
+
+
+def python_modules() -> Graph:
+    """Each file of the package, and the others that it imports anywhere in its text."""
+    source = ROOT / "python"
+    files = {
+        ".".join(path.relative_to(source).with_suffix("").parts).removesuffix(".__init__"): path
+        for path in source.glob("stratus/**/*.py")
+    }
+    graph: Graph = {module: set() for module in files}
+    for module, path in files.items():
+        for node in ast.walk(ast.parse(path.read_text())):
+            if isinstance(node, ast.Import):
+                graph[module] |= {alias.name for alias in node.names}
+            elif isinstance(node, ast.ImportFrom):
+                assert node.level == 0, f"{module} has a relative import"
+                names = {f"{node.module}.{alias.name}" for alias in node.names}
+                graph[module] |= {name if name in files else str(node.module) for name in names}
+    # The package itself only lists the public names, and imports each when it is first used.
+    return {module: used & files.keys() - {"stratus"} for module, used in graph.items()}
+
+
+def reachable(graph: Graph, start: str) -> set[str]:
+    found, waiting = set(), [start]
+    while waiting:
+        new = graph[waiting.pop()] - found
+        found |= new
+        waiting += new
+    return found
+
+
+def test_no_circle_of_python_files_is_large() -> None:
+    graph = python_modules()
+    reach = {module: reachable(graph, module) for module in graph}
+    assert "stratus.model.compiler.flow" in reach["stratus.model.compiler.translate"]
+    circles = {tuple(sorted(it for it in reach[at] if at in reach[it])) for at in graph}
+    assert [circle for circle in circles if len(circle) > MAX_FILES_IN_A_CIRCLE] == []

@@ -5,8 +5,9 @@ from typing import TYPE_CHECKING, Any
 
 import xarray as xr
 
-from stratus.client.fields import NO_EXPORT, Declaration
+from stratus.client.fields import Declaration
 from stratus.client.lease import Lease, reading_again
+from stratus.client.markers import NO_EXPORT
 from stratus.client.mesh_state import layout_of
 from stratus.client.state import State
 from stratus.client.transport import Request

@@ -20,6 +20,7 @@ from stratus.client.fields import Declaration
 from stratus.client.opened_exports import OpenedExports
 from stratus.client.rechunk import unchunked
 from stratus.client.spool import Spool, corner, spooled
+from stratus.client.stores import zarr_fill
 from stratus.decoding import is_in_memory, is_labelled
 from stratus.errors import ConflictError, InvalidError
 from stratus.folder import StrPath
@@ -51,7 +52,7 @@ class _Given(NamedTuple):
     whole: dict[str, Any]
     #: Each scalar field, and each member of a vector.
     split: dict[str, Any]
-    #: Each field's `fields.zarr_fill`.
+    #: Each field's `zarr_fill`.
     fills: dict[str, Any]
 
 
@@ -303,7 +304,7 @@ class Initial:
         split: dict[str, Any] = {}
         if self._exports:
             self._exports.check(source, whole)
-        fills = {name: fields.zarr_fill(field) for name, field in whole.items()}
+        fills = {name: zarr_fill(field) for name, field in whole.items()}
         self.labels.learn(whole, self._model.state)
         self.labels.check_stated(source, whole, self._model.state)
         for name, declared in self._model.state.items():

@@ -222,7 +222,7 @@ def opened(source: Any) -> Iterator[Contents]:
             require_whole_source(source)
             yield Contents(source)
         elif "://" in os.fspath(source) or local_path(source).is_dir():
-            from stratus.client.fields import open_store
+            from stratus.client.stores import open_store
 
             yield Contents(open_store(source))
         else:

@@ -9,8 +9,9 @@ import math
 
 import numpy as np
 
-from stratus import Below, Model, Sum
+from stratus.model import Model, Sum
 from stratus.models.spacing import OTHER_LEVELS, distances
+from stratus.stop import Below
 
 #: The rule for `run(stop=)`: the cost's RMS gradient is below 0.001 m/s.
 CONVERGED = Below("gradient_squared", 1e-6)
