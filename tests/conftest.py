@@ -12,6 +12,9 @@ DISK_BYTES = 16 << 30
 
 # Small grids stand in for large ones, so they must be divided among nodes however quick they are.
 os.environ.setdefault("STRATUS_TREAT_RUNS_AS_LARGE", "1")
+# OpenBLAS starts a thread for each core before a test process has taken its share of them. On
+# three cores, 32 spinning threads take 600 times as long as one. Workers inherit this variable.
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 # `make soak` draws new examples, with `--hypothesis-profile fresh`.
 hypothesis.settings.register_profile("fresh", derandomize=False)

@@ -91,12 +91,37 @@ def test_an_inverse_that_differs_from_numpys_is_refused(monkeypatch):
         (lambda a: stratus.solve_root(-a @ a, a), "not positive definite"),
         (lambda a: np.linalg.eigh(a * np.inf)[1], "not finite"),
         (lambda a: np.linalg.inv(a[:2]), "must be square"),
-        (lambda a: a + np.linalg.inv(np.eye(600))[0, 0], "too large"),
+        (lambda a: a + np.linalg.inv(np.eye(512 + int(a[0, 0])))[0, 0], "too large"),
     ],
 )
 def test_a_bad_matrix_fails_at_the_users_line(function, message):
     with pytest.raises(stratus.ModelError, match=rf"(?s)lambda a: .*{message}"):
         on_matrices(function, np.ones((1, 3, 3)))
+
+
+@pytest.mark.parametrize(
+    ("function", "most"),
+    [
+        (np.linalg.inv, 512),
+        (np.linalg.cholesky, 512),
+        (np.linalg.eigvalsh, 512),
+        (lambda a: stratus.solve_root(a, a[0]), 1024),
+    ],
+)
+def test_a_matrix_that_is_known_to_be_too_large_does_not_compile(function, most):
+    def compile_for(rows):
+        model = stratus.Model(state={"t": "f8"})
+
+        @model.aggregate
+        def aggregate(cell, total):
+            cell.t = function(np.eye(rows) * cell.t).sum()
+
+        return model.compile(1)
+
+    compile_for(most)
+    message = rf"(?s)does not compile: a matrix of {most + 1:,} rows is too large.*line \d+"
+    with pytest.raises(stratus.ModelError, match=message):
+        compile_for(most + 1)
 
 
 @pytest.mark.parametrize("size", [1, 2, 9, 20])

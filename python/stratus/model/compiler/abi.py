@@ -71,6 +71,9 @@ class Matrices(IntEnum):
 
 #: What it returns if a matrix is singular or the like, and if a matrix is too large.
 NO_SOLUTION, TOO_LARGE = 1, 2
+#: The most rows that it decomposes. It checks this too, for a size that only the run shows.
+MAX_ROWS = dict.fromkeys([Matrices.SOLVE, Matrices.CHOLESKY, Matrices.EIGH], 512)
+MAX_ROWS[Matrices.SOLVE_ROOT] = 1024
 
 #: The bits of a `Min` or `Max` field that was left out. A sum uses zero.
 ABSENT = 0x7FF8_5354_5241_5455

@@ -9,7 +9,8 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from stratus.model.compiler import advice, arrays
-from stratus.model.compiler.abi import NO_SOLUTION, TOO_LARGE, Matrices
+from stratus.model.compiler.abi import MAX_ROWS, NO_SOLUTION, TOO_LARGE, Matrices
+from stratus.model.compiler.errors import UserCodeError
 from stratus.model.compiler.ir import I32, I64
 from stratus.model.compiler.library.primitives import is_known, is_number, refuse
 from stratus.model.compiler.library.reductions import along, items_of
@@ -38,6 +39,9 @@ def _by_host(flow, operation, out, a, b):
         )
 
     a, b = arrays.as_array(flow, a), arrays.as_array(flow, b)
+    rows, most = a.shape[0], MAX_ROWS.get(operation)
+    if most and isinstance(rows, int) and rows > most:
+        raise UserCodeError(f"a matrix of {rows:,} rows is too large. It may have {most:,} here.")
     flow.note_obstacle(advice.NO_MATRICES)
     flow.uses_eigh |= operation == Matrices.EIGH
     first = packed(a)
