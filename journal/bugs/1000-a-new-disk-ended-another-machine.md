@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **How it showed.** An attack on [875](875-a-disk-that-moves-beside-a-lost-one.md), on real nodes. Two of five machines exchange their labels, and only X returns. Then X loses its disk, or a second node is started on it.
 The other machine, Y, vanished from the status, and five voters became three, with no drain and no removal. Two more lost disks then ended the cluster for good. Without the new disk it survived them.
 This broke P44 and P50.

@@ -2,6 +2,8 @@
 
 Status: replaced by [1450](../1450-one-fault-model-for-the-voters.md)
 
+Area: voters and members
+
 [1202](1202-the-witness-on-a-full-file-system.md) has since made it work on a full file system.
 
 **How it showed.** [872](872-a-log-knows-that-it-was-copied.md) left two ways to lose commits beside an empty disk, "if the disk is a snapshot, or the copy is written into the very file that it was taken from".

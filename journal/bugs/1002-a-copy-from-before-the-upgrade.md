@@ -2,6 +2,8 @@
 
 Status: replaced by [1450](../1450-one-fault-model-for-the-voters.md)
 
+Area: voters and members
+
 [1023](1023-an-upgraded-log-is-not-a-restored-one.md) has since given such a log a mark of its own, because this fix lost commits beside a later copy.
 
 **How it showed.** On the golden folder of 0.2.0. Three voters are upgraded. B stops, and A and C confirm a token. A is put back from its backup of 0.2.0, and C starts on a mistaken `--dir`.

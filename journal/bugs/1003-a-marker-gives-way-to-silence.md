@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **How it showed, and the cause.** See [879](879-a-retired-voter-in-a-restore.md). `stratus restore` cannot tell a marker that is in the backup from a later one. The first keeps an old disk from taking that folder for an empty one. The second makes the voters wait.
 
 **Fix** (`restore.rs`). It need not tell them apart. A folder that has moved, and has no log, counts as silent: never as an empty disk, and never as a newer log. Any node may be silent for any time, so that is safe in both histories.

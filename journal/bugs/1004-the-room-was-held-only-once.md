@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 [1025](1025-the-log-took-the-room-of-its-next-start.md) has since changed the order in which the space is taken.
 
 **How it showed.** An attack on [609](609-room-for-the-log.md), with three real nodes on full file systems (tmpfs). They survived one restart. Another program then took the space that had become free,

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 Since [1203](1203-two-broken-nodes-took-turns.md), a restart no longer ends the state of having been passed over.
 
 **How it showed.** An attack on [606](606-a-voter-that-cannot-write-is-passed-over.md), on six real nodes. One voter could not write its log, and was restarted every 5 s, as by a supervisor that watches its health check.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 Each known issue of the voters has two histories that the nodes cannot tell apart, or an attempt that failed.
 
 | known issue | where |

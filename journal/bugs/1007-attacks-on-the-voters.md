@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 Each was staged on real nodes, by somebody who wrote none of these fixes. Three broke. [973](973-tests-that-fail-without-their-fixes.md) has the tests without their fixes.
 
 | fix | attack | outcome |

@@ -2,6 +2,8 @@
 
 Status: replaced by [1451](../1451-a-silent-voter-gives-up-its-vote.md)
 
+Area: voters and members
+
 [1009](1009-a-recruit-took-the-wrong-seat.md) mends what stayed.
 
 **How it showed.** The sequence of [1000](1000-a-new-disk-ended-another-machine.md) was run again after that fix. X had taken the label of Y, which was down, and then lost its disk. X was sent the log, but got no vote while Y stayed down.

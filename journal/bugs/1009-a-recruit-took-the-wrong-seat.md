@@ -2,6 +2,8 @@
 
 Status: replaced by [1451](../1451-a-silent-voter-gives-up-its-vote.md)
 
+Area: voters and members
+
 **How it showed.** X and Y, two of five voters, exchange labels and addresses, and Y stays down. X runs in Y's place, and then loses its disk. Its recruit could replace Y's voter.
 X's lost voter then kept a seat although X had been refilled, and two more lost disks ended the cluster even after Y had returned. This broke P44.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **How it showed.** Three voters restart. C has lost only its log, and has exchanged addresses with B. They wait for `declare-lost`, although C's `raft.label` names the voter whose log is gone ([1007](1007-attacks-on-the-voters.md)).
 
 **Cause.** A label counts as the loss of its voter only at that voter's last known address.

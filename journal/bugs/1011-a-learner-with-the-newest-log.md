@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **How it showed.** Seed 82802475 of the consensus simulation, one of 20,000, ended with no leader although every node ran, one disk was old, and no status named an obstacle. Nothing was lost.
 
 1. A, B and C vote. C leads, adds the learner L, and appends the joint membership that puts L in A's place. No other voter gets that entry.

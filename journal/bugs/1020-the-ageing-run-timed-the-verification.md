@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: leaders and links
+
 **How it showed.** The full ageing run failed on the time of a restart, and on nothing else: 1.83 s when young, and 2.28 s when old. [917](917-a-second-reading-of-910-to-914.md) had blamed the load.
 
 **Cause.** The run times a restart "until every node has joined, and an iteration is committed", and took a 200 from `/v1/health` for the join. Since [669](669-health-waits-for-the-tables.md)

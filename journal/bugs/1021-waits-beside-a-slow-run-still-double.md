@@ -2,6 +2,8 @@
 
 Status: superseded by [1780](../1780-turns-for-work-that-does-not-fit.md)
 
+Area: leaders and links
+
 **How it showed.** One user's slow run filled the memory of three real nodes. Another user asked for one iteration of 4,096 cells, four times. She waited 37 s, 55 s, 96 s and about 180 s.
 The operations guide said that small runs fit beside such a run.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: leaders and links
+
 These fixes had only been read, or had no attack on record. Someone who wrote none of them staged each sequence on real nodes, once. One found a limit that stays ([1021](1021-waits-beside-a-slow-run-still-double.md)).
 
 | fix | sequence | outcome |

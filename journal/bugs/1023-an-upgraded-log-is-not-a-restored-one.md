@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: leaders and links
+
 [1200](1200-a-backup-of-0-2-beside-a-voter-that-missed-the-upgrade.md) has since fixed what stayed, and taken the third mark out again.
 
 **How it showed.** An attack on [1002](1002-a-copy-from-before-the-upgrade.md), with folders that nodes of 0.2.0 wrote. B is down at the upgrade of three voters, and is declared lost. A's folder is copied.

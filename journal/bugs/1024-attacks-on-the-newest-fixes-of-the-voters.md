@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: leaders and links
+
 Somebody who wrote none of these fixes read each for a history that loses a commit or has two leaders. Two broke.
 
 | fix | attack | outcome |

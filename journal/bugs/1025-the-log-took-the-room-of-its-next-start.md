@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: leaders and links
+
 **How it showed.** An attack on [1004](1004-the-room-was-held-only-once.md). Three real voters started with 10 MiB free (tmpfs) and no room held, as after an upgrade. They worked for a while, and then restarted twice.
 None could write its log again, and the cluster stayed down. Before 1004 they restarted. Nothing was lost.
 

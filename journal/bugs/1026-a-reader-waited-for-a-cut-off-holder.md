@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: leaders and links
+
 **How it showed.** Seed 631034744. A lease kept an old commit, and one of its blocks had one holder left. That node could call others, but none could call it.
 Every read of the commit ended with 503 after 20 s, for as long as the fault lasted, although an anchor and all batches could be read. Nothing was lost or wrong.
 

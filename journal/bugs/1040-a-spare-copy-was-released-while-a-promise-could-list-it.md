@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **How it showed.** Seed 132009195 of the simulator: a node was listed for a piece of an initial state, and had released it. The other holders may give up copies beyond the third
 on the strength of such a listing, so the piece could have had too few.
 

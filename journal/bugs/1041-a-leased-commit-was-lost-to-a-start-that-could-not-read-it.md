@@ -2,6 +2,8 @@
 
 Status: current; extended by 1047
 
+Area: copies and disks
+
 **How it showed.** We staged what [915](915-a-running-node-finds-the-records-that-its-start-missed.md) had only read. Two machines started while one block of a commit that only a lease kept
 failed its reads on both. The reader got 410 at once, and the commit did not come back when the errors ended. That happened on six seeds of six.
 

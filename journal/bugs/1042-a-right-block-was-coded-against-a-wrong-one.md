@@ -2,6 +2,8 @@
 
 Status: current; [1222](1222-a-replay-took-over-the-wrong-block-of-a-stopped-one.md) fixes what remained
 
+Area: copies and disks
+
 **How it showed.** In three ways. No wrong cell was served in any.
 
 - Seed 263885735 of the simulator. A faulty node recomputed a block wrongly, and was left out of that commit. Its next block was right, and it was listed for it

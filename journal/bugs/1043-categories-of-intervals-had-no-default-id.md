@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **How it showed.** In an attack on [988](988-the-sides-of-intervals.md). An Arrow table with a column from `pd.cut` could not be sent without an `id`: Arrow raised an error of its own.
 The same attack gave one id to two tables that differed only in the kind of a pandas period. That was found twice, and is fixed with the hashing of extension types.
 

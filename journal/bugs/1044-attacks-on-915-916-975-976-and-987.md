@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 Someone who wrote none of these fixes staged one weak spot of each, on real processes. That was before 1042, so replays still made chains. Every read was compared with the expected cells.
 
 | fix | sequence | outcome |

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 [973](973-tests-that-fail-without-their-fixes.md) relied on earlier reports for these. Someone who wrote none of the fixes took each out in turn, on the code of 1042, and read the failure.
 Each test passes with its fix. 669 is in 973, and 670 changed only the simulator. Scenarios ran on six seeds unless the table says otherwise.
 

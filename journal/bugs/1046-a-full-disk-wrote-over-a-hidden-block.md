@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **How it showed.** We staged in the simulator what [915](915-a-running-node-finds-the-records-that-its-start-missed.md) had only read. Three nodes whose files could not grow started while one block
 of the initial state failed its reads on each. A client sent a batch, and then the errors ended. The block never came back, on six seeds of six. Both faults are within the limits.
 

@@ -2,6 +2,8 @@
 
 Status: current; corrected by 1048
 
+Area: copies and disks
+
 **How it showed.** We staged in the simulator what [1041](1041-a-leased-commit-was-lost-to-a-start-that-could-not-read-it.md) had left. Readers leased 41 commits, more than had room for a third copy, and those expired.
 Three nodes started while a record in the chain of the last commit failed its reads on both holders, and the run went on. When the errors ended the record was found, but the commit could not be decoded.
 

@@ -2,6 +2,8 @@
 
 Status: current; its two open bugs are fixed in 1240 and 1241
 
+Area: copies and disks
+
 Someone who wrote none of 1023, 1025, 1046, 1047 and 1107 attacked them. One attack lost data.
 
 **How it showed.** On three real nodes. One missed iterations 41 to 60, and one page failed its reads as it started, while commit 60 was leased. It was then paused, and the others recomputed and tagged commit 20.

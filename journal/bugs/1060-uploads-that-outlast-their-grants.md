@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **How it showed.** [718](718-a-grant-that-had-ended.md) suspected it. A proxy stopped each of eight gateways' uploads after 14 MB, as a pause or a failed link would.
 A holder of 128 MiB grew by 13 MiB every 4 s, and reached 187 MiB.
 

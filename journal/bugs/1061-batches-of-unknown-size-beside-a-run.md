@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **How it showed.** Three attacks on [997](997-a-refused-batch-took-memory.md), on nodes of 256 MiB.
 
 | case | result |

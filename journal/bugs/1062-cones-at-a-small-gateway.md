@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **How it showed.** A gateway of 128 MiB, beside nodes of 8 GiB, read 4 MB of one field of an old commit. The state had 16 fields. The gateway reached 155 MiB.
 
 **Cause.** Both machines that compute a cone answer with every field. Each checks the cone against its own memory. The gateway had reserved only the one field.

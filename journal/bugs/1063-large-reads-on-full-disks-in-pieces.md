@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **How it showed.** This was the known issue of [717](717-reads-without-disks-over-http.md). While the disks took no writes, a window of over a sixteenth of a node's memory answered 503.
 
 **Cause.** The whole window was one cone, which must fit an eighth of one node's memory.

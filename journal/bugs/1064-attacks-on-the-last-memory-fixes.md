@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 The reviewer wrote none of these fixes. All attacks used real processes. A peak is the kernel's `VmHWM`, which includes about 25 MiB of the program's code.
 
 | fix | weak spot | attack | result |

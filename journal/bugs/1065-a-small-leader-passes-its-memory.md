@@ -2,6 +2,8 @@
 
 Status: fixed by [1145](1145-a-read-held-its-window-twice.md) to [1149](1149-large-parcels-in-use-added-up.md)
 
+Area: memory
+
 **How it showed.** `python -m audit --scenario memory --nodes 5 --forecast --seed 3471950 --duration-s 130`, on busy cores, broke P60 with peaks of 130.7 and 130.5 MiB in two runs.
 The second had 1060 to 1064. Nodes logged up to 132 MiB. No node failed, and no other promise broke.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 **How it showed.** Three nodes joined two, and a user's next run took her from 30 kB under her limit to 1.5 MB over it ([936](936-two-gaps-of-the-disk-quota.md)).
 
 **Cause.** Each block counts a page in each state. The planner chose the blocks, and they were charged only at the commit, which cannot be refused.

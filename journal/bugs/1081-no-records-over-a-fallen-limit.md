@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 **How it showed.** A user whose limit had fallen below what she held could run until her records took a 32nd of it ([936](936-two-gaps-of-the-disk-quota.md)).
 In an attack on [935](935-unsealed-records-beyond-a-fallen-limit.md), a run beyond that allowance was also cancelled, though a machine that is down for a minute lowers the limit.
 

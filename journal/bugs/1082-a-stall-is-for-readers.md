@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 **How it showed.** SECURITY.md had to allow a `read` token more than in 0.2.0 ([937](937-two-sentences-of-security-md.md)).
 
 **Cause.** [734](734-a-stalled-forecast-has-no-name.md) showed the stall to all, because an alert whose token could not read the forecast was blind with no error.

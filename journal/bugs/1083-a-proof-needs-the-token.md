@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 **How it showed.** Two sentences of SECURITY.md had exceptions for `/v1/proof` ([937](937-two-sentences-of-security-md.md)). It answered anybody who had overheard 64 bits of a token's hash,
 and told them the inode of the node's folder. A node that was cut off served it to a revoked token.
 

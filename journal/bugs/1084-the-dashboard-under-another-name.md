@@ -2,6 +2,8 @@
 
 Status: superseded by 1480
 
+Area: security and limits
+
 **How it showed.** In an attack on [933](933-a-relay-after-the-page-was-loaded.md), the page was opened under a host name that leads to a node's loopback port, as a machine's own name often does.
 It made no login, and sent the pasted token every second, so whoever took the port next would have got it.
 

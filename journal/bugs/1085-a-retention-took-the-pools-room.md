@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 **How it showed.** In an attack on [934](934-a-full-pool-cancelled-other-users-runs.md), a user asked for long runs with an endless retention until they were refused.
 They took 3 MB of the 17 MB that the pool kept for the records of another user's run.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 **How it showed.** In an attack on [725](725-private-files.md), `records` was copied to another disk with mode 0644 and linked from the node's folder. It kept that mode after a start.
 
 **Cause.** The node passed over links, and a private folder does not protect what lies outside it.

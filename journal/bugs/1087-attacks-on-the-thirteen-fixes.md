@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 [932](932-the-thirteen-bugs-checked.md) has each bug's test, and how it failed without its fix. These are the attacks, each by someone who did not write the fix.
 Six fixes had been only read. They were now staged on real processes.
 

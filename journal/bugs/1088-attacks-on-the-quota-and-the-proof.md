@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 Each was staged on real processes, unless the table says otherwise.
 
 | fix | attack | outcome |

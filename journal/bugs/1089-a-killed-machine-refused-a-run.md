@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 **How it showed.** A user held 80% of her default limit on three machines. One was killed, and her next `run` got 507, though the disks were nearly empty.
 In 0.2.0 a run that added no anchor went on. A fault may cost time only.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 **How it showed.** In a test of the ledger, a run waited over a fallen limit ([1081](1081-no-records-over-a-fallen-limit.md)). Its owner shortened the retention of a newer simulation, as the message advises.
 That made room, but the run went on waiting until the next entry, and an idle cluster may log none.
 

@@ -2,6 +2,8 @@
 
 Status: current, and extended by [1160](1160-a-linked-log-stayed-readable.md)
 
+Area: security and limits
+
 **How it showed.** In an attack on 1086, a link in a node's folder led to a file that others read. The next start changed its mode to 0600. For a node that runs as root, that could be `/etc/passwd`.
 
 **Cause.** The node followed every link in its folder.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 **How it showed.** In an attack on [1080](1080-blocks-within-the-quota.md), a user at her disk limit ran two million crowded observations on five nodes of 128 MiB. Two nodes took 179 and 174 MiB.
 If a node joined first, the run was paused instead, and stayed so after her limit was raised.
 

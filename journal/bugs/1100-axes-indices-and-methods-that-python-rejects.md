@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 ## How it showed
 
 Journal 949 left three calls open: `a.cumsum(True)`, `a[x, ()]` with a float, and `True.is_integer()` in Python 3.11. Of 250 calls written around them and

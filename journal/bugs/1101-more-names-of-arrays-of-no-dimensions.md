@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 ## How it showed
 
 A reader who did not write journal 946 attacked it with 101 models. These gave a wrong answer, as they did in 0.2:

@@ -2,6 +2,8 @@
 
 Status: replaced by [1302](1302-every-observation-that-emits-is-probed.md)
 
+Area: the compiler
+
 ## How it showed
 
 A reader who did not write journal 947 attacked it with 21 models. A trigger emits `1e-12 * obs.count - 0.1 * cell.q`, with `q` at 0, and one row of 3,000

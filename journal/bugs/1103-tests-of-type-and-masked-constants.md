@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 ## How it showed
 
 Attacks on journal 752 and 759 found two wrong answers.

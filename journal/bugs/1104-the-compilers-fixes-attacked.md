@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 Someone who wrote none of these fixes aimed new models at each, and compared them with plain Python and with 0.2.
 
 | entry | the attack | the result |

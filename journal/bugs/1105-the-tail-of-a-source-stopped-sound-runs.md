@@ -2,6 +2,8 @@
 
 Status: replaced by [1302](1302-every-observation-that-emits-is-probed.md)
 
+Area: the compiler
+
 ## How it showed
 
 A reader who did not write journal 1102 tried it with 32 sources beside a sink. All are large when they are on. While they were off, and a front had reached

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 ## How it showed
 
 A reader who did not write journal 1100, 1101 and 1103 attacked them with about 70 models, and compared each with Python and with 0.2.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 **How it showed.** In an attack on [1041](1041-a-leased-commit-was-lost-to-a-start-that-could-not-read-it.md), on two real nodes of 120 MB, with no fault. Readers had leases on 46 consecutive commits of 4 MB.
 When those passed their retention, each node went from 10 MB to 118 MB. The next write failed, and all 46 leases ended, so every reader got 410. Three machines with one down did the same. This broke P6.
 

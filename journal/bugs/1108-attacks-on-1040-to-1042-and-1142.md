@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 Someone who wrote none of these fixes staged their weak spots. Every read was compared with the expected cells.
 
 | fix | where | sequence | outcome |

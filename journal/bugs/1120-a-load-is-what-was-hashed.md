@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 ## How it showed
 
 A function gave zeros for the hashed slab, and ones for 65 reads of a piece. The ones were loaded under the hash of zeros, and a call with zeros

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 ## How it showed
 
 A small node joined after a file's first batch. The rest was refused for its size, and smaller batches were a conflict ([996](996-attacks-on-the-client-and-the-upgrade.md)).

@@ -2,6 +2,8 @@
 
 Status: current, and extended by [1127](1127-a-refusal-after-a-lost-request.md)
 
+Area: the client
+
 ## How it showed
 
 We attacked [968](968-a-refused-batch-was-recorded.md) in three ways, and each broke P18. The errors advise smaller batches, which would count the rows twice.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 ## How it showed
 
 We attacked [988](988-the-sides-of-intervals.md) and [995](995-the-keys-of-an-index.md) with 15 kinds of label in 11 kinds of table.

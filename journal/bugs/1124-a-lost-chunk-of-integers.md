@@ -2,6 +2,8 @@
 
 Status: current, and extended by [1129](1129-a-lost-chunk-beside-a-whole-export.md)
 
+Area: the client
+
 ## How it showed
 
 We attacked [969](969-a-loaded-export-from-a-store-with-no-url.md) with an export that lacked a chunk of integers, from six kinds of store, opened in ten ways.

@@ -2,6 +2,8 @@
 
 Status: current, and extended by [1130](1130-a-widened-array-unpacked-by-the-models-attributes.md)
 
+Area: the client
+
 **How it showed.** A model declared a `scale_factor` among its attributes. `initial={"t": state.t}` then started a simulation with scaled cells, and no error (P69).
 
 **Cause.** [794](794-a-restore-is-exact.md) knows a commit by an attribute of its Dataset, which an array does not have. So the decoder of [795](795-one-decoder.md) took it for packed.

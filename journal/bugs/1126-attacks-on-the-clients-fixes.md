@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 All were staged on real nodes, by someone who wrote none of these fixes. The Slurm jobs ran over stand-ins for Slurm's commands.
 
 ## The newest fixes

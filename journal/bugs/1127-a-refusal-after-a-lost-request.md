@@ -2,6 +2,8 @@
 
 Status: current, and extended by [1134](1134-a-recorded-batch-and-a-revoked-token.md)
 
+Area: the client
+
 ## How it showed
 
 We attacked [1122](1122-a-refusal-beside-another-attempt.md) on real nodes. In each case the client refused a batch that was then recorded, which breaks P18.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **How it showed.** `observe` with no `id` raised Arrow's `ArrowNotImplementedError` for an Arrow table with a column from `pandas.cut`, or with a dictionary of string views. 0.2.0 took both.
 
 **Cause.** The default id covers all columns, and Arrow cannot cast these dictionaries to their values.

@@ -2,6 +2,8 @@
 
 Status: current, and extended by [1135](1135-lost-chunks-behind-a-function-or-a-copy.md). [1321](1321-zeros-of-an-old-export-in-memory.md) narrows what stays open
 
+Area: the client
+
 ## How it showed
 
 We attacked [1124](1124-a-lost-chunk-of-integers.md). A user loads a damaged export, is refused, exports it again as the error advises, and repeats the call with the Dataset that is still in memory.

@@ -2,6 +2,8 @@
 
 Status: current, and extended by [1136](1136-narrowed-integers-unpacked-by-the-models-attributes.md)
 
+Area: the client
+
 **How it showed.** We attacked [1125](1125-an-array-unpacked-by-the-models-attributes.md). With `state.t.astype("f8")`, alone or in its Dataset, the cells were still scaled by the model's `scale_factor`, with no error (P69).
 
 **Cause.** Only an array of exactly the model's type was doubted.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 All were staged on real nodes, by someone who wrote none of these fixes.
 
 | fix | attack | outcome |

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 They were made by someone who wrote none of these fixes. Batches and exports used real nodes. Models ran in `stratus.reference`.
 
 | fix | attack | outcome |

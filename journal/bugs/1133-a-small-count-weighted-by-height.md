@@ -2,6 +2,8 @@
 
 Status: replaced by [1302](1302-every-observation-that-emits-is-probed.md)
 
+Area: the client
+
 ## How it showed
 
 We attacked [1105](1105-the-tail-of-a-source-stopped-sound-runs.md) with `1e-12 * obs.count * exp(-obs.height / 8)` beside a sink, and with a Gaussian and a band of heights.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 ## How it showed
 
 We attacked [1127](1127-a-refusal-after-a-lost-request.md) on real nodes. Both cases break P18.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 ## How it showed
 
 We attacked [1129](1129-a-lost-chunk-beside-a-whole-export.md). Each of these gave a first state with -2147461723 in some cells, and no error (P70).

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **How it showed.** We attacked [1130](1130-a-widened-array-unpacked-by-the-models-attributes.md). A field of `i8` had `scale_factor=10`. After `astype("i4")` its cells 1 and 2 were restored as 10 and 20, with no error (P69).
 
 **Cause.** Narrower integers were taken for a packed file.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 Somebody who changed none of them compared each check with 0.2.0, and with its form before it was loosened.
 
 ## The tests of 967, 976 and 979

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 Somebody who wrote none of it compared the documents with those of 0.2.0, and judged each statement of [974](974-the-documents-and-the-journal-checked.md).
 
 ## The statements of 974

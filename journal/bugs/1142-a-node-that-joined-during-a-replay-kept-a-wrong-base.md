@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 **How it showed.** In a second reading of the tests of [976](976-a-wrong-base-outlived-a-restart.md). 161c1f05 took out the freeing of suspect blocks just after a join, and deleted the scenario that needed it.
 Put back, the scenario failed on 18 seeds of 40, one of them among its own six: a node was listed for a right block that it held only as a difference from a wrong one. No wrong cell was served.
 

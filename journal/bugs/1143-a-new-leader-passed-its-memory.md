@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 **How it showed.** In the check from outside, with nodes of 128 MiB and 10,000 small batches (seed 7492405). Two nodes reached 150 and 159 MiB, each within a tenth of a second of becoming the leader. That breaks P60.
 
 **Cause.** The planner needs a sample of the keys of every parcel. A new leader has none, and asked for them all at once. Each request takes about 10 kB, which nothing reserved.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 Fifteen runs of 130 s on fresh seeds made 240,696 requests beside 115 faults, three at a time on five cores. None gave a wrong answer or lost data. **Two broke P60.**
 Both checkers now allow nothing over `--memory` ([1140](1140-changed-and-loosened-checks-read-again.md)). The first nine ran on 7424f0e7, and the others on 03f20101, so later changes are not covered.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 **How it showed.** The audit's memory scenario (five nodes of 128 MiB, `--forecast`, seed 3471950) peaked at 131 MiB, also with [1143](1143-a-new-leader-passed-its-memory.md).
 Each such peak came with a read of 16 MiB. Staged beside one large run, a window of 31 MiB took a node of 128 MiB to 152, and one of 62 MiB took a node of 256 MiB to 299.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 **How it showed.** In the audit of [1145](1145-a-read-held-its-window-twice.md), a leader logged 129 to 132 MiB with about 90 MiB unreserved. jemalloc's statistics showed 7 to 11 MiB in the caches of 20 threads.
 
 **Cause.** Each thread keeps the objects of up to 32 KiB that it frees. Releasing the free pages does not reach them.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 **How it showed.** A node of 128 MiB with 17,000 records was at 110 MiB before it had served a request. More records would have taken it past its limit.
 
 **Cause.** Eight threads scan the disk, each with a buffer of 8 MiB, while the list of records grows.

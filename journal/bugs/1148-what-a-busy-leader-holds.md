@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 **How it showed.** The leader of [1146](1146-the-threads-caches-of-a-small-node.md). With that fix, and with `--flood` and `--forecast` on four nodes, a leader that ran jemalloc's profiler still reached 128 MiB.
 
 **Cause.** The profiles show no single large holder. At its highest, 88 MiB had no reservation:

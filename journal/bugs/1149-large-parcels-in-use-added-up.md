@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 **How it showed.** On busy cores, `test_uploads_from_large_nodes_wait_for_room_at_a_small_holder` reached 129 to 134 MiB of 128 in 7 of 64 runs, before [1145](1145-a-read-held-its-window-twice.md) to 1148 and after them.
 
 **Cause.** A batch of 16 MB, the largest that such a node takes, is a parcel of 22 MiB, and 30 with its index. While other nodes prefetch, the holder had one parcel in use, loaded the next, and received a third.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 **How it showed.** SECURITY.md was read against [1091](1091-a-link-closed-another-file.md). A `raft.redb` with mode 0644 that was moved to another disk, and linked, kept its mode.
 It holds the ledger.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 **How it showed.** The compiler's fuzzer, in its mixed mode on seed 10805702013: `np.arange(np.float64(x) > 0, True)` gave a range, where NumPy raises a `TypeError`.
 
 **Cause.** NumPy finds the count from `stop - start`, and its booleans cannot be subtracted. The library made integers of both first.

@@ -2,6 +2,8 @@
 
 Status: current; later checks are in [1360](1360-the-last-checks.md)
 
+Area: checks and costs
+
 The machine had 32 cores, and a load of 70 to 160. Each check names its commit. After 0cb15612 the nodes changed three times: [1048](1048-a-node-kept-differences-without-their-base.md), [1149](1149-large-parcels-in-use-added-up.md) and [1011](1011-a-learner-with-the-newest-log.md).
 
 ## From outside

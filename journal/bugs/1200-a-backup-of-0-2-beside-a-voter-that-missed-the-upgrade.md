@@ -2,6 +2,8 @@
 
 Status: replaced by [1450](../1450-one-fault-model-for-the-voters.md)
 
+Area: voters and members
+
 **How it showed.** On real nodes, with the golden folder. B holds its folder of 0.2.0, while A and C are upgraded and confirm a token. A is put back from its backup of 0.2.0, and C starts on a mistaken `--dir`.
 A and B elected a leader, and the token was gone. This broke P45. [1023](1023-an-upgraded-log-is-not-a-restored-one.md) had left it open, because A and B hold what two voters hold at an upgrade with one empty disk.
 

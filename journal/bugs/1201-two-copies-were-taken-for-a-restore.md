@@ -2,6 +2,8 @@
 
 Status: replaced by [1450](../1450-one-fault-model-for-the-voters.md)
 
+Area: voters and members
+
 **How it showed.** On real nodes. C goes down, and its folder is moved by copying it. The cluster grows from three voters to five, and confirms a token. All restart: A from a copy made before that, B empty, and the newer voters late.
 A and C elected a leader, and the token was gone. That is one old and one empty disk among five, so it broke P44 and P45. No known issue named it.
 

@@ -2,6 +2,8 @@
 
 Status: replaced by [1450](../1450-one-fault-model-for-the-voters.md)
 
+Area: voters and members
+
 **How it showed.** [1024](1024-attacks-on-the-newest-fixes-of-the-voters.md) found it by reading. On real nodes, another program keeps A's tmpfs full of data, or of inodes. A's folder is copied, B stops, and A and C confirm tokens for three seconds.
 The copy is written back into A's files, and C starts on a mistaken `--dir`. A and B elected a leader, and the tokens were gone, in both cases. This broke P45.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **How it showed.** An attack on [1005](1005-a-restart-renewed-the-wait-for-a-voter.md), on seven real nodes. A voter and one of two free machines could not write a log, and both were restarted every 3 s.
 After a minute there were still four ready voters, and the sound machine had not been chosen. This broke P50.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 Each argument that no fix is possible was read for a hole, with a wait allowed in place of a loss. Those about copies had one: [1200](1200-a-backup-of-0-2-beside-a-voter-that-missed-the-upgrade.md) and [1201](1201-two-copies-were-taken-for-a-restore.md). These stay.
 
 | known issue | the only rules that would end it | what they break |

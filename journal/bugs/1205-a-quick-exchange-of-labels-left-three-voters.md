@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **How it showed.** An attack on [1000](1000-a-new-disk-ended-another-machine.md), on five real nodes. X and Y stop and exchange labels, but not addresses. X returns within 4 s, and Y stays down.
 Five voters became three with no drain or removal, and stayed so. That broke P50. It also puts P44 at risk, since two lost disks among three voters end a cluster. The earlier tests had waited until Y was listed as down.
 

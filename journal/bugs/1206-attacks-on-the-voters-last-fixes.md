@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 Somebody who wrote none of these fixes staged each sequence on real nodes.
 
 | fix | attack | outcome |

@@ -2,6 +2,8 @@
 
 Status: replaced by [1450](../1450-one-fault-model-for-the-voters.md)
 
+Area: voters and members
+
 **How it showed.** An attack on [1202](1202-the-witness-on-a-full-file-system.md), on three real nodes. A could not create `raft.stamp` when it became a voter, though it could soon after.
 B stops, A's folder is copied, and A and C confirm a token two seconds later. The copy is written back into A's files, and C starts on a mistaken `--dir`. A and B elected a leader, and the token was gone. This broke P45.
 

@@ -2,6 +2,8 @@
 
 Status: replaced by [1450](../1450-one-fault-model-for-the-voters.md)
 
+Area: voters and members
+
 **How it showed.** An attack on [1202](1202-the-witness-on-a-full-file-system.md), on three real nodes. A's file system took no new file for a second, and was mended. The cluster was idle, and later restarted with one empty disk.
 It waited for `stratus declare-lost`, though A's folder was sound. This broke P42.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **How it showed.** An attack on [1205](1205-a-quick-exchange-of-labels-left-three-voters.md), on seven real nodes of five machines. X and Y have two nodes each, and exchange labels. X's nodes return, the second just as Y's fall silent.
 Machine X vanished, and five voters became three, in two runs of two. This broke P50.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 Somebody who wrote none of these fixes staged each sequence on real nodes, the upgrades and restores with three voters and with five. After each of those, a commit and a token had to be there, and the run had to go on.
 
 | sequence | outcome |

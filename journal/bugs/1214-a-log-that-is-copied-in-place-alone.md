@@ -2,6 +2,8 @@
 
 Status: replaced by [1450](../1450-one-fault-model-for-the-voters.md)
 
+Area: voters and members
+
 [1215](1215-the-witness-knows-how-far-the-log-got.md) has since built the first rule below.
 
 **How it showed.** An attack on [1202](1202-the-witness-on-a-full-file-system.md), on three real nodes. B stops, A's `raft.redb` is copied, and A and C commit two seconds later.

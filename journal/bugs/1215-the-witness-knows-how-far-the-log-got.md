@@ -2,6 +2,8 @@
 
 Status: replaced by [1450](../1450-one-fault-model-for-the-voters.md)
 
+Area: voters and members
+
 **How it showed.** [1214](1214-a-log-that-is-copied-in-place-alone.md): an old `raft.redb` alone was written into its own file, and commits were lost beside an empty disk.
 
 **Cause.** Nothing tied the log to its witness.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 Each ran once on three real nodes, with [1215](1215-the-witness-knows-how-far-the-log-got.md), and ended with a restart of all nodes beside one empty disk. None broke.
 
 | attack | result |

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: leaders and links
+
 **How it showed.** In an attack on [1026](1026-a-reader-waited-for-a-cut-off-holder.md), on seven real nodes with nothing running. A firewall dropped all calls to both holders of a block of a leased commit.
 Every read ended with 503 after 20 s, although an anchor could be read. The leader excluded the reader's node, and both holders stayed "up". This broke P28. Nothing was lost or wrong.
 

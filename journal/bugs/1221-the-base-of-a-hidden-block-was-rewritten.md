@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: leaders and links
+
 **How it showed.** In an attack on [1047](1047-a-start-released-the-chain-of-a-hidden-block.md), [1048](1048-a-node-kept-differences-without-their-base.md) and [1107](1107-a-rewritten-chain-filled-the-disks.md).
 On two machines, leases kept more expired commits than had room to be rewritten, among them 45 and 46. Both nodes started while a block of 46 failed its reads. The readers of the other commits finished, and then the errors ended.
 Commit 46 never came back. This broke P6.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: leaders and links
+
 **How it showed.** [1042](1042-a-right-block-was-coded-against-a-wrong-one.md) left this open. A faulty processor stopped a replay, and the failure was cleared before some node had heard of it.
 The next replay stopped too, on about one seed in three. No wrong cell was served.
 

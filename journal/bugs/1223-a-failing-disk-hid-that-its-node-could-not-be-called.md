@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: leaders and links
+
 **How it showed.** In an attack on [1026](1026-a-reader-waited-for-a-cut-off-holder.md), on seven real nodes. One holder of a leased block was destroyed. The other could not write, and a firewall dropped all calls to it.
 Every read ended with 503 after 20 s, although an anchor could be read. In the simulator, a head whose own commit had such a block stopped too. This broke P28. Nothing was lost or wrong.
 

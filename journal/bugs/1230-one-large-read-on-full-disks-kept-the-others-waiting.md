@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: leaders and links
+
 **How it showed.** In an attack on [1262](1262-computed-reads-filled-the-share-for-requests.md), in the simulator. No disk could be written, and a node computed one large window of an experiment's old commit.
 A read of four cells of another simulation's old commit waited for all of it, even if that was the forecast. This broke P62. Nothing was lost or wrong.
 

@@ -2,6 +2,8 @@
 
 Status: current; not a bug
 
+Area: leaders and links
+
 **How it showed.** In an attack on [1026](1026-a-reader-waited-for-a-cut-off-holder.md), on seven real nodes. One holder of a leased block was destroyed, no node could call the other, and then the leader was killed for good. Every read ended with 503.
 
 **Cause.** Those three machines also had all three copies of a block of the only earlier anchor. The commit could then be neither read nor computed again, so P28 does not cover it.

@@ -2,6 +2,8 @@
 
 Status: replaced by 1490
 
+Area: copies and disks
+
 **How it showed.** [1048](1048-a-node-kept-differences-without-their-base.md) staged it on three real nodes. Thirty leases outgrew the room for third copies, and their commits expired.
 One bit in iteration 29 of a block on one holder, and one in iteration 28 on the other, lost commit 30. No record had lost more than one copy, so this broke P6 and P16.
 

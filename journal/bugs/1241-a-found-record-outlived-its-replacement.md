@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **How it showed.** In the simulator ([1048](1048-a-node-kept-differences-without-their-base.md)). A node started on a bad page after a tag had been rewritten whole, and then kept the tag's former difference for good. No disk is reserved for that.
 
 **Cause.** Scrubbing found the released record among the doubtful pages, and it became a withdrawn one. A withdrawn record was released when its replacement was flushed, which here had happened before.

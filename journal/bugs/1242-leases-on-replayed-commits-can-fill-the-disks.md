@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 [1108](1108-attacks-on-1040-to-1042-and-1142.md) read that the leader charges a replayed leased commit a tenth of a state, although it is often whole. It could not fill a disk that way. The simulator can.
 
 Three disks had 2,500 KiB each, and readers leased 48 commits of 32 KiB.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **How it showed.** In an attack on [1240](1240-a-broken-chain-is-mended-from-both-holders.md), on three real nodes of 45 MB, with leases on 49 expired commits of 1 MB. Every block was damaged in iteration 5 on one holder, and in 6 on the other.
 Both holders stored 43 commits whole. The disks reached 42 MB, and 47 leases ended, as in [1107](1107-a-rewritten-chain-filled-the-disks.md).
 

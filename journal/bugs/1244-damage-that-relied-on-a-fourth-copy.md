@@ -2,6 +2,8 @@
 
 Status: replaced by 1490
 
+Area: copies and disks
+
 **How it showed.** Seed 884838135 ended with "leased commit 15 is lost", in the phase that [1240](1240-a-broken-chain-is-mended-from-both-holders.md) added.
 
 **Cause.** A holder had returned during repair, so a block had four holders for a moment. All four were damaged: three in iteration 15, and the fourth in 14, against which its 15 was coded.

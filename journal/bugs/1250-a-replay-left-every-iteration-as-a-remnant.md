@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **How it showed.** In an attack on [1240](1240-a-broken-chain-is-mended-from-both-holders.md), which had caused it. Commit 49 was leased and within its retention, and one of three nodes lost its disk.
 A read of 48 then filled the disks, on real nodes and in the simulator. Full disks take nodes out of work, and can end the leases of expired commits.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **How it showed.** In the simulator, in an attack on [1240](1240-a-broken-chain-is-mended-from-both-holders.md). Commits 48 and 49 were leased and had expired. A bit flipped in 49 on one holder of a block,
 and in 47 on the other. The first holder was drained, which found both faults. It left, and 49 was lost in 7 seeds of 12.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **How it showed.** In the simulator, in an attack on [1240](1240-a-broken-chain-is-mended-from-both-holders.md). A bit flipped in the last link on one holder, and in an earlier link on the other, whose disk also took no writes.
 The sound records yielded the commit, and it was lost in 3 seeds of 6.
 

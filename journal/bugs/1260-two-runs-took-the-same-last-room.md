@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **How it showed.** [1092](1092-old-blocks-passed-a-nodes-memory.md) suspected it, and it is now staged on the ledger. Two runs of one user each have a plan of eight blocks, and the quota has room for one.
 The leader judges both against the same ledger, and opens both in one entry. The second was opened on its two old blocks, though the leader had admitted memory for eight.
 A reassignment of both did the same. The peak that follows is that of 1092. It was not measured again, since no test can choose what shares an entry on real processes.

@@ -2,6 +2,8 @@
 
 Status: superseded by [1780](../1780-turns-for-work-that-does-not-fit.md)
 
+Area: memory
+
 **How it showed.** In an attack on [1145](1145-a-read-held-its-window-twice.md), an administrator read with eight threads beside a large run, on two nodes of 128 MiB.
 Windows of 16 MiB took a node to 132 MiB, and windows of 8 MiB to between 124 and 131. Every answer was right.
 

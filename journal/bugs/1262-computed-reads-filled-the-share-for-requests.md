@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **How it showed.** In an attack on [1063](1063-large-reads-on-full-disks-in-pieces.md), six readers asked one node of 128 MiB for large windows of three old commits. Every answer was right.
 But a read of a few stored cells waited 3.5 s, until the cones had ended. With a slower model, it would get 429 after 120 s.
 

@@ -2,6 +2,8 @@
 
 Status: superseded by [1780](../1780-turns-for-work-that-does-not-fit.md)
 
+Area: memory
+
 **How it showed.** [1148](1148-what-a-busy-leader-holds.md) left slack and no bound, and this staged it. Batches of one row went to three nodes of 128 MiB, and no iteration was run.
 The leader grew by 1.8 kB for each, and the others by 1.4 kB. From about 40,000 batches on, most got 429, but one request may always go. One node then passed 128 MiB. No node failed.
 

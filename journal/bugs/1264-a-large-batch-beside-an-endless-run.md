@@ -2,6 +2,8 @@
 
 Status: superseded by [1780](../1780-turns-for-work-that-does-not-fit.md)
 
+Area: memory
+
 **How it showed.** In an attack on [1061](1061-batches-of-unknown-size-beside-a-run.md), a batch of 24 MB for a simulation of priority 1 went to three nodes of 256 MiB, beside an ordinary user's large run.
 All 222 attempts during 30 iterations got 429. [711](711-large-batches-on-small-nodes.md) had recorded this as a cost, but the README did not say so.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 The reviewer wrote none of these fixes. No attack gave a wrong answer or a deadlock.
 
 | fix | attack on real processes | result |

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 Two audits of [1265](1265-attacks-on-the-last-memory-fixes.md) broke P25. Their records and logs were read. **Neither shows a stall, but one shows an unfair order, which stays open.**
 
 **The machine.** The 1,000 nodes were not the cause: they began 30 s after one verdict, and 10 s before the other. The load was spinning processes, ten audits at once and builds.

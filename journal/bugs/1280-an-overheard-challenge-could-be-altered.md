@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 **How it showed.** A program listened at a stopped node's port, which needs no privilege, and got a client's challenge. With another `dialled` in it, a running node answered 200 or 403.
 So somebody with no token could ask whether any address was a member's, and get proofs for addresses of their choice. SECURITY.md requires a token for all but the health check.
 

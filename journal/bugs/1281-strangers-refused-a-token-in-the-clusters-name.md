@@ -2,6 +2,8 @@
 
 Status: superseded by 1480, and extended by [1331](1331-a-bad-token-beside-a-node-that-hangs.md)
 
+Area: security and limits
+
 **How it showed.** Two of five nodes were stopped, and a program at each of their ports answered a challenge with 401 and the cluster's id. The client raised `AccessError`, though its token was valid and three nodes were up.
 
 **Cause.** Two refusals by the client's own cluster ended a call at once. Over plain HTTP nothing proves where a refusal comes from, and any node tells its cluster's id.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 **How it showed.** A link in a node's folder, with a name such as `cluster-ca.pem` or `raft.log`, led to a file that others read. The next start changed its mode to 0600, as in [1091](1091-a-link-closed-another-file.md).
 
 **Cause.** [1160](1160-a-linked-log-stayed-readable.md) followed every link whose name began like one of the node's.

@@ -2,6 +2,8 @@
 
 Status: superseded by 1480
 
+Area: security and limits
+
 **How it showed.** A tab had the stored token of 0.2.0's page, and was reloaded at an upgraded node. The new page sent that token itself every second, so whoever took the port next would have got it.
 
 **Cause.** The page makes a login only when a token is pasted, and kept the login under the name that 0.2.0 used for the token.

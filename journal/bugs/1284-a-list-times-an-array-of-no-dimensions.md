@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 **How it showed.** `np.where(x > 0, 1, -1) * (u, v)` gave `(u, v)` or an empty tuple, where NumPy multiplies each item.
 
 **Cause.** Such an array is held as a number, and one of NumPy's integers does repeat a list.

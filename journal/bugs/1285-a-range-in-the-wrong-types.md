@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 **How it showed.** In an attack on [1161](1161-a-range-between-two-booleans.md), ranges had other lengths or items than NumPy's. They had narrow integers that wrap round, a boolean start and step,
 a `dtype` of float32 or bool, a span above `2**53`, or a count that underflows.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 **How it showed.** `np.percentile` of an int16 table differed where two neighbours in order were more than 32,767 apart, as beside a fill value of -32,768.
 
 **Cause.** NumPy subtracts the neighbours in their own type, which wraps round. The library made floats first.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 **How it showed.** In an attack on [1103](1103-tests-of-type-and-masked-constants.md), `isinstance` and `+=` took such an array for a number if it came from a tuple by a run-time index, or from `.astype`.
 `round`, `math.trunc` and a dict's key gave an answer where Python raises an error. `hasattr`, `getattr` with a default and `.__class__` gave a number's answer.
 

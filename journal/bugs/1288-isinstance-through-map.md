@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 **How it showed.** `map(isinstance, [np.array(x)], [np.ndarray])` gave `False`.
 
 **Cause.** The check of 1103 applied only on a line of the user's own.

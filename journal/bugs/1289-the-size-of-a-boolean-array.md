@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 **How it showed.** `isinstance(abs(np.array(x > 0)), np.ndarray)` was true, where NumPy gives a number.
 
 **Cause.** `abs` returned its argument, and such an array is known by its identity.

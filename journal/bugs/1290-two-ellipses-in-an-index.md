@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 **How it showed.** `a[..., 0, ...]` raised `StopIteration`, with no line of the model.
 
 **Cause.** The second `...` was taken for one more axis.

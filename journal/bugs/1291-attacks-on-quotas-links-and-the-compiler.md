@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 Those of nodes were staged on real processes. Those of the compiler compared about 1,200 small models with plain Python.
 
 | fix | attack | outcome |

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 **How it showed.** `make random-models` failed on seed 155727700. The compiler refused `round(2.675 + n, 2)`, where `n` was an integer plus `a > 0.25 and k % 3 == 1`.
 
 **Cause.** `a` was NumPy's number, so `n` was NumPy's on one path and Python's on the other. The two round to digits differently. docs/models.md lists that call as refused,

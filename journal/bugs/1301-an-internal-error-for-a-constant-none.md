@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 **How it showed.** The compiler's fuzzer, in its mixed mode with other limits of unrolling, on seed 11013052171. The model was refused, rightly, but with "Please report it".
 
 **Cause.** A call with constant arguments is folded by calling the function. A `TypeError` means that it does not take them, and the library's own version then explains why.

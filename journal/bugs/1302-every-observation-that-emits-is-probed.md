@@ -2,6 +2,8 @@
 
 Status: replaced by [1421](../1421-exact-sums-replace-the-gauges.md)
 
+Area: the compiler
+
 ## How it showed
 
 `(1e-12 if obs.kind == 72469 else 0) - 0.1 * cell.q` added nothing, with no error, if one row of 3,000 had that code. It was wider than the README said:

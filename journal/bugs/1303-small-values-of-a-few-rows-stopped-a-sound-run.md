@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 **How it showed.** Nudging from a converged state stopped with the error that names a quantum, if all but one of 3,000 observations were flagged as missing (journal 944).
 
 **Cause.** Only sampled rows could excuse a sum, and none of them emitted.

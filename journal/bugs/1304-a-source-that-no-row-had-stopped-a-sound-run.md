@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 **How it showed.** A field at its floor stopped if the trigger had a large source that was off, and every sampled row lay in that source's tail (journal 1133).
 
 **Cause.** Nodes switched the source on in the sampled rows, to guess what other rows emit, and found it small.

@@ -2,6 +2,8 @@
 
 Status: replaced by [1421](../1421-exact-sums-replace-the-gauges.md)
 
+Area: the compiler
+
 **How it showed.** Three nodes of d22336c3 committed six iterations of four models with a plain `Sum()` that reads the state. They were started again with the fix of
 [journal 1302](1302-every-observation-that-emits-is-probed.md). A floor, a pulse and a converged misfit were back at commit 0, and had "stopped at iteration 1". The fourth model, with large values, was "not valid".
 Folders of 0.2.0 have no gauges, and were not affected.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 **How it showed.** `1e-12 * obs.count * exp((cell.t - 290) / 10) - obs.rate * cell.q`, with a count in one row of 3,000, added nothing and gave no error. Emissions that rise with the temperature have that form.
 In 22 of 30 patterns of rates and states, the run had been stopped before [journal 1302](1302-every-observation-that-emits-is-probed.md).
 

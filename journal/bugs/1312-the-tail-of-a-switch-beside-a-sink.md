@@ -2,6 +2,8 @@
 
 Status: replaced by [1421](../1421-exact-sums-replace-the-gauges.md)
 
+Area: the compiler
+
 **How it showed.** `obs.rate * exp(-((cell.t - 270) / 3) ** 2) - 0.1 * cell.q` stops with the error that names a quantum, if only unsampled rows have a rate, and the sink is larger than the tail, but not a million times.
 It ran before [journal 1302](1302-every-observation-that-emits-is-probed.md), which probed none of those rows. No wrong cell is committed.
 

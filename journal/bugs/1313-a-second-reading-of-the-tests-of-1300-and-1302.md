@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 | change | verdict |
 |---|---|
 | "round to digits" among the random statements | As strict. The call that it no longer writes is one that the compiler refuses by design. Seed 155727700 agrees |

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 The attacks on [journal 1302](1302-every-observation-that-emits-is-probed.md) found the bugs of journal 1310, 1311 and 1312. These found nothing more:
 
 | attack | result |

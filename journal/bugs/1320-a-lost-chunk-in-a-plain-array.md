@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **How it showed.** `xarray.open_zarr(damaged).n.values` started a simulation with -2147461723 in the lost cells, and no error. So did an `.npz` file of it, and a function that cuts it (P70).
 
 **Cause.** [1135](1135-lost-chunks-behind-a-function-or-a-copy.md) looked for that number only in arrays whose encoding names it.

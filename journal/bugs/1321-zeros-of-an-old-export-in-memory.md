@@ -2,6 +2,8 @@
 
 Status: current, and narrowed by [1330](1330-sound-states-were-refused-as-damaged-exports.md)
 
+Area: the client
+
 **How it showed.** It was the known issue of [1129](1129-a-lost-chunk-beside-a-whole-export.md). `xarray.open_zarr(damaged).to_zarr(copy)` had the same effect (P70).
 
 **Cause.** Such a Dataset is the same as an edited one, and 1129 held that an edited one must be accepted. But it may be refused, with a way to go on, and few need be.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **How it showed.** A field of `f4` had `scale_factor=0.1` among its model's attributes. After `astype("i4")` its cells 10 and 20 were restored as 1 and 2, with no error (P69).
 
 **Cause.** [1136](1136-narrowed-integers-unpacked-by-the-models-attributes.md) took any integers for a packed file. But an array from a file has the file's type in its encoding, and a cast drops that.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **How it showed.** We attacked [1136](1136-narrowed-integers-unpacked-by-the-models-attributes.md). A model had `scale_factor=0.1`. Its commit's Dataset started a model without that attribute.
 The cells 10 and 20 became 1 and 2, with no error. From the export's path they stayed 10 and 20 (P69).
 

@@ -2,6 +2,8 @@
 
 Status: current, and extended by [1328](1328-an-export-copied-over-during-its-restore.md)
 
+Area: the client
+
 **How it showed.** We attacked [1135](1135-lost-chunks-behind-a-function-or-a-copy.md). A chunk of integers was deleted between the check of an export and the hashing of its cells. The simulation started with -2147461723 there (P70).
 
 **Cause.** The cells of a checked export are not looked at, and only a change of its `zarr.json` was noticed.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **How it showed.** We attacked [1135](1135-lost-chunks-behind-a-function-or-a-copy.md). An export was overwritten while `stratus.reference` read it through a function of slices. The first state had levels of two commits, and there was no error (P70).
 
 **Cause.** The versions of a source's paths were noted at the start, when a function shows none.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **How it showed.** We attacked [1134](1134-a-recorded-batch-and-a-revoked-token.md). A request was held up on its way, the next attempt got 422, and the call raised `ModelError`.
 The failure was then cleared, and the first request was recorded (P18).
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **How it showed.** `sim.read().to_zarr(path)` of a model with integers alone could not start a simulation if a chunk held only zeros. 0.2.0 took it.
 
 **Cause.** Such a folder looks like an export of 0.2.0, and xarray does not write chunks of zeros.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **How it showed.** An export was checked, and the files of a newer one were then copied over it while its cells were read. The first state had cells of both, and there was no error (P70).
 In a folder that took a copy that had not reached `zarr.json`. At a URL, any copy did it.
 

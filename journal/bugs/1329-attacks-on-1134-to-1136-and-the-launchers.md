@@ -2,6 +2,8 @@
 
 Status: replaced by 1431
 
+Area: the client
+
 The attacks were made by someone who wrote none of these fixes, on real nodes.
 
 | fix | attack | outcome |

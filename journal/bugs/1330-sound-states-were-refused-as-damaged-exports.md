@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **How it showed.** `sim.read().assign(land=mask)` was refused as a damaged export if `mask` came from any Zarr store and had a chunk of zeros.
 So was an ensemble member that was made from a whole export of 0.2.0, by `assign(t=t + noise)` and `to_zarr`, if another field had such a chunk, as rain has aloft.
 So was an unchanged copy with one more variable of fewer dimensions. 0.2.0 took them all.

@@ -2,6 +2,8 @@
 
 Status: superseded by 1480
 
+Area: the client
+
 **How it showed.** One of five nodes was paused. `stratus.connect` with a wrong token raised `UnavailableError` at its timeout, where 0.2.0 raised `AccessError` in 0.3 s.
 Since [1281](1281-strangers-refused-a-token-in-the-clusters-name.md), so did `create_token` with a revoked token, and any call with one if half of the nodes hung.
 

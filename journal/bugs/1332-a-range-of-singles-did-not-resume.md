@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **How it showed.** For `np.arange(0, np.float32(n), 0.1)`, the compiler that stands for 0.2 made another module than 0.2.0 did. A script that resumes such a simulation needs the same one.
 
 **Cause.** An earlier fix for such ranges was also in the version for 0.2, and [1285](1285-a-range-in-the-wrong-types.md) kept it there.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 The reader wrote none of these changes.
 
 | test | change | as strict? |

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 They looked above all for sound uses that 0.2.0 took and that now fail. Each initial state and model was given to 0.2.0 too.
 
 | fix | attack | outcome |

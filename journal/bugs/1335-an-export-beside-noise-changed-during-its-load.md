@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **How it showed.** We attacked [1324](1324-an-export-that-loses-a-chunk-after-its-check.md). A function of slices returned one field of an export, and unseeded noise for another.
 The export lost a chunk while the pieces were sent, and the simulation started with -2147461723 there. An export that was overwritten then was not noticed either (P70).
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **How it showed.** A script wrote its log into the folder of the sound export that it restored. It got `ConflictError`, which said that the export had been replaced.
 
 **Cause.** [1328](1328-an-export-copied-over-during-its-restore.md) compared the time of every file in the folder.

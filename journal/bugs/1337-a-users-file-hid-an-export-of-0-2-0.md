@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **How it showed.** An export of 0.2.0 had lost a chunk, and its folder held a file of notes. Through a function of slices, or as a dict of lazy arrays, it was restored with zeros (P70).
 
 **Cause.** A folder with no manifest counted as an export only if it held nothing else. That rule keeps an overwrite from deleting a user's files, but it also decided what was checked.

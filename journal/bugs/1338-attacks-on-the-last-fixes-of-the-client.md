@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 | fix | attack | outcome |
 |---|---|---|
 | 1324, 1325 | an export that changes after the hashing, beside noise | [1335](1335-an-export-beside-noise-changed-during-its-load.md) |

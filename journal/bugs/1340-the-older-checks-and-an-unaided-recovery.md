@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 [1140](1140-changed-and-loosened-checks-read-again.md) left the simulated operator helping more than it once did, and eight checks accepting more than in 0.2.0.
 Somebody who wrote none of them staged each on purpose, since random seeds seldom reach them.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 **How it showed.** `test_a_revocation_ends_the_compiling_of_its_tokens_models` failed once on busy cores. The compiler that it had stopped was still there a minute after the revocation.
 
 **Cause.** That module is larger than a pipe holds. The test had stopped the child before it read any, so the node's thread was blocked in its write, where it looks for no cancellation.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 Somebody who wrote none of them compared the README's known issues with the journal, and read what has changed in the documents since [974](974-the-documents-and-the-journal-checked.md).
 
 ## Why each known issue stays

@@ -2,6 +2,8 @@
 
 Status: open
 
+Area: checks and costs
+
 **How it showed.** `make audit` on a pair, seed 8919056, drew `restore_all` and later `roll_far_back`. One node started on a copy of its folder from before the restore.
 The two ignored each other, and nothing committed again. That breaks P42 and P45, and P25 in a pair. Nothing is lost, and both nodes log that a folder which was not restored must be emptied.
 A larger cluster goes on without that node. 0.2.0 does the same.

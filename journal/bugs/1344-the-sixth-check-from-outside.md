@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 35 runs on fresh seeds made 483,396 requests beside 274 faults, on 2 to 100 nodes. None gave a wrong answer, lost data or passed `--memory`.
 **One broke P25, P42 and P45**, which is now a known issue ([1343](1343-a-copy-from-before-a-restore.md)).
 

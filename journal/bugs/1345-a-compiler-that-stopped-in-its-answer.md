@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 **How it showed.** In an attack on 1341, we paused a node until its compiler had filled the pipe with native code, stopped the compiler, and let the node go on.
 The compiler was still there ten seconds after its token was revoked. Another user's model was admitted meanwhile. A node does not cause this itself: something else must stop the child.
 

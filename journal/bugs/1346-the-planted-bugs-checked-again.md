@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 `make planted` on d22336c3 missed `drain-waits-for-a-failed-head`.
 
 **Cause.** The patch took out the rule that keeps two copies of a stopped head's commit. Since 1db49782, a second rule hands over the commit of every waiting run while a node drains.

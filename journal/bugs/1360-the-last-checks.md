@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 The nodes last changed in adebb847, and the client in ef6ffc6d.
 
 ## From outside

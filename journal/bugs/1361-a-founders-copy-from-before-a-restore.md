@@ -2,6 +2,8 @@
 
 Status: replaced by [1450](../1450-one-fault-model-for-the-voters.md)
 
+Area: checks and costs
+
 **How it showed.** `make audit` on ten nodes that share machines, seed 7161409, drew `restore_all` and then `roll_far_back`. The founder started on a copy from when it was the only voter.
 It led a cluster of one. Its health check and its status answered 200, with no simulation, for the rest of the run. That breaks P42, and the audit also reports P25 and P53, since the node never came back.
 Every other request that it answered got 503, so it confirmed nothing. The other nine nodes went on.

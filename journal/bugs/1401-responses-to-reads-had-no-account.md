@@ -1,4 +1,6 @@
-# Responses to reads had no account
+# 1401. Responses to reads had no account
+
+Area: checks and costs
 
 **Problem.** The forwarder of 128 MiB in `test_a_caller_that_stops_reading_keeps_no_other_from_the_forwarder` once reached 130 MiB.
 

@@ -1,4 +1,6 @@
-# Fine cuts can gain nothing
+# 1402. Fine cuts can gain nothing
+
+Area: checks and costs
 
 **Problem.** `test_a_fold_equals_the_reference_through_splits_and_kills[mixed]` once left a block whole that had most of the work. The
 machine was overloaded, and the bits were right.

@@ -1,4 +1,6 @@
-# The test of probes raced with repair
+# 1403. The test of probes raced with repair
+
+Area: checks and costs
 
 **Problem.** `test_readings_survive_kills_and_a_restart_and_outlast_the_retention` failed once in CI on c66de0be. Its message was not
 kept, and 170 later runs passed.

@@ -1,4 +1,6 @@
-# Two false signs of slowness
+# 1412. Two false signs of slowness
+
+Area: checks and costs
 
 **Problem.** Once slack, trials and pacing met the admission of runs by node, four scenarios failed on one of their seeds. Each was
 then run on 40 seeds or more, here and at bce1a305.

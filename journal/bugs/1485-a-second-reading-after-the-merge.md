@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 Somebody who wrote none of the changes listed every test name of bce1a305 and c66de0be that is gone, and read the changed checkers, operators and assertions.
 Tests of deleted code, the radar tests and the planted patches were checked by name only.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 Somebody who wrote none of this code staged each case in the simulator, on six seeds unless the table says otherwise.
 
 ## What showed

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 **The problem.** Both designs were new, and had been tested only by their authors. The simulator models consensus, so the real crate had seldom met a rack.
 
 **Found.**

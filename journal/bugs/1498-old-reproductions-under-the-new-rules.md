@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 We ran the 103 reproductions of the bugs of 0.2.0 on the merged tree. Two of the Slurm launcher hung, because their stand-in for `squeue` ignores its format.
 The launcher now looks for its steps under the job's own id when `squeue` gives no other, and both pass.
 One found a fault: a local cluster whose nodes got `--dir` among their arguments was never founded. That is fixed.

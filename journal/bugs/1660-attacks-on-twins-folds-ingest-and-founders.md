@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 A tester who wrote none of this code staged faults on real processes, on three busy cores, and read the tests that changed after e8a45c21.
 The nodes were working builds from about 39b688b6 to 6f741bba. Only the rescue's case was repeated after 8cd3fed6.
 Most clusters outside the audits kept their folders in memory, so none of this tests a flush.

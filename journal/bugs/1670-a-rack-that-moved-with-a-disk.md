@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 Changes to the protocol gave every seed a new history, and four things failed. One was a fault of the ledger.
 
 **The rack.** Seed 121 found a block with both copies in one rack. We first suspected the planner's groups of replicas, but the two holders were

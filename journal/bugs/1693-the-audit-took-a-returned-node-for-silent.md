@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Area: checks and costs
+
 Three audits of 01d9ffc6 ran for 150 s each. None had twins or racks.
 
 | seed | nodes | requests | faults | violations |

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **Who found it.** A test of the node's memory that failed in 3 runs of 14, and an outside test under stress, which found the cause.
 
 **How it showed.** One table took an idle node of 512 MiB to 662 MiB with its decoder.

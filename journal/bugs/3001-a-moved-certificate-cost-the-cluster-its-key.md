@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: tools for operators
+
 **Who found it.** An outside test of the operator's tools.
 
 **How it showed.** `ca.pem` was moved away. The next `stratus up` wrote a new `ca.key` over the only one, and no node joined again.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 **Who found it.** An outside test of the compiler.
 
 **How it showed.** `aggregate(cell, total, clip=False)` got `state` for `clip`, and took the other branch in every cell. The cross-check agreed.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 **Who found it.** An outside test of the compiler.
 
 **How it showed.** After `large = cell.q[2:]` and `cell.q += 1`, `large *= 0.5` was lost. So was `a += 1` after `cell.q = a`.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** An outside test of the client.
 
 **How it showed.** `observe` of `day=2/a.parquet` got the acknowledgment of `day=1/a.parquet`, if the readings were equal. With `kinds`, so did a file that differed only in its evenly spaced index.

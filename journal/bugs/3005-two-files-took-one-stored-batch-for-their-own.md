@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** An outside test of the client.
 
 **How it showed.** After `ingest("obs/monday")`, `ingest("obs")` gave Tuesday's file the acknowledgment of Monday's, which had the same name and rows.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** An outside test of the client.
 
 **How it showed.** After Ctrl-C the caller refilled its arrays, and the cluster stored the new values under the old ids.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 **Who found it.** An outside test of the compiler.
 
 **How it showed.** A model with the wrong sign ran: beside a field of 2.5e19, after a sweep had changed a global, after a pass with `gain=0.0`, and as the trigger of a fork.

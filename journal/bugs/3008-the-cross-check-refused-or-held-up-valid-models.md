@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 **Who found it.** Outside tests of the client and the compiler, and the random models.
 
 **How it showed.** It panicked for `read=0` with `interpolate`, blamed the compiler for a field named `obs`, and never returned from a loop in an installed helper. It also refused a model whose batch had a shorter reach.

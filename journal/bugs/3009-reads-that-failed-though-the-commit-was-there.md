@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** An outside test of the client, and the audit.
 
 **How it showed.** A field named `θ` raised `UnicodeEncodeError`. A lazy Dataset raised `ExpiredError` if the cluster restarted twice within one read.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** An outside test of the models.
 
 **How it showed.** With a stage that moved the state, the analysis missed by 10 K where the commit fitted exactly. The trigger also saw `state.iteration` as one more.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 **Who found it.** An outside test of the models.
 
 **How it showed.** 100 cells of 1e307 had the sum 1.797e308, and the next iteration computed with that.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** An outside test of the client.
 
 **How it showed.** A script's three cycles ended at 8, 16 and 24, and in its second run at 24 each. With booked batches each run went one further. A plain `run(1000)` beside a rule was acknowledged, and dropped at 300.

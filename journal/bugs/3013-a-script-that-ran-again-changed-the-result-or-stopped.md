@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** An outside test of the client.
 
 **How it showed.** An `assign` with no id counted again. An `export` that was made already raised `ExpiredError`. A large `initial` function with a new bubble resumed the old simulation.

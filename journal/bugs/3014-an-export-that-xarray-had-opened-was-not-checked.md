@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** An outside test of the client.
 
 **How it showed.** A copy with one field of a later commit started a simulation, given as `xarray.open_zarr(path)`.

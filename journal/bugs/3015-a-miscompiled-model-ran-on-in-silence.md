@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 **Who found it.** The project's own review, and an outside test of the client.
 
 **How it showed.** `cluster.open(name).run()` gave 0 where Python gives -3, with a module of 0.2.0. Modules of 1fa55793 can be wrong too (3002, 3003).

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 **Who found it.** A full run of the tests.
 
 **How it showed.** `test_a_small_node_decodes_a_long_chain_in_passes` saw 66 MiB, twice of two times, in a clone on a tmpfs. On a disk, 27 such reads took at most 42.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 **Who found it.** A full run of the tests.
 
 **How it showed.** `test_a_file_that_counted_but_did_not_move_is_moved_even_if_no_cycle_is_left` once found `taken` to be a folder.

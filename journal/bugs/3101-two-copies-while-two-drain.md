@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **Who found it.** An outside test of membership, on real nodes.
 
 **How it showed.** Two of five machines drained, and a third stalled. Batches were acknowledged with two copies, and two destroyed disks lost them (P23, P44).

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **Who found it.** An outside test of membership, on real nodes.
 
 **How it showed.** On racks of 2, 2 and 1, one drain left three voters at once. Without labels, so did a drain beside a machine that was off. If the node was then killed, two destroyed disks lost the log (P50, P44).

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **Who found it.** An outside test of membership, on real nodes.
 
 **How it showed.** On racks of 3, 1 and 1, one small rack was killed in mid-drain and the other was off. The large rack confirmed batches alone, and its loss took them (P79).

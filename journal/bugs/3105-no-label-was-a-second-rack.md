@@ -2,6 +2,8 @@
 
 Status: replaced. Labels now count for all machines or for none ([7800](../7800-labels-count-for-all-or-none.md))
 
+Area: voters and members
+
 **Who found it.** An outside test of membership, on real nodes.
 
 **How it showed.** One machine of nine lacked its label. Three copies stayed in its rack, the status said that any rack could be lost, and that rack's loss took them (P109, P79).

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **Who found it.** An outside test of membership, on real nodes.
 
 **How it showed.** Seed 1799439576860495 showed it first. Removing a dead machine made three holders a consecutive third, which was destroyed before a copy had moved (P108).

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **Who found it.** An outside test of membership, on real nodes.
 
 **How it showed.** It said so beside a voter that had just stopped, beside a destroyed disk that had the only copies outside a rack, beside a failing disk, and on disks too small for the repair (P109).

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **Who found it.** An outside test of membership, on real nodes.
 
 **How it showed.** With disks three quarters full, a rack lost power, and repair filled the others until nothing committed. A drain that did not fit did the same, and never ended (P79, P51).

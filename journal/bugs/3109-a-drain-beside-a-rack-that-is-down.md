@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **Who found it.** Outside tests of membership and of slow disks, on real nodes.
 
 **How it showed.** A voter's drain did not end beside a rack without power, or beside a new machine whose flushes took 2 s (P51).

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **Who found it.** An outside test of membership, on real nodes.
 
 **How it showed.** A copy from between `stratus found` and the first start was put back after a power cut. With one empty disk it became a second cluster, with no operator's word (P45).

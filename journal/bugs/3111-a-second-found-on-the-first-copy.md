@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **Who found it.** An outside test of membership, on real nodes.
 
 **How it showed.** The founder's first copy, a second `stratus found` and one empty folder confirmed another commit 1 (P48).

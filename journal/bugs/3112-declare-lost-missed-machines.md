@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **Who found it.** An outside test of membership, on real nodes.
 
 **How it showed.** Beside an old disk, it listed only the machines that the old log knew, declared with no `--yes`, and commits were lost (P2). It also took another node at a machine's address for that machine (P112).

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **Who found it.** An outside test of slow disks, on real nodes.
 
 **How it showed.** With flushes of 1.2 s on one of three machines, no leader was elected after a restart of all. With 2 s, none was after the leader died (P25, P28).

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **Who found it.** An outside test of slow disks, on real nodes.
 
 **How it showed.** One of three disks had hung for a minute. The leader restarted, and nothing committed again (P25, P50).

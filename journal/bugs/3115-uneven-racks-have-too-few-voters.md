@@ -2,6 +2,8 @@
 
 Status: open
 
+Area: voters and members
+
 **Who found it.** An outside test of membership, on real nodes.
 
 **How it showed.** Racks of 4, 1 and 1 lose a small rack, and then a voter of the large one: nothing commits. After a power cut, racks of 2, 1 and 1 need `declare-lost` if one machine stays away, and 3, 2 and 1 if two do (P25).

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **Who found it.** The audit ([1910](../1910-a-draining-voter-passes-its-vote.md)).
 
 **How it showed.** On six machines with two down, a drain under load had not ended after 120 s (P51).

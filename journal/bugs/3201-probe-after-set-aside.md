@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: forks and failed models
+
 - **Who found it:** Outside tests of the storage and of the client.
 - **How it showed:** A probe was added to a failed simulation, and another after `set_aside`. Reading the second panicked node after node, or gave readings under the wrong numbers.
 - **Cause:** Probes were taken to begin in the order in which they were added. The gateway sliced rows unchecked, and the client numbered them by itself.

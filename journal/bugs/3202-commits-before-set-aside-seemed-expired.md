@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: forks and failed models
+
 - **Who found it:** Outside tests of the storage and of the client.
 - **How it showed:** A series left them out. Diagnostics, `fork(later_batches=True)` and a reader with a lease were told that they had expired. So was a recall, while the archive lagged.
 - **Cause:** They belonged to a hidden simulation, which these routes did not look for.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: forks and failed models
+
 - **Who found it:** Outside tests of the storage, the client and the archive.
 - **How it showed:** A fork of the last good commit had the bad batch before, and lacked it afterwards. After a restore an earlier fork lost it part of the way. The archive could not give such a fork's first commit, and repeating a fork was a conflict.
 - **Cause:** A mark was applied to commits from before it, and the parent had a new id in the ledger.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: forks and failed models
+
 - **Who found it:** Outside tests of the storage and of the client.
 - **How it showed:** A forecast that had fitted paused for good, a shorter retention freed nothing, and `set_aside` was refused for simulations that nobody could see.
 - **Cause:** The hidden simulation was reserved, charged and expired by itself.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: forks and failed models
+
 - **Who found it:** Outside tests of the storage and of the client.
 - **How it showed:** A node that had been paused denied an acknowledged batch, a tag and the newest readings.
 - **Cause:** It resolved the path before it synced, and so found the hidden simulation.

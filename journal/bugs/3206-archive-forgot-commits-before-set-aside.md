@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: forks and failed models
+
 - **Who found it:** An outside test of the archive.
 - **How it showed:** A later archive lacked their tags, and a prune deleted them within the retention. A take-over was refused, and a removed reader kept a recalled copy.
 - **Cause:** Each looked at one simulation's id or oldest commit, and `set_aside` had changed both.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: forks and failed models
+
 - **Who found it:** An outside test of the storage.
 - **How it showed:** A run with a probe of 8 bytes stood before its next anchor, and the batches could expire only after it.
 - **Cause:** With any probe, an anchor that only replaced the oldest needed the room of a whole state.

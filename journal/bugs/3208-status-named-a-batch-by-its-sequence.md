@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: forks and failed models
+
 - **Who found it:** An outside test of operations.
 - **How it showed:** With numbers as ids, `stratus status` said "batch 1" for the batch "2", and the operator set a good batch aside.
 - **Cause:** Only a single simulation's description looked up the id.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: forks and failed models
+
 - **Who found it:** Outside tests of the client and of operations.
 - **How it showed:** A fork at a node that lagged inherited the old retention and readers. A fork that waited behind a forecast gave a removed reader a later commit.
 - **Cause:** The definition and the right to read were taken before the sync and the wait.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 - **Found by.** An outside test of the archive.
 - **How it showed.** After a restore, `prune` deleted commits within the retention, even with `retention=None`. It did the same after `set_aside`.
 - **Cause.** It took the oldest anchor on the disks for the start of the retention.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 - **Found by.** Reading the code, for journal 3301.
 - **How it showed.** A tag is removed, the archive is pruned, and the cluster is lost before the next manifest. The restore lists the tag, and cannot read it. A shortened retention did the same.
 - **Cause.** Prune looked only at the ledger's settings.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 - **Found by.** An outside test of the archive.
 - **How it showed.** After a restore, `unset` silently lost the commits of `keep_every` and of the retention.
 - **Cause.** It looked only for tags.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 - **Found by.** An outside test of the archive.
 - **How it showed.** Prune, `restore --at` a tag, untag and prune left nothing that could be restored, and `verify` passed.
 - **Cause.** The cut lowered the horizon to the commit, and not to the state from which it is recomputed.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 - **Found by.** An outside test of the archive.
 - **How it showed.** `--at` a tag from before the archive began said that there was no state, and succeeded. The simulation then counted as deleted.
 - **Cause.** The cut left the lineage's start after its last commit.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 - **Found by.** An outside test of the archive.
 - **How it showed.** It marked nothing, though no survivor held the commits of `keep_every`, or the oldest anchor of the retention.
 - **Cause.** It looked only at tags and the newest commit.

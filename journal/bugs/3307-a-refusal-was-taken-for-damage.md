@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 - **Found by.** An outside test of the archive.
 - **How it showed.** One 403 made a delete permanent, or made an archived commit look expired.
 - **Cause.** Both had the same error, and damage may be skipped.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 - **Found by.** An outside test of the archive.
 - **How it showed.** After a restart with a manifest due, the status said 40 and a restore gave 20.
 - **Cause.** The manifest was written under the old epoch's name, which the new catalog does not follow. The watermark advanced first, and then asked for a catalog.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 - **Found by.** An outside test of the archive.
 - **How it showed.** An undelete succeeded during a prune, which then deleted the folder. Later commits were reported as archived.
 - **Cause.** Prune chose its folders once, and nothing recorded them.

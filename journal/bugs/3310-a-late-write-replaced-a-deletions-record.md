@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 - **Found by.** An outside test of the archive.
 - **How it showed.** `undelete` gave commit 20 in place of 120.
 - **Cause.** Each deletion of a simulation wrote the same name.

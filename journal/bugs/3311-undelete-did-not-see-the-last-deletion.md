@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 - **Found by.** An outside test of the archive.
 - **How it showed.** Just after a delete it brought back an older simulation of that name. A reader who was removed just before the delete came back too.
 - **Cause.** It read the records without waiting for the catalog that was due, and took the settings from the last manifest.

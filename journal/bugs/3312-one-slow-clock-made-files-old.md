@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 - **Found by.** An outside test of the archive.
 - **How it showed.** A node's clock was 60 days behind at a delete, and `prune --older-than 30d` removed the simulation at once. Manifests had the same flaw.
 - **Cause.** A document's age came from its writer's clock alone.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 - **Found by.** An outside test of the archive.
 - **How it showed.** For some seconds after `--at`, the archive had that commit's readers, tags and retention.
 - **Cause.** The cut was in a catalog before a manifest repeated the settings.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 - **Found by.** An outside test of the archive.
 - **How it showed.** `--at 10`, Ctrl-C and `--at 100` gave commit 10, and gave up the later ones.
 - **Cause.** Only the client's `restore` compared the commits.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 - **Found by.** An outside test of the archive.
 - **How it showed.** A rescued ledger was older than a prune. The cluster replaced the catalog, and then nothing could be restored.
 - **Cause.** Only `--take-over` compared the counts of prunings.

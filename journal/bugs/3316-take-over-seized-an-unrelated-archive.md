@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 - **Found by.** An outside test of the archive.
 - **How it showed.** A location had been given to another cluster. The first took it over, and its prune deleted the other's data.
 - **Cause.** It compared the first term, which is 0 in every archive.

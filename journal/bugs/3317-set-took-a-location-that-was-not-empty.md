@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 - **Found by.** An outside test of the archive.
 - **How it showed.** A folder with other people's files was accepted.
 - **Cause.** It listed only catalogs.

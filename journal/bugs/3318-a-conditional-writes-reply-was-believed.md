@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 - **Found by.** Outside tests of the archive and of S3's contract.
 - **How it showed.** After a lost reply the owner's record had one copy. After a 409 a restore said that the archive was damaged.
 - **Cause.** Both replies were read as another writer's success.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 - **Found by.** An outside test of the archive.
 - **How it showed.** A deleted smoke test's handle fed and deleted a restored forecast. After a return to a backup, an undeleted simulation and a new one shared an id.
 - **Cause.** Ids are counted in each cluster and history, and a restore keeps them.

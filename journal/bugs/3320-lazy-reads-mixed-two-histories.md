@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 - **Found by.** An outside test of the archive.
 - **How it showed.** After `undelete --at`, a Zarr URL and a series each gave cells of both histories.
 - **Cause.** They named only an id and iterations.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 - **Found by.** An outside test of the archive.
 - **How it showed.** After a restore, repeating a `fork` was a conflict, and repeating `run(stop=...)` gave a later commit.
 - **Cause.** No manifest had them. The options also named the parent by its id in the ledger.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 - **Found by.** An outside test of the archive.
 - **How it showed.** If the store failed just after a restore, or a page had lost both copies, every batch was refused with a false reason. A fork of an expired commit held up `prune` and `unset` for as long as its copy lived.
 - **Cause.** Old batch ids were copied after the restore, and never for a copy.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 - **Found by.** An outside test of the archive.
 - **How it showed.** A rescue lost a batch that a restore had loaded. The command then waited for ever, with no error.
 - **Cause.** Only pieces of the state were loaded again.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 - **Found by.** An outside test of the archive.
 - **How it showed.** `verify` named a damaged batch that the cluster still held, and later commits were reported as archived. It also passed a state that had no `zarr.json`.
 - **Cause.** It only read, and only chunks.

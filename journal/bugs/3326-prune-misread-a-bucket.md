@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 - **Found by.** An outside test of what the code assumes of S3 and NFS.
 - **How it showed.** In a bucket that forbids deleting, it wrote catalogs until its timeout. With 1,000 keys that stand for folders, it never ended.
 - **Cause.** A bulk delete's denied key was a general error. A folder's key is listed under a name that cannot be deleted.

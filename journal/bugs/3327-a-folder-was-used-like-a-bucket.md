@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 - **Found by.** Outside tests of NFS's contract and of power cuts.
 - **How it showed.** While a hard mount was away, each attempt kept a thread, until the node took no batch. After one failed flush a simulation's folder was never flushed, and a power cut took it. The drafts of a killed node were never pruned.
 - **Cause.** `object_store` uses the node's shared threads, flushes only the folders that the same call has made, and hides its drafts. It also omits from a list a file whose `stat` fails.

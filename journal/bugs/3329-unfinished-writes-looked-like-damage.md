@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 - **Found by.** `tests/archive/test_random_histories.py`, in 9 of its first 14 seeds.
 - **How it showed.** `verify` named a missing catalog or manifest of an archive that could be restored. A `restore --at` whose last request had failed could not be repeated.
 - **Cause.** A marker that arrived late named a pruned catalog. A restore took on a manifest of which only one copy had been written. The client refused any `--at` or `--without` in a restored cluster.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 - **Found by.** An outside test of the archive.
 - **How it showed.** While the archive was away the disks filled. The refusal advised a shorter retention, which cannot help.
 - **Cause.** It had one advice for every cause.

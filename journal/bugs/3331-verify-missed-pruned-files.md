@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 - **Found by.** An outside check of the fix in journal 3301, which had caused it.
 - **How it showed.** After a prune, a longer retention made `verify` name every file that had been pruned.
 - **Cause.** The test of whether a file is needed used the present retention, even before the horizon.

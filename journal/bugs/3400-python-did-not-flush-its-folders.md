@@ -1,5 +1,7 @@
 # 3400. Python did not flush the folders that it made
 
+Area: the cycling service
+
 **Found by** an outside test with power cuts.
 
 **How it showed.** A cut took a new cluster folder, with its keys and all its nodes. An export whose last flush had failed

@@ -1,5 +1,7 @@
 # 3401. The service fed another cluster's simulation
 
+Area: the cycling service
+
 **Found by** outside tests of the cycling service.
 
 **How it showed.** A new simulation of the same name and id got every file again, and all analyses were replaced. With another `--name` the service waited for ever. With an old copy of the journal, new iterations replaced past dates.

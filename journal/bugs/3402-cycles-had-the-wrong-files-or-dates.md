@@ -1,5 +1,7 @@
 # 3402. Cycles had the wrong files or dates
 
+Area: the cycling service
+
 **Found by** outside tests of the cycling service.
 
 **How it showed.** After an outage, missed cycles had none of the files that waited, or with `--forecast` an old date had all the newer ones. A shorter `--every` had no effect. A file a year old joined the present analysis.

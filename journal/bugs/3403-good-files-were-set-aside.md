@@ -1,5 +1,7 @@
 # 3403. Good files were set aside for a spoilt state
 
+Area: the cycling service
+
 **Found by** outside tests of the cycling service.
 
 **How it showed.** One row of -9999, or one wild forecast, had all later files set aside. So had a crash of nodes.

@@ -1,5 +1,7 @@
 # 3404. Repeated cycles had the wrong forecast
 
+Area: the cycling service
+
 **Found by** outside tests of the cycling service.
 
 **How it showed.** After a restore, cycles began from no forecast, from one that still held a file that was taken back, or through a link from the newest. A damaged result crashed the service at each start, and a pipe hung it.

@@ -1,5 +1,7 @@
 # 3405. Repeated cycles lost files
 
+Area: the cycling service
+
 **Found by** outside tests of the cycling service.
 
 **How it showed.** A restore lost a file that came as a relative link, lay in a partition, was cleared from `taken/` before it was archived, was emptied by a power cut, or met an error of the file server. On smaller nodes it was tried for ever. Cuts also took the journal, reasons and superseded analyses.

@@ -1,5 +1,7 @@
 # 3406. Part of a file counted
 
+Area: the cycling service
+
 **Found by** outside tests of the cycling service.
 
 **How it showed.** An analysis had some parts of a large file, or parts of two versions, if room ran out, the name was long, or the service was killed.

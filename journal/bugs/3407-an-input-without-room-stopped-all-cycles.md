@@ -1,5 +1,7 @@
 # 3407. An input without room stopped all cycles
 
+Area: the cycling service
+
 **Found by** outside tests of the cycling service.
 
 **How it showed.** Full disks were taken for a lost cluster. Files or forecasts filled the quota, so that the run was refused. An export disk that hung kept a bad file from being set aside.

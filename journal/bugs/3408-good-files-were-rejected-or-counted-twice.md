@@ -1,5 +1,7 @@
 # 3408. Good files were rejected, left or counted twice
 
+Area: the cycling service
+
 **Found by** outside tests of the cycling service.
 
 **How it showed.** Files were rejected after a run by hand, with a full temporary folder, or for names in a CSV file's `kind`, or for their size. None was read once the temporary folder was cleaned, and none moved to a `taken/` on another disk. A link counted its file twice. A full disk, or a `--name-time` with two dates, gave a traceback.

@@ -1,5 +1,7 @@
 # 3409. Analyses were stale or lacked a field, and metrics were open
 
+Area: the cycling service
+
 **Found by** outside tests of the cycling service.
 
 **How it showed.** A field named `time` was left out. Repeated cycles expired before they were published again. `latest` stayed old after a change of name. A cycle with a set-aside file was not counted. The metrics needed no token, and the unit let everyone read the forecast.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: files and the filter
+
 **Found by.** An outside test of the file readers.
 
 **How it showed.** T was 163 K off in a public WRF file of 16 bits, and the files had been replaced.

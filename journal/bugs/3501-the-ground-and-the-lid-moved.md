@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: files and the filter
+
 **Found by.** An outside test of the ensemble filter.
 
 **How it showed.** PH at the ground changed by metres, differently in each member, and W at the lid was no longer 0.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: files and the filter
+
 **Found by.** An outside test of the file readers.
 
 **How it showed.** WRF 4 starts from THM, so the forecast would have ignored the analysis of temperature.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: files and the filter
+
 **Found by.** An outside test of the ensemble filter.
 
 **How it showed.** After two passes with a write each, U was 0.65 m/s off far from the second observation. With one

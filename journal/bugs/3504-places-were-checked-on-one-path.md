@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: files and the filter
+
 **Found by.** An outside test of the ensemble filter.
 
 **How it showed.** Another domain's files started a simulation and were overwritten. A moved nest passed unless it was

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: files and the filter
+
 **Found by.** Outside tests of the readers and of the service.
 
 **How it showed.** A classic file that lacked its last bytes gave a pressure of 0 Pa. Threads that read member files or

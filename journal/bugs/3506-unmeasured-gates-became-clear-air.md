@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: files and the filter
+
 **Found by.** An outside test of the ensemble filter.
 
 **How it showed.** ODIM's `nodata`, and range-folded gates after `open_volume`, gave rows of 0 dBZ. Their analysis

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: files and the filter
+
 **Found by.** An outside test of the file readers.
 
 **How it showed.** Shares of the Nyquist velocity were read as m/s. Rainbow's gates were averaged across a fold. `VEL`

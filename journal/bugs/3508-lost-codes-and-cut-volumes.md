@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: files and the filter
+
 **Found by.** An outside test of the file readers, and a known issue.
 
 **How it showed.** 14,300 empty gates were read as 605 dBZ, or as -32.5. A UF sweep that stopped at 120 degrees passed,

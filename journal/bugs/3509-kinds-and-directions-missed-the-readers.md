@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: files and the filter
+
 **Found by.** Outside tests of the readers, the filter and the clients.
 
 **How it showed.** A wind counted as a temperature if the header was `KIND`, the folder was `kind=U`, or the kind was in

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: files and the filter
+
 **Found by.** An outside test of the file readers.
 
 **How it showed.** A stated column in other letters gave way to another column, and `-999,90` missed the code `-999,9`.

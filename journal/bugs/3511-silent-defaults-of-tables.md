@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: files and the filter
+
 **Found by.** A known issue.
 
 **How it showed.** A row that was commented out counted, as did a row of totals and -999. `ingest` returned without

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: files and the filter
+
 **Found by.** An outside test of the clients.
 
 **How it showed.** 36 rows had 24 diagnostics, so every later row moved up.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: files and the filter
+
 **Found by.** Outside tests of the readers and of their assumptions.
 
 **How it showed.** Profiles had no heights, stations above 1,000 m vanished, and NOAA's westerly wind was southerly.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: files and the filter
+
 **Found by.** An outside test of the file readers.
 
 **How it showed.** Reflectivities had a `platform` block, level beams had none, and soundings came back on heights.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: files and the filter
+
 **Found by.** An outside test of the ensemble filter.
 
 **How it showed.** On a short periodic axis a gain was 0.399 for 0.273. Rows that reached no cell had the code 0.

@@ -1,5 +1,7 @@
 # 3516. Accurate observations had the stock filter refused as miscompiled
 
+Area: files and the filter
+
 **Found by.** An outside test of the ensemble filter.
 
 **How it showed.** With errors of a thousandth of the spread, the compiled filter and Python differed in the ninth

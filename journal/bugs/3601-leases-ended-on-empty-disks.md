@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **Who found it.** An outside recording of clients' requests, on real nodes. An outside test of storage found the read errors.
 
 **How it showed.** A pinned commit answered 410 a second after it was read (P6, P56, P86, P111). It took one full disk of five, or three seconds of read errors during a run, or only ten open Datasets.

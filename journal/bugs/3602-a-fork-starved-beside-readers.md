@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **Who found it.** An outside recording of clients' requests, on real nodes.
 
 **How it showed.** With one full disk of five and three busy readers, no fork of 64 MB was made in 30 s (P28, P56).

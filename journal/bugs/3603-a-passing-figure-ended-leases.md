@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **Who found it.** An outside recording of clients' requests, on real nodes.
 
 **How it showed.** One node of a pair got SIGTERM, could not drain and was started again. A pinned commit had expired (P6). From reading, a file system that others fill for a moment did the same.

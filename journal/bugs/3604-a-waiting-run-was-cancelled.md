@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **Who found it.** An outside recording of clients' requests, on real nodes.
 
 **How it showed.** A user's limit fell and her run waited. She removed a tag, and the run was cancelled with no reason given (P31, P58).

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **Who found it.** An outside test of power cuts, failing disks and slow links, on real nodes.
 
 **How it showed.** The node had left the cluster, and exited with 1. If its disk hung, it did not exit (P51).

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **Who found it.** An outside test of power cuts, failing disks and slow links, on real nodes.
 
 **How it showed.** After a drain and a power cut the file was gone, so systemd would have started the node again (P189).

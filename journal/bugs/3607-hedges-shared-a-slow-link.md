@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: leaders and links
+
 **Who found it.** An outside test of power cuts, failing disks and slow links, on real nodes.
 
 **How it showed.** At 10 Mbit/s, a batch that needs 37 s failed after 60 s if the client knew three nodes (P25, P67).

@@ -2,6 +2,8 @@
 
 Status: current; [5200](5200-a-node-uploaded-one-batch-several-times-at-once.md) has the cause of the delay that was left
 
+Area: leaders and links
+
 **Who found it.** An outside test of power cuts, failing disks and slow links, on real nodes.
 
 **How it showed.** With links of 1 Mbit/s between nodes, a batch of 4 MB was never acknowledged (P25, P28). Nothing was lost.

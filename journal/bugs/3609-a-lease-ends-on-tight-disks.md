@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **Who found it.** A second reading of changed tests ([1485](1485-a-second-reading-after-the-merge.md)).
 
 **How it showed.** If a quarter of the unreserved disk was less than three states, a pinned commit answered 410 once its retention had passed (P6, K46).

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: tools for operators
+
 - **Found by.** An outside test of the operator's tools.
 - **How it showed.** Jobs that ended together drained nothing and exited with 0. The machines of neither could resume the cluster.
 - **Cause.** Each decided alone that the other would stay.

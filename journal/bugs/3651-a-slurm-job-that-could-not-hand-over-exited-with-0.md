@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: tools for operators
+
 - **Found by.** An outside test of the operator's tools.
 - **How it showed.** Beside a job of one machine, the only copies stayed on released scratch disks, with no word.
 - **Cause.** The launcher turned the nodes' status 3 into success.

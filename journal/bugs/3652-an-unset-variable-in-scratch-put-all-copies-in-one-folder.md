@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: tools for operators
+
 - **Found by.** An outside test of the operator's tools.
 - **How it showed.** `--scratch '$LOCAL'` made a folder of that name in the job's shared working folder.
 - **Cause.** `os.path.expandvars` leaves an unknown variable as it is.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: tools for operators
+
 - **Found by.** An outside test of the operator's tools.
 - **How it showed.** `stratus drain 2` took out node 2, and not the machine named 2. So did `remove`.
 - **Cause.** An id was preferred in silence.

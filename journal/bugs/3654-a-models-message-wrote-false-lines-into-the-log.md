@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 - **Found by.** An outside test of the operator's tools.
 - **How it showed.** A line break in the text of a `raise` began a line that looked like another user's change.
 - **Cause.** The log's library does not quote a field named `message`, nor text that is formatted into one.

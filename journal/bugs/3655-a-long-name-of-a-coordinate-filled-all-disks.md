@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 - **Found by.** An outside test of the operator's tools.
 - **How it showed.** A simulation could never be archived, so none of its commits expired.
 - **Cause.** The name becomes a folder's name in the archive, and its length was not checked.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: tools for operators
+
 - **Found by.** An outside test of the operator's tools.
 - **How it showed.** After `stratus readers`, a script with `readers=` was told to delete its simulation.
 - **Cause.** Resuming compared the stated readers with the present ones.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 - **Found by.** A reading of SECURITY.md.
 - **How it showed.** Any write token feeds the Arrow and Parquet readers, which ran with access to `ca.key`. No exploit is known.
 - **Cause.** The decoder's process had only limits on resources.

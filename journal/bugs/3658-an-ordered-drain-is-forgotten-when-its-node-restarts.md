@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 - **Found by.** An outside test of the operator's tools.
 - **How it showed.** The node goes on as a member, until the drain is ordered again.
 - **Cause.** A join keeps `draining` only for the same process.

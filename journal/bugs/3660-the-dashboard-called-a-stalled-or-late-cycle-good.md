@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: tools for operators
+
 - **Found by.** An outside test of the dashboard.
 - **How it showed.** It said "Committing." with no leader, and "On time" after an outage or for a batch that began between multiples of the lifetime.
 - **Cause.** The verdict ignored the leader, summed only the present leader's times, and counted cycles from iteration 0.

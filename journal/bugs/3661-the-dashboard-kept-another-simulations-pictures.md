@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: tools for operators
+
 - **Found by.** An outside test of the dashboard.
 - **How it showed.** They stayed under a new name, and in the title and a saved page after the right to read had ended. A dead link showed another simulation.
 - **Cause.** Cards were hidden or overwritten, and never emptied.

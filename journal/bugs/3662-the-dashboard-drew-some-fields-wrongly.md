@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: tools for operators
+
 - **Found by.** An outside test of the dashboard.
 - **How it showed.** Falling latitudes had north at the bottom, members were not drawn, one NaN made a field black, and a narrow range had one number at both ends.
 - **Cause.** The slice assumed rising axes, scalar fields, finite values and three digits.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: tools for operators
+
 - **Found by.** An outside test of the dashboard.
 - **How it showed.** Events came and went, a moment offline ended the link, and a token with an unusual character left no form.
 - **Cause.** Each node has its own events, and every failed `fetch` was taken for a server that had gone.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: tools for operators
+
 - **Found by.** An outside test of the dashboard.
 - **How it showed.** A run of priority 0 behind a forecast was said to wait for a node.
 - **Cause.** The priority was considered only while no iteration was open.

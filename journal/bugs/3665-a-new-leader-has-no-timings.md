@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: tools for operators
+
 - **Found by.** An outside test of the dashboard.
 - **How it showed.** After a change of leader, a cancel or a `set_aside`, the dashboard has no times for earlier iterations or blocks.
 - **Cause.** Only the leader's scheduler has them, and the ledger has no clock.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 - **Who found it:** An outside test of the clients.
 - **Class:** other promise (a simulation that is unusable), in plain use
 - **Promise:** P69, P99 and P176

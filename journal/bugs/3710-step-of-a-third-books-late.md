@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 - **Who found it:** An outside test of the clients.
 - **Class:** wrong answer, in plain use
 - **Promise:** P102 and P88

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 - **Who found it:** An outside test of the core.
 - **Class:** lost data (plain use, with an id that is used twice)
 - **Promise:** P80, P20, P93

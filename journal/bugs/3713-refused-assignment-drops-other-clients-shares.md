@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 - **Who found it:** An outside test of the core.
 - **Class:** wrong answer (plain use by several clients)
 - **Promise:** P20 (a 409 changes nothing), P93

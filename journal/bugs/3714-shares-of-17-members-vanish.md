@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 - **Who found it:** An outside test of the core.
 - **Class:** wrong answer (plain use; http.md states the limit of 16, reference.md does not)
 - **Promise:** P80, P93

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 - **Who found it:** An outside test of the core.
 - **Class:** crash or hang (a passing fault on two machines)
 - **Promise:** P33, P25

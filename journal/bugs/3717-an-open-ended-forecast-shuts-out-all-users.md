@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 - **Who found it:** An outside test of the core.
 - **Class:** crash or hang (plain use)
 - **Promise:** P58, P31, P25; P34 ('stops its own simulation')

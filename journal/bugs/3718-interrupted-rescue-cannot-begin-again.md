@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: tools for operators
+
 - **Who found it:** An outside test of the core.
 - **Class:** crash or hang (one kill in a short window of a rescue)
 - **Promise:** P118

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: tools for operators
+
 - **Who found it:** An outside test of the core.
 - **Class:** other promise (a rescue, after step 2 of its guide)
 - **Promise:** P116, P118

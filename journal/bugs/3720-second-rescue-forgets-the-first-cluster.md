@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: tools for operators
+
 - **Who found it:** An outside test of the core.
 - **Class:** wrong answer, lost data (two histories; a rescue whose sole survivor restarts)
 - **Promise:** P119, P48, P2; beyond K6, since the old voters do reach the rescued node

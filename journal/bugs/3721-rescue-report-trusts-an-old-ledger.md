@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: tools for operators
+
 - **Who found it:** An outside test of the core.
 - **Class:** wrong answer (a rescue from a former voter's ledger, after the other survivors have restarted)
 - **Promise:** P117

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 - **Who found it:** An outside test of the core.
 - **Class:** other promise (plain use)
 - **Promise:** P61, P58

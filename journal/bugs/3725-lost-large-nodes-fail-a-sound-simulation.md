@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 - **Who found it:** An outside test of the core.
 - **Class:** crash or hang (an ordinary fault, on nodes of mixed sizes)
 - **Promise:** P33, P25, P120

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: tools for operators
+
 - **Who found it:** An outside test of the core.
 - **Class:** lost data (a failing write during a rescue with no voter left)
 - **Promise:** P118, P56

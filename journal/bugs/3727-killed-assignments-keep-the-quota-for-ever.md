@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 - **Who found it:** An outside test of the core.
 - **Class:** other promise (a killed client)
 - **Promise:** P99, P58

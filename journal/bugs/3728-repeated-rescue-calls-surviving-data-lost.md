@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: tools for operators
+
 - **Who found it:** An outside test of the core.
 - **Class:** wrong answer (an interrupted rescue)
 - **Promise:** P117, P118

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: files and the filter
+
 - **Who found it:** An outside test of the clients.
 - **Class:** wrong answer, in plain use
 - **Promise:** P69

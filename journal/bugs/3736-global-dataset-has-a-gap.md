@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: files and the filter
+
 - **Who found it:** An outside test of the clients.
 - **Class:** wrong answer with `invalid="drop"`, and otherwise a refusal; plain use. The guide promises the wrap only for `Grid.geographic`, so this one may be judged a design choice
 - **Promise:** P136

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: tools for operators
+
 - **Who found it:** An outside test of the operator's tools.
 - **Class:** wrong answer, and lost data (what they acknowledge is lost when they are emptied).
 - **Promise:** P119 ("a node that missed the rescue stops serving at its first message with a rescued node"), P118; so P2 and P21. Beyond K6, which covers only old voters that reach *no* rescued node.

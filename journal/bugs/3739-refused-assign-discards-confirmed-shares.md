@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 - **Who found it:** An outside test of the clients.
 - **Class:** lost data, in plain use by several clients
 - **Promise:** P20, P93 and P80

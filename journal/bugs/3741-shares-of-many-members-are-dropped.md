@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 - **Who found it:** An outside test of the clients.
 - **Class:** lost data, in plain use. http.md states the limit of 16; the client guide does not, and no call fails
 - **Promise:** P93 and P80

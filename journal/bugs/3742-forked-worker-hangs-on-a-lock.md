@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 - **Who found it:** An outside test of the clients.
 - **Class:** crash or hang, in plain use of threads beside `multiprocessing`, on Python 3.11
 - **Promise:** P68

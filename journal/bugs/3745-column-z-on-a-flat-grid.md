@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 - **Who found it:** An outside test of the clients.
 - **Class:** wrong answer with `invalid="drop"`, and otherwise a wrong refusal; plain use
 - **Promise:** P69 and P89

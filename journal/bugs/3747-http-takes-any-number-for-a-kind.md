@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 - **Who found it:** An outside test of the clients.
 - **Class:** wrong answer, after a slip such as counting kinds from 1
 - **Promise:** P24 and P126

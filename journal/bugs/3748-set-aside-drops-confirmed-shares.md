@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: forks and failed models
+
 - **Who found it:** An outside test of the clients.
 - **Class:** lost data, in plain use
 - **Promise:** P80, P93 and P94

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: tools for operators
+
 - **Who found it:** An outside test of the operator's tools.
 - **Class:** wrong answer. An operator who believes it deletes the simulation, or restores an older archive instead, as step 3 advises.
 - **Promise:** P117 (it "marks `LOST` what no survivor holds").

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: tools for operators
+
 - **Who found it:** An outside test of the operator's tools.
 - **Class:** other promise (a false refusal, with a false reason).
 - **Promise:** P116 (it refuses if half of the *voters* have their logs); the steps under "Rescue" in operations.md.

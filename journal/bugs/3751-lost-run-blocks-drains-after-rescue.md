@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: tools for operators
+
 - **Who found it:** An outside test of the operator's tools.
 - **Class:** crash or hang.
 - **Promise:** P51 (a drain ends whenever two other machines stay).

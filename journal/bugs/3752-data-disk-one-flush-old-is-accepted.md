@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 - **Who found it:** An outside test of the operator's tools.
 - **Class:** other promise. Minor: it does no more harm than one old disk, and I saw no loss.
 - **Promise:** P110 (if a data disk is older, "the node says so, changes nothing and does not start").

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: tools for operators
+
 - **Who found it:** An outside test of the operator's tools.
 - **Class:** crash or hang.
 - **Promise:** P25 and P42 (the cluster must "wait, name the command, and lose nothing"), P185, P67.

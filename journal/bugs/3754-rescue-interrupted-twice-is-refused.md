@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: tools for operators
+
 - **Who found it:** An outside test of the operator's tools.
 - **Class:** crash or hang (no leader, and the tool refuses). Rare.
 - **Promise:** P118 ("an interrupted rescue can be begun again").

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: tools for operators
+
 - **Who found it:** An outside test of the operator's tools.
 - **Class:** crash or hang. Minor: nothing is lost, and a supervisor would start the node.
 - **Promise:** P32; step 4 of "Rescue" ("each survivor ... restarts itself, under the same process id").

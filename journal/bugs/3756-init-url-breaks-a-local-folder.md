@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: tools for operators
+
 - **Who found it:** An outside test of the operator's tools.
 - **Class:** other promise. Minor; an operator's slip. Editing `nodes.json` should mend it.
 - **Promise:** P185, P67.

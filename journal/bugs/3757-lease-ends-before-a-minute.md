@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 - **Who found it:** An outside test of the clients.
 - **Class:** other promise, in plain use; the window is 5 s wide
 - **Promise:** P6

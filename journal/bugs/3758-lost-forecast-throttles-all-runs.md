@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: leaders and links
+
 - **Who found it:** An outside test of the operator's tools.
 - **Class:** other promise.
 - **Promise:** P117 ("the others go on"), weakly: they do go on, but very slowly, behind a run that can never commit.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: forks and failed models
+
 - **Who found it:** An outside check of a fix.
 **Class.** valid use refused
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 - **Who found it:** An outside check of a fix.
 **Class.** false alarm
 

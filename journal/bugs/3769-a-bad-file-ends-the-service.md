@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the cycling service
+
 - **Who found it:** An outside check of a fix.
 **Class.** crash or hang (the forecast stops until an operator calls `set_aside`)
 

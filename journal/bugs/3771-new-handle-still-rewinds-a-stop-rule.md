@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 - **Who found it:** An outside check of a fix.
 **Class.** wrong answer
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the cycling service
+
 - **Who found it:** An outside check of a fix.
 **Class.** other (minor: it needs a restore to before the upgrade; the bits are the same)
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **Who found it.** An outside test under stress.
 
 **How it showed.** `sim.diagnostics` of 620,000 rows never returned on idle nodes of 512 MiB.

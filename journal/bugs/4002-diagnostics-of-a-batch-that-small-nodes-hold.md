@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **Who found it.** An outside test under stress.
 
 **How it showed.** A node of 2 GiB never gave the diagnostics of a batch of 30 MB that nodes of 256 MiB held.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **Who found it.** A review of the code. An outside test under stress showed it on real nodes.
 
 **How it showed.** Three nodes of 256 MiB acknowledged fourteen batches of a million rows, booked from iteration 14 down to 1. The run paused at iteration 6.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **Who found it.** An outside test under stress.
 
 **How it showed.** Two clients that timed out and sent again took a node of 256 MiB to 460 MiB, while the other nodes were paused.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **Who found it.** An outside test under stress.
 
 **How it showed.** Six users with 92 MB of attributes took nodes of 256 MiB to 555 MiB.

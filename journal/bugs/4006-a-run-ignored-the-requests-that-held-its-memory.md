@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **Who found it.** An outside test under stress.
 
 **How it showed.** A run started beside two slow readers and two uploads, and a node of 128 MiB reached 161 MiB. For the same reason, no run could yield to a window.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **Who found it.** An outside test under stress.
 
 **How it showed.** Nodes of 256 MiB beside one of 4 GiB reached 310 MiB as a cycle of 40 batches began.

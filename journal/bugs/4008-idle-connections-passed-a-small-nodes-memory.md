@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **Who found it.** An outside test under stress.
 
 **How it showed.** 2,000 idle connections took a node of 128 MiB to 142 MiB.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **Who found it.** An outside test under stress.
 
 **How it showed.** One user sent 12,288 rows singly to nodes of 128 MiB, within every quota. Another user's first batch then got 429.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **Who found it.** A review of the code.
 
 **How it showed.** Beside a run that filled nodes of 256 MiB, a compressed table took a node to 289 MiB, and a model that is costly to compile to 280. Archiving a batch of 24 MB failed its test in one run of two.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **Who found it.** A variant of the test for 4006.
 
 **How it showed.** Beside a run and a slow reader, batches of 5 and 15 MB took a node of 128 MiB to 160.

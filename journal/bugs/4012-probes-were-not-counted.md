@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **Who found it.** An outside test under stress.
 
 **How it showed.** Eighteen runs of 32 x 32 cells, each with a probe of 30,000 positions, took a node of 256 MiB to 321.

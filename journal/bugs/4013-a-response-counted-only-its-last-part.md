@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **Who found it.** A review of the code.
 
 **How it showed.** It was not seen on real nodes.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **Who found it.** An outside test under load.
 
 **How it showed.** An administrator's `run(60)` was accepted, and a forecast of 40 kB then took no batch, with 100 MB unreserved otherwise (P58, P62, K28).

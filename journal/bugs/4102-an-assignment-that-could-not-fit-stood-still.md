@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **Who found it.** An outside test under load.
 
 **How it showed.** Its pieces were taken until the disks were reserved. It then got 503 until its timeout, and its shares kept the forecast's batches out (P26, P58, K28).

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **Who found it.** A reading of the fix for [3207](3207-probe-paused-a-run-on-full-disks.md).
 
 **How it showed.** Once a simulation's readings had a twentieth of the disks, and batches had overfilled them as after a lost machine, its run stood before the anchor after which those batches would expire.

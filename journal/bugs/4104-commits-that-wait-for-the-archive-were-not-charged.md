@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **Who found it.** An outside test of the operator's tools ([3655](3655-a-long-name-of-a-coordinate-filled-all-disks.md)).
 
 **How it showed.** While the archive lagged, one user's run kept an anchor for every 50 iterations, beyond any quota and into the forecast's reserve (P61).

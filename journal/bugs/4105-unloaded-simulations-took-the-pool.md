@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **Who found it.** An outside test of the operator's tools (K42).
 
 **How it showed.** Three users made empty simulations up to their quotas. A fourth was refused, with nothing reserved on the disks (P61).

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **Who found it.** A reading of what [3200](../3200-set-aside-keeps-the-simulation.md) left.
 
 **How it showed.** `later_batches=True` was refused for a commit before it (P97), and each took one of the owner's `simulations` (P94).

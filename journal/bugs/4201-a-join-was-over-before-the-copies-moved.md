@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **Who found it.** An outside test of membership, by reading. A scenario of the simulator then showed it.
 
 **How it showed.** Three unlabelled machines became nine, and all were up while the first three, now a third, had every copy (P108, the rest of K1). New labels did the same to a rack (P79).

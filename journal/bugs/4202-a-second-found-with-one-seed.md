@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **Who found it.** An outside test of membership. This is what [3111](3111-a-second-found-on-the-first-copy.md) and [3110](3110-an-image-founded-a-cluster.md) left of K4.
 
 **How it showed.** The founder's first copy got a second `stratus found`, and its `--join` named only a machine with an empty disk. The two confirmed work as a second cluster (P48, P54).

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **Who found it.** A review of the voters' rules. This is what [3109](3109-a-drain-beside-a-rack-that-is-down.md) left of K24.
 
 **How it showed.** With two other machines running and two or more down, a drain neither ended nor stopped (P51).

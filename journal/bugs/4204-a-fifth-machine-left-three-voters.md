@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **Who found it.** A review of what a new machine changes (K5). The consensus simulation then showed it.
 
 **How it showed.** Two of four machines were off, and had given up their votes. A fifth joined, and made three voters for as long as the two stayed off. Two destroyed disks then lost the log (P44, P50).

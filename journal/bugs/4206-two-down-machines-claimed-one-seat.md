@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **Who found it.** A test of exchanged addresses, once joins waited for the voters. A drain in the same state then hung on real nodes.
 
 **How it showed.** A node had taken another machine's label and address, and both were down. A voter's drain never ended (P51).

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **Who found it.** An outside test of membership, by reading. [3107](3107-status-and-the-loss-of-a-rack.md) left it open.
 
 **How it showed.** The status said that any rack could be lost, although a run would then be paused for memory (P109).

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **Who found it.** Seed 4200002660 of the consensus simulation, one of about 3,300 fresh seeds.
 
 **How it showed.** During the random faults, an assertion of the Raft library failed: a voter led in term 5, and had voted for itself in term 6. The checker had seen no loss or fork by then.

@@ -2,6 +2,8 @@
 
 Status: current; replaces the last finding of 329, and what 470 accepted of it
 
+Area: leaders and links
+
 **Who found it.** The simulator, with seed 1005301170. The fault was then narrowed until it could not show (K14, K65).
 
 **How it showed.** A faulty machine served a wrong block of iteration 4 to its neighbours, and gave no receipt. Another node computed the block rightly, and 4 was committed with that.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: leaders and links
+
 **Who found it.** The simulator, once wrong steps struck among other faults.
 
 **How it showed.** A twin took its runner's wrong record. The iteration was then placed again, and another node computed the block. The arbiter overruled the twin, and the faulty runner kept its work (P15).

@@ -2,6 +2,8 @@
 
 Status: replaced. Labels now count for all machines or for none ([7800](../7800-labels-count-for-all-or-none.md))
 
+Area: voters and members
+
 **Who found it.** The simulator, once labels changed among other faults.
 
 **How it showed.** The leader asked for six voters where the racks allowed seven (P50).

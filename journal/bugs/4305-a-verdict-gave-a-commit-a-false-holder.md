@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **Who found it.** The simulator, with seed 136 at b85ee339.
 
 **How it showed.** A node was listed for a block that it had never stored, so the block had fewer copies than the ledger said.

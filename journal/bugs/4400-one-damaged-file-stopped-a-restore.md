@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 **Who found it.** An outside test of the archive.
 
 **How it showed.** One flipped bit in an archived batch or assignment made every later commit impossible to restore. So did one in a first state, or in the state that `prune` had kept for a tag.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 **Who found it.** An outside test of the archive.
 
 **How it showed.** Commit 50 was reported as archived. The cluster was rescued with a ledger of commit 0, and nothing could then restore commit 50.

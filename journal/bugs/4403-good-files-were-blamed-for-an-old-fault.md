@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the cycling service
+
 **Who found it.** An outside test of the cycling service.
 
 **How it showed.** A value of -9999 spoilt a cell. Once the sound commits had expired, each good file at that cell was set aside. With `--export` that happened too, if any other input had come between.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the cycling service
+
 **Who found it.** An outside test of the cycling service.
 
 **How it showed.** With a `--forecast` that is not deterministic, the repeated cycles replaced published analyses.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the cycling service
+
 **Who found it.** An outside test of the cycling service.
 
 **How it showed.** After a sum had overflowed, the service waited for ever. After bad files in two cycles in a row, it exited.

@@ -2,6 +2,8 @@
 
 Status: superseded by [6502](6502-alerts-did-not-see-a-default-forecast.md)
 
+Area: security and limits
+
 **Who found it.** An outside test of the cycling service.
 
 **How it showed.** A stranger's token found the service's simulation in `/metrics`.

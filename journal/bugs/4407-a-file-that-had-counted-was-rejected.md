@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the cycling service
+
 **Who found it.** A review of changes to the tests, which had dropped the step that shows it.
 
 **How it showed.** The service was killed between a file's acknowledgment and its move, and started again with another `--name-time`. The file went to `rejected/`, though its rows counted. Renaming it and moving it back would have counted them twice.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 **Who found it.** A run of the archive's tests.
 
 **How it showed.** A script could not resume a simulation of storage format 9, if its process had already made a new one with the same model.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 **Who found it.** A random test of the archive.
 
 **How it showed.** `set --take-over` said that S3 could not be reached, after one 403 on a listing.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** An outside test of the client (K16).
 
 **How it showed.** A script that had ended between a batch and a `run` got 16 from its first rule, where it had got 8. One whose rule came before its first batch got the last cycle's commit, or a conflict.

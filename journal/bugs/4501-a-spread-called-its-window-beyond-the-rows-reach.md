@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 **Who found it.** An outside test of models.
 
 **How it showed.** A window that was defined only within its kind's reach failed the simulation, and a good batch was blamed. Python ran.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** An outside test of the client (K17).
 
 **How it showed.** An export with a chunk of another commit started a simulation, if it was given as a dict of its arrays, through a function, or from a remote store.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 **Who found it.** An outside test of models.
 
 **How it showed.** A periodic state of 1.3 MB with 100 substeps was refused as needing 2,861 MiB.

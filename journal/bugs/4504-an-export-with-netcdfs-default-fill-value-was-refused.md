@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** An outside test of the client.
 
 **How it showed.** A state of `f4` with 9.97e36 was taken from an array, but its export could start no simulation.

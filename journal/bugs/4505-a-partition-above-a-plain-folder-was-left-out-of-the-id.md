@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** An outside test of the client.
 
 **How it showed.** `ingest("day=2/radar")` returned the acknowledgment of `day=1/radar`, whose file had the same name and rows. The second was never counted.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** An outside test of the client.
 
 **How it showed.** A file of two batches was cut to its first, and `ingest` acknowledged it. The simulation kept both.

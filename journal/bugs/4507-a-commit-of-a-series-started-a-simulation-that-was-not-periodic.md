@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** An outside test of the client.
 
 **How it showed.** A simulation from `series.isel(time=k)` of a ring had edges, with no word.

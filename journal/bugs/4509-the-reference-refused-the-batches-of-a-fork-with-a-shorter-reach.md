@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** An outside test of the client.
 
 **How it showed.** `fork.batches()` did not reproduce a fork, if a batch's own reach was longer than the new model's.

@@ -2,6 +2,8 @@
 
 Status: open
 
+Area: the compiler
+
 **Who found it.** An outside reading of the cross-check.
 
 **How it showed.** A quantity of 1e-8 with the wrong sign passed.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 **Who found it.** A full run of the tests, on busy cores.
 
 **How it showed.** `assert leaving.running` failed in the test of a voter's drain beside a rack that is down.

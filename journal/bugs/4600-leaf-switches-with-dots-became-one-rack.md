@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: tools for operators
+
 **Who found it.** A reading of how Slurm names a task's switches.
 
 **How it showed.** `leaf1.ib` and `leaf2.ib` both gave the label `ib`.

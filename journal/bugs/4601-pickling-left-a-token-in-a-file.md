@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 **Who found it.** An outside test of the operator's tools.
 
 **How it showed.** Dask pickles unasked, so a token that was typed in reached the home folder and its backups, and stayed there.

@@ -2,6 +2,8 @@
 
 Status: superseded by [5400](5400-a-cut-off-node-showed-the-nodes-to-a-revoked-token.md)
 
+Area: security and limits
+
 **Who found it.** An outside test of the operator's tools.
 
 **How it showed.** A node missed a revocation and then had no leader. Its status and metrics went on showing that token names, digests and progress.

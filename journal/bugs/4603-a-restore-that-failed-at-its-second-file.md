@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: tools for operators
+
 **Who found it.** An outside test of the operator's tools.
 
 **How it showed.** After an injected error, the folder had one file, and a node started on it.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: tools for operators
+
 **Who found it.** A reading of the alert rules.
 
 **How it showed.** After the forecast was deleted, no cycle ran and no alert fired.

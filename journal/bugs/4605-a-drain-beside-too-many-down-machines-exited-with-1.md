@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **Who found it.** A reading of a handover under Slurm after machines were lost.
 
 **How it showed.** The manual says 3. With 1, systemd starts the node again, and a Slurm job can report a handover that did not happen.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: forks and failed models
+
 **Who found it.** An outside test of the clients.
 
 **Harm:** crash or hang

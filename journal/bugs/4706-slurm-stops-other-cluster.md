@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: tools for operators
+
 **Who found it.** An outside test of the operator's tools.
 
 - **Harm:** crash or hang (a running cluster is stopped; no data is lost)

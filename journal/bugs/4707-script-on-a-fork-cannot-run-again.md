@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** An outside test of the core.
 
 **Harm:** wrong answer (with `later_batches=True`); otherwise a crash of the client. Plain use, no fault.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **Who found it.** An outside test of the core.
 
 **Harm:** lost data (a pinned commit answers 410 under a second after it was read). Plain use, no fault, default retention.

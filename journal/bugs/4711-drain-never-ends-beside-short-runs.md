@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **Who found it.** An outside test of the core.
 
 **Harm:** crash or hang (the drain waits without limit; it exits neither with 0 nor with 3). Plain use, no fault, default settings.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: files and the filter
+
 **Who found it.** An outside test of the clients.
 
 **Harm:** other (disk fills: a whole ensemble for each kill)

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **Who found it.** An outside test of the core.
 
 **Harm:** lost data (a pinned commit answers 410, 0.3 s after it was read). An ordinary fault, default retention.

@@ -2,6 +2,8 @@
 
 Status: replaced by [5100](../5100-a-read-that-succeeds-keeps-its-lease.md)
 
+Area: copies and disks
+
 **Who found it.** An outside test of the core.
 
 **Harm:** lost data (a pinned commit answers 410, 18 s after a read of it succeeded). An ordinary fault: one node of three is cut off for 18 s.

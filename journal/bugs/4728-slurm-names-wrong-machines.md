@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: tools for operators
+
 **Who found it.** An outside test of the operator's tools.
 
 - **Harm:** other (false advice; an operator who follows it keeps the wrong scratch folders)

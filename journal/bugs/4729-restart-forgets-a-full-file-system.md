@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **Who found it.** An outside test of the core.
 
 **Harm:** crash or hang. One restart, where the file systems have less room than `--disk` (documented: "a node's disk counts as its `--disk` limit, or as what its file system has room for if that is less").

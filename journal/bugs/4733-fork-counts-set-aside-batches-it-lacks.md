@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: forks and failed models
+
 **Who found it.** An outside test of the core.
 
 **Harm:** other (minor: `set_aside_count` and the metric `stratus_simulation_set_aside`; no cell is wrong). Plain use.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 **Who found it.** An outside test of the operator's tools.
 
 - **Harm:** security (progress and counts, not cells)

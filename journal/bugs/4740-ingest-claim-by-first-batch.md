@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** An outside test of the clients.
 
 **Harm:** wrong answer (narrow)

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the cycling service
+
 **Who found it.** An outside test of the operator's tools.
 
 - **Harm:** lost data (an acknowledged file is left out; it is logged). It needs a restore to before the upgrade.

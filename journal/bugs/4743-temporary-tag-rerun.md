@@ -2,6 +2,8 @@
 
 Status: superseded by [6500](../6500-tags-change-at-once.md)
 
+Area: the client
+
 **Who found it.** An outside check of a fix.
 
 **Harm:** other (refused, and a tag leaks)

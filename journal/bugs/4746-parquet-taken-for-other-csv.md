@@ -2,6 +2,8 @@
 
 Status: open
 
+Area: the client
+
 **Who found it.** An outside check of a fix.
 
 **Harm:** lost data (equal rows), or a refusal

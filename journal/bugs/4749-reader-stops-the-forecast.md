@@ -2,6 +2,8 @@
 
 Status: replaced by [5101](../5101-room-for-a-lease-is-decided-when-it-is-granted.md)
 
+Area: copies and disks
+
 **Who found it.** An outside check of a fix.
 
 **Harm:** crash or hang (the forecast takes no batch). Plain use, no fault, default retention and quotas. **A regression of 4100**: 6e6e6bac makes all 8 cycles.

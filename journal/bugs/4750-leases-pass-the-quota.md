@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **Who found it.** An outside check of a fix.
 
 **Harm:** other (all ordinary users' batches are refused for as long as one user reads). Plain use, no fault, default quotas. **A regression of 4100**: 6e6e6bac takes bob's batch.

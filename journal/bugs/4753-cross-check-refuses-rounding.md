@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 **Who found it.** An outside check of a fix.
 
 **Harm:** other (a ModelError)

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: files and the filter
+
 **Who found it.** An outside check of a fix.
 
 **Harm:** other (refused, with advice that would turn the files upside down)

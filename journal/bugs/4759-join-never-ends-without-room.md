@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **Who found it.** An outside check of a fix.
 
 **Harm:** crash or hang (health stays 503, so `add_node`, `LocalNode.wait` and any rollout that waits for health stand). No fault. **A regression of 4200.**

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **Who found it.** An outside check of a fix.
 
 **Harm:** other (a wrong exit status). **A bug in the fix of 4203.**

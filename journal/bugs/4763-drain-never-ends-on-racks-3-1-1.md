@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **Who found it.** An outside check of a fix.
 
 **Harm:** crash or hang. One ordinary fault. **A variant that 4203 misses**, and not a regression: 6e6e6bac had not ended it after 25 s either. It may share its root with K25.

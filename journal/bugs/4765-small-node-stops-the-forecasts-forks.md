@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **Who found it.** An outside check of a fix.
 
 **Harm:** other (the forecast's forks are refused). Low: it takes nodes of mixed sizes. **A regression of 4005**: 6e6e6bac forks.

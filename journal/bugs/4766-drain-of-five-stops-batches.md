@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **Who found it.** An outside check of a fix.
 
 **Harm:** crash or hang (every batch, the forecast's too, gets 503 until an operator acts). **A regression of 4203, which names it as a cost**: on 6e6e6bac the node waits, and batches go on.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **Who found it.** A second reading of [4205](../4205-waits-and-losses-that-no-rule-removes.md), about K3.
 
 **How it showed.** Two voters ran with their disks, and could not reach each other. The command listed the other as answering, and declared it lost with no question. That is the false declaration which can fork the log (P48).

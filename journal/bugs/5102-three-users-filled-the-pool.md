@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **Who found it.** A review of the documents.
 
 **How it showed.** A default limit is a third of the pool. Three users who stored what they may left a fourth no disk, and no room in the ledger.

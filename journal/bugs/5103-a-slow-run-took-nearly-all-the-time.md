@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **Who found it.** A check of the argument in [4107](../4107-two-waits-for-room-that-stay.md).
 
 **How it showed.** Of two runs that did not fit together, one had steps of hours. In its first four turns the other had 99 s of 482, and that share halves with each further turn (P59).

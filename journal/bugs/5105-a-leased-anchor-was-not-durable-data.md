@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **Who found it.** A sweep of the simulator, with seed 1799503843501202.
 
 **How it showed.** "3317760 B must stay, and 3117846 B are reserved".

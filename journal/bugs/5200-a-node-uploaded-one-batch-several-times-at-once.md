@@ -2,6 +2,8 @@
 
 Status: current; completes [3608](3608-copies-on-slow-links-are-given-up.md)
 
+Area: leaders and links
+
 **Who found it.** An outside test of power cuts, failing disks and slow links, on real nodes.
 
 **How it showed.** With links of 1 Mbit/s between four nodes, a batch whose copies need about 40 s was often not acknowledged in 110 s (P25, P28).

@@ -2,6 +2,8 @@
 
 Status: replaced. Labels now count for all machines or for none ([7800](../7800-labels-count-for-all-or-none.md))
 
+Area: voters and members
+
 **Who found it.** The simulator, with seeds 1799502885213216, 1799503529835966 and 1799504035796621 at 7bbb2b74.
 
 **How it showed.** Six machines voted, of which three drained and three had no label. A seventh joined, and the leader asked for four voters (P50). Nothing was lost.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 **Who found it.** The simulator, with seed 1799503244944124 at 7bbb2b74.
 
 **How it showed.** The simulator itself panicked while it chose a chain to damage. No node was at fault.

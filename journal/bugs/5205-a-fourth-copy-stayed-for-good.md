@@ -2,6 +2,8 @@
 
 Status: replaced. Labels now count for all machines or for none ([7800](../7800-labels-count-for-all-or-none.md))
 
+Area: copies and disks
+
 **Who found it.** The simulator, with seed 1799503529835996 at 7bbb2b74.
 
 **How it showed.** Two minutes after the last fault, a block still had four copies, and disk was reserved for three (P124). Nothing was lost.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 **Who found it.** The simulator, with seed 1799503529836139 at 7bbb2b74.
 
 **How it showed.** After the faults had ended, an assignment was refused as too large for the disks, and the seed failed.

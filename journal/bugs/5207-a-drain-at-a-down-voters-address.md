@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **Who found it.** The simulator, with seed 1799507321116890 at c6423ffa.
 
 **How it showed.** A node had moved to the address of a machine that stayed down. It handed over its data and its vote, and was never let go (P47, P51). Nothing was lost.

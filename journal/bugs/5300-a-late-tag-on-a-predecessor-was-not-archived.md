@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 **Who found it.** An outside test of upgrades left the lead: a commit that had expired could be read before a restore, and not after it.
 
 **How it showed.** A tag keeps a predecessor, and with it up to 50 other commits. If the archive was set after the retention had passed those, they could still be read and tagged. But a restore had only the ones that were tagged when the archive began.

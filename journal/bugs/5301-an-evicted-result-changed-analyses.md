@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the cycling service
+
 **Who found it.** A review of the fix [4404](4404-results-of-the-forecast-were-not-kept.md).
 
 **How it showed.** The oldest results had given way to a short disk. After a return to a backup, the command gave other values or failed, and all later analyses were replaced, though nobody had taken anything back. Results that were made again never gave way, so they could fill the disk.

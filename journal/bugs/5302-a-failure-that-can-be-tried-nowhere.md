@@ -2,6 +2,8 @@
 
 Status: open
 
+Area: the cycling service
+
 **Who found it.** A review of the fix [4405](4405-no-fork-fitted-and-cycles-stopped.md).
 
 **How it showed.** No fork fitted, and the state was beyond the service's memory. After bad files in two cycles in a row the service exited. After a failure that named no file, it waited.

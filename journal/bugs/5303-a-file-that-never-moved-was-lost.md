@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the cycling service
+
 **Who found it.** The service's random test, with seed 40513.
 
 **How it showed.** A file was acknowledged, but a fault kept it from `taken/`. Its sender then replaced it by other values, which were rejected. After a return to a backup the analyses lacked the first file.

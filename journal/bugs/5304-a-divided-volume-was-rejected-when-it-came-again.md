@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the cycling service
+
 **Who found it.** A lead of an outside test, which 4410 had dismissed by reading.
 
 **How it showed.** The second delivery went to `rejected/` as too large, though it had counted. Under another name it would have counted twice.

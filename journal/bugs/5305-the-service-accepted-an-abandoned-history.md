@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the cycling service
+
 **Who found it.** An outside check of this round's fixes.
 
 **How it showed.** Started on the replaced cluster, it published again the analyses of a file that had been taken back.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the cycling service
+
 **Who found it.** An outside check of this round's fixes.
 
 **How it showed.** A later restore with `--at` deleted sound results of `--forecast`, which the fix 5737 had left suspect. And when the cycle was repeated, the service exited for the same file again.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 **Who found it.** An outside test of the operator's tools.
 
 **How it showed.** After [4602](4602-a-cut-off-node-showed-simulations-to-a-revoked-token.md), such a node still gave that token the nodes, their health, its metrics and how long the forecast had stalled.

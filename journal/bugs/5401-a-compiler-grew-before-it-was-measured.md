@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **Who found it.** A full run of the tests.
 
 **How it showed.** On busy cores, compiling a costly model beside a run took a node of 256 MiB to 284 ([4010](4010-a-lone-helper-grew-beside-a-full-pool.md)).

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **Who found it.** A review of the code.
 
 **How it showed.** No overrun was seen on real nodes. But one connection may have 16,384 calls, whose responses of 64 KiB come to 1 GiB.

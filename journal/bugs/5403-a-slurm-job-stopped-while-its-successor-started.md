@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: tools for operators
+
 **Who found it.** An outside test of the operator's tools.
 
 **How it showed.** A job ended just after the next had recorded its machines. It said "Stopping" and exited with 0. The new nodes never joined, and the data stayed on the released machines.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: tools for operators
+
 **Who found it.** An outside test of the operator's tools.
 
 **How it showed.** After `down` and a plain `up`, the nodes had equal shares of 70% of the machine's memory. The same went for `--disk` and `--threads`.

@@ -2,6 +2,8 @@
 
 Status: open
 
+Area: memory
+
 **Who found it.** An outside test of the core.
 
 **How it showed.** Of three nodes of 128 MiB under load, two were marked late. The leader took their blocks, and reached 153 MiB: 53 of states, and 87 with no reservation.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** A check of an earlier fix.
 
 **How it showed.** After an upgrade, a script that runs again repeats an `assign` with no id, if its handle does not show its place and over 64 inputs have followed.

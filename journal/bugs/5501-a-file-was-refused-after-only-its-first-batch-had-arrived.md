@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** An outside test of the clients (4726).
 
 **How it showed.** An interrupted `ingest`, repeated with other `batch_rows`, was a conflict.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** An outside test of the clients.
 
 **How it showed.** `ingest` in a fork took `hour=2/a.parquet` for the stored `a.parquet`, which had equal rows.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: files and the filter
+
 **Who found it.** An outside test of the clients.
 
 **How it showed.** A moment in mm6 m-3 gave observations of thousands of dBZ.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: files and the filter
+
 **Who found it.** An outside test of the clients.
 
 **How it showed.** A `PreQC` with JEDI's missing integer and no `_FillValue` hid the row's `QualityMarker`.

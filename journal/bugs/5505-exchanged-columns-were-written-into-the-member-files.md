@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: files and the filter
+
 **Who found it.** A check of an earlier fix.
 
 **How it showed.** `files.write` took a state whose inner columns had been reordered.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 **Who found it.** A sweep of random models.
 
 **How it showed.** Seed 875113247 failed in plain Python, which the generator counts as its own defect.

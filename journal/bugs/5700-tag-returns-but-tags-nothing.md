@@ -2,6 +2,8 @@
 
 Status: superseded by [6500](../6500-tags-change-at-once.md)
 
+Area: the client
+
 **Who found it.** An outside test of the clients.
 
 - Harm: lost data. Promises: P4, P38. It works on 1fa55793.

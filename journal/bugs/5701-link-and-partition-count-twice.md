@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** An outside test of the clients.
 
 - Harm: wrong answer. Promises: P91, P17; formats.md "A file that was sent through another folder keeps its first id". All three cases count once on 1fa55793.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** An outside test of the clients.
 
 - Harm: wrong answer. Promises: P91, P17; formats.md "A CSV file beside a Parquet file of the same name. If it was sent before, it stays, and the Parquet file adds nothing."

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **Who found it.** An outside test of the core.
 
 **Harm:** lost data (a pinned commit answers 410, 20 s after a read of it succeeded). A hole in e6d242f0. The cut lasts 160 s, so it is not the known issue of over five minutes.

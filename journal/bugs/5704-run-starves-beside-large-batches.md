@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **Who found it.** An outside test of the core.
 
 **Harm:** crash or hang (a run makes no commit for as long as the other runs). Plain use, no fault.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: files and the filter
+
 **Who found it.** An outside test of the clients.
 
 - Harm: wrong answer (DART then takes the rows as having no vertical place, and does not localise them). Promise: P147.

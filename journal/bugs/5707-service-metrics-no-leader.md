@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 **Who found it.** An outside test of the operator's tools.
 Harm: other (the service's metrics and alerts go dark in an outage). A regression of b02161dd.
 Promise: P190; cycling-service.md, "While the cluster is away, its last answer holds".

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 **Who found it.** An outside test of the operator's tools.
 
 **How it showed.** A simulation ran on after a backup, was archived, and was deleted. After the return to the backup and `--take-over`, no command reached its later commits.

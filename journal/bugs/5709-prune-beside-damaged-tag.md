@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 **Who found it.** An outside test of the operator's tools.
 
 **How it showed.** One bit of a tagged state was flipped. `prune` succeeded, and after a restore the tag could not be read.

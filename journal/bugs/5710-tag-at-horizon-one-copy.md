@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **Who found it.** An outside test of the operator's tools.
 
 **How it showed.** After `prune`, the oldest state was also a tag's. One flipped bit in it lost the tagged commit.

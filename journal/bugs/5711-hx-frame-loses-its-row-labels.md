@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: files and the filter
+
 **Who found it.** An outside test of the clients.
 
 - Harm: wrong answer, committed. Promises: P69, P142. reference.md lists "a DataFrame as a batch's column".

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **Who found it.** An outside test of the core.
 
 **Harm:** other (in a cgroup, the node would be killed). Plain use, no fault.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **Who found it.** An outside test of the core.
 
 **Harm:** other (minor). Any writer, no fault. What is left of K44 for decoders; known-issues.md lists only the compiler.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** An outside test of the core.
 
 **Harm:** wrong answer (the same script, file and seed silently give other cells on another cluster). Plain use, no fault. Each result is the reference's for its own batches, but the user chose no batches.

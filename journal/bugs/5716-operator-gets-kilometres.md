@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: files and the filter
+
 **Who found it.** An outside test of the clients.
 
 - Harm: wrong answer. Promises: P143, P69; ensembles.md "An operator's `height` is in metres."

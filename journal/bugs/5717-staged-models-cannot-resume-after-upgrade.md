@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 **Who found it.** An outside test of the clients.
 
 - Harm: other (every such script stops, and is told to delete a sound simulation). Promises: P41, P99, P175.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: leaders and links
+
 **Who found it.** An outside test of the core.
 
 **Harm:** crash or hang (a batch waits minutes, although two sound peers could take it). **New** with ebeabb4e/94a30433, by reading: 1fa55793 does not have it.

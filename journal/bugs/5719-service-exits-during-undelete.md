@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the cycling service
+
 **Who found it.** An outside test of the operator's tools.
 
 **How it showed.** The service waited for a deleted forecast. While `undelete` loaded the state, it exited and asked for `--initial`.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the cycling service
+
 **Who found it.** An outside test of the operator's tools.
 
 **How it showed.** A file was taken back with `restore --at`, and the operator ran its cycle by hand. The service then said that this was another simulation.

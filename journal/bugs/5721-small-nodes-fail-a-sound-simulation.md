@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **Who found it.** An outside test of the core.
 
 **Harm:** crash or hang (the simulation stops until an administrator clears its failure). No fault. It needs a model that takes 128 to 256 MiB to compile, and nodes whose pools are below that.

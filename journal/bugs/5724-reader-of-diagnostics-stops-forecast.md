@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **Who found it.** An outside test of the core.
 
 **Harm:** other (the forecast loses up to half of its time to a token that may only read). Plain use, no fault.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** An outside test of the clients.
 
 - Harm: wrong answer. Promises: P100, P31; models.md "The search begins at the newest commit" and "One from `cluster.open`, or whose `committed` was read, begins at the newest";

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** An outside test of the clients.
 
 - Harm: lost data. Promises: P99 ("after success, it changes nothing"); reference.md "While a script that runs again is behind the newest commit, neither `untag` nor `set_retention` frees what it kept later".

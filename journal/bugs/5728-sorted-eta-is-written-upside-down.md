@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: files and the filter
+
 **Who found it.** An outside test of the clients.
 
 - Harm: wrong answer, in the only copy of the member files. Needs the user's `sortby("z")` or flip, so it is rare. Promises: P69, P146.

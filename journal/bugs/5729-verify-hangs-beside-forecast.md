@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 **Who found it.** An outside test of the operator's tools.
 
 **How it showed.** With nodes of 128 MiB, `verify` ended after the client's whole timeout with "no node replied". The last release answered at once.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **Who found it.** An outside test of the core.
 
 **Harm:** crash or hang (the read waits 60 s and fails). Plain use, no fault, idle cluster. **New** with ce91f7c9: 1fa55793 reads all of it in seconds.

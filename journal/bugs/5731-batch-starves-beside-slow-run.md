@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **Who found it.** An outside test of the core.
 
 **Harm:** crash or hang (429 until the client gives up). Plain use, no fault. Akin to K29, which is about runs; guarantees.md's table of waits does not have it.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **Who found it.** An outside test of the core.
 
 **Harm:** crash or hang (minor: it would end with the iteration, here after about an hour; Slurm's `--drain-s` allows two minutes). Plain use, no fault.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** An outside test of the clients.
 
 - Harm: wrong answer, with no error. Promises: P91 ("also after a kill or through another folder"), P17. The known issue for such a file says that it "is refused".

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the cycling service
+
 **Who found it.** An outside test of the operator's tools.
 
 **How it showed.** The model's gain was 0 on the first guess. A file with a fill value passed there, so the service blamed the state and exited.

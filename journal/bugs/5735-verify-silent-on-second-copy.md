@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 **Who found it.** An outside test of the operator's tools.
 
 **How it showed.** It mended that copy in silence, and on a read-only cluster did nothing.

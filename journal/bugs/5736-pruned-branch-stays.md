@@ -2,6 +2,8 @@
 
 Status: open
 
+Area: the archive
+
 **Who found it.** An outside test of the operator's tools.
 
 **How it showed.** After a return to a backup and three prunings, the later history's states and batches were still there. Only space is lost.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the cycling service
+
 **Who found it.** An outside test of the operator's tools.
 
 **How it showed.** A forecast blew up, and the service exited and asked for the restore of an earlier commit. After that restore it assigned the kept result again.

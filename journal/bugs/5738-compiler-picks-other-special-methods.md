@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 **Who found it.** An outside test of the clients.
 
 - Harm: wrong answer (rare code). Promise: P64. The cross-check misses it if the line first runs in a later iteration.

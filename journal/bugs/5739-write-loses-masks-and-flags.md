@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: files and the filter
+
 **Who found it.** An outside test of the clients.
 
 - Harm: wrong answer, in the file. Promises: P147, P127.

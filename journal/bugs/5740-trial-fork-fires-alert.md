@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the cycling service
+
 **Who found it.** An outside test of the operator's tools.
 Harm: other (minor). A regression of 6cded338. Promise: P190.
 How it showed: `stratus cycle --priority 1 --reader prometheus`, one bad file. While the service examines it, Prometheus's token sees `forecast:trial-1` with priority 1, which then vanishes. Control: a good file.

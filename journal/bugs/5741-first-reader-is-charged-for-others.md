@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **Who found it.** An outside test of the core.
 
 **Harm:** crash or hang (429 for as long as the other reads). Plain use, no fault. The refusal is new with ce91f7c9.

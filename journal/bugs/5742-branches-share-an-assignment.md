@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 **Who found it.** An outside test of the operator's tools.
 
 **How it showed.** Two branches assigned the same values to different iterations. Each `verify` then named a damaged coordinate, and wrote it again.

@@ -2,6 +2,8 @@
 
 Status: superseded by [6500](../6500-tags-change-at-once.md)
 
+Area: the client
+
 **Who found it.** An outside check of a fix.
 
 - Harm: lost data. Promises: P4, P99; reference.md "frees nothing that it kept later". Cases 1 and 2 are right on 7bbb2b74, wrong on 70547126 (5700's fix) and 1fa55793.

@@ -2,6 +2,8 @@
 
 Status: superseded by [6500](../6500-tags-change-at-once.md)
 
+Area: the client
+
 **Who found it.** An outside check of a fix.
 
 - Harm: lost data. Promises: P4, P38. Right on 1fa55793; wrong on 7bbb2b74 and 70547126.

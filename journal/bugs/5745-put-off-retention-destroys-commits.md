@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** An outside check of a fix.
 
 - Harm: lost data. Promises: P3, P5, P35, P99. Cases 1 and 2 are right on 7bbb2b74. 2 is right on 1fa55793 too.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** An outside check of a fix.
 
 - Harm: wrong answer. Promises: P99, P100. Cases 1 and 2 are right on 7bbb2b74, wrong on 70547126 (5726's fix) and 1fa55793. Case 3 is right only on 1fa55793.

@@ -2,6 +2,8 @@
 
 Status: open
 
+Area: the client
+
 **Who found it.** An outside check of a fix.
 
 - Harm: lost data and wrong answer. Promises: P91, P17, P22; formats.md "A folder such as `day=3` ... is always a part of the id, and gives its files the column `day`".

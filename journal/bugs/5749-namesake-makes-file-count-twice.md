@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** An outside check of a fix.
 
 - Harm: wrong answer. Promises: P91, P17. On all three builds. Found by the stress of clients; it needs no fault or race.

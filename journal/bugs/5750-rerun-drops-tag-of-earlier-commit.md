@@ -2,6 +2,8 @@
 
 Status: superseded by [6500](../6500-tags-change-at-once.md)
 
+Area: the client
+
 **Who found it.** An outside check of a fix.
 
 - Harm: lost data. Promises: P4, P99; reference.md "frees nothing that it kept later". On all three builds (a variant that 5700 and 5727 miss).

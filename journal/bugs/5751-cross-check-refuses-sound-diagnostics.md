@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 **Who found it.** An outside check of a fix.
 
 - Harm: other (a right model cannot run: `ModelError`, "differs from plain Python"). Promise: models.md "Terms that cancel may leave different remainders". Right on 7bbb2b74 and 1fa55793. It is 4753 again, from 4510's fix.

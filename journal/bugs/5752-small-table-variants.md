@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** An outside check of a fix.
 
 - Harm: wrong answer (1, 2); a refusal (3, 4). Promise: P133 for 1. All are rare.

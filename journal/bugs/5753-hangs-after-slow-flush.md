@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: leaders and links
+
 **Who found it.** An outside check of a fix.
 Harm: crash or hang. It can fail any test that starts a LocalCluster on a starved machine: it failed seed 5 of the archive's random test once.
 How it showed: the founder's sixth flush takes 7 s. It starts a second election, and leads in term 2. Its health is then 503 for good ("it has restarted as the only voter"), and LocalCluster waits for it before it starts the others.

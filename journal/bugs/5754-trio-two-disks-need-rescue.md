@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **Who found it.** An outside check of a fix.
 Harm: crash or hang (the cluster refuses to go on; no lost data shown). Promises: P25, P44. A regression of dd6d72b9, not among the costs in journal 5000.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **Who found it.** An outside check of a fix.
 Harm: crash or hang. Promises: P25, P28, P42. A regression of dd6d72b9. Journal 5000 names this cost only for "a restart of the whole cluster".
 

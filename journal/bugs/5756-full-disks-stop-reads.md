@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **Who found it.** An outside check of a fix.
 Harm: crash or hang (refused). Promise: P56 ("goes on serving what it has"); with `--pair`, P68 (a lazy Dataset outlives any node). A regression of 277b7652. Journal 5100 says that no promise asks for such reads; neither promise was changed.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **Who found it.** An outside check of a fix.
 Harm: lost data (the commit is gone for good). Promises: P6, and the new sentence of guarantees.md, "A lease outlasts every read that succeeded by a minute". A regression of 277b7652.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the cycling service
+
 **Who found it.** An outside check of a fix.
 Harm: wrong answer. A regression of c98d5c79: 7bbb2b74 and 1fa55793 refuse, and publish nothing.
 Promise: P173; cycling-service.md on taking a file back.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the cycling service
+
 **Who found it.** An outside check of a fix.
 Harm: lost data (kept results are deleted, and published analyses change). A regression of 2b15a51e: 7bbb2b74 keeps the bits.
 Promise: P172. The guide's new sentence ("If the service has exited for a spoilt state, such a restore takes back all later results") can be read to allow it, but journal 5737 means to change no analysis "that nobody has doubted".

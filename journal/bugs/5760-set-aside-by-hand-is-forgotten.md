@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the cycling service
+
 **Who found it.** An outside check of a fix.
 Harm: other (cycles stop until an operator repeats the order).
 Promise: P172; cycling-service.md, "After a restore or a rescue it goes on by itself".

@@ -2,6 +2,8 @@
 
 Status: superseded by [7600](../7600-one-sound-state.md)
 
+Area: the cycling service
+
 **Who found it.** An outside check of a fix.
 Harm: other (cycles stop). A variant that fix 5734 misses. Its journal entry admits it under "Cost".
 Promise: P167, P168.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 ## The problem
 
 A copy made while the founder was the only voter needs nobody's vote. If it heard nobody for 5 s it led, in a term above the real

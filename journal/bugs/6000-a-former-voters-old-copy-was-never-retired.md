@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **Who found it.** The consensus simulation, with seed 1799511902 ([5601](../5601-seeds-that-still-fail.md)).
 
 **How it showed.** The founder's first copy was restored. A former voter then led with it, with 340 of 379 commands.

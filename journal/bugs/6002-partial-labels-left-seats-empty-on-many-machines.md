@@ -2,6 +2,8 @@
 
 Status: replaced. Labels now count for all machines or for none ([7800](../7800-labels-count-for-all-or-none.md))
 
+Area: voters and members
+
 **Who found it.** The author of [5201](5201-a-join-took-two-seats-away.md), whose fix stopped at twelve machines.
 
 **How it showed.** Of 14 machines, the first four had the labels a, b, c and a. With ten as candidates, six got seats where seven could (P50).

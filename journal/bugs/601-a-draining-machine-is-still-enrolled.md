@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 ## The problem
 
 The number of voters followed the machines that were not draining. So SIGTERM and then SIGKILL left five machines with three voters,

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 ## The problem
 
 With `--lost-voter` left on, the survivor of a pair led from an old copy of its disk, and confirmed commits were lost (consensus seed 32003840).

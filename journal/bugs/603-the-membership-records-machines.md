@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 ## The problem
 
 Consensus filled the seat of a recruit that was not ready with any unwanted voter. That could be the voter whose replacement, on the same machine,

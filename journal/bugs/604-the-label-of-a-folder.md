@@ -2,6 +2,8 @@
 
 Status: superseded by 1481
 
+Area: voters and members
+
 [870](870-a-pair-names-a-successor.md) changes how the survivor of a pair replaces its partner.
 
 ## The problem

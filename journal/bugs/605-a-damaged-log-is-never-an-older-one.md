@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 ## The problem
 
 redb keeps two transactions, and takes damage to the newer for a torn write. So one flipped bit made a voter's log silently older.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 ## The problem
 
 Voters were ranked by their health in the ledger alone. A node whose store worked, but which could not write `raft.redb`, kept its seat

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 ## The problem
 
 When a cluster got SIGTERM one node after another, the last could not log its drain, and so never found that it could not drain. It ran until it was killed.

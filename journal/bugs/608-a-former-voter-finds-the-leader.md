@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 ## The problem
 
 A voter that was down while all the others were replaced joined and worked, but answered 503 for ever. Its consensus called only the voters and

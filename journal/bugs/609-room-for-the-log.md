@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 ## The problem
 
 Every read is logged. When another program filled the voters' file systems, their logs soon could not grow, and a failed voter needs a second file to

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 [872](872-a-log-knows-that-it-was-copied.md) narrows the two that lose commits, and [874](874-the-waits-that-remain.md) adds the histories that are missing here.
 
 Each limit below has two histories in which the running nodes hold and hear the same. Going on is right in the first, and loses

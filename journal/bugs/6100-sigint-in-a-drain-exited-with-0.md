@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **Who found it.** An outside reading of the operator's guide.
 
 **How it showed.** P51 lets the disk of a node that exits with 0 be discarded. A node that got SIGINT in a drain exited with 0, and the cluster still needed its copies and its vote.

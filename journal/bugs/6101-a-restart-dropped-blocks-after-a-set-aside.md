@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **Who found it.** The simulator, with seeds 1799510171222813, 1799514549478136 and 1799514980222799 at 7f6ada3f.
 
 **How it showed.** A node that had restarted was listed for a block that it lacked. Each holder can lose its copy in this way, with no fault of a disk (P2, P43).

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **Who found it.** The simulator, with seeds 1799510491619204 and 1799515652789538 at 7f6ada3f.
 
 **How it showed.** A machine came back with an empty disk at a new address, and another voter had its old one. Its drain never ended (P47, P51). Nothing was lost.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **Who found it.** The simulator, with seeds 1799510317240606 and 1799515974989326 at 7f6ada3f.
 
 **How it showed.** A large cluster had shrunk to four running machines and two that were down. One more drain neither ended nor stopped (P51). Nothing was lost.

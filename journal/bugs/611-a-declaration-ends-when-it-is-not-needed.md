@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 ## The problem
 
 A voter was declared lost, and came back after all. Only the leader heard from it, because followers do not call each other. The

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 ## The problem
 
 The log is read whole when it is opened, and any read error was a failing disk. So one bad sector, even in an unused page, kept a

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 ## The problem
 
 After a whole restart, any reply with a longer log prevented an election, so that its voter could lead. If that voter could answer

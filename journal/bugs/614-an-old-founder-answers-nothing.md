@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 ## The problem
 
 A copy from when the founder was alone leads until it hears another node ([600](600-an-old-copy-of-the-founder.md)). Meanwhile it told clients that their

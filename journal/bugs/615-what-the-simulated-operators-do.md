@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 Both simulations had an operator who helped more than the promises allow. Each kind of help was taken away, unless it cannot be avoided.
 
 | help | before | now |

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **The problem.** The request that SIGTERM makes named only the node. If it was delayed, and the process was killed and started again
 meanwhile, the new process drained and exited although nobody had asked it to.
 

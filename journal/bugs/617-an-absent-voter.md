@@ -2,6 +2,8 @@
 
 Status: replaced by [1451](../1451-a-silent-voter-gives-up-its-vote.md)
 
+Area: voters and members
+
 As first built, this could lose commits. [624](624-a-mislaid-folder-during-an-absence.md) narrows the quorum, and changes how a lost disk is replaced.
 
 ## The problem

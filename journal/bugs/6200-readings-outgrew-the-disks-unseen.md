@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **Who found it.** CI, with `test_readings_that_fill_the_disks_pause_their_run_until_a_machine_is_added`.
 
 **How it showed.** The status never said that the disks are full. With slow flushes, a run that should have paused before commit 250 crept on to 560 in 300 s, and its disks failed every four seconds.

@@ -2,6 +2,8 @@
 
 Status: replaced by [1451](../1451-a-silent-voter-gives-up-its-vote.md)
 
+Area: voters and members
+
 ## The problem
 
 The rule of [617](617-an-absent-voter.md) lost commits. C is absent. B is started with a mistaken `--dir`, and C returns. A and C take B for lost and go on.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 This was done by reading, by somebody who wrote none of it. [624](624-a-mislaid-folder-during-an-absence.md) has what was found in 617.
 
 ## The fixes

@@ -2,6 +2,8 @@
 
 Status: replaced by 870
 
+Area: voters and members
+
 [870](870-a-pair-names-a-successor.md) has since removed the cause, and with it this fix and both limits below.
 
 ## The problem

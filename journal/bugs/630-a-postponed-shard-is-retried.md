@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: leaders and links
+
 **How it showed.** A forecast with a crowd of observations never committed again after one moment of contention for memory, either
 with another user's step or among its own four threads. The cluster was idle.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the cycling service
+
 **Who found it.** A review of the cycling service.
 
 **How it showed.** While a lost cycle was repeated, a conflict or a 404 deleted its kept result. The command ran twice more, and the cycle was then published again with no forecast.

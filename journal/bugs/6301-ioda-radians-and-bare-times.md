@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: files and the filter
+
 **Who found it.** An outside test of the file readers.
 
 **How it showed.** A latitude of 0.61 radians was 0.61 degrees. A `time` of 2 hours was a number, which `write` took for 2 s after 1970.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: files and the filter
+
 **Who found it.** An outside test of the file readers.
 
 **How it showed.** `nyquist` was NaN where the file's path gave 26 m/s. Folds were then guessed from the greatest velocity.

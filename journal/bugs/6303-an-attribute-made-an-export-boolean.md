@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** An outside test of the client.
 
 **How it showed.** A field with that attribute held 10 and 20, and its export started a simulation with 1 and 1 (P70).

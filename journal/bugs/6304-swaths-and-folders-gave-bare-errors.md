@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: files and the filter
+
 **Who found it.** An outside test of the client.
 
 **How it showed.** `departures` and `observations.write` of a swath raised pandas's error, or lost the table's own columns. `export` below a file raised an `OSError`.

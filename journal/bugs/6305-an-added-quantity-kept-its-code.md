@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: files and the filter
+
 **Who found it.** A review of the known issues.
 
 **How it showed.** A velocity was taken from xradar's tree of another file, and had lost its encoding. Its `nodata` was NaN, and its `undetect` was read as -32 m/s.

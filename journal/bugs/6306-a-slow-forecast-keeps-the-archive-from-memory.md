@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 **Who found it.** A review of the turns for memory, which suspected that any slow run might starve the archive.
 
 **How it showed.** Two nodes of 128 MiB were filled by a run whose iteration did not end. The other simulations had states of 32 MiB.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the cycling service
+
 **Who found it.** A test that was written for [6710](6710-replaced-cluster-with-a-waiting-file.md).
 
 **How it showed.** A bad file was removed from `taken/`, a mended one was delivered under its name, and the simulation was restored with `--at`. The bad values were published.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: leaders and links
+
 **How it showed.** Thirty seconds after two nodes of three were killed, the third said in its metrics and its status that all three
 were up and voting. The documented alert did not fire either: a `read` token saw no series of the forecast.
 

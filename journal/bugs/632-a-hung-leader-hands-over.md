@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: leaders and links
+
 **How it showed.** The reader of the leader's stderr stopped. The next line blocked the main thread, and four sound machines
 committed nothing, because the consensus thread went on sending heartbeats.
 

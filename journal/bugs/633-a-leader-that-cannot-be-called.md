@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: leaders and links
+
 **How it showed.** With the leader's port closed, or with the leader cut off from the workers alone, nothing committed for as long as
 the fault lasted. The leader declared the sound nodes down, and a fork was refused because the cluster had "0.000 GB" of disk.
 

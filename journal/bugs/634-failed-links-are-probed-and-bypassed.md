@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: leaders and links
+
 **How it showed.** Three partial partitions stopped every commit until they were healed.
 
 1. Two racks could not reach each other, and a third reached both. Some batches had all three copies in one rack.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: leaders and links
+
 **How it showed.** In a trace of the simulator, made for 924554cb (kept as c66de0b), a silent node was marked up with no report from
 it. It was then marked silent again, which earns a quarantine of 5 s.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: leaders and links
+
 **How it showed.** The disks of [281](../281-a-thousand-nodes-with-fewer-plans.md) grew with every cycle. After five cycles of the tiny
 benchmark the oldest commit was still 0.
 

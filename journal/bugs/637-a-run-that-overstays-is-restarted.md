@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: leaders and links
+
 **How it showed.** One user ran a simulation that just fitted the cluster, with a model of 1 ms a cell. Another user's 4,096 cells
 committed nothing in 100 s. Her read of an old commit was refused because "machines cannot be reached", and `waited_s` stayed near 0.
 

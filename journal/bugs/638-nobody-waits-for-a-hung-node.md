@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: leaders and links
+
 **How it showed.** [632](632-a-hung-leader-hands-over.md) made a hung leader hand over, but the simulator had no such fault. A node with many
 cores answers pings on other threads, so a call to it neither returns nor fails. With that fault in the simulator, four waits never ended.
 

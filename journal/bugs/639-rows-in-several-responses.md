@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: leaders and links
+
 **How it showed.** One batch of 231 MiB lay in the middle of a small grid, with a reach of 2. Its holder logged "a response is too large for
 a link", a sound node was marked as cut off, and the node without a copy got no rows.
 

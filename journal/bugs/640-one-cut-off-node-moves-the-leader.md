@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: leaders and links
+
 **How it showed.** On three real processes, the link between the leader and one follower was cut. The other two links worked. Commits went on,
 but the follower stayed down, its clients got no read in 120 s, and new batches had two copies instead of three.
 

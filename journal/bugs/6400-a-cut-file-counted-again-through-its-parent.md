@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** An outside test of the readers saw it once (5500).
 
 **How it showed.** `ingest("day")` sent a file in four batches. The file was cut to three, and `ingest(".")` added them again as `day/a.parquet`. So did a CSV file that had lost a row and been converted to Parquet. Promises: P91, P17.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: leaders and links
+
 **How it showed.** Two nodes of three exchanged addresses, and a run stood still for about 30 s after both were back.
 
 **Cause.** The first to rejoin asked for the other's block at the other's old address. A different member now listened there, and held the

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: leaders and links
+
 **How it showed.** In a random run, one machine of three closed its port, and it had three nodes. The leader excluded nodes until one of
 those and one sound machine were left. Nothing committed for 160 s, although the two sound machines reached each other.
 

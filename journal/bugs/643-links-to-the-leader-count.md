@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: leaders and links
+
 **How it showed.** In a random run, the leader lost its large outgoing packets while no run was active. Nodes could not receive entries, and a
 read was not answered in 180 s. Every node stayed up.
 

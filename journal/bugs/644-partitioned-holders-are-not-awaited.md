@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: leaders and links
+
 **How it showed.** In a random run, two machines closed their ports, and they held both copies of a block of the newest commit. Rebuilding
 that block failed, and the run then stood still for over 170 s. The other machines had the anchor and every batch.
 

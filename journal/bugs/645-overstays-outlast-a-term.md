@@ -2,6 +2,8 @@
 
 Status: replaced by 897
 
+Area: leaders and links
+
 **How it showed.** In the simulator, two runs did not fit in memory together, and an iteration of each took about two minutes. With an election
 every 100 s, at least one of them had committed nothing after 4,000 s, on four seeds of four.
 

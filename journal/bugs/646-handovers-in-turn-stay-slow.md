@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: leaders and links
+
 **How it showed.** In the simulator, each of five voters was cut off from a different worker. The leader changed 35 times in 40 minutes. The terms grew
 to about five minutes, and then fell back to 18 s. Commits went on, with at most 9 s from a request to the next.
 

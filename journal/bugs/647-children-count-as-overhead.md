@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: leaders and links
+
 **How it showed.** By reading. Up to four decoders run at normal priority and steps at a low one, so on a node with few cores they delay the steps.
 A node is not meant to be blamed for load that the cluster gave it, but the leader knew nothing of this load. A node that was wrongly
 marked slow was not staged. What was seen is that a node which decoded tables without pause reported no such work.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: tools for operators
+
 **Who found it.** A rerun of the outside tests of an earlier release.
 
 **How it showed.** With two nodes of three killed, the third answered a read token's scrape with 503. So no series said that it lacked a leader, and `StratusNodeOutOfService` ended in the worst outage.

@@ -2,6 +2,8 @@
 
 Status: superseded by [7601](7601-the-service-showed-every-user-its-progress.md)
 
+Area: tools for operators
+
 **Who found it.** A rerun of the outside tests of an earlier release.
 
 **How it showed.** With the service and Prometheus set up as the manual of 1fa55793 says, no rule about the forecast could fire.

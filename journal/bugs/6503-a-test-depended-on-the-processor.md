@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 **Who found it.** A full run of the tests on a machine with AVX-512.
 
 **How it showed.** `test_an_inverse_that_differs_from_numpys_is_refused` fails with `OPENBLAS_CORETYPE=SkylakeX`, and passes with `Haswell` or `Zen`.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **Who found it.** The audit, in `test_the_promises_hold_through[fail_all_disks]` with seed 3965719902, once, on overloaded cores.
 
 **How it showed.** Seven runs got 507, since they "alone would need 0.019 GB of disk, and the cluster has 0.019 GB". The disks had shrunk only for a moment. It breaks P32, and nothing is lost.

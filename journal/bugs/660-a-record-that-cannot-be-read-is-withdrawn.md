@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **How it showed.** Reads failed for 3 s on every node, and no byte changed. One client's read made each holder in turn release its
 record, and a tag was lost for good. Seed 910370926 of journal 324 was the same through the scrubber. [672](672-a-disk-that-cannot-be-read-takes-no-work.md) is the
 opposite mistake, which the same rule ends.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **How it showed.** A faulty node computed a block while it was cut off, and the iteration was committed without it. A tag, or the node's next join,
 then listed the wrong block as a copy, and later commits were computed from it with no error. This is what [290](../290-a-recomputed-block-counts-once-it-is-verified.md) still trusted.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **How it showed.** Three flipped bits in three different records lost a tag and a fork.
 
 **Cause.** Two of the three copies of a tag, or of a fork's first commit, were the ends of chains of differences. A bit in any link cost the

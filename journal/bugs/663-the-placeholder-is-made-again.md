@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **How it showed.** After an orderly restart, batches filled disks on which idle simulations kept chains. No disk could compact itself, and all work stopped.
 
 **Cause.** The placeholder, which holds the room to rewrite one block, was written only with a new difference. A restart released it, and so did a compaction that left chains.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **How it showed.** One node's reads hung while it took one batch a second. A run and a reader waited for 90 s, with a healthy second copy of every block and all nodes `up`.
 
 **Cause.** A disk counted as stuck only if no operation at all finished for 20 s, and a fetch turns to another holder only when the ledger changes.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **How it showed.** A node went on without acknowledged batches, and `lacking_copies` was 0, after a copy was written over its `records`. [206](../206-an-older-copy-over-an-open-store.md) had left two cases.
 
 **Cause.** Only a lower generation was taken for another file, so a newer backup over a restored node passed. And the generation page was read and then

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **How it showed.** In a simulator seed of 924554cb (kept as c66de0b), two disks had flipped bits in the same blocks, which nothing had read yet. The cluster was drained
 down to those two machines, and the only sound copy left with the third.
 

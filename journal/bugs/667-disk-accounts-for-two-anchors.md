@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **How it showed.** With no fault, a simulation of 26 MB with `retention=0`, on five disks of 40 MiB, stayed at commit 51 for good.
 [675](675-unequal-disks.md) and [676](676-a-batch-that-fits-no-disk.md) are two more errors of the accounts.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **How it showed.** A refusal said to delete a tag, and afterwards 60 MB of batches were still kept for a state of 8 kB.
 
 **Cause.** Batches were dropped only when an anchor expired.

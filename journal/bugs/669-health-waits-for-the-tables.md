@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **How it showed.** A rolling restart made `observe` fail. Each node answered 200 after 0.4 s, and the operator restarted the next.
 
 **Cause.** A node listed no page of the batch table for 100 s more, because it was reading its free space from a slow disk.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 Failing reads used to count as a damaged disk, so the injector gave them to one or two machines at most. Two new faults fail or hang the reads of one disk or of
 all, beside any other fault and with no limit. Both are also among the faults that last, during which the cluster has to go on.
 

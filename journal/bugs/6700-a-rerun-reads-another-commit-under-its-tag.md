@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** An outside test of the client.
 Harm: wrong answer. Promise: P99, P38, P70. Regression since 1fa55793: yes.
 **How it showed.** Each cycle does `observe; run(k); untag("analysis"); tag("analysis", k)`, and then reads `"analysis"` and exports it with `overwrite=True`. The script is killed after three cycles of four, and started again.

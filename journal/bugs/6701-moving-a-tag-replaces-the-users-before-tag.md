@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** An outside test of the client.
 Harm: lost data. Promise: P4. Regression since 1fa55793: yes.
 **How it showed.** A script tags commit 10 as `qc.before` and 20 as `qc`. A later job resumes with `initial`, and does `untag("qc"); tag("qc", 300); run(310)`. Nobody untagged `qc.before`, but it is gone, and so is commit 10.

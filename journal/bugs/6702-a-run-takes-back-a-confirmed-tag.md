@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** An outside test of the client.
 Harm: lost data. Promise: P4, P35. Regression since 1fa55793: yes.
 **How it showed.** A job resumes with `initial`, does `untag("best"); tag("best", 40)`, and gets the final state with `run(60)`, which is committed already. Other clients saw `best` at 40. After the `run` it is at 10 again, and 40 later expires.

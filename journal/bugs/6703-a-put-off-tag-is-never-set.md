@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** An outside test of the client.
 Harm: lost data. Promise: P4, P38. Regression since 1fa55793: yes.
 **How it showed.** A job resumes with `initial` and begins with a fixed spin-up, `run(10)`, as in 5744.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** An outside test of the client.
 Harm: lost data. Promise: P99, P4; reference.md "frees nothing that it kept later ... until it runs further". Regression since 1fa55793: no.
 **How it showed.** A late file arrives in the first cycle's folder, and the script runs again. It never runs further than before.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** An outside test of the client.
 Harm: lost data. Promise: P35, P4, P5. Regression since 1fa55793: yes.
 **How it showed.** 1. A job that resumed with `initial` calls `untag("storm")`. A colleague then runs `stratus tag s storm --iteration 20`, which succeeds. The job's next `run` deletes the tag, and 20 expires.

@@ -2,6 +2,8 @@
 
 Status: open
 
+Area: the client
+
 **Who found it.** An outside test of the client.
 Harm: crash or hang. Promise: P99; tutorial.md "You can always run a script again". Regression since 1fa55793: no.
 **How it showed.** Each has six cycles, the default retention, and is killed in the fifth. Each succeeds if it is not killed.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** An outside test of the client.
 Harm: wrong answer. Promise: P100, P31; models.md "One from `cluster.open`, or whose `committed` was read, begins at the newest". Regression since 1fa55793: yes.
 **How it showed.** An hourly job does `sim = cluster.open(name); sim.observe(climatology, id="climatology"); sim.run(sim.committed + 100, stop=rule)`.

@@ -2,6 +2,8 @@
 
 Status: open
 
+Area: the client
+
 **Who found it.** An outside test of the client.
 Harm: wrong answer. Promise: P99, P68. Regression since 1fa55793: no.
 **How it showed.** Three cycles of `observe(id=); run(100, stop=rule)` give 8, 16, 24. If a process pool calls `sim.observe` on the pickled handle, the second run gives 24, 24, 24. If each cycle calls `cluster.simulation(name, model, initial)` itself, it gives 8, 24, 24. Nothing warns. models.md promises the repeat only for one handle; the tutorial says "always".

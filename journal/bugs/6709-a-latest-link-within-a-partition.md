@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** An outside test of the clients.
 
 **How it showed.** `year=2026/latest` led to `day=3`, and then to `day=4`. Both days' files got the id `year=2026/latest/part-0.parquet`, so the second was a conflict, or was dropped if its readings were equal. Promises: P134, P17.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **How it showed.** On real processes, a reader that had pinned a commit got 410 after 8 s, on disks that were mostly empty. Others were reading old commits of the same simulation.
 
 **Cause.** Running simulations share the spare disk in proportion to their states, so beside large ones a small simulation has room for few of its own. Its older

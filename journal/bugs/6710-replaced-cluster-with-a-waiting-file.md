@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the cycling service
+
 **Who found it.** An outside test of the operator's tools.
 Harm: wrong answer. Promise: P173, P83. Regression since 1fa55793: no.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 **Who found it.** An outside test of the operator's tools.
 Harm: other (a commit that its owner wants to keep is left to `prune`). Promise: P151, P3. Regression since 1fa55793: no.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 **Who found it.** An outside test of the operator's tools.
 Harm: other (a false alarm, with exit status 1; it writes the copy). Promise: P155. Regression since 1fa55793: yes.
 

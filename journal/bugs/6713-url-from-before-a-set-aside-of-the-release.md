@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: forks and failed models
+
 **Who found it.** An outside test of the operator's tools.
 Harm: other. Promise: P7, P11 (what is left of K48). Regression since 1fa55793: no.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **Who found it.** An outside test of the client.
 Harm: other. Promise: P32; http.md "`room_until`". Regression since 1fa55793: no.
 **How it showed.** A fork of commit 130 has `keep_every=30`. `POST .../batches/b?room_until=100` on empty disks answers 503 `no_room`: "3458764513.822 GB would be needed". The parent accepts the same request. 1fa55793 has no such option.

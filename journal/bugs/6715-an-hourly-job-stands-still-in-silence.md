@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** An outside test of the client.
 Harm: wrong answer. Promise: P31, P100; the changelog says that such a job's "new input is a `ConflictError`". Regression since 1fa55793: yes.
 **How it showed.** Each hour: `sim = cluster.simulation(name, model, initial); sim.run(1000, stop=rule); sim.observe(new, id=hour)`. Four jobs exit with 0, and get commits 6, 6, 6, 6 in place of 6, 14, 22, 30. The scans are acknowledged and never computed. The same with `assign`, or with an `ingest` that resends old batches before the new one.

@@ -2,6 +2,8 @@
 
 Status: open
 
+Area: the client
+
 **Who found it.** An outside test of the client.
 Harm: wrong answer. Promise: P99, P101. Regression since 1fa55793: yes.
 **How it showed.** `run(100, stop=rule); run(10); observe(table, id=, at=20); run(100, stop=rule)` gives 6, 6, and the second time 6, 10. It is rare: 1 of 243 random scripts that were cut short in mid-run.

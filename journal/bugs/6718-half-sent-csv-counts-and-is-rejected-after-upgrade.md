@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the cycling service
+
 **Who found it.** An outside test of the operator's tools.
 Harm: wrong answer, lost data. Promise: P167, P172, P83. Regression since 1fa55793: yes.
 

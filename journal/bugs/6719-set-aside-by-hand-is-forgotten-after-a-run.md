@@ -2,6 +2,8 @@
 
 Status: open
 
+Area: the cycling service
+
 **Who found it.** An outside test of the operator's tools.
 Harm: other (cycles stop until an operator repeats the order). Promise: P172. Regression since 1fa55793: unknown.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **How it showed.** A disk that failed every read and took writes stayed `up`, was refilled, and counted among the three holders of new batches.
 Two destroyed disks then lost a part of an initial state.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: files and the filter
+
 **Who found it.** An outside test of the client.
 Harm: wrong answer. Promise: P147. Regression since 1fa55793: no.
 **How it showed.** A table with `Height` = 1500 and `QC` = True is written as a DART sequence. The file has no vertical position (`which_vert` -2), and the flagged row has qc 0. In lower case both are kept. Nothing warns.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 **Who found it.** An outside test of the operator's tools.
 Harm: lost data. Promise: P82. Regression since 1fa55793: unknown.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the cycling service
+
 **Who found it.** An outside test of the operator's tools.
 Harm: wrong answer (the old analyses stay in `superseded/`). Promise: P172; cycling-service.md, "If the service itself has deleted a result". Regression since 1fa55793: no.
 

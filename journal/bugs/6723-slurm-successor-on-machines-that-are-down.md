@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: tools for operators
+
 **Who found it.** An outside test of the operator's tools.
 Harm: crash or hang (the only copies stay on released machines). Promise: P187. Regression since 1fa55793: no.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **Who found it.** An outside test of the core.
 Harm: crash or hang. Promise: P51. Regression since 1fa55793: no.
 **How it showed.** A record under faults had a drain of 70 s on a healthy cluster with no clients, about the time in which leases lapse. Staged on four nodes: a reader pins commits 8 to 10 of 12, and commit 11 is tagged while one node is paused for a second, so the others compute those commits again. The others' disks are then replaced one at a time, each after `lacking_copies` is 0. Then the first node gets SIGTERM, while the reader reads one cell of each commit every 2 s. After 120 s it is still `draining`, with three nodes `up` and no copy lacking. It does not exit with status 3 either. It leaves 68 s after the last read. It showed in 3 of 3 runs, and in 1 of 1 on 1fa55793. With no disk replaced, it leaves after 4 s (2 of 2).

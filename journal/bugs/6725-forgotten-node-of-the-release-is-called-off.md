@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Area: voters and members
+
 **Who found it.** An outside test of the operator's tools.
 Harm: other. Promise: P113, P67. Regression since 1fa55793: unknown.
 

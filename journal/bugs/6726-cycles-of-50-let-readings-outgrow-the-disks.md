@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **Who found it.** An outside check of a fix.
 Harm: other. Promise: P58. Regression since 1fa55793: unknown.
 **How it showed.** Three disks of 2276 KiB, a probe of 3,500 points, `run(50)` and then `run(100)`. The run went on to commit 99, whose readings do not fit. All three nodes then had a failed write about every three seconds, and were `late` most of the time. The status said only now and then that the disks are full. One `run(100)` pauses at 49, and the nodes stay up. The readings stayed readable.

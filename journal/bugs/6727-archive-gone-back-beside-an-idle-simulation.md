@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 **Who found it.** An outside check of a fix.
 Harm: lost data. Promise: P82. Regression since 1fa55793: unknown.
 **How it showed.** A simulation is archived after a snapshot, and then stays idle. The folder returns to the snapshot, and a new simulation runs. `archive.wait` returns, the status is current with no error, and the idle one has `archived` 50. The whole restore fails, and works only with `--without` the idle one. `verify` does name the files. Control: no snapshot is put back. It showed in one run of one, and the control has not been run.

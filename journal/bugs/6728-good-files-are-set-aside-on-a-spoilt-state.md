@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the cycling service
+
 **Who found it.** An outside check of a fix.
 Harm: lost data, wrong answer. Promise: P168, P22; the changelog's "It sets no good file aside for a spoilt state". Regression since 1fa55793: unknown (the fix of 5761 brought it).
 **How it showed.** A file with -9999 spoils a dry cell, and one file counts elsewhere, where it has no effect. Five good files that read the cell follow. All five are set aside for good, and the service never exits. 7f6ada3f sets one aside, exits at the second, and names the spoiling file. Control: no file counts elsewhere. 5761 admits this under "Cost", but the known issues do not, and it is worse than the exit that it replaced. It showed in one run of one, and the control has not been run.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **How it showed.** With no fault, one user's tags took 285 MB of disks of 315 MB. She was charged 66 MB, and the forecast could not commit.
 
 **Cause.** Each tag kept its chain. Compaction skipped the later of two neighbours because its predecessor was kept, and the earlier because it was a base.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 **Who found it.** An outside check of a fix.
 Harm: lost data. Promise: P4. Regression since 1fa55793: unknown (the fix of 6711 brought it).
 **How it showed.** A second cluster is restored with `--read-only` at commit 200, and `tag("storm", 180)` succeeds there. The archive's own cluster runs on and prunes. The tag is still listed, and its read says "the archive is damaged" of a sound archive. 7f6ada3f refuses the tag. Control: a tag of commit 200. It showed in one run of one, and the control has not been run.

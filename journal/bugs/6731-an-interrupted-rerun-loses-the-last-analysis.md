@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** An outside check of a fix.
 Harm: lost data. Promise: P4, P99. Regression since 1fa55793: no.
 **How it showed.** Cycles of `observe; run(k); untag("analysis"); tag("analysis", k)` for 10, 20, 30, then `run(300)`. The script is started again, and killed after its first cycle. Only `stratus:holds-30-at-300` is left. A job then runs to 310, through `cluster.simulation` or `cluster.open`. The whole script runs once more and exits with 0, but there is no tag, and commit 30 has expired. Before 6500, both cases kept the tag and the commit.

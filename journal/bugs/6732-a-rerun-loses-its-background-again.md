@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** An outside check of a fix.
 Harm: wrong answer and lost data. Promise: P99, P4. Regression since 1fa55793: no.
 **How it showed.** At commit 10: `observe(id=); untag("background"); tag("background"); run(250); run(300)`, then the forecast less `read("background")`. The first run gives 290, and the second 0, with exit 0. The tag stays at 300, and commit 10 has only a hold. `tag("background", sim.committed)` does the same. Both were right before 6500.

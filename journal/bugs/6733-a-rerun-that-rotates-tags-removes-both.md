@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** An outside check of a fix.
 Harm: crash or hang. Promise: P99, P38, P4. Regression since 1fa55793: no.
 **How it showed.** Each cycle gives `previous` the commit `status()["tags"]["analysis"]`, and moves `analysis`. A forecast then outruns the retention. Each later start raises `KeyError: 'analysis'`, although `tag("analysis", 10)` has returned. Commits 20 and 30 are left with only holds, which a later run ends. Before 6500 it exited with 0, with `previous` wrongly at 30. 1fa55793 raises `ExpiredError`, and loses commit 30.

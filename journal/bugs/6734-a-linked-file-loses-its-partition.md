@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 **Who found it.** An outside check of a fix.
 Harm: wrong answer. Promise: P91; formats.md, on links that "lie in `day=3` and `day=4`". Regression since 1fa55793: no.
 **How it showed.** `day=4/buoys.parquet` and `day=5/buoys.parquet` link to `day=3/buoys.parquet`. Ingesting each day gives three tables. Ingesting the parent gives one, with a `SkippedFilesWarning` that the others are other names for it.

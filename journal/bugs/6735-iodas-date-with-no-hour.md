@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Area: files and the filter
+
 **Who found it.** An outside check of a fix.
 Harm: wrong answer. Promise: P69. Regression since 1fa55793: yes.
 **How it showed.** With `date_time = 20180415`, a `time` of -1.5 is read as 2018-04-01 03:30. Files with `"201804150000"` or `2018041500.0`, or with the units `hours from analysis time`, are refused whole. Before 6301, all four were read, with the bare number. The files are made by hand, and the usual form has ten digits.

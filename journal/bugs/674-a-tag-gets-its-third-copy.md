@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **How it showed.** In seed 910370769, `tag`, a fork and a drain waited for ever. Two nodes had paused briefly, so the head went back, and then jumped forwards.
 
 **Cause.** A node had an unverified block from the abandoned run, and accepted the next iteration as a difference from it. It could then neither claim

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **How it showed.** Disks of 40, 40 and 20 MiB acknowledged batches until no iteration fitted. The batches could never take part, so they never expired.
 
 **Cause.** Once the small disk was full only two copies were charged, but its size still counted.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **How it showed.** A batch of 44 MB left five empty disks of 40 MiB out of work for good.
 
 **Cause.** It fitted the sum of the disks, and was offered to each in turn. A disk counted as full until a probe of the failed size succeeded.

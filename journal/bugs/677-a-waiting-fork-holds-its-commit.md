@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **How it showed.** 8 or 9 of 30 forks of a running simulation failed with "has expired".
 
 **Cause.** The commit expired while the fork waited for its third copy. It could also expire between the lease that chose it and the entry of the fork.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **How it showed.** Under `ulimit -f`, every node died of SIGXFSZ when its store reached the limit.
 
 **Cause.** The store took `EFBIG` for a full disk, but the signal came first.

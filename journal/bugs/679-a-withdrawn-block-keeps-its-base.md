@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **How it showed.** Two consecutive commits were leased beyond their retention. One block of the later could not be read for a few seconds on either holder,
 and was then lost although no byte had changed.
 

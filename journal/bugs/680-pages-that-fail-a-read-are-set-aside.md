@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **How it showed.** A few pages took writes and never read back. Their node stayed out of work for good.
 
 **Cause.** Free pages are used lowest first. The probe of [660](660-a-record-that-cannot-be-read-is-withdrawn.md) was written to the bad page, failed, was released, and was written there again.

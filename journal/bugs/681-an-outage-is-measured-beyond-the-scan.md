@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **How it showed.** A store was opened while 1 MiB of its file could not be read, as when one target of a parallel file system is away. It opened without the
 intact records there, and would have used their pages again.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **How it showed.** A copy of `records` was made while a group was being written, and was later written over the file of the idle node. The store did not notice that the group's records were gone.
 
 **Cause.** A group writes its generation before its records ([665](665-two-generation-pages-in-turn.md)), so such a copy has the newest generation.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **How it showed.** An idle node whose reads hung stayed `up`, and its copies went on counting. A node that could not verify its free space was chosen for repairs that it never began.
 
 **Cause.** The limit of [664](664-a-read-has-a-time-limit.md) covered only the reads that the protocol asks for. And a probe that worked put the node back to work, though its scan still failed.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **How it showed.** A fast run that never stopped seldom showed 0, so an operator could not tell when a loss had been repaired. The documents said to cancel the run.
 
 **Cause.** Each new anchor counted until it had its third copy.

@@ -2,6 +2,8 @@
 
 Status: current; 910 adds a third copy
 
+Area: copies and disks
+
 **How it showed.** A reader that had pinned a commit got 410 within its lease, in five ways.
 
 | sequence | cause | fix | test |

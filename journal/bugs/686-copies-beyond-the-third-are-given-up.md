@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **How it showed.** A commit that was recomputed while its holders were paused kept every copy until it expired. The simulator's check of the accounts
 counted each record once. When it counted every disk's bytes, it also found fourth copies for which nothing was reserved: a node had come back while its copies were being replaced.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **How it showed.** [731](731-staged-suspicions-about-limits.md) left the anchors that a waiting tag or fork keeps uncounted. Both could keep every anchor of a forecast, until it paused for lack of disk.
 
 | sequence | cause | fix | test |

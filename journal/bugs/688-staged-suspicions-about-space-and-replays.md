@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 | how it showed | cause | fix | test |
 |---|---|---|---|
 | `set_retention` from 0 reserved more than the disks had | it adds the four states of a replay, and checked only the quota | it is refused if they do not fit | `a_retention_is_refused_if_there_is_no_room` |

@@ -2,6 +2,8 @@
 
 Status: current, and extended by [860](860-moves-that-never-ended.md) and [861](861-a-read-waits-only-if-there-is-no-room.md)
 
+Area: copies and disks
+
 **How it showed.** One of four nearly full machines was destroyed, and repair filled the other three. A new machine was added, as the error advised. It got
 only what still lacked a copy, so one disk had room, two copies could not be made, and no run went on until something was deleted.
 

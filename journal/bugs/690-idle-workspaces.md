@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **How it showed.** `test_a_step_waits_for_the_memory_of_another_users_step` failed now and then, with 358 MiB on nodes of 256 MiB.
 Beside a build on the same four cores it failed 1 of 10 times. Seven of the passes peaked near 242 MiB. A step takes 120 MiB, so
 a node usually held two workspaces, and sometimes three.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **How it showed.** Three nodes of 256 MiB restarted at iteration 13, on one core. They passed 1.25 times `--memory`, were killed for it,
 and did the same after each restart.
 

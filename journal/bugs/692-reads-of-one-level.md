@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **How it showed.** Six reads of 1 MB, each of one level of another simulation, took nodes of 256 MiB past twice that.
 
 **Cause.** A read reserved only its answer. Each holder decoded all the blocks that the level crosses at once, and kept them until the last was ready.

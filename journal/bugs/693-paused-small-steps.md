@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **How it showed.** One user ran 200 forks with slow steps of 4 MB. Nodes of 256 MiB passed twice that, again after each restart.
 
 **Cause.** A small step was never postponed, because the headroom covers a few. But each simulation may always start one step, and keeps it while paused.

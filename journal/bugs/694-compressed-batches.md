@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **How it showed.** Parquet files of 2^24 equal rows took a node of 256 MiB past twice that.
 
 **Cause.** The node read all of the decoder's rows, and only then charged them to the user's share.

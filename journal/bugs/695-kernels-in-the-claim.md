@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **How it showed.** 60 forks of a small simulation with a table of 6.4 MB took nodes of 256 MiB past twice that, again after each restart.
 
 **Cause.** Each fork has a kernel on each node. Admission ignored kernels, every fork that was asked to run was compiled ahead of time, and a

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **How it showed.** Three kinds of run were admitted, and killed nodes in a loop: a fork with a longer lifetime and its parent's later batches; an
 ordered model whose rows lie in a few cells; and a reach of 60 cells, which keeps each row for many blocks.
 

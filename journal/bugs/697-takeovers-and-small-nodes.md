@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **How it showed.** Five nodes had the four states that the guide asks for. Losing two took the others to 1.37 times `--memory`. In another cluster,
 a node of 128 MiB beside three of 1 GiB got a quarter of the state, and was killed again and again.
 

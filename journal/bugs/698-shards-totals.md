@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **How it showed.** A model with 40 sums and a reach of 30, on a state of under 1 MiB, took nodes of 512 MiB past 1,100 MiB.
 
 **Cause.** The planner did not know that each shard's totals have 8 bytes for each field of each cell, and the runner fetches them all.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **How it showed.** With `neighbours=128` and 389 MB of state, twelve nodes of 256 MiB reached 460 to 685 MiB.
 
 **Cause.** A node gathers the halos of all its blocks for each open iteration, and admission counted none.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 After [admission by the busiest node](696-admit-by-the-busiest-node.md), 17 simulations ran on nodes of 128 MiB, on busy cores, while nodes failed.
 Nodes still reached 208 MiB, and later 175 MiB. A node now logs each new peak above `--memory` with its uses, which showed the last cause.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Area: leaders and links
+
 **Who found it.** The planner's property test, once its seed was fixed. Seeds 1 and 5 of the first 13 failed, so with a new seed in each run it was a flaky test.
 Harm: other. The bits do not depend on the plan.
 

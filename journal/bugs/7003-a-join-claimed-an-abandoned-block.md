@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **Who found it.** The simulator, with seed 1799554554867639 at d82600cd. 7741e765 has the same code.
 Harm: a commit had one copy fewer than the ledger listed. Two others remained.
 

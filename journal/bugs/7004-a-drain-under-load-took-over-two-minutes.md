@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **Who found it.** A full run of the tests at 84dc096d, in the audit's `join_during_crash`. Harm: crash or hang. Promise: P51.
 
 **How it showed.** One of four drains had not ended after 120 s. The node gave up its vote in 2 s, and the plans moved at once. Nothing was lost. Eight nodes and their clients had three cores, beside a sweep of the simulator at idle priority.

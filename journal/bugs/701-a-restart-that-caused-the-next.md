@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **How it showed.** A random simulation failed with "a node spins": its log had a plan, an opening and a restart, without end. A scenario
 with large workspaces and crowded rows shows 70 restarts a second, in a narrow range of `--memory`.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **How it showed.** 16 readers each asked for one cell of a superseded commit with a million observations. Nodes of 256 MiB reached 390 MiB.
 
 **Cause.** A cone reserved its cells, which were few. Its rows had a limit of their own but no reservation, so any number of cones

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **How it showed.** Four nodes ran a state that three could just hold, and were paused in turn. Nodes of 768 MiB reached 923 MiB. Nodes of
 256 MiB reached 318 MiB, and 287 MiB with no fault, beside readers and a busy disk.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **How it showed.** 24 simulations of eight users each made an array of 27 MiB in every step. Nodes of 256 MiB reached 284 MiB.
 
 **Cause.** The arena was measured at safepoints. A step fills it in milliseconds, and several steps had started since the last one.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **How it showed.** Runs near the limit were compared with 0.2.0, on nodes of 256 MiB. With a reach of 40 or 60 cells on five nodes, 0.2.0 stayed
 within `--memory`, and [admission](696-admit-by-the-busiest-node.md) paused the run. So it did with a state of 256 MB on two nodes of 1 GiB and three of 128 MiB.
 

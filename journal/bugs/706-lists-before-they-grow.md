@@ -2,6 +2,8 @@
 
 Status: current, and extended by [708](708-lists-beside-a-large-state.md)
 
+Area: memory
+
 **How it showed.** A model that orders more transitions than a node can hold fails, as it should. On the way it took nodes of 256 MiB to 281 MiB,
 and nodes of 512 MiB to 514 MiB.
 

@@ -2,6 +2,8 @@
 
 Status: current, and changed by [710](710-a-forwarder-reserves-first.md)
 
+Area: memory
+
 **How it showed.** A gateway could reach only one node, which had 128 MiB, and served 16 large reads over a link that stalled now and then. That node reached 175 MiB.
 
 **Cause.** A [forwarder](634-failed-links-are-probed-and-bypassed.md) held each response until the caller had taken it, outside its pool. The callers' windows

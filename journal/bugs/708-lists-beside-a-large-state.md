@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **How it showed.** A run's states took 94 MiB on a node of 256 MiB, and one step's lists took 181 MiB. Each fits the pool. The node reached 260 to 320 MiB.
 
 **Cause.** The leader cannot know how much a trigger will emit, so its estimate has no lists. The only large step on a node could take the whole pool,

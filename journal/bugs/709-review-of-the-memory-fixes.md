@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 The reviewer wrote none of them. The review found the peaks of [706](706-lists-before-they-grow.md), [707](707-forwarded-messages.md) and [708](708-lists-beside-a-large-state.md), and no deadlock.
 
 **Waits.** Each new wait was read for a cycle. The items of one fetch belong to one iteration, so none waits for another. A step takes its room only once it has

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **How it showed.** Two gateways could reach the holders only through one node of 128 MiB. This was an attack on [707](707-forwarded-messages.md).
 
 - One gateway was paused during a read. The other's reads made no progress for the 90 s that were watched.

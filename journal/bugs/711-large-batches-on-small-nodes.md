@@ -2,6 +2,8 @@
 
 Status: current, and extended by [715](715-a-large-parcel-in-slices.md), [718](718-a-grant-that-had-ended.md) and [719](719-files-for-small-nodes.md)
 
+Area: memory
+
 **How it showed.** An attack on [707](707-forwarded-messages.md) sent large batches through a small forwarder. The node passed its memory with no link cut too.
 
 | case | `--memory` | peak |

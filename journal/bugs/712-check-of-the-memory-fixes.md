@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 The reviewer wrote none of the fixes 690 to 707.
 
 ## Each bug's test fails without its fix

@@ -2,6 +2,8 @@
 
 Status: current, and extended by [717](717-reads-without-disks-over-http.md)
 
+Area: memory
+
 **How it showed.** Every disk refused writes. A read of a superseded commit answered 503 until there was room, however small the state ([689](689-copies-move-from-full-disks.md)).
 
 **Cause.** A cone writes nothing, but it was used only where it is cheaper than a replay, and only on nodes whose disks take writes.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **How it showed.** `a_replay_that_nears_a_batch_which_does_not_fit_is_not_restarted_again_and_again` failed on one seed, after other changes had shifted its timing.
 A replay opened an iteration whose batch did not fit, and was restarted one entry later.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **How it showed.** [711](711-large-batches-on-small-nodes.md) limits a batch by the members that there are when it is sent. A node of 128 MiB joined later, was the only machine
 left for the third copy of 6 million rows, and reached 167 MiB. Holders that were started again with less `--memory` reached 227 MiB when a run asked for the rows.
 

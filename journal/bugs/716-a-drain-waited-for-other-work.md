@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: memory
+
 **How it showed.** In the recorder's memory profile, a drain took 136 s on starved cores ([712](712-check-of-the-memory-fixes.md), seed 7128965). The node gave up its vote 0.4 s
 before it stopped, so until then the ledger still needed it. Runs were waiting up to 90 s for their turns at the memory, and several were replays.
 

@@ -2,6 +2,8 @@
 
 Status: current, and extended by [1063](1063-large-reads-on-full-disks-in-pieces.md)
 
+Area: memory
+
 **How it showed.** On real processes whose disks took no writes, even a window of 10 by 10 cells of an old commit answered 503.
 
 **Cause.** [713](713-reads-without-disks.md) changed the request `Read`, which the simulator sends. The HTTP server sends `TryRead` and then `Replay`, so that a waiting read holds no memory.

@@ -2,6 +2,8 @@
 
 Status: current, and extended by [1060](1060-uploads-that-outlast-their-grants.md)
 
+Area: memory
+
 **How it showed.** Eight gateways were paused for 30 s while they waited for room at one holder of 128 MiB. When they went on, it reached 132 MiB in one of six tries.
 
 **Cause.** A grant ends after a few seconds, so that the queue cannot deadlock ([711](711-large-batches-on-small-nodes.md)). The holder gave each gateway the same room in turn, and they all used it at once.

@@ -2,6 +2,8 @@
 
 Status: current, and extended by [1121](1121-a-half-sent-file-beside-a-small-node.md)
 
+Area: memory
+
 **How it showed.** [711](711-large-batches-on-small-nodes.md) limits a batch to an eighth of the smallest node's memory. With a node of 128 MiB, `ingest` raised `CapacityError`
 for a file whose rows have over 67 bytes, because it divides files into 250,000 rows.
 

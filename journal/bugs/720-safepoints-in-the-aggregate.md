@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 **How it showed.** A model with a thousand calls of `fmod` on a 2-D grid was cancelled and run twelve times. Ten seconds after it was
 deleted, nodes of one thread still computed on 12 or 13.
 

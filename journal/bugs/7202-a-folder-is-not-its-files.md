@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 Harm: wrong answer, with default settings and only a warning. Promise: P17.
 **How it showed.** `noon.csv` had 7 mm and `noon.parquet` 1 mm, and the total was 1. A Delta Lake table of 10 and 20, which had been 1 and 2, gave 33.
 **Cause.** The listing took equal names for equal rows, and a table's log for a hidden folder.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 **How it showed.** A module with 20,000 calls of `flush` in a row spent 20 s on one observation, and went on after it was deleted. With an
 `Ordered` field it took nodes of 512 MiB to 2,200 MiB.
 

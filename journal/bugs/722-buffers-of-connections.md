@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 **How it showed.** 2,000 connections with no token held 900 MiB of a node of 256 MiB. A hundred bodies that were sent a byte at a time held 480 MiB.
 
 **Cause.** Journal 191 limited a request's headers, and left hyper's buffer at its default of 400 kB. A body was kept as slices of those

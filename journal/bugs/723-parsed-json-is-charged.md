@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 **How it showed.** Forty bodies of 2.5 MB took a node of 2 GiB past 4 GiB.
 
 **Cause.** Only a body's text was charged, and an object with one key takes 640 bytes once it is parsed. Attributes were also read through

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 **How it showed.** 38 of 40 deletions were in no log, when the client closed its connection a few milliseconds after asking. A `write`
 token's attempt to make an administrator's token was not logged either.
 

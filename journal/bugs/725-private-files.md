@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 **How it showed.** With a umask of 022, `raft.redb` had mode 0644 in a folder of 0755. It holds all definitions, metadata and hashes of tokens.
 
 **Cause.** Only the store set a mode.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 **How it showed.** While one user's read of 32 MiB waited, nodes of 256 MiB served no read of the forecast, and refused another user's batch.
 
 **Cause.** The read reserved its answer before the wait, both in the protocol and in the HTTP layer.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 **How it showed.** An experiment fell from 25 iterations a second to none, while a `read` token read windows of an idle forecast's old commits.
 
 **Cause.** Only a replay was lowered to its reader's priority, and a cone was not. Two more faults were found by reading. An ordinary reader's lease

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 **How it showed.** Two readers polled for a large commit that did not exist. Another user's read of 4 bytes waited 120 s, and got 429.
 
 **Cause.** A read was charged before it was checked. One request may cost 60 s and all users stood in one queue, so two large requests were enough,

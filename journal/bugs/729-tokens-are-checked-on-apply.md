@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 **How it showed.** A client sent the headers of a request, waited until its token's revocation had returned, and sent the body. In 10 of 10
 attempts it started a run that nobody cancelled, or expired commits.
 

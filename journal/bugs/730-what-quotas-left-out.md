@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 | how it showed | cause | fix | test |
 |---|---|---|---|
 | 256 forks put 730 MiB into every node, within a quota of 16 MiB | a fork copies its parent's unsealed batch ids, and none was counted | `ledger_bytes` counts ids, each batch of a parcel, and a fork's exclusions | `the_batch_ids_that_forks_copy_are_counted` |

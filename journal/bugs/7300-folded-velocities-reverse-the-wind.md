@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Area: files and the filter
+
 **How it showed.** With a Nyquist velocity of 16 m/s, a west wind of 25 m/s was analysed as an east wind.
 
 **Cause.** Every reader took velocities as they were stored. IODA and DART's files were not checked either.

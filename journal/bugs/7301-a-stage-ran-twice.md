@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Area: the compiler
+
 **How it showed.** A notebook's cell ran again, and each iteration then added 2 and not 1. There was only a warning, and none for `model.stage(f)` or a lambda.
 
 **Cause.** Stages were appended. A trigger and an aggregate have one place each, so they were never affected.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Area: files and the filter
+
 **How it showed.** Row numbers named `x` and `y` won over a table's degrees. A field by `(nx, ny)` was transposed. A grid mapping with no x and y was dropped, so another region could be assigned.
 
 **Cause.** Cells won without a check, and only a dimension's own coordinate was looked at.

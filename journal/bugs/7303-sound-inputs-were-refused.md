@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Area: files and the filter
+
 **How it showed.** A bare error of Icechunk's; "`y` is in rad"; "no column `x`".
 
 **Cause.** The probe for an export's manifest caught only two kinds of error. Only lengths were taken as projected coordinates. Only the CSV reader knew the short names.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Area: files and the filter
+
 **How it showed.** With `missing=[-999]`, -999.0 minutes became -59,940 s. A file with doubled line ends was refused.
 
 **Cause.** Codes were compared after the conversion to seconds. `skip_after_header` counted empty lines.

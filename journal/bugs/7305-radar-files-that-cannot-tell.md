@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Area: files and the filter
+
 **How it showed.** Empty gates at -20 dBZ were measurements. One sweep of two was a whole volume. Rays between sweeps, and gates behind the antenna, were placed.
 
 **Cause.** Histograms guessed the code, and UF was trusted unless its last sweep was short.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Area: files and the filter
+
 **How it showed.** Beams that follow GSI were mirrored if the file had no station. Values in degC or hPa met operators in K. A column labelled degC met a field in K.
 
 **Cause.** The documents told the user to check.

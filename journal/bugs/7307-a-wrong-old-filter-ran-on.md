@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Area: files and the filter
+
 **How it showed.** The `letkf` of storage format 9 counts a row twice on a short periodic axis. A script was refused, but `cluster.open(name).run()` only warned.
 
 **Cause.** No stored module was judged, since a module does not show what its source meant ([6401](../6401-what-remains-of-k12-k19-and-k21.md)).

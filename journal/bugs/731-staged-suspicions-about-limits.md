@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 | how it showed | cause | fix | test |
 |---|---|---|---|
 | 100 forks that failed at once made two nodes grow by 167 and 263 MB | each kept a kernel with 1 MB of source lines, and failures that quoted them | a failed simulation's kernel is dropped, its source lines are reserved, and a failure is cut to 8,192 characters | `test_forks_that_fail_with_long_source_lines_leave_every_node_small` |

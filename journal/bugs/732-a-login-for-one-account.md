@@ -2,6 +2,8 @@
 
 Status: superseded by 1480
 
+Area: security and limits
+
 **How it showed.** A program listened at a stopped local node's port, and `xarray.open_zarr` sent it the administrator's token.
 
 **Cause.** xarray, curl and browsers send their header with the first request, and cannot ask for [a proof](783-a-node-proves-itself.md).

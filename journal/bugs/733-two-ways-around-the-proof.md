@@ -2,6 +2,8 @@
 
 Status: superseded by 1480
 
+Area: security and limits
+
 | how it showed | cause | fix | test |
 |---|---|---|---|
 | a stranger accepted a connection, gave the port back, and passed the challenge to the restarted node. The client sent the token | the node signed only its own address, which was the one dialled | it signs the client's address too, and the client compares that with its socket's | `test_a_stranger_who_gives_the_port_back_cannot_have_the_restarted_node_vouch_for_it` |

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 **How it showed.** Since [631](631-nodes-are-unknown-without-a-leader.md), any `read` token saw the name and the iteration of every simulation with a priority above 0.
 SECURITY.md promises that it sees only what its user owns or reads.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 | how it showed | cause | fix | test |
 |---|---|---|---|
 | while stderr was blocked, a user filled the queue with refusals, and her deletion left no line | a full queue dropped any line | a change's lines are always queued. At 8 MiB ordinary users' changes get 503, and at 12 MiB all | `test_a_change_is_logged_or_refused_however_far_the_log_is_behind` |

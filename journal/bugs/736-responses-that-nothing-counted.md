@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 | how it showed | cause | fix | test |
 |---|---|---|---|
 | 40 refusals that were never read took a node of 512 MiB past its memory | a message quoted a name of 15 MB, and no permit covers a refusal | every message is cut to 8 KiB | `test_a_refusal_that_is_never_read_holds_little` |

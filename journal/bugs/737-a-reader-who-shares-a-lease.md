@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 **How it showed.** In the simulator: once an exempt reader had leased an old commit of the forecast, an ordinary reader's cones of that commit ran at the forecast's
 priority. His own reads renew the lease, so he could keep that for as long as the commit was retained.
 

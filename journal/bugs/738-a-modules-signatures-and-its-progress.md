@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 | how it showed | cause | fix | test |
 |---|---|---|---|
 | a module of 400 kB took over 50 MB of each node, of which the pool counted 2 | wasmtime keeps about 150 bytes for each byte of distinct signatures | signatures and exports may each take 8 KiB | `a_module_cannot_have_long_lists_that_grow_when_it_is_loaded` |

@@ -2,6 +2,8 @@
 
 Status: replaced by 925
 
+Area: security and limits
+
 **How it showed.** After [730](730-what-quotas-left-out.md), a stream of batches beside an endless run ended at 102% of `disk_bytes`.
 
 **Cause.** Batches could fill the quota to the last byte. The records of expired commits came on top, and stopped the run only once they had a 32nd of the quota.

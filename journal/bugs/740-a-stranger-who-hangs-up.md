@@ -2,6 +2,8 @@
 
 Status: superseded by 1480
 
+Area: security and limits
+
 **How it showed.** Another account listened at the port of a node that had left, and whose URL the user had named. It relayed a proof from a running node,
 and closed its socket in the same packet. From then on `storage_options` had the token itself in place of a [login](732-a-login-for-one-account.md),
 and xarray would have sent it to the next stranger.

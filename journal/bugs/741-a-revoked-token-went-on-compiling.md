@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 **How it showed.** A user sent several costly models, and the token was revoked. The node kept compiling them, for up to 280 s, and only then refused them.
 
 **Cause.** A change that has been passed to the node outlives its connection, so that its outcome is logged. Closing the connection therefore no longer ended the compiler.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 | test | change | finding |
 |---|---|---|
 | `test_no_definition_that_is_accepted_stops_a_node` | disks of 8 GiB, not 2 | As strict: no assertion changed, and more of the largest simulations run. The test was wrong: with 2 GiB, 0.2.0 also has room for three of them but only two tags. Each is charged 0.13% more now |

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 ## How it showed
 
 A `nearby` loop with an inner loop over two channels lost one channel's emits, and logged stale bytes. 8 of 92 ordinary bodies

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 ## How it showed
 
 `wind = [0.0, 0.0]; wind += x * direction` appended, and left the zeros. An array times a namedtuple called its `__rmul__`.

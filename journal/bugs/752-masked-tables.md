@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 ## How it showed
 
 netCDF4 gives masked arrays even if nothing is masked. `(HEIGHTS * 100)[n]` of int16 wrapped round, where Python widens it, and

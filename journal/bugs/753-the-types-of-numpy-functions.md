@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 ## How it showed
 
 `np.average` of int16 heights with uint8 weights was -122, not 814. `isclose`, `arange`, `nan_to_num`, `ones(dtype=None)`, `hypot`,

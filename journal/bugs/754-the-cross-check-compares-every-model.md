@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 ## How it showed
 
 A mean, `total.t / total.count`, of dense observations ran unchecked with no warning. So did all but the last simulation of a sweep

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 ## How it showed
 
 `np.exp(-(offset**2) / WIDTH)` in a short loop gave other bits on a client without AVX-512, which then could not resume.

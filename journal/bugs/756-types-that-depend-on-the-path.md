@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 ## How it showed
 
 A mask with `0` on one path became an array of indices. `np.array(items)` took its type from items that the list did not hold.

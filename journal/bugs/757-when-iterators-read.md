@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 ## How it showed
 
 Smoothing a column in place over `itertools.pairwise` gave 2.19, not 3.5. `zip` missed changes to a dict's values, and `reversed` saw an

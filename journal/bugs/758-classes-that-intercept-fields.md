@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 ## How it showed
 
 A clamp in a dataclass's `__setattr__`, descriptor or setter was lost. A property that overrode a namedtuple's field was ignored, and an

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 ## How it showed
 
 `case [u, v]` did not match an array or a deque. A frozenset was a set, an empty sum a float, and a combination of flags an `int`.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 ## How it showed
 
 Two closures that a recursive function passed on in the other order read each other's variables: 288, not 187.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 **How it showed.** Any token found a default forecast in a node's `/metrics`, and could read the service's own `--metrics`.
 
 **Cause.** The only grant of metrics alone was `*:metrics`. Without it the alerts were blind ([6502](6502-alerts-did-not-see-a-default-forecast.md)), and with it everyone saw the forecast ([4406](4406-every-token-saw-the-forecast.md)).

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: tools for operators
+
 **How it showed.** With a stand-in for Slurm, the last job ended with "The data stays on disk", and the node folders were then deleted. Two defaults made that worse than it had to be.
 `--scratch` was `/var/tmp`, which many sites make private to a job. And the nodes stopped as soon as the job's command ended, so even an archive lacked the last commits.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the cycling service
+
 **How it showed.** No real NFS was at hand, so a writer showed the service what NFS can: one gzip member of a CSV file for 5 s, and then a second.
 The first member counted. The second was written into `taken/`, and never counted. Parquet is safe, since a part of it cannot be decoded.
 

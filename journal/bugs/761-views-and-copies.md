@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 ## How it showed
 
 `matrix[0] = np.diag(matrix)[::-1]` read what it had written. `+=` on an array of no dimensions did not reach its other names. `ravel` of

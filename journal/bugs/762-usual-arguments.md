@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 ## How it showed
 
 20 calls that the guide allows were refused, such as `np.linalg.norm(m, axis=1)` and `list.index(v, 1)`. Some that Python rejects gave an

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 ## How it showed
 
 With `Sum(quantum=1)`, a cluster reported 35977031161640000 and the reference 35977031161640001.

@@ -2,6 +2,8 @@
 
 Status: replaced by [1421](../1421-exact-sums-replace-the-gauges.md)
 
+Area: the compiler
+
 ## How it showed
 
 A source of 1e-8 that began after five iterations added nothing, and nobody was told.

@@ -2,6 +2,8 @@
 
 Status: replaced by [1421](../1421-exact-sums-replace-the-gauges.md)
 
+Area: the compiler
+
 Journal 774 and 775 change what a fork inherits, and what a gauge counts. [Journal 941](941-nodes-probe-small-values.md) judges the other sums too.
 
 ## How it showed

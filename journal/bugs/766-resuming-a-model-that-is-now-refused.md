@@ -2,6 +2,8 @@
 
 Status: replaced by 1420
 
+Area: the compiler
+
 ## How it showed
 
 A running simulation used `np.log` of a float32 constant, which is now refused (journal 755). Its script ended with a `ModelError`

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 ## How it showed
 
 A pulse in time, with `lifetime=1`, was refused as too small in its first cycle. A source that fades was refused when a script

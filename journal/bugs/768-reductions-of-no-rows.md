@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 ## How it showed
 
 `np.count_nonzero(table[mask] > 0, axis=1)`, joined to another array, failed as it ran if the mask selected no row. 0.2 gave NumPy's

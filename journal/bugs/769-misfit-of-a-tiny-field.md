@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 ## How it showed
 
 Nudging a mixing ratio towards observations of 1e-8 changed nothing. There was no error, and no warning if it began late.

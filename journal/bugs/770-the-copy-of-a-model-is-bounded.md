@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 ## How it showed
 
 A trigger read one number from an object of settings, which also held the script's data. The client then copied all that data, up

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 **Who found it.** An outside test of the default settings.
 Harm: lost data. Promise: P82.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 **Who found it.** A staged history of three machines.
 Harm: lost data. Promises: P2, P21.
 

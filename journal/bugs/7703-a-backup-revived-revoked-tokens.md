@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 **Who found it.** A reading of the documents, which told the operator to revoke them again.
 Harm: security. Promise: P73.
 

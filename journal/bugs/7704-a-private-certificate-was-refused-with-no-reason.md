@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 **Who found it.** An outside test with a lab's usual settings.
 Harm: other. Promise: P67.
 

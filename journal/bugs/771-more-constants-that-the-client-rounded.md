@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 ## How it showed
 
 `np.vecdot` and `operator.matmul` of two tables gave another module when BLAS used other instructions.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 ## How it showed
 
 `_replace` on a namedtuple of 80 fields was refused. With lower limits of unrolling, random programs with two fields got "Please report it".

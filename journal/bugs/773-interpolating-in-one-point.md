@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 ## How it showed
 
 A random program got a NaN from `np.interp(math.nan, [4], [4])`, where NumPy gives 4.

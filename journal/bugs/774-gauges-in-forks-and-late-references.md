@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 ## How it showed
 
 A source of 1e-8 added nothing, with no error, in a fork whose parent had once had a large value in a sum of that name. The fork

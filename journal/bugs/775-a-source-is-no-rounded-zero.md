@@ -2,6 +2,8 @@
 
 Status: replaced by [1421](../1421-exact-sums-replace-the-gauges.md)
 
+Area: the compiler
+
 ## How it showed
 
 These sources added nothing, with no error: one of 1e-8 among 200,000 observations that each had a weight of 1; one of 1e-9 beside

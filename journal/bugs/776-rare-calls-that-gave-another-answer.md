@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 ## How it showed
 
 Random programs found these. `np.arange(2, stop)` gave floats where `stop` was `None`, if it was a float on another path.

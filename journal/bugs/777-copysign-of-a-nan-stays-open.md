@@ -2,6 +2,8 @@
 
 Status: replaced by 940
 
+Area: the compiler
+
 ## How it showed
 
 `math.copysign(1, 0 * math.inf)` is 1 in a model. Python gives -1 on x86, and 1 on ARM. For `-math.nan` it gives -1 on both.

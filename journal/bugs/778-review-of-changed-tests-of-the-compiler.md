@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 The reviewer did not write those changes.
 
 | test | change | verdict |

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: tools for operators
+
 ## How it showed
 
 With `nodes.json` missing, one `stratus up` hung and the next deleted every node folder. So did the start after a first

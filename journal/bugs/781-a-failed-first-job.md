@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: tools for operators
+
 ## How it showed
 
 Four of a first job's five machines joined and served clients. The next job, on the same machines, came up empty.

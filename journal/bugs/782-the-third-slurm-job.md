@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: tools for operators
+
 ## How it showed
 
 With eight machines a job, no node of the third job joined. The second job then had nobody to drain into.

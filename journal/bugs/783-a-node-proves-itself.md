@@ -2,6 +2,8 @@
 
 Status: superseded by 1480
 
+Area: the client
+
 ## How it showed
 
 A program listened on the port of a stopped local node, and `stratus list` sent it the administrator's token.

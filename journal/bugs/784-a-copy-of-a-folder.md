@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: tools for operators
+
 ## How it showed
 
 `stratus delete --cluster copy` deleted the running original's simulation, and `stratus down` stopped its nodes.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 ## How it showed
 
 With one expired certificate among five, another cluster on a machine that had left, or certificates for host names,

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 **Who found it.** A second reading of [7802](../7802-a-translation-is-reused-while-its-reads-are-unchanged.md), before any release had it.
 Harm: wrong answer.
 

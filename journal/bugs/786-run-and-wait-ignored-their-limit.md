@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 ## How it showed
 
 With two of three nodes killed, `run(timeout_s=3)` returned after 603 s.

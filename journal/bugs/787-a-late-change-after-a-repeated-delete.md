@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 ## How it showed
 
 An `untag` was given up. The same thread then deleted a simulation that was already gone. The late `untag` still took

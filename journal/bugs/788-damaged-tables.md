@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 ## How it showed
 
 A Parquet page with a flipped bit was applied although the file had page checksums. An Arrow stream that was cut between

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 ## How it showed
 
 Two reports of a rain gauge that differed only in `time` got one id, so the second was acknowledged and dropped. The

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 ## How it showed
 
 A file that grew past 250,000 rows counted its old rows twice. So did another `batch_rows`, and a writer's hidden draft

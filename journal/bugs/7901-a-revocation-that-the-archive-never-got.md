@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 **Who found it.** [The outside check](../7900-an-outside-check-of-the-new-rules-together.md), on e604dd32.
 Harm: security. Promise: P73.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 **Who found it.** [The outside check](../7900-an-outside-check-of-the-new-rules-together.md), on e604dd32.
 Harm: wrong answer. Promises: P10, P38.
 

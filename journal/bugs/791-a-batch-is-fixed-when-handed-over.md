@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 ## How it showed
 
 A generator reused its dict or DataFrame. All 24 hours were acknowledged, some with a later hour's values.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 ## How it showed
 
 `stratus run model.py drop/` from cron uploaded every old file again. One file with a NaN stopped all later cycles, and

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 ## How it showed
 
 Two exports to one path published cells of two commits, and zeros. Ctrl-C in an overwrite destroyed the old export and

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 ## How it showed
 
 An export that lacked a chunk restored as zeros. Periodic axes were lost, and spacings came back a few bits off. With

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 ## How it showed
 
 NetCDF's default fill was taken as 9.97e36. Values outside `valid_range`, masked Dask arrays and the packed integers of

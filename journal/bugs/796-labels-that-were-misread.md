@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 ## How it showed
 
 `y` and `x` in degrees counted as cells, so 35 N landed at 55 S. A swath's `lat` and `lon` were ignored. Depths became

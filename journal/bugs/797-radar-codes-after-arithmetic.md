@@ -2,6 +2,8 @@
 
 Status: replaced by 1461
 
+Area: files and the filter
+
 ## How it showed
 
 A new variable of unfolded velocities lost all values below 1.5 m/s. After a calibration offset, the codes for no echo

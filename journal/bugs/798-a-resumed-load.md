@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 ## How it showed
 
 A load from a function of over 64 MiB was interrupted, and resumed with a bubble moved. Iteration 0 had both bubbles.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 ## How it showed
 
 The second run raised `ConflictError` with `attributes=` and a geographic initial state, with `retention=` after an

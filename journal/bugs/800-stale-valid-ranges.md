@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 ## How it showed
 
 After the new decoder, `t - 273.15`, and `where`, `astype` or `fillna` of a packed variable, were refused as missing.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: tools for operators
+
 **Who found them.** A trial in Chromium at 7741e765, as an operator would use it. Harm: the first three mislead.
 
 | what the page did | cause | fix |

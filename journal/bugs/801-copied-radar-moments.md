@@ -2,6 +2,8 @@
 
 Status: replaced by 1461
 
+Area: files and the filter
+
 ## How it showed
 
 `VRADDH = VRADH.copy(data=unfolded)`, beside its original as the module advises, gave a velocity at gates that had none.

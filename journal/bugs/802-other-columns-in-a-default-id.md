@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 ## How it showed
 
 Two tables that differed only in values beyond such a column's valid range got one id, so the second was dropped. A

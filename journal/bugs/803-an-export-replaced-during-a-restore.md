@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 ## How it showed
 
 An export was overwritten while a new simulation loaded it. The load went on from the new export, with no error.

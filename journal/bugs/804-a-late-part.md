@@ -2,6 +2,8 @@
 
 Status: replaced by 810
 
+Area: the client
+
 ## How it showed
 
 Part 0 was loaded. The job was run again with another state. Part 1 completed the load, and part 0 then found a commit

@@ -2,6 +2,8 @@
 
 Status: superseded by 1480
 
+Area: the client
+
 ## How it showed
 
 A program listened at the port of a node that had left, and passed the proof on to a running node. A client that was

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 ## How it showed
 
 While a client's own nodes were down, other programs had two of its three addresses. A call raised `AccessError` at

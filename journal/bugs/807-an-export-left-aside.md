@@ -2,6 +2,8 @@
 
 Status: replaced by 812
 
+Area: the client
+
 ## How it showed
 
 After SIGKILL between the two renames, a restore said that the export did not exist.

@@ -2,6 +2,8 @@
 
 Status: replaced by 811
 
+Area: the client
+
 ## How it showed
 
 0.2.0 sent a table with no id. A later client sends a table with the same values in the model's columns, and another

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: tools for operators
+
 ## How it showed
 
 We stopped the first job's voters, and let a second job end. Its launcher stopped its nodes with no drain.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 ## How it showed
 
 Part 0 of 2 loaded its share of one state, and part 1 its share of another. Both calls returned, and commit 0 was a state

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 ## How it showed
 
 0.2.0 sent a table with no id. A later table had the same values in the model's columns and another `time`. It was

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 ## How it showed
 
 After SIGKILL between two renames, the path did not exist, and the old export lay in a hidden folder beside it.

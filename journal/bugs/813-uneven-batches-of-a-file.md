@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 ## How it showed
 
 A Parquet file had several row groups, a categorical column and more than `batch_rows` rows. The same `ingest` again

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 ## How it showed
 
 An export that the user had opened with xarray was overwritten while a simulation loaded it. So was a NetCDF file, by

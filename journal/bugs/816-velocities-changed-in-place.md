@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: files and the filter
+
 ## How it showed
 
 After `VRADH.values *= -1`, or a shift by a constant, every gate with no velocity gave a wind, such as 64.5 m/s.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 ## How it showed
 
 A backup with a wrong chunk started a simulation with no error: with `part=`, from a Dataset that xarray had opened, and

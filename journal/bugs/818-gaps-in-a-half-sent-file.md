@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 ## How it showed
 
 0.2.0 had sent some later batches of a file, and not its first. `ingest` with another `batch_rows` added those rows again,

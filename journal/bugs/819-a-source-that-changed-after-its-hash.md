@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 ## How it showed
 
 The file behind a function or a dict of lazy arrays changed during a load. Commit 0 had other cells than its stored hash,

@@ -2,6 +2,8 @@
 
 Status: current, and extended by [974](974-the-documents-and-the-journal-checked.md) and [977](977-every-entry-of-the-unreleased-work.md), which accounts for every entry
 
+Area: checks and costs
+
 The work that ended at 924554cb (kept as c66de0b) mixed fixes with features and speed work, and none of it was released. The tree was put
 back to 9c3e70b. The numbers below are of entries in that commit's journal: `git show c66de0b:journal/README.md`. The list was made from that
 journal, its changelog and the changes to existing tests. Not all 796 changed files were read.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 **Problem.** `test_a_fold_equals_the_reference_through_splits_and_kills[ordered]` failed in CI, and in 4 of about 600 other runs. Each time the bits
 were right, and the layout of blocks had never changed.
 

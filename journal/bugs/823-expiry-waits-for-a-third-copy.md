@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 **Problem.** A test of probes in 924554cb (kept as c66de0b) failed in CI. It ran to iteration 450 with `retention=0`, killed every node, restarted
 them, and at once required `oldest >= 400`. It found 350.
 

@@ -2,6 +2,8 @@
 
 Status: replaced by 1461
 
+Area: files and the filter
+
 ## How it showed
 
 After `DBZH.values[:30] += 2`, or an unfolding of some rays in place, those rays' gates with no echo became observations.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 ## How it showed
 
 Three processes switched one folder with no locks, and were delayed and killed at random. In 481 rounds the folder never

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 Each was compared with its earlier form, and with that of 0.2.0 where there is one.
 
 | test | finding | now |

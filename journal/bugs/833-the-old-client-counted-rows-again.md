@@ -2,6 +2,8 @@
 
 Status: replaced by 1431
 
+Area: the client
+
 ## How it showed
 
 This release's client sent a table with no id and a large file. The client of 0.2.0 sent them again to the same nodes,

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 ## How it showed
 
 The second of two tables was acknowledged and dropped, if they differed only in one of these:

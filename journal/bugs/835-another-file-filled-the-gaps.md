@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 ## How it showed
 
 0.2.0 had sent the middle of a file. `ingest` of another file with that name raised a conflict, but had already added 600 of

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 `test_several_clients_load_parts_of_a_function_at_once`, as [832](832-review-of-changed-client-tests.md) left it, was compared with that of 0.2.0.
 
 Its check of the bits is unchanged. "Each cell is read once" cannot hold: a client must hash the whole state to know that

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 The stand-in ran on 0.2.0 (9c3e70b) and on the fixed code in turn, three times each, on a 32-core EPYC machine that ran nothing else.
 Nothing was tuned. Every answer was right.
 

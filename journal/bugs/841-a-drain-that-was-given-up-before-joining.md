@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 **How it showed.** Two of 5,130 fresh simulator seeds failed with "left with its vote".
 
 **Cause.** A voter got an empty disk, and was told to drain while no leader answered. It never joined, and stopped with status 3, as

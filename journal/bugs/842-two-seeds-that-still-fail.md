@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 [875](875-a-disk-that-moves-beside-a-lost-one.md) changed the ledger for the first, and [1000](1000-a-new-disk-ended-another-machine.md) undid that.
 
 The simulator ran 5,000 seeds from 97000000 on d47c7f3f. None gave a wrong answer or lost data. Two failed, and there was no time to try a fix for either.

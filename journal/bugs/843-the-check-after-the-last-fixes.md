@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 The recorder of [850](850-checking-the-promises-from-outside.md) and `make audit` ran on d47c7f3f, eight at a time on a busy machine, with 130 s of faults each.
 They made 348,274 requests through 125 faults, and found no violation. No run had more than 11 nodes.
 

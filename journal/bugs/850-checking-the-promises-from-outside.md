@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 Two programs recorded what clients sent and got while real nodes failed: the independent recorder that had audited 0.2.0, and
 `make audit`, which now has that recorder's kinds of fault and judgment ([851](851-one-auditor.md)). No run gave a wrong bit, lost a commit,
 batch or tag, applied a late change, or passed the limit on memory. Three runs shared four busy cores.

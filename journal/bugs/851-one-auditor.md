@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 **Problem.** An independent recorder found five bugs in 0.2.0 that `tests/audit` could not. It dropped packets, had pairs and small nodes, and followed late
 changes. Neither program had some faults behind the other known bugs, and users could not repeat the recorder's check.
 

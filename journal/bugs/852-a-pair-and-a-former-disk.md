@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 [874](874-the-waits-that-remain.md) has since shown that this wait is needed.
 
 **How it showed.** One node of a pair was emptied and refilled, and so became a new voter. Then both were killed, and that node was put back to a copy

@@ -2,6 +2,8 @@
 
 Status: replaced by 873
 
+Area: checks and costs
+
 [873](873-a-later-log-without-a-label.md) has since fixed this.
 
 **How it showed.** Six nodes of 0.2.0 were backed up. The sixth then became a voter, and a simulation was deleted. The copies were written over the folders,

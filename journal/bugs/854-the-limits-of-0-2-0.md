@@ -2,6 +2,8 @@
 
 Status: current, and corrected by [1342](1342-the-known-issues-and-the-limits-checked-again.md)
 
+Area: checks and costs
+
 The documents of 0.2.0 had 19 limits that narrowed an earlier promise. This table comes from reading the documents, the journal and the known issues.
 
 | # | limit in 0.2.0 | now | entry |

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 This reviews `tests/audit` from 9c3e70b to b899c8b5 ([851](851-one-auditor.md)), by someone who did not write it.
 
 **CI's audit tests are at least as strict.** `test_faults.py` is unchanged, and so are its faults, seeds, scenario and load. All new load and faults need the flag `thorough` or

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 The recorder of [850](850-checking-the-promises-from-outside.md) ran again on fresh seeds, and found no violation. The commits from b899c8b5 on have the fix of absent voters (624).
 
 | commit | seed | cluster | requests | faults |

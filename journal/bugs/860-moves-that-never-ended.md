@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 We staged sequences against [686](686-copies-beyond-the-third-are-given-up.md) and [689](689-copies-move-from-full-disks.md). Two made copies move for as long as one disk was full or failing. Neither lost a copy.
 
 | how it showed | cause | fix | test |

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **How it showed.** Two of six disks failed their writes, and the other four were nearly empty. A read of a superseded commit was never answered while the run went on.
 
 **Cause.** [689](689-copies-move-from-full-disks.md) shows that a read must wait where the disks have room for only two more states. But the rule asked only how many disks were full or failing: two of fewer than 16, or 27 of 400.

@@ -2,6 +2,8 @@
 
 Status: current; 914 replaces two of these checks
 
+Area: copies and disks
+
 Each was compared with its form in 0.2.0, by somebody who had not changed it.
 
 | check | finding | change |

@@ -2,6 +2,8 @@
 
 Status: superseded by 910 and 911
 
+Area: copies and disks
+
 In both, a commit that is past its retention answers 410 within its lease. Both were shown on real nodes, and are known issues. Neither is unavoidable, and no fix has been built. A tag is safe from both.
 
 | script | cause | what a fix needs |

@@ -2,6 +2,8 @@
 
 Status: replaced by [1450](../1450-one-fault-model-for-the-voters.md)
 
+Area: voters and members
+
 **How it showed.** B, of a pair, ran on a mistaken `--dir`. A took it for lost and led alone. B got its own folder again, A was restored from an old
 copy, and what A had committed was gone. [626](626-a-pair-confirms-nothing-on-one-disk.md) withheld the answers in HTTP, but a pair with no simulation still lost a confirmed token.
 

@@ -2,6 +2,8 @@
 
 Status: replaced by [1451](../1451-a-silent-voter-gives-up-its-vote.md)
 
+Area: voters and members
+
 **How it showed.** Found by reading [624](624-a-mislaid-folder-during-an-absence.md), and then staged in the simulation. C is absent, has the longest log, and leads after all three have restarted.
 It leaves A out, and commits with B, first that it is only excluded and then that it is present. A is sent the entries in two messages. After the first, C is cut off, and B is restored
 from a copy made during the absence. A and B elected a leader, and two commits were gone. One disk was bad.

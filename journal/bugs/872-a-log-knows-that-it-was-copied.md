@@ -2,6 +2,8 @@
 
 Status: replaced by [1450](../1450-one-fault-model-for-the-voters.md)
 
+Area: voters and members
+
 [1001](1001-a-copy-that-is-written-in-place.md) and [1002](1002-a-copy-from-before-the-upgrade.md) have since removed two of the cases that stay.
 
 **How it showed.** Two known issues lost commits with an old disk beside an empty one: a voter whose folder was elsewhere, and a copy from when there were three voters.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **How it showed.** A backup of 0.2.0 was copied over its own folders, and was undone by a node that had become a voter since ([853](853-a-backup-of-0-2-0-over-its-folders.md)).
 
 **Cause.** `stratus restore` knew a later log only by the folder's label, and 0.2.0 wrote none.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 Each known issue of the voters was examined again. [872](872-a-log-knows-that-it-was-copied.md) has the two that lose commits. The others are waits.
 [610](610-limits-that-cannot-be-removed.md) and [624](624-a-mislaid-folder-during-an-absence.md) give the histories for a silent voter, two restarts, exchanged addresses and a restarted pair.
 They still hold: an old disk in them may be a snapshot, which 872 cannot see. This entry gives those that were missing. In each pair the running nodes hold and hear the same, and going on is wrong in the second.

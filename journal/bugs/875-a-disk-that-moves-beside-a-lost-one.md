@@ -2,6 +2,8 @@
 
 Status: replaced by 1000
 
+Area: voters and members
+
 This fix could end a cluster, and [1000](1000-a-new-disk-ended-another-machine.md) has undone it.
 
 **How it showed.** Seed 97001109 ([842](842-two-seeds-that-still-fail.md)): four machines had four voters, and a fifth was listed as down for good.

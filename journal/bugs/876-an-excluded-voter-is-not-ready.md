@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **How it showed.** Consensus seed 63006909. A voter's port was closed for a second, so it was excluded. It then answered again, and the leader reported three ready voters.
 The leader was stopped at that moment, and the other two waited for it.
 

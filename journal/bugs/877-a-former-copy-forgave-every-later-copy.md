@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 [1201](1201-two-copies-were-taken-for-a-restore.md) has since removed the exception altogether.
 
 **How it showed.** Found by reading [872](872-a-log-knows-that-it-was-copied.md), and then staged in the simulation. Three folders are moved with `cp`, and the cluster runs. Some time later A is cut off, and B and C commit.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **How it showed.** `test_a_copy_from_before_a_declaration_forgets_no_commit` hung once. After `stratus declare-lost`, the survivor of a pair had accepted and finished a run with the log on its own disk alone. The test then put an old copy in that disk's place.
 
 **Cause.** The ledger refuses new work unless it lists two ready voters. A new leader inherits that list, and first hears from the consensus layer about 0.1 s into its term.

@@ -2,6 +2,8 @@
 
 Status: replaced by 1003
 
+Area: voters and members
+
 [1003](1003-a-marker-gives-way-to-silence.md) has since fixed this.
 
 **How it showed.** [873](873-a-later-log-without-a-label.md) foresaw it, and it has now been staged. A node is made a voter after a backup of 0.2.0, and is retired again. The backup is copied over the folders, which are not emptied first, as they should be.

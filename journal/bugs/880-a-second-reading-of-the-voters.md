@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 ## The changed tests
 
 | Change | Verdict |

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the archive
+
 **Who found it.** CI, in the audit's `restore_elsewhere`. Harm: a false alarm. Promise: P82.
 
 **How it showed.** All nodes were killed, the archive was restored with `--read-only`, and `verify` said that the last manifest's second copy was missing.

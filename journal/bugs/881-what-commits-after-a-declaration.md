@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 **The question.** [878](878-a-new-leader-confirms-its-second-voter.md) found by reading that some entries still commit with the log on one disk after `stratus declare-lost`.
 
 **Staged, on real nodes.** A pair was killed during a run, and one disk was emptied and declared lost. Its node came back able to store blocks but not a log. The survivor confirmed

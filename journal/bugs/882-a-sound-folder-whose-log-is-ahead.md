@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 [1006](1006-the-voters-limits-tried-again.md) has an attempt, and a way out that loses nothing.
 
 **How it showed.** Foreseen by reading [873](873-a-later-log-without-a-label.md), and staged on real nodes of 0.2.0. Three nodes restart, and one cannot write its file of epochs. Its log goes on, and is compacted after 8 MiB.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: voters and members
+
 None of them broke. Each was staged on real nodes, except 897.
 
 | Fix | Weak spot | Outcome |

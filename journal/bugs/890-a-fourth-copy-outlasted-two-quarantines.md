@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: leaders and links
+
 **How it showed.** In seed 97003340 ([842](842-two-seeds-that-still-fail.md)), two sound nodes stayed late for 120 s after all faults had ended. A block that both held kept its fourth copy for that long.
 
 **Cause.** The leader's clock ran fast, so both nodes fell silent again and again. Too few machines were left, and each time the leader took them back within milliseconds.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: leaders and links
+
 **How it showed.** We attacked [645](645-overstays-outlast-a-term.md) with terms that are shorter than a turn. Two runs did not fit in memory together. With an election every 15 s,
 one made 13 to 48 commits in 3,000 s and the other made none, on three seeds of three. With one every 30 s, that happened on one seed.
 

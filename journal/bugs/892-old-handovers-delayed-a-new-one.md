@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: leaders and links
+
 **How it showed.** We attacked [646](646-handovers-in-turn-stay-slow.md) with separate faults. Every 150 s, one worker of six nodes was cut off from the leader for a minute.
 Within 14 such cuts, the worker stayed down for the whole minute on five seeds of six, although it could call every other voter.
 

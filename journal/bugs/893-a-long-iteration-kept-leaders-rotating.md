@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: leaders and links
+
 **How it showed.** We repeated the cuts of [646](646-handovers-in-turn-stay-slow.md), in which no voter can be called by every node, with iterations of several minutes. The leader changed 76 times in 40 minutes,
 and as often at the end as at the start.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: leaders and links
+
 ## A drain that is given up for lack of a leader
 
 **How it showed.** The random runs accepted that exit at any moment of any fault ([862](862-a-second-look-at-four-changed-checks.md)). In 0.2.0 the exit did not exist, and such a node ran until it was killed.

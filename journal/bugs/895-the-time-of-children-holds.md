@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: leaders and links
+
 We attacked [647](647-children-count-as-overhead.md) on four real nodes of one thread each, which shared five cores. While a run went on, five clients sent one node tables that it refuses, for 40 s.
 In the second half we killed 59 of its decoders.
 

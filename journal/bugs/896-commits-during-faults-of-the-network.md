@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: leaders and links
+
 ## Four faults
 
 The recorder of [850](850-checking-the-promises-from-outside.md) ran ten fresh seeds on 80806bf7, each on 3, 5 and 11 nodes. Three ran at a time on five cores of a busy machine.

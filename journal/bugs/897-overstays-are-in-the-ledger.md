@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: leaders and links
+
 **How it showed.** In the simulator, the leader was killed and started again every 100 s, for 4,000 s. Iterations took minutes. A run that was alone made 20 to 43 commits.
 Of two such runs that did not fit in memory together, at least one made none on five seeds of six, and none made more than three. So the steps that a kill
 loses were not the cause, and P28 and P59 were broken.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: leaders and links
+
 **How it showed.** We attacked [972](972-a-fork-could-not-be-repeated.md) on real nodes. Under 0.2.0 we forked a simulation, changed the fork's retention, and repeated the call, which was refused.
 After the upgrade, all three nodes logged that their ledgers differed from the leader's, and advised emptying their folders.
 

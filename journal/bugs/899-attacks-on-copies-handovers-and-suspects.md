@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: leaders and links
+
 These ran in the simulator, with all its checks, and not on real processes. None needed a change.
 
 | fix | attack | outcome |

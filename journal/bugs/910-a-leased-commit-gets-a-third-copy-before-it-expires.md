@@ -2,6 +2,8 @@
 
 Status: replaced by 1490
 
+Area: copies and disks
+
 **How it showed.** A commit was pinned, and its retention passed. Two of five disks were then emptied at once, and it answered 410 within its lease.
 
 **Cause.** A leased commit had two copies, and nothing to be recomputed from once its anchor had expired ([863](863-two-ways-to-lose-a-lease-that-stay.md)).

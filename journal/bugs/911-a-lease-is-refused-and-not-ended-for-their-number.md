@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **How it showed.** A commit was pinned, and 600 later ones after it. It answered 410 within its lease, on empty disks.
 
 **Cause.** Every node has each leased commit's checkpoint, so the leader bounded the ledger by ending the leases beyond 512 ([863](863-two-ways-to-lose-a-lease-that-stay.md)).

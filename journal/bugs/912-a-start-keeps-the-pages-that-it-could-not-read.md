@@ -2,6 +2,8 @@
 
 Status: current; extended by 915
 
+Area: copies and disks
+
 **How it showed.** Three real nodes had files of 1.5 MiB, and were started while everything beyond the first MiB failed its reads, as when one target of a parallel
 file system is away. After the errors had ended and the nodes had been restarted, the initial state was gone.
 

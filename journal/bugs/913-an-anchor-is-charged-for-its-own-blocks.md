@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **How it showed.** Once the simulator counted pages ([914](914-five-checks-made-strict-again.md)), a cluster that had drained to two machines held 163,840 B of durable records, with 116,168 B reserved for them.
 
 **Cause.** Each block is charged a page beyond its cells, and every commit was taken to have as many blocks as the newest. An anchor or a tag keeps its blocks when a later plan has fewer.

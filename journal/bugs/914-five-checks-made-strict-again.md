@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 Each had become looser than in 0.2.0, or did not check all that it should.
 
 | check | what it let pass | now |

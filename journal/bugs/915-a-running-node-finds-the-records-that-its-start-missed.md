@@ -2,6 +2,8 @@
 
 Status: current; extended by 1041, 1046 and 1047
 
+Area: copies and disks
+
 An attack on [912](912-a-start-keeps-the-pages-that-it-could-not-read.md) found three faults.
 
 | how it showed | cause | fix |

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 **How it showed.** Five real nodes ran 60 iterations a second with `retention=0`, while a reader pinned commits and held commit 7. Nothing expired for 72 s, and 66 anchors were kept.
 In the simulator one pin was enough.
 

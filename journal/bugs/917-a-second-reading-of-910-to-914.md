@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: copies and disks
+
 ## Attacks on real nodes
 
 | fix | sequence | outcome |

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 **How it showed.** A user whose `disk_bytes` were all taken ran 150 iterations, and ended 6% over the limit.
 
 **Cause.** The record of a commit was charged when it was sealed, which cannot be refused. [739](739-room-for-a-runs-records.md) only stopped the run earlier.

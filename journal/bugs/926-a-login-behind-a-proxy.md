@@ -2,6 +2,8 @@
 
 Status: superseded by 1480
 
+Area: security and limits
+
 **How it showed.** `storage_options` and `stratus token login` gave the token itself behind such a proxy. They did the same for a client that nodes saw under
 two accounts, such as one that was given a proxy's URL and then found the nodes.
 

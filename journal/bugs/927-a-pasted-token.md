@@ -2,6 +2,8 @@
 
 Status: superseded by 1480
 
+Area: security and limits
+
 **How it showed.** The dashboard took a token, and sent it every second. Once its node had stopped, any account could listen at the port and get it. curl does the same, once.
 
 **Fix.** The dashboard asks for a [proof](783-a-node-proves-itself.md), makes a [login](732-a-login-for-one-account.md), and keeps only that. The documents

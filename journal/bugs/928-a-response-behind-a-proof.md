@@ -2,6 +2,8 @@
 
 Status: superseded by 1480
 
+Area: security and limits
+
 **How it showed.** In an attack on [740](740-a-stranger-who-hangs-up.md), another account listened at the port of a node that had left, whose URL the user had named. It relayed a proof,
 padded it to the size of the client's buffer, added a response, and closed its socket. The client returned that response as the cluster's, and recorded the stranger's account for its login.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 **How it showed.** In an attack on [736](736-responses-that-nothing-counted.md), one token sent 256 requests for `/v1/status` to a cluster with 200 small simulations.
 That node grew by 173 MiB and another by 92 MiB. The amount grows with the number of simulations of all users.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 **How it showed.** In an attack on [737](737-a-reader-who-shares-a-lease.md), an administrator read one cell of an old commit of an idle forecast. A `read` token then read the whole
 commit. For a minute, another user's run fell from 11 iterations a second to 0.1. The same reader's windows left the run its share.
 

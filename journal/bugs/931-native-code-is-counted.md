@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 **How it showed.** In an attack on [738](738-a-modules-signatures-and-its-progress.md), four modules of 2.5 kB added 15 to 23 MiB to each node, of which the pool counted 0.25.
 Each had 60 functions of one signature with 1,000 parameters. One user may have 256 simulations.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 Each test below passes, and was seen to fail without its fix: on 0.2.0, or with the fix taken out of the code.
 
 | bug | journal | test | failed |

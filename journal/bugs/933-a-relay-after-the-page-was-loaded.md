@@ -2,6 +2,8 @@
 
 Status: superseded by 1480
 
+Area: security and limits
+
 **How it showed.** In an attack on [927](927-a-pasted-token.md), the page was loaded, its node was drained, and a relay took the port before the token was pasted.
 The relay got a valid proof for its own account from another node. The page then sent it a login that worked from that account.
 

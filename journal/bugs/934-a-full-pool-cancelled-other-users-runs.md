@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 **How it showed.** In an attack on [925](925-records-are-reserved-before-their-commits.md), one user made empty simulations until the shared limit refused the smallest.
 Another user's run, far within her own limit, was cancelled within 1,000 iterations. Before 925 it would have gone on.
 

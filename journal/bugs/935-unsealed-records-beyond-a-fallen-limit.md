@@ -2,6 +2,8 @@
 
 Status: replaced by 1081
 
+Area: security and limits
+
 **How it showed.** In an attack on [925](925-records-are-reserved-before-their-commits.md), a user who was over her limit ran 16 forks for 90 iterations each, and added 29% of the limit.
 
 **Cause.** Only sealed records counted towards the 32nd, and a simulation seals none before 100 commits have expired.

@@ -2,6 +2,8 @@
 
 Status: replaced by 1080
 
+Area: security and limits
+
 P61 says that one user cannot pass a quota, or take the reserve. Both gaps of [925](925-records-are-reserved-before-their-commits.md) break it, so each has a script and a line
 in the README. Neither loses data or changes a result. No fix was built for either.
 

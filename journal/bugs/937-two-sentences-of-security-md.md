@@ -2,6 +2,8 @@
 
 Status: replaced by 1082
 
+Area: security and limits
+
 Both stay, because each is needed by the fix of another bug.
 
 ## A `read` token sees whether a forecast is stalled

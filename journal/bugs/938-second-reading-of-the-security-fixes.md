@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: security and limits
+
 ## Attacks, on real processes
 
 | fix | sequence | outcome |

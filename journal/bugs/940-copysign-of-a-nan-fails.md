@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 ## How it showed
 
 `math.copysign(1, -math.nan)` was 1 in a model, and is -1 in Python. Random programs found it in most runs.

@@ -2,6 +2,8 @@
 
 Status: replaced by [1421](../1421-exact-sums-replace-the-gauges.md)
 
+Area: the compiler
+
 [Journal 944](944-probes-stopped-sound-models.md) adds two excuses, for sound models that this fix stopped.
 
 ## How it showed

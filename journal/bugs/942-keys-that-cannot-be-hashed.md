@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 ## How it showed
 
 `d = {}; d[[x]] = 1` ran, where Python raises a `TypeError`. So did a key that was a list on one path only, a set, or a namedtuple that held a list.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 All of this ran on a machine with a load of 120 to 200, after the fixes of journal 940 to 942.
 
 ## Random programs

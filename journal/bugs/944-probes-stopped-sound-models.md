@@ -2,6 +2,8 @@
 
 Status: replaced by [1421](../1421-exact-sums-replace-the-gauges.md)
 
+Area: the compiler
+
 ## How it showed
 
 A second reader of journal 941 wrote 27 models with a plain `Sum()`. Each ran for 60 iterations under 0.2 and in the reference, with the client's

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 ## How it showed
 
 Random programs found that `np.eye(x > 0)`, `np.sort(a, [])` and `round(np.array(x))` ran, where NumPy raises a `TypeError` (journal 943).

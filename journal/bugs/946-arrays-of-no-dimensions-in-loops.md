@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 ## How it showed
 
 Journal 945 left these open: `+=` did not reach the other names of such an array from an earlier turn of a loop, a growing list or a recursion.

@@ -2,6 +2,8 @@
 
 Status: replaced by [1302](1302-every-observation-that-emits-is-probed.md)
 
+Area: the compiler
+
 A reader who did not write journal 944 attacked two of its parts, in the reference, which runs the nodes' kernel.
 
 ## The excuse of a silent row: broken, and fixed

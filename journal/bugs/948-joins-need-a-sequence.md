@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 A random program found that `np.concatenate({n: x}.items())` gave an answer, where NumPy raises a `TypeError`. The compiler's `concatenate`, `stack`, `hstack` and `vstack` only looped over their argument.
 
 They now fail at their line unless it is a list, a tuple, a range or an array. The module that resumes a simulation of 0.2 has no such check.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the compiler
+
 **How it showed.** Ten minutes of each mode of the fuzzer, with 16,700 programs, found one wrong answer and one missing error.
 `np.heaviside(n, table[1]) * 0.1` with a table of `uint8` was 0.1, where NumPy computes in float16. `np.quantile` of booleans with an empty list of shares gave an answer, where NumPy raises `TypeError`.
 

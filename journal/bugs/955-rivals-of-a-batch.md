@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 ## How it showed
 
 The clients of 0.2.0 and of this release sent one table with no id, or one large file, at the same moment. A file of 1,000 rows

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 ## How it showed
 
 A function with unseeded noise so sparse that most reads have none was refused with "was replaced", if any one read had some.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 ## How it showed
 
 We attacked [835](835-another-file-filled-the-gaps.md) in four ways, and each worked.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 ## How it showed
 
 An export that lacked a chunk of integers was restored with zeros, if it was given as `~/backup.zarr`, `file://...` or the URL of

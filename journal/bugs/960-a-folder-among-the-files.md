@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 ## How it showed
 
 A folder of observations held `a.parquet`, and a folder `b.parquet` as Spark or Dask writes it. The run left out the second, and exited with 0.

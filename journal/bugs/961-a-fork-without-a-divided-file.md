@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 ## How it showed
 
 `fork(without=["a.parquet"])` left out 400 of that file's 1,000 rows, with no error.

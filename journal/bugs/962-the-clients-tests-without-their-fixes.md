@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 For each bug of 0.2.0 in the client, the inputs, the exports and the launchers that lost data or gave a wrong answer, we ran its test
 without the fix. "0.2.0" is that release's client and node, with empty stand-ins for the modules that the test files import and it lacks.
 "Reverted" is the present code with the old rule put back. Each test failed, and each passes now.

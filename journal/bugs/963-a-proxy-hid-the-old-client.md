@@ -2,6 +2,8 @@
 
 Status: replaced by 1431
 
+Area: the client
+
 ## How it showed
 
 With a `User-Agent` added to its requests, the client of 0.2.0 counted again a table and a part of a file that this release had sent.

@@ -2,6 +2,8 @@
 
 Status: current, but its exception is removed by [1120](1120-a-load-is-what-was-hashed.md)
 
+Area: the client
+
 ## How it showed
 
 A function that tosses one coin for each call gave zeros for the slabs, and ones twice for a piece. The ones were loaded under the hash of zeros.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 ## How it showed
 
 An export in a bucket lacked a chunk of integers. Opened with `storage_options`, or through a mapper, it was restored with zeros. That breaks P70.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 ## How it showed
 
 With one-row batches `gauge`, `gauge#1` and `gauge#2`, `fork(without="gauge")` was refused, though 0.2.0 took it. If 0.2.0 had sent a file both

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: the client
+
 ## How it showed
 
 We started this build on the folders of an earlier build that also wrote format 7. With entries alone, the voters panicked on

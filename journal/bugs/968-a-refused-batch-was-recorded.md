@@ -2,6 +2,8 @@
 
 Status: current, and extended by [1122](1122-a-refusal-beside-another-attempt.md)
 
+Area: the client
+
 ## How it showed
 
 A gateway took a batch of 32 MB and was paused. A node of 128 MiB joined, and another gateway refused the retry with "send it as smaller batches".

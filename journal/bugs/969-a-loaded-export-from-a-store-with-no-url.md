@@ -2,6 +2,8 @@
 
 Status: current, and extended by [1124](1124-a-lost-chunk-of-integers.md)
 
+Area: the client
+
 ## How it showed
 
 An export lacked a chunk of integers. It was opened through a mapper, a `ZipStore` or a `LocalStore`, or as a `group` of a local folder, and

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 The recorder of [850](850-checking-the-promises-from-outside.md) and `make audit` made 35 runs on 2 to 100 nodes, with 531,313 requests and 250 faults.
 None gave a wrong answer or lost data. The machine had 32 cores and a load of 110 to 250, so a run of 130 s (70 s for the last three) had few faults: that on 100 nodes had three.
 Every seed was fresh, but for one that was repeated.

@@ -2,6 +2,8 @@
 
 Status: current, but [976](976-a-wrong-base-outlived-a-restart.md) frees the blocks sooner, and replaces the second test and what remains
 
+Area: checks and costs
+
 **How it showed.** A faulty machine computed iteration 1 of a replay wrongly, and the replay stopped. The model rounded the wrong bit away, so iteration 2 was right,
 and a reader's lease kept it. After the machine was mended and the failure cleared, the next replay stopped again and blamed sound machines. No wrong cell was served.
 924554cb (kept as c66de0b) had mended this in its entries 461 and 492, and [820](820-what-was-taken-from-unreleased-work.md) had missed it.

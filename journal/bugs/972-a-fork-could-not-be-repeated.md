@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 **How it showed.** A script forked a simulation, and the retention of the fork or of its parent was then changed. The script's next run raised `ConflictError`, with the advice
 to leave out a retention that it had never given. 924554cb (kept as c66de0b) had mended this in its entry 500, and [820](820-what-was-taken-from-unreleased-work.md) had missed it.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 This covers the bugs of 0.2.0 in the node that lost data, gave a wrong answer or stalled. For many of them nobody had seen the test fail, or only its author had.
 Someone who wrote none of the fixes took each out, on 570cfa8e or 53b263c8, and read the failure. Each test passes with its fix.
 A name in the second column is a patch in `tests/planted`. Those five patches were applied together, and the other fixes were taken out one at a time.

@@ -2,6 +2,8 @@
 
 Status: current, and corrected by [1342](1342-the-known-issues-and-the-limits-checked-again.md)
 
+Area: checks and costs
+
 ## Every bug has an entry
 
 Each of the 97 bugs of 0.2.0 has an entry that names a test, or a file of tests, which exists. Some names are shortened, and work as filters.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 **How it showed.** In a test of the health monitor, taken from 924554cb (kept as c66de0b, its entry 351). A node paused during a long iteration, so the leader waited for it.
 One neighbour reported their link as failed, and that neighbour was excluded.
 

@@ -2,6 +2,8 @@
 
 Status: current; [1142](1142-a-node-that-joined-during-a-replay-kept-a-wrong-base.md) frees the open suspects after all
 
+Area: checks and costs
+
 **How it showed.** In a second reading of [971](971-a-wrong-base-stopped-every-later-replay.md). Its second scenario started the node just after the simulator's audit of holders, and waited 5 s before it read.
 The node needed that time: it was listed for a block on a wrong base until its first review of chains. With the wait taken out, the replay reused the wrong base and stopped the simulation, on six seeds of six.
 No wrong cell was served. 924554cb (kept as c66de0b) lists this as an open defect.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 This completes [820](820-what-was-taken-from-unreleased-work.md). All 54 new journal entries of 924554cb (kept as c66de0b) were read, with its list of open defects and its changelog.
 So were the subjects of its planted bugs and the names of its new tests. It is kept as one commit, so its own commit messages could not be read, and its code was read only where those pointed.
 

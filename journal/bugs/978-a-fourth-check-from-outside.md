@@ -2,6 +2,8 @@
 
 Status: current. The slow repair was mended later, in [986](986-repair-fell-behind-a-run.md)
 
+Area: checks and costs
+
 These runs check the fixes of 708 to 714 and 910 to 914, on 1c14d9c6. The machine had 32 cores and a load of 120 to 180. None gave a wrong answer, lost data or passed a node's memory.
 
 | checker | profile | nodes | seed | requests | faults | options | violation |

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 `make planted` ran to its end on 570cfa8e, and caught 224 of 229 bugs. None of the five is in the system. Each was then seen to be caught after the change below.
 No assertion was removed, and no patch. The whole run was not repeated.
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 The reviewer wrote none of 708 to 714. All attacks used real processes on busy cores. A peak is the kernel's `VmHWM`.
 
 | fix | weak spot | attack | result |

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 ## How it showed
 
 `test_a_change_is_logged_with_its_outcome_though_its_client_hangs_up` failed once on a machine with a load of 150. A simulation was no longer

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 **How it showed.** In three audits on a busy machine, `lacking_copies` did not return to 0 within 120 s ([978](978-a-fourth-check-from-outside.md)).
 
 **Cause.** Beside a run, repair rests for four times as long as a copy took, to spare the link. That time included the waits for a disk and a processor,

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 **How it showed.** In the audit's memory profile, seed 1689178, two nodes of 128 MiB reached 211 and 196 MiB after a restart, before they had joined (P60).
 
 **Cause.** Since [976](976-a-wrong-base-outlived-a-restart.md), a start rewrites the chains of recomputed commits. Each block that it read stayed in the cache,

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 **How it showed.** Two tables whose intervals differed only in `closed` got one id, so the second was acknowledged and dropped (journal 996).
 
 **Cause.** The id hashes values, and pandas keeps the closed side in the column's type.

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 The nodes' code is that of 8330a53c. The machine had 32 cores, and a load of 70 to 220.
 
 ## From outside

@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 ## How it showed
 
 `pd.concat([table], keys=[7])` and the same with `keys=[8]` got one default id, so the second was acknowledged and dropped.

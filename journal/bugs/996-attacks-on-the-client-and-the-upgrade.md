@@ -2,6 +2,8 @@
 
 Status: current
 
+Area: checks and costs
+
 All were staged on real nodes. Four found bugs: journal 967, 968, 969 and 995.
 
 ## Single fixes

@@ -2,6 +2,8 @@
 
 Status: current, and extended by [1061](1061-batches-of-unknown-size-beside-a-run.md)
 
+Area: checks and costs
+
 ## How it showed
 
 `test_a_large_batch_waits_while_a_run_leaves_no_memory_to_sort_it` failed in 4 runs of 12, three at a time on three cores, with peaks of

@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from audit import rows
+from programs import bug_index
 from stratus import cli
 
 ROOT = Path(__file__).parents[2]
@@ -31,6 +32,11 @@ def test_the_journals_index_lists_every_entry(folder):
     entries = {path.resolve() for path in ROOT.glob(f"{folder}/[0-9]*.md")}
     assert entries
     assert entries - linked_files(ROOT / folder / "README.md") == set()
+
+
+def test_the_index_of_bugs_is_current():
+    is_current = bug_index.INDEX.read_text() == bug_index.index()
+    assert is_current, "run `.venv/bin/python tests/programs/bug_index.py`"
 
 
 def test_every_promise_has_tests():
