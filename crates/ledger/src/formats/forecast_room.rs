@@ -20,7 +20,7 @@ impl Simulation {
     fn readers_spans(&self, more: Option<Iteration>) -> LeasedSpans {
         let counted = self.leases.iter().filter(|&(&k, lease)| {
             lease.user.as_ref().is_some_and(|it| *it != self.definition.owner)
-                && (lease.is_pinned() || k < self.oldest())
+                && (lease.has_pinning_reader() || k < self.oldest())
         });
         self.spans_for(counted.map(|(&k, _)| k).chain(more))
     }

@@ -11,7 +11,7 @@ use crate::{Format, Iteration, Lease, Ledger, SimId, Simulation};
 
 impl Lease {
     /// Whether some reader had pinned the commit, and had not released it.
-    pub(super) fn is_pinned(&self) -> bool {
+    pub(super) fn has_pinning_reader(&self) -> bool {
         self.has_anonymous_pin || !self.readers.is_empty()
     }
 

@@ -61,7 +61,7 @@ impl Ledger {
         let has_user = charged.is_some_and(|it| !self.is_own_forecast(sim, it) || it == user);
         // A read of a pinned commit had been served, so it had to renew the lease.
         let is_owed =
-            is_v10 && matches!(hold, Hold::Read) && lease.is_some_and(|it| it.is_pinned());
+            is_v10 && matches!(hold, Hold::Read) && lease.is_some_and(|it| it.has_pinning_reader());
         if !is_owed && !has_user {
             self.check_spans_of(sim, user)?;
         }
