@@ -298,6 +298,8 @@ These decisions explain today's design.
 - [241](241-golden-folders.md) A golden cluster folder for each release
 - [242](242-the-site.md) The site is built from the repository's Markdown files where they lie
 - [327](327-what-an-operator-can-see.md) Metrics that tell the truth without a leader, and alerts that are fired in a test
+- [9800](9800-the-manual-by-task.md) The manual is arranged by task
+- [9801](9801-circles-of-python-files.md) Circles of Python files, and a refusal that took 220 s
 
 ## Rules in place of detectors, ensembles, and files
 
