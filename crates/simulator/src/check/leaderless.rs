@@ -7,7 +7,7 @@ use crate::World;
 use crate::host::Slowness;
 use crate::ids::{HostId, ProcessId};
 
-/// How long a draining node must wait for a leader, by `docs/operations.md`.
+/// How long a draining node must wait for a leader, by `docs/machines.md`.
 const PATIENCE: Duration = Duration::from_secs(20);
 /// A node finds a leader that it can reach within this time. The leader calls it every 10 s.
 const SEARCH: Duration = Duration::from_secs(12);
