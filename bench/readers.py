@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from multiprocessing.connection import Connection
 
 import stratus
-from stratus.client.lease import Lease
+from stratus.client.windows import Fetched
 from stratus.synthetic import FIELDS
 
 _SIDE = 64
@@ -75,14 +75,14 @@ def _read(pipe: Connection, sim: stratus.Simulation, count: int) -> None:
 
 
 def _read_window(sim: stratus.Simulation) -> None:
-    """Sends the requests of `sim.read()[field][...]` directly. xarray would take the nodes' CPU."""
+    """Sends the requests of `sim.window(field, ...)` directly. xarray would take the nodes' CPU."""
     sides = [sim.shape[0], *(min(_SIDE, cells) for cells in sim.shape[1:])]
     low = [random.randint(0, cells - side) for cells, side in zip(sim.shape, sides, strict=True)]
     box = tuple(slice(start, start + side) for start, side in zip(low, sides, strict=True))
     size_bytes, start = 4 * math.prod(sides), time.monotonic()
 
-    lease = Lease(sim._transport, sim._path, "newest")
-    body = lease.cells(box, f"field={random.choice(FIELDS)}", size_bytes)
+    selection = f"field={random.choice(FIELDS)}"
+    body = Fetched(sim._transport, sim._path, box, selection, size_bytes).body
     if len(body) != size_bytes:
         raise ValueError(f"{box} gave {len(body)} bytes, not {size_bytes}")
     if time.monotonic() - start > _TIMEOUT_S:

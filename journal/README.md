@@ -479,3 +479,4 @@ These decisions explain today's design.
 - [8503](8503-short-iterations.md) Short iterations
 - [8900](8900-an-outside-check-of-the-faster-paths.md) An outside check of the faster paths, products and meshes
 - [9000](9000-the-two-builds-in-turn.md) The two builds in turn: the loss was noise
+- [9500](9500-reads-with-no-lease.md) Reads with no lease, and what is newest with no entry

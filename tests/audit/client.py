@@ -5,8 +5,8 @@ import json
 import secrets
 import ssl
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
-from functools import cache
+from dataclasses import dataclass, replace
+from functools import cache, partial
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
@@ -24,6 +24,11 @@ from stratus.client.trust import trusting_own_nodes
 from . import products, workload
 from .arithmetic import FIELDS
 from .record import NO_ANSWER, Event, Recorder
+
+
+def _window_query(low: Sequence[int], high: Sequence[int], field: str | None) -> str:
+    query = f"low={','.join(map(str, low))}&high={','.join(map(str, high))}"
+    return query + (f"&field={field}" if field else "")
 
 
 @dataclass
@@ -78,7 +83,13 @@ class Client:
             index = json.loads(answer)["error"]["index"]
 
     def _request(
-        self, node: str, method: str, path: str, body: bytes | None, call_id: str | None
+        self,
+        node: str,
+        method: str,
+        path: str,
+        body: bytes | None,
+        call_id: str | None = None,
+        note_headers: Callable[[Any], None] = lambda _: None,
     ) -> tuple[int, bytes]:
         connection = http.client.HTTPSConnection(
             urlsplit(node).netloc,
@@ -91,6 +102,7 @@ class Client:
         try:
             connection.request(method, path, body, headers)
             response = connection.getresponse()
+            note_headers(response.headers)
             return response.status, response.read()
         except (OSError, http.client.HTTPException) as error:
             return NO_ANSWER, repr(error).encode()
@@ -235,14 +247,31 @@ class Client:
         if_stored: bool = False,
     ) -> Event:
         high = high or self.shape
-        query = f"low={','.join(map(str, low))}&high={','.join(map(str, high))}"
-        query += (f"&field={field}" if field else "") + ("&if_stored=true" if if_stored else "")
+        query = _window_query(low, high, field) + ("&if_stored=true" if if_stored else "")
         route = f"GET $/iterations/{iteration}/cells?{query}"
         sent: dict[str, Any] = {"iteration": iteration, "low": low, "high": high, "field": field}
         sent["if_stored"] = if_stored
         return self.call(
             "read", node, route, decode=lambda b: {"cells": workload.fingerprint(b)}, **sent
         )
+
+    def read_newest(
+        self, node: str, low: Sequence[int], high: Sequence[int], field: str | None
+    ) -> Event:
+        """Reads with no lease. It is held to all that is promised of a pin, and of a read."""
+        headers: dict[str, str] = {}
+
+        def decode(cells: bytes) -> dict[str, Any]:
+            iteration, digest = int(headers["stratus-iteration"]), headers["stratus-digest"]
+            return {"iteration": iteration, "digest": digest, "cells": workload.fingerprint(cells)}
+
+        route = f"GET $/iterations/newest/cells?{_window_query(low, high, field)}"
+        exchange = partial(self._request, note_headers=headers.update)
+        named = self.call("pin", node, route, decode=decode, exchange=exchange, reader=None)
+        if named.ok:
+            sent = {"iteration": named.got["iteration"], "low": low, "high": high, "field": field}
+            self.recorder.add(replace(named, kind="read", sent=sent))
+        return named
 
     def derive(self, node: str, iteration: int) -> Event:
         """Asks for products of a commit. They are held to all that is promised of a read."""

@@ -35,13 +35,15 @@ class Recorder:
         if "/pin?" in request.path:
             self.seen.readers.append(request.path.rpartition("=")[2])
             return "", b'{"iteration": 3, "digest": "d", "instance": 1}'
-        if request.path.endswith("/release"):
-            self.seen.released.put(request.body.decode())
-            return "", b"{}"
+        assert request.path.endswith("/release")
+        self.seen.released.put(request.body.decode())
+        return "", b"{}"
+
+    def fetch(self, request):
         self.seen.reads.append(request.path)
         if "if_stored" in request.path and not self.is_stored:
             raise errors.ConflictError("it has to be recomputed")
-        return "", bytes(request.answer_bytes)
+        return SimpleNamespace(body=bytes(request.answer_bytes))
 
     def next_release(self):
         """Releases a marker lease, and returns all that was released up to the marker."""

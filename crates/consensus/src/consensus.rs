@@ -142,6 +142,11 @@ impl Consensus {
         self.ask(Some(term), |proposals| proposals.push(command));
     }
 
+    /// Asks for [`Event::Confirmed`], if this node still leads in `term`. Serial numbers ascend.
+    pub fn confirm(&self, term: u64, serial: u64) {
+        self.ask(Some(term), |proposals| proposals.confirmation = Some(serial));
+    }
+
     /// Sets the voters that the leader works towards for the rest of `term`. The leader replaces
     /// any voter whose disk is lost. A voter that stays silent becomes a learner, within the limits
     /// of `seats`.
@@ -177,6 +182,7 @@ impl Consensus {
         if leads && term.is_none_or(|term| term == vote.leader_id.term) {
             lock(&voter.proposals).of(vote.leader_id.term).map(request);
             voter.proposed.notify_one();
+            voter.confirmation_wanted.notify_one();
         }
     }
 

@@ -11,8 +11,8 @@ use crate::types::VoterId;
 /// The capacity of the event channel. When it is full, applying entries waits.
 const QUEUED_EVENTS: usize = 64;
 
-/// An event from consensus. `Applied`, `ReadyVoters` and `ConfiguredVoters` are sent only between
-/// `Leading` and `LostLeadership`.
+/// An event from consensus. `Applied`, `Confirmed`, `ReadyVoters` and `ConfiguredVoters` are sent only
+/// between `Leading` and `LostLeadership`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
     /// This node leads, and has applied everything from earlier terms.
@@ -31,6 +31,9 @@ pub enum Event {
         /// The command, exactly as it was proposed.
         command: Bytes,
     },
+    /// No later leader had been elected when the request with this serial number was made. That
+    /// answers the term's earlier requests too.
+    Confirmed(u64),
     /// This node no longer leads. Of its proposals not yet applied, a prefix may still commit.
     LostLeadership,
     /// The probable leader. Every voter gets this event, and it is only a hint.
@@ -87,6 +90,13 @@ impl EventSender {
         let told = self.told.lock().await;
         if told.leading == Some(term) {
             self.send(Event::Applied { index, command }).await;
+        }
+    }
+
+    pub async fn confirmed(&self, term: u64, serial: u64) {
+        let told = self.told.lock().await;
+        if told.leading == Some(term) {
+            self.send(Event::Confirmed(serial)).await;
         }
     }
 

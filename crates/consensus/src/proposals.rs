@@ -22,6 +22,8 @@ pub(crate) struct Proposals {
     pub seats: Seats,
     /// Set if leadership should move, to one of these voters if possible.
     pub hand_over: Option<Vec<SocketAddr>>,
+    /// The serial number of the last request for a confirmation, until it is taken up.
+    pub confirmation: Option<u64>,
     pub overflowed: bool,
     commands: Vec<Bytes>,
     bytes: usize,

@@ -21,8 +21,8 @@ pub(crate) struct Cluster {
     pub node: Handle,
     /// The ledger has everything that was logged before this moment.
     fresh_at: std::sync::Mutex<Option<Instant>>,
-    /// Held during a sync. Background syncs have their own, so that they delay no other.
-    syncing: [Mutex<()>; 2],
+    /// Held during a sync.
+    syncing: Mutex<()>,
 }
 
 impl Cluster {
@@ -91,7 +91,7 @@ impl Cluster {
         let time_limit = match request {
             Request::Load { .. } | Request::Observe { .. } => DATA_TIMEOUT,
             Request::Read { .. } | Request::TryRead { .. } | Request::Replay { .. } => DATA_TIMEOUT,
-            Request::ReadInMemory { .. } => DATA_TIMEOUT,
+            Request::ReadInMemory { .. } | Request::ReadNewest { .. } => DATA_TIMEOUT,
             Request::ReadSeries { .. } | Request::Readings { .. } => DATA_TIMEOUT,
             Request::StorePiece { .. } | Request::ConfirmPieces { .. } => DATA_TIMEOUT,
             Request::Diagnose { .. } | Request::Derive(_) => DATA_TIMEOUT,
@@ -125,24 +125,18 @@ impl Cluster {
         self.look(look).await
     }
 
-    /// Brings the ledger up to `moment`. Requests that wait together share one entry of the log.
+    /// Brings the ledger up to `moment`. Requests that wait together share one call to the leader.
     pub async fn sync(&self, moment: Instant) -> Result<()> {
-        self.sync_as(false, moment).await
-    }
-
-    /// Like `sync`. A sync in the background yields to a running forecast.
-    pub async fn sync_as(&self, is_background: bool, moment: Instant) -> Result<()> {
         let fresh_at = || self.fresh_at.lock().expect("a panic stops the node");
         let is_fresh = || *fresh_at() > Some(moment);
         if is_fresh() {
             return Ok(());
         }
         let sync = async {
-            let _turn = self.syncing[usize::from(is_background)].lock().await;
+            let _turn = self.syncing.lock().await;
             if !is_fresh() {
                 let started = Instant::now();
-                let request = if is_background { Request::BackgroundSync } else { Request::Sync };
-                self.node.call(Requester::CLUSTER, request).await?;
+                self.node.call(Requester::CLUSTER, Request::CatchUp).await?;
                 let mut fresh_at = fresh_at();
                 *fresh_at = fresh_at.max(Some(started));
             }

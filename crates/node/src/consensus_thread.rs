@@ -214,6 +214,7 @@ pub(crate) fn event(news: ConsensusEvent) -> Event {
             Event::Leading { term: Term(term), snapshot }
         }
         ConsensusEvent::Applied { command, .. } => Event::Applied(command),
+        ConsensusEvent::Confirmed(serial) => Event::Confirmed(serial),
         ConsensusEvent::LostLeadership => Event::LostLeadership,
         ConsensusEvent::LeaderIs(leader) => Event::LeaderIs(leader),
         ConsensusEvent::ReadyVoters(voters) => Event::ReadyVoters(voters),

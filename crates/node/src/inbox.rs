@@ -7,7 +7,7 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
 /// A node's state at one instant.
 pub struct View<'a> {
-    /// The node's ledger, which may be stale. [`Request::Sync`] brings it up to date.
+    /// The node's ledger, which may be stale. [`Request::CatchUp`] brings it up to date.
     pub ledger: &'a Ledger,
     /// The node's id, once it has joined.
     pub id: Option<NodeId>,

@@ -50,7 +50,10 @@ impl Requester {
 #[derive(Clone, Debug)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Request {
-    /// Bring this node's ledger up to everything that was logged before now.
+    /// Bring this node's ledger up to everything that any node had applied before now. It costs no
+    /// entry of the log, and waits for no disk.
+    CatchUp,
+    /// The same with an entry, which also shows that the log can be written.
     Sync,
     /// The same, but while a forecast runs it waits to share an entry of the log.
     BackgroundSync,
@@ -112,6 +115,9 @@ pub enum Request {
     /// Read a part of a commit, whole cells or a `field` of each: [`Response::Cells`]. Renews the lease, and waits
     /// for as long as it takes to recompute the commit; with `if_stored` it does neither.
     Read { sim: SimId, iteration: Iteration, region: Region, field: Option<Span>, if_stored: bool },
+    /// Read a part of a commit that is at least as new as any before the request, with no lease:
+    /// [`Response::Window`]. It gives [`Response::Done`] if the reader must take a lease after all.
+    ReadNewest { sim: SimId, region: Region, field: Option<Span> },
     /// As `Read`, but gives [`Response::Done`] in place of waiting for a replay.
     TryRead { sim: SimId, iteration: Iteration, region: Region, field: Option<Span> },
     /// Wait, for as long as it takes, until a part of a commit is on disk.
@@ -227,7 +233,7 @@ impl Request {
             DiscardDraft { .. } | AddProbe { .. } | SetArchive(_) | Restore { .. } => true,
             RestoreCluster(_) | SetAside { .. } | RunAfter { .. } | MoveTag { .. } => true,
             Load { .. } | Observe { .. } | TakeLease { .. } | Release { .. } => false,
-            RenewLease { .. } => false,
+            RenewLease { .. } | CatchUp | ReadNewest { .. } => false,
             Sync | Wait { .. } | Read { .. } | Commits { .. } | Batches { .. } => false,
             TryRead { .. } | Replay { .. } | ReadInMemory { .. } | ReadSeries { .. } => false,
             StorePiece { .. } | ConfirmPieces { .. } | Archive(_) => false,
@@ -252,6 +258,9 @@ pub enum Response {
     Digest(Digest),
     /// Cells in C order.
     Cells(Bytes),
+    /// Cells in C order, and the commit that they are of.
+    #[allow(missing_docs, reason = "the variant's comment covers its fields")]
+    Window { iteration: Iteration, digest: Digest, cells: Bytes },
     /// The coordinator's view.
     Status(Box<Status>),
     /// Commits, with their iterations.

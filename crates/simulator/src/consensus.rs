@@ -265,6 +265,20 @@ impl World {
         self.after(delay, move |world| world.replicate(term));
     }
 
+    /// Confirms the leader of `term`, once it reaches a majority that is in no later term.
+    pub(crate) fn confirm(&mut self, term: Term, serial: u64) {
+        if term != self.consensus.term {
+            self.marks.insert("a deposed leader asked for a confirmation");
+            return;
+        }
+        let delay = self.about(self.pace.message * 2);
+        self.after(delay, move |world| match world.confirmed_leader() {
+            _ if term != world.consensus.term => {}
+            Some(leader) => world.tell(leader, Event::Confirmed(serial)),
+            None => world.after(Duration::from_millis(100), move |it| it.confirm(term, serial)),
+        });
+    }
+
     /// Sets the wanted voters, and checks that there are as many as the enrolled machines require.
     /// A machine that is down need not be added, and one that drains counts while its data is needed.
     pub(crate) fn want_voters(

@@ -392,6 +392,7 @@ impl World {
             Effect::Release(_) if self.undoes_releases => {}
             Effect::Release(name) => self.release_record(id, name),
             Effect::Propose { term, entry } => self.propose(term, entry),
+            Effect::Confirm { term, serial } => self.confirm(term, serial),
             Effect::SetVoters { term, voters, min_voters, racks } => {
                 self.want_voters(id, term, &voters, (min_voters, racks))
             }

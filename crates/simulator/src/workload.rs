@@ -197,7 +197,8 @@ impl World {
             },
             64..67 if has_room => self.random_fork(&sim, iteration),
             67..73 if is_spent || self.one_in(12) => Request::Delete { sim: id },
-            73 => Request::Sync,
+            73 if newest % 2 == 0 => Request::Sync,
+            73 => Request::CatchUp,
             74 => Request::BackgroundSync,
             75..77 => Request::Release { sim: id, readers: [1, 3, newest % 8].map(Reader).into() },
             77..79 => Request::Status,
@@ -347,12 +348,10 @@ impl World {
             let members = variable.members(low[2] as usize % 2..variable.size.unwrap_or(0));
             members.unwrap_or(variable.bytes.clone()).into()
         });
-        Request::Read {
-            sim: sim.id,
-            iteration,
-            region: Region { low, high },
-            field,
-            if_stored: false,
+        let region = Region { low, high };
+        match high[2] % 3 {
+            1 => Request::ReadNewest { sim: sim.id, region, field },
+            _ => Request::Read { sim: sim.id, iteration, region, field, if_stored: false },
         }
     }
 }

@@ -20,6 +20,7 @@ fn every_promise_is_kept_and_the_rare_paths_are_reached() {
         "a client was held back",
         "a deposed leader proposed",
         "a flipped bit was found",
+        "a window was read with no lease",
         "a folder of an abandoned history was refused",
         "a label changed",
         "a labelled rack was destroyed",

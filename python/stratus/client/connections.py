@@ -27,6 +27,7 @@ from stratus.client.trust import Trust
 VERSION_HEADERS = {"Stratus-Client": "5", "User-Agent": f"stratus-python/{__version__}"}
 MAX_IDLE = 64
 AVOID_HEADER = "Stratus-Avoid"
+REDIRECTED = 307
 #: The statuses of a node that may succeed later, or whose request another node may serve.
 RETRIED = {408, 429, 500, 502, 503, 504}
 #: `tcpi_bytes_acked` and `tcpi_bytes_received`, in Linux's `struct tcp_info`.
@@ -236,7 +237,7 @@ class Attempt:
             response = connection.getresponse()
             avoid = tuple(response.getheader(AVOID_HEADER, "").split())
             received = {name.lower(): value for name, value in response.getheaders()}
-            is_kept = response.status == 200 and not response.will_close
+            is_kept = response.status in (200, REDIRECTED) and not response.will_close
             is_large = is_kept and self._expects_cells and response.length
             content = _read_cells(response, connection.sock) if is_large else response.read()
             reusable = is_kept

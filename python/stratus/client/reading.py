@@ -49,6 +49,16 @@ class Reading(SimulationBase):
             ).dataset()
         return self._state(iteration).dataset()
 
+    def window(self, field: str, /, **indexers: Any) -> "xr.DataArray":
+        """The values of `read()[field].isel(**indexers)`, fetched at once.
+
+        A box of up to 8 MB takes no lease and no entry of the log, so use this for a display that
+        follows a run. The coordinate `iteration` says which commit was the newest.
+        """
+        from stratus.client.windows import window
+
+        return window(self._transport, self._path, self._description, field, indexers)
+
     def derive(self, iteration: Any = None, /, **products: Any) -> "xr.Dataset":
         """Products of a commit, by number, time or tag or else the newest, which the nodes compute.
 

@@ -86,6 +86,11 @@ pub fn elections() -> usize {
     RECORD.with_borrow(|record| record.leaders.len())
 }
 
+/// The latest term that has had a leader. Leaders use it as the serial number of a confirmation.
+pub fn newest_term() -> u64 {
+    RECORD.with_borrow(|record| record.leaders.keys().last().copied().unwrap_or(0))
+}
+
 /// Whether `node` last sent a request as a voter of another cluster.
 pub fn is_foreign(node: usize) -> bool {
     RECORD.with_borrow(|record| record.is_foreign.get(&node) == Some(&true))

@@ -19,6 +19,7 @@ pub struct Leadership {
     pub term: u64,
     pub voters: Vec<SocketAddr>,
     pub configured_voters: Vec<SocketAddr>,
+    pub confirmations: usize,
     replica: Chain,
     proposed: u64,
 }
@@ -94,12 +95,21 @@ impl Process {
             (Event::Leading { term, snapshot, .. }, None) => {
                 let replica = Chain::restore(&snapshot).expect("a snapshot");
                 checker::leading(term, &replica);
-                let (voters, configured_voters) = Default::default();
-                self.leadership =
-                    Some(Leadership { term, voters, configured_voters, replica, proposed: 0 });
+                let (voters, configured_voters, confirmations) = Default::default();
+                self.leadership = Some(Leadership {
+                    term,
+                    voters,
+                    configured_voters,
+                    confirmations,
+                    replica,
+                    proposed: 0,
+                });
             }
             (Event::Applied { index, command }, Some(leadership)) => {
                 leadership.replica.apply(index, &command)
+            }
+            (Event::Confirmed(newest_term), Some(leadership)) if newest_term <= leadership.term => {
+                leadership.confirmations += 1
             }
             (Event::ReadyVoters(voters), Some(leadership)) => leadership.voters = voters,
             (Event::ConfiguredVoters(configured_voters, _), Some(leadership)) => {

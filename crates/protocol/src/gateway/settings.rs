@@ -66,6 +66,13 @@ pub const RECOMPUTATION_SLOWDOWN: u32 = 8;
 /// Smaller pieces would have cones of about the same size.
 pub const MIN_PIECE_CELLS: usize = 1024;
 
+// Used by `read_newest.rs`.
+
+/// How often a read begins again with the newest commit, before its reader takes a lease.
+pub const UNLEASED_ATTEMPTS: usize = 3;
+/// The reader also takes a lease if one attempt lasts this long, since it may need a replay.
+pub const UNLEASED_TIMEOUT: Duration = WAIT_FOR_FORWARDING;
+
 // Used by `diagnosed_rows.rs`.
 
 /// A request may take this much, however small the node is.

@@ -36,6 +36,7 @@ fn subject(request: &Request) -> (Option<SimId>, Option<Iteration>) {
         Request::StorePiece { to: ref draft, .. }
         | Request::ConfirmPieces { of: ref draft, .. } => (Some(draft.sim), None),
         Request::Load { sim, .. }
+        | Request::ReadNewest { sim, .. }
         | Request::DiscardDraft { sim, .. }
         | Request::AddProbe { sim, .. }
         | Request::Readings { sim, .. }
@@ -201,7 +202,7 @@ impl World {
         };
         let newest = now.map_or(Some(Iteration::MAX), |sim| sim.committed);
         let (promise, kept) = match (request, response) {
-            (Request::Sync | Request::BackgroundSync, _) => {
+            (Request::CatchUp | Request::Sync | Request::BackgroundSync, _) => {
                 (Promise::CaughtUp, known >= Some(then.index))
             }
             (Request::ConfirmPieces { of, sent }, Response::Done) => {
@@ -254,6 +255,19 @@ impl World {
                 };
                 let expected = iterations.iter().map(read).collect::<Option<Vec<_>>>();
                 (Promise::WholeReads, expected.is_some_and(|it| it.concat() == *bytes))
+            }
+            (
+                &Request::ReadNewest { sim, region, field },
+                &Response::Window { iteration, digest, ref cells },
+            ) => {
+                let is_current = Some(iteration) >= then.committed;
+                Promise::CaughtUp.require(is_current, format_args!("{node} read {iteration}"));
+                let record = now.and_then(|sim| sim.history.get(&iteration));
+                let has_digest = record.is_none_or(|it| it.summary.digest == digest);
+                self.marks.insert("a window was read with no lease");
+                let read = Request::Read { sim, iteration, region, field, if_stored: true };
+                let has_cells = self.expected_read(&read).is_some_and(|it| it == *cells);
+                (Promise::WholeReads, has_digest && has_cells)
             }
             (Request::Read { .. }, Response::Cells(bytes)) => {
                 (Promise::WholeReads, self.expected_read(request).is_some_and(|it| it == *bytes))

@@ -26,6 +26,7 @@ mod leases;
 mod loading;
 mod lsm;
 mod memory;
+mod newest;
 mod partitions;
 mod prefetching;
 mod probes;
