@@ -55,6 +55,17 @@ def test_an_analysis_equals_an_independent_filters_and_the_edges_get_its_increme
 
 
 @both
+def test_a_radius_too_wide_to_read_each_place_gives_the_same_analysis(make, tmp_path, monkeypatch):
+    monkeypatch.setattr(sys.modules[letkf.__module__], "MAX_READ_SPACINGS", 0)
+    ensemble = make()
+    files, _ = analysed(ensemble, tmp_path, table := ensemble.table())
+    assert ensemble.filter(files.grid).read == 0
+    for name in ensemble.fields:
+        new, wanted = ensemble.read(files.paths, name), ensemble.expected(table, name)
+        np.testing.assert_allclose(new, wanted, rtol=0, atol=1e-8)
+
+
+@both
 @pytest.mark.parametrize("has_centres", [True, False])
 def test_a_cycle_with_no_observations_changes_no_byte(make, has_centres, tmp_path):
     ensemble = make()

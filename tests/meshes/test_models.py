@@ -13,6 +13,7 @@ from cluster.cases import assert_same_bits
 from meshes.ensembles import degrees, icon, mpas
 from stratus import Sum, nearby, plot
 from stratus.client import mesh_initial, mesh_state
+from stratus.mesh.rows import Located
 
 RADIUS_M, VERTICAL_M = 7e3, 1200.0
 
@@ -94,9 +95,11 @@ def two_refinements():
     ("places", "radius_m"),
     [(spiral(6000, 1), 9e5), (spiral(6000, 3), 4e5), (two_refinements(), 2e4)],
 )
-def test_the_candidates_include_every_cell_within_reach(places, radius_m):
+@pytest.mark.parametrize("read", [0, None])
+def test_the_candidates_include_every_cell_within_reach(places, radius_m, read):
     mesh, random = stratus.Mesh(*places), np.random.default_rng(0)
-    model = stratus.Model({"count": "i4"}, {}, {"place": stratus.Ordered(size=4)}, radius_m, read=0)
+    transition = {"place": stratus.Ordered(size=4)}
+    model = stratus.Model({"count": "i4"}, {}, transition, radius_m, read=read)
 
     @model.trigger
     def trigger(obs, state, emit):
@@ -114,6 +117,17 @@ def test_the_candidates_include_every_cell_within_reach(places, radius_m):
     assert len(table["latitude"]) > 250
     assert np.array_equal(state["count"], (distances(mesh, table) <= radius_m).sum(axis=0))
     assert np.prod(mesh._layout.shape) < 1.6 * mesh.shape[0]
+
+
+def test_a_large_batch_is_located_as_its_small_parts_are():
+    mesh, random = stratus.Mesh(*spiral(6000, 1)), np.random.default_rng(0)
+    places = random.uniform((-90, -180), (90, 180), (150_000, 2))
+    whole = Located.on(mesh, *places.T)
+    parts = [Located.on(mesh, *part.T) for part in np.split(places, 100)]
+    assert np.array_equal(whole.corners, np.concatenate([it.corners for it in parts]))
+    assert np.array_equal(whole.weights, np.concatenate([it.weights for it in parts]))
+    chords = np.linalg.norm(mesh._layout.points[whole.corners[:, 0]] - whole.points, axis=1)
+    assert chords.max() < 0.05
 
 
 def test_a_vertical_stage_of_a_grid_runs_unchanged():

@@ -133,22 +133,28 @@ class _InTrigger:
         kind = self._obs.kind if self._geometry.has_kinds else 0
         return float(self._geometry.chords[kind]), float(self._geometry.verticals[kind])
 
+    def _measured(self):
+        """The slot, squared chord and vertical distance of each cell within reach."""
+        obs, geometry, (chord, vertical) = self._obs, self._geometry, self._reach()
+        for slot in nearby(obs):
+            at, up = self._state[slot], 0.0
+            squared = _squared_chord(at, obs._mesh_x, obs._mesh_y, obs._mesh_z)
+            if at._mesh_cell == 0 or squared > chord * chord:
+                continue
+            if geometry.has_levels:
+                level = at.height if geometry.levels is None else geometry.levels[slot[0]]
+                up = abs(float(level) - obs._mesh_level)
+                if up > vertical:
+                    continue
+            yield slot, squared, up
+
 
 @dataclass(eq=False)
 class Nearby(_InTrigger):
     """The cells within an observation's reach."""
 
     def __iter__(self):
-        obs, geometry, (chord, vertical) = self._obs, self._geometry, self._reach()
-        for slot in nearby(obs):
-            at = self._state[slot]
-            squared = _squared_chord(at, obs._mesh_x, obs._mesh_y, obs._mesh_z)
-            if at._mesh_cell == 0 or squared > chord * chord:
-                continue
-            if geometry.has_levels:
-                level = at.height if geometry.levels is None else geometry.levels[slot[0]]
-                if abs(level - obs._mesh_level) > vertical:
-                    continue
+        for slot, _, _ in self._measured():
             yield _cell(slot, Column(slot[-2], slot[-1]))
 
     def __len__(self):
@@ -182,6 +188,14 @@ class Observation(_InTrigger):
         return self._geometry.radius * arc(squared)
 
     def candidates(self):
+        return self._exact() if self._geometry.reads_nearby else self._estimated()
+
+    def _exact(self):
+        for slot, squared, up in self._measured():
+            across = self._geometry.radius * math.sqrt(squared)
+            yield _cell(slot, Candidate(slot[-2], slot[-1])), across, up
+
+    def _estimated(self):
         obs, geometry, (chord, vertical) = self._obs, self._geometry, self._reach()
         (side, fits, errors, lowest, highest), (up_x, up_y, up_z) = geometry.patches, geometry.up
         fold = 2 * min(obs._mesh_x * up_x + obs._mesh_y * up_y + obs._mesh_z * up_z, 0.0)

@@ -37,6 +37,9 @@ MAX_MEMBERS = 1024
 MAX_MATRICES_BYTES = 20 << 20
 #: A cell has 5 s. With over 512 members, it may need a second for each set of fields.
 MAX_MEMBERS_OF_MANY_SETS, MAX_SETS = 512, 4
+#: Up to this radius, a trigger on a mesh reads where its cells are, which saves a quarter of the
+#: time. Beyond it, the doubled halo would cost too much memory.
+MAX_READ_SPACINGS = 16
 #: Shares a little above 1 are in use. Much more is a percentage.
 MAX_RTPS = 2
 #: The default standard deviation of the estimate of adaptive inflation.
@@ -121,7 +124,7 @@ def letkf(
         reach=np.max(list(reaches.values()), axis=0).tolist(),
         kinds=reaches if kinds else None,
         outside=True,
-        read=_read(grid, reads_columns),
+        read=_read(grid, reads_columns, max(kind.radii[2] for kind in used.values())),
         parameters={"inflation": float(inflation), "rtps": float(rtps), "max_qc": float(max_qc)},
         defaults={"inflation": 1.0} if adaptive else None,
     ).on(None if is_on_a_mesh else grid)
@@ -171,7 +174,7 @@ def _reaches(kinds: Mapping[str, Kind], grid: Any, reads_columns: bool) -> dict[
         raise ModelError(f"Kind {name!r} needs one horizontal radius here, in metres.")
     if isinstance(grid, Mesh):
         for name, kind in kinds.items():
-            if kind.radii[2] < grid._layout.spacings[0] * grid.radius / 2:
+            if kind.radii[2] < _finest(grid) / 2:
                 raise localisation.too_short(name, kind.radii[2], "m")
         return {name: it.radii[::2][-len(grid.shape) :] for name, it in kinds.items()}
     if is_round and grid.periodic[-2]:
@@ -190,16 +193,23 @@ def _reaches(kinds: Mapping[str, Kind], grid: Any, reads_columns: bool) -> dict[
     return reaches if ndim else {name: reach[0] for name, reach in reaches.items()}
 
 
-def _read(grid: Grid | Mesh | None, reads_columns: bool) -> Any:
+def _read(grid: Grid | Mesh | None, reads_columns: bool, radius: float) -> Any:
     """How far the trigger reads. On a mesh, 0 leaves it the corners of its triangle."""
-    across = (0,) if isinstance(grid, Mesh) else (1, 1)
+    is_on_a_mesh = isinstance(grid, Mesh)
+    reads_places = isinstance(grid, Mesh) and radius <= MAX_READ_SPACINGS * _finest(grid)
+    across = (radius if reads_places else 0,) if is_on_a_mesh else (1, 1)
     if not reads_columns:
-        return across[0]
+        return None if reads_places else across[0]
     if grid is not None and len(grid.shape) == len(across):
         raise ModelError(f"An operator with `column=True` needs levels, which {grid} lacks.")
     if grid is not None and grid.shape[0] > MAX_REACH + 1:
         raise ModelError(f"An operator with `column=True` reads up to {MAX_REACH + 1} levels.")
     return MAX_REACH if grid is None else max(grid.shape[0] - 1, 1), *across
+
+
+def _finest(mesh: Mesh) -> float:
+    """The spacing of the smallest cells, in metres."""
+    return mesh._layout.spacings[0] * mesh.radius
 
 
 def _trigger(

@@ -162,7 +162,7 @@ def _on_a_sphere(
 
 
 def on_a_mesh(radii: np.ndarray, mesh: Mesh) -> Way:
-    """The trigger reads no cell's place, so it gives a row to some cells beyond its radius too.
+    """A trigger that reads no cell's place gives a row to some cells beyond its radius too.
 
     `squared` has the vertical part of the distance, unless heights vary by column.
     """

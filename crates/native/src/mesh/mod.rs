@@ -8,6 +8,8 @@ mod tree;
 mod triangles;
 mod vector;
 
+use std::thread;
+
 use bytemuck::Pod;
 use pyo3::buffer::{Element, PyBuffer};
 use pyo3::exceptions::PyValueError;
@@ -17,6 +19,8 @@ use pyo3::types::PyBytes;
 use self::tree::Tree;
 use self::triangles::{Triangles, sides};
 use self::vector::Vector;
+
+const MIN_PLACES_A_THREAD: usize = 1 << 16;
 
 type Bytes<'py> = Bound<'py, PyBytes>;
 
@@ -138,7 +142,32 @@ impl Centres {
             (found.map(|it| self.tree.cells[it.0 as usize]), found.map(|it| it.1))
         };
         let (cells, weights): (Vec<_>, Vec<_>) =
-            py.detach(|| places.as_chunks().0.iter().map(locate).unzip());
+            py.detach(|| by_district(&self.tree, places.as_chunks().0, locate).into_iter().unzip());
         Ok((bytes(py, &cells), bytes(py, &weights)))
     }
+}
+
+/// Maps places on all cores, with neighbours in turn. In any other order, each misses the cache.
+fn by_district<T: Clone + Default + Send>(
+    tree: &Tree,
+    places: &[Vector],
+    find: impl Fn(&Vector) -> T + Sync,
+) -> Vec<T> {
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    let share = places.len().div_ceil(cores).max(MIN_PLACES_A_THREAD);
+    let fill = |places: &[Vector], found: &mut [T]| {
+        let mut order: Vec<_> = (0..places.len()).collect();
+        order.sort_by_cached_key(|&number| tree.district(places[number]));
+        order.into_iter().for_each(|number| found[number] = find(&places[number]));
+    };
+    let mut found = vec![T::default(); places.len()];
+    thread::scope(|scope| {
+        let mut shares = places.chunks(share).zip(found.chunks_mut(share));
+        let own = shares.next();
+        for (places, found) in shares {
+            scope.spawn(|| fill(places, found));
+        }
+        own.into_iter().for_each(|(places, found)| fill(places, found));
+    });
+    found
 }

@@ -8,6 +8,8 @@ use std::ops::Range;
 use super::vector::{Vector, squared_chord};
 
 const LEAF_POINTS: usize = 8;
+/// The centres and triangles of so many points fit in a core's cache.
+const DISTRICT_POINTS: usize = 2048;
 
 /// The least and the greatest value along each axis.
 #[derive(Clone, Copy)]
@@ -70,6 +72,17 @@ impl Tree {
         let mut found = [(f64::INFINITY, 0); N];
         self.find_nearest(&self.root(), place, &mut found);
         found
+    }
+
+    /// A number that places near each other tend to share. It reads only the top of the tree.
+    pub fn district(&self, place: Vector) -> usize {
+        let gap = |node: &Node| self.bounds[node.0].squared_gap(&Bounds(place, place));
+        let mut node = self.root();
+        while node.1.len() > DISTRICT_POINTS {
+            let [first, second] = node.children().expect("a district is larger than a leaf");
+            node = if gap(&second) < gap(&first) { second } else { first };
+        }
+        node.1.start
     }
 
     fn find_nearest(&self, node: &Node, place: Vector, found: &mut [(f64, usize)]) {
