@@ -50,6 +50,7 @@ def test_nodes_and_one_process_give_what_xarray_does(cluster, name, tmp_path):
         (products.probability("dbz", 33, radius=1), "no windows"),
         (dbz.coarsen(nCells=2).mean(), "no windows"),
         (dbz.max("x"), "no y and x"),
+        (dbz.max("level"), "among .'z', 'nCells', 'member'"),
         (dbz.isel(nCells=slice(9)), "has all the cells"),
         (dbz.median("nCells"), "histogram"),
         (products.coordinate("x"), "latitude"),

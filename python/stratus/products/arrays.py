@@ -20,6 +20,15 @@ _KEEP_ATTRIBUTES = dict.fromkeys(("fill", "maximum", "minimum", "float32", "floa
 }
 
 
+class NoDimensionError(InvalidError):
+    def __init__(self, dim: Any, dims: Sequence[Any]) -> None:
+        super().__init__(f"There is no dimension {dim!r} among {tuple(dims)}.")
+        self.dim, self.dims = dim, dims
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return type(self), (self.dim, self.dims)
+
+
 @dataclass(frozen=True)
 class Axis:
     """One of z, y, x and members. It has no name and one element if the array lacks it."""
@@ -65,7 +74,7 @@ class Array:
         for names in ([axis.name for axis in self.axes], (*AXES, "member")):
             if dim in names and self.axes[slot := list(names).index(dim)].name:
                 return slot
-        raise InvalidError(f"There is no dimension {dim!r} among {self.dims}.")
+        raise NoDimensionError(dim, self.dims)
 
     def with_axis(self, slot: int, axis: Axis) -> "Array":
         """The same with another axis. The coordinates and heights along the old one are dropped."""

@@ -17,7 +17,7 @@ from stratus.mesh import files, sphere
 from stratus.mesh.definition import METADATA_KEY
 from stratus.mesh.layout import CELL_FIELD, HIDDEN_STATE
 from stratus.products import terms
-from stratus.products.arrays import Array
+from stratus.products.arrays import Array, NoDimensionError
 from stratus.products.expression import Expression
 from stratus.products.passes import Y, Z
 from stratus.products.recipe import Finder, Recipe
@@ -151,7 +151,11 @@ class MeshRecipe(Recipe):
         if operation == "reduce":
             options, is_over_cells = _along_slots(options, source.dimension)
         array = source.without_empty_slots(array) if is_over_cells else array
-        return super()._change(array, Expression(operation, **options), source)
+        try:
+            return super()._change(array, Expression(operation, **options), source)
+        except NoDimensionError as error:
+            dims = [source.dimension if it == "x" else it for it in error.dims if it != "y"]
+            raise NoDimensionError(error.dim, dims) from None
 
 
 def _along_slots(options: dict[str, Any], cells: str) -> tuple[dict[str, Any], bool]:
