@@ -2,10 +2,11 @@
 
 import numpy as np
 import pyarrow as pa
+import pytest
 
 import stratus
 from cluster.cases import eventually
-from http_api.client import Client, parquet
+from http_api.client import Client, arrow, parquet
 
 
 def other_seconds(admin: Client) -> float:
@@ -13,10 +14,11 @@ def other_seconds(admin: Client) -> float:
     return next(float(it.split()[1]) for it in lines if it.startswith("stratus_other_seconds"))
 
 
-def test_the_time_of_a_decoder_counts_as_work_of_its_node():
+@pytest.mark.parametrize("encode", [parquet, arrow])
+def test_the_time_of_a_decoder_counts_as_work_of_its_node(encode):
     # The table is refused, so the decoder does all the work.
     off_grid = np.full(2_000_000, 99.0)
-    table = parquet(pa.table({"y": off_grid, "x": off_grid, "t": off_grid}))
+    table = encode(pa.table({"y": off_grid, "x": off_grid, "t": off_grid}))
     with stratus.LocalCluster(nodes=3, memory="8GiB") as cluster:
         admin = Client(cluster.nodes[0].url, cluster.token)
         sim = admin.simulation("decoded")

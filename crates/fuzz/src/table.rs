@@ -1,10 +1,10 @@
 //! Arrow and Parquet.
 
-use std::panic::{catch_unwind, set_hook, take_hook};
+use std::panic::{AssertUnwindSafe, catch_unwind, set_hook, take_hook};
 
 use bytes::Bytes;
 use stratus_grid::{Dtype, Field, Grid, RowFormat, Schema};
-use stratus_http::batch::{InvalidRows, Target, decode};
+use stratus_http::batch::{InvalidRows, PlainTable, Target, decode};
 
 /// Tolerates and reports panics in the Arrow and Parquet readers, because in a node they end only a
 /// decoder process. A panic in Stratus's own code still fails the run.
@@ -23,9 +23,14 @@ pub(crate) fn table(input: &[u8]) {
     let grid = Grid::new([1, 40, 50], [false, false, true]).expect("the shape is small");
     let invalid = [InvalidRows::Raise, InvalidRows::Drop][input.len() / 8 % 2];
     let target = Target { grid, outside: [0; 3], dimensions: 2, schema, kinds: 0, invalid };
-    let Ok(Ok(rows)) = catch_unwind(|| decode(&target, Bytes::copy_from_slice(input))) else {
-        return;
-    };
+    let body = Bytes::copy_from_slice(input);
+    // A node reads a plain table in its own process, so not even a library may panic on it.
+    let plain = || Some(PlainTable::open(&body, usize::MAX)?.pack(&target).ok()?.0);
+    let plain = catch_unwind(AssertUnwindSafe(plain)).expect("a plain table stops no node");
+    let decoded = catch_unwind(AssertUnwindSafe(|| decode(&target, body.clone()).ok()));
+    let decoded = decoded.ok().flatten().map(Bytes::from);
+    assert!(plain.as_ref().zip(decoded.as_ref()).is_none_or(|(plain, decoded)| plain == decoded));
+    let Some(rows) = plain.or(decoded) else { return };
     let format = RowFormat::new(grid, &target.schema);
     for row in rows
         .chunks(format.field_bytes())

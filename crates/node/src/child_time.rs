@@ -9,10 +9,21 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
+use cpu_time::ThreadTime;
 use parking_lot::Mutex;
 
 /// Each child's scheduling statistics by its id, and the time that has been taken from them.
 static CHILDREN: Mutex<BTreeMap<u32, (File, Duration)>> = Mutex::new(BTreeMap::new());
+
+/// The time of the [`metered`] work that has ended since the last call of [`take`].
+static OWN_TIME: Mutex<Duration> = Mutex::new(Duration::ZERO);
+
+/// Does a child's work on this thread, and counts its processor time as a child's.
+pub fn metered<T>(work: impl FnOnce() -> T) -> T {
+    let (began, result) = (ThreadTime::now(), work());
+    *OWN_TIME.lock() += began.elapsed();
+    result
+}
 
 /// A child whose processor time counts as the node's, until this is dropped.
 #[derive(Debug)]
@@ -40,7 +51,8 @@ pub(crate) fn take() -> Duration {
         let total = read(statistics)?;
         Some(total.saturating_sub(std::mem::replace(taken, total)))
     };
-    CHILDREN.lock().values_mut().filter_map(newly_spent).sum()
+    let own = std::mem::take(&mut *OWN_TIME.lock());
+    own + CHILDREN.lock().values_mut().filter_map(newly_spent).sum::<Duration>()
 }
 
 fn read(statistics: &File) -> Option<Duration> {

@@ -5,6 +5,7 @@ mod decoder_memory;
 mod formats;
 mod isolation;
 mod packer;
+mod plain;
 #[cfg(test)]
 mod tests;
 mod times;
@@ -16,12 +17,16 @@ use serde::{Deserialize, Serialize};
 use stratus_grid::{Grid, Margin, Origin, Schema};
 
 pub use isolation::{Decoder, run_decoder};
+pub use plain::PlainTable;
 
 /// The most that a batch may take, both as sent and as packed rows.
 pub const MAX_BATCH_BYTES: usize = 256 << 20;
 
 /// How many tables a node decodes at once.
 pub(crate) const MAX_DECODERS: usize = 4;
+
+/// The packed rows, and why any were dropped.
+type Decoded = (Bytes, Vec<BadRows>);
 
 /// The grid and schema that a table is decoded for.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -108,7 +113,9 @@ fn decode_in_stripes(
 ) -> Result<Vec<BadRows>, Refusal> {
     let mut table = formats::open(target, body)?;
     let mut packer = packer::Packer::new(target, &table.schema)?;
-    table.parts.try_for_each(|part| packer.push(&part?, &mut emit))?;
+    let mut stripe = Vec::new();
+    let mut drain = |stripe: &mut Vec<u8>| emit(stripe.drain(..).as_slice());
+    table.parts.try_for_each(|part| packer.push(&part?, &mut stripe, &mut drain))?;
     packer.finish()
 }
 

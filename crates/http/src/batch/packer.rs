@@ -21,8 +21,7 @@ const MAX_POSITION_ERROR: f64 = 1.0 / 16.0;
 
 pub(super) struct Packer<'a> {
     target: &'a Target,
-    /// The rows that are being packed, and the number of those before them.
-    stripe: Vec<u8>,
+    /// The number of rows before those that are being packed.
     rows_before: usize,
     /// For each field and defect: how many rows have it, and the first that does.
     defects: BTreeMap<(usize, Defect), (u64, u64)>,
@@ -47,20 +46,24 @@ impl<'a> Packer<'a> {
         for (index, field) in target.schema.0.iter().enumerate() {
             check_column(field, index + target.dimensions < 3, columns)?;
         }
-        Ok(Packer { target, stripe: Vec::new(), rows_before: 0, defects: BTreeMap::new() })
+        Ok(Packer { target, rows_before: 0, defects: BTreeMap::new() })
     }
 
-    /// Gives `emit` the packed rows of `part`, a stripe at a time.
+    /// Appends the rows of `part` to `packed`. After each stripe, `drain` may take what is there.
     pub fn push(
         &mut self,
         part: &RecordBatch,
-        emit: &mut impl FnMut(&[u8]),
+        packed: &mut Vec<u8>,
+        drain: &mut impl FnMut(&mut Vec<u8>),
     ) -> Result<(), Refusal> {
         let rows = part.num_rows();
         self.target.check_rows(self.rows_before.saturating_add(rows))?;
         for first in (0..rows).step_by(STRIPE_ROWS) {
-            self.push_stripe(&part.slice(first, STRIPE_ROWS.min(rows - first)));
-            emit(&self.stripe);
+            let (stripe, start) = (part.slice(first, STRIPE_ROWS.min(rows - first)), packed.len());
+            // A column that the table leaves out is never written, so it stays zero.
+            packed.resize(start + stripe.num_rows() * self.target.schema.bytes(), 0);
+            self.push_stripe(&stripe, &mut packed[start..]);
+            drain(packed);
         }
         Ok(())
     }
@@ -74,17 +77,11 @@ impl<'a> Packer<'a> {
         if is_accepted { Ok(bad_rows.collect()) } else { Err(Refusal::BadRows(bad_rows.collect())) }
     }
 
-    fn push_stripe(&mut self, stripe: &RecordBatch) {
+    fn push_stripe(&mut self, stripe: &RecordBatch, rows: &mut [u8]) {
         let Target { schema, invalid, kinds, .. } = self.target;
         let (row_bytes, mut dropped) = (schema.bytes(), BTreeSet::new());
-        // A column that the table leaves out is never written, so it stays zero.
-        if *invalid == InvalidRows::Drop {
-            self.stripe.clear();
-        }
-        self.stripe.resize(stripe.num_rows() * row_bytes, 0);
         for (index, (field, offset)) in schema.offsets().enumerate() {
             let Some(column) = stripe.column_by_name(&field.name) else { continue };
-            let rows = &mut self.stripe;
             let missing = field.dtype.missing().filter(|_| field.may_be_missing);
             let kinds = (*kinds > 0 && field.name == "kind").then(|| [0.0, (kinds - 1) as f64]);
             let slots = Slots {
@@ -105,7 +102,7 @@ impl<'a> Packer<'a> {
             });
         }
         for row in dropped {
-            self.stripe[row * row_bytes..][..row_bytes].fill(RowFormat::GAP_BYTE);
+            rows[row * row_bytes..][..row_bytes].fill(RowFormat::GAP_BYTE);
         }
         self.rows_before += stripe.num_rows();
     }

@@ -159,3 +159,96 @@ fn a_stream_that_lacks_its_end_marker_is_refused() {
     let refusal = decode(&target(Dtype::F4), whole.slice(..whole.len() - 8)).unwrap_err();
     assert!(refusal.to_string().contains("cut short"), "{refusal}");
 }
+
+/// A table with a column of each type of number.
+fn table_of_numbers(rows: usize) -> RecordBatch {
+    let values = || (0..rows).map(|row| row % 10);
+    macro_rules! column {
+        ($array:ty) => {
+            Arc::new(<$array>::from_iter_values(values().map(|it| it as _))) as ArrayRef
+        };
+    }
+    table([
+        ("y", column!(Float32Array)),
+        ("x", column!(Float64Array)),
+        ("i1", column!(Int8Array)),
+        ("i2", column!(Int16Array)),
+        ("i4", column!(Int32Array)),
+        ("i8", column!(Int64Array)),
+        ("u1", column!(UInt8Array)),
+        ("u2", column!(UInt16Array)),
+        ("u4", column!(UInt32Array)),
+        ("u8", column!(UInt64Array)),
+    ])
+}
+
+fn as_plain(target: &Target, body: &Bytes) -> Option<Result<Vec<u8>, Refusal>> {
+    Some(PlainTable::open(body, usize::MAX)?.pack(target).map(|(rows, _)| rows.into()))
+}
+
+#[test]
+fn a_plain_table_gives_the_rows_or_the_refusal_of_a_decoder() {
+    let (body, mut outcomes) = (stream(&table_of_numbers(9001)), [0; 2]);
+    for name in ["i1", "i2", "i4", "i8", "u1", "u2", "u4", "u8", "t"] {
+        for (ny, invalid) in [10, 9]
+            .into_iter()
+            .flat_map(|ny| [InvalidRows::Raise, InvalidRows::Drop].map(|invalid| (ny, invalid)))
+        {
+            let grid = Grid::new([1, ny, 20], [false; 3]).unwrap();
+            let mut target = Target { grid, invalid, ..target(Dtype::F4) };
+            target.schema.0[3] = Field::new(name, Dtype::I8);
+            let decoded = decode(&target, body.clone());
+            outcomes[usize::from(decoded.is_ok())] += 1;
+            assert!(as_plain(&target, &body) == Some(decoded), "{name}");
+        }
+    }
+    assert_eq!(outcomes, [12, 24]);
+}
+
+#[test]
+fn any_other_table_is_left_to_a_decoder() {
+    let with = |t: ArrayRef| table([("y", floats(&[1.0; 2])), ("x", floats(&[1.0; 2])), ("t", t)]);
+    let plain = with(floats(&[1.0; 2]));
+    let options = IpcWriteOptions::default().try_with_compression(Some(CompressionType::ZSTD));
+    let mut compressed =
+        StreamWriter::try_new_with_options(vec![], &plain.schema(), options.unwrap()).unwrap();
+    compressed.write(&plain).unwrap();
+    let keys = Int8Array::from(vec![0, 0]);
+    let misaligned = Bytes::from([&[0], &stream(&plain)[..]].concat()).slice(1..);
+    for body in [
+        stream(&with(Arc::new(Float64Array::from(vec![Some(1.0), None])))),
+        stream(&with(Arc::new(StringArray::from(vec!["1", "2"])))),
+        stream(&with(Arc::new(DictionaryArray::new(keys, floats(&[1.0]))))),
+        compressed.into_inner().unwrap().into(),
+        [stream(&plain), stream(&plain)].concat().into(),
+        misaligned,
+        file(&plain, None),
+    ] {
+        assert!(PlainTable::open(&body, usize::MAX).is_none());
+    }
+    assert!(PlainTable::open(&stream(&plain), usize::MAX).is_some());
+    assert!(PlainTable::open(&stream(&plain), 500).is_none(), "its messages are longer");
+}
+
+#[test]
+fn no_damage_to_a_plain_table_causes_a_panic_or_rows_that_a_decoder_would_not_give() {
+    let (sound, mut target) = (stream(&table_of_numbers(5)), target(Dtype::F4));
+    target.schema.0[3] = Field::new("u2", Dtype::I4);
+    let mut accepted = 0;
+    for place in 0..sound.len() {
+        assert!(PlainTable::open(&sound.slice(..place), usize::MAX).is_none());
+        for flipped in [1, 2, 4, 8, 16, 32, 64, 128, 255] {
+            let mut body = sound.to_vec();
+            body[place] ^= flipped;
+            let body = Bytes::from(body);
+            let Some(Ok(rows)) = as_plain(&target, &body) else { continue };
+            // Arrow's reader also fails on damage to the buffers of nulls, which are unused.
+            let decoding = std::panic::AssertUnwindSafe(|| decode(&target, body));
+            if let Ok(Ok(decoded)) = std::panic::catch_unwind(decoding) {
+                assert!(rows == decoded, "byte {place}");
+                accepted += 1;
+            }
+        }
+    }
+    assert!(accepted > sound.len());
+}
