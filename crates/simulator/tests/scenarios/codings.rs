@@ -104,21 +104,30 @@ fn a_twin_keeps_three_states_however_far_the_commits_lag() {
     scene.world.run(scene.sim, 36).unwrap();
 }
 
-/// A scene whose run has just ended at an anchor.
-fn at_an_anchor(seed: u64) -> Scene {
-    let mut scene = scene(seed, SLOW_LINK, model::SMOOTH);
+/// A scene whose run has just ended at an anchor. Its records are sent, or else it has twins.
+fn at_an_anchor(seed: u64, has_twins: bool) -> Scene {
+    let mut scene = scene(seed, if has_twins { SLOWEST_LINK } else { SLOW_LINK }, model::SMOOTH);
     let sim = scene.sim;
     scene.start_running(50);
     scene.world.until("it is there", |it| it.ledger().simulations[&sim].committed == Some(50));
     scene
 }
 
+fn decoded(scene: &Scene) -> u64 {
+    scene.world.hosts().into_iter().map(|it| scene.world.counters(it).decoded_records).sum()
+}
+
+fn with_and_without_twins(test: impl Fn(u64, Scene)) {
+    each_seed(|seed| [false, true].into_iter().for_each(|it| test(seed, at_an_anchor(seed, it))));
+}
+
 #[test]
-fn an_anchor_that_ends_a_run_crosses_a_slow_link_as_a_difference_and_is_then_rewritten() {
-    each_seed(|seed| {
-        let mut scene = at_an_anchor(seed);
+fn on_slow_links_an_anchor_that_ends_a_run_is_a_difference_and_is_then_rewritten() {
+    with_and_without_twins(|_, mut scene| {
         let found = [49, 50].map(|iteration| past_lens(&mut scene, iteration));
-        assert!(found[1].iter().any(|&past_len| past_len > 0), "{found:?}");
+        // A block that has just moved begins a chain.
+        let whole = found[1].iter().filter(|&&past_len| past_len == 0).count();
+        assert!(whole * 4 < found[1].len(), "{found:?}");
         scene.world.pass(5 * SECOND);
         assert!(past_lens(&mut scene, 50).iter().all(|&past_len| past_len == 0));
         assert_eq!(past_lens(&mut scene, 49), [], "the chain is released");
@@ -129,8 +138,7 @@ fn an_anchor_that_ends_a_run_crosses_a_slow_link_as_a_difference_and_is_then_rew
 
 #[test]
 fn no_record_is_coded_against_an_anchor_that_is_still_a_difference() {
-    each_seed(|seed| {
-        let mut scene = at_an_anchor(seed);
+    with_and_without_twins(|seed, mut scene| {
         if seed % 2 == 1 {
             scene.world.hosts().into_iter().for_each(|host| scene.world.cut_power(host));
             scene.world.heal();
@@ -140,6 +148,39 @@ fn no_record_is_coded_against_an_anchor_that_is_still_a_difference() {
         assert!(past_lens(&mut scene, 50).iter().all(|&past_len| past_len == 0));
         scene.world.read(scene.sim, 50).unwrap();
         scene.world.await_repair();
+    });
+}
+
+#[test]
+fn a_run_that_goes_on_at_once_rewrites_its_anchor_from_memory_and_codes_against_it() {
+    each_seed(|seed| {
+        let mut scene = at_an_anchor(seed, true);
+        let before = decoded(&scene);
+        scene.world.run(scene.sim, 51).unwrap();
+        assert!(past_lens(&mut scene, 50).iter().all(|&past_len| past_len == 0));
+        assert!(past_lens(&mut scene, 51).contains(&1));
+        assert_eq!(decoded(&scene), before);
+    });
+}
+
+#[test]
+fn an_anchor_that_is_still_a_difference_survives_a_lost_disk_a_drain_and_a_full_disk() {
+    with_and_without_twins(|seed, mut scene| {
+        let (sim, host) = (scene.sim, scene.follower());
+        match seed % 3 {
+            0 => {
+                scene.world.cut_power(host);
+                scene.world.replace_disk(host, None);
+            }
+            1 => scene.world.drain(host),
+            _ => scene.world.set_disk_full(host, true),
+        }
+        scene.world.run(sim, 53).unwrap();
+        scene.world.heal();
+        scene.world.await_repair();
+        scene.world.pass(10 * SECOND);
+        assert!(past_lens(&mut scene, 50).iter().all(|&past_len| past_len == 0));
+        scene.world.read(sim, 50).unwrap();
     });
 }
 

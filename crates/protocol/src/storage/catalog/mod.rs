@@ -262,7 +262,9 @@ impl Catalog {
     fn apply(&mut self, cx: &LocalStore, name: Name, mut entry: Entry, change: Change) {
         let (state, breaks_promise) = entry.state.after(change);
         if std::mem::replace(&mut entry.state, state).counts() {
-            if let Name::Block(id) = name {
+            if let Name::Block(id) = name
+                && change != Change::Supersede
+            {
                 cx.memory.borrow_mut().remove_cells(id);
             }
             self.awaited.remove(&name);

@@ -31,6 +31,8 @@ pub enum Change {
     Lose,
     /// It leaves the catalog and keeps its pages, while its chain is chosen again before the first join.
     Reconsider,
+    /// A whole record of the same cells takes its place.
+    Supersede,
     /// Nothing needs it.
     Release,
 }
@@ -52,7 +54,7 @@ impl State {
             (Writing, Change::FailRead | Change::Lose) => (Absent, false),
             (Flushed, Change::FailRead) => (Withdrawn, true),
             (Flushed, Change::Lose) => (Absent, true),
-            (Flushed, Change::Reconsider) => (Absent, false),
+            (Flushed, Change::Reconsider | Change::Supersede) => (Absent, false),
             (Withdrawn, Change::ReadAgain) => (Flushed, false),
             (Withdrawn, Change::Lose) => (Absent, false),
             (_, Change::Release) => (Absent, false),

@@ -70,7 +70,7 @@ pub(in crate::storage) async fn replace(
     let mut catalog = cx.catalog.borrow_mut();
     if catalog.ends_chain(name) && catalog.label(name).is_some_and(|it| it.summary == label.summary)
     {
-        catalog.change_from(cx, name, Change::Release);
+        catalog.change_from(cx, name, Change::Supersede);
         catalog.apply(cx, name, Entry::new(label, bytes), Change::Adopt);
     } else if (catalog.entry(name).or(catalog.withdrawn.get(&name)))
         .is_none_or(|current| current.label.past_len > 0)
