@@ -1,6 +1,6 @@
 # 8300. What limits ingest, and why rows still cross three links
 
-Status: current
+Status: current, but rule 3 is undone by [9300](9300-what-the-last-client-waits-for.md)
 
 **Problem.** On 50 machines at full size, ingest took 5.7 to 8.0 s and the first iteration 1.5 to 3.8 s. The target for both is 4 s.
 A row crosses 3.3 links. The proposal was to flush a row's third copy on the node that will use it, so that it crosses 2.3.

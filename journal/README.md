@@ -480,3 +480,5 @@ These decisions explain today's design.
 - [8900](8900-an-outside-check-of-the-faster-paths.md) An outside check of the faster paths, products and meshes
 - [9000](9000-the-two-builds-in-turn.md) The two builds in turn: the loss was noise
 - [9500](9500-reads-with-no-lease.md) Reads with no lease, and what is newest with no entry
+- [9300](9300-what-the-last-client-waits-for.md) The last client waits for its link
+- [9301](9301-the-two-bursts-of-writes.md) Why disks stall, and the last anchor as a difference everywhere
