@@ -10,20 +10,17 @@ use crate::tile::Tiles;
 
 /// How a record trades bytes for processor time. The decoder reads each without being told.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Coding {
-    /// The fewest bytes.
-    #[default]
-    Compact,
-    /// About half the time, to encode and to decode, for up to a fifth more bytes.
-    Quick,
-    /// The same, and it reads only the two newest of the earlier iterations, and the oldest. Cells that
-    /// change smoothly then take another tenth more bytes, and others up to twice as many.
-    Shallow,
+pub struct Coding {
+    /// Wide residuals then take about half the time, for up to a seventh more bytes.
+    pub is_quick: bool,
+    /// Only the two newest of the earlier iterations are then read, and the oldest. Cells that change
+    /// smoothly take a seventh more bytes, and others up to twice as many.
+    pub is_shallow: bool,
 }
 
 /// Codes `cells` compactly. `previous` holds the same region in the iterations before, newest first.
 pub fn encode(cells: &Cells, schema: &Schema, previous: &[Cells]) -> Bytes {
-    encode_as(Coding::Compact, cells, schema, previous)
+    encode_as(Coding::default(), cells, schema, previous)
 }
 
 /// The same, in any coding.

@@ -18,13 +18,26 @@ const MIN_PIVOT: f64 = 1e-13;
 /// If the plain fit needs at most this many bits for each value, the robust fit is not tried.
 const GOOD_BITS: i16 = 4;
 
+/// How often a fit for the sieve is repeated, with less weight for the cells that the last one missed.
+const REWEIGHTINGS: usize = 2;
+
 type Column<T> = [T; SAMPLES];
 
 /// The sampled values of one field: now, and then in each iteration before.
 struct Sample<const N: usize>([Column<[u8; N]>; MAX_PAST + 1]);
 
-/// The predictor for `field` of `fields`, with weights for `order` changes. The quick coding needs no
-/// width, and gains nothing from a robust fit.
+/// The code that a predictor is for.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Purpose {
+    /// Only this one needs a width.
+    Golomb,
+    /// The widest of eight residuals counts, so plain least squares is best.
+    Bundles,
+    /// As many residuals as possible should be within one unit.
+    Sieve,
+}
+
+/// The predictor for `field` of `fields`, with weights for `order` changes.
 #[inline(always)]
 pub fn fit<S: Simd, T: Number<N>, const N: usize>(
     simd: S,
@@ -32,7 +45,7 @@ pub fn fit<S: Simd, T: Number<N>, const N: usize>(
     past: Past,
     (field, fields): (usize, usize),
     order: usize,
-    is_quick: bool,
+    purpose: Purpose,
 ) -> Predictor<N> {
     let cells = values.len() / N / fields;
     // One cell from each stretch of the tile, at offsets that do not line up with its rows.
@@ -45,8 +58,11 @@ pub fn fit<S: Simd, T: Number<N>, const N: usize>(
     }
     // Plain least squares is best if errors are alike, but a few large changes can mislead it.
     let mut changes = sample.changes::<S, T>(simd);
-    let weights = least_squares(&changes, order);
-    if is_quick {
+    let mut weights = least_squares(&changes, order);
+    for _ in (0..REWEIGHTINGS).filter(|_| purpose == Purpose::Sieve) {
+        weights = least_squares(&sample.reweighted::<T>(&changes, weights), order);
+    }
+    if purpose != Purpose::Golomb {
         return Predictor { weights: weights.map(T::weight_bytes), residual_width: <_>::default() };
     }
     let plain = sample.with_weights::<S, T>(simd, weights);
@@ -78,6 +94,28 @@ impl<const N: usize> Sample<N> {
             }
         }
         changes
+    }
+
+    /// The `changes`, each over the error that `weights` leave in its cell, and a unit in the last place.
+    #[inline(always)]
+    fn reweighted<T: Number<N>>(
+        &self,
+        changes: &[Column<f64>; MAX_PAST],
+        weights: [f64; ORDER],
+    ) -> [Column<f64>; MAX_PAST] {
+        let mut scaled = *changes;
+        for n in 0..SAMPLES {
+            let mut error = changes[0][n];
+            for age in 0..ORDER {
+                error -= weights[age] * changes[age + 1][n];
+            }
+            let size = error.abs() + T::float(self.0[0][n]).abs() * f64::from(f32::EPSILON);
+            let scale = if size > f64::from(f32::MIN_POSITIVE) { 1.0 / size } else { 0.0 };
+            for column in &mut scaled {
+                column[n] *= scale;
+            }
+        }
+        scaled
     }
 
     /// The predictor with these weights and the best residual width, and the bits that the sample

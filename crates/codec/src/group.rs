@@ -4,6 +4,7 @@ use std::borrow::Cow;
 
 use stratus_grid::{Dtype, Schema};
 
+#[derive(Clone)]
 pub struct Group {
     pub dtype: Dtype,
     /// The offset of each field within a cell.

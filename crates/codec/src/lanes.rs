@@ -6,7 +6,9 @@
 use std::array::from_fn;
 
 use fearless_simd::prelude::*;
-use fearless_simd::{Level, mask8x64, mask16x16, mask16x32, u8x16, u8x64, u16x16, u16x32, u32x16};
+use fearless_simd::{
+    Level, mask8x64, mask16x16, mask16x32, u8x16, u8x64, u16x16, u16x32, u32x16, u64x2,
+};
 
 /// For each subset of eight lanes, the shuffles that move them together, and apart again.
 static SHUFFLES: [[[u8; 16]; 256]; 2] = {
@@ -17,6 +19,21 @@ static SHUFFLES: [[[u8; 16]; 256]; 2] = {
             let place = 2 * (lanes & ((1usize << lane) - 1)).count_ones() as usize + byte;
             shuffles[0][lanes][place] = (2 * lane + byte) as u8;
             shuffles[1][lanes][2 * lane + byte] = place as u8;
+        }
+        index += 1;
+    }
+    shuffles
+};
+
+/// The same for lanes of one byte.
+static BYTE_SHUFFLES: [[u64; 256]; 2] = {
+    let (mut shuffles, mut index) = ([[0; 256]; 2], 0);
+    while index < 256 * 8 {
+        let (lanes, lane) = (index / 8, index % 8);
+        if lanes >> lane & 1 == 1 {
+            let place = (lanes & ((1usize << lane) - 1)).count_ones();
+            shuffles[0][lanes] |= (lane as u64) << (8 * place);
+            shuffles[1][lanes] |= (place as u64) << (8 * lane);
         }
         index += 1;
     }
@@ -105,6 +122,59 @@ pub fn load_chosen<S: Simd>(simd: S, chosen: u16, bytes: &[u8; 32]) -> u16x16<S>
     let second = u8x16::from_slice(simd, &bytes[2 * low.count_ones() as usize..][..16]);
     let first = first.swizzle_dyn_within_blocks(SHUFFLES[1][usize::from(low)]);
     first.combine(second.swizzle_dyn_within_blocks(SHUFFLES[1][usize::from(high)])).bitcast()
+}
+
+/// Stores those of `bytes` whose tag is the `wanted` one at the start of `room`, and returns how many.
+#[inline(always)]
+pub fn join_bytes<S: Simd>(
+    bytes: u8x64<S>,
+    (tags, wanted): (u8x64<S>, u8),
+    room: &mut [u8; 64],
+) -> usize {
+    let chosen = tags.simd_eq(wanted);
+    let bits = chosen.to_bitmask();
+    if const { is_avx512::<S>() } {
+        bytes.compress(chosen).store_array(room);
+    } else {
+        let (simd, bytes, mut used) = (bytes.simd, bytes.to_array(), 0);
+        for (block, bits) in bytes.as_chunks().0.iter().zip(bits.to_le_bytes().as_chunks().0) {
+            let joined = u8x16::load_array(simd, *block)
+                .swizzle_dyn_within_blocks(byte_shuffle(simd, 0, *bits, [0, 8]))
+                .to_array();
+            for (half, bits) in joined.as_chunks::<8>().0.iter().zip(bits) {
+                room[used..][..8].copy_from_slice(half);
+                used += bits.count_ones() as usize;
+            }
+        }
+    }
+    bits.count_ones() as usize
+}
+
+/// The inverse of [`join_bytes`]. The other lanes are arbitrary.
+#[inline(always)]
+pub fn spread_bytes<S: Simd>(
+    bytes: &[u8; 64],
+    (tags, wanted): (u8x64<S>, u8),
+) -> (u8x64<S>, usize) {
+    let (simd, chosen) = (tags.simd, tags.simd_eq(wanted));
+    let all_bits = chosen.to_bitmask();
+    if const { is_avx512::<S>() } {
+        return (u8x64::load_array_ref(simd, bytes).expand(chosen), all_bits.count_ones() as usize);
+    }
+    let (mut blocks, mut used) = ([u8x16::splat(simd, 0); 4], 0);
+    for (block, &bits) in blocks.iter_mut().zip(all_bits.to_le_bytes().as_chunks().0) {
+        let shuffle = byte_shuffle(simd, 1, bits, [0, bits[0].count_ones().into()]);
+        *block = u8x16::from_slice(simd, &bytes[used..][..16]).swizzle_dyn_within_blocks(shuffle);
+        used += u16::from_le_bytes(bits).count_ones() as usize;
+    }
+    (blocks[0].combine(blocks[1]).combine(blocks[2].combine(blocks[3])), used)
+}
+
+/// One of the [`BYTE_SHUFFLES`] for each half of a block, which takes its bytes from `firsts` on.
+#[inline(always)]
+fn byte_shuffle<S: Simd>(simd: S, table: usize, bits: [u8; 2], firsts: [u64; 2]) -> u8x16<S> {
+    let half = |n: usize| BYTE_SHUFFLES[table][usize::from(bits[n])] + firsts[n] * (u64::MAX / 255);
+    u64x2::load_array(simd, [half(0), half(1)]).to_bytes()
 }
 
 /// Stores the first `sizes` bytes of each word of eight, one after another, and returns their sum.

@@ -13,7 +13,9 @@
 use fearless_simd::prelude::*;
 use fearless_simd::{f32x16, i16x32, i32x16, u16x32, u32x16};
 
-use crate::lanes::{bit_length, is_narrow, load_chosen, shift_left, shift_right, store_chosen};
+use crate::lanes::{
+    bit_length, is_narrow, load_chosen, shift_left, shift_right, store_chosen, vectorised,
+};
 
 pub const LANES: usize = 32;
 /// A row has a 32-bit word for each lane.
@@ -92,6 +94,29 @@ impl Packer {
             free: u16x32::load_array(simd, registers[2]),
             owner: (top, registers),
         }
+    }
+
+    /// Pushes residuals that all have one `width`.
+    pub fn push_words(&mut self, words: &[u32], width: u16) {
+        let (rows, rest) = words.as_chunks::<LANES>();
+        self.push_rows(rows, [width; LANES]);
+        if !rest.is_empty() {
+            let mut last = [0; LANES];
+            last[..rest.len()].copy_from_slice(rest);
+            self.push_rows(&[last], widths(rest.len(), width));
+        }
+    }
+
+    #[inline(never)]
+    fn push_rows(&mut self, rows: &[[u32; LANES]], widths: [u16; LANES]) {
+        vectorised!(simd => {
+            let mut pusher = self.pusher(simd, rows.len());
+            for row in rows {
+                let (first, second) = row.split_at(LANES / 2);
+                let row = [u32x16::from_slice(simd, first), u32x16::from_slice(simd, second)];
+                pusher.push(row, u16x32::load_array(simd, widths));
+            }
+        })
     }
 
     pub fn finish(mut self) -> Box<[u8]> {
@@ -214,6 +239,31 @@ impl<'a> Unpacker<'a> {
         self.pop_bytes(count).map(|_| &self.bytes[self.top..])
     }
 
+    /// The inverse of [`Packer::push_words`], for this many words.
+    pub fn pop_words(&mut self, count: usize, width: u16, words: &mut Vec<u32>) -> Option<()> {
+        words.resize(count.next_multiple_of(LANES), 0);
+        let (rows, last) = words.as_chunks_mut().0.split_at_mut(count / LANES);
+        self.pop_rows(last, widths(count % LANES, width))?;
+        self.pop_rows(rows, [width; LANES])?;
+        words.truncate(count);
+        Some(())
+    }
+
+    #[inline(never)]
+    fn pop_rows(&mut self, rows: &mut [[u32; LANES]], widths: [u16; LANES]) -> Option<()> {
+        vectorised!(simd => {
+            // A copy can stay in the processor's registers.
+            let mut copy = *self;
+            for row in rows.iter_mut().rev() {
+                let [first, second] = copy.pop(u16x32::load_array(simd, widths))?;
+                first.store_slice(&mut row[..LANES / 2]);
+                second.store_slice(&mut row[LANES / 2..]);
+            }
+            *self = copy;
+            Some(())
+        })
+    }
+
     /// Pops a row, given the widths that it was pushed with.
     #[inline(always)]
     pub fn pop<S: Simd>(&mut self, widths: u16x32<S>) -> Option<[u32x16<S>; 2]> {
@@ -274,6 +324,11 @@ impl<'a> Unpacker<'a> {
         self.registers[half] = is_short.select(refilled, kept).into();
         Some(registers ^ kept << counts)
     }
+}
+
+/// The widths of a row that has only `count` words. Its other lanes take one bit each.
+fn widths(count: usize, width: u16) -> [u16; LANES] {
+    std::array::from_fn(|lane| if lane < count { width } else { 0 })
 }
 
 /// The three steps of each code. The low half of a word has the bits, and the high half their count.

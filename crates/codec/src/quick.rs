@@ -14,7 +14,7 @@ use crate::bundles::{Digits, MAX_PACKED_BYTES, MAX_SETS, Set};
 use crate::lanes::{prefetch, quarters, vectorised};
 use crate::number::{Number, VECTOR_BYTES};
 use crate::pack::{Packer, Unpacker};
-use crate::predict::{MAX_PAST, ORDER, Past};
+use crate::predict::{MAX_PAST, ORDER, Past, fused_guess};
 use crate::rows::{Prediction, half, specialised};
 
 type Vector = [u8; VECTOR_BYTES];
@@ -262,7 +262,7 @@ fn misses<S: Simd, T: Number<N>, const N: usize, const TERMS: usize>(
     set
 }
 
-/// Predicts one vector. Each term is added by a fused multiply-add, the oldest first.
+/// Predicts one vector.
 #[inline(always)]
 fn guess<S: Simd, T: Number<N>, const N: usize, const TERMS: usize>(
     past: [&[Vector]; MAX_PAST],
@@ -270,14 +270,13 @@ fn guess<S: Simd, T: Number<N>, const N: usize, const TERMS: usize>(
     at: usize,
 ) -> u8x64<S> {
     let simd = weights[0].simd;
-    let newest = u8x64::load_array_ref(simd, &past[0][at]);
-    let mut changes = T::nudge(newest);
-    for age in (0..TERMS).rev() {
-        let older = u8x64::load_array_ref(simd, &past[age + 1][at]);
-        let change = T::change(u8x64::load_array_ref(simd, &past[age][at]), older);
-        changes = T::Floats::from_bytes(weights[age]).mul_add_precise(change, changes);
-    }
-    T::advance(newest, changes).values
+    fused_guess::<S, T, N, TERMS>(
+        #[inline(always)]
+        |age| u8x64::load_array_ref(simd, &past[age][at]),
+        #[inline(always)]
+        |age| weights[age],
+        T::nudge(u8x64::load_array_ref(simd, &past[0][at])),
+    )
 }
 
 /// Gives each quarter of the vectors the eight quarters that followed each other.

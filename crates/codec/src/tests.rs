@@ -8,10 +8,12 @@ use crate::pack::tests::levels;
 use crate::{Coding, decode, encode_as};
 
 /// Six iterations, newest first, with values of many sizes. Some are subnormal, missing or infinite.
-fn iterations(schema: &Schema, count: u32) -> Vec<Cells> {
+/// If they are smooth, those are so few that float32 fields are sieved.
+fn iterations(schema: &Schema, count: u32, is_smooth: bool) -> Vec<Cells> {
     let value = |k: i32, n: u32| {
         let smooth = f64::from(n % 97) - 40.0 + 0.93f64.powi(k) * f64::from(n % 7);
         match n % 1013 {
+            _ if is_smooth && n % 1013 > 8 => smooth,
             5 => f64::NAN,
             6 if k % 2 == 0 => f64::INFINITY,
             200..300 => smooth * 1e-42,
@@ -36,10 +38,12 @@ fn iterations(schema: &Schema, count: u32) -> Vec<Cells> {
 /// Requires the same bytes and cells in each of the settings that `each` runs its argument in.
 fn assert_same(each: impl Fn(&dyn Fn())) {
     use Dtype::{F4, F8, I4, I8};
-    for dtypes in [&[F4][..], &[F4; 3], &[F4; 4], &[F4; 32], &[F8; 2], &[F8, I4, F4, I8, I4]] {
+    let all = [&[F4][..], &[F4; 3], &[F4; 4], &[F4; 32], &[F8; 2], &[F8, I4, F4, I8, I4]];
+    for (dtypes, is_smooth) in all.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let schema = Schema(dtypes.iter().map(|&dtype| Field::new("", dtype)).collect());
-        let all = iterations(&schema, 4500);
-        for coding in [Coding::Compact, Coding::Quick, Coding::Shallow] {
+        let all = iterations(&schema, 4500, is_smooth);
+        let codings = [(false, false), (true, false), (true, true)];
+        for coding in codings.map(|(is_quick, is_shallow)| Coding { is_quick, is_shallow }) {
             for (cells, past) in (1..all.len()).map(|depth| (&all[0], &all[1..=depth])) {
                 let expected = encode_as(coding, cells, &schema, past);
                 assert!(past.len() < 3 || expected.len() < cells.bytes().len());

@@ -75,14 +75,6 @@ pub const NEAR_LINK_RATE: f64 = 0.8;
 
 // Used by `meter.rs`.
 
-/// The disk is compared with the steps over about this much time in open iterations.
-pub const DISK_MEMORY: Duration = Duration::from_secs(20);
-/// It is idle below this share of the steps' time, and only then gets the larger records of the quick
-/// codings. Disks that were busy for twice this share stalled with those records (journal 8101).
-pub const IDLE_DISK_SHARE: f64 = 0.2;
-/// This is added to the steps' time, so that a run's first write does not decide.
-pub const DISK_LEEWAY: Duration = Duration::from_secs(1);
-
 /// Smaller responses are not timed, because their time measures latency and not bandwidth.
 pub const MIN_TIMED_BYTES: usize = 32 << 10;
 /// The processor time for less traffic than this is mostly that of waking, and of other work.

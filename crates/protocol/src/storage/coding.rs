@@ -1,7 +1,7 @@
-//! Chooses how records and halos are coded, by what is scarce on this node (journal 8101).
+//! Chooses how records and halos are coded (journal 8101 and 9100).
 //!
-//! The compact coding costs processor time and memory, and the quick one costs bytes. Every node
-//! decodes both, so each chooses for itself, and anew for each record.
+//! Fewer states and the quick coding save processor time and memory, and cost bytes. Every node decodes
+//! any record, so each chooses for itself, and anew for each record.
 
 use stratus_codec::Coding;
 
@@ -16,17 +16,13 @@ pub(super) fn has_fast_link(cx: &Context) -> Option<bool> {
 
 /// The coding of what is sent to another node.
 pub(crate) fn for_link(cx: &Context) -> Coding {
-    if has_fast_link(cx) == Some(true) { Coding::Quick } else { Coding::Compact }
+    Coding { is_quick: has_fast_link(cx) == Some(true), is_shallow: false }
 }
 
 /// The coding of a block's record, which a second holder fetches if it `is_sent`.
 pub(super) fn for_record(cx: &Context, is_sent: bool, is_smooth: bool) -> Coding {
-    match () {
-        () if !cx.meter.is_disk_idle() => Coding::Compact,
-        () if is_sent && for_link(cx) == Coding::Compact => Coding::Compact,
-        () if is_smooth => Coding::Shallow,
-        () => Coding::Quick,
-    }
+    let are_bytes_cheap = !is_sent || has_fast_link(cx) == Some(true);
+    Coding { is_quick: are_bytes_cheap, is_shallow: are_bytes_cheap && is_smooth }
 }
 
 /// Whether a block changes so smoothly that `SHALLOW_PAST` states predict it well, judging by a record
@@ -41,5 +37,5 @@ pub(super) fn is_smooth(read_states: usize, record_bytes: usize, raw_bytes: usiz
 
 /// How many states of a block are kept for records of this coding.
 pub(super) fn kept_states(coding: Coding) -> usize {
-    if coding == Coding::Shallow { SHALLOW_PAST } else { stratus_codec::MAX_PAST }
+    if coding.is_shallow { SHALLOW_PAST } else { stratus_codec::MAX_PAST }
 }
