@@ -1,6 +1,6 @@
 # 1343. A copy from before a restore does not catch up
 
-Status: open
+Status: a stated limit of [the guarantees](../../docs/guarantees.md)
 
 Area: checks and costs
 

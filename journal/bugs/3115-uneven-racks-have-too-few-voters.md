@@ -1,6 +1,6 @@
 # 3115. Uneven racks have too few voters for some recoveries
 
-Status: open
+Status: a stated limit of [consensus](../../docs/consensus.md)
 
 Area: voters and members
 

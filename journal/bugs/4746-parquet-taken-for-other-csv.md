@@ -1,6 +1,6 @@
 # 4746. Regression (9cedb507): a new Parquet file is refused or silently dropped, if another folder's CSV file had its stem
 
-Status: open
+Status: replaced by [7200](../7200-a-repeat-is-stated-or-refused.md)
 
 Area: the client
 

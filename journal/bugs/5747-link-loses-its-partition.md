@@ -1,6 +1,6 @@
 # 5747. A file reached through a link loses its partition: it is dropped, refused, or gets another value (regression)
 
-Status: open
+Status: replaced by [7200](../7200-a-repeat-is-stated-or-refused.md)
 
 Area: the client
 

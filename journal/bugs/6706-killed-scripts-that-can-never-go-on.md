@@ -1,6 +1,6 @@
 # 6706. After one kill, five plain cycling scripts fail in their first cycle every time that they are started
 
-Status: open
+Status: replaced by [7100](../7100-scripts-say-what-they-mean.md)
 
 Area: the client
 

@@ -1,6 +1,6 @@
 # 6708. A script with stop rules gets other commits the second time, if another handle sends its batches
 
-Status: open
+Status: replaced by [7100](../7100-scripts-say-what-they-mean.md)
 
 Area: the client
 

@@ -1,6 +1,6 @@
 # 6716. A met rule that is repeated after a booking gives another commit when the script runs again
 
-Status: open
+Status: replaced by [7100](../7100-scripts-say-what-they-mean.md)
 
 Area: the client
 

@@ -1,6 +1,6 @@
 # 6719. The service still misses an operator's `set_aside`, if the operator also finishes the cycle
 
-Status: open
+Status: fixed, and tested by `test_a_set_aside_is_repeated_although_its_cycle_was_finished_by_hand`
 
 Area: the cycling service
 

@@ -685,7 +685,7 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [4743](4743-temporary-tag-rerun.md) Regression (5d65cb64): a script that tags a commit, reads it and untags it can no longer run again *(replaced)*
 - [4744](4744-link-to-partition-counts-twice.md) Regression (54aa0487): a file that was ingested through a link to its partition counts again through the root
 - [4745](4745-equals-sign-in-ancestor.md) Regression (9cedb507): any ancestor folder with `=` changes a file's id: `observe(path)` counts twice, and long paths are refused
-- [4746](4746-parquet-taken-for-other-csv.md) Regression (9cedb507): a new Parquet file is refused or silently dropped, if another folder's CSV file had its stem
+- [4746](4746-parquet-taken-for-other-csv.md) Regression (9cedb507): a new Parquet file is refused or silently dropped, if another folder's CSV file had its stem *(replaced)*
 - [4747](4747-converted-through-parent.md) Variant of 4705: a converted CSV file still counts twice through another folder
 - [4751](4751-hourly-job-gets-first-commit.md) Regression (569e02cc): a job that runs once for each cycle silently gets the spin-up's commit from its rule
 - [4752](4752-rule-under-way-omits-batch.md) Variant of 4720: a batch that is sent during a run with the same rule never enters, however often `run(stop=)` is called
@@ -710,7 +710,7 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [5744](5744-job-cannot-move-tag.md) An hourly job's `tag` still returns as if it had tagged, and the commit expires (5700 is not whole) *(replaced)*
 - [5745](5745-put-off-retention-destroys-commits.md) A retention that was put off is carried out later, and destroys commits that a later call kept (regression)
 - [5746](5746-rerun-rules-give-other-commits.md) A script with stop rules gives other commits when it runs again, if it reads `committed` (regression)
-- [5747](5747-link-loses-its-partition.md) A file reached through a link loses its partition: it is dropped, refused, or gets another value (regression)
+- [5747](5747-link-loses-its-partition.md) A file reached through a link loses its partition: it is dropped, refused, or gets another value (regression) *(replaced)*
 - [5748](5748-converted-file-through-other-folder.md) A converted CSV file still counts twice through another folder, and an unrelated one is refused (5702)
 - [5749](5749-namesake-makes-file-count-twice.md) A subfolder's file counts twice, if the parent folder has another file of the same name
 - [5750](5750-rerun-drops-tag-of-earlier-commit.md) A script that tags a commit before the one it has run to loses both when it runs again *(replaced)*
@@ -723,12 +723,12 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [6703](6703-a-put-off-tag-is-never-set.md) `tag` returns, but the tag is never set and its commit is lost, even after the job has run further
 - [6704](6704-a-late-file-makes-a-rerun-destroy-kept-commits.md) One late file makes a script that runs again destroy the commits that it had kept
 - [6705](6705-a-put-off-untag-undoes-a-later-tag.md) An `untag` or `set_retention` that has returned undoes another client's later call, and commits are lost
-- [6706](6706-killed-scripts-that-can-never-go-on.md) After one kill, five plain cycling scripts fail in their first cycle every time that they are started
+- [6706](6706-killed-scripts-that-can-never-go-on.md) After one kill, five plain cycling scripts fail in their first cycle every time that they are started *(replaced)*
 - [6707](6707-an-opened-job-gets-an-old-commit-from-its-rule.md) A job from `cluster.open` that resends a static batch gets the first cycle's commit from its stop rule, and runs nothing
-- [6708](6708-rules-differ-again-if-workers-send-the-batches.md) A script with stop rules gets other commits the second time, if another handle sends its batches
+- [6708](6708-rules-differ-again-if-workers-send-the-batches.md) A script with stop rules gets other commits the second time, if another handle sends its batches *(replaced)*
 - [6709](6709-a-latest-link-within-a-partition.md) A link to a sibling partition loses that partition, and the next day's file is dropped
 - [6715](6715-an-hourly-job-stands-still-in-silence.md) A job that runs its stop rule and then sends new input gets the first commit for ever, with no error
-- [6716](6716-a-met-rule-differs-again-after-a-booking.md) A met rule that is repeated after a booking gives another commit when the script runs again
+- [6716](6716-a-met-rule-differs-again-after-a-booking.md) A met rule that is repeated after a booking gives another commit when the script runs again *(replaced)*
 - [6717](6717-a-tag-cannot-be-moved-at-the-quota.md) A job can no longer move a tag unless the quota has room for one more
 - [6731](6731-an-interrupted-rerun-loses-the-last-analysis.md) A script that is killed while it runs again loses its tagged commit at the next run
 - [6732](6732-a-rerun-loses-its-background-again.md) A script that tags its background reads the forecast under that tag when it runs again (5743 is back)
