@@ -35,6 +35,7 @@ nav:
       - Sizing and racks: docs/sizing.md
       - Users and quotas: docs/users.md
       - Monitoring: docs/monitoring.md
+      - Two machine rooms: docs/rooms.md
       - Changing machines: docs/machines.md
       - Recovery: docs/recovery.md
       - The archive: docs/archive.md

@@ -65,6 +65,14 @@ groups:
           summary: "{{ $value }} nodes are late or down."
           action: "`stratus status` says why. Start, mend or remove them."
 
+      - alert: StratusWitnessAbsent
+        expr: max(stratus_absent_witnesses) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "A witness does not vote, so the loss of a room would need an operator."
+          action: "Start the witness, or read its /v1/health."
+
       - alert: StratusCopiesMissing
         expr: min(stratus_lacking_copies) > 0
         for: 10m

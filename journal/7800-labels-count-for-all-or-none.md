@@ -1,6 +1,6 @@
 # 7800. Labels count for all machines or for none
 
-Status: current
+Status: current, except that two labels count too ([9700](9700-two-rooms-and-a-witness.md))
 
 **Problem.** With partial labels, an unlabelled machine could be in any labelled rack ([3100](3100-who-counts-and-what-a-rack-is.md)). That needed three greedy orders, a backtracking search,
 a list of each machine's neighbouring labels, and a move of its own to shed a fourth copy. It caused bugs 3105, 4304, 5201, 5205 and 6002.

@@ -37,6 +37,14 @@ class RackFaults(FaultInjector):
         for node in rack:
             node.send(signal.SIGCONT)
 
+    def rooms_are_parted(self) -> None:
+        """Two rooms lose each other, and both still reach the witness."""
+        self.settle()
+        holders = [node for node in self.nodes if not node.witness]
+        self.network.cut((a.ip, b.ip) for a in holders for b in holders if a.rack != b.rack)
+        self._go_on_without()
+        self._heal()
+
     def silence_many(self) -> None:
         """Pauses up to all nodes but one, for less or more than makes them count as down."""
         silent = self._victims(self.rng.randint(len(self.nodes) // 2, len(self.nodes) - 1))

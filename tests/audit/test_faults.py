@@ -80,6 +80,7 @@ def test_the_promises_hold_for_experiments(tmp_path: Path) -> None:
     ("scenario", "faults"),
     [
         ("racks", "rack_loses_power rack_is_destroyed"),
+        ("rooms", "rack_is_destroyed rooms_are_parted"),
         ("archive", "lasting_archive_outage restore_elsewhere"),
     ],
 )

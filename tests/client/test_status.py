@@ -8,6 +8,7 @@ def test_a_ledger_that_has_diverged_is_an_alarm():
         "version": "0.2.0",
         "machine": "a",
         "rack": None,
+        "witness": False,
         "url": "",
         "status": "up",
         "voter": False,
@@ -18,7 +19,7 @@ def test_a_ledger_that_has_diverged_is_an_alarm():
         "nodes": nodes,
         "leader": 0,
         "simulations": [],
-        "racks": {"reason": None, "may_stay_off": 2},
+        "racks": {"reason": None, "may_stay_off": 2, "rooms": []},
     }
     assert "ALARM" not in render(status)
     nodes[1]["counters"] = {"ledger_mismatches": 1}

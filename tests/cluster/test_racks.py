@@ -69,7 +69,7 @@ def test_the_first_machines_can_be_destroyed_as_soon_as_the_new_ones_are_healthy
         assert_same_bits(sim.run(2), case.expected(nudging(), sent, 2))
 
 
-def test_a_folder_keeps_its_racks_and_status_says_that_two_are_too_few(tmp_path):
+def test_a_folder_keeps_its_racks_and_status_says_that_they_are_too_small(tmp_path):
     stratus.LocalCluster(4, tmp_path, racks=2, **SMALL).close()
     with stratus.LocalCluster(dir=tmp_path, **SMALL) as cluster:
         assert [node.rack for node in cluster.nodes] == ["rack-0", "rack-0", "rack-1", "rack-1"]

@@ -151,6 +151,11 @@ def test_lost_nodes(cluster, prometheus):
     assert prometheus.query('ALERTS{alertname="StratusNodeOutOfService", alertstate="firing"}')
 
 
+def test_a_witness_that_is_lost(cluster, prometheus):
+    cluster.add_node(witness=True).kill()
+    prometheus.await_alert("StratusWitnessAbsent")
+
+
 def test_disks_that_are_nearly_reserved(cluster, prometheus):
     with pytest.raises(stratus.CapacityError):  # noqa: PT012
         for number in range(1000):

@@ -21,7 +21,7 @@ FENCE = re.compile(r"^[ \t>]*(?:```|~~~)(.*)$", re.MULTILINE)
 SHOWN_ONLY = {"console", "text"}
 #: The guides with code that have no test of their own.
 OTHER_GUIDES = ["models", "stages", "slow-models", "simulations", "observations", "reading"]
-OTHER_GUIDES += ["running-again", "reference"]
+OTHER_GUIDES += ["running-again", "reference", "rooms"]
 
 
 def as_script(document):
@@ -120,7 +120,9 @@ def test_the_reference_names_every_method(name, heading, variable):
 
 
 def test_the_operations_guide_uses_only_commands_and_options_that_exist():
-    text = (GUIDE + (DOCS / "consensus.md").read_text()).replace("\\\n", " ")
+    text = (
+        GUIDE + "".join((DOCS / it).read_text() for it in ("consensus.md", "rooms.md"))
+    ).replace("\\\n", " ")
     lines = re.findall(r"^(?:.*[(;] ?)?stratus ([a-z].*?)(?: -- .*| [#>].*)?$", text, re.M)
     assert {"init", "node", "token"} <= {line.split()[0] for line in lines}
     for line in lines:

@@ -57,7 +57,8 @@ async fn run_role(voter: &Voter) -> io::Error {
 
 fn is_due_to_stand(voter: &Voter) -> bool {
     let (membership, leader) = (voter.me.log.membership(), voter.me.log.vote().leader_id);
-    let ahead = |id: &VoterId| *id < voter.me.peers.id && *id != leader.voted_for;
+    let ahead =
+        |id: &VoterId| (*id < voter.me.peers.id || voter.me.stands_last) && *id != leader.voted_for;
     let mut election = lock(&voter.me.election);
     election.stagger = STAGGER * membership.voter_ids().filter(ahead).count() as u32;
     election.is_due_to_stand() && !voter.is_node_hung()

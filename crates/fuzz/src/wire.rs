@@ -45,6 +45,7 @@ pub(crate) fn messages(input: &[u8]) {
         url: String::new(),
         machine: String::new(),
         rack: None,
+        is_witness: false,
         disk: DiskId(1),
         process: 1,
         seeds: Vec::new(),

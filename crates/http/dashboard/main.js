@@ -65,7 +65,8 @@ function complain(error) {
     return;
   }
   console.warn(error);
-  const other = latest?.nodes.find((node) => node.status === "up" && node.id !== latest.node);
+  const isOther = (node) => node.status === "up" && node.id !== latest.node;
+  const other = latest?.nodes.find((node) => isOther(node) && !node.witness);
   const advice = other ? [" Try ", html("a", { href: other.url }, `node ${other.id}`), "."] : [];
   $("trouble").replaceChildren("This node does not answer.", ...advice);
 }

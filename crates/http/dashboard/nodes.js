@@ -8,11 +8,12 @@ const MAX_TILE_PX = 52;
 const MIN_LABELLED_PX = 26;
 const SEVERITY = { down: 4, unknown: 3, late: 2, draining: 1, joining: 1, up: 0 };
 
-export function showNodes({ nodes, leader, node: answering }, culprit) {
+export function showNodes({ nodes, leader, racks, node: answering }, culprit) {
   const machines = new Set(nodes.map((node) => node.machine)).size;
   const leads = leader === null ? "no leader" : `node ${leader} leads`;
   const size = `${count(nodes.length, "node")} on ${count(machines, "machine")}`;
-  render($("summary"), `${size} · ${leads} · seen from node ${answering}`);
+  const parts = [size, leads, ...describeRooms(racks), `seen from node ${answering}`];
+  render($("summary"), parts.join(" · "));
   const key = Object.keys(SEVERITY)
     .toReversed()
     .flatMap((status) => {
@@ -23,6 +24,15 @@ export function showNodes({ nodes, leader, node: answering }, culprit) {
   render($("node-key"), ...key);
   showTiles(nodes, culprit);
   showTable(nodes, culprit);
+}
+
+// Says what the loss of each of two rooms would need. Other clusters have no rooms.
+function describeRooms({ rooms, reason }) {
+  if (rooms.length === 0) return [];
+  if (reason === null) return ["either room can be lost"];
+  const needy = rooms.filter((room) => room.command);
+  const needs = needy.map(({ rack, command }) => `losing room ${rack} needs “${command}”`);
+  return needy.length ? needs : [`a room cannot be lost: ${reason}`];
 }
 
 function showTiles(nodes, culprit) {
@@ -60,10 +70,13 @@ function showTable(nodes, culprit) {
   );
 }
 
-const role = (node) => (node.leader ? "leader" : node.voter ? "voter" : "");
+function role({ leader, witness, voter }) {
+  return leader ? "leader" : witness ? "witness" : voter ? "voter" : "";
+}
 
-function doing({ status, cause, activity, silent_s: silentS, waits_for: awaited }) {
+function doing({ status, cause, activity, witness, voter, silent_s: silentS, waits_for: awaited }) {
   if (status !== "up" && silentS > 2) return `silent for ${duration(silentS)}`;
+  if (witness && !cause) return voter ? "only voting" : "not voting";
   if (activity !== "waiting" || cause) return cause ?? activity ?? "no report";
   if (awaited.length === 0) return "waiting";
   return `waiting for ${awaited.length === 1 ? `node ${awaited[0]}` : `${awaited.length} nodes`}`;

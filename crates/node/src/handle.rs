@@ -213,10 +213,10 @@ impl Handle {
         };
         let address = self.0.rescuer.address;
         self.inspect(move |View { ledger, .. }| {
-            let seats = ledger.voters_for(Member::is_staying);
+            let seats = ledger.voters_for(Member::may_vote);
             ledger.voters.len() < seats
                 && (is_damaged
-                    || !ledger.has_machines(seats + 1, Member::is_staying)
+                    || !ledger.has_voting_machines(seats + 1, Member::may_vote)
                         && is_on_machine_without_voter(ledger, address))
         })
         .await

@@ -29,6 +29,7 @@ fn config(dir: &Path, name: &str, authority: &Authority) -> Config {
         url: format!("http://{name}"),
         machine: Some(name.into()),
         rack: None,
+        is_witness: false,
         join: Vec::new(),
         found: false,
         members: stratus_node::MembersFolder::inside(dir),

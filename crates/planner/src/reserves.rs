@@ -64,12 +64,13 @@ impl<'a> Reserves<'a> {
     }
 
     /// The next worker after `ranked`. The third is in a third rack if there is one, so that a takeover
-    /// leaves the copies in two.
+    /// leaves the copies in two. Two racks take turns.
     fn next(&self, ranked: &[usize], before: &[usize]) -> usize {
         let workers = self.workers;
         let free = |other: &usize| ranked.iter().all(|&it| !workers.share_machine(it, *other));
         let last_two = || ranked.iter().rev().take(2).map(|&it| workers.location(it));
         let is_in_new_rack = |other| last_two().all(|it| !it.shares_rack(workers.location(other)));
+        let is_in_other_room = |other| !workers.shares_rack(other, &ranked[ranked.len() - 1..]);
         let near = |other| last_two().filter(|it| !it.is_apart(workers.location(other))).count();
         let old_rank = |other| before.iter().position(|&it| it == other).unwrap_or(RANKS);
         let from = |start: usize| (start..workers.len()).chain(0..start);
@@ -90,6 +91,7 @@ impl<'a> Reserves<'a> {
             }
         };
         best(&|other| free(other) && is_in_new_rack(*other))
+            .or_else(|| best(&|other| free(other) && is_in_other_room(*other)))
             .or_else(|| best(&free))
             .expect("there are more machines than ranks so far")
     }

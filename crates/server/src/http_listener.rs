@@ -51,6 +51,7 @@ impl Options {
         admin_token: String,
         (folder_path, folder): (&Path, String),
         advertise: Option<&str>,
+        is_witness: bool,
     ) -> Result<HttpListener> {
         let listener =
             bind(self.http).with_context(|| format!("cannot listen on {}", self.http))?;
@@ -73,6 +74,7 @@ impl Options {
             config: stratus_http::Config {
                 admin_token,
                 tls,
+                is_witness,
                 decoder,
                 folder,
                 folder_path: folder_path.into(),

@@ -36,10 +36,14 @@ pub struct Options {
     /// Nodes that can fail together share a label [default: the host name].
     #[arg(long, value_name = "LABEL")]
     machine: Option<String>,
-    /// Machines that share power or a switch share a label. On three racks or more, any one can be
-    /// lost [default: machines with neighbouring names may share a rack].
+    /// Machines that share power or a switch share a label. On three racks or more, or on two with a
+    /// witness, any one can be lost [default: machines with neighbouring names may share a rack].
     #[arg(long, value_name = "NAME", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     rack: Option<String>,
+    /// Only vote, and hold no cells or observations. In a third place, a witness lets either of two
+    /// racks be lost.
+    #[arg(long)]
+    witness: bool,
     /// The addresses of some nodes of the cluster.
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
     join: Vec<String>,
@@ -101,8 +105,13 @@ async fn serve(options: Options) -> Result<()> {
     let token = cluster_folder::token(&options.cluster)?;
     let (_open_folder, folder) = cluster_folder::open(&options.cluster)?;
     let advertise = options.advertise.as_deref();
-    let http_listener =
-        options.clients.open(&authority, token, (&options.cluster, folder), advertise)?;
+    let http_listener = options.clients.open(
+        &authority,
+        token,
+        (&options.cluster, folder),
+        advertise,
+        options.witness,
+    )?;
     let drained = options.dir.join(DRAINED_FILE);
     let members = MembersFolder::inside(&options.cluster);
     let permit = founding::permit_in(&options.dir, &members);
@@ -116,6 +125,7 @@ async fn serve(options: Options) -> Result<()> {
         url: http_listener.url,
         machine: options.machine,
         rack: options.rack,
+        is_witness: options.witness,
         join: options.join,
         found: options.found || permit.is_some(),
         threads: options.threads,

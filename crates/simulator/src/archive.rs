@@ -61,7 +61,7 @@ impl World {
     }
 
     fn send_archive_step(&mut self, step: ArchiveStep) {
-        let host = self.pick(self.hosts()).expect("some host is left");
+        let host = self.pick(self.holders()).expect("some host is left");
         self.call_and_forget(host, Request::Archive(ArchiveRequest::Log(step)), REQUEST_TIMEOUT);
     }
 }

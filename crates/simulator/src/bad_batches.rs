@@ -40,7 +40,8 @@ impl World {
 
     /// Batches that reach one node together, with one booking, share a parcel.
     fn send_a_bad_batch_among_good_ones(&mut self, sim: &Simulation) {
-        let (host, bad) = (self.pick(self.hosts()).expect("some host is left"), self.rng.u32(..4));
+        let (host, bad) =
+            (self.pick(self.holders()).expect("some host is left"), self.rng.u32(..4));
         let mut shared = None;
         for number in 0..4 {
             let mut batch = self.new_batch(sim, 8);

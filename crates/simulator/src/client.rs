@@ -149,7 +149,7 @@ impl World {
         attempts: u32,
         then: Then,
     ) {
-        let mut hosts = self.hosts();
+        let mut hosts = self.holders();
         hosts.retain(|host| !self.clients.shunned.contains(host));
         let host = hosts[turn % hosts.len()];
         let timeout = self.between(if attempts < 10 { 100..25_600 } else { 30_000..60_000 });

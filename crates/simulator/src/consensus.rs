@@ -146,7 +146,7 @@ impl Consensus {
             self.max_lost_disks = 0;
         }
         let shown =
-            count_machines(ledger, |it| it.is_staying() && ledger.voters.contains(&it.address));
+            count_machines(ledger, |it| it.may_vote() && ledger.voters.contains(&it.address));
         let enrolled = count_machines(ledger, |it| !it.draining);
         self.max_lost_disks = self.max_lost_disks.max(limit(shown)).min(limit(enrolled));
     }
@@ -188,9 +188,9 @@ pub(crate) fn seats_in_racks(ledger: &Ledger, counts: impl Fn(&Member) -> bool) 
 /// without taking a seat from those that stay.
 fn thirds_seat_all(ledger: &Ledger, counts: impl Fn(&Member) -> bool) -> bool {
     let mut machines = BTreeMap::<_, Option<bool>>::new();
-    for member in ledger.members.iter() {
+    for member in ledger.members.holders() {
         let stays = machines.entry((member.machine.len(), &member.machine)).or_default();
-        *stays = (*stays).max(counts(member).then(|| member.is_staying()));
+        *stays = (*stays).max(counts(member).then(|| member.may_vote()));
     }
     let places = |stays| machines.values().positions(move |&it| it == Some(stays));
     let fit = |seats: &[usize]| {
@@ -322,7 +322,7 @@ impl World {
                             && (*at != it.address || machine.as_ref().is_some_and(has_its_member))
                     })
             };
-            let has_seat = |it: &Member| it.is_staying() || is_configured(it) && !has_no_voter(it);
+            let has_seat = |it: &Member| it.may_vote() || is_configured(it) && !has_no_voter(it);
             let floor = if enrolled >= 5 { 4 } else { 2 };
             // A drain does not wait for a recruit that cannot vote.
             let is_excused = |it: &Member| {

@@ -223,6 +223,7 @@ impl World {
             url: id.to_string(),
             machine: format!("m{}", self[host].machine),
             rack: self.racks.label(self[host].machine),
+            is_witness: self.is_witness(host),
             disk: DiskId(store.disk_id()),
             epoch: self[host].epoch,
             process: number,

@@ -43,7 +43,7 @@ impl World {
 
     /// Delivers a duplicate. Its response is ignored, so only the log checker judges its effect.
     fn deliver_duplicate(&mut self, call: Call, request: Request) {
-        let host = self.pick(self.hosts()).expect("some host is left");
+        let host = self.pick(self.holders()).expect("some host is left");
         let Some(node) = self[host].process.as_ref().map(|process| process.id) else { return };
         self.marks.insert("a request was duplicated late");
         let ticket = self.network.new_ticket();
@@ -56,7 +56,7 @@ impl World {
     fn evict_callers(&mut self) {
         self.clients.late.has_evicted_callers = true;
         for _ in 0..MAX_CALLERS + MAX_CALLERS / 4 {
-            let (host, delay) = (self.pick(self.hosts()), self.between(20..320));
+            let (host, delay) = (self.pick(self.holders()), self.between(20..320));
             let request = Request::SetLimits { user: GUEST.into(), changes: Default::default() };
             self.after(delay, move |world| {
                 world.call_and_forget(host.expect("some host is left"), request, DUPLICATE_TIMEOUT);

@@ -50,7 +50,7 @@ pub use flips::Flipped;
 pub use host::Slowness;
 pub use ids::HostId;
 pub use network::Loss;
-pub use racks::Racks;
+pub use racks::{Racks, WITNESS_MACHINE};
 pub use run::{Report, Violation, simulate};
 pub use sweep::{Sweep, sweep};
 pub use world::World;

@@ -15,9 +15,9 @@ use stratus_protocol::Request;
 use stratus_store::{Failure, SimulatedDisk, Store};
 use strum::{EnumIter, IntoEnumIterator};
 
-use crate::World;
 use crate::host::Slowness;
 use crate::ids::{CLUSTER, HostId, ProcessId};
+use crate::{WITNESS_MACHINE, World};
 
 pub(crate) use links::afflict_network;
 pub(crate) use racks::{afflict_rack, change_members, choose_rack, depose_leaders_until_down};
@@ -249,7 +249,8 @@ impl Nemesis {
         // Two losses at once are promised only to five machines or more, with three copies made.
         let before =
             world.hosts().into_iter().filter(|&it| !world[it].leaving).map(|it| world[it].machine);
-        let machines: BTreeSet<_> = before.chain(self.damaged.clone()).collect();
+        let mut machines: BTreeSet<_> = before.chain(self.damaged.clone()).collect();
+        machines.remove(&WITNESS_MACHINE);
         let is_large = machines.len() >= 5 && world.oracle.disks.min_wanted >= 3;
         let is_allowed = if self.is_reckless {
             // Without a log nothing would happen, and there would be nothing to check.
@@ -274,7 +275,9 @@ impl Nemesis {
                 return world.empty_folder(host);
             }
             Fault::MovedDisk if world.hosts.len() < MAX_HOSTS => {
-                let machine = world.rng.usize(..=world.hosts.len());
+                let any = world.rng.usize(..=world.hosts.len());
+                // The ledger refuses a folder that changes its role.
+                let machine = if world.is_witness(host) { WITNESS_MACHINE } else { any };
                 return world.move_disk(host, machine);
             }
             Fault::Rot => {
@@ -484,8 +487,9 @@ fn on_machine_of(world: &World, host: HostId) -> Vec<HostId> {
     world.hosts().into_iter().filter(|&it| world[it].machine == world[host].machine).collect()
 }
 
-/// How many machines have a host that is neither leaving nor in `going`.
+/// How many machines that hold data have a host that is neither leaving nor in `going`.
 pub(crate) fn staying_machines(world: &World, going: &[HostId]) -> usize {
-    let staying = world.hosts().into_iter().filter(|it| !going.contains(it) && !world[*it].leaving);
+    let staying =
+        world.holders().into_iter().filter(|it| !going.contains(it) && !world[*it].leaving);
     staying.map(|host| world[host].machine).collect::<BTreeSet<_>>().len()
 }

@@ -7,6 +7,9 @@ use crate::check::Promise;
 use crate::ids::ProcessId;
 use crate::{HostId, World};
 
+/// The machine whose nodes are witnesses. It stands in no rack, and has no label.
+pub const WITNESS_MACHINE: usize = 1000;
+
 /// The racks of a world. By default each machine stands alone, and has no label.
 #[derive(Clone, Debug, Default)]
 pub struct Racks {
@@ -40,7 +43,7 @@ impl Racks {
 
     /// The position of `machine` in the pattern, if there are racks.
     pub(crate) fn position(&self, machine: usize) -> Option<usize> {
-        machine.checked_rem(self.of_machines.len())
+        machine.checked_rem(self.of_machines.len()).filter(|_| machine != WITNESS_MACHINE)
     }
 
     pub(crate) fn label(&self, machine: usize) -> Option<String> {
@@ -50,6 +53,16 @@ impl Racks {
 }
 
 impl World {
+    /// Whether the node on `host` only votes.
+    pub fn is_witness(&self, host: HostId) -> bool {
+        self[host].machine == WITNESS_MACHINE
+    }
+
+    /// The hosts that hold data and serve clients.
+    pub fn holders(&self) -> Vec<HostId> {
+        self.hosts().into_iter().filter(|&it| !self.is_witness(it)).collect()
+    }
+
     /// The hosts in `rack`.
     pub fn in_rack(&self, rack: usize) -> Vec<HostId> {
         let hosts = self.hosts().into_iter();
@@ -79,8 +92,8 @@ impl World {
     }
 
     /// Deals `machines` among a few racks at random, so that sizes are uneven and names say nothing.
-    pub(crate) fn draw_racks(&mut self, machines: usize) {
-        let count = self.rng.usize(2..6);
+    pub(crate) fn draw_racks(&mut self, machines: usize, most: usize) {
+        let count = self.rng.usize(2..most + 1);
         let mut rack = |machine| if machine < count { machine } else { self.rng.usize(..count) };
         self.racks = Racks::by_machine((0..machines).map(&mut rack).collect());
         if self.one_in(4) {

@@ -5,10 +5,9 @@ use std::fmt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
-use stratus_protocol::ledger::{Member, RelayConfig};
+use stratus_protocol::ledger::{Member, RelayConfig, is_one_rack};
 use stratus_protocol::{Error, Ledger, Name, Request, SimId, StateId};
 
-use crate::World;
 use crate::check::Promise;
 use crate::client::is_for_lack_of_space;
 use crate::consensus::seats_in_racks;
@@ -17,6 +16,7 @@ use crate::nemesis::{
     depose_leaders_until_down, staying_machines,
 };
 use crate::wrong_bits::TrustedStepWasWrong;
+use crate::{WITNESS_MACHINE, World};
 
 /// An idle period that is longer than any time for which a node caches data.
 const QUIET: Duration = Duration::from_secs(70);
@@ -87,8 +87,9 @@ impl World {
             let group_size = [3, 4, 20][self.rng.usize(..3)];
             self.relays = RelayConfig { group_size, min_members: 0 };
         }
+        let has_witness = seed % 10 == 6 || seed % 40 == 17;
         if has_labels {
-            self.draw_racks(machines);
+            self.draw_racks(machines, if has_witness && seed % 30 != 16 { 2 } else { 5 });
         }
         if seed % 3 == 1 {
             let rates = Vec::from_iter((0..machines).map(|_| 10 << self.rng.u32(..12)));
@@ -97,7 +98,7 @@ impl World {
         }
         self.oracle.wrong_bits.is_flip_due = seed % 4 == 2;
         self.has_quick_runs = seed % 11 > 8;
-        self.found((0..machines).chain(extra));
+        self.found((0..machines).chain(extra).chain(has_witness.then_some(WITNESS_MACHINE)));
         self.clients.sets_batches_aside = seed % 7 < 2;
         self.start_clients();
         let (calm, storm) = (self.between(10..5120), self.between(5000..40_000));
@@ -222,6 +223,10 @@ impl World {
     /// Whether all other machines that run may be in one rack, since the rest are lost. Nothing can
     /// be confirmed without `host` then.
     fn is_alone_outside_a_rack(&self, host: crate::HostId) -> bool {
+        let staying = self.ledger().members.iter().filter(|it| it.is_staying());
+        if !self.is_witness(host) && is_one_rack(staying) {
+            return false;
+        }
         let machine = format!("m{}", self[host].machine);
         let others =
             self.ledger().members.iter().filter(|it| it.is_staying() && it.machine != machine);
@@ -233,8 +238,8 @@ impl World {
     /// Whether a lost machine must keep its vote: the racks that are left have no seat for the fourth
     /// vote, or one of them would have most votes.
     fn racks_need_a_lost_voter(&self) -> bool {
-        let (ledger, seats) = (self.ledger(), seats_in_racks(self.ledger(), Member::is_staying));
-        let votes = |it: &&Member| it.is_staying() && ledger.voters.contains(&it.address);
+        let (ledger, seats) = (self.ledger(), seats_in_racks(self.ledger(), Member::may_vote));
+        let votes = |it: &&Member| it.may_vote() && ledger.voters.contains(&it.address);
         let voters = Vec::from_iter(ledger.members.iter().filter(votes).map(|it| it.id));
         seats < ledger.min_voters(|_| true)
             || seats < seats_in_racks(ledger, |_| true) && ledger.is_lopsided(&voters)
@@ -373,7 +378,7 @@ impl World {
     /// It is `None` if a seat of the machines that stay is empty, or a machine has two voters.
     fn voters_beyond_the_seats(&self) -> Option<usize> {
         let machines: BTreeSet<_> = self.hosts().into_iter().map(|it| self[it].machine).collect();
-        let expected = machines.len().min(seats_in_racks(self.ledger(), Member::is_staying));
+        let expected = machines.len().min(seats_in_racks(self.ledger(), Member::may_vote));
         let voting: BTreeSet<_> =
             self.consensus.voters_with_disks().map(|it| self[it].machine).collect();
         let has_one_each = self.consensus.voters_with_disks().count() == voting.len();

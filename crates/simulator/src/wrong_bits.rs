@@ -261,7 +261,7 @@ impl World {
     /// A phase of a random run: one node of a sound cluster computes committed iterations wrongly.
     pub(crate) fn replay_wrongly(&mut self) {
         self.start_clients();
-        let faulty = self.pick(self.hosts()).expect("some host is left");
+        let faulty = self.pick(self.holders()).expect("some host is left");
         for _ in 0..8 {
             let pause = self.between(320..5120);
             self.pass(pause);

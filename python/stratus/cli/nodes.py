@@ -31,6 +31,7 @@ _by = click.option(
     "--machines", type=TWO_OR_MORE, help="Machines to simulate.  [default: one for each node]"
 )
 @click.option("--racks", type=int, help="Racks to simulate.  [default: as before, or none]")
+@click.option("--witness", is_flag=True, help="Add a node that only votes, for two racks.")
 @login.where("The cluster folder. On the same one, the cluster comes back with its data.")
 @click.option(
     "--threads", type=int, help="For each node.  [default: as before, or 1.5 equal shares]"
@@ -43,6 +44,7 @@ def up(
     nodes: int | None,
     machines: int | None,
     racks: int | None,
+    witness: bool,
     where: str,
     threads: int | None,
     memory: str | None,
@@ -57,7 +59,7 @@ def up(
     kept = ClusterFolder(where).path / "limits.json"
     given: dict[str, Any] = {"threads": threads, "memory": memory, "disk": disk}
     limits = read_json(kept, {}) | {name: it for name, it in given.items() if it is not None}
-    cluster = LocalCluster(nodes, where, machines, racks=racks, **limits)
+    cluster = LocalCluster(nodes, where, machines, racks=racks, witness=witness, **limits)
     write_json(kept, limits)
     url, labels = cluster.url, {node.machine for node in cluster.nodes}
     cluster.detach()

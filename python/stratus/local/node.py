@@ -66,7 +66,7 @@ class LocalNode:
     machine: str
     port: int
     http_port: int
-    #: On three racks or more, no rack holds every copy of anything, or half of the votes.
+    #: No rack holds every copy of anything. On three or more, none has half of the votes.
     rack: str | None = None
     #: The loopback address for connections between nodes. Clients always use 127.0.0.1.
     ip: str = "127.0.0.1"
@@ -77,6 +77,8 @@ class LocalNode:
     environment: dict[str, str] = field(default_factory=dict)
     #: A command that prefixes the node's and then executes it, such as `["taskset", "-c", "3"]`.
     wrapper: list[str] = field(default_factory=list)
+    #: Whether the node only votes, and holds no cells or observations.
+    witness: bool = False
     _process: subprocess.Popen[bytes] | None = field(default=None, init=False)
 
     @property
@@ -235,7 +237,8 @@ class LocalNode:
         """The node's entry in `nodes.json`."""
         kept = ("machine", "rack", "url", "address", "ip", "port", "http_port", "advertise")
         entry = {name: getattr(self, name) for name in kept}
-        return entry | {"dir": str(self.dir), "pid": self.pid if self.running else None}
+        pid = self.pid if self.running else None
+        return entry | {"witness": self.witness, "dir": str(self.dir), "pid": pid}
 
     def __repr__(self) -> str:
         state = f"pid {self.pid}" if self.running else "stopped"

@@ -28,7 +28,7 @@ fn with_a_trio(seed: u64) -> World {
     world
 }
 
-fn make_leader(world: &mut World, node: usize) {
+pub fn make_leader(world: &mut World, node: usize) {
     if let Some(leader) = world.leader().filter(|&it| it != node) {
         let process = world.nodes[leader].process.as_ref().expect("it leads");
         process.consensus.hand_over_to(vec![world.nodes[node].address]);

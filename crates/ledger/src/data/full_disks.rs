@@ -6,7 +6,7 @@ use crate::{Cause, Ledger, Member, NodeHealth};
 impl Ledger {
     /// How many members' disks are full or failing, or recently were.
     pub fn full_disks(&self) -> usize {
-        self.members.iter().filter(|member| member.is_alive() && self.is_full(member)).count()
+        self.members.holders().filter(|member| member.is_alive() && self.is_full(member)).count()
     }
 
     /// Whether the disk of `member` is full or failing, or recently was.
@@ -30,7 +30,7 @@ impl Ledger {
     /// Whether more than half of the disks are full, so that a full disk does not indicate a faulty
     /// node.
     pub fn are_most_disks_full(&self) -> bool {
-        let alive = self.members.iter().filter(|member| member.is_alive());
+        let alive = self.members.holders().filter(|member| member.is_alive());
         self.full_disks() * 2 > alive.count()
     }
 }

@@ -52,7 +52,7 @@ impl Ledger {
         let kept = self.checkpoints.get(&sim.state(iteration)).filter(|_| is_known);
         // A record that a start could not read looks lost, and may be found while the lease lasts.
         let may_return = || {
-            self.members.iter().any(|member| member.health == NodeHealth::Down)
+            self.members.holders().any(|member| member.health == NodeHealth::Down)
                 || (self.full_disks() > 0 || sim.leases.contains_key(&iteration))
                     && self.format() >= Format::V7
         };

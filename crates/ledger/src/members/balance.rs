@@ -75,7 +75,7 @@ impl<'a> Balance<'a> {
             let after = holders.iter().map(|&holder| if holder == from { node } else { holder });
             self.ledger.member(node).is_schedulable()
                 && !self.ledger.shares_machine(node, holders)
-                && self.ledger.copies_lacking(&Holders::from_iter(after), holders.len()) == 0
+                && self.ledger.copies_to_make(&Holders::from_iter(after), holders.len()) == 0
         };
         let targets = self.bytes.keys().copied().filter(can_take);
         let targets = targets.filter(|&node| self.ledger.has_memory_for(node, name));
@@ -113,7 +113,7 @@ impl Ledger {
     fn has_enough_in_three(&self, holders: &[NodeId], without: Option<NodeId>) -> bool {
         let keeps = |&node: &NodeId| Some(node) != without && self.member(node).keeps_copies();
         let mut threes = holders.iter().copied().filter(keeps).combinations(MAX_COPIES as usize);
-        threes.any(|three| self.are_enough(&three, three.len()))
+        threes.any(|three| self.stay_enough(&three, three.len()))
     }
 
     fn durable_values(&self) -> impl Iterator<Item = (Name, Holders)> {

@@ -27,18 +27,26 @@ impl Ledger {
     /// Whether so many machines are down that the others could not keep what the cluster promises
     /// without `node`: three disks of five machines or more, and two racks.
     pub fn lacks_successors(&self, node: NodeId) -> bool {
-        if self.format() < Format::V10 || self.members.alive() == self.members.len() {
+        let own = self.member(node);
+        if self.format() < Format::V10
+            || self.members.alive() == self.members.len()
+            || own.is_witness
+        {
             return false;
         }
-        let others = Vec::from_iter(self.members.iter().filter(|it| it.id != node));
+        let others = Vec::from_iter(self.members.holders().filter(|it| it.id != node));
         let running = Vec::from_iter(others.iter().copied().filter(|it| it.is_alive()));
         let may_be_one_rack = |members: &[&Member]| {
             !members.is_empty() && self.most_in_one_rack(members, Outlook::Now) == members.len()
         };
+        // Data is in one room already while the other is down.
+        let is_one_room =
+            || self.has_two_rooms() && may_be_one_rack(&[&running[..], &[own]].concat());
         self.leaves_two_running_of(5, node)
             || may_be_one_rack(&running)
                 && !may_be_one_rack(&others)
                 && !self.has_the_third_label(node)
+                && !is_one_room()
     }
 
     /// Whether `node` has one of the fewest votes that there may be, and only a machine that is down
@@ -53,7 +61,9 @@ impl Ledger {
 
     /// Whether new batches have their third machine only until `node`, or all that drain, have left.
     pub fn do_batches_need(&self, node: NodeId) -> bool {
-        self.has_machines(3, Member::is_alive) && self.leaves_two_running_of(4, node)
+        !self.member(node).is_witness
+            && self.has_machines(3, Member::is_alive)
+            && self.leaves_two_running_of(4, node)
     }
 
     fn leaves_two_running_of(&self, machines: usize, node: NodeId) -> bool {
@@ -109,7 +119,7 @@ impl Ledger {
         let can_write =
             |it: &&Member| it.is_reachable() && it.health != NodeHealth::Degraded(Cause::Disk);
         let mut able =
-            Vec::from_iter(self.members.iter().filter(|it| it.draining).filter(can_write));
+            Vec::from_iter(self.members.holders().filter(|it| it.draining).filter(can_write));
         able.sort_by_key(|it| (it.health, !self.voters.contains(&it.address), Reverse(it.id)));
         able.into_iter().map(|it| it.id).collect()
     }
@@ -120,6 +130,7 @@ impl Ledger {
         let Some(member) = self.members.get(node) else { return false };
         let is_beside = |it: &Member| it.machine_id == member.machine_id && it.id != node;
         if self.format() < Format::V10
+            || member.is_witness
             || self.members.iter().any(is_beside)
             || self.members.iter().all(|it| it.location.rack.is_some())
         {

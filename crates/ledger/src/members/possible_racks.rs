@@ -87,7 +87,9 @@ impl Rack<'_> {
     pub fn contains(self, member: &Member) -> bool {
         match self {
             Rack::Labelled(label) => member.location.rack == Some(label),
-            Rack::Third(first, outlook) => first.reaches(&member.standing, outlook),
+            Rack::Third(first, outlook) => {
+                !member.is_witness && first.reaches(&member.standing, outlook)
+            }
         }
     }
 }

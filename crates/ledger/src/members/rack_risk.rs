@@ -16,11 +16,14 @@ impl Ledger {
         let racks = || possible_racks(&members, Outlook::Now);
         let (voters, reserved) = (Vec::from_iter(self.ready_voters()), self.reserved_bytes(0));
         let run_bytes = self.largest_run_bytes();
+        let to_votes = || racks().find_map(|rack| self.risk_to_votes(rack, &voters, votes));
         (racks().find_map(|rack| self.risk_to_work(rack)))
-            .or_else(|| racks().find_map(|rack| self.risk_to_votes(rack, &voters, votes)))
+            .or_else(|| to_votes().filter(|_| !self.lacks_a_third_place()))
             .or_else(|| racks().find_map(|rack| self.risk_to_room(rack, reserved)))
             .or_else(|| racks().find_map(|rack| self.risk_to_memory(rack, run_bytes)))
             .or_else(|| self.risk_to_copies())
+            // Such rooms always have this risk, which must hide no other.
+            .or_else(|| to_votes().map(|_| "two racks need a witness in a third place".into()))
     }
 
     fn risk_to_work(&self, rack: Rack<'_>) -> Option<String> {
@@ -83,6 +86,7 @@ impl Ledger {
         let first = inside.min_by_key(|it| (it.rack.is_none(), it.standing.rank));
         match first.expect("each possible rack has the member that it was derived from") {
             Member { rack: Some(label), .. } => format!("rack {label}"),
+            Member { machine, is_witness: true, .. } => format!("the witness on {machine}"),
             Member { machine, .. } => format!("the rack of {machine}"),
         }
     }
@@ -91,5 +95,5 @@ impl Ledger {
 /// Whether `member` would take work after the loss of `rack`. A slow node does if too few others can.
 fn works_without(rack: Rack<'_>, member: &Member) -> bool {
     let is_able = matches!(member.health, NodeHealth::Up | NodeHealth::Degraded(Cause::Slow));
-    is_able && !member.draining && !member.is_faulty && !rack.contains(member)
+    is_able && member.is_staying() && !member.is_faulty && !rack.contains(member)
 }

@@ -2,7 +2,7 @@
 //! value's holders.
 //!
 //! Uploads, repair, drains, expiry and the release of surplus copies all ask
-//! [`Ledger::copies_lacking`], so data that is stored in one rack moves as if it had lost a copy.
+//! [`Ledger::copies_to_make`], so data that is stored in one rack moves as if it had lost a copy.
 //! Before format 9 all members have one location, and the rule asks for nothing.
 
 use std::cmp::Reverse;
@@ -16,9 +16,18 @@ use super::possible_racks::Outlook;
 use crate::{Format, Holders, Ledger, Member, Placement, Standing};
 
 impl Ledger {
+    /// How many more copies a value needs before it may be confirmed, or may replace another. That is
+    /// all that [are to be made](Self::copies_to_make), but for one in a [silent room](super::rooms).
+    pub fn copies_lacking(&self, holders: &[NodeId], wanted: usize) -> usize {
+        match self.copies_to_make(holders, wanted) {
+            1 if holders.len() >= wanted && self.is_a_room_silent() => 0,
+            lacking => lacking,
+        }
+    }
+
     /// How many more copies a value needs, to be on `wanted` machines and in more than one rack.
     /// `holders` are on different machines.
-    pub fn copies_lacking(&self, holders: &[NodeId], wanted: usize) -> usize {
+    pub(super) fn copies_to_make(&self, holders: &[NodeId], wanted: usize) -> usize {
         let lacks_a_rack = || match self.format() >= Format::V10 {
             true => !self.spans_racks(holders, Outlook::Now) || self.can_spread(holders),
             false => !self.suffice(holders, wanted, Member::is_staying),
@@ -42,7 +51,7 @@ impl Ledger {
         holders.len() >= wanted
             && (wanted < 2
                 || self.spans_racks(holders, Outlook::Now)
-                || !self.members.iter().any(helps))
+                || !self.members.holders().any(helps))
     }
 
     /// Whether a copy on some working node would keep `holders` apart when other machines have left.
@@ -54,6 +63,11 @@ impl Ledger {
     /// Whether `holders` lack no copy without the nodes that are draining.
     pub fn are_enough(&self, holders: &[NodeId], wanted: usize) -> bool {
         self.copies_lacking(&self.non_draining(holders), wanted) == 0
+    }
+
+    /// Whether `holders` will be enough when a silent room is back too, so that other copies may go.
+    pub(super) fn stay_enough(&self, holders: &[NodeId], wanted: usize) -> bool {
+        self.copies_to_make(&self.non_draining(holders), wanted) == 0
     }
 
     /// Whether no rack may have all of `nodes`.
@@ -124,7 +138,8 @@ fn locations(members: &[Member], format: Format) -> BTreeMap<MachineId, (Locatio
     let mut members = Vec::from_iter(members);
     members.sort_by_key(|it| (it.rack.is_some(), it.incarnation));
     let machines = BTreeMap::from_iter(members.into_iter().map(|it| (it.machine_id, it)));
-    let mut machines = Vec::from_iter(machines.into_values());
+    let (witnesses, mut machines): (Vec<_>, Vec<_>) =
+        machines.into_values().partition(|it| it.is_witness);
     machines.sort_by_cached_key(|it| (natural_key(&it.machine), &it.machine));
 
     let numbers = number_labels(&machines, format);
@@ -139,7 +154,18 @@ fn locations(members: &[Member], format: Format) -> BTreeMap<MachineId, (Locatio
     if format < Format::V11 {
         Ledger::note_near_racks(&mut all);
     }
-    machines.iter().map(|it| it.machine_id).zip(all).collect()
+    // Witnesses stand after the last name, so that they change no third.
+    let rank = machines.len() as u32;
+    let last = Standing { rank, machines: rank, leaving_before, ..Standing::NONE };
+    for witness in &witnesses {
+        let room = witness.rack.as_deref().and_then(|label| numbers.get(label).copied());
+        let is_alike =
+            |it: &&Member| it.id == witness.id || it.rack.is_some() && it.rack == witness.rack;
+        let own = numbers.len() + witnesses.iter().take_while(|it| !is_alike(it)).count();
+        let location = Location { rack: room.or(Some(own as u32)), place: last.places(rank) };
+        all.push((location, last.clone()));
+    }
+    machines.iter().chain(&witnesses).map(|it| it.machine_id).zip(all).collect()
 }
 
 /// Orders names with their numbers by value, so that `n9` precedes `n10`. Stored logs depend on this
@@ -157,7 +183,8 @@ fn natural_key(name: &str) -> Vec<(usize, &[u8])> {
 /// where sizes allow, and a search for another rack ends at each of its members equally often.
 fn ring(members: &[Member]) -> Vec<NodeId> {
     let mut zones = BTreeMap::<Zone, Vec<&Member>>::new();
-    members.iter().for_each(|it| zones.entry(it.location.zone()).or_default().push(it));
+    let holders = members.iter().filter(|it| !it.is_witness);
+    holders.for_each(|it| zones.entry(it.location.zone()).or_default().push(it));
     let mut zones = Vec::from_iter(zones.into_values());
     zones.iter_mut().for_each(|zone| zone.sort_by_key(|it| it.location.place));
     // The largest zone is dealt among all the others together, which would otherwise form clumps.

@@ -53,7 +53,7 @@ impl Ledger {
         let fit = |voters: &[&Member], limit| self.most_in_one_rack(voters, Outlook::Now) <= limit;
         let with = |at: usize| [voters, &[by_name[at]]].concat();
         let larger = [true, false].into_iter().filter(|_| voters.len() < MAX_VOTERS).map(|stays| {
-            let mut alike = by_name.iter().positions(|it| it.is_staying() == stays);
+            let mut alike = by_name.iter().positions(|it| it.may_vote() == stays);
             let at = alike.find(|&at| fit(&with(at), per_third))?;
             self.complete_voters(&with(at), &by_name[at + 1..], per_third)
         });
@@ -62,5 +62,5 @@ impl Ledger {
 }
 
 fn merit(voters: &[&Member]) -> Merit {
-    (voters.iter().filter(|it| it.is_staying()).count(), voters.len())
+    (voters.iter().filter(|it| it.may_vote()).count(), voters.len())
 }

@@ -2,13 +2,14 @@
 //!
 //! A label has at most two votes, and fewer than half. No [possible rack](super::possible_racks) has
 //! over half. Votes also move apart by name until no third of the machines has half, and no quarter
-//! has three.
+//! has three. [Two rooms](super::rooms) with no third place have a rule of their own.
 
 use std::collections::BTreeSet;
 
 use stratus_planner::{Location, NodeId};
 
 use super::possible_racks::{MIN_RACKS, Outlook, possible_racks};
+use super::rooms::{MAX_ROOM_VOTES, count_racks};
 use crate::{Ledger, Member};
 
 /// Six voters can restart together without two, seven cannot split evenly, and more would slow every
@@ -30,26 +31,33 @@ impl Ledger {
     /// How many voters keep their votes however long they are silent. With two, an entry is on two
     /// disks. With four it is on three, as five machines that `count` promise.
     pub fn min_voters(&self, counts: impl Fn(&Member) -> bool) -> usize {
-        if self.has_machines(5, counts) { 4 } else { 2 }
+        if self.has_voting_machines(5, counts) { 4 } else { 2 }
     }
 
     /// The most votes that one label may have. There is no limit if none keeps every rack below half.
     /// Five machines keep four voters even if a rack then has half, or two lost disks could lose the log.
     pub fn votes_per_rack(&self) -> usize {
-        let is_large = self.has_enrolled(5);
+        if self.lacks_a_third_place() {
+            return MAX_ROOM_VOTES;
+        }
+        let is_large =
+            self.has_voting_machines(5, |it| it.is_witness || self.counts_toward_size(it));
         let suits = |&limit: &usize| is_large || 2 * limit < self.seats(limit, |_| true);
         [2, 1].into_iter().find(suits).unwrap_or(MAX_VOTERS)
     }
 
     fn seats(&self, per_rack: usize, counts: impl Fn(&Member) -> bool) -> usize {
         let mut listed = Vec::from_iter(self.members.iter().filter(|it| counts(it)));
-        listed.sort_by_key(|it| (!it.is_staying(), it.standing.rank));
+        listed.sort_by_key(|it| (!it.may_vote(), !it.is_witness, it.standing.rank));
         self.fill_seats(&listed, per_rack).len()
     }
 
     /// The first of `ranked` that may vote together, unless others are [better](super::seats_by_name). No
     /// label has more than `per_rack` of them, and no possible rack has most of them.
     pub fn fill_seats(&self, ranked: &[&Member], per_rack: usize) -> Vec<NodeId> {
+        if self.lacks_a_third_place() {
+            return self.first_voters(ranked, per_rack, MAX_VOTERS);
+        }
         let mut first = self.first_voters(ranked, per_rack, MAX_VOTERS / 2);
         if self.is_lopsided(&first) {
             first = self.first_voters(ranked, per_rack, 2);
@@ -75,6 +83,7 @@ impl Ledger {
     }
 
     /// Whether one rack may have over two of `voters` and over half, so that its loss would take the log.
+    /// One of two rooms may.
     pub fn is_lopsided(&self, voters: &[NodeId]) -> bool {
         self.is_lopsided_in(voters, Outlook::Now)
     }
@@ -84,8 +93,9 @@ impl Ledger {
     pub fn third_of_a_rack(&self, chosen: &[NodeId], free: &[NodeId]) -> Option<NodeId> {
         let (running, down): (Vec<_>, Vec<_>) =
             chosen.iter().partition(|&&it| self.member(it).is_alive());
-        let mut free =
-            free.iter().copied().take_while(|_| running.len() == 3 && chosen.len() < MAX_VOTERS);
+        let is_needed =
+            running.len() == 3 && chosen.len() < MAX_VOTERS && !self.lacks_a_third_place();
+        let mut free = free.iter().copied().take_while(|_| is_needed);
         free.find(|&new| {
             !self.shares_machine(new, chosen)
                 && down
@@ -102,7 +112,7 @@ impl Ledger {
     }
 
     fn is_lopsided_in(&self, voters: &[NodeId], outlook: Outlook) -> bool {
-        self.most_votes(voters, outlook) > rack_limit(voters.len())
+        self.most_votes(voters, outlook) > rack_limit(voters.len()) && !self.lacks_a_third_place()
     }
 
     fn most_votes(&self, voters: &[NodeId], outlook: Outlook) -> usize {
@@ -118,11 +128,14 @@ impl Ledger {
         names.filter(|it| it.len() > 2).collect()
     }
 
-    /// Whether labels count now, and will not once `node` has left.
+    /// Whether labels divide the votes among three places or more, and will not once `node` has left.
     pub fn has_the_third_label(&self, node: NodeId) -> bool {
         let others = self.members.iter().filter(|it| it.id != node);
-        let labels = BTreeSet::from_iter(others.flat_map(|it| it.location.rack));
-        self.member(node).location.rack.is_some() && labels.len() < MIN_RACKS as usize
+        let own = self.member(node);
+        own.location.rack.is_some()
+            && (self.do_labels_count() || !own.is_witness)
+            && !self.lacks_a_third_place()
+            && count_racks(others) < MIN_RACKS as usize
     }
 
     /// Whether the machine of `node` has none of `voters`, and its rack fewer than `per_rack`.
@@ -134,7 +147,7 @@ impl Ledger {
     }
 
     /// `voters` with one of them replaced from `free`, if that leaves them less crowded by name. The
-    /// `leader` stays.
+    /// `leader` stays, and so do witnesses.
     pub fn spread_votes(
         &self,
         voters: &[NodeId],
@@ -143,7 +156,8 @@ impl Ledger {
     ) -> Option<Vec<NodeId>> {
         let (excess, _) = Some(self.crowding(voters)).filter(|&(excess, _)| excess != [0; 2])?;
         let per_rack = self.votes_per_rack();
-        let changes = voters.iter().filter(|&&old| Some(old) != leader).flat_map(|old| {
+        let may_go = |&&old: &&NodeId| Some(old) != leader && !self.member(old).is_witness;
+        let changes = voters.iter().filter(may_go).flat_map(|old| {
             let rest = Vec::from_iter(voters.iter().copied().filter(|it| it != old));
             let allowed = free.iter().filter(|&&new| self.may_vote_beside(new, &rest, per_rack));
             Vec::from_iter(allowed.map(|&new| [&rest[..], &[new]].concat()))
@@ -156,6 +170,7 @@ impl Ledger {
     /// they are evenly spaced, which leaves the most room for the cluster to grow.
     fn crowding(&self, voters: &[NodeId]) -> ([u64; 2], u64) {
         let mut members = Vec::from_iter(voters.iter().map(|&it| self.member(it)));
+        members.retain(|it| !it.is_witness);
         members.sort_by_key(|it| it.standing.rank);
         let span = |group: &[&Member]| {
             let (first, last) = (&group[0].standing, &group[group.len() - 1].standing);
@@ -175,7 +190,7 @@ impl Ledger {
     /// Whether the ready voters are where `leader` will leave them, as far as racks decide that.
     pub fn are_votes_spread(&self, leader: Option<NodeId>) -> bool {
         let voters = Vec::from_iter(self.ready_voters().map(|it| it.id));
-        let has_choice = self.voters_for(Member::is_staying) >= self.min_voters(|_| true);
+        let has_choice = self.voters_for(Member::may_vote) >= self.min_voters(|_| true);
         let per_rack = if has_choice { self.votes_per_rack() } else { MAX_VOTERS };
         (1..voters.len()).all(|at| self.may_vote_beside(voters[at], &voters[..at], per_rack))
             && !self.can_spread_votes(&voters, leader)

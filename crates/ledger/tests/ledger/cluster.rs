@@ -77,6 +77,7 @@ impl Cluster {
             url: format!("http://{}", address(port)),
             machine: format!("machine-{machine}"),
             rack: None,
+            is_witness: false,
             threads: 1,
             memory_bytes: 1 << 40,
             disk_bytes: 1 << 40,

@@ -167,8 +167,12 @@ fn once_labels_count_a_node_with_none_is_refused_and_changes_nothing() {
         assert!(matches!(join(&mut cluster, node, machine, '.'), Err(Error::Invalid(_))));
         assert_eq!(members(&cluster), before);
     }
-    // Two racks are too few to count, which is the way to give labels up.
-    for (node, label) in [(4, 'a'), (5, 'a'), (0, '.')] {
+    for node in [4, 5] {
+        join(&mut cluster, node, node, 'a').unwrap();
+    }
+    assert!(matches!(join(&mut cluster, 0, 0, '.'), Err(Error::Invalid(_))));
+    // One rack is too few to count, which is the way to give labels up.
+    for (node, label) in [(2, 'a'), (3, 'a'), (0, '.')] {
         join(&mut cluster, node, node, label).unwrap();
     }
 }
@@ -195,4 +199,58 @@ fn partial_labels_count_in_entries_of_format_10_and_in_no_later_one() {
     cluster.format = None;
     join(&mut cluster, 7, 7, '.').unwrap();
     assert_eq!(lacking(cluster.ledger()), [0, 0, 0, 1]);
+}
+
+fn join_witness(
+    cluster: &mut Cluster,
+    node: u16,
+    machine: u16,
+    rack: Option<&str>,
+) -> CommandResult {
+    let Command::Join(mut join) = cluster.join_command(node.into(), node, machine) else {
+        unreachable!()
+    };
+    (join.is_witness, join.rack) = (true, rack.map(String::from));
+    cluster.command(Command::Join(join))
+}
+
+#[test]
+fn two_labels_count_from_the_first_entry_of_format_11() {
+    let mut cluster = partly_labelled(Some(Format::V10), "ababab");
+    let lacking = |ledger: &Ledger| ledger.copies_lacking(&[0, 2, 4].map(NodeId), 3);
+    assert_eq!(lacking(cluster.ledger()), 0);
+    cluster.format = None;
+    cluster.command(Command::Sync).unwrap();
+    assert_eq!(lacking(cluster.ledger()), 1);
+}
+
+#[test]
+fn a_witness_is_a_third_place_unless_it_has_the_label_of_a_room() {
+    for (rack, voters) in [(None, 5), (Some("elsewhere"), 5), (Some("0"), 7)] {
+        let mut cluster = labelled(&[4, 4]);
+        let before = cluster.ledger().reserved_and_usable_bytes();
+        join_witness(&mut cluster, 8, 8, rack).unwrap();
+        let ledger = cluster.ledger();
+        assert!(ledger.has_two_rooms() && ledger.ring(0.0).count() == 8);
+        assert_eq!(
+            (ledger.voters_for(|_| true), ledger.reserved_and_usable_bytes()),
+            (voters, before)
+        );
+    }
+}
+
+#[test]
+fn a_machine_or_a_folder_keeps_its_role_while_it_is_enrolled() {
+    let mut cluster = labelled(&[2, 2]);
+    join_witness(&mut cluster, 4, 4, None).unwrap();
+    let before = format!("{:?}", cluster.ledger().members);
+    for outcome in [
+        join_witness(&mut cluster, 0, 0, None),
+        join_witness(&mut cluster, 0, 9, None),
+        join_witness(&mut cluster, 9, 0, None),
+        join(&mut cluster, 4, 4, '0'),
+    ] {
+        assert!(matches!(outcome, Err(Error::Conflict(_))));
+    }
+    assert_eq!(format!("{:?}", cluster.ledger().members), before);
 }

@@ -74,7 +74,7 @@ fn appoint(view: &RunView, iteration: Iteration, mismatch: Mismatch) -> Decision
 /// The healthiest node on a third machine.
 fn best_arbiter<'a>(ledger: &'a Ledger, mismatch: &Mismatch) -> Option<&'a Member> {
     let parties = mismatch.results.each_ref().map(|&(node, _)| node);
-    let sound = ledger.members.iter().filter(|it| it.is_alive() && !it.is_faulty);
+    let sound = ledger.members.holders().filter(|it| it.is_alive() && !it.is_faulty);
     sound.filter(|it| !ledger.shares_machine(it.id, &parties)).min_by_key(|it| it.health)
 }
 

@@ -156,7 +156,17 @@ async fn inquire(
     let leader = cx.config.address;
     let first = round * MAX_INQUIRED_NODES % silent.len();
     let sample = silent[first..].iter().chain(&silent[..first]).take(MAX_INQUIRED_NODES);
-    let voters = coordinator.log.borrow().ledger().voters.clone();
+    let mut voters = coordinator.log.borrow().ledger().voters.clone();
+    // Both rooms can call a witness while the link between them is cut, but it would hand over again.
+    voters.retain(|&at| {
+        !coordinator
+            .log
+            .borrow()
+            .ledger()
+            .members
+            .iter()
+            .any(|it| it.is_witness && it.address == at)
+    });
     // A voter that is silent itself is asked whether it can call some third node.
     let third = |voter| {
         let log = coordinator.log.borrow();

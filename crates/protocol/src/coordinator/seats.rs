@@ -39,7 +39,7 @@ pub(super) fn choose(
     }
     let running =
         |voters: &[NodeId]| voters.iter().filter(|&&it| ledger.member(it).is_alive()).count();
-    for member in ranked.iter().filter(|it| ends_racks && it.is_staying()) {
+    for member in ranked.iter().filter(|it| ends_racks && it.may_vote()) {
         if 2 * running(&voters) <= floor && !ledger.shares_machine(member.id, &voters) {
             voters.push(member.id);
         }
@@ -59,7 +59,9 @@ pub(super) fn racks(
 ) -> BTreeSet<BTreeSet<String>> {
     // A trio commits only beside a fourth voter.
     let running = chosen.iter().filter(|&&it| ledger.member(it).is_alive());
-    if ledger.is_lopsided(chosen) && !(ledger.has_trio(chosen) && running.count() > 3) {
+    if ledger.lacks_a_third_place()
+        || ledger.is_lopsided(chosen) && !(ledger.has_trio(chosen) && running.count() > 3)
+    {
         return BTreeSet::new();
     }
     let is_concerned = |it: &&Member| {

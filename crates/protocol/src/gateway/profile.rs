@@ -24,7 +24,7 @@ pub(super) async fn gather(cx: &Rc<Gateway>, sim: SimId) -> ClientResult {
     let functions = model.map(|it| it.source.functions).unwrap_or_default();
 
     let nodes =
-        Vec::from_iter(cx.ledger().members.iter().filter(|it| it.is_alive()).map(|it| it.id));
+        Vec::from_iter(cx.ledger().members.holders().filter(|it| it.is_alive()).map(|it| it.id));
     let ask = async |node| {
         let asking = call(&cx.peers, node, DataRequest::Profile(sim), Bytes::new());
         match cx.rt.timeout(PROFILE_TIMEOUT, asking).await?? {

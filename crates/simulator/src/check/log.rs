@@ -15,7 +15,8 @@ use crate::{World, model};
 /// How many machines must hold data that cannot be recomputed: three if more than three machines
 /// have neither left nor been removed, and otherwise two.
 fn machines_owed(members: &[Member]) -> usize {
-    let machines: BTreeSet<_> = members.iter().map(|member| &member.machine).collect();
+    let machines: BTreeSet<_> =
+        members.iter().filter(|it| !it.is_witness).map(|member| &member.machine).collect();
     if machines.len() > 3 { 3 } else { 2 }
 }
 

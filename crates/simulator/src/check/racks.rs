@@ -41,15 +41,15 @@ fn confined(ledger: &Ledger) -> BTreeSet<Name> {
 }
 
 /// A number for each machine, and how many consecutive numbers a rack may cover. Something is promised
-/// for three labels or more on all machines, and otherwise for six machines or more.
+/// for two labels or more on all machines, and otherwise for six machines or more.
 fn places(ledger: &Ledger) -> Option<(BTreeMap<&str, usize>, usize)> {
     let mut machines = BTreeMap::<_, Option<&String>>::new();
-    for member in ledger.members.iter() {
+    for member in ledger.members.holders() {
         let label = machines.entry((member.machine.len(), member.machine.as_str())).or_default();
         *label = label.or(member.rack.as_ref());
     }
     let labels = BTreeSet::from_iter(machines.values());
-    if labels.len() >= 3 && !labels.contains(&None) {
+    if labels.len() >= 2 && !labels.contains(&None) {
         let place = |own| labels.iter().take_while(|&&label| label != own).count();
         return Some((machines.iter().map(|(&(_, name), it)| (name, place(it))).collect(), 1));
     }
@@ -59,8 +59,11 @@ fn places(ledger: &Ledger) -> Option<(BTreeMap<&str, usize>, usize)> {
 
 fn is_excused(ledger: &Ledger, name: Name) -> bool {
     let Some(&holder) = ledger.holders(name).first() else { return true };
-    let (rack, mut members) = (ledger.member(holder).location.rack, ledger.members.iter());
+    let (rack, mut members) = (ledger.member(holder).location.rack, ledger.members.holders());
+    let others = members.clone().filter(|it| it.location.rack != rack);
+    let is_one_room = BTreeSet::from_iter(others.clone().map(|it| it.location.rack)).len() == 1;
     match (rack, name) {
+        _ if is_one_room && others.clone().all(|it| !it.is_reachable()) => true,
         // Without labels, a takeover may put both copies of a commit on neighbours.
         (None, Name::Block(_)) => true,
         (_, Name::Block(_)) => members.all(|it| it.location.rack == rack || !it.is_schedulable()),

@@ -1,6 +1,8 @@
 //! Faults that leave the network half working: closed ports, lost large packets, and cuts between
 //! some nodes or groups and not others.
 
+use itertools::Itertools;
+
 use super::{afflict, later, on_machine_of, staying_machines};
 use crate::ids::HostId;
 use crate::{Loss, World};
@@ -34,7 +36,9 @@ pub(crate) fn afflict_network(world: &mut World) -> Vec<HostId> {
     let (mut victims, mut machines) = (Vec::new(), 0);
     for host in hosts.into_iter().rev() {
         let more = [victims.clone(), on_machine_of(world, host)].concat();
-        let is_allowed = world.consensus.survives(&more) && (is_between_groups || machines < most);
+        let is_allowed = world.consensus.survives(&more)
+            && !takes_two_racks(world, &more)
+            && (is_between_groups || machines < most);
         if is_allowed && !victims.contains(&host) {
             (victims, machines) = (more, machines + 1);
         }
@@ -51,6 +55,15 @@ pub(crate) fn afflict_network(world: &mut World) -> Vec<HostId> {
     };
     begin(world, &cuts);
     victims
+}
+
+/// Whether `victims` leave only one of three racks or more. With a witness, its votes may be a majority.
+fn takes_two_racks(world: &World, victims: &[HostId]) -> bool {
+    let rack_of = |&host: &HostId| world.racks.label(world[host].machine);
+    let (all, mut left) = (world.holders(), world.holders());
+    left.retain(|it| !victims.contains(it));
+    let count = |hosts: &[HostId]| hosts.iter().filter_map(rack_of).unique().count();
+    all != world.hosts() && count(&all) > 2 && count(&left) < 2
 }
 
 fn begin(world: &mut World, cuts: &[Cut]) {

@@ -8,13 +8,16 @@ use crate::World;
 use crate::ids::HostId;
 
 /// The hosts of a rack whose loss is promised to stop no work: one of three labels or more on all
-/// machines, or else a third of them, consecutive by name. Three machines must be left, for three copies.
+/// machines, one of two that has under half of the votes, or else a third of the machines, consecutive
+/// by name. Three machines must be left, for three copies.
 pub(crate) fn choose_rack(world: &mut World) -> Option<Vec<HostId>> {
-    let machines = BTreeSet::from_iter(world.hosts().into_iter().map(|it| world[it].machine));
+    let machines = BTreeSet::from_iter(world.holders().into_iter().map(|it| world[it].machine));
     let labels = BTreeSet::from_iter(machines.iter().map(|&it| world.racks.label(it)));
-    let hosts = if labels.len() >= 3 && !labels.contains(&None) {
+    let hosts = if labels.len() >= 2 && !labels.contains(&None) {
         let machine = world.pick(machines)?;
-        world.in_rack(world.racks.rack_of(machine))
+        let rack = world.in_rack(world.racks.rack_of(machine));
+        let has_third_place = labels.len() > 2 || world.holders() != world.hosts();
+        Some(rack).filter(|it| has_third_place || world.consensus.survives(it))?
     } else {
         (machines.len() >= 6).then_some(())?;
         let machines = Vec::from_iter(machines);

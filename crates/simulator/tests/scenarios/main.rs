@@ -53,6 +53,7 @@ mod takeovers;
 mod timings;
 mod traffic;
 mod twins;
+mod two_rooms;
 mod unaided;
 mod unreadable;
 mod voters;

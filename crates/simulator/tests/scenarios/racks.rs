@@ -29,7 +29,7 @@ pub fn await_safety(scene: &mut Scene) {
     });
 }
 
-fn votes_of(world: &World, hosts: &[HostId]) -> usize {
+pub fn votes_of(world: &World, hosts: &[HostId]) -> usize {
     hosts.iter().filter(|it| world.ledger().voters.contains(&it.address())).count()
 }
 
@@ -282,13 +282,11 @@ fn leaders_that_keep_changing_do_not_put_off_repair() {
 }
 
 #[test]
-fn fewer_than_three_racks_keep_every_vote_and_are_reported() {
-    for sizes in [&[8][..], &[7, 1], &[4, 4]] {
-        let mut scene = scene_on(0, 8, Racks::of(sizes));
-        scene.world.run(scene.sim, 3).unwrap();
-        assert_eq!(scene.world.configured_voters(), 7);
-        assert!(scene.world.rack_risk().unwrap().contains("from three racks on"));
-    }
+fn one_rack_keeps_every_vote_and_is_reported() {
+    let mut scene = scene_on(0, 8, Racks::of(&[8]));
+    scene.world.run(scene.sim, 3).unwrap();
+    assert_eq!(scene.world.configured_voters(), 7);
+    assert_eq!(scene.world.rack_risk().unwrap(), "every machine has the same label");
 }
 
 #[test]

@@ -112,5 +112,5 @@ impl Evidence<'_> {
 
 /// Whether a member is given copies while it is up.
 fn can_hold(member: &Member) -> bool {
-    !member.draining && !member.is_faulty
+    member.is_staying() && !member.is_faulty
 }

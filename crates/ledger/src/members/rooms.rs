@@ -1,0 +1,78 @@
+//! Two labelled racks, which are usually two machine rooms.
+//!
+//! Copies follow [the rule for all racks](super::racks), so every value is in both rooms. But the loss of
+//! one leaves no second. While a whole room is silent, new data is therefore confirmed in the other
+//! alone. It still lacks a copy, which repair makes when the room is back.
+//!
+//! With a [witness](super::witnesses) the votes are in three places, and follow
+//! [the rules for three racks](super::votes). Without one, no division of the votes outlasts the loss
+//! of either room. One room may then have most of them, so that at least the other can be lost.
+
+use itertools::Itertools;
+use serde::Serialize;
+
+use super::votes::MAX_VOTERS;
+use crate::{Ledger, Member};
+
+/// The most votes of one room, if there is no third place. The other room has the rest.
+pub(super) const MAX_ROOM_VOTES: usize = MAX_VOTERS / 2 + 1;
+
+/// What the loss of one of two rooms would mean for the log.
+#[derive(Debug, PartialEq, Eq, Serialize)]
+pub struct RoomLoss {
+    /// The room's label.
+    pub rack: String,
+    /// The command without which the other voters would wait, if they would.
+    pub command: Option<&'static str>,
+}
+
+impl Ledger {
+    /// Whether labels put the machines that hold data in just two racks.
+    pub fn has_two_rooms(&self) -> bool {
+        self.do_labels_count() && count_racks(self.members.holders()) == 2
+    }
+
+    /// Whether those two racks have all the votes too.
+    pub fn lacks_a_third_place(&self) -> bool {
+        self.do_labels_count() && count_racks(self.members.iter()) == 2
+    }
+
+    /// Whether no node of one of two rooms answers.
+    pub fn is_a_room_silent(&self) -> bool {
+        let answering = self.members.holders().filter(|it| it.is_reachable());
+        self.do_labels_count() && count_racks(answering) < 2 && self.has_two_rooms()
+    }
+
+    /// What the loss of each of two rooms would need. `votes` counts the silent voters too, and any of
+    /// those may be in the lost room. Other clusters have no rooms.
+    pub fn room_losses(&self, votes: usize) -> Vec<RoomLoss> {
+        let ready = Vec::from_iter(self.ready_voters().filter(|it| it.is_reachable()));
+        let all = votes.max(self.ready_voters().count());
+        let loss = |room: &Member| {
+            let left = ready.iter().filter(|it| !it.location.shares_rack(room.location)).count();
+            let command = match (2 * left).cmp(&all) {
+                std::cmp::Ordering::Greater => None,
+                std::cmp::Ordering::Equal => Some("stratus declare-lost"),
+                std::cmp::Ordering::Less => Some("stratus rescue"),
+            };
+            RoomLoss { rack: room.rack.clone().unwrap_or_default(), command }
+        };
+        let labelled = self.members.holders().filter(|it| it.rack.is_some());
+        let rooms = labelled.sorted_by_key(|it| it.location.rack).unique_by(|it| it.location.rack);
+        if self.has_two_rooms() { rooms.map(loss).collect() } else { Vec::new() }
+    }
+}
+
+/// In how many racks `members` are, up to three.
+pub(super) fn count_racks<'a>(members: impl Iterator<Item = &'a Member>) -> usize {
+    let mut seen = smallvec::SmallVec::<[u32; 3]>::new();
+    for rack in members.filter_map(|it| it.location.rack) {
+        if !seen.contains(&rack) {
+            seen.push(rack);
+        }
+        if seen.len() == 3 {
+            break;
+        }
+    }
+    seen.len()
+}
