@@ -434,7 +434,8 @@ def test_the_forecasts_batches_pass_its_owners_limit_on_decoders(cluster, admin,
     ada = user()
     own, forecast = ada.simulation("own"), admin.simulation("f", priority=1, owner=name_of(ada))
     node = next(psutil.Process(it.pid) for it in cluster.nodes if it.url == ada.url)
-    large, stopped = arrow(table(500_000)), set()
+    # A table of nothing but numbers would need no decoder.
+    large, stopped = arrow(table(500_000).append_column("note", pa.nulls(500_000))), set()
     with ThreadPoolExecutor(2) as pool, contextlib.ExitStack() as stack:
         # Stop the user's two decoders in the middle of their tables.
         sending = []
