@@ -51,7 +51,8 @@ impl IterationWork {
     async fn try_once(&self, block_tasks: &[BlockTask]) -> Vec<BlockTask> {
         let (before, grid) = ((self.before.0, &self.before.1), self.definition.grid);
         let mut gather =
-            Gather::new(&self.cx.transfer, &self.definition, before, Purpose::Step(self.run));
+            Gather::new(&self.cx.transfer, &self.definition, before, Purpose::Step(self.run))
+                .sharing(&self.halos);
         let (mut sources, mut areas) = (Vec::new(), Vec::new());
         for &block_task in block_tasks {
             // A block may be here already, as a copy or from before a restart.

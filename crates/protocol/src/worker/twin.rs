@@ -56,7 +56,10 @@ impl IterationWork {
             self.cx.when(is_next).await;
             self.all_arrived(&own).await;
             self.cx.rt.sleep(self.patience(block_tasks)).await;
-            self.receive(twinned.clone()).await;
+            // A new twin's record would be whole, and would arrive after the state that it waits for.
+            let before = |&block: &Block| Name::Block(self.before.0.block(block));
+            let has_base = |it: &Block| self.cx.store.catalog.borrow().label(before(it)).is_some();
+            self.receive(twinned.iter().copied().filter(has_base).collect()).await;
         };
         Box::pin(cancel_on(self.all_arrived(&twinned), receive)).await;
     }
