@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use stratus_protocol::ledger::{Entry, Member, NodeHealth};
+use stratus_protocol::ledger::{Decision, Entry, Member, NodeHealth};
 use stratus_protocol::{
     ConfiguredVoter, Event, Ledger, Log, NodeId, OwnVoter, Term, VoterId, WantedVoter,
 };
@@ -445,6 +445,8 @@ impl World {
         let enrolled = Vec::from_iter(enrolled);
         let decoded = Entry::decode(&entry).expect("the log holds only valid entries");
         self.check_surplus(&decoded);
+        let has_moves = decoded.decisions.iter().any(|it| matches!(it, Decision::Move(..)));
+        self.marks.extend(has_moves.then_some("a block moved in an open iteration"));
         let (granted, leased) = (self.granted_runs(&decoded), Leased::of(self.ledger()));
         let applied = self.consensus.log.apply(entry);
         assert!(applied.is_ok(), "the leader's ledger differs from the voters'");

@@ -158,6 +158,11 @@ impl World {
         self.consensus.log.ledger()
     }
 
+    /// The time since the world began.
+    pub fn now(&self) -> Duration {
+        self.now
+    }
+
     /// Lets `duration` pass.
     pub fn pass(&mut self, duration: Duration) {
         let end = self.now + duration;
@@ -217,6 +222,11 @@ impl World {
 
     pub(crate) fn pick<T>(&mut self, items: impl IntoIterator<Item = T>) -> Option<T> {
         self.rng.choice(Vec::from_iter(items))
+    }
+
+    /// Whether this run has reached a rare code path.
+    pub fn has_mark(&self, mark: &str) -> bool {
+        self.marks.contains(mark)
     }
 
     /// Starts to keep the lines of the trace, so that a scenario can count messages and flushes.

@@ -176,7 +176,7 @@ fn twins_lie_together_as_a_storm_moves() {
 }
 
 #[test]
-fn after_a_loss_within_a_cycle_the_new_holders_receive_records_and_nothing_moves_again() {
+fn after_a_loss_within_a_cycle_the_new_holders_are_twins_and_nothing_moves_again() {
     let (weather, lost) = (storm(0), NodeId(5));
     let first = plan_for(&weather, &[250.0; 6], AMPLE_CELLS, None).unwrap();
     let mut taken_over = first.clone();
@@ -185,6 +185,6 @@ fn after_a_loss_within_a_cycle_the_new_holders_receive_records_and_nothing_moves
     assert!(plan.nodes().all(|node| node != lost));
     assert_eq!(moved(&weather.grid, &taken_over, &plan), [0.0; 2]);
     for (old, new) in first.assignments.iter().zip(&plan.assignments) {
-        assert_eq!(new.has_twin, old.has_twin && !old.nodes[..2].contains(&lost));
+        assert_eq!(new.has_twin, old.has_twin);
     }
 }

@@ -33,6 +33,7 @@ mod probes;
 mod quick_runs;
 mod racks;
 mod relays;
+mod relief;
 mod requesters;
 mod rescue;
 mod responses;

@@ -1,0 +1,124 @@
+//! What a relief is told of a run's work: what each block costs, and what each node has yet to do.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use stratus_grid::Block;
+use stratus_planner::{Assignment, BlockLoad, NodeId, Plan};
+
+use super::receipts::Receipts;
+use super::settings::{MIN_ROW_SPREAD, MOVED_STATES, MOVED_TWIN_STATES, ROW_COST_DRIFT};
+use super::view::RunView;
+use crate::Iteration;
+
+/// The [`Plan::observation_percent`] that the steps of the open iterations show, if that of `plan` is
+/// far from it. With a wrong one, a node that has dense blocks seems to have another speed.
+pub(super) fn corrected_percent(
+    view: &RunView,
+    (plan, row_shares): (&Plan, &[(Block, f32)]),
+    receipts: &BTreeMap<Iteration, Receipts>,
+) -> Option<u16> {
+    let (definition, rows) = (&view.sim().definition, view.live_rows(view.run.opened()) as f64);
+    let steps = receipts.values().flat_map(|it| it.measurements(plan)).filter_map(|step| {
+        let at = row_shares.binary_search_by_key(&step.block, |it| it.0).ok()?;
+        let cells = definition.grid.region(step.block).volume() as f64;
+        Some([cells, f64::from(row_shares[at].1) * rows, step.cpu_s])
+    });
+    let steps = Vec::from_iter(steps.filter(|&[.., cpu_s]| cpu_s > 0.0));
+    (steps.len() >= row_shares.len()).then_some(())?;
+    let factor = fit_row_cells(&steps)? / definition.problem("", &[]).observation_cells(plan);
+    let percent = ((f64::from(plan.observation_percent) * factor).round() as u16).max(1);
+    let is_near = (1.0 / ROW_COST_DRIFT..ROW_COST_DRIFT).contains(&factor);
+    (!is_near && percent != plan.observation_percent).then_some(percent)
+}
+
+/// How many cells cost as much as an observation, by least squares of the relative errors. Each step
+/// has its cells, its observations and its time. `None` if the steps are too alike to tell.
+fn fit_row_cells(steps: &[[f64; 3]]) -> Option<f64> {
+    let sum = |term: fn(f64, f64) -> f64| -> f64 {
+        steps.iter().map(|&[cells, rows, cpu_s]| term(cells / cpu_s, rows / cpu_s)).sum()
+    };
+    let [x, y, xx, xy, yy] =
+        [|x, _| x, |_, y| y, |x, _| x * x, |x, y| x * y, |_, y| y * y].map(sum);
+    let (cell_cost, row_cost) = (x * yy - y * xy, y * xx - x * xy);
+    let is_spread = xx * yy - xy * xy > MIN_ROW_SPREAD * xx * yy;
+    (is_spread && cell_cost > 0.0 && row_cost > 0.0).then(|| row_cost / cell_cost)
+}
+
+/// The loads of the blocks of `plan`, where the unit of work is a cell. `None` unless some iterations
+/// are open, and they and `row_shares` have these blocks.
+pub(super) fn block_loads(
+    view: &RunView,
+    (plan, row_shares): (&Plan, &[(Block, f32)]),
+    row_cells: f64,
+) -> Option<Vec<BlockLoad>> {
+    let RunView { ledger, run, .. } = *view;
+    (plan.blocks().eq(row_shares.iter().map(|it| it.0)) && !run.open.is_empty()).then_some(())?;
+    let (definition, all_rows) = (&view.sim().definition, view.live_rows(run.opened()) as f64);
+    let (row_bytes, cell_bytes) = (definition.row_format().row_bytes(), definition.cell_bytes());
+    let load = |(&(block, share), it): (&(Block, f32), &Assignment)| {
+        let cells = definition.grid.region(block).volume() as f64;
+        let rows = f64::from(share) * all_rows;
+        let states = if it.has_twin { MOVED_TWIN_STATES } else { MOVED_STATES };
+        let moved_bytes = rows * row_bytes as f64 + states * cells * cell_bytes as f64;
+        BlockLoad { work: cells + row_cells * rows, cells, moved_bytes, movable_from: run.done + 1 }
+    };
+    let mut blocks = Vec::from_iter(row_shares.iter().zip(&plan.assignments).map(load));
+    // A block moves only in iterations that are placed as the next would be.
+    let absent = ledger.place(run.open[0].plan.clone(), 0).absent;
+    for (iteration, placement) in (run.done + 1..).zip(&run.open) {
+        placement.plan.has_blocks_of(plan).then_some(())?;
+        let has_returned = placement.absent.iter().any(|it| !absent.contains(it));
+        if has_returned || !std::ptr::eq(Arc::as_ptr(&placement.plan), plan) {
+            for (position, (load, new)) in blocks.iter_mut().zip(&plan.assignments).enumerate() {
+                let holders = new.nodes.iter().copied().filter(|it| !absent.contains(it)).take(2);
+                if has_returned || !placement.active_holders(position).eq(holders) {
+                    load.movable_from = iteration + 1 + u64::from(!has_returned);
+                }
+            }
+        }
+    }
+    Some(blocks)
+}
+
+/// Each node's work in the open iterations that it has not computed yet. Work that waits for a disk
+/// does not count, since moving some of it would not bring the commit sooner.
+pub(super) fn backlogs(
+    view: &RunView,
+    blocks: &[BlockLoad],
+    receipts: &BTreeMap<Iteration, Receipts>,
+) -> BTreeMap<NodeId, f64> {
+    let mut backlogs = BTreeMap::<NodeId, f64>::new();
+    for (iteration, placement) in (view.run.done + 1..).zip(&view.run.open) {
+        let mut assigned = BTreeMap::<NodeId, (u32, f64)>::new();
+        for (position, load) in blocks.iter().enumerate() {
+            for node in placement.steppers(position) {
+                let (steps, work) = assigned.entry(node).or_default();
+                (*steps, *work) = (*steps + 1, *work + load.work);
+            }
+        }
+        for (node, (steps, work)) in assigned {
+            let taken = receipts.get(&iteration).map_or(0, |it| it.steps_of(node));
+            let left = f64::from(steps.saturating_sub(taken)) / f64::from(steps);
+            *backlogs.entry(node).or_default() += left * work;
+        }
+    }
+    backlogs
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_cost_of_an_observation_is_found_unless_all_blocks_are_equally_dense() {
+        let fit = |blocks: &[[f64; 2]]| {
+            let steps = blocks.iter().flat_map(|&[cells, rows]| {
+                [0.5, 1.0, 1.2].map(|speed| [cells, rows, (cells + 30.0 * rows) / speed])
+            });
+            fit_row_cells(&Vec::from_iter(steps)).map(f64::round)
+        };
+        assert_eq!(fit(&[[900.0, 5.0], [800.0, 0.0], [100.0, 400.0]]), Some(30.0));
+        assert_eq!(fit(&[[900.0, 90.0], [400.0, 41.0]]), None);
+    }
+}
