@@ -209,22 +209,34 @@ impl Costs {
             })
             .collect();
         blocks.sort_by_key(|&(block, ..)| block);
-        let predict =
-            |scales: [f64; 2], terms: [f64; 2]| scales[0] * terms[0] + scales[1] * terms[1];
-        // Each round divides every measurement between the two terms by the previous round's fit.
-        for _ in 0..FITTING_ROUNDS {
-            let [observations, cells] = [0, 1].map(|term| {
-                let (mut found, mut expected) = (0.0, 0.0);
-                for &(_, terms, measured_ns) in &blocks {
-                    found += terms[term] * measured_ns / predict(self.scales, terms);
-                    expected += terms[term];
-                }
-                (expected > 0.0).then(|| found / expected)
-            });
-            let factors = [observations.or(cells), cells].map(|factor| factor.unwrap_or(1.0));
-            self.scales = [0, 1].map(|term| self.scales[term] * factors[term]);
-        }
+        self.scales = fit_scales(blocks.iter().map(|&(_, terms, ns)| (terms, ns)), self.scales);
         let compared = blocks.iter().map(|&(b, terms, ns)| (b, predict(self.scales, terms), ns));
         self.correction = Correction::new(compared, plan);
     }
+}
+
+fn predict(scales: [f64; 2], terms: [f64; 2]) -> f64 {
+    scales[0] * terms[0] + scales[1] * terms[1]
+}
+
+/// The factors of the observations' term and of the cells' term that explain the times of some `steps`.
+/// Each round divides every time between the two terms by the previous round's fit. So where the steps
+/// cannot tell the terms apart, the ratio stays that of `scales`.
+pub fn fit_scales(
+    steps: impl Iterator<Item = ([f64; 2], f64)> + Clone,
+    mut scales: [f64; 2],
+) -> [f64; 2] {
+    for _ in 0..FITTING_ROUNDS {
+        let [observations, cells] = [0, 1].map(|term| {
+            let (mut found, mut expected) = (0.0, 0.0);
+            for (terms, time) in steps.clone() {
+                found += terms[term] * time / predict(scales, terms);
+                expected += terms[term];
+            }
+            (expected > 0.0).then(|| found / expected)
+        });
+        let factors = [observations.or(cells), cells].map(|factor| factor.unwrap_or(1.0));
+        scales = [0, 1].map(|term| scales[term] * factors[term]);
+    }
+    scales
 }

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use stratus_grid::Block;
-use stratus_planner::{Assignment, BlockLoad, NodeId, Plan};
+use stratus_planner::{Assignment, BlockLoad, NodeId, Plan, fit_scales};
 
 use super::receipts::Receipts;
-use super::settings::{MIN_ROW_SPREAD, MOVED_STATES, MOVED_TWIN_STATES, ROW_COST_DRIFT};
+use super::settings::{MOVED_STATES, MOVED_TWIN_STATES, ROW_COST_DRIFT};
 use super::view::RunView;
 use crate::Iteration;
 
@@ -22,27 +22,16 @@ pub(super) fn corrected_percent(
     let steps = receipts.values().flat_map(|it| it.measurements(plan)).filter_map(|step| {
         let at = row_shares.binary_search_by_key(&step.block, |it| it.0).ok()?;
         let cells = definition.grid.region(step.block).volume() as f64;
-        Some([cells, f64::from(row_shares[at].1) * rows, step.cpu_s])
+        Some(([f64::from(row_shares[at].1) * rows, cells], step.cpu_s))
     });
-    let steps = Vec::from_iter(steps.filter(|&[.., cpu_s]| cpu_s > 0.0));
+    let steps = Vec::from_iter(steps.filter(|&(_, cpu_s)| cpu_s > 0.0));
     (steps.len() >= row_shares.len()).then_some(())?;
-    let factor = fit_row_cells(&steps)? / definition.problem("", &[]).observation_cells(plan);
+    let row_cells = definition.problem("", &[]).observation_cells(plan);
+    let [row_s, cell_s] = fit_scales(steps.iter().copied(), [row_cells, 1.0]);
+    let factor = row_s / cell_s / row_cells;
     let percent = ((f64::from(plan.observation_percent) * factor).round() as u16).max(1);
     let is_near = (1.0 / ROW_COST_DRIFT..ROW_COST_DRIFT).contains(&factor);
     (!is_near && percent != plan.observation_percent).then_some(percent)
-}
-
-/// How many cells cost as much as an observation, by least squares of the relative errors. Each step
-/// has its cells, its observations and its time. `None` if the steps are too alike to tell.
-fn fit_row_cells(steps: &[[f64; 3]]) -> Option<f64> {
-    let sum = |term: fn(f64, f64) -> f64| -> f64 {
-        steps.iter().map(|&[cells, rows, cpu_s]| term(cells / cpu_s, rows / cpu_s)).sum()
-    };
-    let [x, y, xx, xy, yy] =
-        [|x, _| x, |_, y| y, |x, _| x * x, |x, y| x * y, |_, y| y * y].map(sum);
-    let (cell_cost, row_cost) = (x * yy - y * xy, y * xx - x * xy);
-    let is_spread = xx * yy - xy * xy > MIN_ROW_SPREAD * xx * yy;
-    (is_spread && cell_cost > 0.0 && row_cost > 0.0).then(|| row_cost / cell_cost)
 }
 
 /// The loads of the blocks of `plan`, where the unit of work is a cell. `None` unless some iterations
@@ -104,21 +93,4 @@ pub(super) fn backlogs(
         }
     }
     backlogs
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_cost_of_an_observation_is_found_unless_all_blocks_are_equally_dense() {
-        let fit = |blocks: &[[f64; 2]]| {
-            let steps = blocks.iter().flat_map(|&[cells, rows]| {
-                [0.5, 1.0, 1.2].map(|speed| [cells, rows, (cells + 30.0 * rows) / speed])
-            });
-            fit_row_cells(&Vec::from_iter(steps)).map(f64::round)
-        };
-        assert_eq!(fit(&[[900.0, 5.0], [800.0, 0.0], [100.0, 400.0]]), Some(30.0));
-        assert_eq!(fit(&[[900.0, 90.0], [400.0, 41.0]]), None);
-    }
 }

@@ -13,12 +13,12 @@ use crate::twins::{total, twinned};
 const CYCLE: Iteration = 60;
 
 /// A new simulation on equal machines, whose links are slow enough for twins.
-fn scene(seed: u64, machines: usize, side: u32, cell_time: Duration) -> Scene {
+fn scene(seed: u64, machines: usize, side: u32, cell_time: Duration, link: u64) -> Scene {
     let mut world = World::new(seed);
     world.set_budgets(1 << 30, 1 << 30);
     world.set_times(SECOND / 1000, cell_time);
     world.set_message_time(SECOND / 5000);
-    world.meter_links(&[(0.05 / cell_time.as_secs_f64()).round() as u64]);
+    world.meter_links(&[link]);
     // Among unequal hosts, the first plans could leave a second one late.
     world.threads = Some(2);
     let mut scene = Scene::in_world(world, seed, machines, |it| {
@@ -56,7 +56,7 @@ fn slow_down(scene: &mut Scene, host: HostId, processor: u32) {
 #[test]
 fn a_machine_that_slows_within_a_cycle_gives_up_blocks_and_no_other_twin_moves() {
     each_seed(|seed| {
-        let mut scene = scene(seed, 6, 96, SECOND / 100_000);
+        let mut scene = scene(seed, 6, 96, SECOND / 100_000, 5000);
         // An observation costs nine times what the first plan expects.
         let last = begin_cycle(&mut scene, 3000);
         await_commit(&mut scene, last);
@@ -85,7 +85,7 @@ fn a_machine_that_slows_within_a_cycle_gives_up_blocks_and_no_other_twin_moves()
 #[test]
 fn nobody_waits_while_a_starved_machine_works_through_the_window() {
     each_seed(|seed| {
-        let mut scene = scene(seed, 8, 64, SECOND / 2000);
+        let mut scene = scene(seed, 8, 64, SECOND / 2000, 1200);
         begin_cycle(&mut scene, 1);
         await_commit(&mut scene, 10);
         let (calm, slow) = (await_commit(&mut scene, 30), scene.follower());
@@ -100,7 +100,7 @@ fn nobody_waits_while_a_starved_machine_works_through_the_window() {
 #[test]
 fn two_machines_that_are_late_at_once_are_replaced_by_twins_and_no_other_is_blamed() {
     each_seed(|seed| {
-        let mut scene = scene(seed, 8, 48, SECOND / 25_000);
+        let mut scene = scene(seed, 8, 48, SECOND / 25_000, 1250);
         let last = begin_cycle(&mut scene, 1);
         await_commit(&mut scene, 10);
         let plan = scene.head().open[0].plan.clone();
@@ -123,7 +123,7 @@ fn two_machines_that_are_late_at_once_are_replaced_by_twins_and_no_other_is_blam
 #[test]
 fn blocks_move_rightly_while_speeds_change_and_machines_fail() {
     each_seed(|seed| {
-        let (mut scene, mut rng) = (scene(seed, 6, 40, SECOND / 2000), Rng::with_seed(seed));
+        let (mut scene, mut rng) = (scene(seed, 6, 40, SECOND / 2000, 1200), Rng::with_seed(seed));
         let (last, hosts) = (begin_cycle(&mut scene, 100), scene.world.hosts());
         let mut may_wipe = true;
         while scene.simulation().committed < Some(last) {
