@@ -4,34 +4,32 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use stratus_grid::Block;
-use stratus_planner::{Assignment, BlockLoad, NodeId, Plan, fit_scales};
+use stratus_planner::{Assignment, BlockLoad, Measurement, NodeId, Plan, fit_scales};
 
 use super::receipts::Receipts;
 use super::settings::{MOVED_STATES, MOVED_TWIN_STATES, ROW_COST_DRIFT};
 use super::view::RunView;
 use crate::Iteration;
 
-/// The [`Plan::observation_percent`] that the steps of the open iterations show, if that of `plan` is
+/// The [`Plan::observation_percent`] that the `steps` of a whole iteration show, if that of `plan` is
 /// far from it. With a wrong one, a node that has dense blocks seems to have another speed.
 pub(super) fn corrected_percent(
     view: &RunView,
     (plan, row_shares): (&Plan, &[(Block, f32)]),
-    receipts: &BTreeMap<Iteration, Receipts>,
+    steps: &[Measurement],
 ) -> Option<u16> {
-    let (definition, rows) = (&view.sim().definition, view.live_rows(view.run.opened()) as f64);
-    let steps = receipts.values().flat_map(|it| it.measurements(plan)).filter_map(|step| {
-        let at = row_shares.binary_search_by_key(&step.block, |it| it.0).ok()?;
-        let cells = definition.grid.region(step.block).volume() as f64;
-        Some(([f64::from(row_shares[at].1) * rows, cells], step.cpu_s))
-    });
-    let steps = Vec::from_iter(steps.filter(|&(_, cpu_s)| cpu_s > 0.0));
-    (steps.len() >= row_shares.len()).then_some(())?;
+    steps.iter().map(|it| it.block).eq(row_shares.iter().map(|it| it.0)).then_some(())?;
+    let (definition, rows) = (&view.sim().definition, view.live_rows(view.run.done) as f64);
+    let terms = |(step, &(block, share)): (&Measurement, &(Block, f32))| {
+        ([f64::from(share) * rows, definition.grid.region(block).volume() as f64], step.cpu_s)
+    };
+    let steps = Vec::from_iter(steps.iter().zip(row_shares).map(terms));
     let row_cells = definition.problem("", &[]).observation_cells(plan);
     let [row_s, cell_s] = fit_scales(steps.iter().copied(), [row_cells, 1.0]);
     let factor = row_s / cell_s / row_cells;
     let percent = ((f64::from(plan.observation_percent) * factor).round() as u16).max(1);
     let is_near = (1.0 / ROW_COST_DRIFT..ROW_COST_DRIFT).contains(&factor);
-    (!is_near && percent != plan.observation_percent).then_some(percent)
+    (factor.is_normal() && !is_near && percent != plan.observation_percent).then_some(percent)
 }
 
 /// The loads of the blocks of `plan`, where the unit of work is a cell. `None` unless some iterations
