@@ -483,3 +483,4 @@ These decisions explain today's design.
 - [9500](9500-reads-with-no-lease.md) Reads with no lease, and what is newest with no entry
 - [9300](9300-what-the-last-client-waits-for.md) The last client waits for its link
 - [9301](9301-the-two-bursts-of-writes.md) Why disks stall, and the last anchor as a difference everywhere
+- [9200](9200-relief-within-the-open-iterations.md) Relief moves blocks within the open iterations, and keeps their twins
