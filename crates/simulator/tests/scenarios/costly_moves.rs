@@ -84,15 +84,18 @@ fn a_stalled_disk_is_waited_for_as_long_as_a_takeover_would_take() {
 }
 
 #[test]
-fn a_machine_that_is_far_too_slow_for_its_open_iterations_is_taken_over() {
+fn a_machine_that_is_far_too_slow_for_its_open_iterations_loses_all_its_blocks() {
     each_seed(|seed| {
         let mut scene = after_a_cycle(seed);
         begin_cycle(&mut scene, 10);
         let slow = scene.follower();
         scene.world.set_slowness(slow, Slowness { processor: 100, ..Slowness::NONE });
+        let id = scene.member(slow).id;
         scene.world.run(scene.sim, 2 * CYCLE).unwrap();
-        let late = scene.world.hosts().into_iter().filter(|&it| scene.member(it).times_late > 0);
-        assert_eq!(Vec::from_iter(late), [slow]);
+        let plan = scene.world.ledger().plan_of(scene.head()).unwrap();
+        assert!(plan.assignments.iter().all(|it| it.nodes[0] != id && it.twin() != Some(id)));
+        let mut others = scene.world.hosts().into_iter().filter(|&it| it != slow);
+        assert!(others.all(|it| scene.member(it).times_late == 0));
     });
 }
 
