@@ -26,6 +26,7 @@ use stratus_planner::{NodeId, Plan};
 
 use super::crowding::Crowding;
 use super::footprint::{Excess, Footprint, Inputs, Need, RowShares, inputs, shared_bytes};
+use super::halo_map::HaloMap;
 use super::overstays::Overstays;
 use super::priority::PriorityThrottle;
 use super::request_turns::RequestTurns;
@@ -51,6 +52,8 @@ pub(super) struct Admission {
     /// The schedulable nodes and their memory, for which the footprints were made.
     nodes: Vec<(NodeId, u64)>,
     footprints: BTreeMap<RunId, Footprint>,
+    /// For the blocks of each run's newest footprint.
+    halo_maps: BTreeMap<RunId, HaloMap>,
     overstays: Overstays,
     crowding: Crowding,
     pub requests: RequestTurns,
@@ -162,7 +165,7 @@ impl Admission {
         }
         self.reviewed = None;
         let (run, sim) = (&ledger.runs[&id], &ledger.simulations[&ledger.runs[&id].sim]);
-        let mut footprint = Footprint::new(ledger, &sim.definition, plan, row_shares);
+        let mut footprint = self.footprint(ledger, id, plan, row_shares);
         let mut new = footprint.need(&sim.definition, inputs(ledger, run), self.capacity_bytes);
         self.crowding.correct(run, &mut new, self.capacity_bytes);
         let more = new.bytes(MAX_WINDOW).saturating_sub(old.bytes(MAX_WINDOW));
@@ -267,6 +270,7 @@ impl Admission {
             }
         }
         self.footprints.retain(|id, _| self.places.contains_key(id));
+        self.halo_maps.retain(|id, _| self.places.contains_key(id));
         claims
     }
 
@@ -277,9 +281,26 @@ impl Admission {
             return Need::spread_evenly(ledger, definition, inputs);
         };
         let known = self.footprints.remove(&id).filter(|it| it.is_for(plan, row_shares));
-        let footprint =
-            known.unwrap_or_else(|| Footprint::new(ledger, definition, plan, row_shares));
+        let footprint = known.unwrap_or_else(|| self.footprint(ledger, id, plan, row_shares));
         self.footprints.entry(id).or_insert(footprint).need(definition, inputs, self.capacity_bytes)
+    }
+
+    fn footprint(
+        &mut self,
+        ledger: &Ledger,
+        id: RunId,
+        plan: &Arc<Plan>,
+        row_shares: Option<&RowShares>,
+    ) -> Footprint {
+        let definition = &ledger.simulations[&ledger.runs[&id].sim].definition;
+        let known = self.halo_maps.remove(&id).filter(|it| it.is_for(plan));
+        let halo_map = known.unwrap_or_else(|| HaloMap::new(definition, plan));
+        let halo_map = self.halo_maps.entry(id).or_insert(halo_map);
+        Footprint::new(ledger, definition, (plan, halo_map), row_shares)
+    }
+
+    pub fn halo_map(&self, id: RunId) -> Option<&HaloMap> {
+        self.halo_maps.get(&id)
     }
 
     fn sort(&self, ledger: &Ledger, claims: &mut [Claim], now: Time) {

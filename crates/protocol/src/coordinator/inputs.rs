@@ -9,6 +9,7 @@ use std::sync::Arc;
 use stratus_grid::{Block, Digest};
 use stratus_planner::Plan;
 
+use super::halo_map::{Part, parts_read};
 use super::view::RunView;
 use crate::ledger::Decision;
 
@@ -29,15 +30,15 @@ impl Base {
         mut inputs: impl Iterator<Item = (Block, Digest)>,
     ) -> Option<Decision> {
         let (plan, digests) = self.digests(view)?;
-        let (grid, reach) = (&view.sim().definition.grid, view.sim().definition.model.reach);
-        let committed = |block: Block| {
-            let halo = grid.surroundings(&grid.region(block), reach.halo());
-            let parts =
-                halo.iter().flat_map(|it| grid.overlaps(&plan.assignments, |a| a.block, it));
-            let mut positions = Vec::from_iter(parts.map(|(position, _)| position));
-            positions.sort_unstable();
-            positions.dedup();
-            positions.into_iter().map(|position| digests[position]).sum::<Digest>()
+        let admission = view.coordinator.admission.borrow();
+        let halo_map = admission.halo_map(view.id).filter(|it| it.is_for(&plan));
+        let sum = |parts: &[Part]| {
+            let blocks = parts.chunk_by(|a, b| a.0 == b.0);
+            blocks.map(|of_block| digests[of_block[0].0 as usize]).sum::<Digest>()
+        };
+        let committed = |block| match halo_map.and_then(|it| it.of(block)) {
+            Some(parts) => sum(parts),
+            None => sum(&parts_read(&view.sim().definition, &plan, block)),
         };
         let (block, _) = inputs.find(|&(block, read)| read != committed(block))?;
         tracing::warn!(
