@@ -66,9 +66,10 @@ pub const MIN_TWIN_PATIENCE: Duration = Duration::from_millis(250);
 
 // Used by `warm_memory.rs`.
 
-/// Beside a block's history, its records and the cells that await their commit take about this many
-/// states.
-pub const NEW_STATES: usize = 1;
+/// The states that a block's runner usually keeps: the newest commit, and those that await theirs.
+pub const RUNNER_STATES: usize = 6;
+/// Its twin keeps only those that the next record is coded against, and five of a rough block.
+pub const TWIN_STATES: usize = 3;
 /// Before its blocks are known, a node touches its memory in buffers of this size.
 pub const WARMED_BUFFER_BYTES: usize = 16 << 20;
 /// The smallest page size of the supported systems.
