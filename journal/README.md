@@ -484,3 +484,6 @@ These decisions explain today's design.
 - [9300](9300-what-the-last-client-waits-for.md) The last client waits for its link
 - [9301](9301-the-two-bursts-of-writes.md) Why disks stall, and the last anchor as a difference everywhere
 - [9200](9200-relief-within-the-open-iterations.md) Relief moves blocks within the open iterations, and keeps their twins
+- [9400](9400-requests-for-rows-share-a-pass.md) Requests for rows share a pass: the first iteration of 1,000 nodes
+- [9401](9401-what-grows-with-the-plan.md) What grows with the plan, on 200 machines
+- [9402](9402-where-a-nodes-memory-goes.md) Where a node's memory goes

@@ -1,6 +1,6 @@
 //! Which parts of which blocks each step of a plan reads.
 //!
-//! Finding them for thousands of blocks takes longer than an iteration. They depend only on how the
+//! Finding them for thousands of blocks takes tens of milliseconds. They depend only on how the
 //! grid is divided, so they outlast every move, takeover and change of health (journal 9401).
 
 use stratus_grid::{Block, Region};
