@@ -21,6 +21,20 @@ The storm on 100 nodes with 8,200 blocks overloaded four cores of an Ice Lake Xe
 With a relief every half second (journal 9200), the first would stop the thread twice in that time, and the second would add more than half to the cost of most commits.
 Both search the tree for the same parts of the same blocks, which no move changes. They are now found once for each division of the grid (`coordinator/halo_map.rs`).
 
+A relief also copied the plan for each open iteration and each move, on every node. It now copies each different plan about once. That gain was not timed.
+
+## The window
+
+Six iterations last 2.5 s on 50 machines, and 0.6 s on 200. We ran the model of 9200 with 63 machines of two shares each, six draws of their speeds, and a lost machine. These are modelled times, without ingest.
+
+| open iterations | mean, s | the worst draw, s |
+|---|---|---|
+| 6 | 9.83 | 14.0 |
+| **12** | 9.40 | 12.3 |
+| 18 | 9.40 | 12.1 |
+
+So a run on 64 nodes or more opens twelve, if memory and disks allow. On twelve machines it would gain nothing: every node is every other's neighbour, and they waited for commits for under 2% of a cycle.
+
 ## What we expected to find, and did not
 
 - **Planning on the path.** In ten cycles on 12 and 50 machines, the first step had ended 0.1 to 0.2 s after the last acknowledgment. No run waited for a plan.

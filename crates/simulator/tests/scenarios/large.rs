@@ -1,6 +1,7 @@
 //! Work that the leader of a large cluster does not have to do.
 
 use fastrand::Rng;
+use stratus_grid::Grid;
 use stratus_protocol::{Request, SimId};
 use stratus_simulator::{HostId, World, model};
 
@@ -87,6 +88,23 @@ fn bystanders_take_over_a_small_run_whose_runners_are_destroyed_one_by_one() {
         world.destroy(HostId::at(ledger.member(runner).address));
         world.run(sim, 20 * round).unwrap();
         world.pass(15 * SECOND);
+    }
+}
+
+#[test]
+fn a_run_on_many_nodes_opens_twelve_iterations_and_starts_no_more_than_six_together() {
+    for (side, expected) in [(4, 6), (1600, 12)] {
+        let (mut world, _) = crowd(64);
+        let mut definition = model::random_definition(&mut Rng::with_seed(0));
+        definition.grid = Grid::new([1, side, side], [false; 3]).unwrap();
+        definition.model.reads_statistics = false;
+        let sim = world.create(definition);
+        world.set_times(SECOND / 1000, SECOND);
+        world.call(Request::Run { sim, until: 40 }).unwrap();
+        world.until("it starts", |it| it.ledger().simulations[&sim].started > 0);
+        assert!(world.ledger().simulations[&sim].started <= 6);
+        world.pass(SECOND / 5);
+        assert_eq!(world.ledger().head(sim).unwrap().1.open.len(), expected, "{side} cells a side");
     }
 }
 
