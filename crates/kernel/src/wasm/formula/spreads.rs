@@ -69,6 +69,8 @@ pub(super) struct Spreads {
     count: usize,
     /// Each lies within the ring, and names one of the records.
     pub places: Vec<Place>,
+    /// Whether one does not fit the [bracket](super::fold::bracket).
+    pub has_misfit: bool,
 }
 
 /// Some of the places of [`Spreads`].
@@ -119,7 +121,7 @@ impl<'a> List<'a> {
 
 impl Spreads {
     pub fn clear(&mut self) {
-        self.count = 0;
+        (self.count, self.has_misfit) = (0, false);
         self.places.clear();
     }
 
