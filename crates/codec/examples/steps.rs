@@ -20,8 +20,7 @@ use stratus_kernel::{Input, Kernel, Model, NewCells, Observations};
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
-const SETTINGS: [(&str, f32); 12] = [
-    ("later", 0.0),
+const SETTINGS: [(&str, f32); 11] = [
     // A block's shape, and the blocks along y and x in a grid.
     ("z", 100.0),
     ("y", 112.0),
@@ -32,7 +31,7 @@ const SETTINGS: [(&str, f32); 12] = [
     // For each cell.
     ("rows", 0.03),
     ("states", 3.0),
-    ("quick", 0.0),
+    ("quick", 1.0),
     ("iterations", 16.0),
     // These are reported apart, since they have large records and take fresh pages.
     ("first", 5.0),
@@ -113,26 +112,15 @@ fn run(settings: &Settings, model: &Model, kernel: &dyn Kernel, together: &Barri
                     Input { grid, region, iteration, substep, state, observations, statistics };
                 let past = states.clone();
                 states.truncate(depth - 1);
-                let later = [1, 2].map(|n| {
-                    past.get(n)
-                        .filter(|_| settings["later"] >= n as f32)
-                        .map_or(std::ptr::null(), |it| it.bytes().as_ptr())
-                });
                 let encoder = Encoder::new(coding, region, &model.state, past);
-                states.insert(0, step(kernel, &input, encoder, cost, later));
+                states.insert(0, step(kernel, &input, encoder, cost));
             }
         }
     }
     costs
 }
 
-fn step(
-    kernel: &dyn Kernel,
-    input: &Input,
-    mut encoder: Encoder,
-    cost: &mut Cost,
-    later: [*const u8; 2],
-) -> Cells {
+fn step(kernel: &dyn Kernel, input: &Input, mut encoder: Encoder, cost: &mut Cost) -> Cells {
     let (start, least, mut done) = (Instant::now(), encoder.tile_bytes(), 0);
     let sink = &mut |cells: &[u8]| {
         let before = Instant::now();
@@ -143,9 +131,7 @@ fn step(
         cost.digesting += coded.elapsed();
         taken
     };
-    let mut new = NewCells::for_sink(least, sink);
-    new.read_later = later;
-    kernel.step_into(input, &[], &mut new).expect("the model is sound");
+    kernel.step_into(input, &[], &mut NewCells::for_sink(least, sink)).expect("the model is sound");
     let (cells, record) = encoder.finish();
     cost.all += start.elapsed();
     cost.cells += input.region.volume();

@@ -14,11 +14,6 @@ use crate::PhaseTimes;
 pub type Sink<'a> = &'a mut dyn FnMut(&[u8]) -> usize;
 
 /// The new cells of one step.
-pub(crate) fn knob() -> u32 {
-    static K: std::sync::OnceLock<u32> = std::sync::OnceLock::new();
-    *K.get_or_init(|| std::env::var("STRATUS_TRIAL").map_or(3, |it| it.parse().unwrap()))
-}
-/// For the trial.
 #[derive(Default)]
 pub struct NewCells<'a> {
     sink: Option<Sink<'a>>,
@@ -31,8 +26,6 @@ pub struct NewCells<'a> {
     least_bytes: usize,
     /// How much of what is appended next was confirmed before the step began again.
     repeated_bytes: usize,
-    /// For the trial.
-    pub read_later: [*const u8; 2],
 }
 
 impl<'a> NewCells<'a> {

@@ -10,7 +10,7 @@ const LINE_BYTES: usize = 64;
 /// The next line of the new cells, and of the old cells that the trigger will read next. The addresses
 /// need not be valid.
 #[derive(Clone, Copy)]
-pub(super) struct Ahead(pub [*const u8; 3]);
+pub(super) struct Ahead(pub [*const u8; 2]);
 
 impl Ahead {
     #[inline(always)]

@@ -10,7 +10,7 @@ pub(super) const LANES: usize = 32;
 /// One cache line.
 #[derive(Clone, Copy)]
 #[repr(C, align(64))]
-pub(super) struct Line(pub [u64; LINE_LANES]);
+pub(super) struct Line([u64; LINE_LANES]);
 
 impl Line {
     pub const ZEROS: Line = Line([0; _]);

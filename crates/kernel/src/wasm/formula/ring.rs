@@ -2,7 +2,7 @@
 //! loops that add to them.
 //!
 //! A row has a segment for each group of fields, in which each cell has the group's lanes. An empty
-//! lane is zero, or [`ROUNDER`] in a ring for the [bracket](super::fold::bracket).
+//! lane is zero.
 //!
 //! - A sum's total in quanta is in the low 51 bits, so it must stay below [`MAX_TOTAL`].
 //! - An extreme's lane holds the greatest value so far, exclusive-ored with minus infinity.
@@ -16,12 +16,11 @@ use std::ops::Range;
 use stratus_grid::Region;
 
 use super::column::Line;
-use super::fold::bracket::quanta;
 use super::groups::{Group, Kind};
 use super::simd::Simd;
 use super::spills::Spills;
 use super::spreads::Place;
-use crate::wasm::lane::{LINE_LANES, ROUNDER, rank};
+use crate::wasm::lane::{LINE_LANES, rank};
 use crate::wasm::shard::ShardWriter;
 
 pub(super) const MAX_TOTAL: f64 = (1_u64 << 50) as f64;
@@ -43,9 +42,6 @@ pub(super) struct Ring {
     lines: Vec<Line>,
     shape: Shape,
     spills: Spills,
-    empty: f64,
-    /// The quanta in the rows that were still open at the last [`growth`](Self::growth).
-    open_quanta: u64,
 }
 
 /// Where things are in a ring, in lanes.
@@ -129,80 +125,12 @@ impl Shape {
 
 impl Ring {
     /// Starts a step, with every lane empty.
-    pub fn begin(&mut self, shape: Shape, is_for_bracket: bool) {
-        self.empty = if is_for_bracket { ROUNDER } else { 0.0 };
-        self.shape = shape;
-        self.reset();
-    }
-
-    /// Empties every lane.
-    pub fn reset(&mut self) {
+    pub fn begin(&mut self, shape: Shape) {
         self.lines.clear();
-        self.lines.reserve_exact(self.shape.lanes / LINE_LANES);
-        self.lines.resize(self.shape.lanes / LINE_LANES, Line([self.empty.to_bits(); _]));
+        self.lines.reserve_exact(shape.lanes / LINE_LANES);
+        self.lines.resize(shape.lanes / LINE_LANES, Line::ZEROS);
         self.spills.clear();
-        self.open_quanta = 0;
-    }
-
-    /// The quanta that the bracket has added to a ring of one plane since the last call, modulo 2^64.
-    /// The rows `ys` are now complete. Their own cells must be emptied before the next call, and this one
-    /// empties their spare cells.
-    #[inline(always)]
-    pub fn growth<const N: usize, S: Simd<N>>(
-        &mut self,
-        s: S,
-        groups: &[Group],
-        width: usize,
-        ys: Range<usize>,
-    ) -> u64 {
-        let Shape { rows, first_y, segments, width: nx, .. } = &self.shape;
-        let (lanes, empty) = (lanes(&mut self.lines), s.splat(ROUNDER));
-        let later = &rows[first_y + ys.end..][..*first_y];
-        let is_at_edge = ys.start == 0 || later.contains(&Target::OUTSIDE);
-        let complete = rows[first_y + ys.start..first_y + ys.end].iter().map(|&row| (row, true));
-        let open = later.iter().filter(|&&row| row != Target::OUTSIDE).map(|&row| (row, false));
-        let (mut sums, mut counts) = ([s.splat(0.0); 2], [0; 2]);
-        for (row, is_complete) in
-            complete.chain(open).chain(is_at_edge.then_some((Target::OUTSIDE, true)))
-        {
-            for (group, segment) in groups.iter().zip(segments) {
-                let own = SPARE_CELLS * group.lanes..(SPARE_CELLS + nx) * group.lanes;
-                let margin = (width - 1) * group.lanes;
-                let (start, end) =
-                    ((own.start - margin) / N * N, (own.end + margin).next_multiple_of(N));
-                let reached = &mut lanes[row + segment.start..][start..end];
-                let mut sum = s.splat(0.0);
-                for vector in reached.as_chunks::<N>().0 {
-                    // SAFETY: the chunk is a whole vector.
-                    sum = s.add_integers(sum, unsafe { s.load(vector.as_ptr()) });
-                }
-                match is_complete {
-                    true => {
-                        (sums[0], counts[0]) =
-                            (s.add_integers(sums[0], sum), counts[0] + reached.len() / N)
-                    }
-                    false => {
-                        (sums[1], counts[1]) =
-                            (s.add_integers(sums[1], sum), counts[1] + reached.len() / N)
-                    }
-                }
-                let kept = if row == Target::OUTSIDE { end..end } else { own };
-                for spare in [start..kept.start, kept.end..end].into_iter().filter(|_| is_complete)
-                {
-                    for first in spare.step_by(N) {
-                        // SAFETY: the slice is a whole vector.
-                        unsafe {
-                            s.store(
-                                lanes[row + segment.start + first..][..N].as_mut_ptr(),
-                                s.in_order(empty),
-                            )
-                        };
-                    }
-                }
-            }
-        }
-        let [complete, open] = [quanta(s, sums[0], counts[0]), quanta(s, sums[1], counts[1])];
-        complete.wrapping_add(open).wrapping_sub(std::mem::replace(&mut self.open_quanta, open))
+        self.shape = shape;
     }
 
     pub fn bytes(&self) -> usize {
@@ -302,12 +230,12 @@ impl Ring {
         let first = segment.start + (SPARE_CELLS + xs.start) * group.lanes;
         let count = (xs.len() * group.lanes).next_multiple_of(N);
         // A constant would make this a call of `memset`, which is slow to start.
-        let empty = s.in_order(s.splat(self.empty));
+        let zeros = s.in_order(s.splat(0.0));
         for first in (0..group.segments()).map(|it| first + it * segment.len()) {
             for row in self.lanes()[first..].chunks_mut(row_lanes).take(ys.len()) {
                 for vector in row[..count].as_chunks_mut::<N>().0 {
                     // SAFETY: the chunk is a whole vector.
-                    unsafe { s.store(vector.as_mut_ptr(), empty) };
+                    unsafe { s.store(vector.as_mut_ptr(), zeros) };
                 }
             }
         }
@@ -322,14 +250,13 @@ impl Ring {
         writer: &mut ShardWriter,
     ) {
         let fields: usize = groups.iter().map(|group| group.fields.len()).sum();
-        let (mut row, empty) =
-            (vec![0; region.extent()[2] as usize * fields], self.empty.to_bits());
+        let mut row = vec![0; region.extent()[2] as usize * fields];
         for (number, group) in groups.iter().enumerate() {
             let segment = self.segment(number, [z, y]);
             for (x, totals) in row.chunks_mut(fields).enumerate() {
                 let first = segment.start + (SPARE_CELLS + x) * group.lanes;
                 for (lane, &field) in (first..).zip(&group.fields) {
-                    let bits = std::mem::replace(self.lane(lane), empty);
+                    let bits = std::mem::take(self.lane(lane));
                     totals[field] = match group.kind {
                         Kind::Sum | Kind::DividedSum => (bits << 13) as i64 >> 13,
                         Kind::Extreme if bits == 0 => 0,

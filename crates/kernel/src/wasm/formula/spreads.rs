@@ -69,8 +69,6 @@ pub(super) struct Spreads {
     count: usize,
     /// Each lies within the ring, and names one of the records.
     pub places: Vec<Place>,
-    /// Whether one does not fit the [bracket](super::fold::bracket).
-    pub has_misfit: bool,
 }
 
 /// Some of the places of [`Spreads`].
@@ -121,7 +119,7 @@ impl<'a> List<'a> {
 
 impl Spreads {
     pub fn clear(&mut self) {
-        (self.count, self.has_misfit) = (0, false);
+        self.count = 0;
         self.places.clear();
     }
 

@@ -12,11 +12,11 @@ use stratus_grid::Cells;
 
 use super::ahead::Ahead;
 use super::fold::{Folder, slide};
-use super::groups::{Group, Kind};
+use super::groups::Group;
 use super::merger::{self, Merger};
 use super::plan::Plan;
 use super::ring::{MAX_TOTAL, Ring, Shape};
-use super::simd::{Instructions, Simd};
+use super::simd::Simd;
 use super::spreads::{Place, Spreads};
 use super::state::OldState;
 use super::trigger::{Plane, Triggerer};
@@ -111,20 +111,14 @@ fn band_rows(plan: &Plan, input: &Input<'_>, groups: &[Group], most_rows: usize)
     let most = most_rows * plan.trigger.spreads.len();
     let lanes = |it: &Group| it.lanes * it.segments();
     let row_bytes = 8 * nx * groups.iter().map(lanes).sum::<usize>().max(1);
-    (most * SPARSE_CELLS <= ny * nx && most < Place::MAX_RECORDS).then(|| {
-        (if crate::new_cells::knob() >= 1000 {
-            crate::new_cells::knob() as usize
-        } else {
-            BAND_BYTES
-        } / row_bytes)
-            .max(1)
-    })
+    (most * SPARSE_CELLS <= ny * nx && most < Place::MAX_RECORDS)
+        .then(|| (BAND_BYTES / row_bytes).max(1))
 }
 
 impl<'a> Sweep<'a> {
     /// Starts a step that folds `groups`, which are the first of the plan's.
     pub fn begin(
-        Formulas { model, plan, safepoint, instructions, .. }: &'a Formulas,
+        Formulas { model, plan, safepoint, .. }: &'a Formulas,
         input: &'a Input<'a>,
         Memory { triggerer, ring, waiting, slides, merged }: &'a mut Memory,
         groups: &'a [Group],
@@ -140,11 +134,7 @@ impl<'a> Sweep<'a> {
         let mut pacer = Pacer::new(*safepoint);
         let other_bytes = OldState::copied_bytes(model, input);
         pacer.pause(shape.bytes() + other_bytes).map_err(Stop::Cancelled)?;
-        let knob = crate::new_cells::knob() % 1000;
-        let are_sums = groups.iter().all(|group| group.kind == Kind::Sum);
-        let is_bracketing = !matches!(instructions, Instructions::Portable)
-            && if band_rows.is_some() { are_sums && knob & 1 != 0 } else { knob & 2 != 0 };
-        ring.begin(shape, is_bracketing && band_rows.is_some());
+        ring.begin(shape);
 
         Ok(Sweep {
             plan,
@@ -158,7 +148,7 @@ impl<'a> Sweep<'a> {
             bounds: vec![0.0; depth],
             triggerer,
             waiting,
-            folder: Folder { groups, widths, ring, ahead: None, slides, is_bracketing },
+            folder: Folder { groups, widths, ring, ahead: None, slides },
             pacer,
             other_bytes,
         })
@@ -201,7 +191,6 @@ impl<'a> Sweep<'a> {
         let (groups, folder, pacer) = (self.folder.groups, &mut self.folder, &mut self.pacer);
         let mut fold = |waiting: &mut [Spreads], least: usize| {
             for (spread, spreads) in plan.trigger.spreads.iter().zip(waiting) {
-                folder.is_bracketing &= !spreads.has_misfit;
                 if is_dense && spreads.count() >= least {
                     let first = number.saturating_sub(depth - 1);
                     folder.add(s, spreads.all(&spread.has_values), planes.clone(), first);
@@ -229,42 +218,20 @@ impl<'a> Sweep<'a> {
         z: usize,
         finish: &mut Finish<'_>,
     ) -> Result<(), Stop> {
-        let ([depth, height, _], [_, ny, nx]) = (self.plan.widths, self.input.region.extent());
-        let (waiting, spreads, is_sparse) =
-            (&*self.waiting, &self.plan.trigger.spreads, self.band_rows.is_some());
-        let all_layers = |folder: &Folder<'_>| {
-            let mut layers = Vec::with_capacity(depth * spreads.len());
-            for dz in (0..depth).filter(|_| is_sparse) {
-                let waiting = waiting[(z + depth - 1 - dz) % depth].iter().zip(spreads);
-                layers.extend(
-                    waiting.map(|(it, spread)| folder.layer(it.all(&spread.has_values), dz, z)),
-                );
-            }
-            layers
-        };
-        let (mut layers, ny) = (all_layers(&self.folder), ny as usize);
-        let (rows, memory_bytes) =
-            (self.band_rows.unwrap_or(ny), self.other_bytes + bytes(self.folder.ring, waiting));
-        let bands = (0..ny).step_by(rows).map(|y| y..ny.min(y + rows));
-        for ys in bands.clone() {
-            let (folder, is_bracketed) = (&mut self.folder, is_sparse);
-            let is_bracketed = is_bracketed && folder.is_bracketing;
-            if is_bracketed && !folder.bracket_layers(s, &mut layers, ys.clone()) {
-                // Earlier spreads of the plane reach this band too.
-                (layers, folder.is_bracketing) = (all_layers(folder), false);
-                folder.ring.reset();
-                for earlier in bands.clone().take(ys.start / rows) {
-                    folder.add_layers(s, &mut layers, earlier.end + height - 1);
-                    for (y, group) in earlier
-                        .flat_map(|y| folder.groups.iter().enumerate().map(move |it| (y, it)))
-                    {
-                        folder.ring.clear(s, group, z, [&(y..y + 1), &(0..nx as usize)]);
-                    }
-                }
-            }
-            if !(is_bracketed && folder.is_bracketing) {
-                folder.add_layers(s, &mut layers, ys.end + height - 1);
-            }
+        let ([depth, height, _], region) = (self.plan.widths, self.input.region);
+        let (ny, mut layers) = (region.extent()[1] as usize, Vec::new());
+        for dz in (0..depth).filter(|_| self.band_rows.is_some()) {
+            let waiting = self.waiting[(z + depth - 1 - dz) % depth].iter();
+            let waiting = waiting.zip(&self.plan.trigger.spreads);
+            let lists = waiting.map(|(spreads, spread)| spreads.all(&spread.has_values));
+            layers.extend(lists.map(|list| self.folder.layer(list, dz, z)));
+        }
+        let (rows, memory_bytes) = (
+            self.band_rows.unwrap_or(ny),
+            self.other_bytes + bytes(self.folder.ring, self.waiting),
+        );
+        for ys in (0..ny).step_by(rows).map(|y| y..ny.min(y + rows)) {
+            self.folder.add_layers(s, &mut layers, ys.end + height - 1);
             let (Folder { ring, ahead, .. }, pacer) = (&mut self.folder, &mut self.pacer);
             finish(&mut Band { z, ys, ring, ahead, pacer, memory_bytes })?;
         }

@@ -3,7 +3,6 @@
 //! A transition is `((wz * wy) * wx) * value`. A lone spread is added by [`rows`]. Where a row of
 //! cells has more spreads than cells, totals stay in registers that [`slide`] along it.
 
-pub(super) mod bracket;
 mod face;
 mod rows;
 pub(super) mod slide;
@@ -127,9 +126,6 @@ pub(super) struct Folder<'a> {
     /// `None` in a dense region, whose cells are few.
     pub ahead: Option<Ahead>,
     pub slides: &'a mut slide::Memory,
-    /// Whether sums are folded by the [`bracket`]. That ends at the first spread that does not fit it, or
-    /// the first proof that fails.
-    pub is_bracketing: bool,
 }
 
 /// One plane of some spreads, and where it goes.
@@ -161,29 +157,6 @@ impl Folder<'_> {
         for layer in layers {
             layer.list = layer.list.part(std::mem::take(&mut layer.added)..);
         }
-    }
-
-    /// The same by the [`bracket`], for a sparse region whose groups are all sums. `ys` are the rows that
-    /// it completes. Returns false if the ring's totals may now be wrong.
-    pub fn bracket_layers<const N: usize>(
-        &mut self,
-        s: impl Simd<N>,
-        layers: &mut [Layer<'_>],
-        ys: Range<usize>,
-    ) -> bool {
-        let ([_, height, width], mut checksum, mut spreads) = (self.widths, 0_u64, 0);
-        for (number, group) in self.groups.iter().enumerate() {
-            checksum =
-                checksum.wrapping_add(with_form!(@lanes Sum, [1, 2, 4], group, width, |it| {
-                    vectorised!(s, it.bracket_rows(s, self, number, layers, ys.end + height - 1))
-                }));
-        }
-        for layer in layers {
-            spreads += layer.added;
-            layer.list = layer.list.part(std::mem::take(&mut layer.added)..);
-        }
-        let growth = vectorised!(s, self.ring.growth(s, self.groups, width, ys));
-        growth == checksum && spreads * height * width <= bracket::MAX_TERMS
     }
 
     /// Adds the `planes` of some spreads to the region's planes from `z` on.

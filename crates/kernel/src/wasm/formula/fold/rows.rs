@@ -10,8 +10,8 @@ use crate::wasm::lane::LINE_LANES;
 
 /// What all the rows of a spread share. Only the vectors that a row takes have weights.
 pub(super) struct RowFactors<V, const W: usize> {
-    pub along_x: [V; W],
-    pub values: V,
+    along_x: [V; W],
+    values: V,
     /// The first vector's lane within a segment.
     pub first: usize,
 }

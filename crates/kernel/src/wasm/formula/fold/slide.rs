@@ -11,18 +11,15 @@ use super::super::groups::Kind;
 use super::super::ring::Target;
 use super::super::simd::{Simd, vectorised};
 use super::super::spreads::{ALONG_Z, List};
-use super::bracket::{Checksum, MAX_TERMS, around_in_halves, quanta};
 use super::face::{Face, Row, can_pick};
 use super::{Folder, Form};
-use crate::wasm::lane::{LINE_LANES, ROUNDER};
+use crate::wasm::lane::LINE_LANES;
 
 /// The memory in which one thread slides.
 #[derive(Default)]
 pub(in super::super) struct Memory {
     /// The totals that have left the registers, and then the `low` of each if they are exact sums.
     passed: Vec<Line>,
-    /// For the bracket: each spread's lower values, and then its upper ones.
-    ends: Vec<Line>,
 }
 
 impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
@@ -37,44 +34,14 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
     ) {
         let (passed, lines) = (&mut folder.slides.passed, 2 * Self::cells::<N>(run) * F);
         passed.resize(passed.len().max(lines), Line::ZEROS);
-        let may_bracket = const { matches!(Self::KIND, Kind::Sum) && N == LINE_LANES };
-        let is_bracketed =
-            may_bracket && folder.is_bracketing && run.places.len() * W * F <= MAX_TERMS;
-        if may_bracket && is_bracketed {
-            vectorised!(s, Self::find_ends(s, folder, number, run));
-        }
         for rows in face.vectors::<N>() {
             // Every odd square leaves one row, which is not worth a vector.
             if rows.len() > N / 4 {
-                if !(may_bracket
-                    && is_bracketed
-                    && vectorised!(s, Self::slide::<N, true>(s, folder, number, run, rows)))
-                {
-                    vectorised!(s, Self::slide::<N, false>(s, folder, number, run, rows));
-                }
+                vectorised!(s, Self::slide(s, folder, number, run, rows));
                 continue;
             }
             rows.iter()
                 .for_each(|&row| vectorised!(s, Self::add_to_row(s, folder, number, run, row)));
-        }
-    }
-
-    /// Brackets the values of a run.
-    #[inline(always)]
-    fn find_ends<const N: usize>(
-        s: impl Simd<N>,
-        folder: &mut Folder<'_>,
-        number: usize,
-        run: List<'_>,
-    ) {
-        let (ends, first_value) = (&mut folder.slides.ends, folder.groups[number].first_value);
-        ends.resize(ends.len().max(run.places.len()), Line::ZEROS);
-        for (line, &place) in ends.iter_mut().zip(run.places) {
-            // SAFETY: the record has the group's values, and a line has room for a vector.
-            unsafe {
-                let values = s.repeat::<F>(run.record(place).add(first_value));
-                s.store(line.0.as_mut_ptr(), around_in_halves(s, values));
-            }
         }
     }
 
@@ -141,16 +108,15 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
         }
     }
 
-    /// The same for up to `N` rows, in registers. If the bracket's proof fails, it adds nothing and
-    /// returns false.
+    /// The same for up to `N` rows, in registers.
     #[inline(always)]
-    fn slide<const N: usize, const IS_BRACKETED: bool>(
+    fn slide<const N: usize>(
         s: impl Simd<N>,
         folder: &mut Folder<'_>,
         number: usize,
         run: List<'_>,
         rows: &[Row],
-    ) -> bool {
+    ) {
         let (group, along_y) = (&folder.groups[number], ALONG_Z + folder.widths[0]);
         let (quantum, first_value) = (group.quantum(s), group.first_value);
         let (mut dzs, mut dys) = ([0; N], [0; N]);
@@ -169,8 +135,7 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
         let (first, to_low, own) = (run.places[0], cells * F * N, folder.ring.own_cells());
         let mut target = folder.ring.target(number).0;
         let fields = Self::fields_at_once::<N>();
-        let empty = [[Self::coded(s, s.splat(if IS_BRACKETED { ROUNDER } else { 0.0 })); 2]; F];
-        let (mut checksum, mut ends) = (Checksum::new(s), folder.slides.ends.as_ptr());
+        let empty = [[Self::coded(s, s.splat(0.0)); 2]; F];
         // SAFETY: the records and one more have these words, `passed` has two lines for each field of
         // each cell, and a row of the ring has room for those cells.
         unsafe {
@@ -188,11 +153,6 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
                                 (record, left) = (record.add(run.record_words), later);
                                 // Everything else waits for the face, so it is computed one spread ahead.
                                 face = s.in_order(Self::face(s, record, words, [&dzs, &dys]));
-                                if IS_BRACKETED {
-                                    Self::bracket_spread(s, &mut totals, (now, spread, ends.cast()), $dxs, &mut checksum);
-                                    ends = ends.add(1);
-                                    continue;
-                                }
                                 let factors = (now, spread, spread.add(first_value + skipped));
                                 let spill = |lane, rests: &_| Self::spill(&mut target, x * F + skipped + lane, rows, rests);
                                 Self::add_spread(s, &mut totals, factors, $dxs, quantum, spill);
@@ -215,51 +175,12 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
                     }
                 }
             }
-            if IS_BRACKETED {
-                let mut sum = s.splat(0.0);
-                for vector in 0..cells * F {
-                    sum = s.add_integers(sum, s.load(passed.add(vector * N)));
-                }
-                if quanta(s, sum, cells * F) != checksum.quanta(s) {
-                    return false;
-                }
-            }
             let before = own.start.saturating_sub(first.x()) * F / N * N;
             let lanes = first.x() * F + before..own.end.min(first.x() + cells) * F;
             Self::merge(s, passed.add(before * N), &mut target, rows, lanes.clone());
             if Self::KIND == Kind::Exact {
                 Self::merge(s, passed.add(before * N + to_low), &mut target, rows, lanes);
             }
-        }
-        true
-    }
-
-    /// Like [`Form::add_spread`], by the bracket. `ends` is the spread's line of [`Memory::ends`].
-    #[inline(always)]
-    unsafe fn bracket_spread<const N: usize, S: Simd<N>>(
-        s: S,
-        totals: &mut [[[S::Vector; 2]; F]; W],
-        (face, along_x, ends): (S::Vector, *const u64, *const u64),
-        dxs: &Range<usize>,
-        checksum: &mut Checksum<S::Vector>,
-    ) {
-        // The compiler would not unroll a loop, and the totals would then be in memory.
-        macro_rules! for_cells {
-            ($($dx:literal)*) => {$(
-                if let Some(totals) = totals.get_mut($dx) && dxs.contains(&$dx) {
-                    // There are no registers for the values, so each operation reads its own.
-                    let ends = unshared(ends);
-                    let weights = s.in_order(s.multiply(face, s.repeat::<1>(along_x.add($dx))));
-                    for (field, [total, _]) in totals.iter_mut().enumerate() {
-                        let ends = [s.repeat::<1>(ends.add(field)), s.repeat::<1>(ends.add(N / 2 + field))];
-                        *total = checksum.add(s, $dx * F + field, (weights, ends), *total);
-                    }
-                }
-            )*};
-        }
-        // SAFETY: the caller guarantees that the memory is valid.
-        unsafe {
-            for_cells!(0 1 2 3 4 5 6);
         }
     }
 
@@ -372,16 +293,4 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
             }
         }
     }
-}
-
-/// The same address, whose loads the compiler does not share with earlier ones.
-#[inline(always)]
-fn unshared(address: *const u64) -> *const u64 {
-    let mut number = address.addr();
-    // SAFETY: it has no instruction.
-    #[cfg(target_arch = "x86_64")]
-    unsafe {
-        std::arch::asm!("/* {} */", inout(reg) number, options(nomem, nostack, preserves_flags))
-    };
-    address.with_addr(number)
 }

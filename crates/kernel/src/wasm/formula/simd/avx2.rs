@@ -32,8 +32,6 @@ impl Simd<4> for Avx2 {
         subtract(a, b) => _mm256_sub_pd(a, b);
         multiply(a, b) => _mm256_mul_pd(a, b);
         add(a, b) => _mm256_add_pd(a, b);
-        fused(a, b, c) => _mm256_fmadd_pd(a, b, c);
-        magnitude(a) => _mm256_andnot_pd(_mm256_set1_pd(-0.0), a);
         floor(a) => _mm256_floor_pd(a);
         lesser(a, b) => _mm256_min_pd(a, b);
         add_integers(a, b) => floats(_mm256_add_epi64(bits(a), bits(b)));

@@ -42,8 +42,6 @@ impl Simd<8> for Avx512 {
         subtract(a, b) => _mm512_sub_pd(a, b);
         multiply(a, b) => _mm512_mul_pd(a, b);
         add(a, b) => _mm512_add_pd(a, b);
-        fused(a, b, c) => _mm512_fmadd_pd(a, b, c);
-        magnitude(a) => _mm512_abs_pd(a);
         floor(a) => _mm512_roundscale_pd::<DOWN>(a);
         lesser(a, b) => _mm512_min_pd(a, b);
         add_integers(a, b) => floats(_mm512_add_epi64(bits(a), bits(b)));

@@ -182,9 +182,6 @@ pub(super) trait Simd<const N: usize>: Copy {
     fn add(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
     fn subtract(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
     fn multiply(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
-    /// `a * b + c`, rounded once.
-    fn fused(self, a: Self::Vector, b: Self::Vector, c: Self::Vector) -> Self::Vector;
-    fn magnitude(self, a: Self::Vector) -> Self::Vector;
     fn floor(self, a: Self::Vector) -> Self::Vector;
     /// `a` if it is less than `b`, and otherwise `b`.
     fn lesser(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;

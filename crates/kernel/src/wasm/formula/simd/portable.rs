@@ -40,8 +40,6 @@ impl Simd<4> for Portable {
         subtract(a, b) => a - b;
         multiply(a, b) => a * b;
         add(a, b) => a + b;
-        fused(a, b, c) => a.mul_add(b, c);
-        magnitude(a) => a.abs();
         floor(a) => a.floor();
         lesser(a, b) => if a < b { a } else { b };
         add_integers(a, b) => f64::from_bits(a.to_bits().wrapping_add(b.to_bits()));

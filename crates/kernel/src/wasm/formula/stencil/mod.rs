@@ -300,11 +300,7 @@ impl StencilStep<'_> {
     pub(super) fn ahead(&self, cells: &NewCells<'_>) -> Ahead {
         let new = cells.next_address();
         let old = if self.old.is_some() { self.upcoming.wrapping_add(cells.offset()) } else { new };
-        let [a, b] = cells
-            .read_later
-            .map(|it| if it.is_null() { new } else { it.wrapping_add(cells.offset()) });
-        let lead = lead_bytes(self.stencil.cell_bytes);
-        Ahead([old.wrapping_add(lead), a, b])
+        Ahead([new, old].map(|it| it.wrapping_add(lead_bytes(self.stencil.cell_bytes))))
     }
 
     #[inline]
