@@ -112,23 +112,15 @@ fn run(settings: &Settings, model: &Model, kernel: &dyn Kernel, together: &Barri
                     Input { grid, region, iteration, substep, state, observations, statistics };
                 let past = states.clone();
                 states.truncate(depth - 1);
-                let later =
-                    [1, 2].map(|n| past.get(n).map_or(std::ptr::null(), |it| it.bytes().as_ptr()));
                 let encoder = Encoder::new(coding, region, &model.state, past);
-                states.insert(0, step(kernel, &input, encoder, cost, later));
+                states.insert(0, step(kernel, &input, encoder, cost));
             }
         }
     }
     costs
 }
 
-fn step(
-    kernel: &dyn Kernel,
-    input: &Input,
-    mut encoder: Encoder,
-    cost: &mut Cost,
-    later: [*const u8; 2],
-) -> Cells {
+fn step(kernel: &dyn Kernel, input: &Input, mut encoder: Encoder, cost: &mut Cost) -> Cells {
     let (start, least, mut done) = (Instant::now(), encoder.tile_bytes(), 0);
     let sink = &mut |cells: &[u8]| {
         let before = Instant::now();
@@ -139,9 +131,7 @@ fn step(
         cost.digesting += coded.elapsed();
         taken
     };
-    let mut new = NewCells::for_sink(least, sink);
-    new.read_later = later;
-    kernel.step_into(input, &[], &mut new).expect("the model is sound");
+    kernel.step_into(input, &[], &mut NewCells::for_sink(least, sink)).expect("the model is sound");
     let (cells, record) = encoder.finish();
     cost.all += start.elapsed();
     cost.cells += input.region.volume();

@@ -12,7 +12,7 @@ use crate::pack::{LANES, Packer, ROW_BYTES, Row, Unpacker, WORD_BITS, halves};
 use crate::predict::{MAX_PAST, Past, RowPredictor, guess};
 
 /// How far ahead the past is prefetched.
-pub const LEAD_BYTES: isize = 2 << 10;
+const LEAD_BYTES: isize = 2 << 10;
 
 /// What an array is predicted from, and how.
 #[derive(Clone, Copy)]
@@ -178,7 +178,7 @@ fn last_row(bytes: &[u8]) -> Row {
 
 /// Waiting for memory takes as long as coding, and prefetching overlaps the two.
 #[inline(always)]
-pub fn prefetch_row(start: *const u8) {
+fn prefetch_row(start: *const u8) {
     #[cfg(target_arch = "x86_64")]
     for line in [0, 64] {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};

@@ -12,11 +12,11 @@ use std::ops::Range;
 use fearless_simd::prelude::*;
 use fearless_simd::{i8x64, i32x16, u8x64, u16x32};
 
-use crate::lanes::{join_bytes, spread_bytes, vectorised};
+use crate::lanes::{join_bytes, prefetch, spread_bytes, vectorised};
 use crate::number::{Number, VECTOR_BYTES};
 use crate::pack::{Packer, ROW_BYTES, Unpacker};
 use crate::predict::{MAX_PAST, RowPredictor, fused_guess};
-use crate::rows::{LEAD_BYTES, Prediction, half, prefetch_row, specialised};
+use crate::rows::{Prediction, half, specialised};
 
 type Vector = [u8; VECTOR_BYTES];
 /// The values whose residuals fill a vector of bytes.
@@ -25,6 +25,10 @@ type Quad = [Vector; 4];
 const CHUNK_QUADS: usize = 4;
 const CHUNK_BYTES: usize = CHUNK_QUADS * size_of::<Quad>();
 const QUAD_VALUES: usize = size_of::<Quad>() / 4;
+
+/// How far ahead the past is brought into the second-level cache. The first level has too few buffers for
+/// misses to keep up with this loop.
+const LEAD_BYTES: usize = 4 << 10;
 
 /// A digit is the residual plus one, up to this.
 const COARSE: u8 = 3;
@@ -264,8 +268,6 @@ struct Guesser<'a, const TERMS: usize> {
     pattern: &'a [[RowPredictor; 2]],
     /// The next quad's place in the pattern.
     turn: usize,
-    hint: usize,
-    lead: usize,
 }
 
 impl<'a, const TERMS: usize> Guesser<'a, TERMS> {
@@ -275,13 +277,7 @@ impl<'a, const TERMS: usize> Guesser<'a, TERMS> {
         for (own, all) in past.iter_mut().zip(by.past).take(TERMS + 1) {
             *own = &quads(all)[range.start..][..range.end - range.start];
         }
-        Guesser {
-            past,
-            pattern,
-            turn: range.start % pattern.len(),
-            hint: stratus_grid::knob(b'S'.into()),
-            lead: stratus_grid::knob(b'L'.into()),
-        }
+        Guesser { past, pattern, turn: range.start % pattern.len() }
     }
 
     /// Predicts the next quad, which has this `number` in the range. It prefetches the iterations from the
@@ -295,27 +291,9 @@ impl<'a, const TERMS: usize> Guesser<'a, TERMS> {
     ) -> [u8x64<S>; 4] {
         let (rows, mut guesses) = (&self.pattern[self.turn], [u8x64::splat(simd, 0); 4]);
         self.turn = if self.turn + 1 < self.pattern.len() { self.turn + 1 } else { 0 };
-        if self.hint == 0 {
-            for array in &self.past[cold..=TERMS] {
-                for n in [0, 2] {
-                    prefetch_row(
-                        array[number][n]
-                            .as_ptr()
-                            .wrapping_offset(LEAD_BYTES)
-                            .wrapping_add(self.lead),
-                    );
-                }
-            }
-        } else if self.hint == 1 {
-            for array in &self.past[cold..=TERMS] {
-                for n in 0..4 {
-                    crate::lanes::prefetch(
-                        array[number][n]
-                            .as_ptr()
-                            .wrapping_offset(LEAD_BYTES)
-                            .wrapping_add(self.lead),
-                    );
-                }
+        for array in &self.past[cold..=TERMS] {
+            for vector in &array[number] {
+                prefetch(vector.as_ptr().wrapping_add(LEAD_BYTES));
             }
         }
         for (n, guess) in guesses.iter_mut().enumerate() {

@@ -26,8 +26,6 @@ pub struct NewCells<'a> {
     least_bytes: usize,
     /// How much of what is appended next was confirmed before the step began again.
     repeated_bytes: usize,
-    /// For the trial.
-    pub read_later: [*const u8; 2],
 }
 
 impl<'a> NewCells<'a> {

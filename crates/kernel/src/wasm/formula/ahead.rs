@@ -10,24 +10,14 @@ const LINE_BYTES: usize = 64;
 /// The next line of the new cells, and of the old cells that the trigger will read next. The addresses
 /// need not be valid.
 #[derive(Clone, Copy)]
-pub(super) struct Ahead {
-    pub all: [*const u8; 4],
-    pub count: usize,
-    pub step: usize,
-    pub at: usize,
-}
+pub(super) struct Ahead(pub [*const u8; 2]);
 
 impl Ahead {
     #[inline(always)]
     pub fn advance(&mut self) {
-        for n in 0..4 {
-            if n < self.count {
-                prefetch(self.all[n].wrapping_add(self.at), LINE_BYTES);
-                if self.step > 64 {
-                    prefetch(self.all[n].wrapping_add(self.at + 64), LINE_BYTES);
-                }
-            }
+        for line in &mut self.0 {
+            prefetch(*line, LINE_BYTES);
+            *line = line.wrapping_add(LINE_BYTES);
         }
-        self.at += self.step;
     }
 }

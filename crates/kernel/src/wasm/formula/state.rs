@@ -146,17 +146,6 @@ impl<'a> OldState<'a> {
         // Where observations are dense, later ones read the cells that follow these.
         let later = (cubes.cells[0].0[0] as usize).wrapping_add(self.corners[7] + LEAD_BYTES);
         prefetch(std::ptr::without_provenance(later), LEAD_BYTES / 2);
-        if stratus_grid::knob(b'C'.into()) > 0 {
-            for &cell in &cubes.cells[0].0 {
-                for n in [0, 2, 4, 6] {
-                    unsafe {
-                        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(
-                            (cell as usize + self.corners[n] + 15) as *const i8,
-                        );
-                    }
-                }
-            }
-        }
         cubes.are_in_main = left == 0 && self.axes == ALL_AXES;
         if cubes.are_in_main {
             return 0;

@@ -111,13 +111,8 @@ fn band_rows(plan: &Plan, input: &Input<'_>, groups: &[Group], most_rows: usize)
     let most = most_rows * plan.trigger.spreads.len();
     let lanes = |it: &Group| it.lanes * it.segments();
     let row_bytes = 8 * nx * groups.iter().map(lanes).sum::<usize>().max(1);
-    (most * SPARSE_CELLS <= ny * nx && most < Place::MAX_RECORDS).then(|| {
-        (match stratus_grid::knob(b'W'.into()) {
-            0 => BAND_BYTES,
-            it => it << 10,
-        } / row_bytes)
-            .max(1)
-    })
+    (most * SPARSE_CELLS <= ny * nx && most < Place::MAX_RECORDS)
+        .then(|| (BAND_BYTES / row_bytes).max(1))
 }
 
 impl<'a> Sweep<'a> {

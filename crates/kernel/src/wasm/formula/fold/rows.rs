@@ -53,7 +53,6 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
         let (group, along_y) = (&folder.groups[number], ALONG_Z + folder.widths[0]);
         let (quantum, first_value) = (group.quantum(s), group.first_value);
         let ((mut target, rows), mut ahead) = (folder.ring.target(number), folder.ahead);
-        let lead = stratus_grid::knob(b'R'.into()) * 192;
         for layer in layers.iter_mut().filter(|layer| layer.list.has_values[number]) {
             let (Layer { list, dz, plane, .. }, mut left) = (*layer, layer.list.places);
             while let [place, later @ ..] = left
@@ -64,13 +63,6 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
                 // SAFETY: the record has these words, and the ring has room for a spread at any place.
                 unsafe {
                     let (record, y) = (list.record(*place), place.y());
-                    if lead > 0 {
-                        for n in 0..3 {
-                            std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(
-                                record.cast::<i8>().wrapping_add(lead + 64 * n),
-                            );
-                        }
-                    }
                     let factors = Self::factors(s, record, first_value, place.x());
                     let along_z = s.in_order(s.repeat::<1>(record.add(ALONG_Z + dz)));
                     let layer = (plane, along_z, record.add(along_y));

@@ -306,13 +306,7 @@ impl<'a> Assembler<'a> {
     fn prefetch(&mut self, row: usize, item_bytes: usize, lanes: usize) {
         for offset in (0..(lanes * item_bytes).min(MAX_PREFETCHED_BYTES)).step_by(64) {
             let item = self.address(row, item_bytes);
-            self.code.extend([
-                0x41,
-                0x0f,
-                0x18,
-                if row == 3 && stratus_grid::knob(b'T'.into()) > 0 { 0x94 } else { 0x8c },
-                item,
-            ]); // prefetcht0 [item + offset]
+            self.code.extend([0x41, 0x0f, 0x18, 0x8c, item]); // prefetcht0 [item + offset]
             self.code.extend(((lead_bytes(item_bytes) + offset) as u32).to_le_bytes());
         }
     }

@@ -102,12 +102,7 @@ impl Formula {
             cold.map(|field| format.access(field)).map(|it| (TOTALS + it.row, it.item_bytes));
         let state = match (&reads, reads_state) {
             (Some(_), _) => &[NEW, UPCOMING][..],
-            (None, true) => match stratus_grid::knob(b'J'.into()) {
-                0 => &[NEW, OLD, UPCOMING][..],
-                1 => &[OLD, UPCOMING],
-                2 => &[OLD],
-                _ => &[UPCOMING],
-            },
+            (None, true) => &[NEW, OLD, UPCOMING],
             (None, false) => &[NEW],
         };
         let state = state.iter().map(|&row| (row, item_bytes));

@@ -212,8 +212,7 @@ impl StencilStep<'_> {
         let (width, memory_bytes) =
             ((region.high[2] - region.low[2]) as usize, other_bytes + self.bytes());
         let old = self.old.as_ref().map(|it| it.0);
-        let strip = STRIP_CELLS >> stratus_grid::knob(b'H'.into());
-        let height = (strip / width).max(1);
+        let height = (STRIP_CELLS / width).max(1);
         let check = |step: &mut Self, cells: &mut NewCells<'_>| {
             finite.passes(cells.unconfirmed()).then_some(()).ok_or(Stop::UNUSUAL)?;
             cells.confirm();
@@ -227,7 +226,7 @@ impl StencilStep<'_> {
                     patch = Patch { ys: patch.ys.end..ys.end.min(patch.ys.end + height), xs: 0..0 };
                 }
                 patch.xs = patch.xs.end..width.min(patch.xs.end + STRIP_CELLS);
-                if unchecked >= strip {
+                if unchecked >= STRIP_CELLS {
                     check(self, cells)?;
                     unchecked = 0;
                 }
@@ -301,23 +300,7 @@ impl StencilStep<'_> {
     pub(super) fn ahead(&self, cells: &NewCells<'_>) -> Ahead {
         let new = cells.next_address();
         let old = if self.old.is_some() { self.upcoming.wrapping_add(cells.offset()) } else { new };
-        let [a, b] = cells
-            .read_later
-            .map(|it| if it.is_null() { new } else { it.wrapping_add(cells.offset()) });
-        let lead = lead_bytes(self.stencil.cell_bytes);
-        let own =
-            self.old.as_ref().map_or(new, |it| it.1.bytes().as_ptr().wrapping_add(cells.offset()));
-        let (new, up, k) =
-            (new.wrapping_add(lead), old.wrapping_add(lead), |c: u8| stratus_grid::knob(c.into()));
-        let (all, count) = match k(b'A') {
-            0 => ([new, up, new, new], 2),
-            1 => ([up, a, b, b], 3),
-            2 => ([a, b, b, b], 2),
-            3 => ([a, b, up, own], 4),
-            4 => ([a, b, own, own], 3),
-            _ => ([a; 4], 0),
-        };
-        Ahead { all, count, step: 64 + k(b'B'), at: 0 }
+        Ahead([new, old].map(|it| it.wrapping_add(lead_bytes(self.stencil.cell_bytes))))
     }
 
     #[inline]
