@@ -122,6 +122,7 @@ fn run(settings: &Settings, model: &Model, kernel: &dyn Kernel, together: &Barri
 
 fn step(kernel: &dyn Kernel, input: &Input, mut encoder: Encoder, cost: &mut Cost) -> Cells {
     let (start, least, mut done) = (Instant::now(), encoder.tile_bytes(), 0);
+    let cold = encoder.cold_addresses();
     let sink = &mut |cells: &[u8]| {
         let before = Instant::now();
         let (taken, coded) = (encoder.advance(cells), Instant::now());
@@ -131,7 +132,8 @@ fn step(kernel: &dyn Kernel, input: &Input, mut encoder: Encoder, cost: &mut Cos
         cost.digesting += coded.elapsed();
         taken
     };
-    kernel.step_into(input, &[], &mut NewCells::for_sink(least, sink)).expect("the model is sound");
+    let cells = &mut NewCells::for_sink(least, sink).reading(cold);
+    kernel.step_into(input, &[], cells).expect("the model is sound");
     let (cells, record) = encoder.finish();
     cost.all += start.elapsed();
     cost.cells += input.region.volume();

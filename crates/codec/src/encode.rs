@@ -124,6 +124,14 @@ impl<'a> Encoder<'a> {
         self.record.tiles.tile_bytes()
     }
 
+    /// The addresses of up to two earlier iterations that it reads, and that a step does not: the second
+    /// newest and the oldest. They are for prefetching.
+    pub fn cold_addresses(&self) -> Vec<usize> {
+        let shared = self.previous.iter().map(|past| &past.bytes()[..]);
+        let mut older = shared.chain([&self.cells[..]]).filter(|it| !it.is_empty()).skip(1);
+        [older.next(), older.last()].into_iter().flatten().map(|it| it.as_ptr().addr()).collect()
+    }
+
     /// Takes the whole tiles with which `next` begins, and returns their size.
     pub fn advance(&mut self, next: &[u8]) -> usize {
         let start = self.done_bytes;

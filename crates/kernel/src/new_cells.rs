@@ -26,12 +26,20 @@ pub struct NewCells<'a> {
     least_bytes: usize,
     /// How much of what is appended next was confirmed before the step began again.
     repeated_bytes: usize,
+    /// The addresses of the arrays that the sink reads beside the new cells.
+    read_by_sink: Vec<usize>,
 }
 
 impl<'a> NewCells<'a> {
     /// Cells that go to `sink`, which takes at least `least_bytes` at a time.
     pub fn for_sink(least_bytes: usize, sink: Sink<'a>) -> NewCells<'a> {
         NewCells { sink: Some(sink), least_bytes, ..NewCells::default() }
+    }
+
+    /// The same, for a sink that also reads the arrays at these `addresses`, at the offsets of the cells
+    /// that it takes. A step may prefetch them.
+    pub fn reading(self, addresses: Vec<usize>) -> NewCells<'a> {
+        NewCells { read_by_sink: addresses, ..self }
     }
 
     /// All the cells of a finished step that had no sink.
@@ -94,9 +102,11 @@ impl<'a> NewCells<'a> {
         self.taken_bytes + self.pending.len()
     }
 
-    /// Where the next cell will be written.
+    /// What the sink will read with the next cell, in the array with this `number`. If it has no such
+    /// array, this is where that cell will be written.
     #[inline]
-    pub fn next_address(&self) -> *const u8 {
-        self.pending.as_ptr_range().end
+    pub fn next_address(&self, number: usize) -> *const u8 {
+        let read = |&first: &usize| std::ptr::without_provenance(first + self.offset());
+        self.read_by_sink.get(number).map_or(self.pending.as_ptr_range().end, read)
     }
 }

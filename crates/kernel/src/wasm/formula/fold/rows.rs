@@ -59,7 +59,7 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
                 && place.y() < end_y
             {
                 left = later;
-                ahead.iter_mut().for_each(Ahead::advance);
+                ahead.iter_mut().for_each(Ahead::advance::<N>);
                 // SAFETY: the record has these words, and the ring has room for a spread at any place.
                 unsafe {
                     let (record, y) = (list.record(*place), place.y());

@@ -295,12 +295,15 @@ impl StencilStep<'_> {
         Some(())
     }
 
-    /// What the program will prefetch next, when it has appended `cells`.
+    /// What is to be prefetched next, when `cells` have been appended. This many planes of `spreads` are
+    /// folded in the whole step.
     #[inline]
-    pub(super) fn ahead(&self, cells: &NewCells<'_>) -> Ahead {
-        let new = cells.next_address();
-        let old = if self.old.is_some() { self.upcoming.wrapping_add(cells.offset()) } else { new };
-        Ahead([new, old].map(|it| it.wrapping_add(lead_bytes(self.stencil.cell_bytes))))
+    pub(super) fn ahead(&self, cells: &NewCells<'_>, spreads: usize) -> Ahead {
+        let (cell_bytes, [first, second]) =
+            (self.stencil.cell_bytes, [0, 1].map(|n| cells.next_address(n)));
+        let unread = self.upcoming.wrapping_add(cells.offset() + lead_bytes(cell_bytes));
+        let old = if self.old.is_some() { unread } else { first };
+        Ahead::new([old, first, second], self.input.region.volume() * cell_bytes, spreads)
     }
 
     #[inline]
