@@ -144,6 +144,13 @@ impl FixedTotals {
         stored.is_none_or(|(totals, checksum)| totals.checksum() == checksum)
     }
 
+    /// Flips a bit in this byte of the first field's totals.
+    #[cfg(test)]
+    pub(super) fn flip(&self, byte: usize) {
+        let mut stored = self.lock();
+        Arc::make_mut(stored.as_mut().unwrap().totals.as_mut().unwrap()).0[0].0[byte] ^= 4;
+    }
+
     /// The memory of the totals, and of the rows that nothing else keeps.
     pub fn bytes(&self) -> usize {
         let Some(Stored { sets, totals, .. }) = &*self.lock() else { return 0 };

@@ -85,6 +85,20 @@ fn rows_that_only_the_cache_keeps_count_as_its_memory_until_it_is_evicted() {
 }
 
 #[test]
+fn a_flipped_total_is_found_and_is_not_updated_by_a_difference() {
+    let formulas = Formulas::new(&specimen("storm"), |_, _| Ok(())).unwrap();
+    let grid = &Grid::new(SHAPE, [false; 3]).unwrap();
+    let state = &[Cells::new(grid.whole(), vec![0; grid.whole().volume() * 16])];
+    let set = |count| sorted(&formulas.model, grid, &vec![([2.0; 3], 0.5); count]);
+    let sets = [100, 5, 5].map(set);
+    let widths = [1, 2].map(|end| step(&formulas, &input(grid, state, &sets[..end])));
+    assert!(widths == [None, Some(Width::Narrow)] && sets[1].is_intact());
+    sets[1].fixed_totals.flip(4 * grid.whole().index_of([2; 3]) + 3);
+    assert!(!sets[1].is_intact());
+    assert_eq!(step(&formulas, &input(grid, state, &sets)), None);
+}
+
+#[test]
 fn a_window_that_slides_over_many_sets_has_the_bits_of_the_sandbox() {
     const LIVE: usize = 20;
     for model in ["storm", "storm_with_decimal_quanta", "storm_without_outliers"].map(specimen) {
