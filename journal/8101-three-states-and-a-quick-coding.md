@@ -1,6 +1,6 @@
 # 8101. Three states and a quick coding, where bytes are cheap
 
-Status: current. It continues [8100](8100-a-step-writes-over-its-oldest-state.md), and changes [1561](1561-history-by-what-is-scarce.md) and [1580](1580-the-coder-written-once.md).
+Status: current, but [9100](9100-a-sieve-for-narrow-residuals.md) replaces its rule about disks. It continues [8100](8100-a-step-writes-over-its-oldest-state.md), and changes [1561](1561-history-by-what-is-scarce.md) and [1580](1580-the-coder-written-once.md).
 
 **Problem.** A record took 40% of a calm cell's time, and its history most of a node's memory. Fewer states make larger records.
 A byte costs 14 ns on the links of fifty machines, about 4 over loopback, and about 1 on its way to a twin's own disk. So no one record wins.
