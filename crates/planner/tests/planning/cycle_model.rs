@@ -324,10 +324,11 @@ impl<'a> Cycle<'a> {
         self.due_s += due_s;
         machine.efforts = machine.efforts.map(|[s, work]| [s + due_s, work + due * each_s]);
         let mut bytes = DISK_BYTES_PER_S * TICK_S;
-        while let Some((_, left)) = machine.writes.front_mut().filter(|_| bytes > 0.0) {
+        while let Some(((k, block), left)) = machine.writes.front_mut().filter(|_| bytes > 0.0) {
             (*left, bytes) = (*left - bytes, bytes - *left);
-            if let Some(((k, block), _)) = machine.writes.pop_front_if(|it| it.1 <= 0.0) {
-                self.states[k][block].flushed.add(at);
+            if *left <= 0.0 {
+                self.states[*k][*block].flushed.add(at);
+                machine.writes.pop_front();
             }
         }
         machine.running.iter_mut().for_each(|it| it.1 -= each_s);
