@@ -10,7 +10,9 @@ import argparse
 import json
 import sys
 from collections.abc import Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -93,11 +95,16 @@ def sample(sim: "Simulation", storm: SyntheticStorm, cycle: int) -> list[Step] |
 def steps(
     storm: SyntheticStorm, cycle: int, before: "xr.Dataset", after: "xr.Dataset"
 ) -> list[Step]:
-    iteration = after.attrs["stratus_iteration"]
-    return [
-        Step(iteration, box, read(before, box.cone(1, storm.shape)), job.digest(read(after, box)))
-        for box in windows(storm, cycle).values()
-    ]
+    """Reads all windows at once.
+
+    A read that comes 5 s after its lease renews it for two minutes. The cycle's whole chain would
+    then stay on the disks through the next cycle.
+    """
+    iteration, boxes = after.attrs["stratus_iteration"], list(windows(storm, cycle).values())
+    with ThreadPoolExecutor(2 * len(boxes)) as pool:
+        inputs = pool.map(partial(read, before), [box.cone(1, storm.shape) for box in boxes])
+        results = map(job.digest, pool.map(partial(read, after), boxes))
+        return list(map(partial(Step, iteration), boxes, inputs, results))
 
 
 def whole_digests(storm: SyntheticStorm, cycles: int, model: str = "storm") -> Iterator[str]:
