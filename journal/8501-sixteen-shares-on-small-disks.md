@@ -1,6 +1,6 @@
 # 8501. Sixteen shares on small disks
 
-Status: the stall is explained and refused. The target is missed
+Status: the stall is explained and refused. The target is missed. [9403](9403-two-and-sixteen-shares.md) has a later run
 
 **Problem.** With 16 shares on each of twelve machines with 24 GB of disk, a run passed iteration 40 and never reached 50.
 

@@ -26,7 +26,7 @@ Cached parcels, which we had suspected, are 12 while batches arrive, and gone be
 
 ## What changed
 
-A twin now keeps three states (journal 9100), and a node touches what it will usually keep: six states of a runner and three of a twin. jemalloc 5.4 has no size classes for large buffers.
+A twin can keep three states (journal 9100), and a node touches only the least that it will usually keep: six states of a runner and three of a twin. jemalloc 5.4 has no size classes for large buffers.
 
 Three nodes with five shares and links of 25 MB/s, so with twins for 94% of the cells, on a busy Ice Lake Xeon. One run of each, with the same program and `disable_large_size_classes` off and on:
 

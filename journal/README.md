@@ -489,3 +489,4 @@ These decisions explain today's design.
 - [9400](9400-requests-for-rows-share-a-pass.md) Requests for rows share a pass: the first iteration of 1,000 nodes
 - [9401](9401-what-grows-with-the-plan.md) What grows with the plan, on 200 machines
 - [9402](9402-where-a-nodes-memory-goes.md) Where a node's memory goes
+- [9403](9403-two-and-sixteen-shares.md) Two shares a machine, and sixteen
