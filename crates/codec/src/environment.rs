@@ -18,6 +18,15 @@ pub fn with_default_rounding<T>(work: impl FnOnce() -> T) -> T {
     value
 }
 
+/// Gives this thread IEEE 754's default rounding and subnormals. Returns whether it had them.
+pub fn restore_default_rounding() -> bool {
+    let found = control::get();
+    if found & control::MODES != 0 {
+        control::set(found & !control::MODES);
+    }
+    found & control::MODES == 0
+}
+
 #[cfg(target_arch = "x86_64")]
 pub mod control {
     use std::arch::asm;

@@ -56,6 +56,7 @@ pub(crate) fn messages(input: &[u8]) {
         epoch: None,
         last_crash: None,
         checker: |model| stratus_kernel::check(model).map(|()| Default::default()),
+        self_test: Arc::new(|| true),
         loader: Arc::new(stratus_kernel::load),
     };
     let mut node = Node::new(config, Vec::new());

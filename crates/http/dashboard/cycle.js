@@ -114,6 +114,9 @@ function verdict(sim, cycle, { nodes, leader }) {
   if (sim.failure) {
     return ["failed", `Iteration ${sim.failure.iteration} failed: ${sim.failure.message}`];
   }
+  if (sim.doubt) {
+    return ["failed", `Commits from ${sim.doubt.first} on are in doubt: ${sim.doubt.reason}.`];
+  }
   if (sim.status === "loading") return ["idle", "Its initial state is being loaded."];
   if (sim.status === "restoring") return ["idle", "It is being restored from the archive."];
   if (sim.status === "idle") {
@@ -138,6 +141,8 @@ function verdict(sim, cycle, { nodes, leader }) {
 }
 
 function absent(nodes) {
+  const faulty = nodes.find((node) => node.faulty);
+  if (faulty) return ` Node ${faulty.id} on ${faulty.machine} computed wrongly, and gets no work.`;
   const away = nodes.filter((node) => node.status === "late" || node.status === "down");
   if (away.length === 0) return "";
   const [{ id, machine, status }] = away;

@@ -159,6 +159,8 @@ pub enum Request {
     Drain { node: NodeId },
     /// Forget a node that is down.
     Remove { node: NodeId },
+    /// Let a node that was found faulty work again.
+    ClearFault { node: NodeId },
     /// Accept a token.
     Grant { name: String, token: Token },
     /// Stop accepting a token.
@@ -229,7 +231,7 @@ impl Request {
             Run { .. } | RunWithStop { .. } | Cancel { .. } | ClearFailure { .. } => true,
             SetRetention { .. } | SetReaders { .. } | Tag { .. } | Untag { .. } => true,
             Drain { .. } | Remove { .. } | Grant { .. } | Revoke { .. } | SetLimits { .. } => true,
-            RevokeAgain(_) => true,
+            RevokeAgain(_) | ClearFault { .. } => true,
             DiscardDraft { .. } | AddProbe { .. } | SetArchive(_) | Restore { .. } => true,
             RestoreCluster(_) | SetAside { .. } | RunAfter { .. } | MoveTag { .. } => true,
             Load { .. } | Observe { .. } | TakeLease { .. } | Release { .. } => false,

@@ -64,6 +64,8 @@ pub struct Counters {
     pub steps: u64,
     /// Steps that the node took as a block's twin.
     pub twin_steps: u64,
+    /// Steps of which another machine has computed a part again.
+    pub sampled_steps: u64,
     /// Blocks with twins whose records the node asked for, because its own steps failed or were late.
     pub twin_fallbacks: u64,
     /// Cells computed.

@@ -248,6 +248,7 @@ impl World {
             treats_runs_as_large: !self.has_quick_runs,
             last_crash: self[host].last_crash.clone(),
             checker: |_| Ok(Default::default()),
+            self_test: kernel::self_test(processor.gauge.clone()),
             loader: kernel::loader(processor.gauge.clone()),
         };
         self[host].process = Some(Process {

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use stratus_grid::{Cell, Cells, Origin};
 use stratus_kernel::{Failure, Input, Kernel, NewCells, Observations, Outcome, Totals};
-use stratus_protocol::Loader;
+use stratus_protocol::{Loader, SelfTest};
 
 use crate::flips::Flip;
 use crate::model::{ENDLESS, POISON, Rule, around, parse};
@@ -24,6 +24,10 @@ pub(crate) struct Gauge {
     pub late_cancellations: AtomicU32,
     /// These bits are flipped in what a cone computes, as they might be by a faulty processor.
     pub cone_error: AtomicU8,
+    /// While this is set, every cell that is computed is wrong.
+    pub is_broken: AtomicBool,
+    /// Whether the self-test shows that.
+    pub is_plainly_broken: AtomicBool,
     pub flip: Mutex<Option<Flip>>,
     pub fault: Mutex<Option<FaultyProcessor>>,
 }
@@ -42,6 +46,10 @@ impl Gauge {
 
 pub(crate) fn loader(gauge: Arc<Gauge>) -> Loader {
     Arc::new(move |model| Ok(Arc::new(Hashing { rule: Rule::of(model), gauge: gauge.clone() })))
+}
+
+pub(crate) fn self_test(gauge: Arc<Gauge>) -> SelfTest {
+    Arc::new(move || !gauge.is_plainly_broken.load(Relaxed))
 }
 
 /// The old state of `cell`, which has to be among the input's parts.
@@ -128,6 +136,9 @@ impl Kernel for Hashing {
         self.gauge.cells.fetch_add(region.volume() as u32, Relaxed);
         if let Some(fault) = &*self.gauge.fault.lock().expect("unpoisoned") {
             fault.corrupt(input.iteration, region, &mut bytes);
+        }
+        if self.gauge.is_broken.load(Relaxed) {
+            bytes.iter_mut().step_by(4).for_each(|byte| *byte ^= 0x40);
         }
         made.put_whole(Cells::new(region, bytes));
         match self.gauge.late_cancellations.fetch_update(Relaxed, Relaxed, |it| it.checked_sub(1)) {

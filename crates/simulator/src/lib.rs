@@ -16,6 +16,7 @@
 mod archive;
 mod assignments;
 mod bad_batches;
+mod broken;
 mod broken_chains;
 mod check;
 mod client;
@@ -45,6 +46,7 @@ mod world;
 mod wrong_bits;
 
 pub use assignments::Assigned;
+pub use broken::Broken;
 pub use client::Reply;
 pub use flips::Flipped;
 pub use host::Slowness;

@@ -77,6 +77,7 @@ pub fn random_definition(rng: &mut Rng) -> Definition {
     Definition {
         stored_module: None,
         keep_every: None,
+        verifies_all: false,
         grid,
         model,
         retention,

@@ -117,6 +117,9 @@ impl World {
         if self.one_in(8) {
             self.replay_wrongly();
         }
+        if seed % 6 == 5 {
+            self.break_a_processor();
+        }
         if staying_machines(self, &[]) == 4 {
             self.lose_more_than_is_survived();
         } else if self.one_in(8) {

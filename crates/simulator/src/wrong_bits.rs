@@ -17,6 +17,7 @@ use stratus_protocol::ledger::{Member, Run, Simulation};
 use stratus_protocol::{Iteration, Ledger, Request, SimId, StateId, working_for};
 
 use crate::World;
+use crate::broken::Exposed;
 use crate::check::Promise;
 use crate::host::Process;
 use crate::ids::{HostId, ProcessId};
@@ -41,8 +42,9 @@ type Affected = Arc<Mutex<BTreeSet<SimId>>>;
 pub(crate) struct WrongBits {
     /// Only one machine is faulty among other faults, because two wrong results of one byte could be equal.
     machine: Option<usize>,
-    /// The hosts that have been made to take a wrong step before its commit.
-    culprits: BTreeSet<HostId>,
+    /// The hosts that have been made to compute wrongly.
+    pub culprits: BTreeSet<HostId>,
+    pub exposed: Option<Exposed>,
     /// The wrong cell of each such step that was taken among other faults.
     wrong_cells: BTreeMap<StateId, Cell>,
     /// The iterations in which such a step is right after all.
@@ -81,6 +83,17 @@ impl FaultyProcessor {
 }
 
 impl WrongBits {
+    pub fn affect(&self, sim: SimId) {
+        self.affected.lock().expect("unpoisoned").insert(sim);
+    }
+
+    /// Whether a commit of the exposed simulation is wrong, or follows one that is.
+    pub fn is_spoilt(&self, StateId { sim, iteration }: StateId) -> bool {
+        self.exposed.is_some_and(|it| {
+            it.sim == sim && it.first_wrong.is_some_and(|first| first <= iteration)
+        })
+    }
+
     /// Whether `message` reports a faulty machine, and `sim` really had a wrong result.
     pub fn explains(&self, sim: SimId, message: &str) -> bool {
         message.contains(DIAGNOSIS) && self.affected.lock().expect("unpoisoned").contains(&sim)
@@ -107,6 +120,7 @@ impl World {
     /// Makes the process on `host` compute wrong cells for each of these simulations, up to and
     /// including the iteration given. An empty list ends the fault, and so does a restart.
     pub fn set_wrong_bits(&mut self, host: HostId, last_wrong: &[(SimId, Iteration)]) {
+        self.oracle.wrong_bits.culprits.extend(last_wrong.first().map(|_| host));
         self.set_fault(host, last_wrong, None);
     }
 
@@ -302,15 +316,16 @@ impl World {
         }
     }
 
-    /// Restarts the nodes that have been overruled, as an operator does after mending them.
+    /// Restarts and clears the nodes that were found faulty, as an operator does after mending them.
     pub(crate) fn restart_faulty_nodes(&mut self) {
         let faulty = self.ledger().members.iter().filter(|it| it.is_faulty);
-        for id in Vec::from_iter(faulty.map(|it| ProcessId::from_url(&it.url))) {
+        for (node, id) in Vec::from_iter(faulty.map(|it| (it.id, ProcessId::from_url(&it.url)))) {
             if self.process(id).is_some() {
                 self.kill(id.host);
                 self.start(id.host);
                 self.until("it has joined", |it| it.is_ready(id.host) || it[id.host].retired);
             }
+            drop(self.call(Request::ClearFault { node }));
         }
     }
 
@@ -340,13 +355,13 @@ impl World {
     /// Does what an operator does once the faulty machine is repaired: `stratus clear-failure`.
     pub(crate) fn clear_hardware_failures(&mut self) {
         let is_stopped = |sim: &&Simulation| {
-            sim.failure
-                .as_ref()
-                .is_some_and(|it| self.oracle.wrong_bits.explains(sim.id, &it.message))
+            let failure = sim.failure.iter().map(|it| &it.message);
+            let mut messages = failure.chain(sim.verification.replay_failures.values());
+            messages.any(|it| self.oracle.wrong_bits.explains(sim.id, it))
         };
         let stopped = self.ledger().simulations.values().filter(is_stopped);
         for sim in Vec::from_iter(stopped.map(|sim| sim.id)) {
-            self.marks.insert("a wrong result stopped a simulation");
+            self.marks.insert("a wrong result stopped a simulation or a replay");
             drop(self.call(Request::ClearFailure { sim }));
         }
     }

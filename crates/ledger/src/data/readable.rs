@@ -7,6 +7,7 @@ use crate::{
 impl Simulation {
     fn is_blocked(&self, iteration: Iteration) -> bool {
         self.failure.as_ref().is_some_and(|it| it.iteration <= iteration)
+            || self.check_replayable(iteration).is_err()
     }
 
     pub(crate) fn expired(&self, iteration: Iteration) -> Error {
@@ -67,7 +68,7 @@ impl Ledger {
         } else if sim.has_expired(iteration) || kept.is_none() && iteration < sim.oldest() {
             Err(self.only_archived(sim, iteration).unwrap_or_else(|| sim.expired(iteration)))
         } else if sim.is_blocked(iteration) {
-            sim.check_running()
+            sim.check_replayable(iteration).and(sim.check_running())
         } else {
             Ok(())
         }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use stratus_grid::Block;
 use stratus_planner::NodeId;
 
-use crate::{Iteration, Ledger, RunId, Summary};
+use crate::{Format, Iteration, Ledger, Run, RunId, Summary};
 
 /// A disagreement about the iteration after a simulation's newest commit, which cannot be committed
 /// until there is a verdict.
@@ -36,9 +36,28 @@ impl Ledger {
         self.restart_runs(vec![run]);
     }
 
-    /// Ends the dispute of `run` against the node `faulty`.
+    /// Ends the dispute of `run` against the node `faulty`. Its blocks count in no other run either.
     pub(crate) fn overrule(&mut self, run: RunId, faulty: NodeId) {
-        self.abandon_open_iterations(run);
+        if self.format() < Format::V11 {
+            self.abandon_open_iterations(run);
+            return self.mark_faulty(faulty);
+        }
+        let has_part = |it: &Run| {
+            self.simulations[&it.sim].committed == Some(it.done)
+                && it.open.iter().any(|open| open.plan.nodes().any(|node| node == faulty))
+        };
+        let runs = self.runs.iter().filter(|&(&id, it)| id == run || has_part(it));
+        for id in Vec::from_iter(runs.map(|(&id, _)| id)) {
+            self.abandon_open_iterations(id);
+        }
+        self.doubt_work_of(faulty);
+        if !self.member(faulty).is_faulty {
+            self.mark_faulty(faulty);
+        }
+    }
+
+    /// Gives a node no work, until an administrator clears it.
+    pub(crate) fn mark_faulty(&mut self, faulty: NodeId) {
         self.times_overruled += 1;
         if let Some(member) = self.members.remembered_mut(faulty) {
             member.is_faulty = true;

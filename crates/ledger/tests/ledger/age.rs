@@ -111,6 +111,7 @@ impl Forecast {
         let summary = Summary { statistics: vec![1 << 60; 3], ..Summary::default() };
         Commit {
             summary,
+            checks: Default::default(),
             busiest_ms: 2000,
             exceptions: blocks.map(|at| (at, everywhere())).collect(),
             block_digests: Vec::new(),
@@ -217,6 +218,7 @@ pub fn definition(module_bytes: usize) -> Definition {
         model,
         stored_module: None,
         keep_every: None,
+        verifies_all: false,
         retention: 100,
         dimensions: 1,
         readers: vec!["ada".into()],

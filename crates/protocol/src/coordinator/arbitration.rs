@@ -3,10 +3,12 @@
 //! If the block has a twin, a third machine computes the block, and the one that it agrees
 //! with is right. Otherwise, or if there is no third machine, the simulation stops.
 
-use super::receipts::{Mismatch, Receipts};
+use stratus_grid::Block;
+
+use super::receipts::{Difference, Mismatch, Receipts};
 use super::view::RunView;
 use crate::ledger::{Decision, Dispute, Member, Placement};
-use crate::{Iteration, Ledger};
+use crate::{Iteration, Ledger, NodeId};
 
 /// Returns whether `iteration`, the next to commit, is free of doubt. If not, it adds any decision
 /// that is due.
@@ -21,7 +23,8 @@ pub(super) fn review(
     } else if let Some(mismatch) = receipts.mismatch.clone() {
         // A commit that is computed again has its digest to be compared with.
         let is_new = view.sim().committed < Some(iteration);
-        let has_twin = placement.plan.at(mismatch.block).is_some_and(|it| it.has_twin);
+        let has_twin = placement.plan.at(mismatch.block).is_some_and(|it| it.has_twin)
+            || view.sim().definition.verifies_all;
         decisions.push(match is_new && has_twin {
             true => appoint(view, iteration, mismatch),
             false => stop(view, iteration, &mismatch),
@@ -43,23 +46,35 @@ fn judge(view: &RunView, dispute: &Dispute, receipts: &Receipts) -> Option<Decis
     let Some(right) = results.iter().position(|(_, summary)| summary == third) else {
         return Some(stop(view, iteration, &mismatch));
     };
-    let faulty = results[1 - right].0;
+    Some(overrule(view, results[1 - right].0))
+}
+
+/// What follows from a sample that two machines have computed differently, unless the run has stopped.
+pub(super) fn settle(
+    view: &RunView,
+    Difference { block, parties, faulty }: Difference,
+) -> Option<Decision> {
+    let undecided = || Decision::Mismatch(view.id, describe(view.ledger, block, parties));
+    (!view.run.open.is_empty()).then(|| faulty.map_or_else(undecided, |it| overrule(view, it)))
+}
+
+fn overrule(view: &RunView, faulty: NodeId) -> Decision {
     tracing::error!(
         sim = view.sim().name,
-        iteration,
+        committed = view.run.done,
         node = faulty.0,
         machine = view.ledger.member(faulty).machine,
-        agreeing = ?[results[right].0, arbiter].map(|it| &view.ledger.member(it).machine),
         "a machine computed wrong cells, and gets no more work; test its processor and memory"
     );
-    Some(Decision::Overrule(view.id, faulty))
+    Decision::Overrule(view.id, faulty)
 }
 
 fn appoint(view: &RunView, iteration: Iteration, mismatch: Mismatch) -> Decision {
     let Some(arbiter) = best_arbiter(view.ledger, &mismatch) else {
         return stop(view, iteration, &mismatch);
     };
-    let (sim, message) = (&view.sim().name, describe(view.ledger, &mismatch));
+    let (sim, message) =
+        (&view.sim().name, describe(view.ledger, mismatch.block, mismatch.parties()));
     tracing::warn!(
         sim,
         iteration,
@@ -73,20 +88,19 @@ fn appoint(view: &RunView, iteration: Iteration, mismatch: Mismatch) -> Decision
 
 /// The healthiest node on a third machine.
 fn best_arbiter<'a>(ledger: &'a Ledger, mismatch: &Mismatch) -> Option<&'a Member> {
-    let parties = mismatch.results.each_ref().map(|&(node, _)| node);
+    let parties = mismatch.parties();
     let sound = ledger.members.holders().filter(|it| it.is_alive() && !it.is_faulty);
     sound.filter(|it| !ledger.shares_machine(it.id, &parties)).min_by_key(|it| it.health)
 }
 
 fn stop(view: &RunView, iteration: Iteration, mismatch: &Mismatch) -> Decision {
-    let message = describe(view.ledger, mismatch);
+    let message = describe(view.ledger, mismatch.block, mismatch.parties());
     tracing::error!(sim = view.sim().name, iteration, reason = message, "simulation failed");
     Decision::Mismatch(view.id, message)
 }
 
-fn describe(ledger: &Ledger, Mismatch { block, results }: &Mismatch) -> String {
-    let [one, other] =
-        results.each_ref().map(|&(node, _)| format!("{node} on {}", ledger.member(node).machine));
+fn describe(ledger: &Ledger, block: Block, parties: [NodeId; 2]) -> String {
+    let [one, other] = parties.map(|node| format!("{node} on {}", ledger.member(node).machine));
     format!(
         "{one} and {other} computed different cells for {block:?}; a machine's processor or \
          memory is faulty"

@@ -3,13 +3,17 @@
 //! A block is served as a halo before it is committed. If its node is then left out, another node
 //! computes the block that is committed, and the first one's receipt may never arrive. So each result
 //! comes with the digests of the blocks that its step read.
+//!
+//! If an iteration is placed again with other blocks, a step of the next one may have read those of
+//! the earlier plan. They are right if their digests add up to those of the committed blocks.
 
 use std::sync::Arc;
 
-use stratus_grid::{Block, Digest};
+use stratus_grid::{Block, Digest, Grid};
 use stratus_planner::Plan;
 
 use super::halo_map::{Part, parts_read};
+use super::receipts::Receipts;
 use super::view::RunView;
 use crate::ledger::Decision;
 
@@ -22,11 +26,55 @@ pub(super) enum Base {
     Proposed(Arc<Plan>, Vec<Digest>),
 }
 
+/// One division of a commit into blocks.
+pub(super) struct Tiling {
+    plan: Arc<Plan>,
+    /// Each block's digest, if the commit confirms it.
+    digests: Vec<Option<Digest>>,
+}
+
+impl Tiling {
+    /// How the earlier plans of an iteration divided it, given the plan by which it is `committed`.
+    pub fn earlier(grid: &Grid, committed: &Plan, receipts: &Receipts) -> Vec<Tiling> {
+        let overlapping = |plan: &Plan, block: Block| {
+            let parts = grid.overlaps(&plan.assignments, |it| it.block, &grid.region(block));
+            Vec::from_iter(parts.into_iter().map(|(position, _)| plan.assignments[position].block))
+        };
+        let sum = |blocks: &[Block]| -> Option<Digest> {
+            blocks.iter().map(|&it| receipts.digest(it)).sum()
+        };
+        let confirmed = |plan: &Plan, block: Block| {
+            let counterparts = overlapping(committed, block);
+            match counterparts[..] {
+                [whole] if grid.region(whole) != grid.region(block) => {
+                    let adds_up = sum(&overlapping(plan, whole))? == receipts.digest(whole)?;
+                    receipts.digest(block).filter(|_| adds_up)
+                }
+                _ => sum(&counterparts),
+            }
+        };
+        let others = receipts.earlier_plans.iter().filter(|it| !it.blocks().eq(committed.blocks()));
+        let tiling = |plan: &Arc<Plan>| Tiling {
+            plan: plan.clone(),
+            digests: plan.blocks().map(|block| confirmed(plan, block)).collect(),
+        };
+        others.map(tiling).collect()
+    }
+
+    /// The sum of the digests of the blocks that the next step of `block` reads.
+    fn read_by(&self, view: &RunView, block: Block) -> Option<Digest> {
+        let parts = parts_read(&view.sim().definition, &self.plan, block);
+        parts.chunk_by(|a, b| a.0 == b.0).map(|of_block| self.digests[of_block[0].0 as usize]).sum()
+    }
+}
+
 impl Base {
-    /// The decision to compute the open iterations again, unless all `inputs` are this commit's.
+    /// The decision to compute the open iterations again, unless all `inputs` are this commit's, as
+    /// its own plan or an `earlier` one divides it.
     pub fn check(
         &self,
         view: &RunView,
+        earlier: &[Tiling],
         mut inputs: impl Iterator<Item = (Block, Digest)>,
     ) -> Option<Decision> {
         let (plan, digests) = self.digests(view)?;
@@ -40,7 +88,10 @@ impl Base {
             Some(parts) => sum(parts),
             None => sum(&parts_read(&view.sim().definition, &plan, block)),
         };
-        let (block, _) = inputs.find(|&(block, read)| read != committed(block))?;
+        let (block, _) = inputs.find(|&(block, read)| {
+            read != committed(block)
+                && earlier.iter().all(|it| it.read_by(view, block) != Some(read))
+        })?;
         tracing::warn!(
             sim = view.sim().name,
             ?block,

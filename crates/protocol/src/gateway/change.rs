@@ -115,6 +115,7 @@ async fn attempt(cx: &Rc<Gateway>, call: &Requester, request: Request) -> Client
         Request::ClearFailure { sim } => Command::ClearFailure(sim),
         Request::Drain { node } => Command::Drain(node),
         Request::Remove { node } => Command::Remove(node),
+        Request::ClearFault { node } => Command::ClearFault(node),
         Request::Grant { name, token } => Command::Grant { name, token },
         Request::Revoke { name } => Command::Revoke(name),
         Request::RevokeAgain(hashes) => Command::RevokeAgain(hashes),

@@ -111,6 +111,7 @@ impl IterationWork {
         let record = storage::arrival(&self.cx.store, Name::Block(self.id(block)));
         let room = async { _until_flushed = Some(self.await_room(block).await) };
         let outcome = cancel_on(record, self.step((block, shards), gather, sources, room)).await;
+        self.check_step(block).await;
         self.conclude(block, outcome.unwrap_or(Outcome::Open)).await
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use stratus_grid::{Block, Cells};
 use stratus_kernel::{Failure, Input, Kernel, Observations, PhaseTimes, Profile};
 
-use super::input_check::InputCheck;
+use super::input_check::{InputCheck, void_result};
 use super::{BlockTask, IterationWork};
 use crate::ledger::{Assignment, Definition};
 use crate::message::{Area, BlockResult};
@@ -48,7 +48,7 @@ impl IterationWork {
     }
 
     /// The assignments of this iteration, which must have started.
-    async fn assignments(&self) -> Vec<Arc<Assignment>> {
+    pub(super) async fn assignments(&self) -> Vec<Arc<Assignment>> {
         let StateId { sim, iteration } = self.state;
         // Once the iteration is closed its assignments may be gone, and a step would be wrong.
         let assigned =
@@ -120,6 +120,10 @@ impl IterationWork {
             Turn::Twin => BlockResult::TwinCost(timed.cpu.as_secs_f32()),
             _ => BlockResult::Cost(block, timed.cpu.as_secs_f32()),
         });
+        cx.unchecked_time.update(|sum| sum + timed.cpu);
+        if !timed.is_sound {
+            return Err(void_result());
+        }
         if let Err(flipped) = checked {
             drop(overlay);
             return Err(self.drop_flipped(flipped, area).await);

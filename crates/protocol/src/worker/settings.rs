@@ -27,6 +27,15 @@ pub const MIN_EVICTION_PERIOD: Duration = Duration::from_millis(10);
 /// The most time between two reviews, if the ledger does not change.
 pub const MAX_EVICTION_PERIOD: Duration = Duration::from_secs(1);
 
+// Used by `excerpt.rs`.
+
+/// A block is halved until its inputs have about this size, which takes a link a few milliseconds.
+pub const EXCERPT_BYTES: usize = 256 << 10;
+/// It has at most the cells of its step divided by this, since a small block may be slow to compute.
+pub const MIN_EXCERPT_DIVISOR: usize = 8;
+/// No excerpt is sent if the inputs of even one cell are larger.
+pub const MAX_EXCERPT_BYTES: usize = 16 << 20;
+
 // Used by `mod.rs`.
 
 /// A node reports this many times or more in one window, so the leader seldom waits for a receipt.
@@ -55,6 +64,18 @@ pub const SENDER_IDLE_TIME: Duration = Duration::from_secs(2);
 /// The pause before a step is retried, after a failed write or a failure that may be this machine's
 /// fault.
 pub const STEP_RETRY_DELAY: Duration = Duration::from_millis(500);
+
+// Used by `spot_check.rs`.
+
+/// Steps are sampled in the iterations that are multiples of this. Every anchor is one, so the last
+/// verified commit is still kept when a machine is found faulty.
+pub const CHECK_PERIOD: u64 = crate::ledger::ANCHOR_INTERVAL / 5;
+/// A run's last iteration is sampled too, once the steps since the last sample have taken this long.
+pub const MIN_UNCHECKED_TIME: Duration = Duration::from_millis(500);
+/// How long a receipt waits for each machine that is asked, beyond the time of the step itself.
+pub const MIN_CHECK_TIMEOUT: Duration = Duration::from_millis(500);
+/// The most machines that are asked in turn for a second result.
+pub const MAX_CHECKERS: usize = 2;
 
 // Used by `twin.rs`.
 

@@ -229,7 +229,9 @@ impl World {
     /// Whether `payload` decodes to the reference's cells, given the reference's earlier ones.
     fn is_right(&self, id: BlockId, history: u8, payload: &Bytes, definition: &Definition) -> bool {
         let mut verified = self.oracle.disks.verified.borrow_mut();
-        if verified.get(&(id, history)) == Some(payload) {
+        if verified.get(&(id, history)) == Some(payload)
+            || self.oracle.wrong_bits.is_spoilt(id.state())
+        {
             return true;
         }
         let region = definition.grid.region(id.block);

@@ -187,13 +187,21 @@ impl World {
         let kept = seen.retained_from.max(sim.base.iteration);
         Promise::Durable.require(sim.oldest() <= kept, format_args!("{name} expired {kept} early"));
         for iteration in seen.committed.map_or(0, |done| done + 1)..=newest {
-            if iteration > 0 {
+            if iteration > 0 && !self.oracle.wrong_bits.is_spoilt(sim.state(iteration)) {
                 self.check_result(sim, batches, iteration);
+            }
+            if self.oracle.wrong_bits.is_spoilt(sim.state(iteration)) {
+                break;
             }
             let machines = self.machines_holding_state(sim, iteration);
             let how =
                 format_args!("{iteration} of {name} committed with a block on {machines} machines");
             Promise::Durable.require(machines >= if iteration == 0 { owed } else { 2 }, how);
+        }
+        for message in sim.verification.replay_failures.values() {
+            let is_right = self.oracle.wrong_bits.explains(sim.id, message);
+            Promise::Progress
+                .require(is_right, format_args!("a replay of {name} failed: {message}"));
         }
         if let Some(failure) = sim.failure.as_ref().filter(|_| !seen.has_failed) {
             self.marks.insert("a model failed");
@@ -244,6 +252,10 @@ impl World {
         }
         let agrees = summary.digest == Digest::of(&sim.definition.grid, &cells)
             && summary.statistics == [statistic];
+        let exposed = self.oracle.wrong_bits.exposed.as_mut();
+        if let Some(exposed) = exposed.filter(|it| it.sim == sim.id && !agrees) {
+            return exposed.first_wrong = Some(iteration);
+        }
         let how = format_args!("{iteration} of {name} differs from the reference");
         Promise::ExactlyOnce.require(agrees, how);
         self.oracle.states.insert(sim.state(iteration), cells);

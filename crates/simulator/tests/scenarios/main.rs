@@ -7,6 +7,7 @@ mod age;
 mod archive;
 mod arrivals;
 mod assignments;
+mod broken;
 mod broken_chains;
 mod chains;
 mod codings;

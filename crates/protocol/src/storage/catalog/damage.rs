@@ -76,7 +76,10 @@ pub(in crate::storage) fn drop_all_wrong_blocks(cx: &Rc<LocalStore>) {
 /// Marks the recomputed blocks of the simulations that have stopped.
 pub(in crate::storage) fn suspect_stopped_runs(cx: &Rc<LocalStore>) {
     let (ledger, mut catalog) = (cx.ledger(), cx.catalog.borrow_mut());
-    let has_stopped = |sim| ledger.simulations.get(&sim).is_some_and(|it| it.failure.is_some());
+    let has_stopped = |sim| {
+        let sim = ledger.simulations.get(&sim);
+        sim.is_some_and(|it| it.failure.is_some() || !it.verification.replay_failures.is_empty())
+    };
     for (first, entries) in catalog.chains.iter_mut() {
         if matches!(first, Name::Block(id) if has_stopped(id.sim)) {
             entries.iter_mut().for_each(|entry| entry.is_suspect |= entry.label.is_recomputed);
