@@ -73,6 +73,22 @@ groups:
           summary: "A witness does not vote, so the loss of a room would need an operator."
           action: "Start the witness, or read its /v1/health."
 
+      - alert: StratusMachineFaulty
+        expr: max by (machine) (stratus_faulty_nodes) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.machine }} has computed wrongly, and gets no work."
+          action: "`stratus status` says if commits are in doubt. Mend it, and use `stratus clear-fault`."
+
+      - alert: StratusBitsFlipped
+        expr: >
+          increase(stratus_flipped_values_total[60m]) > 0
+          or max by (simulation) (stratus_simulation_failed_replays) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "A bit has flipped in a node's memory, or a commit could not be repeated."
+          action: "`stratus status` says which. Test the machines' memory."
+
       - alert: StratusCopiesMissing
         expr: min(stratus_lacking_copies) > 0
         for: 10m

@@ -31,6 +31,10 @@ class CrossCheckWarning(UserWarning):
     """The compiled model could not be compared with plain Python."""
 
 
+class DoubtfulCommitWarning(UserWarning):
+    """A commit may have wrong cells, because a machine that computed it has proved faulty."""
+
+
 class EqualTableWarning(UserWarning):
     """A table with no id equals another for the same iteration, and the two count once."""
 

@@ -85,9 +85,9 @@ def large_batches(folder: Path, seed: int, program: Path, recorder: Recorder) ->
 
 
 def twins_disagree(folder: Path, seed: int, program: Path, recorder: Recorder) -> None:
-    """One node begins to round wrongly, and must be named before it changes a commit.
+    """Bits flip in a cached cell, and then one node begins to round wrongly. No commit may change.
 
-    Only blocks with twins are protected, so the cluster has no other simulation.
+    That node must be named, and stay without work through a restart, until it is cleared.
     """
     rng, scenario = random.Random(seed), SCENARIOS["twins"]
     shape, content = scenario.link_test_shape, 1 << workload.DICE_BITS | rng.getrandbits(40)
@@ -98,7 +98,12 @@ def twins_disagree(folder: Path, seed: int, program: Path, recorder: Recorder) -
             time.sleep(0.1)
         sim = client.simulation("twins", stratus.models.storm, workload.initial(shape, seed))
         ack = sim.observe(workload.observations(shape, content), id=str(content))
-        sim.run(skewed_at := rng.randint(5, 30))
+        state = sim.run(flipped_at := rng.randint(2, 25)).load()
+        cell = tuple(rng.randrange(length) for length in shape)
+        pattern = b"".join(state[field].values[cell].tobytes() for field in state.data_vars)
+        recorder.note("fault", name="flip_in_memory")
+        flips = sum(node.flip_in_memory(pattern) for node in nodes)
+        sim.run(skewed_at := flipped_at + 5)
         plain = {block["node"] for block in sim.blocks() if not block["twin"]}
         runners = {block["node"] for block in sim.blocks() if block["twin"]}
         listed = [it for it in client.status()["nodes"] if it["id"] in (runners - plain or runners)]
@@ -112,9 +117,17 @@ def twins_disagree(folder: Path, seed: int, program: Path, recorder: Recorder) -
         named = [it["url"] for it in client.status()["nodes"] if it["times_overruled"]]
         wrong.kill()
         wrong.start()
+        sim.run(skewed_at + 20)
+        faulty = [it for it in client.status()["nodes"] if it["faulty"]]
+        for node in faulty:
+            client.clear_fault(node["id"])
         sim.run(until := skewed_at + 30)
         facts: dict[str, Any] = {"shape": shape, "seed": seed, "until": until, **outcomes.seen(sim)}
         facts["problems"] = [] if named == [wrong.url] else [f"{named} were overruled"]
+        if not flips:
+            facts["problems"].append("no node had the cell in its memory")
+        if [it["url"] for it in faulty] != named:
+            facts["problems"].append("a restart cleared the fault")
         facts["acknowledged"] = {ack.id: ack.first_iteration}
         recorder.note("drill", promise="OVERRULED", **facts)
 

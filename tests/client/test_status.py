@@ -24,5 +24,5 @@ def test_a_ledger_that_has_diverged_is_an_alarm():
     assert "ALARM" not in render(status)
     nodes[1]["counters"] = {"ledger_mismatches": 1}
     assert "ALARM: the ledger differed from the leader's on node 1" in render(status)
-    nodes[0] |= {"times_overruled": 1, "machine": "m7"}
+    nodes[0] |= {"faulty": True, "machine": "m7"}
     assert "ALARM: wrong cells were computed by node 0 on m7" in render(status)

@@ -1,6 +1,7 @@
 """Each shipped alert fires when its fault is injected, and none fires on a healthy cluster."""
 
 import datetime
+import platform
 import re
 import signal
 import time
@@ -10,6 +11,7 @@ import numpy as np
 import pytest
 
 import stratus
+from audit import hardware
 from cluster.cases import Case, eventually, nudging
 from cluster.test_https import install_certificate, secure  # noqa: F401
 from cluster.voting import await_demotion
@@ -98,6 +100,20 @@ def test_a_failed_forecast(forecast, prometheus):
     prometheus.await_alert("StratusForecastFailed")
     forecast.set_aside([ack.id for ack in forecast.batches()])
     prometheus.await_alert("StratusBatchSetAside")
+
+
+def test_a_flipped_bit(cluster, forecast, prometheus):
+    eventually(lambda: len(prometheus.query("stratus_flipped_values_total")) == len(cluster.nodes))
+    pattern = forecast.run(1).t.values[3, 14, 1:4].tobytes()
+    assert sum(hardware.flip(node.pid, pattern) for node in cluster.nodes)
+    forecast.run(2)
+    prometheus.await_alert("StratusBitsFlipped")
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="needs x86-64")
+def test_a_machine_that_rounds_wrongly(cluster, prometheus):
+    hardware.round_upwards(cluster.nodes[1].pid)
+    prometheus.await_alert("StratusMachineFaulty")
 
 
 def test_an_archive_that_is_away_and_then_taken(cluster, forecast, prometheus, tmp_path):

@@ -172,6 +172,17 @@ def remove(cluster: Cluster, which: str, by: str | None) -> None:
         click.echo(f"Node {node_id} is removed.")
 
 
+@click.command()
+@click.argument("which", metavar="NODE_OR_MACHINE")
+@_by
+@login.connected()
+def clear_fault(cluster: Cluster, which: str, by: str | None) -> None:
+    """Let a node or machine that has computed wrongly work again."""
+    for node_id in _named(cluster, which, by):
+        cluster.clear_fault(node_id)
+        click.echo(f"Node {node_id} may work again.")
+
+
 def _host_name(url: str) -> str | None:
     host = urlsplit(url).hostname or ""
     try:
@@ -196,4 +207,17 @@ def _named(cluster: Cluster, which: str, by: str | None) -> list[int]:
     raise NotFoundError(f"There is no node or machine {which!r}. See `stratus status --all`.")
 
 
-COMMANDS = (up, down, node, init, found, status, dashboard, drain, remove, declare_lost, restore)
+COMMANDS = (
+    up,
+    down,
+    node,
+    init,
+    found,
+    status,
+    dashboard,
+    drain,
+    remove,
+    clear_fault,
+    declare_lost,
+    restore,
+)

@@ -162,6 +162,24 @@ def clear_failure(cluster: Cluster, name: str) -> None:
 
 @click.command()
 @click.argument("name")
+@click.argument("new_name")
+@login.patient
+def go_on(cluster: Cluster, name: str, new_name: str) -> None:
+    """Compute the commits that are in doubt again, in a fork."""
+    old = cluster.open(name)
+    new, status = old.go_on(new_name), old.status()
+    first, last = status["doubt"]["first"], status["committed"]
+    click.echo(f"{new_name} goes on from iteration {first - 1}, with the same batches.")
+    new.wait(last)
+    commits = zip(old._commits(first, last + 1), new._commits(first, last + 1), strict=True)
+    if wrong := [it["iteration"] for it, again in commits if it["digest"] != again["digest"]]:
+        click.echo(f"{len(wrong)} commits of {name} were wrong. The first was {wrong[0]}.")
+    else:
+        click.echo(f"All the commits of {name} were right.")
+
+
+@click.command()
+@click.argument("name")
 @click.option("--yes", is_flag=True, help="Do not ask.")
 @login.connected()
 def delete(cluster: Cluster, name: str, yes: bool) -> None:
@@ -185,5 +203,6 @@ COMMANDS = (
     cancel,
     set_aside,
     clear_failure,
+    go_on,
     delete,
 )

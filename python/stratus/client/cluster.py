@@ -8,7 +8,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import asdict
 from pathlib import Path
 from types import EllipsisType
-from typing import TYPE_CHECKING, Any, Self
+from typing import TYPE_CHECKING, Any, Literal, Self
 
 from stratus import errors
 from stratus.client import refusals
@@ -154,6 +154,7 @@ class Cluster:
         start: Any = None,
         step: Any = None,
         keep_every: int | None = None,
+        verify: Literal["sample", "all"] | None = None,
         priority: int | None = None,
         readers: Sequence[str] | None = None,
         attributes: Mapping[str, Any] | None = None,
@@ -182,6 +183,8 @@ class Cluster:
             start: The date of iteration 0, such as "2026-05-01". Without it, times are durations.
             step: The time from one commit to the next, such as "2s".
             keep_every: Every commit that is a multiple of this is kept past the retention.
+            verify: Which steps a second machine computes too. The default is a "sample". With
+                "all", no wrong result is committed, at up to twice the processor time.
             priority: Higher goes first. Going above 0 needs an administrator's permission.
             readers: Other users who may read it; "*" is everyone.
             attributes: Global attributes for its Datasets.
@@ -225,6 +228,7 @@ class Cluster:
         options = {
             "priority": priority,
             "readers": readers,
+            "verify": verify,
             "seed": None if seed is None else checked_seed(seed),
         }
         notes: dict[str, Any] = {"attributes": attributes, "deadline_s": deadline_s}
@@ -291,6 +295,10 @@ class Cluster:
     def drain(self, node_id: int) -> None:
         """Starts moving a node's work and data to the others."""
         self._transport.change("POST", f"/v1/nodes/{int(node_id)}/drain")
+
+    def clear_fault(self, node_id: int) -> None:
+        """Lets a node that has computed wrongly work again, once its machine has been mended."""
+        self._transport.change("DELETE", f"/v1/nodes/{int(node_id)}/fault")
 
     def remove(self, node_id: int) -> None:
         """Removes a dead node from the cluster, which stops waiting for it to return."""

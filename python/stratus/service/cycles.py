@@ -92,7 +92,10 @@ def _keep_trying(
 
 def _mend(simulation: Simulation, site: Site, trials: Trials, retried: set[int]) -> bool:
     """Lets a failed simulation go on, if it can. No iteration is `retried` unchanged twice."""
-    if not (failure := simulation.status()["failure"]):
+    if not (failure := (status := simulation.status())["failure"]):
+        return False
+    # A trial would pass, but whether to build on doubtful commits is for a person to decide.
+    if status["doubt"] and failure["message"].startswith(status["doubt"]["reason"]):
         return False
     if simulation.wait((failed := failure["iteration"]) - 1) >= failed:
         return True

@@ -1,0 +1,114 @@
+"""One machine's memory or processor is faulty."""
+
+import platform
+import struct
+
+import numpy as np
+import pytest
+import xarray as xr
+from click.testing import CliRunner
+
+import stratus
+from audit import hardware
+from cluster.cases import Case, assert_same_bits, eventually, observe
+from stratus import cli
+from stratus.status import render
+
+CASE = Case((8, 60, 80))
+#: A number that is nowhere in a node's memory but in the model.
+DECAY = 0.9871234567891234
+
+
+def decaying():
+    model = stratus.Model(
+        state={"t": "f4"}, observation={"t": "f4"}, transition={"t": stratus.Sum(2**-24)}, reach=1
+    )
+
+    @model.trigger
+    def trigger(obs, state, emit):
+        emit(int(obs.z), int(obs.y), int(obs.x), t=obs.t / 100)
+
+    @model.aggregate
+    def aggregate(cell, total):
+        cell.t = cell.t * DECAY + total.t
+
+    return model
+
+
+@pytest.fixture
+def cluster():
+    with stratus.LocalCluster(4, threads=1) as cluster:
+        yield cluster
+
+
+def start(cluster, **options):
+    """A simulation at iteration 13, its batch, and the node that computes its first cell."""
+    sim = cluster.simulation("forecast", decaying(), CASE.initial, **options)
+    sent = [observe(sim, CASE.batch(0), "first")]
+    sim.run(13)
+    return sim, sent, next(it for it in cluster.nodes if it.id == sim.blocks()[0]["node"])
+
+
+def spoil_the_compiled_model(node):
+    """The node's arithmetic stays sound, so only another machine's result can show this."""
+    assert hardware.flip(node.pid, struct.pack("<d", DECAY), byte=5)
+
+
+def faulty(cluster):
+    return [it["id"] for it in cluster.status()["nodes"] if it["faulty"]]
+
+
+def command(cluster, *words):
+    result = CliRunner().invoke(cli.stratus, [*words, "--cluster", str(cluster.dir)])
+    assert result.exit_code == 0, result.output
+    return result.output
+
+
+def test_a_flipped_cell_is_never_committed(cluster):
+    sim, sent, _ = start(cluster)
+    pattern = np.asarray(CASE.expected(decaying(), sent, 13)["t"])[4, 29, 1:4].tobytes()
+    assert sum(hardware.flip(node.pid, pattern) for node in cluster.nodes)
+    assert_same_bits(sim.run(30), CASE.expected(decaying(), sent, 30))
+    eventually(lambda: "bits flipped in the memory" in render(cluster.status()))
+    assert faulty(cluster) == []
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="needs x86-64")
+def test_a_node_that_rounds_wrongly_is_named_and_changes_no_commit(cluster):
+    sim, sent, wrong = start(cluster)
+    hardware.round_upwards(wrong.pid)
+    assert_same_bits(sim.run(30), CASE.expected(decaying(), sent, 30))
+    assert eventually(lambda: faulty(cluster)) == [wrong.id]
+    assert f"by node {wrong.id} on {wrong.machine}" in command(cluster, "status")
+    assert sim.status()["doubt"] is None
+
+
+def test_commits_of_a_faulty_machine_are_in_doubt_and_a_fork_goes_on(cluster, tmp_path):
+    sim, sent, wrong = start(cluster)
+    spoil_the_compiled_model(wrong)
+    sent.append((sim.observe(CASE.batch(1), id="second", at=16), CASE.batch(1)))
+    with pytest.raises(stratus.ModelError, match=f"on {wrong.machine} has computed wrong"):
+        sim.run(100)
+    assert faulty(cluster) == [wrong.id]
+    assert (doubt := sim.status()["doubt"])["first"] <= 14
+    with pytest.warns(stratus.DoubtfulCommitWarning, match=wrong.machine):
+        exported = xr.open_zarr(sim.export(tmp_path / "doubtful.zarr"))
+    with pytest.warns(stratus.DoubtfulCommitWarning):
+        served = xr.open_zarr(sim.url(), storage_options=cluster.storage_options)
+    assert exported.attrs["stratus_doubt"] == served.attrs["stratus_doubt"]
+    assert "stratus_doubt" not in sim.read(doubt["first"] - 1).attrs
+
+    assert "The first was 14." in command(cluster, "go-on", "forecast", "mended")
+    assert_same_bits(cluster.open("mended").run(100), CASE.expected(decaying(), sent, 100))
+    command(cluster, "clear-fault", str(wrong.id), "--by", "id")
+    assert faulty(cluster) == []
+
+
+def test_a_simulation_that_verifies_all_commits_nothing_wrong(cluster):
+    sim, sent, wrong = start(cluster, verify="all")
+    spoil_the_compiled_model(wrong)
+    assert_same_bits(sim.run(30), CASE.expected(decaying(), sent, 30))
+    assert (faulty(cluster), sim.status()["doubt"]) == ([wrong.id], None)
+    assert cluster.simulation("forecast", decaying()).status()["verify"] == "all"
+    with pytest.raises(stratus.ConflictError, match="verify"):
+        cluster.simulation("forecast", decaying(), verify="sample")
