@@ -490,3 +490,5 @@ These decisions explain today's design.
 - [9401](9401-what-grows-with-the-plan.md) What grows with the plan, on 200 machines
 - [9402](9402-where-a-nodes-memory-goes.md) Where a node's memory goes
 - [9403](9403-two-and-sixteen-shares.md) Two shares a machine, and sixteen
+- [9600](9600-checksums-that-follow-a-step.md) Checksums that follow a step
+- [9601](9601-samples-and-doubt.md) A self-test, samples, and commits in doubt
