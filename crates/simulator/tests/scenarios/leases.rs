@@ -434,7 +434,8 @@ fn a_lease_lasts_a_minute_after_a_read_at_a_node_that_was_cut_off() {
         scene.world.until("0 expires", |it| it.ledger().simulations[&sim].oldest() == 50);
         scene.world.pass(SECOND);
         pin_the_start(&mut scene);
-        scene.world.pass((50 - read_s) * SECOND);
+        // The read takes 3 s, and a node dates its leases only roughly.
+        scene.world.pass((46 - read_s) * SECOND);
         let host = scene.follower();
         let others = Vec::from_iter(scene.world.hosts().into_iter().filter(|&it| it != host));
         scene.world.cut(&[host], &others);
@@ -444,7 +445,7 @@ fn a_lease_lasts_a_minute_after_a_read_at_a_node_that_was_cut_off() {
         scene.world.call_once(host, read, 10 * SECOND).unwrap().unwrap();
         scene.world.pass((cut_s - read_s) * SECOND);
         scene.world.heal();
-        scene.world.pass((read_s + 55 - cut_s) * SECOND);
+        scene.world.pass((read_s + 59 - cut_s) * SECOND);
         scene.world.read(sim, 0).unwrap();
         scene.world.kill(host);
         scene.world.pass(130 * SECOND);
