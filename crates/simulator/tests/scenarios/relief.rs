@@ -124,9 +124,16 @@ fn two_machines_that_are_late_at_once_are_replaced_by_twins_and_no_other_is_blam
 fn blocks_move_rightly_while_speeds_change_and_machines_fail() {
     each_seed(|seed| {
         let (mut scene, mut rng) = (scene(seed, 6, 40, SECOND / 2000, 1200), Rng::with_seed(seed));
-        let (last, hosts) = (begin_cycle(&mut scene, 100), scene.world.hosts());
+        let (mut last, hosts) = (begin_cycle(&mut scene, 100), scene.world.hosts());
         let mut may_wipe = true;
-        while scene.simulation().committed < Some(last) {
+        loop {
+            if scene.simulation().committed >= Some(last) {
+                // A few seeds need a second cycle for that.
+                if scene.world.has_mark("a block moved in an open iteration") {
+                    break;
+                }
+                last = begin_cycle(&mut scene, 100);
+            }
             assert!(scene.world.now() < 600 * SECOND, "the cycle does not end");
             let [slow, faulty] = [(); 2].map(|()| hosts[rng.usize(..hosts.len())]);
             slow_down(&mut scene, slow, [1, 1, 2, 4][rng.usize(..4)]);
@@ -144,7 +151,6 @@ fn blocks_move_rightly_while_speeds_change_and_machines_fail() {
             world.set_disk_hung(faulty, false);
             world.start(faulty);
         }
-        assert!(scene.world.has_mark("a block moved in an open iteration"));
         scene.world.recover();
     });
 }
