@@ -96,6 +96,12 @@ def test_commits_of_a_faulty_machine_are_in_doubt_and_a_fork_goes_on(cluster, tm
     with pytest.warns(stratus.DoubtfulCommitWarning):
         served = xr.open_zarr(sim.url(), storage_options=cluster.storage_options)
     assert exported.attrs["stratus_doubt"] == served.attrs["stratus_doubt"]
+    with pytest.warns(stratus.DoubtfulCommitWarning):
+        sim.window("t", z=0)
+    with pytest.warns(stratus.DoubtfulCommitWarning):
+        assert sim.derive(top=stratus.field("t").max("z")).attrs["stratus_doubt"]
+    with pytest.warns(stratus.DoubtfulCommitWarning):
+        assert sim.read(slice(9, 15)).attrs["stratus_doubt"]
     assert "stratus_doubt" not in sim.read(doubt["first"] - 1).attrs
 
     assert "The first was 14." in command(cluster, "go-on", "forecast", "mended")

@@ -41,6 +41,8 @@ class Derivation:
 
         dataset = self.recipe.dataset(reading_again(leases, send))
         dataset.attrs.pop(NO_EXPORT, None)
+        if doubts := [lease.doubt for lease in leases if lease.doubt]:
+            dataset.attrs["stratus_doubt"] = doubts[0]
         return dataset
 
     def _find(self, iteration: Any, simulation: Any, present: Source) -> Source:

@@ -7,6 +7,7 @@ cone. Otherwise they are leased first, and the replay of the last leaves them al
 import contextlib
 import itertools
 import math
+import warnings
 from collections.abc import Iterator, Sequence
 from typing import Any
 
@@ -89,7 +90,13 @@ class Series:
 
     def dataset(self) -> xr.Dataset:
         """The commits as a Dataset. Cells are fetched only when they are used."""
-        return xr.open_dataset(self, engine=_Backend)  # type: ignore[arg-type]
+        dataset = xr.open_dataset(self, engine=_Backend)  # type: ignore[arg-type]
+        doubt = self.description["doubt"]
+        if doubt and any(k >= doubt["first"] for k in self.iterations):
+            message = f"Commits from {doubt['first']} on may be wrong: {doubt['reason']}."
+            warnings.warn(message, errors.DoubtfulCommitWarning, stacklevel=3)
+            dataset.attrs["stratus_doubt"] = message
+        return dataset
 
     def read(self, name: str, iterations: list[int], window: tuple[range, ...]) -> np.ndarray:
         """One field's values in some commits, with all its members."""

@@ -27,6 +27,7 @@ class Fetched(DeferredLease):
         iteration, digest = (answer.headers[f"stratus-{it}"] for it in ("iteration", "digest"))
         super().__init__(transport, path, int(iteration), digest)
         self._window, self.body = (box, selection), answer.body
+        self.is_in_doubt = "stratus-doubt" in answer.headers
 
     def cells(self, box: Box, selection: str, size_bytes: int) -> bytes:
         """The packed values in a box. `selection` is the rest of the query."""
@@ -50,10 +51,11 @@ def window(
         raise errors.InvalidError(f"The state has no field {field!r}. It has {', '.join(types)}.")
     box, ndim = _box(description, field, indexers), len(description["shape"])
     size_bytes = volume(box) * vectors.numpy_type(types[field]).base.itemsize if box else 0
-    lease: Lease | Fetched
+    lease: Lease | Fetched | None = None
     if box and size_bytes <= WINDOW_BYTES:
         lease = Fetched(transport, path, box[:ndim], selection_of(field, box[ndim:]), size_bytes)
-    else:
+    # A lease warns of a doubt, and gives its reason.
+    if not isinstance(lease, Fetched) or lease.is_in_doubt:
         lease = Lease(transport, path, "newest")
     dataset = State(description, lease).dataset()
     try:
