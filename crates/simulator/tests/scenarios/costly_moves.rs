@@ -70,6 +70,33 @@ fn a_new_leader_moves_only_the_blocks_of_the_lost_one() {
 }
 
 #[test]
+fn a_machine_that_comes_and_goes_while_batches_arrive_moves_only_its_own_blocks() {
+    each_seed(|seed| {
+        let mut scene = after_a_cycle(seed);
+        let rows = scene.rows(20);
+        let send = |scene: &mut Scene, ids: std::ops::Range<u32>| {
+            for id in ids {
+                scene.world.observe(scene.sim, &format!("part {id}"), rows.clone()).unwrap();
+                scene.world.pass(SECOND);
+            }
+        };
+        send(&mut scene, 0..3);
+        assert!(scene.head().is_prefetching);
+        let (mut before, absent) = (holders(&scene), scene.follower());
+        before.retain(|(_, hosts)| !hosts.contains(&absent));
+        scene.world.kill(absent);
+        send(&mut scene, 3..5);
+        scene.world.start(absent);
+        send(&mut scene, 5..7);
+        scene.start_running(2 * CYCLE);
+        let after = holders(&scene);
+        before.retain(|it| !after.contains(it));
+        assert_eq!(before, []);
+        scene.world.recover();
+    });
+}
+
+#[test]
 fn a_stalled_disk_is_waited_for_as_long_as_a_takeover_would_take() {
     each_seed(|seed| {
         let times_late = |stall| {
