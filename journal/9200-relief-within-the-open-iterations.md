@@ -15,6 +15,7 @@ The simulator would need about two million events for one such cycle, and its sm
 It follows every step, halo, record, link and disk in ticks of 5 to 8 ms. A byte costs both ends 8 ns. The busiest node is killed at iteration 25.
 Five cycles replay each machine's pace and disk stalls from the logs, and seven draw them, with three starved machines and one stalled disk a cycle. With the old rules, it gave 25.9 s for a cycle whose logs have 25.7.
 It has no anchor, and it is too kind to the two cycles that were worst in the logs.
+`crates/planner/tests/planning/cycle_model.rs` is its core, around the real relief. It leaves out the kill, the stalls, the replay and the variants that lost.
 
 Each figure is the mean of those twelve cycles. The steps alone need 20.8 s. Differences of under 0.4 s are noise.
 
@@ -42,7 +43,11 @@ These are from a later run with coarser ticks, in which the chosen rules took 24
 | a period of 0.25 or 1 s; a threshold of 5% or 15%; a horizon of 12 or 50 iterations; half or twice the payback | 23.9 to 24.6 |
 | steps are twice as fast: the old relief, the new, and the new with stand-ins that receive records | 17.1, 15.3, 16.0 |
 
+With steps 1.3 times as fast and no stalled disks, the chosen rules took 19.3 s against a floor of 15.9. A pace that follows the last second more closely gave 19.1 to 19.8, and sent more bytes.
+Halos from the first holder, dense steps before a twin's earlier ones, and a window of nine each gave 19.2. None was built.
+
 So the delay of a move matters, and the thresholds hardly do. Dense and twinned blocks now share one threshold and one payback, and the rule that took over an overdue node is gone.
+So is the margin for slow nodes of [8500](8500-what-a-copy-costs.md), whose gain was never measured.
 
 **Not built: a late twin that takes records.** A record costs its receiver 8 to 16 ns a cell where the step costs 20, and the link of a starved machine is slow too. To compute again, it would have to decode the chain.
 
@@ -74,3 +79,18 @@ Twelve Zen 3 machines ran forecast days of two cycles with 96 shares, in turn. I
 | new, with that storm | 29.1, 30.5 | 19, 21 |
 
 That is a gain of 2.3 s, or 7%, from only four cycles of each. In the new build's worst cycle another machine fell to a tenth of its pace by itself.
+
+## Fifty machines
+
+A forecast day at f863eef8 took 28.0, 41.0, 46.5, 48.8 and 49.9 s (Zen 4), against 31 to 40 s for 18f751ad on other machines of that kind. That build also had cheaper and larger records, so the relief was not measured alone.
+The first cycle's iterations took 21 s, and its kill no gap over 1.3 s. The later cycles were lost to disks that stalled or filled, and to this fault:
+
+**A verdict during ingest made a wholly new plan,** five times in one cycle. Each changed about 2,000 of 2,360 blocks and wasted what had been prefetched, and that first iteration took 9.9 s.
+Now a plan with twins is kept once nodes prefetch under it, unless another is a quarter faster. A lost node's blocks fall to their reserves, and one that returns waits for the next cycle. A scenario shows that. It has not been timed.
+
+## What is left
+
+- A stalled disk holds up the commits for 4.4 s before its takeover, and the window hides about half of that. Where disks are tight, it cannot widen.
+- A starved node's pace is believed only after a second or two. On twelve machines its neighbours waited for its halos meanwhile, and one or two blocks moved in each relief.
+- Copies of dense blocks do not move, so a starved link can still hold up a commit.
+- Where blocks have no twins, open iterations can still be divided anew. A block that stays then has a record whose inputs were other blocks, which the leader takes for a wrong result. It costs those iterations once more.
