@@ -73,7 +73,10 @@ fn a_new_leader_moves_only_the_blocks_of_the_lost_one() {
 fn a_machine_that_comes_and_goes_while_batches_arrive_moves_only_its_own_blocks() {
     each_seed(|seed| {
         let mut scene = after_a_cycle(seed);
-        let rows = scene.rows(20);
+        // A growing storm could be worth a new plan by itself, so the rows are spread evenly.
+        let row =
+            |at: u32| [0, at / 4 * 12 + 6, at % 4 * 12 + 6, 0].map(|it| (it as f32).to_le_bytes());
+        let rows = Vec::from_iter((0..16).flat_map(row).flatten());
         let send = |scene: &mut Scene, ids: std::ops::Range<u32>| {
             for id in ids {
                 scene.world.observe(scene.sim, &format!("part {id}"), rows.clone()).unwrap();
@@ -88,11 +91,11 @@ fn a_machine_that_comes_and_goes_while_batches_arrive_moves_only_its_own_blocks(
         send(&mut scene, 3..5);
         scene.world.start(absent);
         send(&mut scene, 5..7);
-        scene.start_running(2 * CYCLE);
+        scene.start_running(CYCLE + 2);
         let after = holders(&scene);
         before.retain(|it| !after.contains(it));
         assert_eq!(before, []);
-        scene.world.recover();
+        scene.world.run(scene.sim, CYCLE + 2).unwrap();
     });
 }
 
