@@ -1,4 +1,4 @@
-# 9100. Two bits for most residuals, and three states on every disk
+# 9100. Two bits for most residuals, where the disk has room
 
 Status: current. It changes [8101](8101-three-states-and-a-quick-coding.md). [9101](9101-what-the-kernel-did-not-gain.md) has the trials in the kernel.
 
@@ -46,6 +46,21 @@ With five states the sieve took 20.1 (6.0), for 1.19 bytes. With three, the Golo
 So a calm cell takes a fifth to a quarter less time, and two states fewer. **The price is 30% more bytes for such a record.**
 A cycle's first records and its anchor grow little, so by our count a calm cell's cycle has a fifth more. Records that cross a slow link keep five states.
 
+## On fifty machines the disks had no room for it
+
+One forecast day at full size on Zen 4, with the fourth row and much else (f863eef8), against the day of [8000](8000-where-a-full-cycles-time-goes.md) on other machines of that kind:
+
+| | before | after |
+|---|---|---|
+| a node's steps, processor s | 105 to 113 | 97 to 101, with the new checksums and 98% twins |
+| flushed, GB | 360 to 370 | 384, 404, 434, 533, 497 |
+| cycles, s | 39.9, 31.4, 34.9, 40.3, 36.2 | 28.0, 41.0, 46.5, 48.8, 49.9 |
+
+The leader shortened the chains from the third cycle on, and three disks of 20 GB ran full in the fifth. A chain that a lease kept and new plans added bytes too, so the records' part in that is not known.
+**We had taken bytes for cheap once more.** So records are now sieved, bundled and shallow only if a disk could hold the node's share of the state 64 times, and chains have their full length.
+These disks hold it 31 times. They get the first row's records again, and keep only the fold's prefetches, whose gain there was not measured. The figure of 64 is a margin, and no size near it was tried.
+A slow disk with room gets the larger records, which the rule about busy disks had prevented. That was not tried either.
+
 ## Wide residuals
 
 The first three iterations of a cycle, anchors and the storm are too wide for the sieve. These are from the Ice Lake.
@@ -56,7 +71,7 @@ The first three iterations of a cycle, anchors and the storm are too wide for th
 | 2 | 8.7 | 3.97 | 4.2 | 4.31 |
 
 Bundles take half the time for 3 to 9% more bytes. But one erratic value widens seven others, and then they are far longer. So all three codes win somewhere, and none was deleted.
-The encoder codes one tile in 64 both ways, and uses bundles while they cost at most 15% more. That replaced the rule about busy disks, which is deleted.
+The encoder codes one tile in 64 both ways, and uses bundles while they cost at most 15% more. The rule about busy disks is deleted.
 
 ## Wrong guesses
 

@@ -11,7 +11,7 @@ use crate::tile::Tiles;
 /// How a record trades bytes for processor time. The decoder reads each without being told.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Coding {
-    /// Wide residuals then take about half the time, for up to a seventh more bytes.
+    /// Residuals are then sieved or bundled, in about half the time, for up to a seventh more bytes.
     pub is_quick: bool,
     /// Only the two newest of the earlier iterations are then read, and the oldest. Cells that change
     /// smoothly take a seventh more bytes, and others up to twice as many.

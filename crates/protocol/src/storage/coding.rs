@@ -5,7 +5,10 @@
 
 use stratus_codec::Coding;
 
-use super::settings::{DEEP_SMOOTH_DIVISOR, FAST_LINK_BYTES_PER_S, SHALLOW_PAST, SMOOTH_DIVISOR};
+use super::settings::{
+    DEEP_SMOOTH_DIVISOR, FAST_LINK_BYTES_PER_S, ROOMY_DISK_SHARES, SHALLOW_PAST, SMOOTH_DIVISOR,
+};
+use crate::SimId;
 use crate::context::Context;
 
 /// Whether this node's link is fast, once it has been tested. Loopback is as fast as the processors.
@@ -19,9 +22,16 @@ pub(crate) fn for_link(cx: &Context) -> Coding {
     Coding { is_quick: has_fast_link(cx) == Some(true), is_shallow: false }
 }
 
+/// Whether this node's disk has plenty of room for the records of `sim`.
+pub(super) fn has_roomy_disk(cx: &Context, sim: SimId) -> bool {
+    let ledger = cx.ledger();
+    let state_bytes = ledger.simulations.get(&sim).map_or(0, |it| it.definition.state_bytes());
+    state_bytes / ledger.members.alive().max(1) as u64 <= cx.config.disk_bytes / ROOMY_DISK_SHARES
+}
+
 /// The coding of a block's record, which a second holder fetches if it `is_sent`.
-pub(super) fn for_record(cx: &Context, is_sent: bool, is_smooth: bool) -> Coding {
-    let are_bytes_cheap = !is_sent || has_fast_link(cx) == Some(true);
+pub(super) fn for_record(cx: &Context, is_sent: bool, has_room: bool, is_smooth: bool) -> Coding {
+    let are_bytes_cheap = has_room && (!is_sent || has_fast_link(cx) == Some(true));
     Coding { is_quick: are_bytes_cheap, is_shallow: are_bytes_cheap && is_smooth }
 }
 

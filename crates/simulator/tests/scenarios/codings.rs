@@ -15,8 +15,12 @@ const FAST_LINK: u64 = 1 << 30;
 const ROUGH: [u8; 8] = [5; 8];
 
 fn scene(seed: u64, bytes_per_s: u64, module: [u8; 8]) -> Scene {
+    scene_with_disks(seed, bytes_per_s, module, 1 << 30)
+}
+
+fn scene_with_disks(seed: u64, bytes_per_s: u64, module: [u8; 8], disk_bytes: u64) -> Scene {
     let mut world = World::new(seed);
-    world.set_budgets(1 << 30, 1 << 30);
+    world.set_budgets(1 << 30, disk_bytes);
     world.set_times(SECOND / 1000, SECOND / 100_000);
     world.meter_links(&[bytes_per_s]);
     let mut scene = Scene::in_world(world, seed, 3, |it| {
@@ -56,6 +60,16 @@ fn smooth_blocks_are_coded_against_three_states_unless_their_records_cross_a_slo
         // A block that a new plan has just made has fewer.
         let most = past_lens(&mut scene, 9).into_iter().max();
         assert_eq!(most, Some(expected), "at {bytes_per_s} bytes a second");
+    }
+}
+
+#[test]
+fn smooth_blocks_are_coded_against_five_states_unless_the_disk_is_roomy() {
+    let share_bytes = 96 * 96 * 16 / 3;
+    for (shares, expected) in [(60, 5), (70, 3)] {
+        let mut scene = scene_with_disks(0, SLOWEST_LINK, model::SMOOTH, shares * share_bytes);
+        step_to(&mut scene, 9);
+        assert_eq!(past_lens(&mut scene, 9).into_iter().max(), Some(expected), "{shares} shares");
     }
 }
 
