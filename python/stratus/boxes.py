@@ -3,10 +3,12 @@
 import itertools
 import math
 from collections.abc import Sequence
+from typing import TypeVar
 
 import numpy as np
 
 Box = tuple[slice, ...]
+Item = TypeVar("Item")
 
 
 def extent(box: Box) -> tuple[int, ...]:
@@ -52,6 +54,11 @@ def tiles(box: Box, tile: Sequence[int]) -> list[Box]:
         for side, step in zip(box, tile, strict=True)
     ]
     return list(itertools.product(*sides))
+
+
+def scattered(items: Sequence[Item]) -> list[Item]:
+    """In bit-reversed order. Neighbours are on the same nodes, and this has all work at once."""
+    return [items[at] for at in sorted(range(len(items)), key=lambda at: f"{at:b}"[::-1])]
 
 
 def tree_cuts(shape: Sequence[int], depth: int) -> list[np.ndarray]:

@@ -12,7 +12,7 @@ import numpy as np
 
 from stratus import buffers
 from stratus.bounded_map import bounded_map
-from stratus.boxes import Box, hull, volume, within
+from stratus.boxes import Box, hull, scattered, volume, within
 from stratus.client.initial import Initial
 from stratus.client.transport import Request, Transport
 from stratus.client.trust import node_url
@@ -72,9 +72,7 @@ def prepared(source: Initial, pieces: Sequence[Piece]) -> Upload:
                 break
             group = Group(both, groups.pop().pieces + group.pieces)
         groups.append(group)
-    # Neighbours go to the same nodes. In bit-reversed order, all nodes work at once.
-    order = sorted(range(len(groups)), key=lambda number: f"{number:b}"[::-1])
-    return Upload([groups[number] for number in order], source.reader([it.box for it in groups]))
+    return Upload(scattered(groups), source.reader([it.box for it in groups]))
 
 
 def send_pieces(
