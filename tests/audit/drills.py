@@ -17,27 +17,30 @@ import xarray as xr
 
 import stratus
 
-from . import outcomes, workload
+from . import arithmetic, outcomes, workload
 from .client import Client
-from .fault_injector import FaultInjector
 from .load import Load
+from .membership_faults import MembershipFaults
 from .nodes import Node, cluster
 from .record import Recorder
 from .scenarios import SCENARIOS, Scenario
+from .verdict import OPEN_AT_ONCE
 from .workflows import PROGRESS_TIMEOUT_S
 
 UPGRADED_SHAPE = (6, 192, 256)
-LARGE = Scenario((20, 300, 301), threads=3, room="2GB")
-LARGE_CYCLES, LARGE_BATCHES, LARGE_ITERATIONS = 3, 4, 8
+LARGE_CYCLES = 3
 
 
-class LargeCycles(FaultInjector):
+class LargeCycles(MembershipFaults):
+    scenario, iterations = Scenario((20, 300, 301), threads=3, room="2GB"), 8
+    batches = (workload.LARGE, workload.HUGE) * 2
+
     def ingest(self, cycle: int) -> dict[str, int]:
         """Sends batches from one node's machine while another fails, then destroys two disks."""
         self.settle()
         receiver, hop, holder = self.rng.sample(self.nodes, 3)
-        place = (workload.LARGE + cycle) << workload.DICE_BITS
-        contents = [place | self.rng.getrandbits(40) for _ in range(LARGE_BATCHES)]
+        places = [(size + cycle) << workload.DICE_BITS for size in self.batches]
+        contents = [place | self.rng.getrandbits(40) for place in places]
         with ThreadPoolExecutor() as pool:
             firsts = pool.map(self._send, [receiver] * len(contents), contents)
             self._linger(0, 0.4)
@@ -57,29 +60,63 @@ class LargeCycles(FaultInjector):
         return ack.got["first_iteration"]
 
     def compute(self, sim: stratus.Simulation, until: int) -> None:
-        """Loses one more disk in the middle of the iterations."""
+        """Loses more disks in the middle of the iterations."""
         self.settle()
         sim.run(until, wait=False)
-        sim.wait(until - LARGE_ITERATIONS + 2)
-        self._destroy(lost := self._victims(1))
+        sim.wait(until - self.iterations + 2)
+        self._destroy(lost := self._to_lose(sim, until))
         sim.wait(until)
         self._start(lost, lost, "empty")
         self.recorder.note("fault", name="lasting_wipe")
 
+    def _to_lose(self, sim: stratus.Simulation, until: int) -> list[Node]:
+        return self._victims(1)
 
-def large_batches(folder: Path, seed: int, program: Path, recorder: Recorder) -> None:
+
+class PacedCycles(LargeCycles):
+    """Links are slow and cycles are whole, so the leader moves dense blocks within each."""
+
+    scenario = Scenario((16, 400, 401), room="2GB", link_bytes_per_s=40e6)
+    iterations, batches = arithmetic.LIFETIME, (workload.LARGE,) * 4
+
+    def _to_lose(self, sim: stratus.Simulation, until: int) -> list[Node]:
+        """Slows a node until a block moves, and chooses that block's old and new runners."""
+        nodes, slow = {self._id(node): node for node in self.nodes}, self.rng.choice(self.nodes)
+        before = runners(sim)
+        while (sim.committed or 0) < until - OPEN_AT_ONCE:
+            for _ in range(10):
+                slow.send(signal.SIGSTOP)
+                time.sleep(0.02)
+                slow.send(signal.SIGCONT)
+                time.sleep(0.01)
+            for box, runner in runners(sim).items():
+                if before.get(box, runner) != runner:
+                    self.recorder.note("fault", name="slow_until_a_block_moves")
+                    self._linger(0, 1)
+                    return [nodes[before[box]], nodes[runner]]
+        return [slow]
+
+
+def runners(sim: stratus.Simulation) -> dict[str, int]:
+    return {f"{block['low']} {block['high']}": block["node"] for block in sim.blocks()}
+
+
+def large_batches(
+    folder: Path, seed: int, program: Path, recorder: Recorder, kind: type[LargeCycles]
+) -> None:
     """A forecast whose batches and blocks are large enough to take the main job's paths."""
-    with cluster(program, folder, LARGE, recorder) as (nodes, network):
+    shape = kind.scenario.shape
+    with cluster(program, folder, kind.scenario, recorder) as (nodes, network):
         token, urls = (folder / "cluster" / "token").read_text().strip(), [it.url for it in nodes]
-        load = Load(Client(recorder, urls, token, "large", LARGE.shape), LARGE, seed)
-        (cycles := LargeCycles(nodes, network, load, seed)).settle()
+        load = Load(Client(recorder, urls, token, "large", shape), kind.scenario, seed)
+        (cycles := kind(nodes, network, load, seed)).settle()
         sim = stratus.connect(urls, token, timeout_s=PROGRESS_TIMEOUT_S).simulation(
-            "large", stratus.models.storm, workload.initial(LARGE.shape, seed), priority=1
+            "large", stratus.models.storm, workload.initial(shape, seed), priority=1
         )
-        facts: dict[str, Any] = {"shape": LARGE.shape, "seed": seed, "acknowledged": {}}
+        facts: dict[str, Any] = {"shape": shape, "seed": seed, "acknowledged": {}}
         for cycle in range(1, LARGE_CYCLES + 1):
             facts["acknowledged"] |= cycles.ingest(cycle)
-            cycles.compute(sim, until := cycle * LARGE_ITERATIONS)
+            cycles.compute(sim, until := cycle * kind.iterations)
         facts |= outcomes.seen(sim)
         recorder.note("drill", promise="DURABLE", problems=[], until=until, **facts)
 
@@ -93,7 +130,9 @@ def twins_disagree(folder: Path, seed: int, program: Path, recorder: Recorder) -
     shape, content = scenario.link_test_shape, 1 << workload.DICE_BITS | rng.getrandbits(40)
     with cluster(program, folder, scenario, recorder) as (nodes, _):
         token = (folder / "cluster" / "token").read_text().strip()
-        client = stratus.connect([node.url for node in nodes], token, timeout_s=PROGRESS_TIMEOUT_S)
+        # Nodes that are still starting have not told this account about their certificate.
+        urls, ca = [node.url for node in nodes], folder / "cluster" / "ca.pem"
+        client = stratus.connect(urls, token, ca=ca, timeout_s=PROGRESS_TIMEOUT_S)
         while sum(node["status"] == "up" for node in client.status()["nodes"]) < len(nodes):
             time.sleep(0.1)
         sim = client.simulation("twins", stratus.models.storm, workload.initial(shape, seed))
@@ -105,8 +144,8 @@ def twins_disagree(folder: Path, seed: int, program: Path, recorder: Recorder) -
         flips = sum(node.flip_in_memory(pattern) for node in nodes)
         sim.run(skewed_at := flipped_at + 5)
         plain = {block["node"] for block in sim.blocks() if not block["twin"]}
-        runners = {block["node"] for block in sim.blocks() if block["twin"]}
-        listed = [it for it in client.status()["nodes"] if it["id"] in (runners - plain or runners)]
+        twinned = {block["node"] for block in sim.blocks() if block["twin"]}
+        listed = [it for it in client.status()["nodes"] if it["id"] in (twinned - plain or twinned)]
         if not listed:
             recorder.note("drill", promise="OVERRULED", problems=["no block has a twin"])
             return

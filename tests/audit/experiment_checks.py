@@ -61,15 +61,20 @@ class Lineage:
         return results
 
 
-def check(judge: Judge) -> None:
-    calls: dict[str, list[Event]] = defaultdict(list)
+def calls_succeed(judge: Judge, events: list[Event]) -> None:
     shrunk = [fault for fault in judge.of("fault") if fault.sent["name"] == "fill_all_disks"]
-    for event in judge.of("experiment"):
-        calls[event.sent["name"]].append(event)
+    for event in events:
         if error := event.sent.get("error"):
             is_full = any(span.start_s < event.end_s < span.end_s for span in shrunk)
             earned = is_full and error.startswith("CapacityError")
             judge.require(Promise.RESUMES, earned, event, "a call failed")
+
+
+def check(judge: Judge) -> None:
+    calls_succeed(judge, judge.of("experiment"))
+    calls: dict[str, list[Event]] = defaultdict(list)
+    for event in judge.of("experiment"):
+        calls[event.sent["name"]].append(event)
     forks: dict[str, Lineage] = {}
     for name, events in calls.items():
         if (made := events[0].sent)["what"] == "create":

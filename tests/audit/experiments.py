@@ -70,6 +70,10 @@ def model(substeps: int) -> stratus.Model:
         cell.u = 0.5 * cell.u + cell.t
         emit.statistics(noise=noise * math.sqrt(12 / cells), mean=cell.t / cells)
 
+    return compiled(declared)
+
+
+def compiled(declared: stratus.Model) -> stratus.Model:
     with _compiling:
         declared.compile(2)
     return declared
@@ -116,15 +120,18 @@ def table_bits(diagnostics: Any) -> str:
     return fingerprint(repr(diagnostics.to_pydict()).encode())
 
 
+def patient_cluster(client: Client) -> stratus.Cluster:
+    """The longest faults leave no majority for a while, and this client outlasts them."""
+    timeout_s = 3 * PROGRESS_TIMEOUT_S
+    return stratus.connect(list(client.urls), client.token, ca=client.ca, timeout_s=timeout_s)
+
+
 class Experiment:
     def __init__(self, workflows: Workflows, stop: threading.Event, rng: random.Random) -> None:
         client: Client = workflows.client
         self._name, self._stop, self._rng = workflows.name, stop, rng
         self._recorder = client.recorder
-        # The longest faults leave no majority for a while, and the client must outlast them.
-        self._cluster = stratus.connect(
-            list(client.urls), client.token, ca=client.ca, timeout_s=3 * PROGRESS_TIMEOUT_S
-        )
+        self._cluster = patient_cluster(client)
         shape, periodic = rng.choice(SHAPES), [rng.random() < 0.5 for _ in "yx"]
         self._grid = stratus.Grid(shape, periodic=periodic)
         self._made = {"shape": shape, "periodic": periodic, "substeps": rng.choice([1, 1, 3])}

@@ -6,7 +6,7 @@ import subprocess
 import sys
 from collections.abc import Iterable
 
-from .network import Direction
+from .network import Direction, Network
 
 INSIDE = "STRATUS_AUDIT_IS_ISOLATED"
 UNSHARE = ("unshare", "--map-root-user", "--net", "--mount")
@@ -30,14 +30,28 @@ def enter() -> None:
     print("Without unshare, ip and nft, no packet is dropped and no file system is filled.")
 
 
-def drop(directions: Iterable[Direction], match: str) -> None:
-    """Drops the packets that match an nftables expression, in addition to earlier rules."""
+def drop(directions: Iterable[Direction], match: str, replace: bool = False) -> None:
+    """Drops the packets that match an nftables expression, beside or instead of earlier rules."""
     assert isolated()
     rules = ["add table ip cut", "add chain ip cut in { type filter hook input priority 0; }"]
-    rules += [f"add rule ip cut in ip saddr {a} ip daddr {b} {match} drop" for a, b in directions]
+    rules += ["flush chain ip cut in"] * replace
+    if pairs := ", ".join({f"{a} . {b}" for a, b in directions}):
+        rules.append(f"add rule ip cut in ip saddr . ip daddr {{ {pairs} }} {match} drop")
     subprocess.run(["nft", "-f", "-"], input="\n".join([*rules, ""]), text=True, check=True)
 
 
 def drop_nothing() -> None:
     assert isolated()
     subprocess.run(["nft", "flush", "ruleset"], check=True)
+
+
+class Firewall(Network):
+    """Cuts links that have no proxy. Healing resets no connection, so TCP backs off as it would."""
+
+    def __init__(self) -> None:
+        if not isolated():
+            sys.exit("A cluster of this size can be audited only with unshare, ip and nft.")
+        super().__init__()
+
+    def cut(self, directions: Iterable[Direction]) -> None:
+        drop(directions, "", replace=True)

@@ -1,8 +1,8 @@
-"""Mutations that the checks in `outcomes.py` must report."""
+"""Mutations that the checks of whole outcomes must report."""
 
 from typing import Any
 
-from . import arithmetic, outcomes, workload
+from . import arithmetic, outcomes, rivals, workload
 from .mutations import Events, breaks, last, note
 from .verdict import Promise
 
@@ -63,3 +63,23 @@ def commit_the_wrong_twin(events: Events) -> None:
 @breaks(Promise.UPGRADED, "other batches")
 def lose_a_batch_in_an_upgrade(events: Events) -> None:
     note(events, "drill", promise="UPGRADED", **sound_drill() | {"acknowledged": {"8": 3}})
+
+
+def race(events: Events, second_outcome: str, cells_of: int) -> None:
+    answers = [{"content": 1, "outcome": "acknowledged"}, {"content": 2, "outcome": second_outcome}]
+    note(events, "rivals", answers=answers, bits=rivals.expected_bits(cells_of))
+
+
+@breaks(Promise.UNMIXED, "not one winner")
+def accept_a_share_of_the_loser(events: Events) -> None:
+    race(events, "accepted", cells_of=1)
+
+
+@breaks(Promise.UNMIXED, "not the winner's cells")
+def commit_the_losers_cells(events: Events) -> None:
+    race(events, "conflict", cells_of=2)
+
+
+@breaks(Promise.EXPORTED, "other cells")
+def export_other_cells(events: Events) -> None:
+    note(events, "exported", committed="a", copies=["a", "b"])

@@ -3,11 +3,11 @@
 import signal
 from functools import partial
 
-from .fault_injector import FaultInjector
+from .membership_faults import MembershipFaults
 from .nodes import Node
 
 
-class RackFaults(FaultInjector):
+class RackFaults(MembershipFaults):
     def rack_loses_power(self) -> None:
         """No connection is closed, so the other nodes hear only silence."""
         self.network.cut(self._around(rack := self._rack()))
@@ -44,6 +44,20 @@ class RackFaults(FaultInjector):
         self.network.cut((a.ip, b.ip) for a in holders for b in holders if a.rack != b.rack)
         self._go_on_without()
         self._heal()
+
+    def drain_beside_a_down_rack(self) -> None:
+        """The drained disk is discarded. If three machines are left, so may the rack's disks be."""
+        self._kill(rack := self._rack())
+        self._linger(0, 14)
+        leaver = self.rng.choice([node for node in self.voters if node not in rack])
+        self._drain_and_discard([leaver])
+        emptied = [leaver]
+        if self.machines - len(rack) > 3:
+            self.load.await_progress()
+            if self.rng.random() < 0.5:
+                self._destroy(rack)
+                emptied += rack
+        self._start([*rack, leaver], emptied, "empty")
 
     def silence_many(self) -> None:
         """Pauses up to all nodes but one, for less or more than makes them count as down."""

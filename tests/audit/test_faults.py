@@ -69,7 +69,8 @@ def test_four_machines_restart_beside_a_lost_disk_with_no_operator(tmp_path: Pat
 
 
 def test_the_promises_hold_for_experiments(tmp_path: Path) -> None:
-    with audited(tmp_path, 4, replace(SCENARIOS["experiments"], experiments=2)) as nemesis:
+    scenario = replace(SCENARIOS["experiments"], experiments=2, rivals=False)
+    with audited(tmp_path, 4, scenario) as nemesis:
         for name in ("wipe", "kill_all"):
             nemesis.inject(name)
             nemesis.load.await_progress()

@@ -7,6 +7,7 @@ from dataclasses import replace
 
 from .membership_faults import MembershipFaults
 from .nodes import Node
+from .workflows import PROGRESS_TIMEOUT_S
 
 # docs/http.md: the cluster remembers the last 1,024 callers.
 CALLERS = 1100
@@ -35,7 +36,7 @@ class VoterFaults(MembershipFaults):
         founder, joined = self.nodes[0], set[str]()
         for node in self.nodes:
             if len(joined - {founder.machine}) < 2:
-                self.load.insist(lambda _, url=node.url: self.client.health(url))  # type: ignore[misc]
+                self._await_health(node)
                 joined.add(node.machine)
         self._linger(0, self.rng.choice([0, 0.3, 2]))
         self._drain_and_discard([founder])
@@ -54,6 +55,22 @@ class VoterFaults(MembershipFaults):
         self._start([node, *lost], lost, "empty")
         self._declare_if_promised(lost)
 
+    def drain_beside_two_down(self) -> None:
+        """A vote may pass to a machine that is off. Its disk is then lost, or the rest restart."""
+        self.settle()
+        leaver, *down = self._victims(3)
+        self._kill(down)
+        self._linger(0, 14)
+        self._drain_and_discard(emptied := [leaver])
+        if self.rng.random() < 0.5:
+            self._destroy(down)
+            emptied += down
+        else:
+            self._kill(rest := [node for node in self.nodes if node.running])
+            self._start(rest)
+        self.load.await_progress()
+        self._start([leaver, *down], emptied, "empty")
+
     def terminate_all(self) -> None:
         """Every node gets SIGTERM, and SIGKILL soon after, as when a machine room shuts down."""
         self.settle()
@@ -64,6 +81,22 @@ class VoterFaults(MembershipFaults):
         for node in self.nodes:
             node.stop(signal.SIGCONT, grace_s=0)
         self._start(self.nodes)
+
+    def restart_in_turn(self) -> None:
+        """Follows docs/operations.md, while the Python client is called at each restart."""
+        self.settle()
+        with ThreadPoolExecutor(len(self.nodes)) as pool:
+            calls = []
+            for node in self.rng.sample(self.nodes, len(self.nodes)):
+                calls.append(pool.submit(self.load.await_progress))
+                node.stop(signal.SIGINT, PROGRESS_TIMEOUT_S)
+                node.start()
+                self._await_health(node)
+        for call in calls:
+            call.result()
+
+    def _await_health(self, node: Node) -> None:
+        self.load.insist(lambda _: self.client.health(node.url))
 
     def lasting_repair(self) -> None:
         """Machines stay down until all is repaired. Then as many others lose their disks."""
