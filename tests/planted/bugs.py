@@ -12,6 +12,8 @@ FOLDER = Path(__file__).parent
 @dataclass(frozen=True)
 class Bug:
     patch: Path
+    #: The patch is read once, so that it can be edited during a run.
+    text: str
     #: Passes without the bug, and fails with it.
     command: str
     #: The files that the patch changes, relative to the root.
@@ -24,7 +26,7 @@ class Bug:
         if len(commands) != 1:
             raise ValueError(f"{patch} needs exactly one line that begins `Caught by: `.")
         files = re.findall(r"^\+\+\+ b/(\S+)", text, re.M)
-        return cls(patch.resolve(), commands[0], tuple(files))
+        return cls(patch.resolve(), text, commands[0], tuple(files))
 
     @property
     def name(self) -> str:
@@ -39,10 +41,29 @@ class Bug:
         """Whether the bug is in Rust and its test is not, so that a node has to be built."""
         return not self.uses_cargo and any(file.startswith("crates/") for file in self.files)
 
+    @property
+    def is_optimised(self) -> bool:
+        return self.needs_a_node or "--profile soak" in self.command
+
+    @property
+    def build(self) -> str:
+        """It is the same for bugs whose tests need the same crates in the same profile."""
+        if cargo := re.search(r"cargo (.* -p \S+|\S+)", self.command):
+            return cargo[0]
+        return "node" if self.needs_a_node else "nothing"
+
+    def control(self, evidence: str) -> str:
+        """What has to pass without the bug: the command, but of a sweep only the failed seed."""
+        if seed := re.match(r"seed (\d+) at ", evidence):
+            from_there = re.sub(r"--from \d+", f"--from {seed[1]}", self.command)
+            return re.sub(r"(--seeds|--models) \d+", r"\1 1", from_there)
+        return self.command
+
     def apply(self, source: Path, *options: str) -> subprocess.CompletedProcess[str]:
         command = ["patch", "--strip=1", "--force", "--no-backup-if-mismatch", *options]
-        command += ["--input", str(self.patch)]
-        return subprocess.run(command, cwd=source, capture_output=True, text=True, check=False)
+        return subprocess.run(
+            command, input=self.text, cwd=source, capture_output=True, text=True, check=False
+        )
 
 
 def find(names: list[str]) -> list[Bug]:
