@@ -10,7 +10,7 @@ from typing import Any
 
 from . import arithmetic, workload
 from .record import Event
-from .verdict import OPEN_AT_ONCE, Highest, Judge, Promise, shows
+from .verdict import Highest, Judge, Promise, shows
 
 
 @dataclass(frozen=True)
@@ -139,7 +139,8 @@ class Member:
                     )
             new = [it for it in self.batches.values() if cancel.end_s < it.known_s < end_s]
             firsts = {taken.ack["first_iteration"] for taken in new}
-            due = len(firsts) <= 1 and all(first <= at + OPEN_AT_ONCE + 1 for first in firsts)
+            started = at + self.judge.open_at_once(self.shape)
+            due = len(firsts) <= 1 and all(first <= started + 1 for first in firsts)
             self.require(Promise.DURABLE, due, cancel, f"later batches begin in {firsts}")
 
     def expired_below(self, time_s: float) -> float:

@@ -68,6 +68,16 @@ def test_four_machines_restart_beside_a_lost_disk_with_no_operator(tmp_path: Pat
     inject_in_turn(tmp_path, ["wipe_and_kill_all", "roll_back_and_kill_all"], nodes=4)
 
 
+def test_the_promises_hold_for_a_small_model_with_the_defaults(tmp_path: Path) -> None:
+    """Other tests divide small states like large ones. Here one block takes a wide window."""
+    with audited(tmp_path, 6, SCENARIOS["quick"]) as nemesis:
+        for name in ("wipe", "kill_all"):
+            nemesis.load.insist(nemesis.client.blocks, lambda it: len(it.got["blocks"]) == 1)
+            nemesis.inject(name)
+            nemesis.load.await_progress()
+            nemesis.settle()
+
+
 def test_the_promises_hold_for_experiments(tmp_path: Path) -> None:
     scenario = replace(SCENARIOS["experiments"], experiments=2, rivals=False)
     with audited(tmp_path, 4, scenario) as nemesis:

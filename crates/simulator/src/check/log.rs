@@ -61,7 +61,11 @@ impl World {
                 self.marks.insert("a batch was set aside");
                 seen.started = sim.started;
             }
-            if ledger.last_abandonment(sim.id) == Some(ledger.index)
+            let is_abandoned = ledger.last_abandonment(sim.id) == Some(ledger.index);
+            if is_abandoned && Some(sim.started) == sim.committed && !seen.has_failed {
+                self.marks.insert("a cancel let iterations start anew");
+                seen.started = sim.started;
+            } else if is_abandoned
                 && !seen.has_failed
                 && ledger.members.iter().all(|it| !it.is_faulty)
             {

@@ -331,7 +331,9 @@ impl World {
         let ack = self.oracle.batches(sim.id).get(id);
         match error {
             Error::Conflict(_) => {
-                ack.is_none() && self.oracle.bookings[id].at.is_some_and(|at| at <= sim.started)
+                let has_started_anew = self.ledger().last_abandonment(sim.id) > Some(then.index);
+                let is_late = |at| at <= sim.started || has_started_anew;
+                ack.is_none() && self.oracle.bookings[id].at.is_some_and(is_late)
             }
             // A piece may have been lost, discarded or replaced.
             Error::NotFound(_) => {

@@ -95,6 +95,25 @@ fn a_batch_joins_the_first_iteration_that_has_not_started() {
 }
 
 #[test]
+fn a_batch_that_follows_a_cancel_does_not_miss_a_wide_window() {
+    each_seed(|seed| {
+        let mut scene = under_way(seed, 3);
+        let (sim, mut next) = (scene.sim, 0);
+        for id in ["a", "b", "c"] {
+            scene.world.call(Request::Cancel { sim }).unwrap();
+            let (committed, first) =
+                (scene.simulation().committed.unwrap(), scene.observe(id).first_iteration);
+            assert!(first <= committed + 7, "{first} after {committed}");
+            next += u32::from(first == committed + 1);
+            scene.start_running(1 << 20);
+            advance(&mut scene, 150);
+        }
+        assert!(next > 0 && scene.world.ledger().last_abandonment(sim).is_some());
+        stop_and_check(scene);
+    });
+}
+
+#[test]
 fn one_block_outlasts_the_loss_of_either_holder_and_of_the_leader() {
     each_seed(|seed| {
         let mut scene = under_way(seed, 5);
