@@ -24,6 +24,7 @@ from stratus.member_files.member import Member, Variable, labelled
 from stratus.member_files.meshes import Ensemble, MeshMember, cells_of_state
 from stratus.member_files.places import Domain, MeshDomain
 from stratus.member_files.spooled import SpooledField, Tiling
+from stratus.member_files.updates import FixedFaces
 from stratus.mesh import Mesh, files, rows
 from stratus.model import vectors
 from stratus.netcdf import LOCK, open_under_lock
@@ -159,9 +160,9 @@ class MemberFiles:
         if files.PLACES_ATTRIBUTE in state.attrs or self._mesh_sources or self._is_on_a_mesh():
             dimension, cells, ground = cells_of_state(state)
             bound, periodic = self._with_cells(cells, None, ground), {dimension: False}
-            bound.check(None)
+            fixed = bound._fixed_faces(names, None)
         else:
-            self.check(_horizontal_grid(state))
+            fixed = self._fixed_faces(names, _horizontal_grid(state))
             _check_levels(state)
             wraps = periodic_axes(state, [state.sizes[it] for it in "yx"])
             bound, periodic = self, dict(zip("yx", wraps, strict=True))
@@ -171,15 +172,29 @@ class MemberFiles:
         labels = [f"Member {number}, {target}" for number, target in enumerate(targets)]
         with replacing(targets) as drafts:
             fields = {it: state[it].variable for it in names}
-            writing.write(fields, self.paths, drafts, labels, periodic, bound._open_file)
+            writing.write(fields, self.paths, drafts, labels, periodic, fixed, bound._open_file)
+
+    def _fixed_faces(self, names: Collection[str], grid: Grid | None) -> dict[str, np.ndarray]:
+        """Checks the files, and finds the faces of each staggered variable that must not change."""
+        faces: dict[str, FixedFaces] = {}
+        domain: Any = None
+        for number in range(len(self.paths)):
+            with self._open(number) as member:
+                (domain := domain or self._domain(member, grid)).check(member)
+                if number == 0:
+                    staggered = filter(member.staggered, names)
+                    faces = {name: FixedFaces(member.unmarked(name)) for name in staggered}
+                for name in faces if number else ():
+                    faces[name].add(member.unmarked(name))
+        return {name: it.found() for name, it in faces.items()}
 
     def fields(self, state: Mapping[str, str], missing: Collection[str]) -> dict[str, Any]:
         """The fields of a model's `state` that the files have. Those in `missing` may have NaN.
 
         Each file is read once and checked, and its values wait in a temporary file.
         """
-        self.check(None)
         with self._open(0) as first:
+            domain = self._domain(first, None)
             shape = self._mesh._grid.shape if self._mesh else tuple(first.sizes.values())
             names = [it for it in state if first.has(it) or vectors.size_of(state[it])]
         cell_bytes = sum(vectors.numpy_type(state[name]).itemsize for name in names)
@@ -194,6 +209,7 @@ class MemberFiles:
         def read() -> Generator[tuple[int, Variable], None, None]:
             for number in range(len(self.paths)):
                 with self._open(number) as member:
+                    domain.check(member)
                     yield from ((number, member.variable(name)) for name in names)
 
         def keep(job: tuple[int, Variable]) -> None:
@@ -235,8 +251,10 @@ class MemberFiles:
         domain: Any = None
         for number in range(len(self.paths)):
             with self._open(number) as member:
-                domain = domain or (MeshDomain(member) if self._ensemble else Domain(member, grid))
-                domain.check(member)
+                (domain := domain or self._domain(member, grid)).check(member)
+
+    def _domain(self, first: Any, grid: Grid | None) -> Domain | MeshDomain:
+        return MeshDomain(first) if self._ensemble else Domain(first, grid)
 
     def __repr__(self) -> str:
         return f"<MemberFiles: {len(self.paths)}, from {self.paths[0]}>"

@@ -2,7 +2,7 @@
 
 import contextlib
 import hashlib
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -54,8 +54,8 @@ class Member:
         """The axes along which a variable lies on the cells' faces."""
         raise NotImplementedError
 
-    def finish(self, old: Any, analysed: Collection[str]) -> None:
-        """Updates the variables that follow from the analysed ones. `old` is as it was."""
+    def finish(self, open_old: Callable[[], Any], analysed: Collection[str]) -> None:
+        """Updates the variables that follow from the analysed ones. It may open the old file."""
         raise NotImplementedError
 
     def _values(self, name: str) -> np.ndarray:
@@ -71,11 +71,15 @@ class Member:
 
     def variable(self, name: str) -> Variable:
         """Reads a variable."""
-        values, staggered = self._values(name), self.staggered(name)
-        found = Variable(name, values, staggered, storing.quantum(self.file[name]))
-        if (analysis := self._recorded(name, values)) is not None:
+        found = self.unmarked(name)
+        if (analysis := self._recorded(name, found.values)) is not None:
             return found._replace(analysis=analysis)
         return found._replace(mark=getattr(self.file[name], "stratus_analysis", None))
+
+    def unmarked(self, name: str) -> Variable:
+        """Reads a variable, without the analysis that it stands for."""
+        values, staggered = self._values(name), self.staggered(name)
+        return Variable(name, values, staggered, storing.quantum(self.file[name]))
 
     def centred(self, name: str) -> np.ndarray:
         """A variable at the cells' centres."""

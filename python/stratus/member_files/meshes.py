@@ -4,7 +4,7 @@ Winds are analysed at the centres, as in MPAS-JEDI and DART. Each edge then gain
 two cells' increments, along its normal, so a cell that no observation reaches changes no edge.
 """
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from typing import Any
 
 import numpy as np
@@ -107,11 +107,11 @@ class MeshMember(Member):
             return super().store(new, is_changed)
         self._unstored[new.name] = np.where(is_changed, new.values, self.variable(new.name).values)
 
-    def finish(self, old: "MeshMember", analysed: Collection[str]) -> None:
+    def finish(self, open_old: Callable[[], "MeshMember"], analysed: Collection[str]) -> None:
         """Gives the edges the increments of the winds at the centres."""
         if (winds := self._winds_with(analysed)) is None:
             return
-        name, *components = winds
+        old, (name, *components) = open_old(), winds
         before = {it: old.centred(it) for it in components}
         after = {
             it: self.centred(it) for it in components if it not in self._unstored

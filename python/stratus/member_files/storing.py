@@ -6,13 +6,36 @@ from typing import Any
 
 import numpy as np
 
-from stratus.decoding import PACKING
+from stratus.decoding import CODING, PACKING
+
+#: The attributes by which the library changes or masks what it reads, besides `_FillValue`.
+_DECODING = frozenset(CODING) - {"_FillValue"}
 
 
 def read(variable: Any) -> np.ndarray:
     """A variable's values, with NaN where they are missing."""
+    if _is_plain(variable):
+        # The library's search for missing values costs more than its read.
+        with _undecoded(variable):
+            values = variable[...]
+        fill = _fill_value(variable)
+        if not (np.isnan(values) if np.isnan(fill) else values == fill).any():
+            return values
     values = variable[...]
     return values.astype("f8").filled(np.nan) if np.ma.is_masked(values) else values
+
+
+def _is_plain(variable: Any) -> bool:
+    """Whether a variable holds floats as they are, and only its fill value marks missing ones."""
+    is_float = getattr(variable.dtype, "kind", "") == "f"
+    return is_float and variable.ndim > 0 and _DECODING.isdisjoint(variable.ncattrs())
+
+
+def _fill_value(variable: Any) -> Any:
+    import netCDF4
+
+    default = netCDF4.default_fillvals[variable.dtype.str[1:]]
+    return np.asarray(getattr(variable, "_FillValue", default), variable.dtype)
 
 
 def quantum(variable: Any) -> float:
@@ -30,10 +53,14 @@ def store(variable: Any, values: np.ndarray, is_changed: np.ndarray) -> np.ndarr
     values, is_changed = values.reshape(variable.shape), is_changed.reshape(variable.shape)
     with np.errstate(invalid="ignore", over="ignore"), _undecoded(variable):
         numbers = variable[...]
-        np.copyto(numbers, _encoded(variable, values), "unsafe", is_changed)
+        np.putmask(
+            numbers, is_changed, _encoded(variable, values).astype(numbers.dtype, copy=False)
+        )
         variable[...] = numbers
     del numbers
-    held, (relative, absolute) = read(variable), _precision(variable)
+    if np.array_equal(held := read(variable), values):
+        return held
+    relative, absolute = _precision(variable)
     for at in np.ndindex(held.shape[:-2]):
         is_wrong = is_changed[at] & ~np.isclose(held[at], values[at], relative, absolute)
         if is_wrong.any():

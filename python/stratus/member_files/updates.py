@@ -1,7 +1,7 @@
 """What an analysis at the cells' centres means for the variables of a member's file."""
 
 import hashlib
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Sequence
 
 import numpy as np
 
@@ -13,24 +13,31 @@ _BASE_K = 300
 _RV_OVER_RD = 461.6 / 287
 
 
-def fixed_faces(members: Iterable[Variable]) -> np.ndarray:
-    """Which faces of a staggered variable an analysis must not change.
+class FixedFaces:
+    """Finds which faces of a staggered variable an analysis must not change.
 
     They are the ground, and each face on which the members agree though they differ in a cell
     beside it. The change of such a cell belongs to its other face.
     """
-    first = next(rest := iter(members))
-    differs = np.zeros(first.values.shape, bool)
-    for other in rest:
-        differs |= abs(other.values - first.values) > (first.quantum + other.quantum) / 2
-    is_fixed = np.zeros_like(differs)
-    for axis in first.staggered:
-        along, beside = np.moveaxis(is_fixed, axis, 0), np.moveaxis(differs, axis, 0)
-        along[1:] |= beside[:-1]
-        along[:-1] |= beside[1:]
-    is_fixed &= ~differs
-    is_fixed[0] |= first.name == "PH"
-    return is_fixed
+
+    def __init__(self, first: Variable) -> None:
+        self._first, self._differs = first, np.zeros(first.values.shape, bool)
+
+    def add(self, other: Variable) -> None:
+        """Takes the same variable of one more member."""
+        first = self._first
+        self._differs |= abs(other.values - first.values) > (first.quantum + other.quantum) / 2
+
+    def found(self) -> np.ndarray:
+        """Whether each face is fixed."""
+        is_fixed = np.zeros_like(differs := self._differs)
+        for axis in self._first.staggered:
+            along, beside = np.moveaxis(is_fixed, axis, 0), np.moveaxis(differs, axis, 0)
+            along[1:] |= beside[:-1]
+            along[:-1] |= beside[1:]
+        is_fixed &= ~differs
+        is_fixed[0] |= self._first.name == "PH"
+        return is_fixed
 
 
 def updated(
@@ -78,7 +85,9 @@ def _change_at_faces(old: Variable, analysis: np.ndarray, periodic: Sequence[boo
     return midpoints(change, old.staggered)
 
 
-def match_temperatures(old: Member, new: Member, analysed: Collection[str]) -> None:
+def match_temperatures(
+    open_old: Callable[[], Member], new: Member, analysed: Collection[str]
+) -> None:
     """Gives the one of `T` and `THM` that was not analysed the change of the other.
 
     WRF 4 starts from `THM`, which is `T`, or with `USE_THETA_M` the moist potential temperature.
@@ -86,6 +95,7 @@ def match_temperatures(old: Member, new: Member, analysed: Collection[str]) -> N
     names = new.file.variables.keys()
     if not {"T", "THM"} <= names or {"T", "THM"} <= {*analysed}:
         return
+    old = open_old()
     given, derived = ("THM", "T") if "THM" in analysed else ("T", "THM")
     # Each term is an offset and a power: THM + 300 is proportional to (T + 300) (QVAPOR + Rd / Rv).
     terms: dict[str, tuple[float, int]] = {given: (_BASE_K, 1)} if given in analysed else {}

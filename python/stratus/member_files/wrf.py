@@ -1,7 +1,7 @@
 """One file in WRF's layout: its fields at the cells' centres, and its grid."""
 
 import itertools
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -45,8 +45,9 @@ class Member(member.Member):
                 f"it lacks WRF's dimensions {DIMENSIONS[1:]}, and the cells of MPAS or ICON. Join "
                 "other files with `xarray.concat`"
             )
-        has_time = any("Time" in it.dimensions for it in file.variables.values())
-        if has_time and (times := len(file.dimensions["Time"])) != 1:
+        self._known_dimensions: dict[str, tuple[str, ...]] = {}
+        times = len(file.dimensions["Time"]) if "Time" in file.dimensions else 1
+        if times != 1 and any("Time" in it.dimensions for it in file.variables.values()):
             raise ValueError(f"it has {times} times, and must have one")
         self.sizes = {
             name: len(file.dimensions[name]) for name in DIMENSIONS if name in file.dimensions
@@ -64,8 +65,8 @@ class Member(member.Member):
     def staggered(self, name: str) -> list[int]:
         return [axis for axis, it in enumerate(self._dimensions(name)) if it.endswith("_stag")]
 
-    def finish(self, old: "Member", analysed: Collection[str]) -> None:
-        updates.match_temperatures(old, self, analysed)
+    def finish(self, open_old: Callable[[], "Member"], analysed: Collection[str]) -> None:
+        updates.match_temperatures(open_old, self, analysed)
 
     def _centred_dimensions(self, name: str) -> list[str]:
         return [it.removesuffix("_stag") for it in self.file[name].dimensions]
@@ -73,12 +74,12 @@ class Member(member.Member):
     def _dimensions(self, name: str) -> list[str]:
         if name not in self.file.variables:
             raise ValueError(f"it has no variable {name}")
-        variable = self.file[name]
-        own = [dimension for dimension in variable.dimensions if dimension != "Time"]
+        # The library looks up every dimension each time that it is asked.
+        if (dimensions := self._known_dimensions.get(name)) is None:
+            dimensions = self._known_dimensions[name] = self.file[name].dimensions
+        own = [dimension for dimension in dimensions if dimension != "Time"]
         if tuple(it.removesuffix("_stag") for it in own) not in (DIMENSIONS, DIMENSIONS[1:]):
-            raise ValueError(
-                f"{name} has the dimensions {variable.dimensions}, which are not the grid's"
-            )
+            raise ValueError(f"{name} has the dimensions {dimensions}, which are not the grid's")
         return own
 
     def _values(self, name: str) -> np.ndarray:

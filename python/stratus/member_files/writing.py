@@ -9,7 +9,6 @@ import shutil
 import stat
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -40,11 +39,13 @@ def write(
     drafts: Sequence[Path],
     labels: list[str],
     periodic: Mapping[str, bool],
+    fixed: Mapping[str, np.ndarray],
     open_member: Callable[[Path, str], Member],
 ) -> None:
     """Copies each source to its draft, and writes that member of `fields`, which are Variables.
 
     `periodic` says whether each horizontal dimension wraps round, in the order of the files' axes.
+    `fixed` has the faces of each staggered variable that must not change.
     """
     sizes = [field.nbytes // len(drafts) for field in fields.values()]
     held = max(sum(sizes), MIN_HELD_BYTES) // max(sizes)
@@ -53,7 +54,6 @@ def write(
     parts = [(numbers[first : first + step], name) for first in numbers[::step] for name in fields]
     may_fetch_ahead = held >= FETCHES + COPIES and all(map(_avoids_netcdf, fields.values()))
     members: dict[int, Member] = {}
-    fixed = _fixed_faces(list(fields), sources, labels, open_member)
 
     def copy(source: Path, draft: Path, label: str) -> None:
         with labelled(label):
@@ -76,9 +76,18 @@ def write(
             return number, member.variable(name), analysis
 
     def update(job: tuple[int, Variable, np.ndarray]) -> tuple[int, str, Any]:
-        number, old, analysis = job
+        # It was fetched with other members, whose values lie between its own.
+        number, old, analysis = *job[:2], np.ascontiguousarray(job[2])
         wraps, ground = list(periodic.values()), members[number].ground
         return number, old.name, updates.updated(old, analysis, fixed.get(old.name), wraps, ground)
+
+    def finish(number: int) -> None:
+        def open_old() -> Member:
+            opened.enter_context((old := open_member(sources[number], "r")).file)
+            return old
+
+        with contextlib.ExitStack() as opened:
+            members[number].finish(open_old, fields)
 
     fetched = bounded_map(fetch, parts, 2 if may_fetch_ahead else 1, ahead=1)
     jobs = (
@@ -95,8 +104,7 @@ def write(
                 if new:
                     members[number].store(*new)
                 if name == list(fields)[-1]:
-                    with (old := open_member(sources[number], "r")).file:
-                        members[number].finish(old, fields)
+                    finish(number)
                     members.pop(number).file.close()
     finally:
         copier.shutdown(cancel_futures=True)
@@ -107,18 +115,3 @@ def write(
 
 def _avoids_netcdf(field: Any) -> bool:
     return not field.chunks and (FROM_CLUSTER in field.encoding or is_in_memory(field))
-
-
-def _fixed_faces(
-    names: list[str],
-    sources: Sequence[Path],
-    labels: list[str],
-    open_member: Callable[[Path, str], Member],
-) -> dict[str, np.ndarray]:
-    def read(name: str, source: Path, label: str) -> Variable:
-        with labelled(label), LOCK, (member := open_member(source, "r")).file:
-            return member.variable(name)
-
-    with labelled(labels[0]), LOCK, (first := open_member(sources[0], "r")).file:
-        names = list(filter(first.staggered, names))
-    return {it: updates.fixed_faces(map(partial(read, it), sources, labels)) for it in names}
