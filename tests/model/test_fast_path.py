@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from model import specimens
-from stratus import Model, Sum
+from stratus import Model, Sum, nearby
 
 TABLE = np.linspace(0, 1, 8)
 
@@ -89,3 +89,20 @@ def test_a_vector_that_is_indexed_by_the_data_is_named_and_no_line_of_the_compil
 
     assert "doubled = 2 * cell.q" in cited(model)
     assert {site.file for site in model.fast_path().lines} == {__file__}
+
+
+@pytest.mark.parametrize("size", [3, 4, 20])
+def test_a_trigger_that_interpolates_a_vector_is_told_so(size):
+    model = Model({"q": ("f4", size)}, {"q": "f4"}, {"pull": Sum()}, reach=1)
+
+    @model.trigger
+    def trigger(obs, state, emit):
+        miss = obs.q - state.interpolate(obs).q[0]
+        for k, j, i in nearby(obs):
+            emit(k, j, i, pull=miss)
+
+    @model.aggregate
+    def aggregate(cell, total):
+        cell.q = cell.q + total.pull
+
+    assert ("interpolates a state with a vector" in str(model.fast_path())) == (size != 4)

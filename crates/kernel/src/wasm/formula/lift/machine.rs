@@ -208,6 +208,11 @@ impl<'a> Machine<'a> {
             Operator::BrIf { .. } | Operator::BrTable { .. } => {
                 format!("emits transitions that are not a spread, or {NO_FORMULA}")
             }
+            &Operator::Call { function_index }
+                if matches!(self.module.imports.get(function_index as usize), Some(("interpolate", _))) =>
+            {
+                "interpolates a state with a vector that is not two floats, or four float32".into()
+            }
             Operator::Call { .. } => {
                 "needs linear algebra, a random number or a float32 function".into()
             }
