@@ -1,6 +1,6 @@
 # 1950. An export goes before the third copy, and mostly without the GIL
 
-Status: current
+Status: partly taken, as [9503](9503-three-shelved-changes.md) says.
 
 **Problem.** From a cut-off to a readable analysis may take 1.1 times the iterations alone. They take 2.5 s, so the export of 322 MB has 0.25 s. It took 0.5.
 

@@ -43,3 +43,17 @@ The audit holds each to the promises of a pin and of a read.
 | before | 25.0 | 27 | 52 |
 | a lease, and the redirect (`sim.read()`) | 21.6 | 19 | 82 |
 | no lease (`sim.window`) | 8.0 | 11 | 18 |
+
+The nodes' processor time for a read, in ms, on 32 cores of an AMD EPYC, in three runs. The host was quiet only in the last.
+
+| window | a second | with a lease | with none |
+|---|---|---|---|
+| 100 x 64 x 64 | 40 | 20.5, 16.4, 19.4 | 6.9, 5.8, 6.0 |
+| 100 x 64 x 64 | 400 | 15.4, 12.1, 13.1 | 6.3, 6.8, 6.6 |
+| 1 x 64 x 64 | 400 | 8.1, 7.7, 7.8 | 2.05, 1.81, 2.03 |
+
+A run of 150 iterations took 2.62, 2.03 and 1.95 s alone. Beside the large windows it took 2.26, 2.34 and 1.96, and 2.67, 2.76 and 2.20 if they took leases.
+The one client was asked for 400 a second, and fell behind by 0.6 to 0.9 s.
+
+**The target of 2 ms is missed** for the large window, and by a little for the small one. Cutting the window from its blocks is 21% of what is left, clearing and joining the parts 10%, and the calls to the voters 13%.
+Prefetching in the cut saved 0.3 ms in a trial, and is left out. The slowest 1% of a forecast day on many machines was not measured here.

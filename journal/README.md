@@ -483,6 +483,9 @@ These decisions explain today's design.
 - [9100](9100-a-sieve-for-narrow-residuals.md) Two bits for most residuals, where the disk has room
 - [9101](9101-what-the-kernel-did-not-gain.md) Several iterations in a sweep, and the bracket, do not pay
 - [9500](9500-reads-with-no-lease.md) Reads with no lease, and what is newest with no entry
+- [9501](9501-small-models-reviewed.md) The wide window of small models, reviewed, and where their time goes
+- [9502](9502-member-files-and-advection.md) Member files and advection both miss their targets
+- [9503](9503-three-shelved-changes.md) What was taken of three shelved changes
 - [9300](9300-what-the-last-client-waits-for.md) The last client waits for its link
 - [9301](9301-the-two-bursts-of-writes.md) Why disks stall, and the last anchor as a difference everywhere
 - [9200](9200-relief-within-the-open-iterations.md) Relief moves blocks within the open iterations, and keeps their twins
