@@ -33,9 +33,17 @@ def run_through_a_lost_node() -> None:
         assert sum(node["counters"].get("twin_steps", 0) for node in status["nodes"]) > 0
         assert all((node.get("link_bytes_per_s") or 0) < 60e6 for node in status["nodes"])
         assert status["declared_faulty"] == 0
-        expected = stratus.reference(model, initial, [(ack.first_iteration, rows)], until=50)
-        for name in initial:
-            assert sim.read(50)[name].values.tobytes() == np.asarray(expected[name]).tobytes()
+        # Twins commit a last anchor as a difference. The next steps and the restarts need it whole.
+        sim.run(until=52)
+        for node in cluster.nodes[:-1]:
+            node.kill()
+        for node in cluster.nodes:
+            node.start()
+        for until in (50, 52):
+            batches, state = [(ack.first_iteration, rows)], sim.read(until)
+            expected = stratus.reference(model, initial, batches, until=until)
+            for name in initial:
+                assert state[name].values.tobytes() == np.asarray(expected[name]).tobytes()
 
 
 def test_slow_links_get_twins_which_give_the_same_bits_through_a_lost_node():

@@ -2,7 +2,8 @@
 
 use stratus_grid::{Cells, Region, RowFormat};
 use stratus_protocol::ledger::{
-    Ack, Booking, CallerId, Definition, Diagnosed, Probe, Side, Simulation, StopRule,
+    ANCHOR_INTERVAL, Ack, Booking, CallerId, Definition, Diagnosed, Probe, Side, Simulation,
+    StopRule,
 };
 use stratus_protocol::{Error, Iteration, Reader, Request, Response, SimId};
 
@@ -235,7 +236,11 @@ impl World {
     }
 
     pub(crate) fn random_goal(&mut self, sim: &Simulation) -> Iteration {
-        MAX_ITERATIONS.min(sim.committed.unwrap_or(0) + (1 << self.rng.u32(..6)))
+        let newest = sim.committed.unwrap_or(0);
+        let goal = MAX_ITERATIONS.min(newest + (1 << self.rng.u32(..6)));
+        // Where links are slow, an anchor that ends a run is written in another way.
+        let may_stop_early = !self.link_bytes_per_s.is_empty() && goal % 2 == 1;
+        if may_stop_early { goal.min((newest + 1).next_multiple_of(ANCHOR_INTERVAL)) } else { goal }
     }
 
     /// A run whose rule is near the newest statistic, so that some later commit is likely to meet it.
