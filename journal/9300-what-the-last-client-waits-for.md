@@ -54,3 +54,53 @@ The host's greed changes by the minute, so only the large differences count. Put
 The two were not timed apart. A decoder process exists because the Arrow readers inflate, recurse and panic. A table of plain numbers needs no reader:
 its few offsets are checked, and its columns are borrowed. Anything else, sound or not, still goes to a process.
 Shared memory would have saved the copies but not the context switches, and would let a decoder change rows after their check.
+
+## Windows and connections
+
+Half the room for first hops had cost much, so would more room gain? Two more sets of twelve machines answered that, in the same way.
+On the first, no client was starved. On the second, two clients lost 25 to 70% of the time that they wanted.
+
+| the last client, s | family 26 | family 25 | GB sent, mean |
+|---|---|---|---|
+| now: 16 batches in flight, 8 first hops, 24 busy connections | 2.8, 2.5, 2.0, 2.0 | 2.9, 2.9, 3.9, 2.7, 3.2 | 6.5 |
+| 16 first hops | 2.4, 2.2, 2.0, 2.1 | | 6.6 |
+| 32 batches and 32 first hops | 2.1, 2.0, 1.9, 2.4 | | 6.5 |
+| one connection to each peer | 2.3, 1.9, 2.1, 2.1 | 2.6, 3.4, 3.1, 3.1, 3.3 | 6.3 |
+| the same, with 16 first hops | | 2.6, 3.3, 3.6, 2.7, 4.8 | 6.3 |
+| the same, with 32 batches and 32 first hops | | 2.6, 2.6, 3.4, 3.3, 2.9 | 6.2 |
+| **8 busy connections,** with 16 first hops | | 3.4, 2.6, 3.9, 2.9, 2.7 | 6.4 |
+| idle cores spin on the clients' machines, so that no wake-up waits | 2.1, 2.3 | | 6.4 |
+| a client's own node runs at a tenth of its speed | 2.1, 2.2, 2.1 | | 6.9 |
+
+**No window shows a gain, so all stay.** Four connections to one peer overflow its tunnel's queue, and up to 9% of their bytes are sent again.
+So the limit on busy connections is eight again, as it was before [1940](1940-a-client-on-a-starved-machine.md). That saves 3% of the bytes, and no time that we can show.
+One connection would save a little more here, but a fast link needs several cores for TLS.
+
+With the first iteration, the present settings took 2.6 to 3.4 s on family 26, and 3.5 to 5.0 s on family 25. With the badly starved client they took 5.1 to 6.1 s.
+
+## What was not built
+
+**Copies that go to the nodes that will use them.** We read [8300](8300-what-limits-ingest.md) again, and its bound holds: a crossing fewer is 8 of the 36 GB that
+50 machines move in 2.4 s, so 0.5 s. But a starved client ended all five cycles of that day 2.3 s or more after the healthy ones, and no design takes its 490 MB off its link.
+
+| cheaper relatives | what it could gain |
+|---|---|
+| holders push rows, with no request | no byte. After the last acknowledgment, a typical node waits 0.02 s or less for rows and halos |
+| rows are sorted as they arrive, and merged at the end | 0.1 s, counted. Sorting takes a node 0.1 to 0.2 s, beside its first steps |
+| a plan from fewer batches | 0.06 s, counted. Before the plan, the links are already three quarters full |
+| no dense blocks on a client's machine | at most what putting off its prefetch gained in ingest: an eighth |
+
+**Fewer bytes a row.** These are counts with NumPy on one sorted batch of the full job. The row's number takes 18 bits in each.
+
+| code | bytes |
+|---|---|
+| the present one: distances from the least of 128 rows | 27.3 |
+| the same, with a dictionary of the high bits | 25.9 |
+| the difference from the row before, with an ideal code for its length | 26.4 |
+| the difference from the nearest of the last 8 rows; of the last 16 | 24.3; 24.0 |
+
+The real order is a little better than this model's, and gives 26.3. The best saves a tenth, for a search and a serial code that we estimate at three times the processor time.
+
+## What stands in the way
+
+A client's 490 MB must cross its own link, and a starved machine's link carries 100 to 130 MB/s of them. That is 4 to 5 s, whatever the cluster does.
