@@ -44,3 +44,23 @@ Two things were needed beside it:
 
 - **A rewrite kept no cells.** It dropped the cached state with the old record, so the next cycle and every reader decoded the anchor again. That was so for tags too. The cells now stay.
 - **A run that goes on at once** would have written the next iteration whole as well, and decoded the chain later. A step now first rewrites its own block's anchor, from memory.
+
+## The oldest iteration first: built, and not kept
+
+On 50 machines, several of the last nodes of the first iteration had busy disks, and flushed 300 to 830 MB as one group. That iteration's last records waited there with those of three more.
+We gave the writer only 128 MiB at a time, in groups of 64, and let the other writes wait in the order of their iterations. Twelve machines of family 25 ran it in turn, as above.
+
+| after the last acknowledgment, s | one group | the oldest first |
+|---|---|---|
+| the last node has flushed the first iteration | 1.1, 2.2, 2.2, 1.6, 1.8 | 1.1, 2.5, 1.8, 6.5 |
+| it has flushed the sixth | 2.9, 3.2, 3.1, 3.3, 2.9 | 2.7, 3.1, 2.9, 7.9 |
+
+That shows no gain, and we did not find the cause of the 6.5 s. These disks were never more than 330 MB behind, so the case that it was built for did not arise.
+
+## A chain that stayed for two cycles
+
+In a later day on 50 machines, the second and the fifth cycle began with 4 GB more on each disk. We suspected the rewrites. But before the third and the fourth, the median node held 4.9 and 7.3 GB,
+against 4.9 and 7.0 with whole anchors. And the extra chains went on all nodes in the same tenth of a second, so the ledger had kept them.
+
+The likely cause is the benchmark's own check, which made 40 reads of two commits in turn. A read that comes 5 s after its lease renews it, and a renewal cannot be released for two minutes.
+The check now reads its windows at once. That has not been run on 50 machines. Any slow reader of a commit in mid-cycle costs the same, until reads renew a lease under their reader's number.
