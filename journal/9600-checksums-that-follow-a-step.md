@@ -39,6 +39,7 @@ These are shares of four nodes' processor time by `perf`, for the storm at one s
 By their callers, half of the long runs are old cells, a fifth rows, a seventh totals, and a tenth the new cells.
 **We expected 2%.** Summing the old cells takes four times as long as summing as many new ones, so many have left the cache by then. On this machine
 other processes share every core and its cache. It was not measured on a quiet one. The share grows with whatever makes the step faster.
+In a small job with the sieve, the checks were 10% of the step threads alone.
 
 Not built: summing inside the kernel's own loads, which would cost one addition a vector but tie the check to every kernel; and
 skipping the check on a twin, which would save nearly half with twins, but turn a flipped bit into a faulty machine.

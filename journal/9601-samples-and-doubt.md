@@ -31,6 +31,7 @@ nodes on fast links have none at all. And when a reader's replay found an old wr
 When open iterations are placed again with other blocks, a record that is reused has read the *old* blocks of the iteration before it. The leader summed the new ones.
 Digests add, so it now also accepts the sum over an earlier plan's blocks, where the commit confirms each of them: an old block is a union of committed ones, or it and its siblings add up to one.
 If a lost node's block was read and then merged, nothing can confirm it, and the iterations are rightly computed again. A new leader knows no earlier plan, and does the same. Neither accuses or stops anything.
+The alarm was not reproduced, so this follows from the code alone, and no scenario stages it.
 
 ## Cost
 

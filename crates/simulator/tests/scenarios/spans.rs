@@ -123,7 +123,10 @@ fn a_span_is_replayed_again_once_the_failure_of_a_wrong_replay_is_cleared() {
         lose(&mut scene, 70);
         hosts.iter().for_each(|&host| scene.world.set_wrong_bits(host, &[(sim, 60)]));
         ask_for(&mut scene, 70);
-        scene.world.until("it stops", |it| it.ledger().simulations[&sim].failure.is_some());
+        scene.world.until("the replay stops", |it| {
+            !it.ledger().simulations[&sim].verification.replay_failures.is_empty()
+        });
+        assert!(scene.simulation().failure.is_none());
         scene.world.read(sim, 300).unwrap();
         hosts.iter().for_each(|&host| scene.world.set_wrong_bits(host, &[]));
         scene.world.call(Request::ClearFailure { sim }).unwrap();
