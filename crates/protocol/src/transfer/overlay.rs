@@ -103,7 +103,7 @@ impl Overlays {
         for assignment in assignments {
             let values = Box::pin(fetch_assigned(cx, definition, assignment, &regions)).await;
             let fields = assignment.fields.clone();
-            let replace = move |cells| replace(cells, &fields, &values);
+            let replace = move |cells| replace(cells, &fields, &values).sealed([0; 3]);
             parts = cx.compute_urgent(move || parts.into_iter().map(replace).collect()).await;
         }
         memory.resize((volume(&regions) * cell_bytes) as u64);

@@ -4,7 +4,7 @@
 //! A flipped bit stays flipped, so a value that is right after its last use was right at every use.
 //! The check follows the step through the block, and finds its inputs still in the processor's cache.
 
-use stratus_grid::{Region, SealCheck};
+use stratus_grid::{Cells, Region, SealCheck};
 use stratus_kernel::{Failure, RowCheck};
 
 use super::IterationWork;
@@ -35,24 +35,28 @@ pub(super) struct Flipped {
 impl InputCheck {
     pub fn new(definition: &Definition, region: Region, inputs: &Inputs) -> InputCheck {
         let (grid, reach) = (&definition.grid, definition.model.reach);
-        let read = grid.surroundings(&region, reach.halo());
-        let checks = inputs
-            .state
-            .iter()
-            .flat_map(|cells| read.iter().filter_map(move |&part| SealCheck::new(cells, part)));
         let axis = grid.shape().iter().position(|&length| length > 1).unwrap_or(0);
         let slice_bytes =
             region.volume() / region.extent()[axis] as usize * definition.cell_bytes();
         let (halo, length) = (reach.halo()[axis], grid.shape()[axis]);
         let is_at_an_end = region.low[axis] < halo || region.high[axis] + halo > length;
         let lag = reach.neighbours[axis].max(reach.read[axis].saturating_sub(reach.emit[axis]));
-        InputCheck {
-            cells: checks.collect(),
+        let mut check = InputCheck {
+            cells: Vec::new(),
             rows: inputs.observations.iter().cloned().map(RowCheck::new).collect(),
             sweep: (axis, region.low[axis], slice_bytes),
             lag: (!(grid.periodic()[axis] && is_at_an_end)).then_some(lag),
             made_bytes: 0,
             due_bytes: STRIDE_BYTES,
+        };
+        check.add_cells(definition, region, &inputs.state);
+        check
+    }
+
+    /// Also checks what the step of `region` reads of `state`, such as copies with assigned values.
+    pub fn add_cells(&mut self, definition: &Definition, region: Region, state: &[Cells]) {
+        for part in definition.grid.surroundings(&region, definition.model.reach.halo()) {
+            self.cells.extend(state.iter().filter_map(|cells| SealCheck::new(cells, part)));
         }
     }
 

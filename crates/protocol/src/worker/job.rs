@@ -80,6 +80,9 @@ impl IterationWork {
                 (region, definition.model.reach.halo(), &mut state),
             )
             .await;
+        if overlay.is_some() {
+            check.add_cells(&definition, region, &state);
+        }
         let statistics = self.statistics.clone();
         let _busy = cx.meter.steps.enter();
         let job = move || {
