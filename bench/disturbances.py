@@ -11,7 +11,6 @@ import contextlib
 import itertools
 import json
 import math
-import os
 import random
 import statistics
 import threading
@@ -41,9 +40,8 @@ class Forecast:
         ny = round(180 * math.sqrt(args.shares))
         shape = (100, ny, round(180 * 280 * args.shares / ny))
         storm = SyntheticStorm(shape, round(750_000 * args.shares), args.seed)
-        self.sim = cluster.simulation(
-            "storm", stratus.models.storm, storm.initial, shape=shape, priority=1, retention=50
-        )
+        options: dict[str, Any] = {"shape": shape, "priority": args.priority, "retention": 50}
+        self.sim = cluster.simulation("storm", stratus.models.storm, storm.initial, **options)
         self.cycles: list[tuple[float, float]] = []
         self.commits: list[tuple[float, int]] = [(time.monotonic(), 0)]
         self._tables = [_tables(storm, cycle) for cycle in range(DISTINCT_CYCLES)]
@@ -127,7 +125,7 @@ def restarts(args: argparse.Namespace) -> Result:
     with _cluster(args) as cluster, contextlib.closing(Forecast(cluster, args)) as forecast:
         calm_s, began = forecast.calm_s(), time.monotonic()
         for node in cluster.nodes:
-            node.stop()
+            node.kill() if args.kill else node.stop()
             node.start()
             node.wait()
         restarts_s = round(time.monotonic() - began, 1)
@@ -206,16 +204,11 @@ class DelayedLink:
 def _cluster(
     args: argparse.Namespace, place: Callable[[LocalNode], None] = lambda _: None, **options: Any
 ) -> Iterator[stratus.LocalCluster]:
-    cores = sorted(os.sched_getaffinity(0))
-
     def configure(node: LocalNode) -> None:
         node.ip = f"127.0.1.{1 + node.index}"
-        if args.confine and not node.witness:
-            own = cores[node.index * args.threads :][: args.threads]
-            node.wrapper = ["taskset", "-c", ",".join(map(str, own))]
         place(node)
 
-    limits: dict[str, Any] = {"threads": args.threads, "memory": args.memory, "disk": "4GB"}
+    limits: dict[str, Any] = {"threads": args.threads, "memory": args.memory, "disk": "16GB"}
     with stratus.LocalCluster(args.nodes, configure=configure, **limits, **options) as cluster:
         yield cluster
 
@@ -240,7 +233,8 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=8)
     parser.add_argument("--threads", type=int, default=1, help="of each node")
     parser.add_argument("--memory", default="1GiB", help="of each node")
-    parser.add_argument("--confine", action="store_true", help="each node to cores of its own")
+    parser.add_argument("--kill", action="store_true", help="restart with no planned stop")
+    parser.add_argument("--priority", type=int, default=1)
     parser.add_argument("--shares", type=float, default=2)
     parser.add_argument("--forks", type=int, default=2000)
     parser.add_argument("--users", type=int, default=40)

@@ -225,6 +225,22 @@ def test_a_node_that_has_not_heard_of_its_drain_does_not_claim_to_be_drained():
         assert leaving.returncode == -signal.SIGINT
 
 
+def test_an_interrupted_node_hands_its_work_over_and_ends_by_the_signal():
+    with stratus.LocalCluster(3, threads=1) as cluster:
+        node = cluster.nodes[2]
+        own = stratus.connect(node.url, cluster.token, discover=False)
+        sim = own.simulation("forecast", nudging(), CASE.initial, priority=1)
+        sim.run(1_000_000, wait=False)
+        sim.wait(1)
+        node.stop()
+        assert node.returncode == -signal.SIGINT
+        assert "handing over its work" in node.log.read_text()
+        node.start()
+        node.wait()
+        sim.cancel()
+        assert_same_bits(sim.read(newest := sim.committed), CASE.expected(nudging(), [], newest))
+
+
 def leading(cluster):
     addresses = [node["address"] for node in cluster.status()["nodes"] if node["leader"]]
     return next((node for node in cluster.nodes if node.address in addresses), None)

@@ -226,6 +226,11 @@ impl Handle {
     pub fn drain(&self) {
         self.0.inbox.report(Event::Drain);
     }
+
+    /// Has the node hand over its work but keep its data, after which its driver returns.
+    pub fn stop_as_planned(&self) {
+        self.0.inbox.report(Event::PlannedStop);
+    }
 }
 
 /// Whether a staying member is at `address`, and no node of its machine is a ready voter.

@@ -41,7 +41,7 @@ enum Command {
         #[arg(long, hide = true)]
         if_new: bool,
     },
-    /// Run a node. SIGTERM drains it first; SIGINT stops it at once.
+    /// Run a node. SIGTERM drains it first; SIGINT hands over its work but keeps its data.
     Run(Box<run::Options>),
     /// Copy a node's folder back from a backup, and mark it so that it ignores all newer folders.
     Restore {

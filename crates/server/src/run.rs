@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use stratus_node::{MembersFolder, Quit};
 
-use crate::stopping::Signals;
+use crate::stopping::{Signalled, Signals};
 use crate::{cluster_folder, founding, http_listener, logs, private};
 
 /// How to run a node.
@@ -142,6 +142,7 @@ async fn serve(options: Options) -> Result<()> {
     let outcome: Result<()> = tokio::select! {
         outcome = driver.run() => match outcome {
             Err(Quit::ClusterAbandoned) => match restart()? {},
+            Err(Quit::AsPlanned) => Err(Signalled::Interrupted.into()),
             outcome => outcome.map_err(Into::into),
         },
         never = stratus_http::serve(http_listener.listener, handle.clone(), http_listener.config) => match never {},

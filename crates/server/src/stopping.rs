@@ -17,6 +17,9 @@ const NOT_DRAINED: u8 = 3;
 /// How long an interrupted node waits to read its own ledger.
 const LEDGER_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// The longest that a planned stop takes, even if the node's main thread hangs in it.
+const PLANNED_STOP_TIMEOUT: Duration = Duration::from_secs(50);
+
 /// Why a signal has stopped a node that has not drained.
 #[derive(Debug, thiserror::Error)]
 pub enum Signalled {
@@ -80,7 +83,8 @@ impl Signals {
         Ok(Self { terminate, interrupt: signal(SignalKind::interrupt())? })
     }
 
-    /// Starts a drain on SIGTERM, and returns when the node should stop at once.
+    /// Starts a drain on SIGTERM and a planned stop on SIGINT, and returns when the node should stop
+    /// at once.
     pub async fn obey(mut self, handle: &Handle) -> Signalled {
         let mut was_terminated = false;
         loop {
@@ -96,17 +100,25 @@ impl Signals {
             tracing::info!("draining; SIGINT stops the node at once");
             handle.drain();
         }
-        match was_terminated || is_draining(handle).await {
-            true => Signalled::InterruptedInDrain,
-            false => Signalled::Interrupted,
+        let is_draining = if was_terminated { Some(true) } else { is_draining(handle).await };
+        match is_draining {
+            Some(true) => return Signalled::InterruptedInDrain,
+            Some(false) if handle.ready() => handle.stop_as_planned(),
+            _ => return Signalled::Interrupted,
+        }
+        tracing::info!("handing over its work; another SIGINT stops the node at once");
+        tokio::select! {
+            _ = self.terminate.recv() => Signalled::InterruptedInDrain,
+            _ = self.interrupt.recv() => Signalled::Interrupted,
+            () = tokio::time::sleep(PLANNED_STOP_TIMEOUT) => Signalled::Interrupted,
         }
     }
 }
 
-/// Whether the node's own ledger shows a drain.
-async fn is_draining(handle: &Handle) -> bool {
+/// Whether the node's own ledger shows a drain, unless its main thread hangs.
+async fn is_draining(handle: &Handle) -> Option<bool> {
     let seen = handle.inspect(|view| view.id.is_some_and(|id| view.ledger.member(id).draining));
-    matches!(tokio::time::timeout(LEDGER_TIMEOUT, seen).await, Ok(Ok(true)))
+    tokio::time::timeout(LEDGER_TIMEOUT, seen).await.ok()?.ok()
 }
 
 #[cfg(test)]

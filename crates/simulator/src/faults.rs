@@ -222,6 +222,13 @@ impl World {
         }
     }
 
+    /// Asks the node on `host` to stop at a good moment, as SIGINT does. It is then started again.
+    pub fn restart_as_planned(&mut self, host: HostId) {
+        if let Some(id) = self[host].process.as_ref().map(|process| process.id) {
+            self.tell(id, Event::PlannedStop);
+        }
+    }
+
     /// Ends every fault that can end, and starts every node that can be started.
     pub fn heal(&mut self) {
         self.network.heal();

@@ -405,6 +405,11 @@ impl World {
             Effect::SaveEpochs(epochs) => self[id.host].epoch = epochs.latest(),
             Effect::Stop(Err(Quit::AbandonedHistory)) => self.refuse_folder(id),
             Effect::Stop(Err(Quit::NoRackLabel)) => self.give_missing_label(id),
+            Effect::Stop(Err(Quit::AsPlanned)) => {
+                self.marks.insert("a node stopped as planned");
+                self.kill(id.host);
+                self.after(Duration::from_millis(300), move |world| world.start(id.host));
+            }
             Effect::Stop(outcome) => self.stop(id, outcome),
         }
     }

@@ -70,6 +70,7 @@ enum Fault {
     DrainBesideFaults,
     RackOutage,
     Relabel,
+    PlannedStop,
 }
 
 pub(crate) struct Nemesis {
@@ -189,8 +190,17 @@ impl Nemesis {
             RackOutage => {
                 self.strike_together(world, (fault, host), &[Join, Drain, Remove, Relabel])
             }
+            PlannedStop if !world[host].leaving => {
+                world.restart_as_planned(host);
+                // The node waits for nothing if another stops too.
+                let other = world.pick(world.hosts()).filter(|&it| !world[it].leaving);
+                other
+                    .filter(|_| world.one_in(4))
+                    .into_iter()
+                    .for_each(|it| world.restart_as_planned(it));
+            }
             Relabel => racks::relabel(world, host),
-            Join | Drain => {}
+            Join | Drain | PlannedStop => {}
         }
     }
 

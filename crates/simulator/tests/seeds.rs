@@ -28,6 +28,7 @@ fn every_promise_is_kept_and_the_rare_paths_are_reached() {
         "a model failed",
         "a node drained and left",
         "a node found its folder emptied",
+        "a node stopped as planned",
         "a node that was cut off lost its share",
         "a node was cut off",
         "a node was given up for dead",

@@ -29,6 +29,7 @@ mod lsm;
 mod memory;
 mod newest;
 mod partitions;
+mod planned_stops;
 mod prefetching;
 mod probes;
 mod quick_runs;
