@@ -34,8 +34,8 @@ def put_back(paths, home, copy):
         shutil.copytree(copy / path.relative_to(home), path)
 
 
-def fall_behind(cluster, folder, is_epoch_known=True):
-    """Two of three machines go back with their cluster folder, so only the archive knows more.
+def copy_back(cluster, folder, is_epoch_known=True):
+    """Two of three machines stop and go back with their cluster folder. The archive knows more.
 
     Returns the digest of the commit that they lose. Their newest folders are kept in `newest`.
     """
@@ -59,7 +59,13 @@ def fall_behind(cluster, folder, is_epoch_known=True):
     cut_power(pair)
     shutil.copytree(home, folder.with_name("newest"))
     put_back([home / "members", *(node.dir for node in pair)], home, copy)
-    start(pair)
+    return digest
+
+
+def fall_behind(cluster, folder, is_epoch_known=True):
+    """As `copy_back`, and then starts them."""
+    digest = copy_back(cluster, folder, is_epoch_known)
+    start(cluster.nodes[:2])
     with pytest.raises(stratus.ConflictError, match=r"copied back.*ALL.*frontier-.*--take-over"):
         cluster.archive.wait()
     return digest

@@ -96,8 +96,11 @@ def test_racks_that_do_not_fit_the_nodes_are_refused(racks):
         stratus.LocalCluster(3, racks=racks)
 
 
-@pytest.mark.parametrize("archive", ["0.2.0.tar.xz", "format-8.tar.xz"])
-def test_what_a_release_stored_in_one_rack_moves_to_new_ones(archive, tmp_path):
+@pytest.mark.parametrize(
+    ("archive", "racks"),
+    [("0.2.0.tar.xz", "aabb"), ("format-8.tar.xz", "aabb"), ("format-8.tar.xz", [*"aaa", None])],
+)
+def test_what_a_release_stored_in_one_rack_moves_to_new_ones(archive, racks, tmp_path):
     with tarfile.open(contents.FOLDER / archive) as file:
         file.extractall(tmp_path, filter="tar")
     with contents.local_cluster(tmp_path / "cluster") as cluster:
@@ -107,8 +110,8 @@ def test_what_a_release_stored_in_one_rack_moves_to_new_ones(archive, tmp_path):
         for node in old:
             node.rack = "old"
             node.start()
-        for rack in "aabb":
-            cluster.add_node(rack=rack)
+        for rack in racks:
+            cluster.add_node(rack=rack, witness=rack is None)
         cluster.wait()
         await_safety(cluster)
         destroy(old)
