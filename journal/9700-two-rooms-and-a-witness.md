@@ -14,7 +14,8 @@ Two labels now count, so the rule for racks applies unchanged: no rack has all t
 |---|---|
 | refuse batches until an operator removes the room | the forecast stops, which the witness is there to prevent |
 | waive the second rack once the room is down | batches wait for 10 s |
-| **waive it once no node of the room answers** | chosen. A room whose disks are only full still refuses batches |
+| waive it once no node of the room answers | with rooms of two machines and one, a random seed stopped all batches by one failing disk |
+| **waive it once no node of the room answers and can write** | chosen |
 
 The waiver is only for confirming and for expiry. Repair and the release of surplus copies use the strict rule. Otherwise a room that came back from a power cut would find all its copies surplus, since the
 other room had three of each, and would discard them just before it joined.

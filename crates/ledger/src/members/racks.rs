@@ -17,10 +17,10 @@ use crate::{Format, Holders, Ledger, Member, Placement, Standing};
 
 impl Ledger {
     /// How many more copies a value needs before it may be confirmed, or may replace another. That is
-    /// all that [are to be made](Self::copies_to_make), but for one in a [silent room](super::rooms).
+    /// all that [are to be made](Self::copies_to_make), but for one in a [room that is out](super::rooms).
     pub fn copies_lacking(&self, holders: &[NodeId], wanted: usize) -> usize {
         match self.copies_to_make(holders, wanted) {
-            1 if holders.len() >= wanted && self.is_a_room_silent() => 0,
+            1 if holders.len() >= wanted && self.is_a_room_out() => 0,
             lacking => lacking,
         }
     }

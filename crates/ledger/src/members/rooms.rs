@@ -1,7 +1,7 @@
 //! Two labelled racks, which are usually two machine rooms.
 //!
 //! Copies follow [the rule for all racks](super::racks), so every value is in both rooms. But the loss of
-//! one leaves no second. While a whole room is silent, new data is therefore confirmed in the other
+//! one leaves no second. While a whole room is silent or cannot write, new data is therefore confirmed in the other
 //! alone. It still lacks a copy, which repair makes when the room is back.
 //!
 //! With a [witness](super::witnesses) the votes are in three places, and follow
@@ -12,7 +12,7 @@ use itertools::Itertools;
 use serde::Serialize;
 
 use super::votes::MAX_VOTERS;
-use crate::{Ledger, Member};
+use crate::{Cause, Ledger, Member, NodeHealth};
 
 /// The most votes of one room, if there is no third place. The other room has the rest.
 pub(super) const MAX_ROOM_VOTES: usize = MAX_VOTERS / 2 + 1;
@@ -37,10 +37,13 @@ impl Ledger {
         self.do_labels_count() && count_racks(self.members.iter()) == 2
     }
 
-    /// Whether no node of one of two rooms answers.
-    pub fn is_a_room_silent(&self) -> bool {
-        let answering = self.members.holders().filter(|it| it.is_reachable());
-        self.do_labels_count() && count_racks(answering) < 2 && self.has_two_rooms()
+    /// Whether every node of one of two rooms is silent, or cannot write.
+    pub fn is_a_room_out(&self) -> bool {
+        let can_store =
+            |it: &&Member| it.is_reachable() && it.health != NodeHealth::Degraded(Cause::Disk);
+        self.do_labels_count()
+            && count_racks(self.members.holders().filter(can_store)) < 2
+            && self.has_two_rooms()
     }
 
     /// What the loss of each of two rooms would need. `votes` counts the silent voters too, and any of

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stratus_protocol::ledger::Holders;
+use stratus_protocol::ledger::{Cause, Holders, Member, NodeHealth};
 use stratus_protocol::{Ledger, Name};
 
 use super::Promise;
@@ -62,8 +62,9 @@ fn is_excused(ledger: &Ledger, name: Name) -> bool {
     let (rack, mut members) = (ledger.member(holder).location.rack, ledger.members.holders());
     let others = members.clone().filter(|it| it.location.rack != rack);
     let is_one_room = BTreeSet::from_iter(others.clone().map(|it| it.location.rack)).len() == 1;
+    let is_out = |it: &Member| !it.is_reachable() || it.health == NodeHealth::Degraded(Cause::Disk);
     match (rack, name) {
-        _ if is_one_room && others.clone().all(|it| !it.is_reachable()) => true,
+        _ if is_one_room && others.clone().all(is_out) => true,
         // Without labels, a takeover may put both copies of a commit on neighbours.
         (None, Name::Block(_)) => true,
         (_, Name::Block(_)) => members.all(|it| it.location.rack == rack || !it.is_schedulable()),

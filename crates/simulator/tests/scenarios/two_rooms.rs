@@ -167,6 +167,18 @@ fn without_a_witness_the_room_with_fewer_votes_can_be_destroyed() {
 }
 
 #[test]
+fn batches_go_on_while_the_only_disk_of_a_room_fails() {
+    each_seed(|seed| {
+        let mut scene = rooms(seed, [3, 1]);
+        scene.world.fail_disk(HostId(3), Some(stratus_store::Failure::Flushes));
+        scene.observe("beside a failing disk");
+        scene.world.run(scene.sim, 3).unwrap();
+        scene.world.heal();
+        scene.world.until("both rooms have all", |it| it.values_in_one_rack().is_empty());
+    });
+}
+
+#[test]
 fn a_machine_drains_while_the_other_room_is_down() {
     each_seed(|seed| {
         let (mut scene, _) = with_witness(seed, [5, 3]);
