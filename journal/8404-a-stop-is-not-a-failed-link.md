@@ -12,4 +12,4 @@ The leader then declared the node or a neighbour partitioned, which cuts its spe
 | other option | why not |
 |---|---|
 | keep a partitioned node's speed | A link that really fails again would then hold up a whole share |
-| hand the blocks over before a planned stop | It is still worth building: a stop costs a takeover, as a kill does |
+| hand the blocks over before a planned stop | A stop costs a takeover, as a kill does. It was built later ([9701](9701-a-planned-stop-waits-for-the-end-of-the-cycle.md)) |

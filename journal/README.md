@@ -111,6 +111,7 @@ These decisions explain today's design.
 - [8402](8402-a-machine-that-is-slower-than-its-speed.md) A machine that is slower than its speed, and one that returns empty
 - [8403](8403-the-long-gap-on-one-machine.md) The long gap on one machine is its disk's rate; what a read costs
 - [8404](8404-a-stop-is-not-a-failed-link.md) A stop is not a failed link
+- [9701](9701-a-planned-stop-waits-for-the-end-of-the-cycle.md) A planned stop waits for the end of the cycle
 
 ## Disks and memory
 
