@@ -13,6 +13,7 @@ import json
 import math
 import random
 import statistics
+import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -111,6 +112,7 @@ def sweep(args: argparse.Namespace) -> Result:
             list(pool.map(lambda fork: fork.run(until, wait=False), forks))
             asking_s = time.monotonic() - began
             cycles_s = forecast.cycles_s(began, CALM_CYCLES)
+        print(f"calm {calm_s}, asked in {asking_s:.1f} s, then {cycles_s}", file=sys.stderr)
         began = time.monotonic()
         list(pool.map(lambda fork: fork.wait(until), forks))
         rest_s = time.monotonic() - began

@@ -47,13 +47,13 @@ The membership records each voter's rack. Had the coordinator told the consensus
 
 ## Measured
 
-`python -m bench.disturbances far-witness lost-room`: eight nodes of one thread and a witness on a quiet AMD EPYC of 32 cores, two shares, one run.
+`python -m bench.disturbances far-witness lost-room`: eight nodes of one thread and a witness on a quiet AMD EPYC of 32 cores, two shares. Each figure is one run.
 
 | | |
 |---|---|
 | nine cycles with the witness 40 ms away each way, over nine with it near | 0.97 |
-| the longest gap in commits when the leader's room falls silent | 2.7 s |
-| the same for the other room | 1.9 s |
+| the longest gap in commits when the leader's room falls silent | 2.7 s, 2.6 s |
+| the same for the other room | 1.9 s, 1.6 s |
 
 The proxy delays only the connections that are made to the witness, which carry the log.
 

@@ -24,9 +24,16 @@ would have changed every launcher, and would make a node of an earlier release d
 | | |
 |---|---|
 | a kill (`--kill`) | 1.65 |
-| the wait and the hand-over | 1.27, 1.29 |
+| the hand-over alone (`--priority 0`) | 1.51 |
+| the wait and the hand-over | 1.27, and 1.29 beside ten reads a second |
+| the same, and a stopping leader transfers nothing | 1.23, and 1.34 beside the reads |
 
-The slowest cycles were those in which the leader stopped, with a gap in commits of 0.7 s against 0.4 after a kill. It transferred leadership first, as a leader that takes no work does, and
-a transfer takes longer than the election after a closed connection. So a stopping leader now just ends.
+The second and the last row are from a later build, on a machine whose host was busier. So the last two rows differ by less than their noise, and **the target is not shown.**
+
+At first the longest gap in commits was 0.7 s, against 0.4 after a kill. A stopping leader transferred leadership, as any leader does that takes no work, and
+a transfer takes longer than the election after a closed connection. It now just ends, and the longest gap is 0.22 s in both runs.
+
+**What is left.** Every cycle of the restart takes 1.0 to 1.35 calm ones, so no single stall explains it. The node is away when the cycle's plan is made and back half a second later, so
+blocks probably move twice. That was not measured. The next thing to try is to keep its place in the plan for a second.
 
 **Tests.** `scenarios/planned_stops.rs`, and the fault `PlannedStop` of the random seeds.
