@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use stratus_protocol::Request;
 use stratus_protocol::ledger::{ANCHOR_INTERVAL, NodeHealth};
 use stratus_simulator::{HostId, Racks, Slowness, WITNESS_MACHINE, World};
 
@@ -100,7 +101,10 @@ fn one_room_keeps_working_while_only_the_witness_reaches_both() {
         let leader = scene.world.leader().unwrap();
         assert_ne!(leader, witness);
         scene.observe("cut");
-        scene.world.run(scene.sim, 30).unwrap();
+        // A client that waits on a node of the cut room needs a minute to try the next.
+        let sim = scene.sim;
+        scene.world.call(Request::Run { sim, until: 30 }).unwrap();
+        scene.world.until("it commits", |it| it.ledger().simulations[&sim].committed == Some(30));
         for _ in 0..120 {
             scene.world.pass(SECOND);
             assert_eq!(scene.world.leader(), Some(leader));
