@@ -27,3 +27,12 @@ and read, checked and indexed the parcels again for each. That takes 15 ms, and 
 | processor s of the four busiest nodes | 1.3, 1.5, 1.8, 1.8 | 0.2, 0.3, 0.6, 0.8 |
 | of all nodes | 20.0 | 11.9 |
 | s | 6.7 | 3.4 |
+
+**On 1,000 nodes,** in turn on another quiet machine of 32 AMD cores (family 25), one run of each. Both were right. The new build has other changes too.
+
+| | cycles, s | the first iteration of each, s | a typical read, s | the slowest 1% of reads, s |
+|---|---|---|---|---|
+| 7741e765 | 27.2, 30.7 | 10.2, 13.4 | 0.57 | 2.2 |
+| fe9106fe | 18.9, 21.0 | 4.3, 5.9 | 0.54 | 3.6 |
+
+**The reads miss their target, which is half of 7741e765's time, and are slower than they were.** At 6dd20dea, whose readers took leases, the slowest 1% took 1.7 s on the first machine. The cause has not been looked for.
