@@ -12,13 +12,13 @@ SHAPE = (16, 600, 1001)
 def test_pieces_and_windows_go_to_their_holders_unless_those_are_dead(monkeypatch, tmp_path):
     first, second = np.random.default_rng(0).random((2, *SHAPE), "f4")
     with stratus.LocalCluster(nodes=4) as cluster:
-        send, asked = cluster._transport.send, {"piece": [], "cells": []}
+        exchange, asked = cluster._transport.exchange, {"piece": [], "cells": []}
 
         def noted(request, *arguments):
             asked.get(request.kind, []).append(request.preferred)
-            return send(request, *arguments)
+            return exchange(request, *arguments)
 
-        monkeypatch.setattr(cluster._transport, "send", noted)
+        monkeypatch.setattr(cluster._transport, "exchange", noted)
         sim = cluster.simulation("bulk", nudging(), {"t": first})
         urls = {node.id: node.url for node in cluster.nodes}
         runners = sorted((urls[block["node"]],) for block in sim.blocks())

@@ -168,14 +168,14 @@ def test_one_member_is_assigned_and_read_alone(cluster, name, monkeypatch):
         assert (same.t == expected).all()
         assert (same.twin == state.twin).all()
 
-    sizes, send = [], cluster._transport.send
+    sizes, exchange = [], cluster._transport.exchange
 
     def measured(request, *arguments):
-        url, body = send(request, *arguments)
-        sizes.extend([len(body)] if request.kind == "cells" else [])
-        return url, body
+        url, answer = exchange(request, *arguments)
+        sizes.extend([len(answer.body)] if request.kind == "cells" else [])
+        return url, answer
 
-    monkeypatch.setattr(cluster._transport, "send", measured)
+    monkeypatch.setattr(cluster._transport, "exchange", measured)
     for chosen in 2, -1, slice(1, 3), slice(0, 4, 2), slice(2, 2):
         assert np.array_equal(sim.read().t.isel(member=chosen), expected[:, chosen])
     assert sizes == [20, 20, 40, 60]
