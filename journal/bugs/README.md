@@ -443,6 +443,7 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [4710](4710-fork-first-statistics.md) A fork's first commit has no statistics, so a stop rule that it meets does not stop the fork
 - [4733](4733-fork-counts-set-aside-batches-it-lacks.md) A fork counts set-aside batches that it does not have
 - [6713](6713-url-from-before-a-set-aside-of-the-release.md) After an upgrade, a URL from before a `set_aside` of 1fa55793 still calls its retained commit expired
+- [9901](9901-another-model-vouched-for-a-node.md) A pass with another model vouched for a faulty node
 
 ## The compiler
 

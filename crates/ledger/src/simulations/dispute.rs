@@ -42,6 +42,7 @@ impl Ledger {
             self.abandon_open_iterations(run);
             return self.mark_faulty(faulty);
         }
+        let shown_by = self.runs[&run].sim;
         let has_part = |it: &Run| {
             self.simulations[&it.sim].committed == Some(it.done)
                 && it.open.iter().any(|open| open.plan.nodes().any(|node| node == faulty))
@@ -50,7 +51,7 @@ impl Ledger {
         for id in Vec::from_iter(runs.map(|(&id, _)| id)) {
             self.abandon_open_iterations(id);
         }
-        self.doubt_work_of(faulty);
+        self.doubt_work_of(faulty, shown_by);
         if !self.member(faulty).is_faulty {
             self.mark_faulty(faulty);
         }

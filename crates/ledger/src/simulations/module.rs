@@ -52,6 +52,11 @@ impl PartialEq for StoredModule {
 }
 
 impl Definition {
+    /// Whether both have the same module, and so share its compiled code on a node.
+    pub(crate) fn has_module_of(&self, other: &Definition) -> bool {
+        self.stored_module == other.stored_module && self.model.module == other.model.module
+    }
+
     /// Whether the results may depend on how rows are divided into batches.
     pub fn may_read_row_numbers(&self) -> bool {
         let is_marked = self.stored_module.is_some_and(|it| it.reads_row_numbers);

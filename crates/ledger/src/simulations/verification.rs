@@ -4,6 +4,9 @@
 //! iteration. That vouches for its earlier steps, if a fault lasts once it has begun. So when a node is
 //! overruled, the commits to which it has given unchecked blocks since its last pass are *in doubt*,
 //! and so are all that follow them. A commit never changes, so the simulation stops, and a fork goes on.
+//!
+//! A fault may touch only one model, as a bit that flips in its compiled code does. So once a model has
+//! shown the fault, each simulation of that model counts only its own passes.
 
 use std::collections::BTreeMap;
 
@@ -110,32 +113,34 @@ impl Ledger {
                 member.passed_after = member.passed_after.max(checks.since);
             }
         }
-        unchecked.retain(|&node, it| {
-            it.last >= oldest
-                && self.members.get(node).is_some_and(|member| member.passed_after < it.at)
-        });
+        unchecked.retain(|&node, it| it.last >= oldest && self.members.get(node).is_some());
         for node in checks.unchecked {
             let first = unchecked.get(&node).map_or(iteration, |it| it.first);
             unchecked.insert(node, Unchecked { first, last: iteration, at: self.index });
         }
     }
 
-    /// The first commit of `sim` that has blocks of a `suspect` for which no pass vouches.
+    /// The first commit of `sim` that has blocks of a `suspect` for which no pass vouches. The fault has
+    /// appeared in the simulation `shown_by`.
     fn first_unchecked(
         &self,
         sim: &Simulation,
+        shown_by: SimId,
         suspect: impl Fn(NodeId) -> bool,
     ) -> Option<Iteration> {
-        let open = sim.verification.unchecked.iter();
-        let open =
-            open.filter(|&(&node, it)| suspect(node) && self.member(node).passed_after < it.at);
+        let is_touched = sim.definition.has_module_of(&self.simulations[&shown_by].definition);
+        let open = sim.verification.unchecked.iter().filter(|&(&node, it)| {
+            suspect(node) && (is_touched || self.member(node).passed_after < it.at)
+        });
         open.map(|(_, it)| it.first).min()
     }
 
-    /// Stops every simulation whose commits have unchecked blocks of the `faulty` node.
-    pub(crate) fn doubt_work_of(&mut self, faulty: NodeId) {
-        let first =
-            |sim: &Simulation| Some((sim.id, self.first_unchecked(sim, |it| it == faulty)?));
+    /// Stops every simulation whose commits have unchecked blocks of the `faulty` node, which has
+    /// computed wrongly in the simulation `shown_by`.
+    pub(crate) fn doubt_work_of(&mut self, faulty: NodeId, shown_by: SimId) {
+        let first = |sim: &Simulation| {
+            Some((sim.id, self.first_unchecked(sim, shown_by, |it| it == faulty)?))
+        };
         let reason = format!(
             "{faulty} on {} has computed wrong cells; a machine's processor or memory is faulty",
             self.member(faulty).machine
@@ -150,7 +155,7 @@ impl Ledger {
     /// Puts all the unchecked commits of a simulation in doubt, since two machines differ and it is not
     /// known which is wrong. Returns the message of its failure.
     pub(crate) fn doubt_all_work(&mut self, id: SimId, reason: String) -> String {
-        match self.first_unchecked(&self.simulations[&id], |_| true) {
+        match self.first_unchecked(&self.simulations[&id], id, |_| true) {
             Some(first) => self.cast_doubt(id, Doubt { first, reason }),
             None => reason,
         }

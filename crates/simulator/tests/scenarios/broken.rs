@@ -59,6 +59,31 @@ fn a_sample_names_the_machine_and_a_fork_goes_on_from_the_last_verified_commit()
 }
 
 #[test]
+fn a_pass_with_another_model_does_not_vouch_for_the_model_that_is_computed_wrongly() {
+    each_seed(|seed| {
+        let (mut scene, wrong) = scene(seed, 3 + seed as usize % 4, false);
+        let (sim, mut other) = (scene.sim, (*scene.simulation().definition).clone());
+        (other.stored_module, other.model.module) = (None, vec![7; 8].into());
+        let other = scene.world.create(other);
+        scene.world.expose(sim);
+        scene.world.set_broken(wrong, Some(Broken::Subtly));
+        scene.world.run(sim, 26 + seed % 2 * 3).unwrap();
+
+        let passed_after = scene.member(wrong).passed_after;
+        scene.world.set_broken(wrong, None);
+        scene.world.run(other, 20).unwrap();
+        assert!(scene.member(wrong).passed_after > passed_after);
+
+        scene.world.set_broken(wrong, Some(Broken::Subtly));
+        let Err(Error::Failed(why)) = scene.world.run(sim, 50) else { panic!("it ran") };
+        assert!(why.contains("the last that was verified is 20"), "{why}");
+        assert_eq!(scene.world.ledger().simulations[&other].verification.doubt, None);
+        scene.world.go_on_after_doubt();
+        scene.world.recover();
+    });
+}
+
+#[test]
 fn two_machines_whose_samples_differ_are_both_named_and_neither_is_blamed() {
     each_seed(|seed| {
         let (mut scene, wrong) = scene(seed, 2, false);
