@@ -94,9 +94,12 @@ impl WrongBits {
         })
     }
 
-    /// Whether `message` reports a faulty machine, and `sim` really had a wrong result.
+    /// Whether `message` reports a faulty machine, and `sim` really had a wrong result. A node that
+    /// is overruled puts other simulations in doubt too, and `check_blame` requires that it was wrong.
     pub fn explains(&self, sim: SimId, message: &str) -> bool {
-        message.contains(DIAGNOSIS) && self.affected.lock().expect("unpoisoned").contains(&sim)
+        let affected = self.affected.lock().expect("unpoisoned");
+        let is_doubted = message.contains("has computed wrong cells") && !affected.is_empty();
+        message.contains(DIAGNOSIS) && (is_doubted || affected.contains(&sim))
     }
 
     /// The cells of the commit `iteration`, if they differ from `right` only by a wrong step of its own.
