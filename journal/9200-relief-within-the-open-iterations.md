@@ -94,4 +94,4 @@ Now a plan with twins is kept once nodes prefetch under it, unless another is a 
 - A starved node's pace is believed only after a second or two. On twelve machines its neighbours waited for its halos meanwhile, and one or two blocks moved in each relief.
 - Copies of dense blocks do not move, so a starved link can still hold up a commit.
 - Where blocks have no twins, open iterations can still be divided anew. A block that stays then has a record whose inputs were other blocks, which the leader takes for a wrong result. It costs those iterations once more.
-  A scenario at 3a77aa5e showed that in two worlds of six. At 947fde3c it showed it in none of 24, although nothing had been done to fix it, so it was removed.
+  A scenario at 3a77aa5e showed that in two worlds of six. At 947fde3c it showed it in none of 100, since [the check now accepts an earlier plan's blocks](9601-samples-and-doubt.md).

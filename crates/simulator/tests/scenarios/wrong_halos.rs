@@ -68,3 +68,33 @@ fn a_new_leader_finds_the_wrong_halo_too() {
         run_to_the_end(scene);
     });
 }
+
+#[test]
+fn iterations_that_are_divided_anew_are_not_taken_for_wrong() {
+    // About one world in three has a block that stays while its neighbours change.
+    each_seed(|seed| (0..4).for_each(|world| divide_open_iterations_anew(4 * seed + world)));
+}
+
+fn divide_open_iterations_anew(seed: u64) {
+    let mut scene = Scene::new(seed, 8, |it| it.model.reads_statistics = false);
+    scene.observe("first");
+    scene.world.run(scene.sim, 2).unwrap();
+    let (sim, leader) = (scene.sim, scene.world.leader().unwrap());
+    let plan = scene.world.ledger().plan_of(scene.head()).unwrap().clone();
+    let ranks = plan.assignments.iter().map(|it| it.nodes.iter().map(|&id| scene.host_of(id)));
+    let mut ranks = ranks.map(Vec::from_iter);
+    let ranked = ranks.find(|it| !it[1..].contains(&leader)).unwrap();
+    // The open iterations are computed but not committed, when one block loses three of its nodes.
+    let stalled = &ranked[1..];
+    scene.world.set_disk_hung(stalled[0], true);
+    scene.start_running(12);
+    scene.world.until("they start", |it| it.ledger().simulations[&sim].started >= 6);
+    stalled.iter().for_each(|&host| scene.world.set_paused(host, true));
+    let is_new = |it: &mut World| {
+        it.ledger().head(sim).unwrap().1.open.front().is_none_or(|it| it.plan != plan)
+    };
+    scene.world.until("they are placed again", is_new);
+    scene.world.heal();
+    scene.world.run(sim, 12).unwrap();
+    assert!(!scene.world.has_mark("a step had read other blocks than were committed"));
+}
