@@ -35,10 +35,10 @@ Those were compared with `stratus.reference`.
 | eca2c9ff | two rooms, `rescue` and `declare-lost` | 4,784 | 17 | 5,107 | 2,878 |
 | f863eef8 | moves in open iterations; three racks with full and damaged disks | 6,179 | 25 | 2,353 | 4,101 |
 | a draft of 79aefe0a | faulty machines; 104 nodes | 7,963 | 56 | 8,065 | 4,867 |
-| 21a8d1de | all of those but three racks, 104 nodes and the commands; planned stops and cancels | 14,943 | 43 | 21,695 | 6,284 |
-| all | | 46,477 | 168 | 46,430 | 26,407 |
+| 21a8d1de | all of those but three racks, 104 nodes and the commands; planned stops and cancels | 16,246 | 48 | 22,296 | 7,071 |
+| all | | 47,780 | 173 | 47,031 | 27,194 |
 
-The small staged cases' requests are estimated. Four runs were spoilt by mistakes in the check's own scripts, and one by an unstable model of its own.
+The small staged cases' requests are estimated. Five runs were spoilt by mistakes in the check's own scripts, and one by an unstable model of its own.
 
 ## What else was found
 
