@@ -51,12 +51,11 @@ def window(
         raise errors.InvalidError(f"The state has no field {field!r}. It has {', '.join(types)}.")
     box, ndim = _box(description, field, indexers), len(description["shape"])
     size_bytes = volume(box) * vectors.numpy_type(types[field]).base.itemsize if box else 0
-    lease: Lease | Fetched | None = None
+    fetched = None
     if box and size_bytes <= WINDOW_BYTES:
-        lease = Fetched(transport, path, box[:ndim], selection_of(field, box[ndim:]), size_bytes)
+        fetched = Fetched(transport, path, box[:ndim], selection_of(field, box[ndim:]), size_bytes)
     # A lease warns of a doubt, and gives its reason.
-    if not isinstance(lease, Fetched) or lease.is_in_doubt:
-        lease = Lease(transport, path, "newest")
+    lease = fetched if fetched and not fetched.is_in_doubt else Lease(transport, path, "newest")
     dataset = State(description, lease).dataset()
     try:
         return dataset[field].isel(indexers).load()
