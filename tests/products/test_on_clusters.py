@@ -107,6 +107,8 @@ def test_superseded_forked_and_archived_commits_give_their_own_products(tmp_path
             assert (found.gain, found.iteration) == ((iteration - 60) * start.size, iteration)
         with pytest.raises(stratus.NotFoundError):
             sim.derive(61, total=total)
+        with pytest.raises(stratus.InvalidError, match="needs a name"):
+            sim.derive(total)
 
 
 def test_a_product_that_is_too_large_is_refused_with_its_size_before_any_work():

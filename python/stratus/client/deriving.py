@@ -14,6 +14,7 @@ from stratus.client.transport import Request
 from stratus.errors import InvalidError
 from stratus.grid import AXES
 from stratus.mesh.definition import stated_mesh
+from stratus.products.expression import Expression
 from stratus.products.on_mesh import MeshSource, recipe_for
 from stratus.products.sources import Source
 
@@ -25,6 +26,8 @@ class Derivation:
     """Some products of a commit, compiled. It holds a lease on each commit that they read."""
 
     def __init__(self, sim: "Reading", iteration: Any, products: Mapping[str, Any]) -> None:
+        if isinstance(iteration, Expression):
+            raise InvalidError("Each product needs a name, as in `sim.derive(composite=product)`.")
         self._commits: list[tuple[Reading, Lease, Source]] = []
         self.recipe = recipe_for(products, self._add(sim, iteration), self._find)
 
