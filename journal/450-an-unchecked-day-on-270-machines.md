@@ -5,7 +5,7 @@ Status: current
 `python -m bench --hosts ... --size real-load --scenario forecast-day --limit skip` ran on 270 one-core VMs, on aca802cc.
 **The run was cut off, and only four of its five cycles were logged. Its answers were never checked.** The benchmark checks answers
 and reports reads only after its last cycle. So all that remains is the line that each cycle logs, in
-[`day-270-unchecked.jsonl`](../bench/results/day-270-unchecked.jsonl). The results of a day at full size were lost altogether.
+`day-270-unchecked.jsonl` (in the history, as `bench/results/day-270-unchecked.jsonl`). The results of a day at full size were lost altogether.
 
 | unchecked | cycle 1 | 2 | 3 | 4 | 5 |
 |---|---|---|---|---|---|

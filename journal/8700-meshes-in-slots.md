@@ -68,7 +68,8 @@ Making the mesh took 155 and 635 MiB. The large mesh with 40 members of 3 fields
 - Four times as many patches along each axis would give 1.41 times the rows in place of 1.54, for 16 times the table. Not done.
 - Testing a candidate before taking its root, and keeping a row's place in the same vector as its other constants, both do less work. On a busy machine,
   their gains were within the noise.
-- **The next step** is to let a trigger read the cell that it emits to. A block has those cells whatever its halo, so no table would be needed.
+- **Up to a radius of 16 cells, the trigger now reads the true centres,** and needs no table. That doubles the halo, and took 0.77 of the processor time on 98,000 columns: 4.8 and 4.7 s against 6.1 and 6.3, side by side on a busy Ice Lake.
+- **The client located its rows on one core, in their given order,** which missed the cache. With neighbours in turn, 450,000 rows take 1.3 processor seconds in place of 2.3, on up to seven cores. The table above is from before both changes.
 
 ## The filter's limits
 

@@ -481,7 +481,8 @@ These decisions explain today's design.
 - [8503](8503-short-iterations.md) Short iterations
 - [8900](8900-an-outside-check-of-the-faster-paths.md) An outside check of the faster paths, products and meshes
 - [9000](9000-the-two-builds-in-turn.md) The two builds in turn: the loss was noise
-- [9001](9001-fifty-machines-again.md) Fifty machines again: the first cycle gains, and the disks decide the rest
+- [9001](9001-fifty-machines-again.md) Fifty machines are now limited by their processors, and two hundred by a few starved ones
+- [9002](9002-earlier-targets.md) Earlier targets, and how they ended
 - [9100](9100-a-sieve-for-narrow-residuals.md) Two bits for most residuals, where the disk has room
 - [9101](9101-what-the-kernel-did-not-gain.md) Several iterations in a sweep, and the bracket, do not pay
 - [9500](9500-reads-with-no-lease.md) Reads with no lease, and what is newest with no entry
