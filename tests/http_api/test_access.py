@@ -68,6 +68,7 @@ ROUTES = {
     ("POST", "/v1/archive/verify"): ("admin", dict),
     ("POST", "/v1/nodes/{id}/drain"): ("admin", None),
     ("DELETE", "/v1/nodes/{id}"): ("admin", None),
+    ("DELETE", "/v1/nodes/{id}/fault"): ("admin", None),
     ("GET", "/v1/rescue"): ("admin", None),
     ("GET", "/v1/rescue/archive"): ("admin", None),
     ("GET", "/v1/rescue/records"): ("admin", None),
