@@ -271,6 +271,7 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [6726](6726-cycles-of-50-let-readings-outgrow-the-disks.md) Run in cycles of 50, a simulation's readings still outgrow the disks, and every node then fails every few seconds
 - [7003](7003-a-join-claimed-an-abandoned-block.md) A join claimed a block that had been abandoned meanwhile
 - [7005](7005-lowered-budgets-refused-a-run.md) Budgets that were lowered for a moment refused a run for good
+- [9003](9003-a-fork-waited-behind-old-readers.md) A fork and a tag waited two minutes behind readers of old commits
 
 ## Memory
 
