@@ -70,6 +70,7 @@ Making the mesh took 155 and 635 MiB. The large mesh with 40 members of 3 fields
   their gains were within the noise.
 - **Up to a radius of 16 cells, the trigger now reads the true centres,** and needs no table. That doubles the halo, and took 0.77 of the processor time on 98,000 columns: 4.8 and 4.7 s against 6.1 and 6.3, side by side on a busy Ice Lake.
 - **The client located its rows on one core, in their given order,** which missed the cache. With neighbours in turn, 450,000 rows take 1.3 processor seconds in place of 2.3, on up to seven cores. The table above is from before both changes.
+- **With both, 2,255,809 columns meet the goal,** in one run by the same method: 103 processor seconds for the grid and the mesh, and 6.7 and 7.5 s by the clock. The mesh was ready in 10.4 s, and the nodes held 6.0 and 11.2 GiB.
 
 ## The filter's limits
 
