@@ -93,7 +93,9 @@ def _summary(args: Namespace, storm: SyntheticStorm, record: Record, compared: B
         summary["reads"] = figures.reads(record.reads)
     if scenario.users:
         summary["experiments"] = figures.experiments(record.experiments)
-    if scenario.calm_first:
+    if scenario.map_readers:
+        summary["maps"] = figures.maps(cycles)
+    elif scenario.calm_first:
         summary["calm_cycle_s"] = record.cycles[0]["cycle_s"]
         summary["cycle_over_calm"] = slowest["cycle_s"] / summary["calm_cycle_s"]
         delay_s = slowest["cycle_s"] - summary["calm_cycle_s"]

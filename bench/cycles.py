@@ -72,7 +72,8 @@ class Day:
             numbers = self._user_numbers(scenario.users)
             users = Users(self._site.cluster, numbers, self._storm.seed + 1)
             for cycle in range(self._args.cycles):
-                self._cycle(scenario.calm_first + cycle, scenario)
+                is_calm = scenario.map_readers and cycle % 2
+                self._cycle(scenario.calm_first + cycle, SCENARIOS["calm"] if is_calm else scenario)
             experiments = self._ranks.gather_lists(users.stop(self._clocks))
             self.record.experiments = [Experiment(*each) for each in experiments]
             self.record.reads = self._ranks.gather_lists(readers.stop(self._clocks))
@@ -139,8 +140,8 @@ class Day:
             self._iterate(cycle, scenario, counters, timing)
         ranks.broadcast()
         self._clocks.append((timing.start, time.monotonic()))
-        if scenario.map_readers and (maps_s := ranks.gather_lists([it.result() for it in maps])):
-            job.say(f"the slowest reader had the composite in {max(maps_s):.2f} s")
+        if scenario.map_readers:
+            timing.map_reads_s = ranks.gather_lists([it.result() for it in maps])
 
         self._injector.resume()
         usages = usage, ranks.gather_lists(site.usage(self._injector.unpowered))
@@ -184,7 +185,7 @@ class Day:
         sim.wait(until, timeout_s=self._args.timeout_s)
         timing.cycle_s = timing.elapsed_s()
         if SCENARIOS[self._args.scenario].map_readers:
-            job.say(f"the composite arrived {composite_s(sim, until):.2f} s after its commit")
+            timing.composite_s = composite_s(sim, until)
         followed.result()
         marked.result()
         timing.faults += inflicted.result()

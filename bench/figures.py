@@ -32,6 +32,9 @@ class Timing:
     longest_gap_s: float = 0
     acks: list = field(default_factory=list)
     faults: list = field(default_factory=list)
+    #: How long the composite took after the last commit, and how long each reader of a map waited.
+    composite_s: float | None = None
+    map_reads_s: list[float] = field(default_factory=list)
 
     def elapsed_s(self) -> float:
         return time.monotonic() - self.start
@@ -68,6 +71,19 @@ def cycle(
     }
     if timing.killed_s is not None:
         found["acknowledgments"] = _acknowledgments(timing.acks, timing.killed_s)
+    if timing.composite_s is not None:
+        found |= {"composite_s": timing.composite_s, "map_reads": _latency(timing.map_reads_s)}
+    return found
+
+
+def maps(cycles: Sequence[dict]) -> dict:
+    """Compares the cycles that had readers of the composite with those that had none."""
+    found: dict = {"composite_s": [it["composite_s"] for it in cycles]}
+    for name, has_readers in ("readers", True), ("calm", False):
+        each = [it["cycle_s"] for it in cycles if bool(it["map_reads"]) == has_readers]
+        found[name] = {"cycle_s": each, "median_s": float(np.median(each)) if each else None}
+    if found["calm"]["median_s"]:
+        found["readers_over_calm"] = found["readers"]["median_s"] / found["calm"]["median_s"]
     return found
 
 

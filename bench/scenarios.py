@@ -26,7 +26,7 @@ class Scenario:
     even: bool = False
     slow_node: bool = False
     readers: int = 0
-    #: How many get the last cycle's composite as each cycle begins.
+    #: How many get the last cycle's composite as every second cycle begins. The others are calm.
     map_readers: int = 0
     users: int = 0
     small_batches: bool = False
@@ -91,8 +91,8 @@ SCENARIOS = {
         "40 senders send batches of 100 rows, and a node is killed half way", small_batches=True
     ),
     "maps": Scenario(
-        "the composite is derived after each cycle, and 40 readers get it during the next",
-        cycles=2,
+        "the composite is derived after each cycle, and 40 readers get it during every second one",
+        cycles=12,
         calm_first=True,
         map_readers=READERS,
     ),

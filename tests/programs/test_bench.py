@@ -69,6 +69,16 @@ def test_a_forecast_day_is_right_and_fails_no_read(tmp_path):
     assert result["reads"]["failed"] == 0
 
 
+def test_cycles_with_readers_of_a_map_are_compared_with_the_calm_ones_between_them(tmp_path):
+    options = ("--scenario", "maps", "--cycles", 3, "--limit", "skip", "--dir", tmp_path)
+    result = result_of(start("bench", "--size", "tiny", "--nodes", 3, *options))
+    assert result["correct"]
+    maps, (first, calm, third) = result["maps"], result["each_cycle"]["cycle_s"]
+    assert (maps["readers"]["cycle_s"], maps["calm"]["cycle_s"]) == ([first, third], [calm])
+    assert maps["readers_over_calm"] == pytest.approx((first + third) / 2 / calm, rel=0.01)
+    assert len(maps["composite_s"]) == 3
+
+
 def test_the_phases_of_a_cycle_follow_each_other_in_its_logs(tmp_path, monkeypatch):
     monkeypatch.setenv("STRATUS_LOG", "info,timeline=debug")
     options = ("--limit", "skip", "--dir", tmp_path, "--logs", tmp_path / "logs")
