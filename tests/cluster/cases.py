@@ -101,11 +101,11 @@ def assert_same_bits(state, expected):
         np.testing.assert_array_equal(got.view(bits), wanted.view(bits), err_msg=field)
 
 
-def eventually(condition, timeout_s=300, period_s=0.05):
-    """Waits for `condition` to give something true, and returns that."""
+def eventually(condition, timeout_s=300, period_s=0.05, explain=lambda: ""):
+    """Waits for `condition` to give something true, and returns that. `explain` tells why not."""
     deadline = time.monotonic() + timeout_s
     while not (result := condition()):
-        assert time.monotonic() < deadline, "the condition never came true"
+        assert time.monotonic() < deadline, f"the condition never came true. {explain()}"
         time.sleep(period_s)
     return result
 

@@ -65,27 +65,23 @@ def commit_and_cut_power(cluster):
     return simulation, state
 
 
-def waits_for(node, *gone):
+def waits_for(node, *gone, saying=""):
     """The voters' names and all that `node` says, once it waits for just those of `gone`."""
 
     def advice():
         said = complaint(node)
         missing = dict(re.findall(r"voter (\S+) at (\S+:\d+)", said))
         is_exact = sorted(missing.values()) == sorted(each.address for each in gone)
-        return is_exact and (list(missing), said)
+        return is_exact and saying in said and (list(missing), said)
 
-    return eventually(advice)
+    return eventually(advice, explain=lambda: f"{node} says: {complaint(node)}")
 
 
 def declaration(node, *gone):
     """The code and the voters' names, once `node` offers to declare just those of `gone`."""
-
-    def offer():
-        voters, said = waits_for(node, *gone)
-        code = re.search(r"declare-lost URL (\w+) ", said)
-        return code and (code[1], *voters)
-
-    return eventually(offer)
+    offer = "declare-lost URL "
+    voters, said = waits_for(node, *gone, saying=offer)
+    return said.split(offer)[1].split()[0], *voters
 
 
 def declare_lost(cluster, node, *arguments, gone=(), machines=None):
@@ -173,4 +169,4 @@ def goes_on_unaided(cluster, node, advice="declare-lost"):
             return advice in complaint(node) and "waits"
         return "goes on"
 
-    return eventually(outcome) == "goes on"
+    return eventually(outcome, explain=lambda: complaint(node)) == "goes on"

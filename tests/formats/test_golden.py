@@ -4,6 +4,7 @@ If this fails after a change of format, do not write the folder again. See docs/
 """
 
 import json
+import shutil
 import tarfile
 
 import pytest
@@ -11,11 +12,15 @@ import pytest
 import stratus
 from cluster.cases import eventually
 from cluster.voting import (
+    await_frontier,
     complaint,
     copy_folder,
     create_token_at,
+    cut_power,
     put_back,
+    start,
     wait_for_one_declaration,
+    waits_for,
 )
 from formats import contents
 
@@ -147,7 +152,19 @@ def test_an_upgrade_with_a_lost_disk_goes_on_after_a_declaration(archive, tmp_pa
     expected = json.loads((tmp_path / "backup" / "expected.json").read_text())["simulations"]
     with contents.local_cluster(tmp_path / "cluster" / "cluster") as cluster:
         gone, *rest = cluster.nodes
+        await_frontier(cluster, gone)
+        cut_power(cluster.nodes)
         gone.wipe()
+        for node in rest:
+            put_back(node, tmp_path / "backup" / "cluster" / "nodes" / str(node.index))
+        # `members/` shows that the cluster has been upgraded already, so these are old copies.
+        start(rest)
+        _, said = waits_for(rest[0], gone, saying="no log that answers has it")
+        assert "declare-lost URL" not in said
+
+        # The release wrote no `members/`, so without it this is the first start after the upgrade.
+        cut_power(rest)
+        shutil.rmtree(cluster.dir / "members")
         for node in rest:
             put_back(node, tmp_path / "backup" / "cluster" / "nodes" / str(node.index))
         wait_for_one_declaration(cluster, rest[0], gone)
