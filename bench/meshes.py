@@ -14,6 +14,8 @@ from typing import Any
 
 import numpy as np
 import psutil
+from scipy.sparse import coo_array
+from scipy.sparse.csgraph import connected_components
 from scipy.spatial import ConvexHull, cKDTree
 
 import stratus
@@ -48,13 +50,36 @@ def hexagons(count: int, random: np.random.Generator) -> tuple[np.ndarray, np.nd
     return y, x
 
 
+def delaunay(points: np.ndarray) -> np.ndarray:
+    """SciPy's triangles. Those that share a circle are joined, and divided as the guide says."""
+    hull = ConvexHull(points)
+    corners, is_on_top = hull.simplices, hull.equations[:, 3] < 0
+    a, b, c = points[corners.T]
+    centres = np.cross(b - a, c - a)
+    centres /= np.linalg.norm(centres, axis=1, keepdims=True)
+    centres *= np.sign((centres * a).sum(axis=1, keepdims=True))
+    radii = np.linalg.norm(a - centres, axis=1)[:, None, None]
+    beside = np.linalg.norm(points[corners[hull.neighbors]] - centres[:, None, None], axis=-1)
+    one, side = np.nonzero((abs(beside - radii) < 1e-10).all(axis=2) & is_on_top[:, None])
+    ties = coo_array((np.ones(len(one)), (one, hull.neighbors[one, side])), (len(corners),) * 2)
+    faces = connected_components(ties, directed=False)[1]
+    found = [corners[is_on_top & ~np.isin(faces, faces[one])]]
+    for face in np.unique(faces[one]):
+        ring = sorted(np.unique(corners[faces == face]), key=lambda it: points[it] @ (1, 2, 4))
+        centre = centres[faces == face][0]
+        spokes = points[ring] - centre
+        angles = np.arctan2(np.cross(spokes[0], spokes[1:]) @ centre, spokes[1:] @ spokes[0])
+        rest = np.array(ring[1:])[np.argsort(angles % (2 * np.pi))]
+        found.append(np.stack(np.broadcast_arrays(ring[0], rest[:-1], rest[1:]), axis=1))
+    return np.concatenate(found)
+
+
 class Independent:
     """Hunt's LETKF on a mesh, with SciPy's triangles. `heights` are by level and cell."""
 
     def __init__(self, latitude: Any, longitude: Any, heights: Any, radius_m: float = EARTH_M):
         self.points, self.heights, self.radius_m = vectors(latitude, longitude), heights, radius_m
-        hull = ConvexHull(self.points)
-        self.triangles = hull.simplices[hull.equations[:, 3] < 0]
+        self.triangles = delaunay(self.points)
         self._middles = cKDTree(self.points[self.triangles].mean(axis=1))
 
     def locate(self, places: np.ndarray) -> tuple[np.ndarray, np.ndarray]:

@@ -46,7 +46,7 @@ They are not in the project. `bench.meshes.Independent` is an LETKF in NumPy wit
 - The first two had the reference's bits on 4 nodes with one killed, and after a restore from the archive. UXarray 2026.10 opens their exports,
   and the global one's faces add up to 4π.
 - **Ties.** The first comparison on R02B04 differed by 0.5. In 1,896 of its 40,956 triangles a fourth centre lies on the same circle, and SciPy
-  took the other diagonal in 890. Both are Delaunay's. The 210 rows in such triangles are left out above.
+  took the other diagonal in 890. Both are Delaunay's. The 210 rows in such triangles are left out above. [A rule](10700-a-rule-for-centres-on-one-circle.md) has since settled them.
 - In MeteoSwiss's 45 cells, from C2SM/iconarray, the winds fitted to `VN` are within 0.045 m/s of the model's own, which reach 21.7 m/s.
 - No real MPAS file with winds on edges was at hand, so that layout is tested only on made-up files. Neither model was restarted from a written file.
 

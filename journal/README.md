@@ -500,3 +500,4 @@ These decisions explain today's design.
 - [9601](9601-samples-and-doubt.md) A self-test, samples, and commits in doubt
 - [9900](9900-an-outside-check-of-reads-rooms-and-faulty-machines.md) An outside check of reads, rooms and faulty machines
 - [9201](9201-what-a-lost-rack-and-leader-cost.md) What a lost rack and a lost leader cost
+- [10700](10700-a-rule-for-centres-on-one-circle.md) A stated rule for centres that lie on one circle

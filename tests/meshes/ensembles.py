@@ -157,8 +157,8 @@ def icon():
         pairs = np.sort(np.stack([faces, np.roll(faces, 1, axis=1)], axis=-1).reshape(-1, 2))
         sides, numbers = np.unique(pairs, axis=0, return_inverse=True)
         before, nodes = nodes, np.r_[nodes, unit(nodes[sides].sum(axis=1))]
-    # Exact centres would lie in sixes on circles, where any triangles would do.
-    points = unit(before[faces].sum(axis=1) + np.random.default_rng(1).normal(0, 1e-3, faces.shape))
+    # As in ICON's own meshes, many sets of four, five or six centres lie on one circle.
+    points = unit(before[faces].sum(axis=1))
     edges = np.argsort(numbers.ravel(), kind="stable").reshape(-1, 2) // 3
     middles = unit(points[edges].sum(axis=1))
     normals = unit(np.cross(middles, before[sides[:, 1]] - before[sides[:, 0]]))

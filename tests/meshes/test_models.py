@@ -8,7 +8,7 @@ import pytest
 import xarray as xr
 
 import stratus
-from bench.meshes import EARTH_M, Independent, vectors
+from bench.meshes import EARTH_M, Independent, delaunay, vectors
 from cluster.cases import assert_same_bits
 from meshes.ensembles import degrees, icon, mpas
 from stratus import Sum, nearby, plot
@@ -368,6 +368,15 @@ def test_a_simulation_takes_and_gives_only_the_meshs_cells(cluster, name, tmp_pa
     ]:
         with pytest.raises(stratus.Error, match=saying):
             call()
+
+
+@pytest.mark.parametrize("count", [1280, 500])
+def test_centres_on_one_circle_get_the_stated_triangles(count):
+    points = icon().points[np.argsort(icon().points[:, 0])[:count]]
+    found = stratus.Mesh(*degrees(points))._layout.triangles
+    found, wanted = ({frozenset(it) for it in each.tolist()} for each in (found, delaunay(points)))
+    assert found <= wanted
+    assert len(found) >= (2 * count - 4 if count == 1280 else 1.7 * count)
 
 
 @pytest.mark.parametrize("make", [mpas, icon])

@@ -1,7 +1,8 @@
 //! The Delaunay triangles between a mesh's centres, within which fields are interpolated.
 //!
 //! They are what MPAS calls `cellsOnVertex`. They follow from the centres alone, so a simulation
-//! need not store them.
+//! need not store them. Where more than three centres lie on one circle, as on ICON's lines of
+//! symmetry, all their triangles meet at the one that is lowest along `TIE_AXIS`.
 
 use delaunator::Point;
 
@@ -16,6 +17,10 @@ const MAX_CIRCLE: f64 = 1.1;
 const TOLERANCE: f64 = 0.01;
 /// Four points at this many times the mesh's extent stand for the pole of the projection.
 const FAR: f64 = 1e4;
+/// A centre counts as on a circle if it is this near, which is 0.6 mm on the Earth.
+const ON_CIRCLE: f64 = 1e-10;
+/// No usual mesh has a plane of symmetry along this, so rounding never decides what is lowest.
+const TIE_AXIS: Vector = [1.0, 2.0, 4.0];
 /// How often areas are averaged with their neighbours. ICON's triangles come in two sizes.
 const SMOOTHING_PASSES: usize = 4;
 
@@ -44,7 +49,17 @@ impl Triangles {
             own.clone().any(|it| squared <= least[it])
                 || own.any(|it| squared <= tree.nearest::<7>(tree.points[it])[6].0.min(1.0))
         });
-        let mut starts = vec![0; tree.points.len() + 1];
+        loop {
+            let mut triangles = Triangles::indexed(corners, tree.points.len());
+            if !triangles.flip_ties(&tree.points) {
+                return triangles;
+            }
+            corners = triangles.corners;
+        }
+    }
+
+    fn indexed(corners: Vec<Triangle>, points: usize) -> Triangles {
+        let mut starts = vec![0; points + 1];
         corners.as_flattened().iter().for_each(|&point| starts[point as usize] += 1);
         (1..starts.len()).for_each(|n| starts[n] += starts[n - 1]);
         let mut around = vec![0; 3 * corners.len()];
@@ -53,6 +68,33 @@ impl Triangles {
             around[starts[point as usize] as usize] = (number / 3) as u32;
         }
         Triangles { corners, starts, around }
+    }
+
+    /// Gives two triangles with one circle the diagonal that has their lowest corner. If any change,
+    /// it returns true and `around` is stale. A diagonal only ever gets lower, so repeating it ends.
+    fn flip_ties(&mut self, points: &[Vector]) -> bool {
+        let height = |point: usize| dot(points[point], TIE_AXIS);
+        let mut is_flipped = vec![false; self.corners.len()];
+        for one in 0..self.corners.len() {
+            let (centre, squared) = circle(points, self.corners[one]);
+            for (a, b) in sides(self.corners[one]).into_iter().filter(|(a, b)| a < b) {
+                let mut others = self.around(a).iter().map(|&it| it as usize);
+                let other = others.find(|&it| sides(self.corners[it]).contains(&(b, a)));
+                let Some(other) = other.filter(|&it| !is_flipped[it] && !is_flipped[one]) else {
+                    continue;
+                };
+                let [c, d] = [one, other].map(|it| {
+                    self.corners[it].iter().map(|&corner| corner as usize).sum::<usize>() - a - b
+                });
+                let miss = squared_chord(centre, points[d]).sqrt() - squared.sqrt();
+                if miss.abs() < ON_CIRCLE && height(c).min(height(d)) < height(a).min(height(b)) {
+                    self.corners[one] = [a, d, c].map(|it| it as u32);
+                    self.corners[other] = [b, c, d].map(|it| it as u32);
+                    (is_flipped[one], is_flipped[other]) = (true, true);
+                }
+            }
+        }
+        is_flipped.contains(&true)
     }
 
     /// The triangles of which a point is a corner.
