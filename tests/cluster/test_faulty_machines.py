@@ -2,6 +2,7 @@
 
 import platform
 import struct
+import warnings
 
 import numpy as np
 import pytest
@@ -11,6 +12,7 @@ from click.testing import CliRunner
 import stratus
 from audit import hardware
 from cluster.cases import Case, assert_same_bits, eventually, observe
+from http_api.client import Client
 from stratus import cli
 from stratus.status import render
 
@@ -19,14 +21,21 @@ CASE = Case((8, 60, 80))
 DECAY = 0.9871234567891234
 
 
-def decaying():
+def decaying(reports=False):
     model = stratus.Model(
-        state={"t": "f4"}, observation={"t": "f4"}, transition={"t": stratus.Sum(2**-24)}, reach=1
+        state={"t": "f4"},
+        observation={"t": "f4"},
+        transition={"t": stratus.Sum(2**-24)},
+        reach=1,
+        **({"statistics": {"rows": stratus.Sum()}, "diagnostics": {"t": "f4"}} if reports else {}),
     )
 
     @model.trigger
     def trigger(obs, state, emit):
         emit(int(obs.z), int(obs.y), int(obs.x), t=obs.t / 100)
+        if reports:
+            emit.statistics(rows=1)
+            emit.diagnostics(t=obs.t)
 
     @model.aggregate
     def aggregate(cell, total):
@@ -41,9 +50,9 @@ def cluster():
         yield cluster
 
 
-def start(cluster, **options):
+def start(cluster, reports=False, **options):
     """A simulation at iteration 13, its batch, and the node that computes its first cell."""
-    sim = cluster.simulation("forecast", decaying(), CASE.initial, **options)
+    sim = cluster.simulation("forecast", decaying(reports), CASE.initial, **options)
     sent = [observe(sim, CASE.batch(0), "first")]
     sim.run(13)
     return sim, sent, next(it for it in cluster.nodes if it.id == sim.blocks()[0]["node"])
@@ -84,13 +93,15 @@ def test_a_node_that_rounds_wrongly_is_named_and_changes_no_commit(cluster):
 
 
 def test_commits_of_a_faulty_machine_are_in_doubt_and_a_fork_goes_on(cluster, tmp_path):
-    sim, sent, wrong = start(cluster)
+    sim, sent, wrong = start(cluster, reports=True)
+    sim.probe("mast", {"z": [1], "y": [2], "x": [3]})
     spoil_the_compiled_model(wrong)
     sent.append((sim.observe(CASE.batch(1), id="second", at=16), CASE.batch(1)))
     with pytest.raises(stratus.ModelError, match=f"on {wrong.machine} has computed wrong"):
         sim.run(100)
     assert faulty(cluster) == [wrong.id]
-    assert (doubt := sim.status()["doubt"])["first"] <= 14
+    doubt = sim.status()["doubt"]
+    assert doubt["first"] <= 14
     with pytest.warns(stratus.DoubtfulCommitWarning, match=wrong.machine):
         exported = xr.open_zarr(sim.export(tmp_path / "doubtful.zarr"))
     with pytest.warns(stratus.DoubtfulCommitWarning):
@@ -103,11 +114,33 @@ def test_commits_of_a_faulty_machine_are_in_doubt_and_a_fork_goes_on(cluster, tm
     with pytest.warns(stratus.DoubtfulCommitWarning):
         assert sim.read(slice(9, 15)).attrs["stratus_doubt"]
     assert "stratus_doubt" not in sim.read(doubt["first"] - 1).attrs
+    check_that_reports_are_in_doubt(sim, doubt)
+    check_the_header_of_a_doubt(Client(cluster.url, cluster.token))
 
     assert "The first was 14." in command(cluster, "go-on", "forecast", "mended")
     assert_same_bits(cluster.open("mended").run(100), CASE.expected(decaying(), sent, 100))
     command(cluster, "clear-fault", str(wrong.id), "--by", "id")
     assert faulty(cluster) == []
+
+
+def check_that_reports_are_in_doubt(sim, doubt):
+    for read in sim.statistics, lambda: sim.probes["mast"]:
+        with pytest.warns(stratus.DoubtfulCommitWarning):
+            assert doubt["reason"] in read().attrs["stratus_doubt"]
+    with pytest.warns(stratus.DoubtfulCommitWarning):
+        sim.diagnostics(CASE.batch(0), on="analysis")
+    with warnings.catch_warnings(action="error", category=stratus.DoubtfulCommitWarning):
+        assert "stratus_doubt" not in sim.statistics(0, doubt["first"]).attrs
+        sim.diagnostics("first")
+
+
+def check_the_header_of_a_doubt(client):
+    status = client.send("GET", path := "/v1/simulations/forecast").json
+    commits = status["doubt"]["first"] - 1, status["committed"]
+    for route in "/iterations/{}/cells?high=1,1,1", "/history?from_iteration={}&commits=1":
+        answers = [client.send("GET", path + route.format(it)) for it in commits]
+        found = [(it.status, "Stratus-Doubt" in it.headers) for it in answers]
+        assert found == [(200, False), (200, True)], route
 
 
 def test_a_simulation_that_verifies_all_commits_nothing_wrong(cluster):

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from stratus import errors
-from stratus.client import batches, refusals
+from stratus.client import batches, doubt, refusals
 from stratus.client.members import Labels
 from stratus.client.transport import Request, Transport, segment
 from stratus.grid import Grid
@@ -101,7 +101,7 @@ class Probes(Mapping[str, "xr.Dataset"]):
     """A simulation's probes by name. Each lookup fetches all that the probe has recorded so far."""
 
     def __init__(self, transport: Transport, path: str, description: dict[str, Any]) -> None:
-        self._transport, self._path, self._description = transport, f"{path}/probes", description
+        self._transport, self._path, self._description = transport, path, description
 
     def __getitem__(self, name: str) -> "xr.Dataset":
         listed, committed = self._listed()
@@ -112,18 +112,22 @@ class Probes(Mapping[str, "xr.Dataset"]):
         row_bytes, pages, iterations = 8 * width * len(probe["positions"]), [], list[int]()
         start, end = probe["first_iteration"], (committed or 0) + 1
         while start < end:
-            query = f"from_iteration={start}&commits={end - start}"
-            request = Request("GET", f"{self._path}/{segment(name)}/readings?{query}", kind="probe")
+            route = f"probes/{segment(name)}/readings?from_iteration={start}&commits={end - start}"
+            request = Request("GET", f"{self._path}/{route}", kind="probe")
             _, answer = self._transport.exchange(request)
             if answer.status != 200:
                 raise refusals.error_of(answer)
-            pages.append(answer.body)
+            pages.append(answer)
             first = int(answer.headers.get(FIRST_HEADER, end))
             start = first + len(answer.body) // row_bytes
             iterations += range(first, start)
-        metadata, values = self._description["metadata"], np.frombuffer(b"".join(pages), "<f8")
+        values = np.frombuffer(b"".join(page.body for page in pages), "<f8")
+        metadata = self._description["metadata"]
         attributes, labels = metadata.get("fields", {}), Labels.from_metadata(metadata)
         readings = dataset(probe, values, iterations, types, attributes, labels)
+        if any(doubt.HEADER in page.headers for page in pages):
+            status = self._transport.json("GET", self._path)
+            readings.attrs |= doubt.doubt_attributes(status, iterations)
         return with_times(readings, TimeAxis.from_metadata(metadata))
 
     def __contains__(self, name: object) -> bool:
@@ -139,7 +143,7 @@ class Probes(Mapping[str, "xr.Dataset"]):
         return f"<Probes {list(self)}>"
 
     def _listed(self) -> tuple[dict[str, Any], int | None]:
-        answer = self._transport.json("GET", self._path, kind="probes")
+        answer = self._transport.json("GET", f"{self._path}/probes", kind="probes")
         return {probe["name"]: probe for probe in answer["probes"]}, answer["committed"]
 
 

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from stratus import errors
+from stratus.client.doubt import doubt_attributes
 from stratus.client.history import DEFAULT_COMMITS, Ack, History, listed
 from stratus.client.iterations import commit_at, selected
 from stratus.client.lease import DeferredLease, Lease, pin
@@ -144,6 +145,7 @@ class Reading(SimulationBase):
         }
         rows = [statistics.by_name(folds, map(it.get, names)) for it in sums.values()]
         table = xr.Dataset(coords={"iteration": np.array(list(sums), "i8")})
+        table.attrs |= doubt_attributes(self.status(), sums)
         for name, fold in folds.items():
             values = np.array([row[name] for row in rows], "f8").reshape(-1, fold.size or 1)
             dimensions = "iteration", f"{name}_index"

@@ -7,7 +7,6 @@ cone. Otherwise they are leased first, and the replay of the last leaves them al
 import contextlib
 import itertools
 import math
-import warnings
 from collections.abc import Iterator, Sequence
 from typing import Any
 
@@ -19,6 +18,7 @@ from xarray.core import indexing
 from stratus import errors
 from stratus.bounded_map import bounded_map
 from stratus.boxes import extent
+from stratus.client.doubt import doubt_attributes
 from stratus.client.history import listed
 from stratus.client.lease import Lease, box_query
 from stratus.client.state import THREADS, FieldArray, State, as_dataset
@@ -91,11 +91,7 @@ class Series:
     def dataset(self) -> xr.Dataset:
         """The commits as a Dataset. Cells are fetched only when they are used."""
         dataset = xr.open_dataset(self, engine=_Backend)  # type: ignore[arg-type]
-        doubt = self.description["doubt"]
-        if doubt and any(k >= doubt["first"] for k in self.iterations):
-            message = f"Commits from {doubt['first']} on may be wrong: {doubt['reason']}."
-            warnings.warn(message, errors.DoubtfulCommitWarning, stacklevel=3)
-            dataset.attrs["stratus_doubt"] = message
+        dataset.attrs |= doubt_attributes(self.description, self.iterations)
         return dataset
 
     def read(self, name: str, iterations: list[int], window: tuple[range, ...]) -> np.ndarray:

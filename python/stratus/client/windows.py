@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Any
 
 from stratus import errors
 from stratus.boxes import Box, volume
+from stratus.client import doubt
 from stratus.client.lease import DeferredLease, Lease, box_query, selection_of
 from stratus.client.transport import Request, Transport
 from stratus.grid import AXES
@@ -27,7 +28,7 @@ class Fetched(DeferredLease):
         iteration, digest = (answer.headers[f"stratus-{it}"] for it in ("iteration", "digest"))
         super().__init__(transport, path, int(iteration), digest)
         self._window, self.body = (box, selection), answer.body
-        self.is_in_doubt = "stratus-doubt" in answer.headers
+        self.is_in_doubt = doubt.HEADER in answer.headers
 
     def cells(self, box: Box, selection: str, size_bytes: int) -> bytes:
         """The packed values in a box. `selection` is the rest of the query."""

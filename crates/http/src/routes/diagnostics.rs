@@ -83,9 +83,11 @@ async fn respond(
     });
     let (found, iteration) = chosen.await?;
     found.read_again(&server, &caller).await?;
-    let pages = Pages { server, caller, found, of, iteration, on, next_row: 0 };
+    let id = found.id;
+    let pages = Pages { server: server.clone(), caller, found, of, iteration, on, next_row: 0 };
     let body = Body::from_stream(Answer::begin(pages).await?.into_stream());
-    Ok(([(CONTENT_TYPE, "application/vnd.apache.arrow.stream")], body).into_response())
+    let table = ([(CONTENT_TYPE, "application/vnd.apache.arrow.stream")], body).into_response();
+    commits::with_doubt(&server, id, on.commit(iteration), table).await
 }
 
 /// Computes the diagnoses a page at a time, since they can be many times as large as their rows.

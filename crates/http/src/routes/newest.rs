@@ -41,12 +41,9 @@ pub(super) async fn cells(
     sim.read_again(server, caller).await?;
     let mut response = binary(cells);
     let digest = HeaderValue::try_from(digest.to_string()).expect("a digest is hexadecimal");
-    if commits::doubt(server, sim.id, iteration).await?.is_some() {
-        response.headers_mut().insert("stratus-doubt", HeaderValue::from_static("true"));
-    }
     response.headers_mut().insert("stratus-iteration", iteration.into());
     response.headers_mut().insert("stratus-digest", digest);
-    Ok(response)
+    commits::with_doubt(server, sim.id, iteration, response).await
 }
 
 async fn unleased(

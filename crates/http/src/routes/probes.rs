@@ -9,7 +9,7 @@ use stratus_protocol::ledger::{Probe, Recorder};
 use stratus_protocol::{Iteration, Request, Response};
 
 use super::assignments::named_fields;
-use super::commits::binary;
+use super::commits::{binary, with_doubt};
 use super::history::PAGE_BYTES;
 use super::{HttpResult, changed};
 use crate::Shared;
@@ -117,8 +117,9 @@ pub(super) async fn readings(
     sim.read_again(&server, &caller).await?;
     let first = page.items.first().map(|it| it.0).or(page.next);
     let first = first.map(|it| [(FIRST_ITERATION, it.to_string())]);
+    let last = page.items.last().map_or(0, |it| it.0);
     let rows = Vec::from_iter(page.items.into_iter().map(|(_, readings)| readings));
     let body = offload(move || Ok(share.attach(rows.concat().into()))).await?;
     charge_during_forecast(&server, &caller, priority, body.len()).await?;
-    Ok((first, binary(body)).into_response())
+    with_doubt(&server, sim.id, last, (first, binary(body)).into_response()).await
 }

@@ -69,10 +69,11 @@ pub(super) async fn derive(
     }
     let request = Request::Derive(derivation);
     let outputs = commits::compute(&server, &caller, &sim, iteration, (&request, bytes)).await?;
-    for (sim, _) in &read {
-        sim.read_again(&server, &caller).await?;
-    }
     let mut response = commits::binary(outputs);
+    for (sim, iteration) in &read {
+        sim.read_again(&server, &caller).await?;
+        response = commits::with_doubt(&server, sim.id, *iteration, response).await?;
+    }
     response.headers_mut().insert(ITERATION_HEADER, HeaderValue::from(iteration));
     Ok(response)
 }
