@@ -63,4 +63,4 @@ In a later day on 50 machines, the second and the fifth cycle began with 4 GB mo
 against 4.9 and 7.0 with whole anchors. And the extra chains went on all nodes in the same tenth of a second, so the ledger had kept them.
 
 The likely cause is the benchmark's own check, which made 40 reads of two commits in turn. A read that comes 5 s after its lease renews it, and a renewal cannot be released for two minutes.
-The check now reads its windows at once. That has not been run on 50 machines. Any slow reader of a commit in mid-cycle costs the same, until reads renew a lease under their reader's number.
+The check now reads its windows at once. That has not been run on 50 machines. Any slow reader of a commit in mid-cycle costs the same, until reads renew a lease under their reader's number. They now do ([10500](10500-a-read-renews-under-its-readers-number.md)).

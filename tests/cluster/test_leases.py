@@ -1,8 +1,10 @@
-"""A commit that is pinned stays readable after its retention has passed."""
+"""A pinned commit stays readable after its retention has passed, until it is released."""
 
+import gc
 import time
 
 import numpy as np
+import pytest
 
 import stratus
 from cluster.cases import eventually
@@ -60,3 +62,20 @@ def test_a_pin_outlasts_hundreds_of_later_ones():
                 renewed_s = time.monotonic()
                 pin(client, 1)
         assert cells(client, 1) == {1}
+
+
+@pytest.mark.parametrize("is_product", [False, True])
+def test_a_commit_that_is_read_late_is_still_released(cluster, name, monkeypatch, is_product):
+    monkeypatch.setattr("stratus.client.lease.FRESH_S", 0)
+    sim = cluster.simulation(name, counting, {"t": np.zeros((4, 6, 8), "f4")})
+    sim.run(until=1)
+    state = sim.read()
+    sim.run(until=3)
+    read = sim.derive(1, t=stratus.field("t").max("z")) if is_product else state
+    assert (read.t.values == 1).all()
+    del state, read
+    gc.collect()
+    client = Client(cluster.url, cluster.token)
+    path = f"/v1/simulations/{name}/iterations/1/cells?if_stored=true"
+    # A lease that is not released lasts twice as long.
+    eventually(lambda: client.send("GET", path).status == 409, timeout_s=60)

@@ -28,12 +28,14 @@ pub struct Requester {
     pub token: Option<[u8; 32]>,
     /// The user whom a read's recomputation counts against, unless exempt from quotas.
     pub user: Option<String>,
+    /// The number under which a reader has pinned what it reads, and will release it.
+    pub reader: Option<Reader>,
 }
 
 impl Requester {
     /// The cluster itself, or the holder of its folder's token. It has no quota and cannot be
     /// revoked, so it must never stand in for a client with a named token.
-    pub const CLUSTER: Requester = Requester { call: None, token: None, user: None };
+    pub const CLUSTER: Requester = Requester { call: None, token: None, user: None, reader: None };
 
     /// The priority of what is computed for this reader of a simulation.
     pub(crate) fn priority_of_reading(&self, of: &Definition) -> i32 {

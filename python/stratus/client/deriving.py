@@ -37,7 +37,8 @@ class Derivation:
 
         def send() -> bytes:
             others = ",".join(lease.name for lease in leases[1:])
-            path = f"{leases[0].path}/products" + (f"?with={others}" if others else "")
+            query = f"reader={leases[0].reader}" + (f"&with={others}" if others else "")
+            path = f"{leases[0].path}/products?{query}"
             size = self.recipe.output_bytes
             request = Request("POST", path, body, "products", size, long_timeout=True)
             return self._commits[0][0]._transport.send(request)[1]

@@ -76,12 +76,13 @@ async fn leased(
     let reader = Reader(RandomState::new().hash_one(0));
     let _release = Release { server: server.clone(), caller: caller.clone(), sim: sim.id, reader };
     let iteration = commits::lease(server, caller, sim.id, None, Some(reader)).await?;
+    let caller = &Caller { reader: Some(reader), ..caller.clone() };
     let read = |if_stored| {
         commits::read(server, caller, sim, Wanted { iteration, region, field, bytes, if_stored })
     };
     let found = async {
         let digest = commits::digest(server, caller, sim.id, iteration).await?;
-        // A read without `if_stored` renews the lease, which can then no longer be released.
+        // A read without `if_stored` would log a renewal of the lease.
         let (cells, share) = match read(true).await {
             Err(error) if error.kind == Kind::Conflict => read(false).await?,
             found => found?,

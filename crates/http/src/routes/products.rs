@@ -8,7 +8,7 @@ use axum::http::HeaderValue;
 use bytes::Bytes;
 use serde::Deserialize;
 use stratus_product::{Product, Recipe};
-use stratus_protocol::{Derivation, Iteration, Request};
+use stratus_protocol::{Derivation, Iteration, Reader, Request};
 
 use super::{HttpResult, commits, inputs};
 use crate::Shared;
@@ -29,6 +29,8 @@ const ITERATION_HEADER: &str = "stratus-iteration";
 pub(super) struct Others {
     /// The other commits that the recipe reads, each as `SIMULATION/ITERATION`, with commas between.
     with: Option<String>,
+    /// The number under which the commits were pinned.
+    reader: Option<Reader>,
 }
 
 pub(super) async fn derive(
@@ -36,13 +38,14 @@ pub(super) async fn derive(
     Extension(caller): Extension<Caller>,
     Readable(sim): Readable,
     Path((_, which)): Path<(String, String)>,
-    Query(Others { with }): Query<Others>,
+    Query(Others { with, reader }): Query<Others>,
     body: Body,
 ) -> HttpResult {
+    let caller = Caller { reader, ..caller };
     let upload = inputs::receive_input(&server, &caller, &sim, body, MAX_BATCH_BYTES).await?;
     let iteration = match commits::resolve(&server, &caller, sim.id, which).await? {
         Some(iteration) => iteration,
-        None => commits::lease(&server, &caller, sim.id, None, None).await?,
+        None => commits::lease(&server, &caller, sim.id, None, reader).await?,
     };
     let mut read = vec![(sim.clone(), iteration)];
     read.extend(other_commits(&server, &caller, with.as_deref()).await?);

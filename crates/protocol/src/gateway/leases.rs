@@ -4,6 +4,9 @@
 //! is served at once only if the log shows a recent renewal, by any node. A pin is one, so its reads
 //! wait for no entry and no election. They renew the lease in the background. Any other read waits for
 //! its renewal.
+//!
+//! A read of a stored commit renews under its reader's number, if it has one, so that the reader can
+//! still release the lease. A recomputation's lease has no number, since the next read may build on it.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,23 +20,33 @@ use super::settings::{
 use super::{Gateway, propose, submit, sync};
 use crate::ledger::Command;
 use crate::runtime::with_background;
-use crate::{Error, Index, Iteration, Requester, SimId, Time};
+use crate::{Error, Index, Iteration, Reader, Requester, SimId, Time};
+
+/// One reader's hold on a commit. A renewal for one reader does not serve another, who may outlast it.
+type Held = (SimId, Iteration, Option<Reader>);
 
 /// When this node last renewed each lease.
 #[derive(Default)]
-pub(crate) struct Leases(RefCell<BTreeMap<(SimId, Iteration), Time>>);
+pub(crate) struct Leases(RefCell<BTreeMap<Held, Time>>);
 
 impl Leases {
     /// Whether a lease is due for renewal. If so, records the renewal as made.
-    fn renew(&self, commit: (SimId, Iteration), now: Time) -> bool {
+    fn renew(&self, held: Held, now: Time) -> bool {
         let mut renewed = self.0.borrow_mut();
         renewed.retain(|_, at| now < *at + LEASE_RENEWAL_PERIOD);
-        !renewed.contains_key(&commit) && renewed.insert(commit, now).is_none()
+        !renewed.contains_key(&held) && renewed.insert(held, now).is_none()
     }
 }
 
 pub(super) fn take_lease(requester: &Requester, sim: SimId, iteration: Iteration) -> Command {
     Command::RenewLease { sim, iteration, user: requester.user.clone() }
+}
+
+fn take_releasable_lease(requester: &Requester, sim: SimId, iteration: Iteration) -> Command {
+    let Requester { reader: reader @ Some(_), user, .. } = requester.clone() else {
+        return take_lease(requester, sim, iteration);
+    };
+    Command::TakeLease { sim, iteration: Some(iteration), reader, user }
 }
 
 /// Waits until the leases that these commits have are known to last for another minute.
@@ -46,11 +59,12 @@ async fn confirm(
     let is_recent = |at| cx.rt.now() < at + MAX_RENEWAL_AGE;
     // No lease ends while there is no leader, and the next one gives each its whole time.
     let is_leaderless = || tracker.is_leaderless(&cx.ledger().voters, is_recent);
-    let renew_now = async |k| match submit(cx, requester, take_lease(requester, sim, k)).await {
-        Err(error @ (Error::Unavailable(_) | Error::Expired(_))) => Err(error),
-        // Any other refusal means that this reader has no lease to lose.
-        _ => Ok(()),
-    };
+    let renew_now =
+        async |k| match submit(cx, requester, take_releasable_lease(requester, sim, k)).await {
+            Err(error @ (Error::Unavailable(_) | Error::Expired(_))) => Err(error),
+            // Any other refusal means that this reader has no lease to lose.
+            _ => Ok(()),
+        };
     let renewals = async {
         let mut renewed = BTreeSet::new();
         loop {
@@ -90,10 +104,10 @@ pub(super) async fn make_room(cx: &Rc<Gateway>, bytes: u64) -> Result<(), Error>
 
 /// Takes or renews a lease in the background, unless this node has just done so.
 pub(super) fn renew(cx: &Rc<Gateway>, requester: &Requester, sim: SimId, iteration: Iteration) {
-    if cx.leases.renew((sim, iteration), cx.rt.now()) {
+    if cx.leases.renew((sim, iteration, requester.reader), cx.rt.now()) {
         let (task_cx, requester) = (cx.clone(), requester.clone());
         cx.rt.detach(async move {
-            let command = take_lease(&requester, sim, iteration);
+            let command = take_releasable_lease(&requester, sim, iteration);
             let renewal = propose(&task_cx.peers, &requester, command);
             task_cx.rt.timeout(RENEWAL_TIMEOUT, renewal).await;
         });

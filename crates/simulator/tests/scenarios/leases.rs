@@ -4,7 +4,7 @@ use crate::scene::{SECOND, Scene, each_seed};
 use std::time::Duration;
 
 use stratus_grid::Grid;
-use stratus_protocol::{Error, Iteration, Ledger, Reader, Request};
+use stratus_protocol::{Error, Iteration, Ledger, Reader, Request, Requester};
 use stratus_simulator::HostId;
 
 fn pin(scene: &mut Scene, reader: Option<u64>) {
@@ -37,6 +37,47 @@ fn a_lease_ends_with_its_last_reader_unless_one_gave_no_name() {
         assert_eq!(release(&mut scene, 7), [1, 2]);
         read_if_stored(&mut scene, 1).unwrap();
         assert_eq!(release(&mut scene, 8), [2]);
+    });
+}
+
+/// Reads through the leader, and returns whether that has renewed the lease.
+fn renews_by_reading(scene: &mut Scene, iteration: Iteration, reader: Option<u64>) -> bool {
+    let (sim, region) = (scene.sim, scene.simulation().definition.grid.whole());
+    let before = scene.simulation().leases[&iteration].renewed;
+    let requester = Requester { reader: reader.map(Reader), ..Requester::CLUSTER };
+    let read = Request::TryRead { sim, iteration, region, field: None };
+    scene.world.send_as(scene.world.leader().unwrap(), requester, read);
+    scene.world.pass(2 * SECOND);
+    scene.simulation().leases[&iteration].renewed > before
+}
+
+#[test]
+fn a_late_read_renews_a_lease_that_its_reader_can_still_release() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        scene.world.run(scene.sim, 1).unwrap();
+        pin(&mut scene, Some(7));
+        scene.world.run(scene.sim, 2).unwrap();
+        // The second read is so late that it waits for its renewal.
+        for wait_s in [10, 100] {
+            scene.world.pass(wait_s * SECOND);
+            assert!(renews_by_reading(&mut scene, 1, Some(7)));
+        }
+        assert!(release(&mut scene, 7).is_empty());
+    });
+}
+
+#[test]
+fn a_read_with_no_number_keeps_a_lease_that_another_reader_has_just_renewed() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        scene.world.run(scene.sim, 1).unwrap();
+        pin(&mut scene, Some(7));
+        scene.world.run(scene.sim, 2).unwrap();
+        for reader in [Some(7), None] {
+            assert!(renews_by_reading(&mut scene, 1, reader));
+        }
+        assert_eq!(release(&mut scene, 7), [1]);
     });
 }
 

@@ -18,7 +18,7 @@ fn a_revoked_token_can_neither_store_confirm_nor_discard_a_piece() {
         let mut scene = Scene::new(seed, 3, |_| {});
         let (sim, simulation) = (scene.sim, scene.simulation().clone());
         let token = Token { role: Role::Read, hash: [7; 32] };
-        let bob = Requester { call: None, token: Some(token.hash), user: None };
+        let bob = Requester { token: Some(token.hash), ..Requester::CLUSTER };
         let [first, second] = [(); 2].map(|()| scene.world.new_assignment(&simulation, 1, None));
         scene.world.call(Request::Grant { name: "bob".into(), token }).unwrap();
         send(&mut scene, &bob, first.store(sim, first.blocks[0]));
