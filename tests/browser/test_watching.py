@@ -6,9 +6,10 @@ import numpy as np
 import pytest
 
 import stratus
-from browser.test_dashboard import colours, expect, page
+from browser.test_dashboard import colours, expect, page, photograph
 from browser.test_screens import ROW, cluster, counter, create, edit_status, visit
 from cluster import voting
+from cluster.test_faulty_machines import spoil_the_compiled_model, start
 from cluster.test_timings import leader_first
 
 __all__ = ["cluster", "edit_status", "expect", "page"]
@@ -163,3 +164,23 @@ def test_the_pictures_shrink_with_the_window(cluster, page, expect):
     assert page.eval_on_selector(
         "#slice", "it => it.getContext('2d').getImageData(1, 1, 1, 1).data[3]"
     )
+
+
+def test_a_witness_a_faulty_node_and_its_doubtful_commits_are_named(page, expect):
+    with stratus.LocalCluster(4, racks=2, witness=True, threads=1) as cluster:
+        sim, _, wrong = start(cluster)
+        visit(page, cluster, sim)
+        rows, verdict = page.locator("#node-table tr"), page.locator("#verdict")
+        expect(rows.filter(has_text="simulated-witness")).to_contain_text("only voting")
+        spoil_the_compiled_model(wrong)
+        with pytest.raises(stratus.ModelError):
+            sim.run(100)
+        expect(verdict).to_contain_text(f"on {wrong.machine} has computed wrong")
+        expect(rows.filter(has_text=wrong.machine)).to_contain_text("wrong")
+        photograph(page, "faulty")
+        sim.clear_failure()
+        expect(verdict).to_contain_text(f"from {sim.status()['doubt']['first']} on are in doubt")
+        photograph(page, "doubt")
+        visit(page, cluster, sim.go_on("mended"))
+        expect(verdict).to_contain_text(f"on {wrong.machine} computed wrongly, and gets no work")
+        photograph(page, "mended")
