@@ -15,7 +15,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 import stratus
-from formats import contents, recording, since_format_9
+from formats import contents, recording, since_format_9, since_format_11
 
 #: Each cycle adds 10 batches and 30 commits. Six cycles move the oldest batch ids, commit records
 #: and readings out of the ledger and into the tables, whose files have formats too.
@@ -95,16 +95,38 @@ def force_snapshot(cluster: stratus.Cluster) -> None:
         ).delete()
 
 
-def pack(root: Path, target: Path, tokens: dict[str, str]) -> None:
-    """Records a copy of the stopped cluster in `root`, and writes all of `root` to `target`."""
+def copy_of_cluster(root: Path) -> Path:
+    """Removes what belongs to this machine from the stopped cluster in `root`, and copies it."""
     shutil.rmtree(root / "cluster/logs")
     # The processes and paths in nodes.json mean nothing on another machine.
     record = json.loads((root / "cluster/nodes.json").read_text())
     for node in record["nodes"]:
         node.update(pid=None, dir=None)
     (root / "cluster/nodes.json").write_text(json.dumps(record))
+    return shutil.copytree(root / "cluster", root / "copy")
+
+
+def write_second_cluster(root: Path) -> None:
+    (root / "archive").mkdir(parents=True)
+    with contents.local_cluster(root / "cluster") as cluster:
+        cluster.archive.set(root / "archive")
+        since_format_11.fill(cluster)
+        force_snapshot(cluster)
+        since_format_11.go_on(cluster, 2)
+        cluster.archive.wait()
+        cluster.archive.unset()
+    with contents.local_cluster(copy_of_cluster(root)) as cluster:
+        expected = {"before": since_format_11.survey(cluster)}
+        since_format_11.go_on(cluster, 3)
+        expected["after"] = since_format_11.survey(cluster)
+    shutil.rmtree(root / "copy")
+    (root / "expected.json").write_text(json.dumps(expected))
+
+
+def pack(root: Path, target: Path, tokens: dict[str, str]) -> None:
+    """Records a copy of the stopped cluster in `root`, and writes all of `root` to `target`."""
     expected: dict = {"tokens": tokens}
-    with contents.local_cluster(shutil.copytree(root / "cluster", root / "copy")) as cluster:
+    with contents.local_cluster(copy_of_cluster(root)) as cluster:
         expected["before"], cells = recording.survey(cluster)
         np.savez(root / "before.npz", **cells)
         added = expected["since_format_9"] = {"before": since_format_9.survey(cluster)}
@@ -135,6 +157,7 @@ def write(target: Path) -> None:
             # The folder is opened at another path, where nothing would ever be archived or expire.
             cluster.archive.unset()
             since_format_9.fill_late_probes(cluster)
+        write_second_cluster(root / since_format_11.FOLDER)
         pack(root, target, tokens)
     print(f"Wrote {target}: {target.stat().st_size:,} bytes.")
 

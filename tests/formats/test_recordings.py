@@ -21,11 +21,13 @@ import xarray as xr
 
 import stratus
 from cluster.cases import eventually
-from formats import contents, recording, since_format_9
+from formats import contents, recording, since_format_9, since_format_11
 from stratus.client.batches import rows_for_any_node
 
 RECORDED = sorted(it for it in contents.FOLDER.glob("*.tar.xz") if it.name != "0.2.0.tar.xz")
 WITH_AN_ARCHIVE = [it for it in RECORDED if not it.name.endswith("-8.tar.xz")]
+#: From 0.3.0 on, a folder is named after its release, and has a second cluster.
+SINCE_FORMAT_11 = [it for it in RECORDED if not it.name.startswith("format-")]
 FORMAT_9 = contents.FOLDER / "format-9.tar.xz"
 
 
@@ -62,7 +64,7 @@ def test_a_recorded_folder_is_read_and_continued(archive, tmp_path):
         compare(cluster, "before")
         check_tokens(cluster, expected["tokens"])
         # If one of these counted again, the continuation would differ.
-        send_unnamed_again(cluster.open("main"), tmp_path)
+        send_unnamed_again(cluster.open("main"), tmp_path, archive)
         check_old_ids(cluster.open("main"))
         cluster.open("main").export(tmp_path / "export.zarr", 184)
         if added:
@@ -71,6 +73,23 @@ def test_a_recorded_folder_is_read_and_continued(archive, tmp_path):
     with contents.local_cluster(tmp_path / "cluster") as cluster:
         compare(cluster, "after")
         check_export(cluster, tmp_path)
+
+
+@pytest.mark.parametrize("source", ["folder", "archive"])
+@pytest.mark.parametrize("archive", SINCE_FORMAT_11, ids=lambda path: path.name)
+def test_meshes_surfaces_and_quick_records_are_read_and_continued(archive, source, tmp_path):
+    unpack(archive, tmp_path)
+    root = tmp_path / since_format_11.FOLDER
+    expected = json.loads((root / "expected.json").read_text())
+    with contextlib.ExitStack() as stack:
+        if source == "folder":
+            cluster = stack.enter_context(contents.local_cluster(root / "cluster"))
+        else:
+            cluster = stack.enter_context(stratus.LocalCluster(3, threads=1))
+            cluster.archive.restore(root / "archive", take_over=True)
+        assert since_format_11.survey(cluster) == expected["before"]
+        since_format_11.go_on(cluster, 3)
+        assert since_format_11.survey(cluster) == expected["after"]
 
 
 def test_an_assignment_with_an_earlier_releases_random_id_does_not_count_again(
@@ -110,7 +129,7 @@ def test_a_recorded_archive_is_restored(archive, tmp_path):
         assert found == recorded
         check_tokens(cluster, expected["tokens"])
         check_old_ids(cluster.open("main"))
-        send_unnamed_again(cluster.open("main"), tmp_path)
+        send_unnamed_again(cluster.open("main"), tmp_path, archive)
         assert cluster.archive.verify().problems == []
         set_a_third_aside(cluster.open("set-aside"), expected["before"]["set-aside"])
 
@@ -196,17 +215,25 @@ def check_tokens(cluster, tokens):
         stratus.connect(cluster.url, tokens["gone"])
 
 
-def send_unnamed_again(sim, root):
+def send_unnamed_again(sim, root, archive):
     """Each call gives the first acknowledgments or is refused, whichever release made those."""
     before = [*sim.batches()]
-    with pytest.raises(stratus.ConflictError, match="give every new table an id"):
-        sim.observe(recording.batch(301))
+    if is_recent := archive in SINCE_FORMAT_11:
+        with pytest.raises(stratus.ConflictError, match="An equal table was sent"):
+            sim.observe(recording.batch(300))
+    else:
+        with pytest.raises(stratus.ConflictError, match="give every new table an id"):
+            sim.observe(recording.batch(301))
     with contextlib.suppress(stratus.ConflictError):
         recording.send_unnamed(sim, root)
     acks = sim.ingest([root / "volume.parquet"], batch_rows=20)
     assert [ack.rows for ack in acks] == [20, 20, 10]
-    with pytest.raises(stratus.ConflictError, match=r"sent as volume\.parquet"):
-        sim.ingest(shutil.copy(root / "volume.parquet", root / "latest.parquet"))
+    if is_recent:
+        (moved := root / "moved").mkdir()
+        assert sim.ingest(shutil.copy(root / "volume.parquet", moved), batch_rows=20) == acks
+    else:
+        with pytest.raises(stratus.ConflictError, match=r"sent as volume\.parquet"):
+            sim.ingest(shutil.copy(root / "volume.parquet", root / "latest.parquet"))
     assert [*sim.batches()] == before
 
 
