@@ -1,0 +1,44 @@
+# 10100. Three states while a chain fits its space
+
+Status: current. It replaces the margin of [9100](9100-a-sieve-for-narrow-residuals.md). [10101](10101-copies-on-idle-links.md) asks whether copies should replace some twins.
+
+**Problem.** On fifty machines the processors limit a cycle, and coding is 40% of a calm cell ([9001](9001-fifty-machines-again.md)).
+Their disks hold a node's share of the state 31 times. The quick codings needed 64, which was a margin and knew nothing of the retention or of other runs.
+
+## The options
+
+`cargo run --release -p stratus-codec --example steps -- iterations=49 first=3`, with `states` and `quick`. Its data need about 6% more bytes than the benchmark's.
+The times are one run each on a busy Zen 5, whose codec was limited to AVX2. Those of Zen 3 are from 9100.
+
+| a calm cell, iterations 4 to 49 | coding on Zen 5, ns | on Zen 3, ns | bytes | its chain, in raw blocks |
+|---|---|---|---|---|
+| five states, Golomb: those disks before | 5.4 | 7.8 | 1.05 | 3.9 |
+| five states, sieve | 3.1 | | 1.19 | 4.3 |
+| three states, Golomb | 4.0 | | 1.28 | 4.5 |
+| three states, sieve | 2.8 | 4.2 | 1.35 | 4.8 |
+
+The first three records take 13.5 bytes in the Golomb code and 14.2 in bundles. On Zen 5 they took 9.9 ns each, and 5.9.
+
+## The rule
+
+The leader already sets space aside for each block's chain, from the disks, the retention and the other runs (`coordinator/run_limits.rs`). A chain that outgrows it begins again.
+By our count those disks get five or six raw blocks, and four if they are a little smaller. **So the quickest chain fits in space that was reserved and not used.**
+
+A chain gets one raw block for its first records, and may spend the rest evenly until its end (`storage/coding.rs`).
+
+| a record whose bytes cross no slow link | coding |
+|---|---|
+| its chain is within that allowance, and the block is smooth | three states, quick |
+| its chain is within it, or may last from anchor to anchor | five states, quick |
+| any other, and all while the node's own disk is three-quarters full | five states, Golomb |
+
+The rule predicts no size. A chain that passes its allowance takes five states until it is within it again. The last row is there because the leader divides the sum of all disks,
+and because a lease or a leak can fill one whatever was planned. It limits how much is stored. It does not limit how fast a disk is written, which grows by about a seventh.
+
+## What was not built
+
+- **Unary digits** can be no shorter than the Golomb code, which saves 5% with three states. They need `pext`, a fourth code and a change of format.
+- **Another third state.** The ages 1, 2 and 4 took 3% more bytes than 1, 2 and 3, and the ages 1, 2 and 5 took 7% more. A runner uses those while the commits lag.
+- **A rate of decay for each cell.** We guessed that the coarse residuals come from cells that converge at another rate than their tile.
+  In NumPy, a further term of (d1 - d2)² / d1 lowered their share only from 15.5% to 15.2%. So they come from mixtures of modes, which need more states.
+- **A shorter loop.** With AVX2 the sieve has about 18 instructions a cell, and most of its samples that stand out are at loads of the older states.
