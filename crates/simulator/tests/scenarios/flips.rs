@@ -41,3 +41,14 @@ fn a_flipped_row_is_fetched_again() {
 fn a_flipped_row_of_a_shard_is_fetched_again() {
     goes_on_after(Flipped::Row, Scene::observe_a_crowd);
 }
+
+#[test]
+fn a_flipped_copy_with_assigned_values_is_made_again() {
+    for what in [Flipped::OwnCell, Flipped::HaloCell] {
+        goes_on_after(what, |scene| {
+            let simulation = scene.simulation().clone();
+            let assigned = scene.world.new_assignment(&simulation, 3, Some(4));
+            scene.world.assign(scene.sim, &assigned).unwrap();
+        });
+    }
+}
