@@ -4,7 +4,7 @@ use std::fmt;
 use std::iter::Sum;
 use std::ops::Add;
 
-use fearless_simd::{Level, dispatch, prelude::*, u64x8};
+use fearless_simd::{Level, dispatch, prelude::*, u32x16, u64x8};
 use serde::{Deserialize, Serialize};
 
 use crate::{Cells, Grid, Region};
@@ -12,6 +12,8 @@ use crate::{Cells, Grid, Region};
 const STEP: u64 = 0x9e37_79b9_7f4a_7c15;
 /// The words that are hashed together.
 const LANES: usize = 8;
+/// A hash is one long chain of operations, so this many vectors go through it side by side.
+const CHAINS: usize = 4;
 
 /// The sum, modulo 2^64, of a hash of every word of the state and its place.
 ///
@@ -87,9 +89,19 @@ fn add_run<S: Simd, const B: usize>(
     let numbers = u64x8::simd_from(simd, [1, 2, 3, 4, 5, 6, 7, 8]);
     let (words, mut places) = (run.as_chunks::<B>().0, numbers * STEP + place);
     let (vectors, rest) = words.as_chunks::<LANES>();
-    for vector in vectors {
-        *sums += mix(u64x8::simd_from(simd, vector.map(read)) + places);
-        places += STEP.wrapping_mul(LANES as u64);
+    let (groups, singles) = vectors.as_chunks::<CHAINS>();
+    for group in groups {
+        add_vectors(simd, (sums, &mut places), group, read);
+    }
+    let (pairs, singles) = singles.as_chunks::<2>();
+    if let [pair] = pairs {
+        add_vectors(simd, (sums, &mut places), pair, read);
+    }
+    if let &[single] = singles {
+        add_vectors(simd, (sums, &mut places), &[single], read);
+    }
+    if rest.is_empty() {
+        return;
     }
     // The words that are left go in the last lanes of a vector.
     let skipped = LANES - rest.len();
@@ -99,15 +111,58 @@ fn add_run<S: Simd, const B: usize>(
         last
     });
     places -= STEP.wrapping_mul(skipped as u64);
-    let hashes = mix(u64x8::simd_from(simd, last.map(read)) + places);
+    let [hashes] = mix(simd, [u64x8::simd_from(simd, last.map(read)) + places]);
     *sums = numbers.simd_gt(skipped as u64).select(*sums + hashes, *sums);
 }
 
 #[inline(always)]
-fn mix<S: Simd>(hash: u64x8<S>) -> u64x8<S> {
-    let hash = (hash ^ hash >> 30) * 0xbf58_476d_1ce4_e5b9;
-    let hash = (hash ^ hash >> 27) * 0x94d0_49bb_1331_11eb;
-    hash ^ hash >> 31
+fn add_vectors<S: Simd, const B: usize, const N: usize>(
+    simd: S,
+    (sums, places): (&mut u64x8<S>, &mut u64x8<S>),
+    vectors: &[[[u8; B]; LANES]; N],
+    read: impl Fn([u8; B]) -> u64 + Copy,
+) {
+    let mut words = [*places; N];
+    for (words, vector) in words.iter_mut().zip(vectors) {
+        *words = u64x8::simd_from(simd, vector.map(read)) + *places;
+        *places += STEP.wrapping_mul(LANES as u64);
+    }
+    for hashes in mix(simd, words) {
+        *sums += hashes;
+    }
+}
+
+#[inline(always)]
+fn mix<S: Simd, const N: usize>(simd: S, mut hashes: [u64x8<S>; N]) -> [u64x8<S>; N] {
+    shift_in(&mut hashes, 30);
+    for hash in &mut hashes {
+        *hash = multiply(simd, *hash, 0xbf58_476d_1ce4_e5b9);
+    }
+    shift_in(&mut hashes, 27);
+    for hash in &mut hashes {
+        *hash = multiply(simd, *hash, 0x94d0_49bb_1331_11eb);
+    }
+    shift_in(&mut hashes, 31);
+    hashes
+}
+
+#[inline(always)]
+fn shift_in<S: Simd, const N: usize>(hashes: &mut [u64x8<S>; N], bits: u32) {
+    for hash in hashes {
+        *hash ^= *hash >> bits;
+    }
+}
+
+/// AVX2 multiplies only halves of words. An upper half is multiplied where it is, which saves a shuffle.
+#[inline(always)]
+fn multiply<S: Simd>(simd: S, words: u64x8<S>, factor: u64) -> u64x8<S> {
+    #[cfg(target_arch = "x86_64")]
+    if matches!(simd.level(), Level::Avx2(_)) {
+        let factors: u32x16<S> = u64x8::splat(simd, factor << 32).bitcast();
+        let upper: u64x8<S> = (words.bitcast::<u32x16<S>>() * factors).bitcast();
+        return (words & u64::from(u32::MAX)) * factor + upper;
+    }
+    words * u64x8::splat(simd, factor)
 }
 
 impl Add for Digest {
@@ -148,7 +203,7 @@ mod tests {
             Digest(z ^ z >> 31)
         };
         for (cell_bytes, word_bytes) in [(4, 4), (8, 8), (12, 4), (16, 8)] {
-            for grid in (1..35).map(|width| Grid::new([2, 3, width], [false; 3]).unwrap()) {
+            for grid in (1..75).map(|width| Grid::new([2, 3, width], [false; 3]).unwrap()) {
                 let count = grid.whole().volume() as u64 * cell_bytes;
                 let bytes = Vec::from_iter((0..count).map(|n| splitmix64(n).0 as u8));
                 let hashes = bytes.chunks(word_bytes).zip(1..).map(|(bytes, number)| {
@@ -157,6 +212,11 @@ mod tests {
                 });
                 let (whole, expected, size) = (grid.whole(), hashes.sum(), cell_bytes as usize);
                 assert_eq!(Digest::of_part(&grid, &whole, &bytes), expected);
+                #[cfg(target_arch = "x86_64")]
+                if let Some(simd) = Level::new().as_avx2() {
+                    let hash = || hash_rows(simd, &whole, &whole, (size, 0, &bytes));
+                    assert_eq!(Digest(simd.vectorize(hash)), expected);
+                }
                 let runs = bytes.chunks(11 * size).zip((0..).step_by(11 * size));
                 let runs = runs.map(|(run, at)| Digest::of_run(&grid, &whole, size, at, run));
                 assert_eq!(runs.sum::<Digest>(), expected);
