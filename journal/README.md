@@ -499,6 +499,7 @@ These decisions explain today's design.
 - [9402](9402-where-a-nodes-memory-goes.md) Where a node's memory goes
 - [9403](9403-two-and-sixteen-shares.md) Two shares a machine, and sixteen
 - [9600](9600-checksums-that-follow-a-step.md) Checksums that follow a step
+- [10200](10200-checks-that-stay-in-the-cache.md) Checks that stay in the cache, and a digest in four chains
 - [9601](9601-samples-and-doubt.md) A self-test, samples, and commits in doubt
 - [9900](9900-an-outside-check-of-reads-rooms-and-faulty-machines.md) An outside check of reads, rooms and faulty machines
 - [9201](9201-what-a-lost-rack-and-leader-cost.md) What a lost rack and a lost leader cost

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::{Margin, Region, Seal, SealCheck, Span};
+use crate::{Margin, Region, Seal, Span};
 
 /// Every field of every cell in a region: cells in C order, each a packed record.
 #[derive(Clone)]
@@ -39,11 +39,6 @@ impl Cells {
 
     pub(crate) fn seal(&self) -> Option<&Seal> {
         self.seal.as_deref()
-    }
-
-    /// Whether the cells of `part` are as they were sealed, if they were.
-    pub fn is_intact(&self, part: Region) -> bool {
-        SealCheck::new(self, part).is_none_or(SealCheck::finish)
     }
 
     /// Puts `region` together from `parts`, and panics unless they cover it.

@@ -130,6 +130,26 @@ impl Region {
         (z * ny + y) * nx + x
     }
 
+    /// The inverse of [`Region::index_of`].
+    #[inline]
+    pub fn cell_at(&self, index: usize) -> Cell {
+        let [_, ny, nx] = self.extent().map(|length| length as usize);
+        let offsets = [index / nx / ny, index / nx % ny, index % nx];
+        from_fn(|axis| self.low[axis] + offsets[axis] as u32)
+    }
+
+    /// How many of its cells come before `end` in C order. That cell may lie anywhere.
+    #[inline]
+    pub(crate) fn count_before(&self, end: Cell) -> usize {
+        let (mut count, mut is_within) = (0, true);
+        for (axis, length) in self.extent().into_iter().enumerate() {
+            let offset = end[axis].saturating_sub(self.low[axis]).min(length);
+            count = count * length as usize + if is_within { offset as usize } else { 0 };
+            is_within &= (self.low[axis]..self.high[axis]).contains(&end[axis]);
+        }
+        count
+    }
+
     /// The first cell of each run along x, in C order.
     #[inline]
     pub fn rows(&self) -> impl Iterator<Item = Cell> + use<> {

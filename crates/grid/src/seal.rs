@@ -7,9 +7,9 @@
 use std::array::from_fn;
 use std::ops::Range;
 
-use fearless_simd::{Level, dispatch};
+use fearless_simd::{Level, dispatch, prelude::*, u8x16, u32x4};
 
-use crate::{Cells, Margin, Region};
+use crate::{Cell, Cells, Margin, Region};
 
 /// Shorter runs are summed without the loop for wide vectors, which is slow to start and to end.
 const MIN_LONG_RUN_BYTES: usize = 256;
@@ -31,19 +31,63 @@ fn sum_columns(rows: &[u8], row_bytes: usize, columns: Range<usize>) -> u32 {
     } else if columns.len() == row_bytes {
         return checksum(rows);
     }
-    let runs = rows.chunks(row_bytes).map(|row| &row[columns.clone()]);
     if columns.len() >= MIN_LONG_RUN_BYTES {
+        let runs = rows.chunks(row_bytes).map(|row| &row[columns.clone()]);
         return runs.map(checksum).fold(0, u32::wrapping_add);
     }
-    let (mut lanes, mut rest) = ([0u32; 4], 0u32);
-    for (vectors, words) in runs.map(<[u8]>::as_chunks::<16>) {
-        for vector in vectors {
-            let words = vector.as_chunks().0;
-            lanes = from_fn(|lane| lanes[lane].wrapping_add(u32::from_le_bytes(words[lane])));
+    let rest = columns.end - columns.len() % 16;
+    let quads = dispatch!(Level::new(), simd => {
+        let (mut sums, mut at) = (u32x4::splat(simd, 0), columns.start);
+        while at + 48 <= rest {
+            sums += sum_down::<_, 3>(simd, rows, row_bytes, at);
+            at += 48;
         }
-        rest = rest.wrapping_add(sum_words(words));
+        while at < rest {
+            sums += sum_down::<_, 1>(simd, rows, row_bytes, at);
+            at += 16;
+        }
+        <[u32; 4]>::from(sums)
+    });
+    let words = (rest..columns.end).step_by(4).flat_map(|at| rows[at..].chunks(row_bytes));
+    words.map(|it| sum_words(&it[..4])).chain(quads).fold(0, u32::wrapping_add)
+}
+
+/// Sums `N` vectors at `offset` in each of `rows`. Each row may miss the cache, and the loop is so
+/// short that many of those waits overlap.
+#[inline(always)]
+fn sum_down<S: Simd, const N: usize>(
+    simd: S,
+    rows: &[u8],
+    row_bytes: usize,
+    offset: usize,
+) -> u32x4<S> {
+    let mut sums = u32x4::splat(simd, 0);
+    for row in rows.chunks_exact(row_bytes) {
+        for vector in row[offset..][..16 * N].as_chunks::<16>().0 {
+            sums += u8x16::simd_from(simd, *vector).bitcast::<u32x4<S>>();
+        }
     }
-    lanes.into_iter().fold(rest, u32::wrapping_add)
+    sums
+}
+
+/// The checksum of the cells of `part` that have these `numbers` in its C order.
+fn sum_part(cells: &Cells, part: Region, mut numbers: Range<usize>) -> u32 {
+    let (region, cell_bytes, mut sum) = (cells.region(), cells.cell_bytes(), 0u32);
+    let row_bytes = region.extent()[2] as usize * cell_bytes;
+    while !numbers.is_empty() {
+        let [z, y, x] = part.cell_at(numbers.start);
+        // A part of one row, or whole rows of one plane.
+        let width = numbers.len().min((part.high[2] - x) as usize);
+        let most_rows = if x == part.low[2] { (part.high[1] - y) as usize } else { 1 };
+        let count = most_rows.min(numbers.len() / width);
+        let start = region.index_of([z, y, region.low[2]]) * cell_bytes;
+        let (rows, first) =
+            (&cells.bytes()[start..][..count * row_bytes], (x - region.low[2]) as usize);
+        let columns = first * cell_bytes..(first + width) * cell_bytes;
+        sum = sum.wrapping_add(sum_columns(rows, row_bytes, columns));
+        numbers.start += count * width;
+    }
+    sum
 }
 
 /// The checksums of some cells, which are taken in C order.
@@ -110,17 +154,18 @@ impl Seal {
 /// processor's cache.
 pub struct SealCheck {
     cells: Cells,
-    /// The cells that have not been summed yet.
-    left: Region,
-    /// What they must sum to.
+    covered: Region,
+    /// How many of those cells have been summed, in C order.
+    done: usize,
+    /// What the others must sum to.
     expected: u32,
 }
 
 impl SealCheck {
     /// A check that covers `part`. `None` if the cells have no seal, or are not in `part`.
     pub fn new(cells: &Cells, part: Region) -> Option<SealCheck> {
-        let (left, expected) = cells.seal()?.cover(part.intersect(&cells.region())?);
-        Some(SealCheck { cells: cells.clone(), left, expected })
+        let (covered, expected) = cells.seal()?.cover(part.intersect(&cells.region())?);
+        Some(SealCheck { cells: cells.clone(), covered, done: 0, expected })
     }
 
     /// Where all the cells are, of which it checks some.
@@ -128,26 +173,40 @@ impl SealCheck {
         self.cells.region()
     }
 
-    /// Sums the cells that lie before `end` on `axis`.
-    pub fn advance(&mut self, axis: usize, end: u32) {
-        let mut slab = self.left;
-        slab.high[axis] = end.clamp(slab.low[axis], slab.high[axis]);
-        self.left.low[axis] = slab.high[axis];
-        let (region, cell_bytes) = (self.cells.region(), self.cells.cell_bytes());
-        let row_bytes = region.extent()[2] as usize * cell_bytes;
-        let [first, last] =
-            [slab.low, slab.high].map(|it| (it[2] - region.low[2]) as usize * cell_bytes);
-        for z in (slab.low[0]..slab.high[0]).filter(|_| !slab.is_empty()) {
-            let start = region.index_of([z, slab.low[1], region.low[2]]) * cell_bytes;
-            let rows = &self.cells.bytes()[start..][..slab.extent()[1] as usize * row_bytes];
-            self.expected = self.expected.wrapping_sub(sum_columns(rows, row_bytes, first..last));
+    /// Sums the cells that come before `end` in C order.
+    pub fn advance(&mut self, end: Cell) {
+        let count = self.covered.count_before(end);
+        if count > self.done {
+            let sum = sum_part(&self.cells, self.covered, self.done..count);
+            (self.done, self.expected) = (count, self.expected.wrapping_sub(sum));
         }
     }
 
     /// Sums the rest, and returns whether the cells are as they were sealed.
     pub fn finish(mut self) -> bool {
-        self.advance(0, u32::MAX);
+        self.advance([u32::MAX; 3]);
         self.expected == 0
+    }
+}
+
+impl Cells {
+    /// Whether the cells of `part` are as they were sealed, if they were.
+    pub fn is_intact(&self, part: Region) -> bool {
+        SealCheck::new(self, part).is_none_or(SealCheck::finish)
+    }
+
+    /// A copy of the cells of `part`, unless a bit has flipped since they were sealed. The copy is
+    /// summed in their place, since it is in one piece and in the processor's cache.
+    pub fn copy_if_intact(&self, part: Region) -> Option<Cells> {
+        let mut bytes = Vec::with_capacity(part.volume() * self.cell_bytes());
+        self.append_to(part, &mut bytes);
+        let is_intact = self.seal().is_none_or(|seal| {
+            let (covered, expected) = seal.cover(part);
+            let others = covered.uncovered_by([part]).into_iter();
+            let sums = others.map(|other| sum_part(self, other, 0..other.volume()));
+            sums.fold(checksum(&bytes), u32::wrapping_add) == expected
+        });
+        is_intact.then(|| Cells::new(part, bytes))
     }
 }
 
@@ -174,12 +233,16 @@ mod tests {
 
             let low = from_fn(|axis| low[axis] + below(extent[axis]));
             let high = from_fn(|axis| low[axis] + 1 + below(region.high[axis] - low[axis]));
-            let (part, axis) = (Region { low, high }, below(3) as usize);
+            let part = Region { low, high };
+            let mut ends = [(); 20].map(|()| region.high.map(|high| below(high + 2)));
+            ends.sort_unstable();
             let is_intact = |bytes: &[u8]| {
                 let cells = Cells::new(region, bytes.to_vec()).with_seal(seal.clone());
                 let mut check = SealCheck::new(&cells, part).unwrap();
-                (0..20).for_each(|end| check.advance(axis, 3 * end));
-                check.finish()
+                ends.iter().for_each(|&end| check.advance(end));
+                let is_intact = check.finish();
+                assert_eq!(cells.copy_if_intact(part), is_intact.then(|| cells.cut(part, None)));
+                is_intact
             };
             assert!(is_intact(&bytes));
             let cell = from_fn(|axis| low[axis] + below(part.extent()[axis]));

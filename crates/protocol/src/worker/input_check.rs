@@ -4,8 +4,8 @@
 //! A flipped bit stays flipped, so a value that is right after its last use was right at every use.
 //! The check follows the step through the block, and finds its inputs still in the processor's cache.
 
-use stratus_grid::{Cells, Region, SealCheck};
-use stratus_kernel::{Failure, RowCheck};
+use stratus_grid::{Cell, Cells, Grid, Region, SealCheck};
+use stratus_kernel::{Failure, Reach, RowCheck};
 
 use super::IterationWork;
 use super::job::Inputs;
@@ -13,17 +13,49 @@ use crate::ledger::Definition;
 use crate::message::Area;
 
 /// The check goes on whenever the step has made this many more bytes of cells.
-const STRIDE_BYTES: usize = 32 << 10;
+const STRIDE_BYTES: usize = 16 << 10;
 
 pub(super) struct InputCheck {
     cells: Vec<SealCheck>,
-    rows: Vec<RowCheck>,
-    /// The slowest axis of the step's sweep, its first index, and the size of the cells of an index.
-    sweep: (usize, u32, usize),
-    /// How far behind its newest cells the step still reads. `None` if its halo wraps round.
-    lag: Option<u32>,
+    /// Each with the planes by which its triggers are ahead of the new cells, at least.
+    rows: Vec<(RowCheck, u32)>,
+    region: Region,
+    cell_bytes: usize,
+    /// `None` if the step's halo wraps round.
+    lag: Option<Lag>,
     made_bytes: usize,
     due_bytes: usize,
+}
+
+/// How far behind its newest cell a step still reads.
+#[derive(Clone, Copy)]
+struct Lag {
+    /// The slowest axis of its sweep, and the cells along it.
+    axis: usize,
+    cells: u32,
+    /// Whether it reads neighbours along the faster axes too.
+    reads_across: bool,
+}
+
+impl Lag {
+    /// `None` if the step of `region` reads the other end of the grid.
+    fn of(grid: &Grid, reach: Reach, region: Region) -> Option<Lag> {
+        let axis = grid.shape().iter().position(|&length| length > 1).unwrap_or(0);
+        let (halo, length) = (reach.halo()[axis], grid.shape()[axis]);
+        let is_at_an_end = region.low[axis] < halo || region.high[axis] + halo > length;
+        let cells = reach.neighbours[axis].max(reach.read[axis].saturating_sub(reach.emit[axis]));
+        let reads_across = reach.neighbours[axis + 1..].iter().any(|&cells| cells > 0);
+        (!(grid.periodic()[axis] && is_at_an_end)).then_some(Lag { axis, cells, reads_across })
+    }
+
+    /// A cell before which, in C order, the step reads nothing more once it has made `newest`.
+    fn behind(self, mut newest: Cell) -> Option<Cell> {
+        newest[self.axis] = newest[self.axis].checked_sub(self.cells)?;
+        if self.reads_across {
+            newest[self.axis + 1..].fill(0);
+        }
+        Some(newest)
+    }
 }
 
 /// The inputs that have changed.
@@ -34,18 +66,15 @@ pub(super) struct Flipped {
 
 impl InputCheck {
     pub fn new(definition: &Definition, region: Region, inputs: &Inputs) -> InputCheck {
-        let (grid, reach) = (&definition.grid, definition.model.reach);
-        let axis = grid.shape().iter().position(|&length| length > 1).unwrap_or(0);
-        let slice_bytes =
-            region.volume() / region.extent()[axis] as usize * definition.cell_bytes();
-        let (halo, length) = (reach.halo()[axis], grid.shape()[axis]);
-        let is_at_an_end = region.low[axis] < halo || region.high[axis] + halo > length;
-        let lag = reach.neighbours[axis].max(reach.read[axis].saturating_sub(reach.emit[axis]));
+        let model = &definition.model;
+        let least = model.kinds.iter().map(|it| it.reach[0]).fold(model.reach.emit[0], u32::min);
+        let rows = inputs.observations.iter();
         let mut check = InputCheck {
             cells: Vec::new(),
-            rows: inputs.observations.iter().cloned().map(RowCheck::new).collect(),
-            sweep: (axis, region.low[axis], slice_bytes),
-            lag: (!(grid.periodic()[axis] && is_at_an_end)).then_some(lag),
+            rows: rows.map(|it| (RowCheck::new(it.clone()), it.reach([least; 3])[0])).collect(),
+            region,
+            cell_bytes: definition.cell_bytes(),
+            lag: Lag::of(&definition.grid, model.reach, region),
             made_bytes: 0,
             due_bytes: STRIDE_BYTES,
         };
@@ -67,13 +96,13 @@ impl InputCheck {
         let Some(lag) = self.lag.filter(|_| self.made_bytes >= self.due_bytes) else {
             return bytes;
         };
-        let (axis, first, slice_bytes) = self.sweep;
-        self.due_bytes = (self.made_bytes + STRIDE_BYTES).next_multiple_of(slice_bytes);
-        let end = first + (self.made_bytes / slice_bytes) as u32;
-        self.cells.iter_mut().for_each(|it| it.advance(axis, end.saturating_sub(lag)));
-        if axis == 0 {
-            self.rows.iter_mut().for_each(|it| it.advance(end));
+        self.due_bytes = self.made_bytes + STRIDE_BYTES;
+        let newest = self.region.cell_at(self.made_bytes / self.cell_bytes - 1);
+        if let Some(end) = lag.behind(newest) {
+            self.cells.iter_mut().for_each(|it| it.advance(end));
         }
+        // A plane has all its totals before its first cell is made.
+        self.rows.iter_mut().for_each(|(it, lead)| it.advance(newest[0] + *lead + 1));
         bytes
     }
 
@@ -81,7 +110,7 @@ impl InputCheck {
     pub fn finish(self) -> Result<(), Flipped> {
         let flipped = |it: SealCheck| Some(it.region()).filter(|_| !it.finish());
         let cells = Vec::from_iter(self.cells.into_iter().filter_map(flipped));
-        let has_rows = !self.rows.into_iter().all(RowCheck::finish);
+        let has_rows = !self.rows.into_iter().all(|(it, _)| it.finish());
         if cells.is_empty() && !has_rows { Ok(()) } else { Err(Flipped { cells, has_rows }) }
     }
 }
@@ -106,4 +135,32 @@ impl IterationWork {
 /// The end of a step whose result does not count, because of a fault of this machine.
 pub(super) fn void_result() -> Failure {
     Failure { is_postponed: true, ..Failure::of_machine("this machine's hardware is faulty") }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_cell_is_checked_before_its_last_use() {
+        let neighbours = [[0; 3], [1, 0, 0], [0, 1, 0], [0, 0, 2], [1, 1, 1]];
+        for (neighbours, read) in neighbours.into_iter().flat_map(|it| [(it, 1), (it, 3)]) {
+            for shape in [[7, 4, 5], [1, 7, 5], [1, 1, 7]] {
+                let grid = Grid::new(shape, [false, shape[0] > 1, shape[1] > 1]).unwrap();
+                let (reach, all) =
+                    (Reach { emit: [2; 3], read: [read; 3], neighbours }, grid.whole());
+                let lag = Lag::of(&grid, reach, all).unwrap();
+                for made in 0..all.volume() {
+                    let newest = all.cell_at(made);
+                    let Some(end) = lag.behind(newest) else { continue };
+                    let later = (made + 1..all.volume()).map(|index| all.cell_at(index));
+                    let cells = later.map(|low| Region { low, high: low.map(|it| it + 1) });
+                    let mut boxes = cells.flat_map(|it| grid.surroundings(&it, neighbours));
+                    assert!(boxes.all(|it| it.low >= end));
+                    // The next plane to be triggered is 3 further on.
+                    assert!(newest[0] + 3 - read > end[0] || shape[0] == 1);
+                }
+            }
+        }
+    }
 }

@@ -1,9 +1,9 @@
 //! Gives the aggregate its totals where they are: in the [ring](super::ring), or in the
 //! [cache](super::fixed). Its formula begins by converting them to floats.
 
-use stratus_grid::Dtype;
+use stratus_grid::{Dtype, checksum};
 
-use super::fixed::{Fixed, Kept, Width};
+use super::fixed::{Fixed, Width};
 use super::graph::{Graph, Id, Node, Source};
 use super::groups::{Group, Kind};
 use super::operation::Operation;
@@ -104,6 +104,8 @@ pub(super) struct Totals<'a> {
     copies: Vec<[f64; STRIP_CELLS]>,
     /// The cells that have been aggregated.
     done: usize,
+    /// The checksum of their cached totals, which were summed while the aggregate had them in the cache.
+    checksum: u32,
 }
 
 impl<'a> Totals<'a> {
@@ -114,12 +116,17 @@ impl<'a> Totals<'a> {
             Fixed::Known(_) => (varying, 0),
             _ => (&plan.groups[..], fixed_fields.len()),
         };
-        Totals { folded, fixed, fixed_fields, copies: vec![[0.0; _]; copied], done: 0 }
+        Totals { folded, fixed, fixed_fields, copies: vec![[0.0; _]; copied], done: 0, checksum: 0 }
     }
 
     /// What the [`Format`] must have.
     pub fn cached(&self) -> Option<Width> {
-        if let Fixed::Known(kept) = &self.fixed { Some(Kept::width(kept)) } else { None }
+        if let Fixed::Known(kept) = &self.fixed { Some(kept.width()) } else { None }
+    }
+
+    /// Whether a bit of the cached totals has flipped in memory.
+    pub fn has_flipped(&self) -> bool {
+        matches!(&self.fixed, Fixed::Known(kept) if !kept.is_intact(self.done, self.checksum))
     }
 }
 
@@ -155,9 +162,16 @@ unsafe impl Supplier for (&mut Totals<'_>, &mut Band<'_>) {
         for group in totals.folded.iter().enumerate() {
             ring.clear(s, group, *z, [&patch.ys, &patch.xs]);
         }
-        if let Fixed::Recorded(kept) = &mut totals.fixed {
-            for (number, copies) in totals.copies.iter().enumerate() {
-                kept.extend(number, &copies[..patch.cells()]);
+        for number in 0..totals.fixed_fields.len() {
+            match &mut totals.fixed {
+                Fixed::Known(kept) => {
+                    let (used, _) = kept.bytes_of(number, totals.done..totals.done + patch.cells());
+                    totals.checksum = totals.checksum.wrapping_add(checksum(used));
+                }
+                Fixed::Recorded(kept) => {
+                    kept.extend(number, &totals.copies[number][..patch.cells()])
+                }
+                Fixed::Folded => {}
             }
         }
         totals.done += patch.cells();

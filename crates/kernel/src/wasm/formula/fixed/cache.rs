@@ -3,7 +3,8 @@
 //! They are stored in the step's last set of observations, which is its newest, so they are freed with
 //! that set at the latest. They serve only the same model, grid and region.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::ops::Deref;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use stratus_grid::{Grid, Region};
@@ -32,6 +33,34 @@ impl Default for Identity {
 pub(crate) struct FixedTotals {
     identity: Identity,
     stored: Mutex<Option<Stored>>,
+    /// Whether a step with this set has used totals in which a bit had flipped.
+    has_flipped: AtomicBool,
+}
+
+/// Totals, and the checksum that they had when they were stored.
+#[derive(Clone, Debug)]
+pub(in super::super) struct Sealed {
+    totals: Arc<Kept>,
+    checksum: u32,
+}
+
+impl Sealed {
+    pub fn new(totals: Kept) -> Sealed {
+        Sealed { checksum: totals.checksum_from(0), totals: totals.into() }
+    }
+
+    /// Whether no bit has flipped, given the checksum of the first so many cells.
+    pub fn is_intact(&self, cells: usize, checksum: u32) -> bool {
+        checksum.wrapping_add(self.checksum_from(cells)) == self.checksum
+    }
+}
+
+impl Deref for Sealed {
+    type Target = Kept;
+
+    fn deref(&self) -> &Kept {
+        &self.totals
+    }
 }
 
 #[derive(Debug)]
@@ -41,8 +70,7 @@ struct Stored {
     /// In the order of their identities.
     sets: Vec<Counted>,
     /// `None` if they were too large or were evicted.
-    totals: Option<Arc<Kept>>,
-    checksum: u32,
+    totals: Option<Sealed>,
 }
 
 /// A set that stored totals include.
@@ -57,7 +85,7 @@ struct Counted {
 /// What the cache has for a step.
 pub(in super::super) enum Found {
     /// The totals of the same sets, unless those are not to be kept.
-    Same(Option<Arc<Kept>>),
+    Same(Option<Sealed>),
     /// Totals that also include some sets, and lack others. They have left the cache.
     Near {
         totals: Kept,
@@ -102,7 +130,7 @@ impl<'a> Entry<'a> {
     }
 
     /// `None` if the totals are better folded anew.
-    fn compare(&self, Stored { sets, totals, checksum, .. }: Stored) -> Option<Found> {
+    fn compare(&self, Stored { sets, totals, .. }: Stored) -> Option<Found> {
         let (mut live, mut expired, mut new) =
             (self.sets.iter().copied().peekable(), vec![], vec![]);
         for Counted { identity, rows, .. } in sets {
@@ -115,12 +143,11 @@ impl<'a> Entry<'a> {
         }
         new.extend(live.cloned());
         let changes: usize = expired.iter().chain(&new).map(Observations::count).sum();
-        let totals =
-            totals.filter(|it| changes <= self.max_changes && it.checksum() == checksum)?;
-        Some(Found::Near { totals: Arc::unwrap_or_clone(totals), expired, new })
+        let totals = totals.filter(|it| changes <= self.max_changes && it.is_intact(0, 0))?;
+        Some(Found::Near { totals: Arc::unwrap_or_clone(totals.totals), expired, new })
     }
 
-    pub fn put(&self, totals: Option<Arc<Kept>>) {
+    pub fn put(&self, totals: Option<Sealed>) {
         let counted = |set: &&Observations| Counted {
             identity: set.fixed_totals.identity,
             original: Arc::downgrade(&set.fixed_totals),
@@ -128,8 +155,12 @@ impl<'a> Entry<'a> {
                 .then(|| set.without_cache()),
         };
         let sets = self.sets.iter().map(counted).collect();
-        let checksum = totals.as_deref().map_or(0, Kept::checksum);
-        *self.newest.lock() = Some(Stored { place: self.place, sets, totals, checksum });
+        *self.newest.lock() = Some(Stored { place: self.place, sets, totals });
+    }
+
+    /// Makes the step's rows fail their check, so that its result does not count.
+    pub fn report_flip(&self) {
+        self.newest.has_flipped.store(true, Ordering::Relaxed);
     }
 }
 
@@ -138,17 +169,17 @@ impl FixedTotals {
         self.stored.lock().expect("nothing panics while it holds the lock")
     }
 
-    /// Whether no bit of the totals has flipped in memory since they were stored.
+    /// False once a step has used totals in which a bit had flipped.
     pub fn is_intact(&self) -> bool {
-        let stored = self.lock().as_ref().and_then(|it| Some((it.totals.clone()?, it.checksum)));
-        stored.is_none_or(|(totals, checksum)| totals.checksum() == checksum)
+        !self.has_flipped.load(Ordering::Relaxed)
     }
 
     /// Flips a bit in this byte of the first field's totals.
     #[cfg(test)]
     pub(super) fn flip(&self, byte: usize) {
         let mut stored = self.lock();
-        Arc::make_mut(stored.as_mut().unwrap().totals.as_mut().unwrap()).0[0].0[byte] ^= 4;
+        let sealed = stored.as_mut().unwrap().totals.as_mut().unwrap();
+        Arc::make_mut(&mut sealed.totals).0[0].0[byte] ^= 4;
     }
 
     /// The memory of the totals, and of the rows that nothing else keeps.

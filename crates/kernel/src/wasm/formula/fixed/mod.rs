@@ -9,7 +9,6 @@ pub(super) mod difference;
 mod tests;
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use stratus_grid::Dtype;
 
@@ -18,12 +17,12 @@ use super::ring::MAX_TOTAL;
 use crate::wasm::lane::{LINE_LANES, round_small};
 use crate::wasm::prefetch::prefetch;
 pub(crate) use cache::FixedTotals;
-pub(super) use cache::{Entry, Found, Identity};
+pub(super) use cache::{Entry, Found, Identity, Sealed};
 
 /// Where a step gets the totals of the fixed fields.
 pub(super) enum Fixed {
     /// An earlier step recorded them.
-    Known(Arc<Kept>),
+    Known(Sealed),
     /// They are folded, and recorded here.
     Recorded(Kept),
     /// They are only folded.
@@ -122,8 +121,10 @@ impl Kept {
         self.0.iter().map(|&(_, quantum)| total_bytes(quantum)).sum()
     }
 
-    fn checksum(&self) -> u32 {
-        self.0.iter().map(|(bytes, _)| stratus_grid::checksum(bytes)).fold(0, u32::wrapping_add)
+    /// The checksum of the totals from cell `first` on.
+    fn checksum_from(&self, first: usize) -> u32 {
+        let rests = self.0.iter().map(|(bytes, quantum)| &bytes[first * total_bytes(*quantum)..]);
+        rests.map(stratus_grid::checksum).fold(0, u32::wrapping_add)
     }
 
     fn bytes(&self) -> usize {

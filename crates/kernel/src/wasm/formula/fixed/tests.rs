@@ -94,8 +94,26 @@ fn a_flipped_total_is_found_and_is_not_updated_by_a_difference() {
     let widths = [1, 2].map(|end| step(&formulas, &input(grid, state, &sets[..end])));
     assert!(widths == [None, Some(Width::Narrow)] && sets[1].is_intact());
     sets[1].fixed_totals.flip(4 * grid.whole().index_of([2; 3]) + 3);
+    step_by(&formulas, &input(grid, state, &sets[..2])).unwrap();
     assert!(!sets[1].is_intact());
     assert_eq!(step(&formulas, &input(grid, state, &sets)), None);
+}
+
+#[test]
+fn a_flipped_total_is_found_wherever_the_step_stops() {
+    let formulas = Formulas::new(&specimen("storm"), |_, _| Ok(())).unwrap();
+    let grid = &Grid::new(SHAPE, [false; 3]).unwrap();
+    let zeros = vec![0; grid.whole().volume() * 16];
+    let mut with_nan = zeros.clone();
+    with_nan[16 * grid.whole().index_of([3, 6, 11])..][..4].fill(0xff);
+    let [sound, failing] = [zeros, with_nan].map(|bytes| [Cells::new(grid.whole(), bytes)]);
+    for cell in [[0; 3], [3, 6, 11], [5, 6, 11]] {
+        let sets = &[sorted(&formulas.model, grid, &[([2.0; 3], 0.5)])];
+        step(&formulas, &input(grid, &sound, sets));
+        assert!(step_by(&formulas, &input(grid, &failing, sets)).is_err() && sets[0].is_intact());
+        sets[0].fixed_totals.flip(4 * grid.whole().index_of(cell));
+        assert!(step_by(&formulas, &input(grid, &failing, sets)).is_err() && !sets[0].is_intact());
+    }
 }
 
 #[test]
