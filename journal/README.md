@@ -505,3 +505,4 @@ These decisions explain today's design.
 - [9201](9201-what-a-lost-rack-and-leader-cost.md) What a lost rack and a lost leader cost
 - [10700](10700-a-rule-for-centres-on-one-circle.md) A stated rule for centres that lie on one circle
 - [10500](10500-a-read-renews-under-its-readers-number.md) A read renews its lease under its reader's number
+- [10300](10300-a-window-for-avx2.md) A window of totals makes a dense step 12% cheaper on Zen 3

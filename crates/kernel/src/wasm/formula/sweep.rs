@@ -11,7 +11,7 @@ use std::ops::Range;
 use stratus_grid::Cells;
 
 use super::ahead::Ahead;
-use super::fold::{Folder, slide};
+use super::fold::{self, Folder};
 use super::groups::Group;
 use super::merger::{self, Merger};
 use super::plan::Plan;
@@ -38,7 +38,7 @@ pub(super) struct Memory {
     ring: Ring,
     /// For each plane that waits, the spreads of each call of `emit.spread`.
     waiting: Vec<Vec<Spreads>>,
-    slides: slide::Memory,
+    runs: fold::Memory,
     merged: merger::Memory,
 }
 
@@ -87,7 +87,7 @@ impl Memory {
             triggerer,
             ring: Ring::default(),
             waiting,
-            slides: <_>::default(),
+            runs: <_>::default(),
             merged: <_>::default(),
         }
     }
@@ -120,7 +120,7 @@ impl<'a> Sweep<'a> {
     pub fn begin(
         Formulas { model, plan, safepoint, .. }: &'a Formulas,
         input: &'a Input<'a>,
-        Memory { triggerer, ring, waiting, slides, merged }: &'a mut Memory,
+        Memory { triggerer, ring, waiting, runs, merged }: &'a mut Memory,
         groups: &'a [Group],
     ) -> Result<Sweep<'a>, Stop> {
         check_input(model, input).or(Err(Stop::UNUSUAL))?;
@@ -148,7 +148,7 @@ impl<'a> Sweep<'a> {
             bounds: vec![0.0; depth],
             triggerer,
             waiting,
-            folder: Folder { groups, widths, ring, ahead: None, slides },
+            folder: Folder { groups, widths, ring, ahead: None, runs },
             pacer,
             other_bytes,
         })

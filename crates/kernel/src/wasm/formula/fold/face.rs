@@ -64,6 +64,6 @@ impl Face {
 }
 
 /// Whether one instruction picks any weights of an axis. If not, a vector's rows lie in a line.
-pub(super) const fn can_pick<const N: usize>() -> bool {
+const fn can_pick<const N: usize>() -> bool {
     N == LINE_LANES
 }

@@ -1,20 +1,25 @@
 //! Adds [spreads](super::spreads) to the totals in the [ring](super::ring).
 //!
 //! A transition is `((wz * wy) * wx) * value`. A lone spread is added by [`rows`]. Where a row of
-//! cells has more spreads than cells, totals stay in registers that [`slide`] along it.
+//! cells has more spreads than cells, totals stay in registers that [`slide`] along it, or in a
+//! [`window`] if there are too few registers.
 
 mod face;
 mod rows;
-pub(super) mod slide;
+mod slide;
+mod window;
 
 use std::ops::Range;
 
 use super::ahead::Ahead;
+use super::column::Line;
 use super::groups::{Group, Kind};
 use super::ring::{Ring, Target};
 use super::simd::{Simd, vectorised};
 use super::spreads::List;
 use crate::wasm::lane::LINE_LANES;
+use face::{Face, Row};
+use window::{Bundle, Window};
 
 /// Starting and ending a slide costs about as much as it saves on this many spreads.
 const SPREADS_WORTH_A_SLIDE: usize = 8;
@@ -27,16 +32,20 @@ struct Form<const KIND: usize, const F: usize, const W: usize>;
 /// Evaluates `body` with `form` bound to the [`Form`] of a group.
 macro_rules! with_form {
     ($group:expr, $width:expr, |$form:ident| $body:expr) => {
-        with_form!(@kinds [Sum, DividedSum, Extreme, Exact], $group, $width, |$form| $body)
+        with_form!(@kinds [Sum, DividedSum, Extreme, Exact], [1, 3, 5, 7], $group, $width, |$form| $body)
     };
-    (@kinds [$($kind:ident),*], $group:expr, $width:expr, |$form:ident| $body:expr) => {
+    // For loops that do not use `W`.
+    ($group:expr, |$form:ident| $body:expr) => {
+        with_form!(@kinds [Sum, DividedSum, Extreme, Exact], [1], $group, 1, |$form| $body)
+    };
+    (@kinds [$($kind:ident),*], $ws:tt, $group:expr, $width:expr, |$form:ident| $body:expr) => {
         match $group.kind {
-            $(Kind::$kind => with_form!(@lanes $kind, [1, 2, 4], $group, $width, |$form| $body),)*
+            $(Kind::$kind => with_form!(@lanes $kind, [1, 2, 4], $ws, $group, $width, |$form| $body),)*
         }
     };
-    (@lanes $kind:ident, [$($f:literal),*], $group:expr, $width:expr, |$form:ident| $body:expr) => {
+    (@lanes $kind:ident, [$($f:literal),*], $ws:tt, $group:expr, $width:expr, |$form:ident| $body:expr) => {
         match $group.lanes {
-            $($f => with_form!(@widths $kind, $f, [1, 3, 5, 7], $width, |$form| $body),)*
+            $($f => with_form!(@widths $kind, $f, $ws, $width, |$form| $body),)*
             _ => unreachable!("a cell has 1, 2 or 4 lanes"),
         }
     };
@@ -107,6 +116,27 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
         }
     }
 
+    /// Merges more totals into a vector of the target's lanes, which must exist.
+    #[inline(always)]
+    unsafe fn merge_at<const N: usize, S: Simd<N>>(
+        s: S,
+        target: &mut Target<'_>,
+        lane: usize,
+        more: S::Vector,
+    ) {
+        // SAFETY: the caller's guarantee.
+        unsafe {
+            let (place, stored) = (target.lanes.add(lane), s.load(target.lanes.add(lane)));
+            match Self::KIND {
+                Kind::Exact => Self::add_exactly_at(s, target, lane, more),
+                Kind::Extreme => {
+                    s.store(place, Self::coded(s, s.greater(Self::coded(s, stored), more)))
+                }
+                _ => s.store(place, s.add_integers(stored, more)),
+            }
+        }
+    }
+
     /// Converts totals to the ring's lanes, or back.
     #[inline(always)]
     fn coded<const N: usize, S: Simd<N>>(s: S, totals: S::Vector) -> S::Vector {
@@ -117,6 +147,23 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
     }
 }
 
+/// Spills one lane of each of `rows`.
+#[cold]
+#[inline(never)]
+fn spill(target: &mut Target<'_>, lane: usize, rows: &[Row], rests: &[u64]) {
+    for (row, &rest) in rows.iter().zip(rests) {
+        target.spill(row.lane as usize + lane, rest);
+    }
+}
+
+/// The memory in which one thread folds runs of spreads.
+#[derive(Default)]
+pub(super) struct Memory {
+    /// The totals that have left a slide's registers, and then the `low` of each if they are exact sums.
+    passed: Vec<Line>,
+    window: Window,
+}
+
 /// Folds some groups of fields into a ring that has been begun with them.
 pub(super) struct Folder<'a> {
     pub groups: &'a [Group],
@@ -125,7 +172,7 @@ pub(super) struct Folder<'a> {
     pub ring: &'a mut Ring,
     /// `None` in a dense region, whose cells are few.
     pub ahead: Option<Ahead>,
-    pub slides: &'a mut slide::Memory,
+    pub runs: &'a mut Memory,
 }
 
 /// One plane of some spreads, and where it goes.
@@ -177,7 +224,7 @@ impl Folder<'_> {
                 if count >= cells + SPREADS_WORTH_A_SLIDE {
                     self.add_singly(s, number, list.part(added..seen), planes.clone(), z);
                     added = seen + count;
-                    self.slide(s, number, list.part(seen..added), planes.clone(), z);
+                    self.add_run(s, number, list.part(seen..added), planes.clone(), z);
                 }
                 seen += count;
             }
@@ -214,7 +261,7 @@ impl Folder<'_> {
 
     /// Adds the `planes` of a run of spreads in one row, which are in the order of x.
     #[inline(never)]
-    fn slide<const N: usize>(
+    fn add_run<const N: usize>(
         &mut self,
         s: impl Simd<N>,
         number: usize,
@@ -222,9 +269,26 @@ impl Folder<'_> {
         planes: Range<usize>,
         z: usize,
     ) {
-        let face = face::Face::new::<N>(self.ring, run.places[0].y(), self.widths[1], planes, z);
-        with_form!(self.groups[number], self.widths[2], |it| {
-            it.add_run(s, self, number, run, &face)
-        });
+        let ([depth, height, width], group) = (self.widths, &self.groups[number]);
+        let face = Face::new::<N>(self.ring, run.places[0].y(), height, planes, z);
+        self.runs.window.bundles.clear();
+        for rows in face.vectors::<N>() {
+            // Every odd square leaves one row, which is not worth a vector.
+            if rows.len() <= N / 4 {
+                for &row in rows {
+                    with_form!(group, width, |it| vectorised!(
+                        s,
+                        it.add_to_row(s, self, number, run, row)
+                    ));
+                }
+            } else if const { N == LINE_LANES } {
+                with_form!(group, width, |it| vectorised!(s, it.slide(s, self, number, run, rows)));
+            } else {
+                self.runs.window.bundles.push(Bundle::new(rows, depth));
+            }
+        }
+        if const { N < LINE_LANES } && !self.runs.window.bundles.is_empty() {
+            with_form!(group, |it| vectorised!(s, it.add_through_window(s, self, number, run)));
+        }
     }
 }

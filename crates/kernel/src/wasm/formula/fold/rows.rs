@@ -4,7 +4,8 @@ use super::super::ahead::Ahead;
 use super::super::groups::Kind;
 use super::super::ring::Target;
 use super::super::simd::Simd;
-use super::super::spreads::ALONG_Z;
+use super::super::spreads::{ALONG_Z, List};
+use super::face::Row;
 use super::{Folder, Form, Layer};
 use crate::wasm::lane::LINE_LANES;
 
@@ -73,6 +74,64 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
             layer.added = list.places.len() - left.len();
         }
         folder.ahead = ahead;
+    }
+
+    /// Adds a run of spreads to one row of their face.
+    #[inline(always)]
+    pub fn add_to_row<const N: usize>(
+        self,
+        s: impl Simd<N>,
+        folder: &mut Folder<'_>,
+        number: usize,
+        run: List<'_>,
+        Row { dz, dy, lane }: Row,
+    ) {
+        let (group, along_y) = (&folder.groups[number], ALONG_Z + folder.widths[0]);
+        let (quantum, first_value) = (group.quantum(s), group.first_value);
+        let mut target = folder.ring.target(number).0;
+        // The totals stay in registers for as long as the spreads reach the same ones.
+        let (mut open, mut totals) = (None::<*mut u64>, [s.splat(0.0); W]);
+        let totals = &mut totals[..(W * F).div_ceil(N)];
+        for &place in run.places {
+            let record = run.record(place);
+            // SAFETY: the record has these words, and the ring has room for a spread at any place.
+            unsafe {
+                let along_z = s.repeat::<1>(record.add(ALONG_Z + usize::from(dz)));
+                let face =
+                    s.multiply(along_z, s.repeat::<1>(record.add(along_y + usize::from(dy))));
+                let factors = &Self::factors(s, record, first_value, place.x());
+                if Self::KIND == Kind::Exact {
+                    Self::add_row(s, &mut target, lane as usize, factors, face, quantum);
+                    continue;
+                }
+                let first = target.lanes.add(lane as usize + factors.first);
+                if open != Some(first) {
+                    Self::close(s, open.replace(first), totals);
+                    for (n, total) in totals.iter_mut().enumerate() {
+                        *total = Self::coded(s, s.load(first.add(n * N)));
+                    }
+                }
+                for (n, total) in totals.iter_mut().enumerate() {
+                    *total = Self::combine(s, *total, factors.transitions(s, face, n), quantum);
+                }
+            }
+        }
+        // SAFETY: the totals were read from there.
+        unsafe { Self::close(s, open, totals) };
+    }
+
+    /// Writes totals back to the lanes that are `open`.
+    #[inline(always)]
+    unsafe fn close<const N: usize, S: Simd<N>>(
+        s: S,
+        open: Option<*mut u64>,
+        totals: &[S::Vector],
+    ) {
+        let Some(first) = open else { return };
+        for (n, &total) in totals.iter().enumerate() {
+            // SAFETY: the caller guarantees that the memory is valid.
+            unsafe { s.store(first.add(n * N), Self::coded(s, total)) };
+        }
     }
 
     /// Adds one plane of a spread to these `rows` of the ring's `plane`.

@@ -1,4 +1,4 @@
-//! Folds the spreads of one row of cells together, in the order of x.
+//! Folds the spreads of one row of cells together, in the order of x, with the registers of AVX-512.
 //!
 //! They all reach the same rows of totals, their *face*. A vector holds one field at one x of several
 //! of those rows. So no lane is padding, one weight serves every field, and the totals within reach
@@ -9,108 +9,22 @@ use std::ops::Range;
 use super::super::column::Line;
 use super::super::groups::Kind;
 use super::super::ring::Target;
-use super::super::simd::{Simd, vectorised};
+use super::super::simd::Simd;
 use super::super::spreads::{ALONG_Z, List};
-use super::face::{Face, Row, can_pick};
-use super::{Folder, Form};
-use crate::wasm::lane::LINE_LANES;
-
-/// The memory in which one thread slides.
-#[derive(Default)]
-pub(in super::super) struct Memory {
-    /// The totals that have left the registers, and then the `low` of each if they are exact sums.
-    passed: Vec<Line>,
-}
+use super::face::Row;
+use super::{Folder, Form, spill};
 
 impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
-    /// Adds a run of spreads to one group's totals. Their records must be consecutive.
-    pub(super) fn add_run<const N: usize>(
-        self,
-        s: impl Simd<N>,
-        folder: &mut Folder<'_>,
-        number: usize,
-        run: List<'_>,
-        face: &Face,
-    ) {
-        let (passed, lines) = (&mut folder.slides.passed, 2 * Self::cells::<N>(run) * F);
-        passed.resize(passed.len().max(lines), Line::ZEROS);
-        for rows in face.vectors::<N>() {
-            // Every odd square leaves one row, which is not worth a vector.
-            if rows.len() > N / 4 {
-                vectorised!(s, Self::slide(s, folder, number, run, rows));
-                continue;
-            }
-            rows.iter()
-                .for_each(|&row| vectorised!(s, Self::add_to_row(s, folder, number, run, row)));
-        }
-    }
-
     /// The cells that a run reaches along x, up to the end of a vector.
     #[inline(always)]
     fn cells<const N: usize>(List { places, .. }: List<'_>) -> usize {
         (places[0].cells_to(places[places.len() - 1]) + W).next_multiple_of(N / F)
     }
 
-    /// Adds a run to one row of the face.
+    /// Adds a run of spreads to one group's totals in up to `N` rows. Their records must be consecutive.
     #[inline(always)]
-    fn add_to_row<const N: usize>(
-        s: impl Simd<N>,
-        folder: &mut Folder<'_>,
-        number: usize,
-        run: List<'_>,
-        Row { dz, dy, lane }: Row,
-    ) {
-        let (group, along_y) = (&folder.groups[number], ALONG_Z + folder.widths[0]);
-        let (quantum, first_value) = (group.quantum(s), group.first_value);
-        let mut target = folder.ring.target(number).0;
-        // The totals stay in registers for as long as the spreads reach the same ones.
-        let (mut open, mut totals) = (None::<*mut u64>, [s.splat(0.0); W]);
-        let totals = &mut totals[..(W * F).div_ceil(N)];
-        for &place in run.places {
-            let record = run.record(place);
-            // SAFETY: the record has these words, and the ring has room for a spread at any place.
-            unsafe {
-                let along_z = s.repeat::<1>(record.add(ALONG_Z + usize::from(dz)));
-                let face =
-                    s.multiply(along_z, s.repeat::<1>(record.add(along_y + usize::from(dy))));
-                let factors = &Self::factors(s, record, first_value, place.x());
-                if Self::KIND == Kind::Exact {
-                    Self::add_row(s, &mut target, lane as usize, factors, face, quantum);
-                    continue;
-                }
-                let first = target.lanes.add(lane as usize + factors.first);
-                if open != Some(first) {
-                    Self::close(s, open.replace(first), totals);
-                    for (n, total) in totals.iter_mut().enumerate() {
-                        *total = Self::coded(s, s.load(first.add(n * N)));
-                    }
-                }
-                for (n, total) in totals.iter_mut().enumerate() {
-                    *total = Self::combine(s, *total, factors.transitions(s, face, n), quantum);
-                }
-            }
-        }
-        // SAFETY: the totals were read from there.
-        unsafe { Self::close(s, open, totals) };
-    }
-
-    /// Writes totals back to the lanes that are `open`.
-    #[inline(always)]
-    unsafe fn close<const N: usize, S: Simd<N>>(
-        s: S,
-        open: Option<*mut u64>,
-        totals: &[S::Vector],
-    ) {
-        let Some(first) = open else { return };
-        for (n, &total) in totals.iter().enumerate() {
-            // SAFETY: the caller guarantees that the memory is valid.
-            unsafe { s.store(first.add(n * N), Self::coded(s, total)) };
-        }
-    }
-
-    /// The same for up to `N` rows, in registers.
-    #[inline(always)]
-    fn slide<const N: usize>(
+    pub(super) fn slide<const N: usize>(
+        self,
         s: impl Simd<N>,
         folder: &mut Folder<'_>,
         number: usize,
@@ -124,24 +38,19 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
             let row = rows[lane.min(rows.len() - 1)];
             (dzs[lane], dys[lane]) = (row.dz.into(), row.dy.into());
         }
-        let [z, y] = [ALONG_Z + dzs[0] as usize, along_y + dys[0] as usize];
-        let words = match can_pick::<N>() {
-            true => [ALONG_Z, along_y],
-            false if dzs[0] == dzs[1] => [z, y],
-            false => [y, z],
-        };
-        let (cells, passed) =
-            (Self::cells::<N>(run), folder.slides.passed.as_mut_ptr().cast::<u64>());
+        let (cells, passed) = (Self::cells::<N>(run), &mut folder.runs.passed);
+        passed.resize(passed.len().max(2 * cells * F), Line::ZEROS);
+        let passed = passed.as_mut_ptr().cast::<u64>();
         let (first, to_low, own) = (run.places[0], cells * F * N, folder.ring.own_cells());
         let mut target = folder.ring.target(number).0;
-        let fields = Self::fields_at_once::<N>();
+        let fields = Self::FIELDS_AT_ONCE;
         let empty = [[Self::coded(s, s.splat(0.0)); 2]; F];
         // SAFETY: the records and one more have these words, `passed` has two lines for each field of
         // each cell, and a row of the ring has room for those cells.
         unsafe {
             for skipped in (0..F / fields).map(|part| part * fields) {
                 let (mut record, mut left) = (run.record(first), run.places);
-                let mut face = Self::face(s, record, words, [&dzs, &dys]);
+                let mut face = Self::face(s, record, along_y, [&dzs, &dys]);
                 let mut totals = [empty; W];
                 for cell in 0..cells {
                     let (x, end) = (first.x() + cell, first.end_of_cell(cell));
@@ -152,9 +61,9 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
                                 let (spread, now) = (record, face);
                                 (record, left) = (record.add(run.record_words), later);
                                 // Everything else waits for the face, so it is computed one spread ahead.
-                                face = s.in_order(Self::face(s, record, words, [&dzs, &dys]));
+                                face = s.in_order(Self::face(s, record, along_y, [&dzs, &dys]));
                                 let factors = (now, spread, spread.add(first_value + skipped));
-                                let spill = |lane, rests: &_| Self::spill(&mut target, x * F + skipped + lane, rows, rests);
+                                let spill = |lane, rests: &_| spill(&mut target, x * F + skipped + lane, rows, rests);
                                 Self::add_spread(s, &mut totals, factors, $dxs, quantum, spill);
                             }
                         };
@@ -184,11 +93,8 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
         }
     }
 
-    /// How many fields' totals fit the registers. An exact sum takes two, and AVX2 has half as many.
-    const fn fields_at_once<const N: usize>() -> usize {
-        let most = if matches!(Self::KIND, Kind::Exact) { N / 4 } else { N / 2 };
-        if F < most { F } else { most }
-    }
+    /// How many fields' totals fit the registers. An exact sum takes two.
+    const FIELDS_AT_ONCE: usize = if matches!(Self::KIND, Kind::Exact) && F > 2 { 2 } else { F };
 
     /// Adds a spread to the totals of the cells `dxs`, for the fields from `values` on. `spill` takes a
     /// lane, and what each row must spill there.
@@ -201,13 +107,11 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
         quantum: [S::Vector; 2],
         mut spill: impl FnMut(usize, &[u64]),
     ) {
-        let (fields, mut factors, mut weights) =
-            (Self::fields_at_once::<N>(), [face; F], [face; W]);
-        // With enough registers, all the weights come first, so that nothing waits for them.
-        let early = if N == LINE_LANES { W } else { 0 };
+        let (fields, mut factors, mut weights) = (Self::FIELDS_AT_ONCE, [face; F], [face; W]);
         // SAFETY: the caller guarantees that the memory is valid.
         unsafe {
-            for (dx, weights) in weights[..early].iter_mut().enumerate() {
+            // All the weights come first, so that nothing waits for them.
+            for (dx, weights) in weights.iter_mut().enumerate() {
                 *weights = s.in_order(s.multiply(face, s.repeat::<1>(along_x.add(dx))));
             }
             for (field, factor) in factors[..fields].iter_mut().enumerate() {
@@ -216,9 +120,6 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
             for dx in 0..W {
                 if !dxs.contains(&dx) {
                     continue;
-                }
-                if dx >= early {
-                    weights[dx] = s.in_order(s.multiply(face, s.repeat::<1>(along_x.add(dx))));
                 }
                 for field in 0..fields {
                     let (values, total) =
@@ -235,31 +136,16 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
         }
     }
 
-    /// Spills one lane of each of `rows`.
-    #[cold]
-    #[inline(never)]
-    fn spill(target: &mut Target<'_>, lane: usize, rows: &[Row], rests: &[u64]) {
-        for (row, &rest) in rows.iter().zip(rests) {
-            target.spill(row.lane as usize + lane, rest);
-        }
-    }
-
-    /// `wz * wy` for the rows with these numbers of weights, which count from two words of the record.
-    /// For rows in a line, those words have the weight that they share, and the first of the others.
+    /// `wz * wy` for the rows with these numbers of weights.
     #[inline(always)]
     unsafe fn face<const N: usize, S: Simd<N>>(
         s: S,
         record: *const u64,
-        [first, second]: [usize; 2],
+        along_y: usize,
         [dzs, dys]: [&[u64; N]; 2],
     ) -> S::Vector {
         // SAFETY: the caller guarantees that the memory is valid.
-        unsafe {
-            match can_pick::<N>() {
-                true => s.multiply(s.pick(record.add(first), dzs), s.pick(record.add(second), dys)),
-                false => s.multiply(s.repeat::<1>(record.add(first)), s.load(record.add(second))),
-            }
-        }
+        unsafe { s.multiply(s.pick(record.add(ALONG_Z), dzs), s.pick(record.add(along_y), dys)) }
     }
 
     /// Transposes the `passed` totals, and merges them into these `lanes` of `rows`.
@@ -280,15 +166,7 @@ impl<const KIND: usize, const F: usize, const W: usize> Form<KIND, F, W> {
                 }
                 for (n, &more) in s.transpose(vectors).iter().enumerate() {
                     let Some(row) = rows.get(n) else { continue };
-                    let lane = row.lane as usize + lanes.start + done;
-                    let (place, stored) = (target.lanes.add(lane), s.load(target.lanes.add(lane)));
-                    match Self::KIND {
-                        Kind::Exact => Self::add_exactly_at(s, target, lane, more),
-                        Kind::Extreme => {
-                            s.store(place, Self::coded(s, s.greater(Self::coded(s, stored), more)))
-                        }
-                        _ => s.store(place, s.add_integers(stored, more)),
-                    }
+                    Self::merge_at(s, target, row.lane as usize + lanes.start + done, more);
                 }
             }
         }
