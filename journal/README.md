@@ -506,3 +506,4 @@ These decisions explain today's design.
 - [10700](10700-a-rule-for-centres-on-one-circle.md) A stated rule for centres that lie on one circle
 - [10500](10500-a-read-renews-under-its-readers-number.md) A read renews its lease under its reader's number
 - [10300](10300-a-window-for-avx2.md) A window of totals makes a dense step 12% cheaper on Zen 3
+- [10301](10301-what-the-first-iteration-adds.md) The first iteration adds the work of one more, and steady observations still cost 1.6 times
