@@ -11,7 +11,7 @@ import stratus
 from archive.forecast import Forecast, rows
 from archive.test_restore import local_cluster
 from cluster.cases import eventually
-from cluster.voting import await_demotion, complaint, cut_power, start
+from cluster.voting import await_demotion, await_progress, complaint, cut_power, start
 from stratus.bounded_map import bounded_map
 
 REFUSED = [
@@ -56,6 +56,8 @@ def copy_back(cluster, folder, is_epoch_known=True):
     sim.observe(rows(1), id="acknowledged")
     digest = sim.run(6).stratus_digest
     cluster.archive.wait()
+    for node in pair:
+        await_progress(cluster, node)
     cut_power(pair)
     shutil.copytree(home, folder.with_name("newest"))
     put_back([home / "members", *(node.dir for node in pair)], home, copy)
@@ -109,18 +111,48 @@ def test_the_advice_to_start_the_newest_folders_brings_back_the_later_work(folde
             node.stop()
             put_back([node.dir], cluster.dir, folder.with_name("newest"))
             if is_tried_singly and node is pair[0]:
-                # The other still runs the old history, and must leave this folder as it is.
+                # The other still runs the old history, and must leave this folder as it is, even
+                # if a power cut has taken its progress.
+                (node.dir / "progress").unlink()
                 node.start()
                 eventually(lambda: "empty no folder" in complaint(pair[0]))
                 node.stop()
-        for frontier in cluster.dir.glob("members/frontier-*"):
-            frontier.unlink()
-        start(cluster.nodes)
-        sim = cluster.open("forecast")
-        assert sim.status()["digest"] == digest
-        assert sim.batch("acknowledged")
-        sim.run(8)
-        cluster.archive.wait()
+        assert_later_work_returns(cluster, digest)
+
+
+def test_a_newest_folder_is_kept_out_before_the_archive_has_been_read(tmp_path):
+    (folder := tmp_path / "archive").mkdir()
+    with local_cluster(3, dir=tmp_path / "cluster") as cluster:
+        Forecast(cluster)
+        digest = copy_back(cluster, folder)
+        away = folder.rename(tmp_path / "away")
+        start(pair := cluster.nodes[:2])
+        for node in pair:
+            node.wait()
+        newer, older = pair
+        newer.kill()
+        put_back([newer.dir], cluster.dir, tmp_path / "newest")
+        newer.start()
+        eventually(lambda: "empty no folder" in complaint(newer) or newer.health() == 200)
+        assert "this node has committed work that the node at" in complaint(newer)
+        eventually(lambda: "has committed work that this node lacks" in complaint(older))
+
+        cut_power(pair)
+        put_back([older.dir], cluster.dir, tmp_path / "newest")
+        away.rename(folder)
+        assert_later_work_returns(cluster, digest)
+
+
+def assert_later_work_returns(cluster, digest):
+    """Follows the advice, once all nodes have stopped and have their newest folders."""
+    for frontier in cluster.dir.glob("members/frontier-*"):
+        frontier.unlink()
+    start(cluster.nodes)
+    sim = cluster.open("forecast")
+    assert sim.status()["digest"] == digest
+    assert sim.batch("acknowledged")
+    sim.run(8)
+    cluster.archive.wait()
 
 
 def test_a_restarted_cluster_goes_on_although_its_archive_is_away(folder):

@@ -10,6 +10,7 @@ from cluster.voting import (
     CASE,
     assert_unavailable,
     await_frontier,
+    await_progress,
     complaint,
     copy_cluster_folder,
     copy_folder,
@@ -82,6 +83,33 @@ def test_two_of_three_voters_go_back_only_through_a_restore(tmp_path):
         start(cluster.nodes)
         cluster.wait()
         assert_same_bits(cluster.open("cycle").read(), before)
+
+
+def test_a_node_that_was_off_keeps_its_later_work_from_copies_that_have_gone_on(tmp_path):
+    with stratus.LocalCluster(3, machines=2, threads=1) as cluster:
+        simulation = cluster.simulation("cycle", nudging(), CASE.initial)
+        voters = voting(cluster)
+        (newer,) = (node for node in cluster.nodes if node not in voters)
+        for node in voters:
+            copy_folder(node, tmp_path / str(node.index))
+        simulation.observe(CASE.batch(0), id="0")
+        simulation.run(3)
+        await_progress(cluster, newer)
+        cut_power(cluster.nodes)
+        records = (newer.dir / "records").read_bytes()
+        shutil.rmtree(cluster.dir / "members")
+        for node in voters:
+            put_back(node, tmp_path / str(node.index))
+        start(voters)
+        cluster.wait()
+
+        newer.start()
+        eventually(lambda: "empty no folder" in complaint(newer) or newer.health() == 200)
+        assert "this node has committed work" in complaint(newer)
+        assert (newer.dir / "records").read_bytes() == records
+        newer.wipe()
+        newer.start()
+        cluster.wait()
 
 
 def test_nothing_is_declared_while_newer_machines_are_off(tmp_path):

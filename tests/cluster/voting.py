@@ -113,6 +113,13 @@ def await_frontier(cluster, *nodes):
     eventually(lambda: saved() >= newest)
 
 
+def await_progress(cluster, node):
+    """Waits until the folder of `node` notes all that is committed so far."""
+    ask(cluster, node, "GET", "/v1/simulations")
+    newest = ask(cluster, node, "GET", "/v1/lost-voters")["index"]
+    eventually(lambda: int((node.dir / "progress").read_text()[17:33] or "0", 16) >= newest)
+
+
 def copy_cluster_folder(cluster, to, *, with_members=False):
     """A cluster folder of its own for some node."""
     to.mkdir(0o700)

@@ -23,7 +23,7 @@ pub trait StateMachine: Default + Send + 'static {
 
     /// Applies one committed command. Indexes increase, but are not consecutive.
     fn apply(&mut self, index: u64, command: &[u8]);
-    /// A number that grows with each command, by which a [`Frontier`] is compared with a state.
+    /// A number that grows by one with each command, by which a [`Frontier`] is compared with a state.
     fn version(&self) -> u64 {
         0
     }
@@ -116,6 +116,13 @@ impl StateMachineAdapter {
         self.snapshot_bytes = snapshot.len();
         self.bytes_since_snapshot = 0;
         self.snapshot_due.store(false, Ordering::Relaxed);
+    }
+
+    /// The least index that the entry which gave the state `version` can have, if the state is
+    /// older. Otherwise it is the index of the last entry that was applied.
+    pub fn least_index_of(&self, version: u64) -> u64 {
+        let applied = self.applied.last_log_id.map_or(0, |entry| entry.index);
+        applied + version.saturating_sub(lock(&self.state).version())
     }
 
     fn raise_frontier(&self) {

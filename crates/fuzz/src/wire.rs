@@ -54,6 +54,7 @@ pub(crate) fn messages(input: &[u8]) {
         disk_bytes: 1 << 30,
         has_bad_pages: false,
         epoch: None,
+        progress: None,
         last_crash: None,
         checker: |model| stratus_kernel::check(model).map(|()| Default::default()),
         self_test: Arc::new(|| true),

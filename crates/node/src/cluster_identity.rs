@@ -11,7 +11,9 @@
 //! sender's latest epoch, and two nodes communicate only if the epochs of one include the latest
 //! epoch of the other. Only the node with the later epoch can check that. If that node is the
 //! caller, its first request is refused, and it resends the request with the epoch that it checked.
-//! A cluster that is behind its archive lists no earlier epochs, so it overwrites no newer folder.
+//! It also checks that the other's [progress](crate::progress_file) is within its own history, so
+//! voters that were copied back overwrite no newer folder. A cluster that is behind its archive lists
+//! no earlier epochs, which protects a folder whose progress was lost.
 //!
 //! The header also has the sender's [`Frontier`], which so reaches every node of one history. A
 //! refusal names the clusters that its sender has founded and [abandoned](crate::founding).
@@ -36,10 +38,12 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratus_consensus::{Frontier, KnownFrontier};
-use stratus_protocol::ledger::EpochId;
+use stratus_protocol::ledger::{EpochId, Progress};
 use stratus_rpc::{Lane, Link, LinkError, Payload, Responder};
 
+use crate::conflict::Conflict;
 use crate::epoch_file::EpochFile;
+use crate::progress_file;
 
 const FILE_PREFIX: &str = "cluster-";
 /// The id that marks a folder while it is being restored. No node opens such a folder.
@@ -58,10 +62,13 @@ struct Header {
     formers: BTreeSet<NonZeroU64>,
     /// The sender's latest epoch.
     epoch: Option<EpochId>,
+    progress: Option<Progress>,
     /// In a request, an earlier epoch of the sender that the receiver last reported as its latest.
     ancestor: Option<EpochId>,
     /// In a response, whether the request was dropped.
     is_refusal: bool,
+    /// In a refusal, whether the sender's history lacks the receiver's progress.
+    lacks_progress: bool,
     /// In a refusal, the clusters that the sender has abandoned.
     abandoned: Vec<NonZeroU64>,
     frontier: Option<Frontier>,
@@ -77,10 +84,11 @@ struct Shared {
     formers: Mutex<BTreeSet<NonZeroU64>>,
     is_superseded: AtomicBool,
     epochs: Arc<EpochFile>,
+    progress: Mutex<Option<Progress>>,
     /// Held while the id is being saved.
     saving: Mutex<()>,
-    /// The last node that responded with another cluster's id, and when that was logged.
-    conflict: Mutex<Option<(SocketAddr, Instant)>>,
+    /// The last node that responded from another cluster or history, and when that was logged.
+    conflict: Mutex<Option<(Conflict, SocketAddr, Instant)>>,
     /// The clusters that this folder has founded and abandoned.
     abandoned: Vec<NonZeroU64>,
     /// Whether a founder has said that it has abandoned this node's cluster.
@@ -110,6 +118,7 @@ impl ClusterIdentity {
         let formers = Mutex::new(BTreeSet::from_iter(ids_named(dir, FORMER_PREFIX)?));
         let superseded = ids_named(dir, SUPERSEDED_PREFIX)?;
         let is_superseded = id.get().is_some_and(|id| superseded.contains(id)).into();
+        let progress = id.get().and_then(|&id| progress_file::load(dir, id)).into();
         let dir = dir.to_owned();
         let identity = Self(Arc::new(Shared {
             dir,
@@ -117,6 +126,7 @@ impl ClusterIdentity {
             formers,
             is_superseded,
             epochs,
+            progress,
             saving,
             conflict,
             abandoned,
@@ -179,6 +189,19 @@ impl ClusterIdentity {
         self.0.epochs.latest()
     }
 
+    /// The last committed entry that this folder's node has applied.
+    pub fn progress(&self) -> Option<Progress> {
+        *self.0.progress.lock()
+    }
+
+    /// Notes an entry that this node has applied, unless the folder has got further.
+    pub fn advance(&self, to: Progress) {
+        let mut progress = self.0.progress.lock();
+        if progress.is_none_or(|it| it.index < to.index) && self.latest_epoch() == Some(to.epoch) {
+            *progress = Some(to);
+        }
+    }
+
     pub fn is_superseded(&self) -> bool {
         self.0.is_superseded.load(SeqCst)
     }
@@ -234,8 +257,19 @@ impl ClusterIdentity {
         let (cluster, epoch) = (self.0.id.get().copied(), self.0.epochs.latest());
         // A frontier that is sent with no id could be taken for that of another cluster.
         let (formers, frontier) = (self.formers(), cluster.and(self.0.frontier.get()));
-        let (ancestor, is_refusal, abandoned) = Default::default();
-        Header { cluster, formers, epoch, ancestor, is_refusal, abandoned, frontier }
+        let (ancestor, is_refusal, lacks_progress, abandoned) = Default::default();
+        let progress = self.progress();
+        Header {
+            cluster,
+            formers,
+            epoch,
+            progress,
+            ancestor,
+            is_refusal,
+            lacks_progress,
+            abandoned,
+            frontier,
+        }
     }
 
     /// The header and the rest of a message, unless it comes from another cluster.
@@ -265,24 +299,29 @@ impl ClusterIdentity {
         Ok((header, message.slice_ref(rest)))
     }
 
+    /// Whether this node's history has all that the sender's folder has.
+    fn includes(&self, sender: &Header) -> bool {
+        self.0.epochs.includes(sender.epoch) && !self.0.epochs.lacks(sender.progress)
+    }
+
     fn shares_history(&self, sender: &Header) -> bool {
-        self.0.epochs.includes(sender.epoch) || sender.ancestor == self.0.epochs.latest()
+        self.includes(sender) || sender.ancestor == self.0.epochs.latest()
     }
 
     /// Returns the request if it is from this cluster and history. Otherwise sends a refusal.
     pub fn accept(&self, request: Bytes, responder: Responder) -> Option<(Bytes, Responder)> {
-        match self.unwrap(&request) {
+        let lacks_progress = match self.unwrap(&request) {
             Ok((header, rest)) if self.shares_history(&header) => {
                 self.0.frontier.raise(header.frontier);
                 return Some((rest, responder));
             }
-            Ok(_) | Err(LinkError::Gone) => {
-                let abandoned = self.0.abandoned.clone();
-                let refusal = Header { is_refusal: true, abandoned, ..self.header() };
-                responder.answer(with_header(&refusal, []));
-            }
-            Err(_) => {}
-        }
+            Ok((header, _)) => self.0.epochs.lacks(header.progress),
+            Err(LinkError::Gone) => false,
+            Err(_) => return None,
+        };
+        let abandoned = self.0.abandoned.clone();
+        let refusal = Header { is_refusal: true, lacks_progress, abandoned, ..self.header() };
+        responder.answer(with_header(&refusal, []));
         None
     }
 
@@ -306,13 +345,13 @@ impl ClusterIdentity {
                         cluster_identity.0.frontier.raise(header.frontier);
                         return Ok(response);
                     }
-                    Ok((Header { epoch, .. }, _))
-                        if epoch != ancestor && cluster_identity.0.epochs.includes(epoch) =>
+                    Ok((refusal, _))
+                        if refusal.epoch != ancestor && cluster_identity.includes(&refusal) =>
                     {
-                        epoch
+                        refusal.epoch
                     }
-                    Ok(_) | Err(LinkError::Gone) => {
-                        cluster_identity.note_conflict(to);
+                    refused @ (Ok(_) | Err(LinkError::Gone)) => {
+                        cluster_identity.note_conflict(to, refused.ok().map(|it| it.0));
                         return Err(LinkError::Gone);
                     }
                     Err(error) => return Err(error),
@@ -323,18 +362,23 @@ impl ClusterIdentity {
         }
     }
 
-    fn note_conflict(&self, with: SocketAddr) {
+    fn note_conflict(&self, with: SocketAddr, refusal: Option<Header>) {
+        let kind = match refusal {
+            Some(it) if it.lacks_progress => Conflict::Ahead,
+            Some(it) if self.0.epochs.lacks(it.progress) => Conflict::Behind,
+            _ => Conflict::OtherCluster,
+        };
         let mut conflict = self.0.conflict.lock();
-        if conflict.is_none_or(|(_, at)| at.elapsed() >= CONFLICT_PERIOD / 2) {
-            *conflict = Some((with, Instant::now()));
-            tracing::error!("{}", describe_conflict(with));
+        if conflict.is_none_or(|(.., at)| at.elapsed() >= CONFLICT_PERIOD / 2) {
+            *conflict = Some((kind, with, Instant::now()));
+            tracing::error!("{}", kind.describe(with));
         }
     }
 
     /// A message for the operator, if a node of another cluster has responded recently.
     pub fn conflict(&self) -> Option<String> {
-        let (with, at) = (*self.0.conflict.lock())?;
-        (at.elapsed() < CONFLICT_PERIOD).then(|| describe_conflict(with))
+        let (kind, with, at) = (*self.0.conflict.lock())?;
+        (at.elapsed() < CONFLICT_PERIOD).then(|| kind.describe(with))
     }
 }
 
@@ -375,14 +419,4 @@ fn parse_id(digits: &str) -> Option<NonZeroU64> {
 fn with_header(header: &Header, parts: impl IntoIterator<Item = Bytes>) -> Payload {
     let header = postcard::to_stdvec(header).expect("a header is plain data");
     std::iter::once(header.into()).chain(parts).collect()
-}
-
-fn describe_conflict(with: SocketAddr) -> String {
-    format!(
-        "the node at {with} belongs to another cluster, which has the same certificates, and is \
-         ignored. If `stratus found` was run by mistake, stop the nodes of the new cluster, empty their \
-         folders and start them with --join. If the cluster was restored from a backup, do the \
-         same for the nodes whose folders were not restored. But if `stratus archive status` says \
-         that the archive has later work, empty no folder, and follow its advice"
-    )
 }

@@ -66,6 +66,11 @@ impl ConsensusThread {
         Inbound::new(self.runtime.clone())
     }
 
+    /// Runs a light task for as long as this thread lasts.
+    pub fn run(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.runtime.spawn(task);
+    }
+
     /// Starts consensus, which serves the requests that arrive at [`Self::inbound`].
     pub async fn spawn(
         &self,

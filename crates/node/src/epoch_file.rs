@@ -1,16 +1,21 @@
 //! The [`Epochs`] that a node has seen, in memory and in the file `epochs` of its folder.
 //!
 //! Each line of the file is an id and its complement, and is written twice. A flipped bit therefore
-//! loses no epoch, and cannot produce an epoch that never began.
+//! loses no epoch, and cannot produce an epoch that never began. The entry at which an epoch ended
+//! follows in the same way, on lines that have another separator.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use parking_lot::{Mutex, RwLock};
-use stratus_protocol::ledger::{EpochId, Epochs};
+use stratus_protocol::Index;
+use stratus_protocol::ledger::{EpochId, Epochs, Progress};
 
 const LINE_BYTES: usize = 2 * 16 + 2;
+/// The separators, which differ in three bits.
+pub(crate) const EPOCH: char = ' ';
+const END: char = '<';
 
 pub(crate) struct EpochFile {
     dir: PathBuf,
@@ -33,7 +38,10 @@ impl EpochFile {
             Ok(bytes) => bytes,
         };
         let mut epochs = Epochs::default();
-        bytes.chunks(LINE_BYTES).filter_map(parse_line).for_each(|epoch| epochs.begin(epoch));
+        for line in bytes.chunks(LINE_BYTES) {
+            parse_line(line, EPOCH).into_iter().for_each(|id| epochs.begin(EpochId(id)));
+            parse_line(line, END).into_iter().for_each(|end| epochs.end_latest(Index(end)));
+        }
         Ok(Self { dir: dir.to_owned(), saved: epochs.clone().into(), epochs: epochs.into() })
     }
 
@@ -47,6 +55,10 @@ impl EpochFile {
 
     pub fn includes(&self, epoch: Option<EpochId>) -> bool {
         self.epochs.read().includes(epoch)
+    }
+
+    pub fn lacks(&self, progress: Option<Progress>) -> bool {
+        self.epochs.read().lacks(progress)
     }
 
     /// Replaces the epochs, and blocks to flush them. If that fails, [`Self::flush`] tries again.
@@ -64,7 +76,10 @@ impl EpochFile {
             return Ok(());
         }
         let epochs = self.epochs.read().clone();
-        let lines = epochs.iter().map(|EpochId(id)| format!("{id:016x} {:016x}\n", !id).repeat(2));
+        let lines = epochs.iter().map(|epoch| {
+            let end = epochs.end_of(epoch).map(|end| two_lines(end.0, END));
+            two_lines(epoch.0, EPOCH) + &end.unwrap_or_default()
+        });
         let path = self.dir.join(Self::NAME);
         let draft = path.with_extension("new");
         let mut file = File::create(&draft)?;
@@ -77,11 +92,15 @@ impl EpochFile {
     }
 }
 
-/// Parses one line of the file. Returns `None` if the line is damaged.
-pub(crate) fn parse_line(line: &[u8]) -> Option<EpochId> {
-    let (id, complement) = str::from_utf8(line).ok()?.trim_end().split_once(' ')?;
-    let [id, complement] = [id, complement].map(|digits| u64::from_str_radix(digits, 16).ok());
-    (id? == !complement?).then_some(EpochId(id?))
+fn two_lines(number: u64, separator: char) -> String {
+    format!("{number:016x}{separator}{:016x}\n", !number).repeat(2)
+}
+
+/// Parses one line of the file. Returns `None` if the line is damaged, or of the other kind.
+pub(crate) fn parse_line(line: &[u8], separator: char) -> Option<u64> {
+    let halves: [&str; 2] = str::from_utf8(line).ok()?.trim_end().split_once(separator)?.into();
+    let [number, complement] = halves.map(|digits| u64::from_str_radix(digits, 16).ok());
+    number.filter(|&it| Some(!it) == complement)
 }
 
 #[cfg(test)]
@@ -99,7 +118,10 @@ mod tests {
     fn no_flipped_bit_changes_the_epochs() {
         let dir = tempfile::tempdir().unwrap();
         let mut epochs = Epochs::default();
-        [7, u64::MAX, 0xabc].into_iter().for_each(|id| epochs.begin(EpochId(id)));
+        for (id, begins_at) in [(7, 1), (u64::MAX, 20), (0xabc, 300)] {
+            epochs.end_latest(Index(begins_at));
+            epochs.begin(EpochId(id));
+        }
         EpochFile::load(dir.path()).unwrap().replace(epochs.clone());
         let path = dir.path().join(EpochFile::NAME);
         let sound = fs::read(&path).unwrap();

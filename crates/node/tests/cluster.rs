@@ -246,7 +246,7 @@ async fn an_idle_node_whose_folder_is_deleted_stops_and_says_why() {
 #[tokio::test]
 async fn a_folder_with_somebody_elses_files_is_refused_and_left_as_it_was() {
     let authority = Authority::generate().unwrap();
-    for name in ["records", "seeds", "crash", "epochs"] {
+    for name in ["records", "seeds", "crash", "epochs", "progress"] {
         let dir = tempfile::tempdir().unwrap();
         let (path, text) = (dir.path().join(name), "thirty years of rainfall\n");
         std::fs::write(&path, text).unwrap();

@@ -12,9 +12,10 @@ const OTHERS: u32 = 0o077;
 /// It marks a folder that accounts share, such as `/tmp`.
 const STICKY: u32 = 0o1000;
 /// The files in which a node keeps something. Those named for its cluster and its address are empty.
-const OWN_NAMES: [&str; 8] = [
+const OWN_NAMES: [&str; 9] = [
     "records",
     "epochs",
+    "progress",
     "seeds",
     "crash",
     "raft.redb",

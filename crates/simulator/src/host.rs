@@ -226,6 +226,7 @@ impl World {
             is_witness: self.is_witness(host),
             disk: DiskId(store.disk_id()),
             epoch: self[host].epoch,
+            progress: None,
             process: number,
             seeds: (0..self.hosts.len()).map(|seed| HostId(seed).address()).collect(),
             threads: processor.threads,

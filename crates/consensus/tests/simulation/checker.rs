@@ -166,6 +166,10 @@ impl StateMachine for Chain {
         }
     }
 
+    fn version(&self) -> u64 {
+        self.length as u64
+    }
+
     fn snapshot(&self) -> Bytes {
         postcard::to_stdvec(self).expect("plain data").into()
     }

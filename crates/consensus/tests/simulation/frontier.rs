@@ -171,3 +171,31 @@ fn two_old_voters_are_caught_up_by_the_third_if_it_has_every_commit() {
     world.heal();
     assert!(matches!(world.status(2), Some(Status::Leading)));
 }
+
+#[test]
+fn a_newest_log_takes_no_entries_from_old_copies_that_have_elected_a_leader_without_it() {
+    const LATE: usize = 4;
+    let mut world = World::with_members(5);
+    let backup = world.back_up((0..NODES).filter(|&node| node != LATE));
+    let old = Vec::from_iter(backup.0.iter().map(|it| it.0));
+    world.run_for(2 * SAVED_MS);
+    world.cut_all_power();
+    let newest = world.copy_back(backup, true);
+    // The checker would find that their leader lacks commits.
+    let start_unchecked = |world: &mut World, node: usize| {
+        world.start(node);
+        world.nodes[node].process.iter_mut().for_each(|it| it.is_checked = false);
+    };
+    old.iter().for_each(|&node| start_unchecked(&mut world, node));
+    world.until("a leader", |it| old.iter().any(|&node| it.status(node) == Some(Status::Leading)));
+    start_unchecked(&mut world, LATE);
+    let last = |world: &World| world.nodes[LATE].process.as_ref()?.consensus.last_entry();
+    let before = last(&world);
+    world.run_for(WATCH_MS);
+    assert_eq!((last(&world), world.status(LATE)), (before, Some(Status::Abstaining)));
+
+    world.cut_all_power();
+    world.copy_back(newest, true);
+    world.nodes[LATE].members = None;
+    world.heal();
+}

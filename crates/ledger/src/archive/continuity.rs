@@ -111,6 +111,7 @@ impl Ledger {
     pub(crate) fn end_epoch(&mut self, next: EpochId) {
         let is_new = self.format() >= Format::V11 && !self.epochs.includes(Some(next));
         let Some(epoch) = self.epochs.latest().filter(|_| is_new) else { return };
+        self.epochs.end_latest(self.index);
         let ended = &mut self.archive.continuity.ended;
         ended.retain(|&it, _| self.epochs.includes(Some(it)));
         ended.insert(epoch, self.index);
