@@ -34,6 +34,8 @@ def test_with_a_witness_each_room_can_be_destroyed_in_turn():
             sent.append(observe(sim, CASE.batch(until), f"without {label}"))
             assert_same_bits(sim.run(until + 2), CASE.expected(nudging(), sent, until + 2))
             assert not cluster.status()["racks"]["can_lose_one"]
+            eventually(lambda: "would take the only copies" in render(cluster.status()))
+            assert "stratus rescue" not in render(cluster.status())
             start(lost)
             cluster.wait()
         (witness,) = (node for node in cluster.status()["nodes"] if node["witness"])

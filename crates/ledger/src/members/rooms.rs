@@ -17,13 +17,15 @@ use crate::{Cause, Ledger, Member, NodeHealth};
 /// The most votes of one room, if there is no third place. The other room has the rest.
 pub(super) const MAX_ROOM_VOTES: usize = MAX_VOTERS / 2 + 1;
 
-/// What the loss of one of two rooms would mean for the log.
+/// What the loss of one of two rooms would mean.
 #[derive(Debug, PartialEq, Eq, Serialize)]
 pub struct RoomLoss {
     /// The room's label.
     pub rack: String,
     /// The command without which the other voters would wait, if they would.
     pub command: Option<&'static str>,
+    /// Whether new data is confirmed in this room alone, so that no command would make up for it.
+    pub has_only_copies: bool,
 }
 
 impl Ledger {
@@ -39,11 +41,12 @@ impl Ledger {
 
     /// Whether every node of one of two rooms is silent, or cannot write.
     pub fn is_a_room_out(&self) -> bool {
-        let can_store =
-            |it: &&Member| it.is_reachable() && it.health != NodeHealth::Degraded(Cause::Disk);
-        self.do_labels_count()
-            && count_racks(self.members.holders().filter(can_store)) < 2
-            && self.has_two_rooms()
+        self.do_labels_count() && count_racks(self.storing()) < 2 && self.has_two_rooms()
+    }
+
+    fn storing(&self) -> impl Iterator<Item = &Member> {
+        let holders = self.members.holders();
+        holders.filter(|it| it.is_reachable() && it.health != NodeHealth::Degraded(Cause::Disk))
     }
 
     /// What the loss of each of two rooms would need. `votes` counts the silent voters too, and any of
@@ -53,12 +56,14 @@ impl Ledger {
         let all = votes.max(self.ready_voters().count());
         let loss = |room: &Member| {
             let left = ready.iter().filter(|it| !it.location.shares_rack(room.location)).count();
+            let has_only_copies = self.storing().all(|it| it.location.shares_rack(room.location));
             let command = match (2 * left).cmp(&all) {
+                _ if has_only_copies => None,
                 std::cmp::Ordering::Greater => None,
                 std::cmp::Ordering::Equal => Some("stratus declare-lost"),
                 std::cmp::Ordering::Less => Some("stratus rescue"),
             };
-            RoomLoss { rack: room.rack.clone().unwrap_or_default(), command }
+            RoomLoss { rack: room.rack.clone().unwrap_or_default(), command, has_only_copies }
         };
         let labelled = self.members.holders().filter(|it| it.rack.is_some());
         let rooms = labelled.sorted_by_key(|it| it.location.rack).unique_by(|it| it.location.rack);

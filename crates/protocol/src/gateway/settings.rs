@@ -43,6 +43,8 @@ pub const MAX_RENEWAL_AGE: Duration = Duration::from_secs(55);
 
 /// How long a request waits for a leader. After this, the client should try another node.
 pub const LEADER_TIMEOUT: Duration = Duration::from_secs(10);
+/// How often a wait for a commit checks that its node still has a leader.
+pub const LEADER_CHECK_PERIOD: Duration = Duration::from_secs(2);
 
 // Used by `profile.rs`.
 

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use stratus_protocol::Request;
 use stratus_protocol::ledger::{ANCHOR_INTERVAL, NodeHealth};
+use stratus_protocol::{Error, Request};
 use stratus_simulator::{HostId, Racks, Slowness, WITNESS_MACHINE, World};
 
 use crate::racks::{await_safety, scene_on, votes_of, work_without};
@@ -101,10 +101,11 @@ fn one_room_keeps_working_while_only_the_witness_reaches_both() {
         let leader = scene.world.leader().unwrap();
         assert_ne!(leader, witness);
         scene.observe("cut");
-        // A client that waits on a node of the cut room needs a minute to try the next.
-        let sim = scene.sim;
-        scene.world.call(Request::Run { sim, until: 30 }).unwrap();
-        scene.world.until("it commits", |it| it.ledger().simulations[&sim].committed == Some(30));
+        scene.world.run(scene.sim, 30).unwrap();
+        let losing = if first.contains(&leader) { second[0] } else { first[0] };
+        let wait = Request::Wait { sim: scene.sim, iteration: 30 };
+        let reply = scene.world.call_once(losing, wait, 3 * SECOND);
+        assert!(matches!(reply, Some(Err(Error::Unavailable(_)))), "{reply:?}");
         for _ in 0..120 {
             scene.world.pass(SECOND);
             assert_eq!(scene.world.leader(), Some(leader));
@@ -190,6 +191,9 @@ fn a_machine_drains_while_the_other_room_is_down() {
         down.iter().for_each(|&host| scene.world.cut_power(host));
         scene.world.pass(30 * SECOND);
         assert!(down.iter().all(|&host| scene.member(host).health == NodeHealth::Down));
+        let losses = scene.world.ledger().room_losses(scene.world.voting_hosts().len());
+        let needs = losses.iter().map(|it| (it.command, it.has_only_copies));
+        assert_eq!(Vec::from_iter(needs), [(None, true), (None, false)]);
         let leaving = HostId(seed as usize % 5);
         scene.world.drain(leaving);
         scene.world.until("it has left", |it| !it.hosts().contains(&leaving));
