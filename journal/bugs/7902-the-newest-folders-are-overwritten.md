@@ -20,7 +20,7 @@ so no message passes either way, and neither its log nor its records change. Tak
 The frontier could not tell such a folder, since a shared `members/` gives it the old history's. The rule also keeps out an old copy that starts late, which costs nothing while no simulation is served.
 It begins only when the archive has been read, usually within a second of the start. A newest folder that is already running at the election stops it by its frontier.
 
-**What remains** is in the known issues. Keeping earlier epochs out until the archive is read would keep out the old copies too, which must join in order to read it. To tell the two apart, each folder
-would have to save how far its epoch had got, and every message would have to carry that and the index at which each epoch ended. The voters' first messages come before any new epoch, so a window would still be left. It was not built.
+**What remained** was the time before the archive has been read, which [10601](../10601-a-folder-knows-how-far-it-got.md) has since ended. Keeping earlier epochs out until the archive is read would keep out the old copies too, which must join in order to read it. To tell the two apart, each folder
+would have to save how far its epoch had got, and every message would have to carry that and the index at which each epoch ended. The voters' first messages come before any new epoch, so a window would still be left. It was not built then.
 
 **Test.** `test_the_advice_to_start_the_newest_folders_brings_back_the_later_work`.

@@ -168,6 +168,7 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [5718](5718-upload-sticks-to-slowest-peer.md) An upload that goes one copy at a time waits for the one peer with a bad link
 - [5753](5753-hangs-after-slow-flush.md) A founder whose first election times out says that it has restarted, and a new cluster never starts
 - [7001](7001-two-plans-alternate.md) Two plans can alternate for ever
+- [10602](10602-a-wait-at-a-node-with-no-leader.md) A wait at a node of the losing room did not end, and the status named a useless rescue
 
 ## Copies and disks
 
