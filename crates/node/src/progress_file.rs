@@ -19,8 +19,6 @@ use stratus_protocol::ledger::{EpochId, Progress};
 use tokio::task::spawn_blocking;
 use twox_hash::XxHash3_64;
 
-use crate::cluster_identity::ClusterIdentity;
-
 pub(crate) const NAME: &str = "progress";
 pub(crate) const LINE_BYTES: usize = 3 * 17;
 const SAVE_PERIOD: Duration = Duration::from_millis(500);
@@ -33,20 +31,23 @@ pub(crate) fn load(dir: &Path, cluster: NonZeroU64) -> Option<Progress> {
     (text == line(cluster, progress)).then_some(progress)
 }
 
-/// Saves the node's progress whenever it has risen.
-pub(crate) async fn keep(dir: PathBuf, identity: ClusterIdentity) {
-    if let Err(error) = save_each_change(dir.join(NAME), identity).await {
+/// Saves the node's cluster id and progress, as `read` gives them, whenever they have changed.
+pub(crate) async fn keep(dir: PathBuf, read: impl Fn() -> Option<(NonZeroU64, Progress)>) {
+    if let Err(error) = save_each_change(dir.join(NAME), read).await {
         tracing::warn!(%error, "cannot open the file `{NAME}`, so this node may join old copies");
     }
 }
 
-async fn save_each_change(path: PathBuf, identity: ClusterIdentity) -> io::Result<()> {
+async fn save_each_change(
+    path: PathBuf,
+    read: impl Fn() -> Option<(NonZeroU64, Progress)>,
+) -> io::Result<()> {
     // It is opened once, so a folder that takes this one's place is never written to.
     let open = || OpenOptions::new().write(true).create(true).truncate(false).open(path);
     let (file, mut saved) = (Arc::new(spawn_blocking(open).await??), None);
     loop {
         tokio::time::sleep(SAVE_PERIOD).await;
-        let known = identity.id().zip(identity.progress());
+        let known = read();
         if let Some((cluster, progress)) = known.filter(|_| known != saved) {
             let (file, line) = (file.clone(), line(cluster, progress));
             // The store reports a disk that fails.
