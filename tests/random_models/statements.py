@@ -357,7 +357,8 @@ EMITS = [
 
 DOUBTFUL = [
     Template("negative power", "out_ = 2 ** -$N"),
-    Template("power of a negative", "out_ = coarse(abs($F ** 0.5))"),
+    # NumPy gives a NaN, which must fail on this line, and not in `coarse`.
+    Template("power of a negative", "out_ = math.floor(abs($F ** 0.5) * 64 + 0.37) / 64"),
     Template("integer of NaN", "out_ = int($F * math.inf * 0) % 5"),
     Template("rounded infinity", "out_ = round(math.inf if $B else 1.0) % 5"),
     Template("floor of a logarithm", "out_ = math.floor(10 * math.log10($F) + 0.37) % 5"),
