@@ -1,4 +1,4 @@
-# A tag such as v0.2.0 publishes the wheel that CI has tested, the release notes and the site.
+# A tag such as v0.3.0 publishes the wheel that CI has tested, the release notes and the site.
 name: Release
 
 on:
