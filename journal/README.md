@@ -508,3 +508,4 @@ These decisions explain today's design.
 - [10500](10500-a-read-renews-under-its-readers-number.md) A read renews its lease under its reader's number
 - [10300](10300-a-window-for-avx2.md) A window of totals makes a dense step 12% cheaper on Zen 3
 - [10301](10301-what-the-first-iteration-adds.md) The first iteration adds the work of one more, and steady observations still cost 1.6 times
+- [10701](10701-checking-products-meshes-and-the-release.md) Products, meshes and the release, checked once more
