@@ -48,6 +48,7 @@ mod slack;
 mod slow_links;
 mod spans;
 mod starting;
+mod starvation;
 mod statistics;
 mod stopping;
 mod stragglers;

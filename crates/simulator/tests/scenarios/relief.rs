@@ -13,7 +13,7 @@ use crate::twins::{total, twinned};
 const CYCLE: Iteration = 60;
 
 /// A new simulation on equal machines, whose links are slow enough for twins.
-fn scene(seed: u64, machines: usize, side: u32, cell_time: Duration, link: u64) -> Scene {
+pub fn scene(seed: u64, machines: usize, side: u32, cell_time: Duration, link: u64) -> Scene {
     let mut world = World::new(seed);
     world.set_budgets(1 << 30, 1 << 30);
     world.set_times(SECOND / 1000, cell_time);
@@ -30,7 +30,7 @@ fn scene(seed: u64, machines: usize, side: u32, cell_time: Duration, link: u64) 
 }
 
 /// Starts a cycle whose `rows` lie in a corner, and returns its last iteration.
-fn begin_cycle(scene: &mut Scene, rows: u32) -> Iteration {
+pub fn begin_cycle(scene: &mut Scene, rows: u32) -> Iteration {
     let side = scene.simulation().definition.grid.shape()[1] / 4 - 1;
     let row = |at: u32| [0.0, (at % side) as f32, (at / side % side) as f32, 0.0];
     let storm = Vec::from_iter((0..rows).flat_map(row).flat_map(f32::to_le_bytes));
@@ -41,7 +41,7 @@ fn begin_cycle(scene: &mut Scene, rows: u32) -> Iteration {
 }
 
 /// Returns how long that took.
-fn await_commit(scene: &mut Scene, iteration: Iteration) -> Duration {
+pub fn await_commit(scene: &mut Scene, iteration: Iteration) -> Duration {
     let (sim, start) = (scene.sim, scene.world.now());
     scene
         .world
