@@ -138,24 +138,31 @@ fn a_machine_that_is_far_too_slow_for_its_open_iterations_loses_all_its_blocks()
 
 #[test]
 fn a_machine_that_returns_empty_gets_its_share_over_several_cycles() {
+    each_seed(|seed| return_empty(after_a_cycle(seed)));
+}
+
+#[test]
+fn a_machine_that_returns_empty_among_equal_ones_does_so_too() {
     each_seed(|seed| {
-        // Only among equal machines is its share that of the mean.
         let mut world = World::new(seed);
         world.threads = Some(2);
-        let mut scene = after_a_cycle_in(world, seed);
-        begin_cycle(&mut scene, 10);
-        let lost = scene.follower();
-        scene.world.kill(lost);
-        scene.world.replace_disk(lost, None);
-        scene.world.run(scene.sim, 2 * CYCLE).unwrap();
-        scene.world.start(lost);
-        scene.world.until("it is back", |it| it.is_ready(lost));
-        let shares = [3, 4, 5, 6].map(|cycle| {
-            begin_cycle(&mut scene, 1);
-            let share = share(&scene, lost);
-            scene.world.run(scene.sim, cycle * CYCLE).unwrap();
-            share
-        });
-        assert!((0.3..0.6).contains(&shares[0]) && shares[3] > 0.65, "{shares:?}");
+        return_empty(after_a_cycle_in(world, seed));
     });
+}
+
+fn return_empty(mut scene: Scene) {
+    begin_cycle(&mut scene, 10);
+    let lost = scene.follower();
+    scene.world.kill(lost);
+    scene.world.replace_disk(lost, None);
+    scene.world.run(scene.sim, 2 * CYCLE).unwrap();
+    scene.world.start(lost);
+    scene.world.until("it is back", |it| it.is_ready(lost));
+    let shares = [3, 4, 5, 6].map(|cycle| {
+        begin_cycle(&mut scene, 1);
+        let share = share(&scene, lost);
+        scene.world.run(scene.sim, cycle * CYCLE).unwrap();
+        share
+    });
+    assert!((0.3..0.6).contains(&shares[0]) && shares[3] > 0.65, "{shares:?}");
 }
