@@ -509,3 +509,5 @@ These decisions explain today's design.
 - [10300](10300-a-window-for-avx2.md) A window of totals makes a dense step 12% cheaper on Zen 3
 - [10301](10301-what-the-first-iteration-adds.md) The first iteration adds the work of one more, and steady observations still cost 1.6 times
 - [10701](10701-checking-products-meshes-and-the-release.md) Products, meshes and the release, checked once more
+- [10400](10400-starved-machines-are-left-out.md) Starved machines are left out of the next cycles
+- [10401](10401-two-loosened-tests-and-two-known-issues.md) Two loosened tests, and two known issues that had no test

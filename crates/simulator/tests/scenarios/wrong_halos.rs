@@ -72,10 +72,16 @@ fn a_new_leader_finds_the_wrong_halo_too() {
 #[test]
 fn iterations_that_are_divided_anew_are_not_taken_for_wrong() {
     // About one world in three has a block that stays while its neighbours change.
-    each_seed(|seed| (0..4).for_each(|world| divide_open_iterations_anew(4 * seed + world)));
+    each_seed(|seed| (0..4).for_each(|world| divide_open_iterations_anew(4 * seed + world, false)));
 }
 
-fn divide_open_iterations_anew(seed: u64) {
+#[test]
+#[should_panic(expected = "right iterations were computed again")]
+fn a_new_leader_does_not_take_them_for_wrong_either() {
+    (0..100).for_each(|seed| divide_open_iterations_anew(seed, true));
+}
+
+fn divide_open_iterations_anew(seed: u64, is_leader_lost: bool) {
     let mut scene = Scene::new(seed, 8, |it| it.model.reads_statistics = false);
     scene.observe("first");
     scene.world.run(scene.sim, 2).unwrap();
@@ -94,7 +100,11 @@ fn divide_open_iterations_anew(seed: u64) {
         it.ledger().head(sim).unwrap().1.open.front().is_none_or(|it| it.plan != plan)
     };
     scene.world.until("they are placed again", is_new);
+    if is_leader_lost {
+        scene.world.kill(leader);
+    }
     scene.world.heal();
     scene.world.run(sim, 12).unwrap();
-    assert!(!scene.world.has_mark("a step had read other blocks than were committed"));
+    let is_alarmed = scene.world.has_mark("a step had read other blocks than were committed");
+    assert!(!is_alarmed, "right iterations were computed again");
 }
