@@ -273,6 +273,7 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [7003](7003-a-join-claimed-an-abandoned-block.md) A join claimed a block that had been abandoned meanwhile
 - [7005](7005-lowered-budgets-refused-a-run.md) Budgets that were lowered for a moment refused a run for good
 - [9003](9003-a-fork-waited-behind-old-readers.md) A fork and a tag waited two minutes behind readers of old commits
+- [10001](10001-a-fourth-copy-stayed-while-a-room-was-out.md) A fourth copy stayed while a room was out
 
 ## Memory
 

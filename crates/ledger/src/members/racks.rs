@@ -79,7 +79,12 @@ impl Ledger {
         self.most_in_one_rack(&members, outlook) < members.len()
     }
 
-    fn spans_racks_with(&self, node: NodeId, others: &[NodeId], outlook: Outlook) -> bool {
+    pub(super) fn spans_racks_with(
+        &self,
+        node: NodeId,
+        others: &[NodeId],
+        outlook: Outlook,
+    ) -> bool {
         self.spans_racks(&Holders::from_iter(others.iter().copied().chain([node])), outlook)
     }
 

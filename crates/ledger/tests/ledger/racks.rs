@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use stratus_ledger::{Command, CommandResult, Decision, Error, Format, Ledger, NodeHealth};
+use stratus_ledger::{
+    Cause, Command, CommandResult, Decision, Error, Format, Holdings, Ledger, Name, NodeHealth,
+};
 use stratus_planner::NodeId;
 
 use crate::age::Forecast;
@@ -237,6 +239,32 @@ fn a_witness_is_a_third_place_unless_it_has_the_label_of_a_room() {
             (voters, before)
         );
     }
+}
+
+#[test]
+fn while_a_room_is_out_a_fourth_copy_is_given_up_only_in_the_other() {
+    let mut cluster = labelled(&[4, 1]);
+    let voters = cluster.ledger().members.iter().map(|it| it.address).collect();
+    cluster.apply_decision(Decision::Voters(voters));
+    let mut forecast = Forecast::in_cluster(cluster, 1);
+    let (record, nodes) = (forecast.record("batch".into(), 0), forecast.acked_by());
+    let cluster = &mut forecast.cluster;
+    cluster.command(record).unwrap();
+    let id = *cluster.ledger().parcels.keys().next().unwrap();
+    let claim = Holdings { as_of: cluster.ledger().index, parcels: vec![id], ..<_>::default() };
+    for &node in &nodes {
+        cluster.command(Command::AddReplicas(node, claim.clone())).unwrap();
+    }
+    let (name, alone) = (Name::Parcel(id), nodes[4].node);
+    cluster.apply_decision(Decision::Health(alone, NodeHealth::Degraded(Cause::Silent)));
+    assert_eq!(cluster.ledger().holders(name).len(), 5);
+
+    for &node in nodes.iter().rev() {
+        cluster.command(Command::DropReplicas(node, vec![name])).unwrap();
+    }
+    let (ledger, fourth) = (cluster.ledger(), nodes[3].node);
+    assert!(ledger.holders(name).len() == 4 && ledger.holders(name).contains(&alone));
+    assert!(ledger.is_surplus_on(ledger.member(fourth).disk, name));
 }
 
 #[test]
