@@ -511,3 +511,4 @@ These decisions explain today's design.
 - [10701](10701-checking-products-meshes-and-the-release.md) Products, meshes and the release, checked once more
 - [10400](10400-starved-machines-are-left-out.md) Starved machines are left out of the next cycles
 - [10401](10401-two-loosened-tests-and-two-known-issues.md) Two loosened tests, and two known issues that had no test
+- [10000](10000-the-last-days-at-full-size.md) The last days at full size
