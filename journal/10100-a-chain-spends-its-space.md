@@ -30,10 +30,30 @@ A chain gets one raw block for its first records, and may spend the rest evenly 
 |---|---|
 | its chain is within that allowance, and the block is smooth | three states, quick |
 | its chain is within it, or may last from anchor to anchor | five states, quick |
-| any other, and all while the node's own disk is three-quarters full | five states, Golomb |
+| any other, and all while the node's own disk is three-quarters full or behind | five states, Golomb |
 
 The rule predicts no size. A chain that passes its allowance takes five states until it is within it again. The last row is there because the leader divides the sum of all disks,
-and because a lease or a leak can fill one whatever was planned. It limits how much is stored. It does not limit how fast a disk is written, which grows by about a seventh.
+and because a lease or a leak can fill one whatever was planned. It applies to a disk that is behind, too, for the reason below.
+
+## What it gained
+
+Two cycles of `--nodes 4 --shares 16 --disk 10GB --link-mb-s 100 --check windows`, three times in turn, on 32 quiet cores of Zen 3 (AVX2). Those disks hold a share 31 times, and 95 to 98% of the cells had twins.
+The second build has only this rule, without its part about disks that are behind. Five runs were right. The check of the sixth, with the older build, was cut off by our time limit.
+
+| median and range of six cycles | before | after |
+|---|---|---|
+| processor s | 453 (447 to 522) | **401** (392 to 418) |
+| a node's steps, processor s | 100 (98 to 115) | **87** (84 to 92) |
+| the nodes' memory, GB | 29.7 (24.0 to 29.8) | 23.4 (22.1 to 27.3) |
+| flushed, GB | 12.9 (12.7 to 13.1) | 16.5 (16.0 to 16.5) |
+| cycle, s | 23.5 (21.0 to 24.5) | **25.9** (17.2 to 29.4) |
+
+**The steps became an eighth cheaper, and the cycle longer.** We had counted a sixth more bytes, and there were 28% more. We did not find out why. A runner's lagging commits would explain a part (see below).
+The four nodes shared one disk. Ten of the twelve cycles flushed 0.53 to 0.65 GB/s while the cores were half idle, so that disk probably set the pace. The fifty machines' disks wrote 1.3 GB/s or more each, and took 0.2.
+
+So room is not enough. **A node now codes compactly while its last write took over 0.5 s.** A disk that limits a run has the whole window's records waiting, which takes seconds.
+The fifty machines' writes took 9 to 29 ms, unless they stalled ([9301](9301-the-two-bursts-of-writes.md)). The share of time for which a disk is busy, which [8101](8101-three-states-and-a-quick-coding.md) used, had ruled them out too.
+This part is tested in the simulator, and its gain has not been measured.
 
 ## What was not built
 

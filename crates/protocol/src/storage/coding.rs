@@ -6,7 +6,8 @@
 use stratus_codec::Coding;
 
 use super::settings::{
-    DEEP_SMOOTH_DIVISOR, FAST_LINK_BYTES_PER_S, FREE_DISK_DIVISOR, SHALLOW_PAST, SMOOTH_DIVISOR,
+    DEEP_SMOOTH_DIVISOR, FAST_LINK_BYTES_PER_S, FREE_DISK_DIVISOR, MAX_TIMELY_WRITE, SHALLOW_PAST,
+    SMOOTH_DIVISOR,
 };
 use crate::Iteration;
 use crate::context::Context;
@@ -58,14 +59,16 @@ pub(super) fn for_record(
     is_sent: bool,
     is_smooth: bool,
 ) -> Coding {
-    let are_bytes_cheap = has_free_disk(cx) && (!is_sent || has_fast_link(cx) == Some(true));
+    let are_bytes_cheap = can_disk_take_more(cx) && (!is_sent || has_fast_link(cx) == Some(true));
     if are_bytes_cheap { chain.coding(is_smooth) } else { Coding::default() }
 }
 
-/// The leader divides the sum of all disks, and this one may be fuller than the others.
-fn has_free_disk(cx: &Context) -> bool {
+/// Whether this node's disk keeps up with the steps, and has room. The leader divides the sum of all
+/// disks, and this one may be fuller than the others.
+fn can_disk_take_more(cx: &Context) -> bool {
     let disk_bytes = cx.id().map_or(0, |me| cx.ledger().member(me).disk_bytes);
-    cx.meter.counters.borrow().stored_bytes <= disk_bytes - disk_bytes / FREE_DISK_DIVISOR
+    cx.meter.last_write_time.get() <= MAX_TIMELY_WRITE
+        && cx.meter.counters.borrow().stored_bytes <= disk_bytes - disk_bytes / FREE_DISK_DIVISOR
 }
 
 /// Whether a block changes so smoothly that `SHALLOW_PAST` states predict it well, judging by a record

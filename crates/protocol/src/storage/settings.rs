@@ -43,6 +43,8 @@ pub const SUPERSEDED_DISK_DIVISOR: u64 = 32;
 pub const FAST_LINK_BYTES_PER_S: f64 = 6e8;
 /// A disk takes those bytes only while its size divided by this is free.
 pub const FREE_DISK_DIVISOR: u64 = 4;
+/// A disk that takes longer for a write is behind the steps, so more bytes would delay the commits.
+pub const MAX_TIMELY_WRITE: Duration = Duration::from_millis(500);
 /// The states that the shallow coding reads.
 pub const SHALLOW_PAST: usize = 3;
 /// A block stays with that coding while its records take at most its size divided by this. A rougher

@@ -92,6 +92,18 @@ fn a_node_whose_own_disk_is_nearly_full_codes_against_five_states() {
 }
 
 #[test]
+fn nodes_code_against_five_states_while_their_disks_are_behind() {
+    let mut scene = scene(0, SLOWEST_LINK, model::SMOOTH);
+    for (flush, last, expected) in [(SECOND / 10, 9, 3), (SECOND, 15, 5), (SECOND / 10, 21, 3)] {
+        scene.world.set_times(flush, SECOND / 100_000);
+        step_to(&mut scene, last);
+        let mut found = past_lens(&mut scene, last);
+        found.sort_unstable();
+        assert_eq!(found[found.len() / 2], expected, "with flushes of {flush:?}");
+    }
+}
+
+#[test]
 fn three_states_survive_late_cancellations_changing_links_and_a_lost_disk() {
     each_seed(|seed| {
         let mut scene = scene(seed, [SLOWEST_LINK, FAST_LINK][seed as usize % 2], model::SMOOTH);
