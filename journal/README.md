@@ -512,3 +512,4 @@ These decisions explain today's design.
 - [10400](10400-starved-machines-are-left-out.md) Starved machines are left out of the next cycles
 - [10401](10401-two-loosened-tests-and-two-known-issues.md) Two loosened tests, and two known issues that had no test
 - [10000](10000-the-last-days-at-full-size.md) The last days at full size
+- [10402](10402-keeping-a-restarting-nodes-place.md) Keeping a restarting node's place was tried, and not taken
