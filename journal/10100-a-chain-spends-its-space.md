@@ -55,6 +55,12 @@ So room is not enough. **A node now codes compactly while its last write took ov
 The fifty machines' writes took 9 to 29 ms, unless they stalled ([9301](9301-the-two-bursts-of-writes.md)). The share of time for which a disk is busy, which [8101](8101-three-states-and-a-quick-coding.md) used, had ruled them out too.
 This part is tested in the simulator, and its gain has not been measured.
 
+## On fifty machines
+
+One forecast day on Zen 4 ran this rule without that last part, and with other changes to the step (0f69b86e). So it shows the disks, and no gain of the rule alone.
+Each cycle flushed 384 to 394 GB, against 320 in 9001. Chains had six raw blocks for two cycles and then five, so they kept their full length. No disk filled, and the mean one held 13 GB at the end.
+A node's steps took 98 to 104 processor seconds. The worst node waited for its disk for 0.0, 1.3, 0.3, 0.8 and 5.4 s in the five cycles, so stalls remain.
+
 ## What was not built
 
 - **Unary digits** can be no shorter than the Golomb code, which saves 5% with three states. They need `pext`, a fourth code and a change of format.
