@@ -72,11 +72,6 @@ pub const MIN_PIECE_CELLS: usize = 1024;
 
 /// How often a read begins again with the newest commit, before its reader takes a lease.
 pub const UNLEASED_ATTEMPTS: usize = 3;
-/// During a run, it begins again only within this time. A slower read would be too late again.
-pub const UNLEASED_RETRY_TIME: Duration = Duration::from_millis(200);
-/// During a run, a window of more nodes than this is leased at once. It is likely that one of them
-/// drops the commit before it is asked.
-pub const MAX_UNLEASED_NODES: usize = 8;
 /// The reader also takes a lease if one attempt lasts this long, since it may need a replay.
 pub const UNLEASED_TIMEOUT: Duration = WAIT_FOR_FORWARDING;
 

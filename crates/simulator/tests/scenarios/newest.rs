@@ -1,7 +1,6 @@
 //! Reads of the newest commit that take no lease. The checkers compare each with the reference, and
 //! with what had been committed when it began.
 
-use stratus_grid::{Grid, Region};
 use stratus_protocol::{Error, Iteration, Request, Response};
 use stratus_simulator::HostId;
 
@@ -9,15 +8,8 @@ use crate::scene::{SECOND, Scene, each_seed};
 
 /// The commit that `host` gives, or `None` if it wants a lease.
 fn read(scene: &mut Scene, host: HostId) -> Result<Option<Iteration>, Error> {
-    read_window(scene, host, scene.simulation().definition.grid.whole())
-}
-
-fn read_window(
-    scene: &mut Scene,
-    host: HostId,
-    region: Region,
-) -> Result<Option<Iteration>, Error> {
-    let request = Request::ReadNewest { sim: scene.sim, region, field: None };
+    let (sim, region) = (scene.sim, scene.simulation().definition.grid.whole());
+    let request = Request::ReadNewest { sim, region, field: None };
     Ok(match scene.world.call_once(host, request, 60 * SECOND).expect("an answer")? {
         Response::Window { iteration, .. } => Some(iteration),
         _ => None,
@@ -90,53 +82,5 @@ fn a_read_goes_to_the_second_holder_of_a_node_that_has_just_been_killed() {
         let (leader, killed) = (scene.world.leader().unwrap(), scene.follower());
         scene.world.kill(killed);
         assert_eq!(read(&mut scene, leader), Ok(Some(3)));
-    });
-}
-
-/// Starts a run whose next commit is far off, so that no read comes too late.
-fn begin_a_long_iteration(scene: &mut Scene) {
-    let sim = scene.sim;
-    scene.world.set_times(SECOND / 1000, SECOND);
-    scene.start_running(4);
-    scene.world.until("it is open", |it| !it.ledger().head(sim).unwrap().1.open.is_empty());
-    scene.world.pass(SECOND);
-}
-
-#[test]
-fn a_window_of_many_nodes_is_leased_at_once_during_a_run() {
-    each_seed(|seed| {
-        let grid = Grid::new([1, 640, 640], [false; 3]).unwrap();
-        let mut scene = Scene::new(seed, 14, |it| it.grid = grid);
-        scene.world.set_times(SECOND / 1000, SECOND / 100_000_000);
-        scene.world.run(scene.sim, 3).unwrap();
-        let host = scene.follower();
-        assert_eq!(read(&mut scene, host), Ok(Some(3)));
-        begin_a_long_iteration(&mut scene);
-        assert_eq!(read(&mut scene, host), Ok(None));
-        let corner = Region { low: [0; 3], high: [1, 4, 4] };
-        assert_eq!(read_window(&mut scene, host, corner), Ok(Some(3)));
-    });
-}
-
-#[test]
-fn a_slow_read_that_fails_is_begun_again_only_between_runs() {
-    each_seed(|seed| {
-        for is_running in [false, true] {
-            let mut scene = Scene::new(seed, 5, |_| {});
-            scene.world.run(scene.sim, 3).unwrap();
-            if is_running {
-                begin_a_long_iteration(&mut scene);
-            }
-            let newest = &scene.world.ledger().checkpoints[&scene.simulation().state(3)];
-            let hosts_of =
-                |at| Vec::from_iter(newest.holders(at).iter().map(|&it| scene.host_of(it)));
-            let leader = scene.world.leader();
-            let mut all = (0..newest.plan().assignments.len()).map(hosts_of);
-            let holders = all.find(|it| Some(it[0]) != leader).unwrap();
-            let is_apart = |it: &HostId| !holders.contains(it) && Some(*it) != leader;
-            let reader = scene.world.hosts().into_iter().find(is_apart).unwrap();
-            scene.world.cut(&[reader], &holders[..1]);
-            assert_eq!(read(&mut scene, reader), Ok((!is_running).then_some(3)));
-        }
     });
 }
