@@ -84,3 +84,24 @@ fn a_read_goes_to_the_second_holder_of_a_node_that_has_just_been_killed() {
         assert_eq!(read(&mut scene, leader), Ok(Some(3)));
     });
 }
+
+#[test]
+#[should_panic(expected = "the read waits for the leader")]
+fn a_read_is_not_delayed_by_a_leader_that_gets_no_processor() {
+    let mut scene = Scene::new(0, 5, |_| {});
+    scene.world.set_message_time(SECOND / 2000);
+    scene.world.run(scene.sim, 3).unwrap();
+    let (leader, reader) = (scene.world.leader().unwrap(), scene.follower());
+    let newest = &scene.world.ledger().checkpoints[&scene.simulation().state(3)];
+    let (grid, blocks) = (scene.simulation().definition.grid, &newest.plan().assignments);
+    let at = (0..blocks.len()).find(|&at| scene.host_of(newest.holders(at)[0]) != leader).unwrap();
+    let region = grid.region(blocks[at].block);
+    let request = Request::ReadNewest { sim: scene.sim, region, field: None };
+    let is_prompt = |scene: &mut Scene| {
+        let reply = scene.world.call_once(reader, request.clone(), SECOND / 5);
+        matches!(reply, Some(Ok(Response::Window { .. })))
+    };
+    assert!(is_prompt(&mut scene));
+    scene.world.set_paused(leader, true);
+    assert!(is_prompt(&mut scene), "the read waits for the leader");
+}

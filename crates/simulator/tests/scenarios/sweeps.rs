@@ -76,6 +76,18 @@ fn a_sweep_beside_a_forecast_costs_the_nodes_no_more_than_its_turns() {
 }
 
 #[test]
+#[should_panic(expected = "every entry examines runs that only rest")]
+fn beside_a_forecast_the_runs_that_rest_cost_no_more_than_idle_ones() {
+    let mut scene = slow_scene(0, 1);
+    let forks = sweep(&mut scene, "ada", 0, 40);
+    scene.start_running(ENDLESS);
+    start(&mut scene.world, &forks, ENDLESS);
+    scene.world.pass(10 * SECOND);
+    // They share two iterations a second, so a few would be enough.
+    assert!(count_active(&scene.world, &forks) <= 8, "every entry examines runs that only rest");
+}
+
+#[test]
 fn endless_runs_take_turns_evenly_between_users_and_none_starves() {
     let mut scene = slow_scene(0, 0);
     let [many, few] = [("ada", 60), ("bob", 20)].map(|(it, n)| sweep(&mut scene, it, 0, n));
