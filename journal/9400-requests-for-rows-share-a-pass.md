@@ -35,4 +35,4 @@ and read, checked and indexed the parcels again for each. That takes 15 ms, and 
 | 7741e765 | 27.2, 30.7 | 10.2, 13.4 | 0.57 | 2.2 |
 | fe9106fe | 18.9, 21.0 | 4.3, 5.9 | 0.54 | 3.6 |
 
-**The reads miss their target, which is half of 7741e765's time, and are slower than they were.** At 6dd20dea, whose readers took leases, the slowest 1% took 1.7 s on the first machine. The cause has not been looked for.
+**The reads miss their target, which is half of 7741e765's time, and are slower than they were.** At 6dd20dea, whose readers took leases, the slowest 1% took 1.7 s on the first machine. [10501](10501-three-comparisons-with-the-last-release.md) has the cause.

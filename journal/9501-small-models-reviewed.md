@@ -29,4 +29,4 @@ The node would then answer nobody, and no cancel could reach the step. It needs 
 ## 512 x 512 is still slower
 
 The rules for small states do not apply to its 1 MiB. In turn on that machine, 7741e765 made 218, 329 and 446 commits a second, and this build 71, 89 and 356.
-A commit took 42, 35 and 30 ms of processor time against 71, 60 and 35. The first two pairs had a very busy host, but all three point the same way. The cause is not known.
+A commit took 42, 35 and 30 ms of processor time against 71, 60 and 35. The first two pairs had a very busy host, but all three point the same way. The cause is not known. It was mostly noise ([10501](10501-three-comparisons-with-the-last-release.md)).

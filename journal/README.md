@@ -506,6 +506,7 @@ These decisions explain today's design.
 - [9201](9201-what-a-lost-rack-and-leader-cost.md) What a lost rack and a lost leader cost
 - [10700](10700-a-rule-for-centres-on-one-circle.md) A stated rule for centres that lie on one circle
 - [10500](10500-a-read-renews-under-its-readers-number.md) A read renews its lease under its reader's number
+- [10501](10501-three-comparisons-with-the-last-release.md) A stencil of 512 x 512, reads on 1,000 nodes, and 2,000 forks
 - [10300](10300-a-window-for-avx2.md) A window of totals makes a dense step 12% cheaper on Zen 3
 - [10301](10301-what-the-first-iteration-adds.md) The first iteration adds the work of one more, and steady observations still cost 1.6 times
 - [10701](10701-checking-products-meshes-and-the-release.md) Products, meshes and the release, checked once more
