@@ -12,6 +12,7 @@ The first six iterations open under that plan. A second plan, with the node, fol
 | as it is | 3.1 | 1.70 | 0.34 |
 | as it is, again | 6.2 | 1.30 | 0.30 |
 | the plan keeps the node's place | 3.2 | 1.72 | 0.24 |
+| that, again | 5.7 | 1.31 | 0.30 |
 | that, and the cycle's first iteration waits for the node | 2.6 | 1.72 | 0.24 |
 | the same, again | 4.6 | 1.21 | 1.06 |
 | the node stays out until the next cycle | 5.0 | 1.32 | 0.27 |
