@@ -33,3 +33,4 @@ After `--take-over`, a folder with the later work used to join and be overwritte
 **Tests.** `test_a_newest_folder_is_kept_out_before_the_archive_has_been_read`, which was expected to fail, now also follows the advice and finds the batch.
 `test_a_node_that_was_off_keeps_its_later_work_from_copies_that_have_gone_on` has no archive, and a node that does not vote.
 The window is in `a_newest_log_takes_no_entries_from_old_copies_that_have_elected_a_leader_without_it`. In the random seeds of consensus, every node that saves a frontier starts with its version as its progress.
+5,000 fresh seeds of `random_faults` passed, from 1799589331 on. The cluster's simulator gives its nodes no progress, so no test reaches the check before a join.
