@@ -2,3 +2,7 @@
 
 **The question, which only many machines can answer.** Records have three states again on the lab's disks (10100), and the checks and dense folds are cheaper.
 Do fifty such disks keep up for a whole day, where three filled before, and what does a cycle then take?
+
+## Products on twelve machines
+
+**The question, which one machine cannot answer.** With 96 shares on twelve machines, do 40 readers of a composite slow a cycle by under 5%? Two single cycles had been too noisy to tell.
