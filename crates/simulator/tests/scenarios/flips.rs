@@ -1,6 +1,6 @@
 //! A bit that flips in memory is never committed. The checkers compare each commit with the reference.
 
-use stratus_grid::Grid;
+use stratus_grid::{Cells, Grid, Region, Seal};
 use stratus_simulator::Flipped;
 
 use crate::scene::{SECOND, Scene, each_seed};
@@ -51,4 +51,15 @@ fn a_flipped_copy_with_assigned_values_is_made_again() {
             scene.world.assign(scene.sim, &assigned).unwrap();
         });
     }
+}
+
+#[test]
+#[should_panic(expected = "two flips went unnoticed")]
+fn two_flips_that_cancel_in_a_sum_are_found() {
+    let region = Region { low: [0; 3], high: [1, 1, 2] };
+    let bytes = |cells: [f32; 2]| Vec::from_iter(cells.into_iter().flat_map(f32::to_le_bytes));
+    let mut seal = Seal::new(region, 4, [0; 3]);
+    seal.add(&bytes([1.0, 3.0]));
+    let flipped = Cells::new(region, bytes([1.5, 2.0])).with_seal(seal);
+    assert!(!flipped.is_intact(region), "two flips went unnoticed");
 }
