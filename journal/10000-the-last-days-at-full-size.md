@@ -6,3 +6,7 @@ Do fifty such disks keep up for a whole day, where three filled before, and what
 ## Products on twelve machines
 
 **The question, which one machine cannot answer.** With 96 shares on twelve machines, do 40 readers of a composite slow a cycle by under 5%? Two single cycles had been too noisy to tell.
+
+## The release on fifty machines
+
+**The question, which only that many can answer.** What does a day take on the final build, and what does 7741e765 take on the same machines?

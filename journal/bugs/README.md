@@ -1038,4 +1038,5 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [5202](5202-the-simulator-damaged-an-evicted-commit.md) The simulator tried to damage a commit that had no copies
 - [5206](5206-the-simulator-did-not-send-again.md) The simulator took a right refusal for a lack of progress
 - [6503](6503-a-test-depended-on-the-processor.md) A test of the cross-check depended on the processor
+- [10002](10002-a-test-killed-the-service-before-it-had-started.md) A test killed the service before it had started
 - [10600](10600-an-upgrade-test-raced-with-the-frontier.md) A test of an upgrade raced with the saving of the frontier

@@ -67,6 +67,10 @@ class Service:
     def names(self, folder):
         return {path.name for path in (self.inbox / folder).glob("*.parquet")}
 
+    def await_a_line(self):
+        size = self.log.stat().st_size
+        eventually(lambda: self.log.stat().st_size > size or self.process.poll() is not None)
+
     def await_file(self, name):
         eventually(lambda: not (self.inbox / name).exists())
 

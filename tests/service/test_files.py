@@ -2,6 +2,7 @@
 
 import contextlib
 import gzip
+import itertools
 import os
 import random
 import shutil
@@ -59,10 +60,16 @@ def parquet(columns):
 
 
 def deliver_through_faults(service, cluster, seed):
-    """Delivers files, and kills the service and nodes, until the service ends by itself."""
+    """Delivers files, and kills the service and nodes, until the service ends by itself.
+
+    Every second life is counted from its first line in the log. Otherwise a busy machine would kill
+    it before it had started, every time.
+    """
     rng, good, bad = random.Random(seed), {}, set()
-    while True:
+    for life in itertools.count():
         with service:
+            if life % 2:
+                service.await_a_line()
             for _ in range(rng.randrange(10, 80)):
                 name = f"scan-{(number := len(good) + len(bad)):05d}.parquet"
                 if rng.random() < 0.2:
