@@ -40,6 +40,10 @@ because `STRATUS_VECTORS` changes only the kernel. Each figure is one run's, in 
 This processor has twice Zen 3's second-level cache. So the old cells were probably in the cache before, and this table cannot show the gain that the change was made for.
 The changes to the checks were built together, and only the sent halos have a row of their own.
 
+On a Zen 3 of 32 cores, one run of 9cf1cc31 with `--nodes 4 --shares 8` and no twins had **3.7% of the nodes' samples in the checks,** and 2.3% in the digest.
+The samples include the loading, and 13% of them cleared new pages. Without those pages the checks took 4.2%, and 5.6% of the step threads. With twins, the share lies between those two by our count.
+The build before this change was not profiled there.
+
 ## The digest
 
 With AVX2 it costs nearly as much as all the checks. Its definition is stored, so only its instructions can change. These are ns a cell in C on the same machine, for a tile in the cache.
@@ -71,3 +75,27 @@ First touches of pages take 3 to 6% of two cycles. Cutting, coding and decoding 
 ## The copies of an assignment
 
 The simulator had found that a bit which flipped in a copy with assigned values was committed. `flips.rs` now has that scenario, and `assigned-copies-are-not-checked.patch` undoes the fix.
+
+## Against 7741e765
+
+These are three runs of each build in turn, on a Zen 3 of 32 cores with AVX2. The new build is 9cf1cc31. The host was busy in the first two pairs, and quiet in the third.
+To save time the limit was not run. Each answer had the rival's digest, or with 16 shares the reference's single iterations. AVX-512 was not measured.
+
+| | 7741e765 | 9cf1cc31 | ratio in each pair | target |
+|---|---|---|---|---|
+| `--nodes 8 --cores 8`, processor s | 82.6, 67.9, 50.1 | 73.8, 54.8, 52.5 | 0.89, 0.81, **1.05** | 0.6 |
+| `--nodes 4 --shares 16`, processor s | 600, 514, 407 | 317, 247, 255 | 0.53, 0.48, **0.63** | 0.45 |
+| `--nodes 16 --cores 32`, processor s | 164, 91.8, 78.4 | 102, 76.5, 70.5 | 0.62, 0.83, 0.90 | |
+| `--nodes 4 --shares 16`, cycle s | 40.7, 29.4, 23.0 | 21.8, 27.0, 17.7 | 0.54, 0.92, 0.77 | |
+
+| | 7741e765's cycle, s | 9cf1cc31's cycle, s | its rival, s | ratio to the rival | target |
+|---|---|---|---|---|---|
+| `--nodes 8 --cores 8` | 13.6, 9.6, 6.8 | 10.7, 7.7, 7.1 | 7.9, 6.8, 5.3 | **1.36**, 1.13, 1.32 | 0.8 |
+| `--nodes 16 --cores 32` | 12.6, 4.9, 3.4 | 6.8, 3.4, 3.0 | 6.6, 3.4, 2.9 | 1.02, 0.98, **1.06** | 0.8 |
+
+**All four targets are missed.** The gain is that of having no twins, which 7741e765 chose for 95% of the cells of 16 shares. Where it chose none, the two builds take about as long.
+
+## Random models
+
+On 9d6bb1f9, with Python 3.11, 1,766 models for the fast path agreed with the reference on each of AVX-512, AVX2 and the portable vectors.
+Of 560 ordinary models, 456 agreed, 54 were refused, and 49 failed everywhere. One more failed in both Python and the reference, but in a helper, which the judge counts as a defect. The generator now keeps that failure on its doubtful line.
