@@ -503,6 +503,7 @@ These decisions explain today's design.
 - [10200](10200-checks-that-stay-in-the-cache.md) Checks that stay in the cache, and a digest in four chains
 - [9601](9601-samples-and-doubt.md) A self-test, samples, and commits in doubt
 - [9900](9900-an-outside-check-of-reads-rooms-and-faulty-machines.md) An outside check of reads, rooms and faulty machines
+- [10800](10800-an-outside-check-of-release-0-3-0.md) An outside check of release 0.3.0
 - [9201](9201-what-a-lost-rack-and-leader-cost.md) What a lost rack and a lost leader cost
 - [10700](10700-a-rule-for-centres-on-one-circle.md) A stated rule for centres that lie on one circle
 - [10500](10500-a-read-renews-under-its-readers-number.md) A read renews its lease under its reader's number
