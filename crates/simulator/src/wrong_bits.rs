@@ -311,11 +311,15 @@ impl World {
         Some(())
     }
 
+    /// Only a culprit may be overruled. A node that takes its place on its machine inherits the fault.
     pub(crate) fn check_blame(&mut self, ledger: &Ledger) {
-        for host in ledger.members.iter().filter(|it| it.is_faulty).map(HostId::of) {
+        for member in ledger.members.iter().filter(|it| it.is_faulty) {
             self.marks.insert("a twin was overruled");
+            let (host, culprits) = (HostId::of(member), &self.oracle.wrong_bits.culprits);
+            let is_heir = member.times_overruled == 0
+                && culprits.iter().any(|&it| self[it].machine == self[host].machine);
             let how = format_args!("{host} was blamed for another machine's wrong cells");
-            Promise::Progress.require(self.oracle.wrong_bits.culprits.contains(&host), how);
+            Promise::Progress.require(culprits.contains(&host) || is_heir, how);
         }
     }
 
