@@ -115,6 +115,7 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [6724](6724-drain-waits-for-a-reader.md) After disks were replaced, a drain never ends while a reader keeps an old commit open
 - [6725](6725-forgotten-node-of-the-release-is-called-off.md) Beside a voter that still runs 1fa55793, the health check says to start it, and `declare-lost` ends with a traceback
 - [7004](7004-a-drain-under-load-took-over-two-minutes.md) A drain under load took over two minutes
+- [10910](10910-a-moved-disk-cleared-a-faulty-node.md) A disk that moved to a faulty machine cleared that machine's node
 
 ## Leaders and links
 

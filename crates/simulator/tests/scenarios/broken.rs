@@ -3,7 +3,7 @@
 use stratus_protocol::{Error, Request};
 use stratus_simulator::{Broken, HostId};
 
-use crate::scene::{Scene, each_seed};
+use crate::scene::{SECOND, Scene, each_seed};
 
 /// A simulation at iteration 23, and the host of its first block.
 fn scene(seed: u64, machines: usize, verifies_all: bool) -> (Scene, HostId) {
@@ -36,6 +36,38 @@ fn a_node_that_fails_its_self_test_commits_nothing_and_rests_until_it_is_cleared
         scene.world.call(Request::ClearFault { node: scene.member(wrong).id }).unwrap();
         assert_eq!(faulty(&scene), []);
         scene.world.recover();
+    });
+}
+
+/// Moves a sound node's disk to a machine whose node is faulty and still runs. Returns the faulty
+/// host and the new one.
+fn move_a_disk_to_a_faulty_machine(seed: u64) -> (Scene, HostId, HostId) {
+    let (mut scene, wrong) = scene(seed, 5, false);
+    scene.world.set_broken(wrong, Some(Broken::Plainly));
+    scene.world.run(scene.sim, 30).unwrap();
+    assert_eq!(faulty(&scene), [wrong]);
+    // Another failed self-test would mark it anew.
+    scene.world.set_broken(wrong, None);
+    scene.world.move_disk(HostId((wrong.0 + 1) % 5), wrong.0);
+    scene.world.pass(30 * SECOND);
+    (scene, wrong, HostId(5))
+}
+
+#[test]
+fn a_disk_that_moves_to_a_faulty_machine_inherits_the_fault() {
+    each_seed(|seed| {
+        let (mut scene, _, moved) = move_a_disk_to_a_faulty_machine(seed);
+        let heir = scene.member(moved);
+        assert_eq!((heir.is_faulty, heir.times_overruled), (true, 0));
+        scene.world.recover();
+    });
+}
+
+#[test]
+fn a_faulty_node_stays_faulty_when_a_disk_moves_to_its_machine() {
+    each_seed(|seed| {
+        let (scene, wrong, moved) = move_a_disk_to_a_faulty_machine(seed);
+        assert_eq!(faulty(&scene), [wrong, moved], "the fault was forgotten");
     });
 }
 
