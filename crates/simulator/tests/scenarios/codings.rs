@@ -1,7 +1,7 @@
 //! Each node codes its records by what is scarce, and keeps only the states that they need.
 
 use stratus_grid::{Dtype, Field, Grid, Schema};
-use stratus_protocol::StateId;
+use stratus_protocol::{Request, StateId};
 use stratus_simulator::{HostId, World, model};
 
 use crate::scene::{SECOND, Scene, each_seed};
@@ -195,6 +195,22 @@ fn an_anchor_that_is_still_a_difference_survives_a_lost_disk_a_drain_and_a_full_
         scene.world.pass(10 * SECOND);
         assert!(past_lens(&mut scene, 50).iter().all(|&past_len| past_len == 0));
         scene.world.read(sim, 50).unwrap();
+    });
+}
+
+#[test]
+fn damage_to_leased_chains_spares_a_copy_of_an_anchor_that_is_still_a_difference() {
+    each_seed(|seed| {
+        let mut scene = scene(seed, SLOWEST_LINK, model::SMOOTH);
+        let (sim, host) = (scene.sim, scene.follower());
+        scene.world.kill(host);
+        scene.world.run(sim, 49).unwrap();
+        let lease = Request::TakeLease { sim, iteration: None, reader: None, user: None };
+        scene.world.call(lease).unwrap();
+        scene.world.run(sim, 50).unwrap();
+        scene.world.until("0 expires", |it| it.ledger().simulations[&sim].oldest() == 50);
+        scene.world.damage_leased_chains(sim);
+        scene.world.run(sim, 51).unwrap();
     });
 }
 
