@@ -276,6 +276,7 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [9003](9003-a-fork-waited-behind-old-readers.md) A fork and a tag waited two minutes behind readers of old commits
 - [10001](10001-a-fourth-copy-stayed-while-a-room-was-out.md) A fourth copy stayed while a room was out
 - [10920](10920-the-simulator-damaged-every-copy-of-an-anchor.md) The simulator damaged every copy of an anchor
+- [10921](10921-a-cancelled-rewrite-left-its-record.md) A cancelled rewrite left its record on the disk
 
 ## Memory
 

@@ -199,6 +199,21 @@ fn an_anchor_that_is_still_a_difference_survives_a_lost_disk_a_drain_and_a_full_
 }
 
 #[test]
+fn a_deletion_while_a_step_rewrites_its_anchor_leaves_no_record() {
+    each_seed(|seed| {
+        let mut scene = at_an_anchor(seed, true);
+        let (sim, host) = (scene.sim, scene.follower());
+        scene.world.set_disk_hung(host, true);
+        scene.start_running(51);
+        scene.world.pass(SECOND / 10);
+        scene.world.call(Request::Delete { sim }).unwrap();
+        scene.world.pass(SECOND / 10);
+        scene.world.set_disk_hung(host, false);
+        scene.world.check_disk_accounts();
+    });
+}
+
+#[test]
 fn damage_to_leased_chains_spares_a_copy_of_an_anchor_that_is_still_a_difference() {
     each_seed(|seed| {
         let mut scene = scene(seed, SLOWEST_LINK, model::SMOOTH);

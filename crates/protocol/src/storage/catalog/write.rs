@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
+use futures_channel::oneshot;
 
 use super::{Catalog, Change, Entry, predecessor};
 use crate::message::{RecordMeta, encode};
@@ -55,6 +56,20 @@ pub(crate) fn store(cx: &Rc<LocalStore>, name: Name, label: RecordMeta, payload:
 
 /// Replaces the last record of a chain by a whole block, which is flushed first.
 pub(in crate::storage) async fn replace(
+    cx: &Rc<LocalStore>,
+    name: Name,
+    label: RecordMeta,
+    payload: Bytes,
+) -> Option<()> {
+    // A write cannot be cancelled, so its record is adopted or released even if the caller has gone.
+    let (task_cx, (sender, outcome)) = (cx.clone(), oneshot::channel());
+    cx.rt.detach(async move {
+        sender.send(write_and_adopt(&task_cx, name, label, payload).await).ok();
+    });
+    outcome.await.ok()?
+}
+
+async fn write_and_adopt(
     cx: &Rc<LocalStore>,
     name: Name,
     label: RecordMeta,
