@@ -17,9 +17,10 @@ IMAGES = Path(__file__).parents[1] / "docs" / "images"
 
 #: Each forecast day's file and title.
 DAYS = {
-    "day-50-released": "0.2.3 on 50 machines (Zen 3)",
-    "day-50": "today, on the same 50",
-    "day-200": "today, on 200 (Zen 4)",
+    "day-50": "0.3.0 on 50 (Zen 5)",
+    "day-50-released": "0.2.3 on the same 50",
+    "day-50-again": "0.3.0 again",
+    "day-200": "bb832eb9 on 200 (Zen 4)",
 }
 PHASES = {
     "ingest": ("ingest", "#e69f00"),
@@ -46,13 +47,13 @@ def draw_day(axes: Axes, name: str) -> None:
 
 
 def days() -> Figure:
-    figure = Figure(figsize=(9, 3.8), layout="constrained")
+    figure = Figure(figsize=(11, 3.8), layout="constrained")
     panels = figure.subplots(1, len(DAYS), sharey=True)
     for axes, name in zip(panels, DAYS, strict=True):
         draw_day(axes, name)
         axes.label_outer()
         axes.spines[["top", "right"]].set_visible(False)
-    panels[0].set_ylim(0, 56)
+    panels[0].set_ylim(0, 32)
     handles, labels = panels[0].get_legend_handles_labels()
     figure.legend(handles, labels, loc="outside lower center", ncols=len(labels), frameon=False)
     return figure
