@@ -12,3 +12,7 @@ that a reader had asked for, from 13 on, and served them oldest first at about 3
 **Fix.** Durable commits have rounds of their own, and the two kinds take turns. Putting them first always would let a stream of forks starve the readers.
 
 **Test.** `durable_and_leased_commits_take_turns`. No scenario stages the whole case.
+
+**What remains.** The same audit failed again in a full run of 4681b6fe, with eight nodes and their clients on three saturated cores. The count fell from 1,299 to 42 in 49 s, and reached zero after 101 s.
+It then rose again, probably for new tags and forks, before every node had reported zero twice. Meanwhile replays advanced by about two iterations a second, most of them with a new plan.
+Replays that go through several wanted commits with one plan might end it. That was not built, and the test is unchanged.
