@@ -42,8 +42,10 @@ pub enum Format {
     V9,
     /// What folders of storage format 10 have.
     V10,
-    /// What this release writes.
+    /// What folders of storage format 11 have.
     V11,
+    /// What this release writes.
+    V12,
 }
 
 thread_local! {
@@ -53,7 +55,7 @@ thread_local! {
 
 impl Format {
     /// The format of new entries.
-    pub const CURRENT: Format = Format::V11;
+    pub const CURRENT: Format = Format::V12;
 
     /// The format that is being encoded or decoded.
     #[inline]
@@ -142,6 +144,10 @@ field_in_formats! {
     /// Marks a field that format 11 added.
     since_format_11, Format::V11..
 }
+field_in_formats! {
+    /// Marks a field that format 12 added.
+    since_format_12, Format::V12..
+}
 
 impl Ledger {
     /// The format of the entry that is being applied, or else of the last one. A change to what an
@@ -190,7 +196,8 @@ impl Ledger {
                     self.unreserve_spans();
                     Format::V11
                 }
-                Format::V11 => unreachable!("no format is later"),
+                Format::V11 => Format::V12,
+                Format::V12 => unreachable!("no format is later"),
             };
             self.locate_members();
             self.recount_in_full();
@@ -244,7 +251,7 @@ mod tests {
     #[test]
     fn replays_from_snapshots_of_any_age_and_format_agree() {
         let (mut log, mut entries, mut snapshots) = (Log::default(), Vec::new(), Vec::new());
-        let formats = [Format::V6, Format::V7, Format::V9, Format::V10, Format::V11];
+        let formats = [Format::V6, Format::V7, Format::V9, Format::V10, Format::V11, Format::V12];
         for format in formats.into_iter().flat_map(|format| [format; 2]) {
             snapshots.push(log.snapshot());
             if log.ledger().format() == Format::V6 {

@@ -64,13 +64,13 @@ impl From<OldModel> for Model {
 pub(crate) fn serialize<S: Serializer>(model: &Model, to: S) -> Result<S::Ok, S::Error> {
     match Format::in_use() {
         Format::V6 | Format::V7 => OldModel::from(model.clone()).serialize(to),
-        Format::V9 | Format::V10 | Format::V11 => model.serialize(to),
+        Format::V9 | Format::V10 | Format::V11 | Format::V12 => model.serialize(to),
     }
 }
 
 pub(crate) fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<Model, D::Error> {
     match Format::in_use() {
         Format::V6 | Format::V7 => OldModel::deserialize(from).map(Model::from),
-        Format::V9 | Format::V10 | Format::V11 => Model::deserialize(from),
+        Format::V9 | Format::V10 | Format::V11 | Format::V12 => Model::deserialize(from),
     }
 }

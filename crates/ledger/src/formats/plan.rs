@@ -71,13 +71,13 @@ impl<T: HasPlan> HasPlan for Option<T> {
 pub(crate) fn serialize<S: Serializer>(value: &impl HasPlan, to: S) -> Result<S::Ok, S::Error> {
     match Format::in_use() {
         Format::V6 | Format::V7 => value.to_old().serialize(to),
-        Format::V9 | Format::V10 | Format::V11 => value.serialize(to),
+        Format::V9 | Format::V10 | Format::V11 | Format::V12 => value.serialize(to),
     }
 }
 
 pub(crate) fn deserialize<'a, T: HasPlan, D: Deserializer<'a>>(from: D) -> Result<T, D::Error> {
     match Format::in_use() {
         Format::V6 | Format::V7 => T::Old::deserialize(from).map(T::from_old),
-        Format::V9 | Format::V10 | Format::V11 => T::deserialize(from),
+        Format::V9 | Format::V10 | Format::V11 | Format::V12 => T::deserialize(from),
     }
 }
