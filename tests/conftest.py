@@ -7,6 +7,8 @@ import pytest
 
 from stratus.local import shares
 
+pytest_plugins = ["node_logs"]
+
 #: What a cluster with no `disk=` may use. A share of the free space would differ from run to run.
 DISK_BYTES = 16 << 30
 
