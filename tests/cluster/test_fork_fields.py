@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+import xarray as xr
 
 import stratus
 from stratus import Sum
@@ -72,6 +73,28 @@ def test_a_fork_with_other_fields_goes_on_from_its_parents_cells_and_batches(par
 def test_a_fork_that_cannot_keep_its_values_is_refused(parent, other, why):
     with pytest.raises(stratus.InvalidError, match=why):
         parent.fork("refused", 2, model=other)
+
+
+def adding(values):
+    return model({"t": "f4", "new": "f8"}, defaults={"new": values})
+
+
+@pytest.mark.parametrize(
+    ("values", "why"),
+    [(np.zeros((71, 91)), "does not fit"), (np.r_[np.zeros(89), np.nan], "not finite")],
+)
+def test_first_values_that_are_refused_leave_no_fork(parent, values, why):
+    with pytest.raises(stratus.InvalidError, match=why):
+        parent.fork(name := f"corrected-{values.ndim}", 2, model=adding(values))
+    ramp = xr.DataArray(np.arange(90.0), {"x": np.arange(90)})
+    assert (parent.fork(name, 2, model=adding(ramp)).read().new.values == ramp.values).all()
+
+
+def test_a_fork_with_other_first_values_is_a_conflict(parent):
+    fork = parent.fork("edited", 2, model=adding(1.0))
+    with pytest.raises(stratus.ConflictError, match="began with other values of new"):
+        parent.fork("edited", 2, model=adding(2.0))
+    assert parent.fork("edited", 2, model=adding(np.ones(SHAPE))).id == fork.id
 
 
 def test_a_fork_gives_no_levels_to_a_surface_and_loses_no_probe_to_another_order():

@@ -92,6 +92,21 @@ def test_meshes_surfaces_and_quick_records_are_read_and_continued(archive, sourc
         assert since_format_11.survey(cluster) == expected["after"]
 
 
+@pytest.mark.parametrize("archive", SINCE_FORMAT_11, ids=lambda path: path.name)
+def test_the_scripts_that_made_a_mesh_and_a_fork_with_other_fields_run_again(archive, tmp_path):
+    unpack(archive, tmp_path)
+    with contents.local_cluster(tmp_path / since_format_11.FOLDER / "cluster") as cluster:
+        stored = cluster.open("mesh").grid
+        mesh = stratus.Mesh(stored.latitude, stored.longitude, levels=stored.heights)
+        sim = cluster.simulation(
+            "mesh", since_format_11.on_mesh, {"t": mesh.heights / 128}, grid=mesh
+        )
+        assert sim.observe(since_format_11.rows_on_mesh(1), id="scan-1").first_iteration == 1
+        added, model = cluster.open("added"), since_format_11.with_surface(age="i4")
+        first = added.history().commits[0].iteration
+        assert cluster.open("surface").fork("added", first, model=model).id == added.id
+
+
 def test_an_assignment_with_an_earlier_releases_random_id_does_not_count_again(
     tmp_path, monkeypatch
 ):

@@ -113,6 +113,20 @@ def test_winds_that_are_only_on_edges_are_fitted_and_written_once(make, tmp_path
     assert all(np.array_equal(again[it], after[it]) for it in (east, north, "w"))
 
 
+def test_a_repeated_write_of_float64_winds_changes_no_float32_edge(tmp_path):
+    ensemble = mpas()
+    winds = list(ensemble.names[1:3])
+    paths, _ = ensemble.write(
+        tmp_path, lambda it, _: it.drop_vars(winds).assign(u=it.u.astype("f4"))
+    )
+    files = stratus.MemberFiles(paths)
+    state = stratus.reference(ensemble.filter(files.grid), files, until=0) / 3
+    files.write(state)
+    first = ensemble.read(paths, "u")
+    files.write(state)
+    assert np.array_equal(ensemble.read(paths, "u"), first)
+
+
 @both
 def test_shuffling_the_cells_changes_no_bit_of_any_cells_answer(make):
     ensemble, answers = make(), []

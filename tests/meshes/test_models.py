@@ -6,13 +6,15 @@ import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
+from scipy.spatial import cKDTree
 
 import stratus
 from bench.meshes import EARTH_M, Independent, delaunay, vectors
 from cluster.cases import assert_same_bits
-from meshes.ensembles import degrees, icon, mpas
+from meshes.ensembles import degrees, icon, mpas, unit
 from stratus import Sum, nearby, plot
 from stratus.client import mesh_initial, mesh_state
+from stratus.mesh.raster import Raster
 from stratus.mesh.rows import Located
 
 RADIUS_M, VERTICAL_M = 7e3, 1200.0
@@ -128,6 +130,58 @@ def test_a_large_batch_is_located_as_its_small_parts_are():
     assert np.array_equal(whole.weights, np.concatenate([it.weights for it in parts]))
     chords = np.linalg.norm(mesh._layout.points[whole.corners[:, 0]] - whole.points, axis=1)
     assert chords.max() < 0.05
+
+
+def scattered(count):
+    """A region whose triangles have all shapes, with a hole."""
+    places = np.random.default_rng(3).uniform(-1, 1, (count, 2))
+    return places[np.hypot(*places.T) > 0.3].T
+
+
+@pytest.mark.parametrize("places", [degrees(icon().points), degrees(mpas().points), scattered(900)])
+def test_a_row_goes_to_its_nearest_cell_and_is_interpolated_in_its_triangle(places):
+    random, points = np.random.default_rng(0), vectors(*places)
+    heights = np.arange(6)[:, None] * 400 + random.uniform(0, 900, len(points))
+    mesh = stratus.Mesh(*places, levels=heights)
+    model = stratus.Model(
+        {"t": "f8", "rows": "i4"},
+        {},
+        {"nearest": Sum(quantum=1), "nearby": Sum(quantum=1)},
+        reach=0,
+        diagnostics={"t": "f8"},
+    )
+
+    @model.trigger
+    def trigger(obs, state, emit):
+        emit.diagnostics(t=state.interpolate(obs).t)
+        emit(obs.nearest, nearest=1)
+        for cell in nearby(obs):
+            emit(cell, nearby=1)
+
+    @model.aggregate
+    def aggregate(cell, total):
+        cell.rows = int(total.nearest) if total.nearest == total.nearby else -1
+
+    corners = points[random.choice(mesh._layout.triangles, 5000)]
+    rows = unit((random.dirichlet([0.5] * 3, 5000)[..., None] * corners).sum(axis=1))
+    table = dict(zip(("latitude", "longitude"), degrees(rows), strict=True))
+    table["height"] = random.uniform(900, 2000, len(rows))
+    initial = {"t": (t := random.normal(size=mesh.shape)), "rows": 0}
+    state = stratus.reference(model, initial, [(1, table)], grid=mesh)
+    columns, wanted = cKDTree(points).query(rows)[1], np.zeros(mesh.shape, int)
+    np.add.at(wanted, (abs(heights[:, columns] - table["height"]).argmin(axis=0), columns), 1)
+    assert np.array_equal(state.rows, wanted)
+    located = Located.on(mesh, table["latitude"], table["longitude"])
+    at = located.blend(located.values_at(t, located.levels_of(heights, table["height"])))
+    np.testing.assert_allclose(state.diagnostics[0]["t"], at, rtol=0, atol=1e-9)
+
+
+def test_a_pixel_of_a_map_has_its_nearest_cell():
+    raster = Raster.of(*degrees(icon().points))
+    pixels = np.meshgrid(raster.latitudes, raster.longitudes, indexing="ij")
+    pixels = vectors(*(it.ravel() for it in pixels))
+    found = np.linalg.norm(icon().points[raster.cells.ravel()] - pixels, axis=1)
+    np.testing.assert_allclose(found, cKDTree(icon().points).query(pixels)[0], rtol=0, atol=1e-9)
 
 
 def test_a_vertical_stage_of_a_grid_runs_unchanged():
@@ -263,6 +317,19 @@ def test_a_forks_new_field_later_stage_and_extreme_see_only_the_meshs_cells(clus
     assert cluster.open(fork.name).grid == mesh
     assert np.array_equal(state["sum"], 7 + (mesh.heights + 1))
     assert fork.statistics().least.item() == mesh.heights.min() + 1
+
+
+def test_a_forks_new_fields_get_each_cells_own_default(cluster, name):
+    mesh, parent = mesh_of(mpas()), stratus.Model({"t": "f8"})
+    defaults = {"north": mesh.latitude, "up": mesh.heights, "one": 1.0}
+    model = stratus.Model(dict.fromkeys(["t", *defaults], "f8"), defaults=defaults)
+    for it in parent, model:
+        it.aggregate(lambda cell, total: None)
+    sim = cluster.simulation(name, parent, {"t": 0}, grid=mesh)
+    state = sim.fork(f"{name}-fork", model=model).read()
+    assert all((state[field].values == values).all() for field, values in defaults.items())
+    anew = cluster.simulation(f"{name}-anew", model, {"t": 0}, grid=mesh).read()
+    assert state.stratus_digest == anew.stratus_digest
 
 
 def test_a_declaration_that_does_not_suit_its_grid_is_refused():

@@ -1,7 +1,8 @@
 """Forks whose model has other fields than their parent's.
 
 Such a fork is created with no cells. Nodes fill each of its pieces from the parent's commit, and
-the client sends only the defaults of the new fields.
+the client sends only the defaults of the new fields. Like an initial state, those are placed,
+checked and hashed before the fork exists.
 """
 
 from collections.abc import Mapping
@@ -9,12 +10,16 @@ from dataclasses import replace
 from typing import TYPE_CHECKING, Any
 
 from stratus.bounded_map import bounded_map
+from stratus.client.definition import FINGERPRINT
 from stratus.client.fields import Declaration
 from stratus.client.initial import Initial
 from stratus.client.lease import Lease, reading_again
+from stratus.client.mesh_initial import MeshInitial
+from stratus.client.pieces import box_of
 from stratus.client.transport import Request, Transport
 from stratus.client.trust import node_url
-from stratus.errors import InvalidError
+from stratus.errors import ConflictError, InvalidError
+from stratus.mesh import Mesh
 from stratus.model.surfaces import is_marked
 
 if TYPE_CHECKING:
@@ -35,7 +40,7 @@ def check_surfaces(model: "Model", parent: Mapping[str, Any]) -> None:
             )
 
 
-def new_fields(model: "Model", parent: Mapping[str, Any]) -> Initial | None:
+def new_fields(model: "Model", parent: Mapping[str, Any], mesh: Mesh | None) -> Initial | None:
     """The first values of the fields that the parent lacks, if there are any."""
     kept = Declaration.of(parent).state
     added = {name: dtype for name, dtype in model.state.items() if name not in kept}
@@ -47,25 +52,40 @@ def new_fields(model: "Model", parent: Mapping[str, Any]) -> Initial | None:
     if not added:
         return None
     declared = replace(Declaration.of_model(model), state=added)
-    values = Initial({name: model.defaults[name] for name in added}, declared, None, None, parent)
-    values.check()
-    return values
+    values = {name: model.defaults[name] for name in added}
+    if mesh:
+        return MeshInitial(values, declared, mesh, parent, is_assigned=True)
+    return Initial(values, declared, None, parent["shape"], parent, is_assigned=True)
 
 
-def attributes(model: "Model", parent: Mapping[str, Any]) -> dict[str, Any]:
-    """What output is to say of each field. The cluster takes only those of the new ones."""
-    has_projection = "crs" in parent["metadata"].get("coordinates", {})
-    mapping = {"grid_mapping": "crs"} if has_projection else {}
-    return {name: dict(model.attributes.get(name, {})) | mapping for name in model.state}
+def attributes(
+    model: "Model", added: Initial, parent: Mapping[str, Any], existing: Mapping[str, Any] | None
+) -> dict[str, Any]:
+    """What output is to say of each new field, with a hash of all their first values.
+
+    Raises if the fork is `existing`, and began with other values.
+    """
+    stated = {"grid_mapping": "crs"} if "crs" in parent["metadata"].get("coordinates", {}) else {}
+    own, fields = added.fingerprint(), existing["metadata"].get("fields", {}) if existing else {}
+    kept = {fields[name].get(FINGERPRINT) for name in added.names if name in fields}
+    # A fork of storage format 11 has no hash. If it is loaded, no values can be mixed into it.
+    if not (existing and kept == {None} and existing["committed"] is not None):
+        stated[FINGERPRINT] = own
+        if existing and kept - {own}:
+            raise ConflictError(
+                f"{existing['name']} exists, and began with other values of "
+                f"{', '.join(added.names)}. Choose another name, or delete it first."
+            )
+    return {name: dict(model.attributes.get(name, {})) | stated for name in added.names}
 
 
 def fill(transport: Transport, path: str, commit: Lease, added: Initial | None) -> None:
     """Has the pieces that the fork at `path` lacks made from its parent's `commit`."""
 
     def make(piece: dict[str, Any]) -> bytes:
-        body, box = b"", tuple(map(slice, piece["low"], piece["high"]))
-        if added:
-            records = added.cells(box).reshape(-1, 1).view("u4")
+        body = b""
+        if read:
+            records = read(box_of(piece)).reshape(-1, 1).view("u4")
             body = (records[0] if (records == records[0]).all() else records).tobytes()
         holder = tuple(map(node_url, piece.get("urls", ())))
 
@@ -79,4 +99,5 @@ def fill(transport: Transport, path: str, commit: Lease, added: Initial | None) 
     lacking = [piece for piece in pieces if not piece["loaded"]]
     # Neighbours go to the same nodes. In bit-reversed order, all nodes work at once.
     lacking.sort(key=lambda piece: f"{piece['index']:b}"[::-1])
+    read = added and added.reader(list(map(box_of, lacking)))
     list(bounded_map(make, lacking, THREADS))

@@ -57,7 +57,7 @@ def share_of(pieces: list[Piece], part: tuple[int, int] | None) -> list[Piece]:
     return pieces[index * len(pieces) // count : (index + 1) * len(pieces) // count]
 
 
-def _box(piece: Piece) -> Box:
+def box_of(piece: Piece) -> Box:
     return tuple(map(slice, piece["low"], piece["high"]))
 
 
@@ -65,7 +65,7 @@ def prepared(source: Initial, pieces: Sequence[Piece]) -> Upload:
     """Prepares to send pieces. If `source` has been hashed, they will have the hashed cells."""
     groups: list[Group] = []
     for piece in pieces:
-        group = Group(_box(piece), [piece])
+        group = Group(box_of(piece), [piece])
         while groups:
             both = hull([groups[-1].box, group.box])
             if not volume(groups[-1].box) + volume(group.box) == volume(both) <= source.box_cells:
@@ -83,7 +83,7 @@ def send_pieces(
     shown: Any,
 ) -> dict[int, bytes]:
     """Sends many pieces at once, each to a node that is to hold it. Returns answers by index."""
-    cells = max((volume(_box(it)) for group in upload.groups for it in group.pieces), default=1)
+    cells = max((volume(box_of(it)) for group in upload.groups for it in group.pieces), default=1)
     piece_bytes = cells * source.size_bytes // math.prod(source.shape)
     most_bytes = min(max(source.member_bytes // 2, LOADING_BYTES[0]), LOADING_BYTES[1])
     least, most = (
@@ -94,7 +94,7 @@ def send_pieces(
 
     def cut(group: Group) -> list[tuple[Piece, np.ndarray]]:
         words = upload.read(group.box)[..., None].view("u4")
-        return [(it, buffers.flat(words[within(_box(it), group.box)])) for it in group.pieces]
+        return [(it, buffers.flat(words[within(box_of(it), group.box)])) for it in group.pieces]
 
     def send(job: tuple[Piece, np.ndarray]) -> tuple[int, bytes]:
         piece, words = job

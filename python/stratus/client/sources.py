@@ -37,6 +37,7 @@ def completed(
             raise InvalidError(f"`shape` is {shape}, but the mesh's is {mesh.shape}. Give one.")
         if any(surfaces.is_marked(it, mesh._grid.shape) for it in model.attributes.values()):
             raise ModelError("A mesh with levels cannot have a Surface yet. Use an ordinary field.")
+        mesh = mesh if existing else mesh._anew()
         model = model.on(mesh)
         cells = None if initial is None else MeshInitial(initial, model, mesh, existing)
         return model, mesh._grid, cells
@@ -65,7 +66,7 @@ def resumed_on(simulation: "Simulation", grid: Any, model: "Model", initial: Any
     given = grid or checked(model).made_for
     if given is None and simulation._description["committed"] is None:
         given = files.grid if (files := as_member_files(initial)) else own_mesh(initial)
-    if (mesh := mesh_of(given)) and mesh._is_that_of(simulation._description):
+    if (mesh := mesh_of(given)) and (mesh := mesh._as_in(simulation._description)):
         return mesh
     if given is None and simulation._description["committed"] is not None:
         return simulation.grid

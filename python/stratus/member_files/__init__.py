@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import functools
 import math
 import os
 from collections import deque
@@ -19,7 +20,7 @@ from stratus.errors import InvalidError
 from stratus.folder import StrPath, local_path
 from stratus.grid import Grid
 from stratus.levels import at_columns, level_of
-from stratus.member_files import wrf, writing
+from stratus.member_files import drafting, wrf, writing
 from stratus.member_files.member import Member, Variable, labelled
 from stratus.member_files.meshes import Ensemble, MeshMember, cells_of_state
 from stratus.member_files.places import Domain, MeshDomain
@@ -144,8 +145,8 @@ class MemberFiles:
 
         Every vector field of `state` is written, one member at a time. A staggered
         variable gets the change at the centres, so it is not smoothed, and so do the edges of a
-        mesh. No file changes until all
-        are ready and have been read back, and repeating the call changes nothing more.
+        mesh. No file changes until copies of all have been written, flushed and read back whole.
+        Repeating the call changes nothing more.
         """
         targets = self.paths if to is None else MemberFiles(to).paths
         if not len(targets) == len({it.resolve() for it in targets}) == len(self.paths):
@@ -172,7 +173,8 @@ class MemberFiles:
         labels = [f"Member {number}, {target}" for number, target in enumerate(targets)]
         with replacing(targets) as drafts:
             fields = {it: state[it].variable for it in names}
-            writing.write(fields, self.paths, drafts, labels, periodic, fixed, bound._open_file)
+            opener = functools.partial(_open_file, bound._ensemble)
+            writing.write(fields, self.paths, drafts, labels, periodic, fixed, opener)
 
     def _fixed_faces(self, names: Collection[str], grid: Grid | None) -> dict[str, np.ndarray]:
         """Checks the files, and finds the faces of each staggered variable that must not change."""
@@ -223,7 +225,7 @@ class MemberFiles:
 
         # Only this thread uses NetCDF's library. Each other one holds a few copies of a variable.
         held = max(len(names), writing.MIN_HELD_BYTES // (4 * math.prod(shape)))
-        threads = min(max(held // 4, 1), writing.MAX_THREADS)
+        threads = min(max(held // 4, 1), drafting.MAX_THREADS)
         with contextlib.closing(read()) as variables:
             deque(bounded_map(keep, variables, threads), 0)
         return fields
@@ -262,19 +264,9 @@ class MemberFiles:
     @contextlib.contextmanager
     def _open(self, number: int) -> Iterator[Any]:
         """A file for reading. Any error names it."""
-        path = self.paths[number]
-        with labelled(self._label(number)), LOCK, (member := self._open_file(path, "r")).file:
+        path, label = self.paths[number], self._label(number)
+        with labelled(label), LOCK, (member := _open_file(self._ensemble, path, "r")).file:
             yield member
-
-    def _open_file(self, path: Path, mode: str) -> Member:
-        """Opens a file, which the caller closes."""
-        with contextlib.ExitStack() as on_error:
-            file = on_error.enter_context(open_under_lock(path, mode))
-            if not self._ensemble and _has_a_mesh(file):
-                raise ValueError("it is on a mesh, but the simulation is on a grid")
-            member = MeshMember(file, self._ensemble) if self._ensemble else wrf.Member(file)
-            on_error.pop_all()
-        return member
 
     def _label(self, number: int) -> str:
         return f"Member {number}, {self.paths[number]}"
@@ -285,6 +277,17 @@ def as_member_files(source: Any) -> MemberFiles | None:
     if isinstance(source, list | tuple) and all(isinstance(it, str | os.PathLike) for it in source):
         return MemberFiles(source)
     return source if isinstance(source, MemberFiles) else None
+
+
+def _open_file(ensemble: Ensemble | None, path: Path, mode: str) -> Member:
+    """Opens a file, which the caller closes."""
+    with contextlib.ExitStack() as on_error:
+        file = on_error.enter_context(open_under_lock(path, mode))
+        if not ensemble and _has_a_mesh(file):
+            raise ValueError("it is on a mesh, but the simulation is on a grid")
+        member = MeshMember(file, ensemble) if ensemble else wrf.Member(file)
+        on_error.pop_all()
+    return member
 
 
 def _has_a_mesh(file: Any) -> bool:

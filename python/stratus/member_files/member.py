@@ -2,13 +2,14 @@
 
 import contextlib
 import hashlib
-from collections.abc import Callable, Collection, Iterator
-from typing import Any, NamedTuple
+from collections.abc import Collection, Iterator
+from typing import Any, NamedTuple, Self
 
 import numpy as np
 
 from stratus.errors import InvalidError
 from stratus.member_files import storing
+from stratus.member_files.changes import Changes
 
 #: Beside a staggered variable, the variable with this ending has the analysis that it was given.
 ANALYSIS = "_ANALYSIS"
@@ -43,7 +44,7 @@ class Member:
     ground = 0
 
     def __init__(self, file: Any) -> None:
-        self.file = file
+        self.file, self.changes = file, Changes()
         file.set_always_mask(False)
 
     def has(self, name: str) -> bool:
@@ -54,8 +55,8 @@ class Member:
         """The axes along which a variable lies on the cells' faces."""
         raise NotImplementedError
 
-    def finish(self, open_old: Callable[[], Any], analysed: Collection[str]) -> None:
-        """Updates the variables that follow from the analysed ones. It may open the old file."""
+    def finish(self, old: Self, analysed: Collection[str]) -> None:
+        """Updates the variables that follow from the analysed ones. `old` is the source."""
         raise NotImplementedError
 
     def _values(self, name: str) -> np.ndarray:
@@ -88,7 +89,7 @@ class Member:
     def store(self, new: Variable, is_changed: np.ndarray) -> None:
         """Writes some values of a variable, and the analysis that they stand for."""
         values, is_changed = (self._as_stored(new.name, it) for it in (new.values, is_changed))
-        held = storing.store(self.file[new.name], values, is_changed)
+        held = storing.store(self.file[new.name], values, is_changed, self.changes)
         if new.analysis is not None:
             held = held if values is new.values else self._values(new.name)
             self._record(new.name, new.analysis, new.name, held)
@@ -103,9 +104,10 @@ class Member:
         if (record := name + ANALYSIS) not in self.file.variables:
             dtype = np.result_type(self.file[staggered].dtype, "f4")
             self.file.createVariable(record, dtype, self._centred_dimensions(staggered))
-        about = f"The last analysis of {name}, at the centres"
-        self.file[record].setncatts({"description": about, FACES: _digest(faces)})
-        self.file[record][...] = self._as_stored(record, analysis).reshape(self.file[record].shape)
+        about = {"description": f"The last analysis of {name}, at the centres"}
+        self.file[record].setncatts(attributes := about | {FACES: _digest(faces)})
+        self.changes.note_attributes(record, attributes)
+        storing.replace(self.file[record], self._as_stored(record, analysis), self.changes)
 
 
 def _digest(values: np.ndarray) -> str:

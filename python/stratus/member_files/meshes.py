@@ -4,7 +4,7 @@ Winds are analysed at the centres, as in MPAS-JEDI and DART. Each edge then gain
 two cells' increments, along its normal, so a cell that no observation reaches changes no edge.
 """
 
-from collections.abc import Callable, Collection
+from collections.abc import Collection
 from typing import Any
 
 import numpy as np
@@ -105,13 +105,15 @@ class MeshMember(Member):
     def store(self, new: Variable, is_changed: np.ndarray) -> None:
         if new.name in self.file.variables:
             return super().store(new, is_changed)
-        self._unstored[new.name] = np.where(is_changed, new.values, self.variable(new.name).values)
+        # In the type of its record, so that a repeated call finds no change.
+        old = self.variable(new.name).values
+        self._unstored[new.name] = np.where(is_changed, new.values.astype(old.dtype), old)
 
-    def finish(self, open_old: Callable[[], "MeshMember"], analysed: Collection[str]) -> None:
+    def finish(self, old: "MeshMember", analysed: Collection[str]) -> None:
         """Gives the edges the increments of the winds at the centres."""
         if (winds := self._winds_with(analysed)) is None:
             return
-        old, (name, *components) = open_old(), winds
+        name, *components = winds
         before = {it: old.centred(it) for it in components}
         after = {
             it: self.centred(it) for it in components if it not in self._unstored
@@ -127,7 +129,8 @@ class MeshMember(Member):
         change = edge_winds.across(east, north)
         is_changed = (change != 0) & np.isfinite(across)
         change += across
-        storing.store(self.file[name], *(self._as_stored(name, it) for it in (change, is_changed)))
+        change, is_changed = (self._as_stored(name, it) for it in (change, is_changed))
+        storing.store(self.file[name], change, is_changed, self.changes)
         for component in (it for it in components if it not in self.file.variables):
             self._record(component, after[component], name, self._across(name))
 

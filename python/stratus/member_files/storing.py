@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 
 from stratus.decoding import CODING, PACKING
+from stratus.member_files.changes import Changes
 
 #: The attributes by which the library changes or masks what it reads, besides `_FillValue`.
 _DECODING = frozenset(CODING) - {"_FillValue"}
@@ -44,7 +45,9 @@ def quantum(variable: Any) -> float:
     return abs(float(getattr(variable, "scale_factor", 1))) if is_integer else 0.0
 
 
-def store(variable: Any, values: np.ndarray, is_changed: np.ndarray) -> np.ndarray:
+def store(
+    variable: Any, values: np.ndarray, is_changed: np.ndarray, changes: Changes
+) -> np.ndarray:
     """Writes the values that are changed, and returns all that the variable then holds.
 
     Every other value keeps its bits. It raises `ValueError` if one does not read back as it was
@@ -52,11 +55,11 @@ def store(variable: Any, values: np.ndarray, is_changed: np.ndarray) -> np.ndarr
     """
     values, is_changed = values.reshape(variable.shape), is_changed.reshape(variable.shape)
     with np.errstate(invalid="ignore", over="ignore"), _undecoded(variable):
-        numbers = variable[...]
+        changes.note_read(variable.name, numbers := variable[...])
         np.putmask(
             numbers, is_changed, _encoded(variable, values).astype(numbers.dtype, copy=False)
         )
-        variable[...] = numbers
+        _write(variable, numbers, changes)
     del numbers
     if np.array_equal(held := read(variable), values):
         return held
@@ -70,6 +73,21 @@ def store(variable: Any, values: np.ndarray, is_changed: np.ndarray) -> np.ndarr
                 "no packing or valid range, for example with `ncpdq --unpack`, and write again"
             )
     return held
+
+
+def replace(variable: Any, values: np.ndarray, changes: Changes) -> None:
+    """Writes all of a variable."""
+    with np.errstate(invalid="ignore", over="ignore"), _undecoded(variable):
+        numbers = _encoded(variable, values.reshape(variable.shape))
+        if quantum(variable):
+            numbers[~np.isfinite(values.reshape(variable.shape))] = _fill_value(variable)
+        _write(variable, numbers.astype(variable.dtype, copy=False), changes)
+
+
+def _write(variable: Any, numbers: np.ndarray, changes: Changes) -> None:
+    variable[...] = numbers
+    is_lossy = variable.quantization() or hasattr(variable, "least_significant_digit")
+    changes.note_write(variable.name, variable[...] if is_lossy else numbers)
 
 
 def _encoded(variable: Any, values: np.ndarray) -> np.ndarray:

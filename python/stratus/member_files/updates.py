@@ -1,7 +1,7 @@
 """What an analysis at the cells' centres means for the variables of a member's file."""
 
 import hashlib
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Collection, Sequence
 
 import numpy as np
 
@@ -85,9 +85,7 @@ def _change_at_faces(old: Variable, analysis: np.ndarray, periodic: Sequence[boo
     return midpoints(change, old.staggered)
 
 
-def match_temperatures(
-    open_old: Callable[[], Member], new: Member, analysed: Collection[str]
-) -> None:
+def match_temperatures(old: Member, new: Member, analysed: Collection[str]) -> None:
     """Gives the one of `T` and `THM` that was not analysed the change of the other.
 
     WRF 4 starts from `THM`, which is `T`, or with `USE_THETA_M` the moist potential temperature.
@@ -95,7 +93,6 @@ def match_temperatures(
     names = new.file.variables.keys()
     if not {"T", "THM"} <= names or {"T", "THM"} <= {*analysed}:
         return
-    old = open_old()
     given, derived = ("THM", "T") if "THM" in analysed else ("T", "THM")
     # Each term is an offset and a power: THM + 300 is proportional to (T + 300) (QVAPOR + Rd / Rv).
     terms: dict[str, tuple[float, int]] = {given: (_BASE_K, 1)} if given in analysed else {}

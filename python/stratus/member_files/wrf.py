@@ -1,7 +1,7 @@
 """One file in WRF's layout: its fields at the cells' centres, and its grid."""
 
 import itertools
-from collections.abc import Callable, Collection
+from collections.abc import Collection
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -65,8 +65,8 @@ class Member(member.Member):
     def staggered(self, name: str) -> list[int]:
         return [axis for axis, it in enumerate(self._dimensions(name)) if it.endswith("_stag")]
 
-    def finish(self, open_old: Callable[[], "Member"], analysed: Collection[str]) -> None:
-        updates.match_temperatures(open_old, self, analysed)
+    def finish(self, old: "Member", analysed: Collection[str]) -> None:
+        updates.match_temperatures(old, self, analysed)
 
     def _centred_dimensions(self, name: str) -> list[str]:
         return [it.removesuffix("_stag") for it in self.file[name].dimensions]

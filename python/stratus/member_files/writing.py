@@ -1,14 +1,15 @@
-"""Writes an analysis into copies of member files.
+"""Fetches an analysis, and gives it to a process that writes it into copies of member files.
 
-NetCDF's library is not thread-safe, so the caller's thread reads and writes every variable. Other
-threads copy the files, fetch the analysis and compute the new values.
+After a failed write, NetCDF's library may keep the file open, or crash when it is closed again. So
+only a process of its own opens a draft, and that process ends after its first error.
 """
 
 import contextlib
+import pickle
 import shutil
-import stat
-from collections.abc import Callable, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
+import subprocess
+import sys
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -16,21 +17,28 @@ import numpy as np
 
 from stratus.bounded_map import bounded_map
 from stratus.decoding import is_in_memory
-from stratus.member_files import updates
-from stratus.member_files.member import Member, Variable, labelled
+from stratus.errors import InvalidError
+from stratus.member_files.drafting import COPIES, Failure, Job
+from stratus.member_files.member import Member
 from stratus.model.surfaces import MARK
-from stratus.netcdf import LOCK
 
 #: A lazy field that has this in its encoding is fetched from a cluster, and not through NetCDF.
 FROM_CLUSTER = "stratus_fetched"
-MAX_THREADS = 4
 #: The analysis that has been fetched may take this much memory, or one member's if that is more.
 #: So may the variables that are being updated.
 MIN_HELD_BYTES = 32 << 20
-#: How many fetches are held at once, and how many copies of its variable each update holds.
-FETCHES, COPIES = 4, 8
+#: How many fetches are held at once.
+FETCHES = 4
 #: A node stores a cell's members together, so it cuts this many for about the cost of one.
 MAX_FETCHED_MEMBERS = 16
+#: Unlike `multiprocessing`, this does not run the caller's script again.
+_PROGRAM = """
+import signal, sys
+signal.signal(signal.SIGINT, signal.SIG_IGN)
+sys.path[:] = sys.argv[1:]
+from stratus.member_files.drafting import main
+main()
+"""
 
 
 def write(
@@ -44,8 +52,9 @@ def write(
 ) -> None:
     """Copies each source to its draft, and writes that member of `fields`, which are Variables.
 
-    `periodic` says whether each horizontal dimension wraps round, in the order of the files' axes.
-    `fixed` has the faces of each staggered variable that must not change.
+    If it returns, each draft has been closed, flushed and read back. `periodic` says whether each
+    horizontal dimension wraps round, in the order of the files' axes. `fixed` has the faces of each
+    staggered variable that must not change.
     """
     sizes = [field.nbytes // len(drafts) for field in fields.values()]
     held = max(sum(sizes), MIN_HELD_BYTES) // max(sizes)
@@ -53,64 +62,70 @@ def write(
     numbers = range(len(drafts))
     parts = [(numbers[first : first + step], name) for first in numbers[::step] for name in fields]
     may_fetch_ahead = held >= FETCHES + COPIES and all(map(_avoids_netcdf, fields.values()))
-    members: dict[int, Member] = {}
-
-    def copy(source: Path, draft: Path, label: str) -> None:
-        with labelled(label):
-            shutil.copy(source, draft)
-            draft.chmod(draft.stat().st_mode | stat.S_IWUSR)
 
     def fetch(part: tuple[range, str]) -> np.ndarray:
         group, name = part
         analyses = fields[name].isel(member=slice(group.start, group.stop)).compute()
         return analyses.transpose("member", ..., *periodic).values
 
-    def read(number: int, name: str, analysis: np.ndarray) -> tuple[int, Variable, np.ndarray]:
-        copies[number].result()
-        with labelled(labels[number]), LOCK:
-            if number not in members:
-                members[number] = open_member(drafts[number], "r+")
-            sizes = tuple((member := members[number]).sizes.values())
-            if analysis.shape != (sizes[1:] if MARK in fields[name].attrs and sizes[2:] else sizes):
-                raise ValueError(f"its grid is {member.sizes}, but the state's is {analysis.shape}")
-            return number, member.variable(name), analysis
+    surfaces = {name: MARK in field.attrs for name, field in fields.items()}
+    job = Job(sources, drafts, surfaces, list(periodic.values()), fixed, open_member, held)
+    with contextlib.closing(
+        bounded_map(fetch, parts, 2 if may_fetch_ahead else 1, ahead=1)  # type: ignore[type-var]
+    ) as fetched:
+        analyses = (
+            # It was fetched with other members, whose values lie between its own.
+            (number, name, np.ascontiguousarray(analysis))
+            for group, name in parts
+            for number, analysis in zip(group, next(fetched), strict=True)
+        )
+        failure = _in_a_process(job, analyses)
+    if failure:
+        raise InvalidError(_explained(failure, drafts, labels))
 
-    def update(job: tuple[int, Variable, np.ndarray]) -> tuple[int, str, Any]:
-        # It was fetched with other members, whose values lie between its own.
-        number, old, analysis = *job[:2], np.ascontiguousarray(job[2])
-        wraps, ground = list(periodic.values()), members[number].ground
-        return number, old.name, updates.updated(old, analysis, fixed.get(old.name), wraps, ground)
 
-    def finish(number: int) -> None:
-        def open_old() -> Member:
-            opened.enter_context((old := open_member(sources[number], "r")).file)
-            return old
-
-        with contextlib.ExitStack() as opened:
-            members[number].finish(open_old, fields)
-
-    fetched = bounded_map(fetch, parts, 2 if may_fetch_ahead else 1, ahead=1)
-    jobs = (
-        read(number, name, analysis)
-        for group, name in parts
-        for number, analysis in zip(group, next(fetched), strict=True)
-    )
-    copier = ThreadPoolExecutor(MAX_THREADS)
+def _in_a_process(job: Job, analyses: Iterable[Any]) -> Failure | None:
+    command = [sys.executable, "-c", _PROGRAM, *map(str, sys.path)]
+    process: Any = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     try:
-        copies = [copier.submit(copy, *it) for it in zip(sources, drafts, labels, strict=True)]
-        threads = min(max(held // COPIES, 1), MAX_THREADS)
-        for number, name, new in bounded_map(update, jobs, threads, ahead=1):
-            with labelled(labels[number]), LOCK:
-                if new:
-                    members[number].store(*new)
-                if name == list(fields)[-1]:
-                    finish(number)
-                    members.pop(number).file.close()
+        for messages in [job], analyses, [None]:
+            if not all(_sent(message, process.stdin) for message in messages):
+                break
+        if answer := process.stdout.read():
+            return pickle.loads(answer)
+        return Failure(None, f"the process that wrote it ended with status {process.wait()}", True)
     finally:
-        copier.shutdown(cancel_futures=True)
-        for member in members.values():
-            with contextlib.suppress(OSError, RuntimeError), LOCK:
-                member.file.close()
+        # A draft's space is free only once no process has it open.
+        process.kill()
+        process.wait()
+        process.stdout.close()
+        with contextlib.suppress(BrokenPipeError):
+            process.stdin.close()
+
+
+def _sent(message: Any, pipe: Any) -> bool:
+    """Whether the process took a message. If it did not, its answer says why."""
+    try:
+        pickle.dump(message, pipe, pickle.HIGHEST_PROTOCOL)
+        pipe.flush()
+    except BrokenPipeError:
+        return False
+    return True
+
+
+def _explained(failure: Failure, drafts: Sequence[Path], labels: list[str]) -> str:
+    folder = drafts[failure.member or 0].parent
+    label = f"A member in {folder}" if failure.member is None else labels[failure.member]
+    message = f"{label}: {failure.message.rstrip('.')}."
+    if not failure.may_be_the_disk:
+        return message
+    message += " No file has changed."
+    with contextlib.suppress(OSError):
+        message += (
+            f" Its disk had {shutil.disk_usage(folder).free:,} bytes free. If that disk or your "
+            "quota was full, make room for a second copy of all the members, and write again."
+        )
+    return message
 
 
 def _avoids_netcdf(field: Any) -> bool:

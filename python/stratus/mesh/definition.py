@@ -72,6 +72,7 @@ class Mesh:
         """The mesh of a simulation whose metadata has these coordinates."""
         mesh, stated = cls.__new__(cls), coordinates[METADATA_KEY]["attributes"]
         mesh._set_up(layout, stated["dimension"], stated["radius"])
+        mesh._adopt(stated)
         if heights is not None or "z" not in coordinates:
             mesh._set_levels(heights, None)
         else:
@@ -88,6 +89,19 @@ class Mesh:
         #: What its files said of its edges and of its identity. A simulation keeps neither.
         self._edges: Edges | None = None
         self._marks: dict[str, str] = {}
+        #: Whether a row is kept in its nearest cell's slot. In a simulation of storage format 11,
+        #: and in its forks, the stored rows and models have it at its triangle's nearest corner.
+        self._at_nearest = True
+
+    def _adopt(self, stated: Mapping[str, Any]) -> None:
+        """Takes what a simulation keeps of its mesh, besides where the cells are."""
+        self._at_nearest = stated.get("rows") == "nearest"
+
+    def _copy(self) -> Self:
+        changed = copy.copy(self)
+        for cached in "_grid", "_heights_digest", "_level_shift", "_patches":
+            vars(changed).pop(cached, None)
+        return changed
 
     def _set_levels(self, levels: ArrayLike | None, vertical: Mapping[str, str] | None) -> None:
         #: Each cell's height in metres by level and cell, if that varies by column.
@@ -119,9 +133,7 @@ class Mesh:
         self, levels: ArrayLike | None, vertical: Mapping[str, str] | None = None
     ) -> Self:
         """The same cells with other levels, or with none."""
-        changed = copy.copy(self)
-        for cached in "_grid", "_heights_digest", "_level_shift", "_patches":
-            vars(changed).pop(cached, None)
+        changed = self._copy()
         changed._set_levels(levels, vertical)
         return changed
 
@@ -136,7 +148,7 @@ class Mesh:
         return ugrid.topology(self._layout, self.dimension)
 
     def __eq__(self, other: object) -> bool:
-        return isinstance(other, Mesh) and self._metadata() == other._metadata()
+        return isinstance(other, Mesh) and self._places() == other._places()
 
     def __hash__(self) -> int:
         return hash(self._layout.digest)
@@ -160,12 +172,12 @@ class Mesh:
 
     @cached_property
     def _level_shift(self) -> int:
-        """The most levels by which one height differs between the corners of a triangle."""
+        """The most levels by which one height differs between a row's column and its corners."""
         if self.heights is None:
             return 0
         is_rising = self.heights[-1, 0] > self.heights[0, 0]
         rising = np.ascontiguousarray(self.heights.T[:, :: 1 if is_rising else -1], "f4")
-        return self._layout.centres.level_shift(rising, len(self.heights))
+        return self._layout.centres.level_shift(rising, len(self.heights), self._at_nearest)
 
     @cached_property
     def _patches(self) -> Patches:
@@ -185,14 +197,37 @@ class Mesh:
             return list(self.levels), self.vertical or files.ALTITUDE
         return np.arange(float(self.shape[0])).tolist(), _LEVEL_NUMBER
 
-    def _is_that_of(self, description: Mapping[str, Any]) -> bool:
-        """Whether a simulation has this mesh, in the same slots."""
-        own, stored = self._metadata(), description["metadata"]["coordinates"]
-        keys = [(name, key) for name in own for key in ("values", "attributes")]
-        return own.keys() == stored.keys() and all(own[n][k] == stored[n][k] for n, k in keys)
+    def _as_in(self, description: Mapping[str, Any]) -> Self | None:
+        """This mesh as a simulation keeps it, if that has the same cells in the same slots."""
+        own, stored = self._places(), description["metadata"]["coordinates"]
+        if own.keys() != stored.keys() or not all(
+            it["values"] == stored[name]["values"]
+            and it["attributes"].items() <= stored[name]["attributes"].items()
+            for name, it in own.items()
+        ):
+            return None
+        if "z" in own and own["z"]["attributes"] != stored["z"]["attributes"]:
+            return None
+        adopted = self._copy()
+        adopted._adopt(stored[METADATA_KEY]["attributes"])
+        return adopted
+
+    def _anew(self) -> Self:
+        """This mesh for a new simulation, though it may have come from an old one."""
+        if self._at_nearest:
+            return self
+        renewed = self._copy()
+        renewed._at_nearest = True
+        return renewed
 
     def _metadata(self) -> dict[str, Any]:
         """The coordinates that are stored with a simulation. Its hidden fields have the rest."""
+        coordinates = self._places()
+        coordinates[METADATA_KEY]["attributes"] |= {"rows": "nearest"} if self._at_nearest else {}
+        return coordinates
+
+    def _places(self) -> dict[str, Any]:
+        """Those of them that say where the cells are."""
         attributes = {
             "cells": self.shape[-1],
             "dimension": self.dimension,
@@ -227,7 +262,7 @@ class SlotGrid(Grid):
     def cells(
         self, latitude: ArrayLike, longitude: ArrayLike, height: ArrayLike | None = None
     ) -> dict[str, NDArray[np.float64]]:
-        """The slot of each place's nearest corner, and its z."""
+        """The slot that holds a row at each place, and its z."""
         columns = rows.columns(self.mesh, latitude, longitude, height)
         return {axis: columns[axis] for axis in self.axes}
 

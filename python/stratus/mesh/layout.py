@@ -41,7 +41,7 @@ class Layout:
         #: A hash of the places alone, and one of their slots too.
         self.places_digest = sphere.digest_of(degrees)
         self.digest = sphere.digest_of(degrees, self.slots, np.array(self.shape))
-        self._reaches: dict[float, tuple[int, int]] = {}
+        self._reaches: dict[tuple[float | None, bool], tuple[int, ...]] = {}
         KNOWN[self.digest] = self
 
     @classmethod
@@ -76,23 +76,18 @@ class Layout:
         areas = np.frombuffer(self.centres.areas())
         return float(np.sqrt(areas.min())), float(np.sqrt(areas.max()))
 
-    @cached_property
-    def triangle_reach(self) -> tuple[int, int]:
-        """The most rows and columns between two corners of a triangle."""
-        first, second, third = self.triangles.T
-        rows, columns = (
-            int(max(abs(a - b).max() for a, b in ((one, two), (two, three), (three, one))))
-            for along in self.slots.T.astype("i4")
-            for one, two, three in [(along[first], along[second], along[third])]
-        )
-        return rows, columns
+    def reach(self, chord: float | None, at_nearest: bool) -> tuple[int, ...]:
+        """The most rows and columns from an observation's slot to a cell within this chord.
 
-    def reach(self, chord: float) -> tuple[int, int]:
-        """The most rows and columns from an observation's slot to a cell within this chord."""
-        if chord not in self._reaches:
-            rows, columns = self.centres.reach(self.slots, chord * (1 + 1e-9))
-            self._reaches[chord] = rows, columns
-        return self._reaches[chord]
+        With no chord, it is to a corner of the observation's triangle.
+        """
+        if (key := (chord, at_nearest)) not in self._reaches:
+            self._reaches[key] = tuple(
+                self.centres.triangle_reach(self.slots, at_nearest)
+                if chord is None
+                else self.centres.reach(self.slots, chord * (1 + 1e-9), at_nearest)
+            )
+        return self._reaches[key]
 
     @cached_property
     def _positions(self) -> np.ndarray:

@@ -37,9 +37,9 @@ class Raster(NamedTuple):
         )
         pixels = (it.ravel() for it in np.meshgrid(rows, columns, indexing="ij"))
         centres = native.Centres(sphere.unit_vectors(sphere.rounded(latitude, longitude)))
-        corners, weights = centres.locate(sphere.unit_vectors(sphere.rounded(*pixels)))
+        found, weights = centres.locate(sphere.unit_vectors(sphere.rounded(*pixels)))
         is_inside = np.frombuffer(weights).reshape(-1, 3).any(axis=1)
-        cells = np.where(is_inside, np.frombuffer(corners, "i4")[::3], -1)
+        cells = np.where(is_inside, np.frombuffer(found, "i4")[3::4], -1)
         return cls(rows, columns, cells.reshape(len(rows), len(columns)), aspect)
 
     def of_cells(self, values: np.ndarray) -> np.ndarray:

@@ -12,17 +12,23 @@ from stratus.units import in_units
 if TYPE_CHECKING:
     from stratus.mesh.definition import Mesh
 
-#: The fields that the client adds to each row: its unit vector and vertical coordinate; the rows
-#: and columns from its slot to two other corners; each corner's weight; and each one's shift in z.
-HIDDEN_OBSERVATION = dict.fromkeys(("_mesh_x", "_mesh_y", "_mesh_z", "_mesh_level"), "f8") | {
-    "_mesh_offsets": "(4,)i4",
-    "_mesh_weights": "(3,)f8",
-    "_mesh_shifts": "(3,)f8",
-}
 #: A longitude beyond this is a code for a missing value, such as -999.
 MAX_LONGITUDE = 720
 #: The y and x of a place that is off the mesh. No model takes a row that is so far outside.
 OFF_THE_MESH = -1024.0
+
+
+def hidden_fields(mesh: "Mesh") -> dict[str, str]:
+    """The fields that the client adds to each row.
+
+    They are its unit vector and vertical coordinate; the rows and columns from its slot to each
+    corner, but for the first if the row is kept there; and each one's weight and shift in z.
+    """
+    return dict.fromkeys(("_mesh_x", "_mesh_y", "_mesh_z", "_mesh_level"), "f8") | {
+        "_mesh_offsets": "(6,)i4" if mesh._at_nearest else "(4,)i4",
+        "_mesh_weights": "(3,)f8",
+        "_mesh_shifts": "(3,)f8",
+    }
 
 
 class Located(NamedTuple):
@@ -30,6 +36,8 @@ class Located(NamedTuple):
 
     points: np.ndarray
     corners: np.ndarray
+    #: The nearest cell. It is often no corner of an obtuse triangle, such as ICON's centres form.
+    nearest: np.ndarray
     weights: np.ndarray
     is_known: np.ndarray
     is_inside: np.ndarray
@@ -44,8 +52,9 @@ class Located(NamedTuple):
         points = sphere.unit_vectors(sphere.rounded(*np.where(is_known, [north, east], 0)))
         corners, weights = mesh._layout.centres.locate(points)
         shares = np.frombuffer(weights).reshape(-1, 3)
-        cells = np.frombuffer(corners, "u4").reshape(-1, 3)
-        return cls(points, cells, shares, is_known, is_known & shares.any(axis=1))
+        cells = np.frombuffer(corners, "u4").reshape(-1, 4)
+        is_inside = is_known & shares.any(axis=1)
+        return cls(points, cells[:, :3], cells[:, 3], shares, is_known, is_inside)
 
     def levels_of(self, field: np.ndarray, values: np.ndarray) -> np.ndarray:
         """The z at which each corner's column has its place's value. It extends the end layers."""
@@ -77,19 +86,24 @@ def columns(
     """The position and the hidden fields of each row. It has a `level`, or else a `z` in cells."""
     places = Located.on(mesh, latitude, longitude)
     slots = mesh._layout.slots[places.corners].astype("i4")
-    position = np.where(places.is_inside[:, None], slots[:, 0], OFF_THE_MESH)
+    home = mesh._layout.slots[places.nearest].astype("i4") if mesh._at_nearest else slots[:, 0]
+    position = np.where(places.is_inside[:, None], home, OFF_THE_MESH)
     position[~places.is_known] = np.nan
     found = dict(zip(("y", "x"), position.T, strict=True))
     level, own = np.zeros(len(slots)) if len(mesh.shape) == 1 else level, np.zeros((len(slots), 3))
     if len(mesh.shape) == 2:
+        is_in_cells, top = level is None, mesh.shape[0] - 1
         level, own = corner_levels(mesh, places, level, z)
-        found["z"], top = places.blend(own), mesh.shape[0] - 1
+        edge = (between := places.blend(own)).clip(0, top)
         # Rounding must not put a row on the first or the last level beyond it.
-        edge = found["z"].clip(0, top)
-        found["z"] = np.where(abs(found["z"] - edge) < 1e-4, edge, found["z"])
-        own = own.clip(0, top) - edge[:, None]
-    offsets = (slots[:, 1:] - slots[:, :1]).reshape(-1, 4)
-    names = [it for field in HIDDEN_OBSERVATION.items() for it in member_names(*field)]
+        is_within = abs(between - edge) < 1e-4
+        if mesh._at_nearest and mesh.heights is not None and not is_in_cells:
+            column = places._replace(corners=places.nearest[:, None])
+            edge = np.where(is_within, column.levels_of(mesh.heights, level)[:, 0], edge)
+            edge = edge.clip(0, top)
+        found["z"], own = np.where(is_within, edge, between), own.clip(0, top) - edge[:, None]
+    offsets = (slots - home[:, None]).reshape(-1, 6)[:, 0 if mesh._at_nearest else 2 :]
+    names = [it for field in hidden_fields(mesh).items() for it in member_names(*field)]
     hidden = [*places.points.T, level, *offsets.T, *places.weights.T, *own.T]
     return found | {
         name: np.nan_to_num(it, posinf=0, neginf=0) for name, it in zip(names, hidden, strict=True)

@@ -212,6 +212,8 @@ class Model:
         if mesh := mesh or mesh_of(own):
             from stratus.model.on_mesh import on_slots
 
+            if self.is_on_slots and mesh._at_nearest != getattr(own, "_at_nearest", None):
+                raise ModelError("Give the model itself here, and not what its `on` returned.")
             return self if self.is_on_slots else on_slots(self, mesh)
         if grid is not None and isinstance(own, Grid):
             # A degree of longitude has another length at another latitude.

@@ -45,6 +45,8 @@ class Geometry(NamedTuple):
     chords: Any
     verticals: Any
     reads_nearby: bool
+    #: Whether a row's slot is that of its nearest cell. Otherwise it is that of its first corner.
+    at_nearest: bool
     patches: Any
     up: tuple[float, ...]
     #: The class that `state.interpolate` gives.
@@ -249,11 +251,15 @@ class Interpolated(_InTrigger):
     def _field(self, name):
         obs = self._obs
         offsets, weights, shifts = obs._mesh_offsets, obs._mesh_weights, obs._mesh_shifts
-        total = first = self._at_corner(name, int(obs.y), int(obs.x), float(shifts[0]))
+        if self._geometry.at_nearest:
+            row, column, skipped = int(obs.y) + int(offsets[0]), int(obs.x) + int(offsets[1]), 0
+        else:
+            row, column, skipped = int(obs.y), int(obs.x), 2
+        total = first = self._at_corner(name, row, column, float(shifts[0]))
         for corner in range(1, 3):
             if weights[corner] > 0:
-                j = int(obs.y) + int(offsets[2 * corner - 2])
-                i = int(obs.x) + int(offsets[2 * corner - 1])
+                j = int(obs.y) + int(offsets[2 * corner - skipped])
+                i = int(obs.x) + int(offsets[2 * corner + 1 - skipped])
                 other = self._at_corner(name, j, i, float(shifts[corner]))
                 total = total + float(weights[corner]) * (other - first)
         return total

@@ -15,7 +15,7 @@ from stratus.errors import ModelError
 from stratus.levels import Levels
 from stratus.mesh import Mesh
 from stratus.mesh.layout import HIDDEN_STATE
-from stratus.mesh.rows import HIDDEN_OBSERVATION
+from stratus.mesh.rows import hidden_fields
 from stratus.mesh.sphere import chord_of
 from stratus.mesh.ugrid import NAMES
 from stratus.model import mesh_interface
@@ -32,7 +32,7 @@ def on_slots(model: "Model", mesh: Mesh) -> "Model":
     made = copy.copy(model if mesh.heights is None else model.with_heights(None, "f8"))
     made.made_for, made.is_on_slots = mesh, True
     made.state = made.state | HIDDEN_STATE
-    made.observation = model.observation | {"z": "f8", "y": "f4", "x": "f4"} | HIDDEN_OBSERVATION
+    made.observation = model.observation | {"z": "f8", "y": "f4", "x": "f4"} | hidden_fields(mesh)
     reaches = {name: _Reach(f"Kind {name!r}", it, mesh) for name, it in model.kinds.items()}
     widest = _Reach("`reach`", model.reach, mesh)
     for name in (name for name, it in reaches.items() if it.is_beyond(widest)):
@@ -51,6 +51,7 @@ def on_slots(model: "Model", mesh: Mesh) -> "Model":
         chords=np.array([it.chord for it in used]),
         verticals=np.array([it.vertical for it in used]),
         reads_nearby=reads_nearby,
+        at_nearest=mesh._at_nearest,
         patches=mesh._patches if model.trigger_function else None,
         up=mesh._layout.up,
         interpolated=_interpolated([*made.state.keys() - HIDDEN_STATE.keys(), *model.scratch]),
@@ -82,7 +83,7 @@ class _Reach:
             )
         self.chord = chord_of(metres / mesh.radius) if metres else math.inf
         self.vertical = vertical if isinstance(vertical, float) else math.inf
-        across = mesh._layout.reach(self.chord) if metres else (0, 0)
+        across = mesh._layout.reach(self.chord, mesh._at_nearest) if metres else (0, 0)
         if max(across) > MAX_EMIT_REACH:
             raise ModelError(
                 f"{what} reaches {metres / 1000:g} km, which on {mesh} is as far as "
@@ -122,7 +123,8 @@ def _read(model: "Model", reach: _Reach, mesh: Mesh) -> tuple[tuple[int, ...], b
     reads_nearby = not reach.metres or model.read is None or bool(across)
     reads_nearby &= max(reach.slots) <= MAX_REACH
     levels = (max(it, mesh._level_shift + 1) for it in _levels(vertical, mesh))
-    least = (*(min(it, mesh.shape[0] - 1) for it in levels), *mesh._layout.triangle_reach)
+    corners = mesh._layout.reach(None, mesh._at_nearest)
+    least = (*(min(it, mesh.shape[0] - 1) for it in levels), *corners)
     if max(least) > MAX_REACH:
         raise ModelError(
             f"On {mesh}, this model's triggers would read {max(least)} cells away, and may read "

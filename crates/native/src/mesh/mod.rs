@@ -8,6 +8,7 @@ mod tree;
 mod triangles;
 mod vector;
 
+use std::sync::OnceLock;
 use std::thread;
 
 use bytemuck::Pod;
@@ -17,7 +18,7 @@ use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 
 use self::tree::Tree;
-use self::triangles::{Triangles, sides};
+use self::triangles::{Triangle, Triangles, sides};
 use self::vector::Vector;
 
 const MIN_PLACES_A_THREAD: usize = 1 << 16;
@@ -49,9 +50,27 @@ pub fn unit_vectors<'py>(degrees: &Bound<'py, PyAny>) -> PyResult<Bytes<'py>> {
 pub struct Centres {
     tree: Tree,
     triangles: Triangles,
+    intruders: OnceLock<Vec<(Triangle, u32)>>,
 }
 
 impl Centres {
+    /// A row is kept in the slot of its nearest centre, or else of its triangle's nearest corner.
+    /// These are the centres that can then hold a row of a triangle, besides its corners.
+    fn intruders(&self, at_nearest: bool) -> &[(Triangle, u32)] {
+        if at_nearest {
+            self.intruders.get_or_init(|| self.triangles.intruders(&self.tree))
+        } else {
+            &[]
+        }
+    }
+
+    /// Each pair of a centre that can hold a row, and another corner of that row's triangle.
+    fn links(&self, at_nearest: bool) -> impl Iterator<Item = (usize, usize)> {
+        let intruders = self.intruders(at_nearest).iter();
+        let others = intruders.flat_map(|&(all, own)| all.map(|it| (own as usize, it as usize)));
+        self.triangles.corners.iter().flat_map(|&it| sides(it)).chain(others)
+    }
+
     fn in_mesh_order<T: Pod>(&self, values: &[T]) -> Vec<T> {
         let mut ordered = vec![T::zeroed(); values.len()];
         values.iter().zip(&self.tree.cells).for_each(|(&it, &cell)| ordered[cell as usize] = it);
@@ -74,7 +93,7 @@ impl Centres {
         let values = items::<f64>(points)?;
         Ok(points.py().detach(|| {
             let tree = Tree::new(values.as_chunks().0);
-            Centres { triangles: Triangles::new(&tree), tree }
+            Centres { triangles: Triangles::new(&tree), tree, intruders: OnceLock::new() }
         }))
     }
 
@@ -102,20 +121,34 @@ impl Centres {
         (bytes(py, &self.in_mesh_order(&map.slots)), map.shape, map.up)
     }
 
-    /// The most rows and columns from the nearest corner of any place to a cell within a chord of
-    /// that place.
-    fn reach(&self, slots: &Bound<'_, PyAny>, chord: f64) -> PyResult<[u32; 2]> {
+    /// The most rows and columns from the slot of any row to a corner of its triangle.
+    fn triangle_reach(&self, slots: &Bound<'_, PyAny>, at_nearest: bool) -> PyResult<[u32; 2]> {
+        let given = items::<u32>(slots)?;
+        let own = self.rows_of(&given, 2)?;
+        let widen = |most: [u32; 2], (a, b): (usize, usize)| {
+            [0, 1].map(|n| most[n].max(own[a][n].abs_diff(own[b][n])))
+        };
+        Ok(slots.py().detach(|| self.links(at_nearest).fold([0; 2], widen)))
+    }
+
+    /// The most rows and columns from the slot of any row to a cell within a chord of that row.
+    fn reach(&self, slots: &Bound<'_, PyAny>, chord: f64, at_nearest: bool) -> PyResult<[u32; 2]> {
         let given = items::<u32>(slots)?;
         let own = Vec::from_iter(self.rows_of(&given, 2)?.iter().map(|it| [it[0], it[1]]));
         Ok(slots.py().detach(|| {
-            let extents = self.triangles.extents(&self.tree.points);
+            let extents = self.triangles.extents(&self.tree.points, self.intruders(at_nearest));
             self.tree.reach(&own, &Vec::from_iter(extents.iter().map(|it| it + chord)))
         }))
     }
 
-    /// The most levels by which one height can differ between two corners of a triangle. `heights`
-    /// are float32, and rise along each cell's row.
-    fn level_shift(&self, heights: &Bound<'_, PyAny>, levels: usize) -> PyResult<usize> {
+    /// The most levels by which one height can differ between a row's own column and a corner of
+    /// its triangle. `heights` are float32, and rise along each cell's row.
+    fn level_shift(
+        &self,
+        heights: &Bound<'_, PyAny>,
+        levels: usize,
+        at_nearest: bool,
+    ) -> PyResult<usize> {
         let given = items::<f32>(heights)?;
         let columns = self.rows_of(&given, levels)?;
         let is_below = |low: &[f32], high: &[f32]| {
@@ -123,7 +156,7 @@ impl Centres {
         };
         Ok(heights.py().detach(|| {
             let mut shift = 0;
-            for (a, b) in self.triangles.corners.iter().flat_map(|&it| sides(it)) {
+            for (a, b) in self.links(at_nearest) {
                 let (a, b) = (columns[a], columns[b]);
                 while !(is_below(a, &b[shift..]) && is_below(b, &a[shift..])) {
                     shift += 1;
@@ -133,13 +166,15 @@ impl Centres {
         }))
     }
 
-    /// For each unit vector, its triangle's cells as uint32 and their weights, nearest first. The
-    /// weights of a place that is off the mesh are zeros.
+    /// For each unit vector, its triangle's cells and then its nearest cell, as uint32; and the
+    /// weights of the three, nearest first. The weights of a place that is off the mesh are zeros.
     fn locate<'py>(&self, places: &Bound<'py, PyAny>) -> PyResult<(Bytes<'py>, Bytes<'py>)> {
         let (py, places) = (places.py(), items::<f64>(places)?);
         let locate = |&place: &Vector| {
-            let found = self.triangles.locate(&self.tree, place).unwrap_or_default();
-            (found.map(|it| self.tree.cells[it.0 as usize]), found.map(|it| it.1))
+            let nearest = self.tree.nearest::<1>(place)[0].1 as u32;
+            let found = self.triangles.locate(&self.tree, place, nearest).unwrap_or_default();
+            let [a, b, c] = found.map(|it| it.0);
+            ([a, b, c, nearest].map(|it| self.tree.cells[it as usize]), found.map(|it| it.1))
         };
         let (cells, weights): (Vec<_>, Vec<_>) =
             py.detach(|| by_district(&self.tree, places.as_chunks().0, locate).into_iter().unzip());

@@ -74,6 +74,25 @@ impl Tree {
         found
     }
 
+    /// The points whose squared chord to a place is under this.
+    pub fn within(&self, place: Vector, squared: f64) -> Vec<usize> {
+        let (mut found, mut nodes) = (Vec::new(), vec![self.root()]);
+        while let Some(node) = nodes.pop() {
+            if self.bounds[node.0].squared_gap(&Bounds(place, place)) >= squared {
+                continue;
+            }
+            match node.children() {
+                Some(children) => nodes.extend(children),
+                None => {
+                    found.extend(
+                        node.1.filter(|&it| squared_chord(self.points[it], place) < squared),
+                    );
+                }
+            }
+        }
+        found
+    }
+
     /// A number that places near each other tend to share. It reads only the top of the tree.
     pub fn district(&self, place: Vector) -> usize {
         let gap = |node: &Node| self.bounds[node.0].squared_gap(&Bounds(place, place));

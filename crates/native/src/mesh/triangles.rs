@@ -21,6 +21,8 @@ const FAR: f64 = 1e4;
 const ON_CIRCLE: f64 = 1e-10;
 /// No usual mesh has a plane of symmetry along this, so rounding never decides what is lowest.
 const TIE_AXIS: Vector = [1.0, 2.0, 4.0];
+/// A side's circle is widened by this factor, for places that are just beyond the side.
+const SIDE_CIRCLE: f64 = 1.1;
 /// How often areas are averaged with their neighbours. ICON's triangles come in two sizes.
 const SMOOTHING_PASSES: usize = 4;
 
@@ -119,25 +121,50 @@ impl Triangles {
         areas
     }
 
-    /// For each centre, the longest chord to a place whose nearest corner it is.
-    pub fn extents(&self, points: &[Vector]) -> Vec<f64> {
-        let mut extents = vec![0.0_f64; points.len()];
+    /// Each triangle, with each centre that is no corner of it but may be nearest to a place in it.
+    ///
+    /// Such a centre is nearest to a point of some side, so it lies in the circle that has that
+    /// side as its diameter. The far corner of the side's other triangle then does too.
+    pub fn intruders(&self, tree: &Tree) -> Vec<(Triangle, u32)> {
+        let (points, mut found) = (&tree.points, Vec::new());
         for &triangle in &self.corners {
+            for (a, b) in sides(triangle) {
+                let centre = middle([a, b].into_iter().map(|it| (points[it], 1.0)));
+                let squared = squared_chord(centre, points[a]) * SIDE_CIRCLE * SIDE_CIRCLE;
+                let mut others = self.around(a).iter().map(|&it| self.corners[it as usize]);
+                let other = others.find(|&it| sides(it).contains(&(b, a)));
+                let far = other.map(|it| it.iter().map(|&n| n as usize).sum::<usize>() - a - b);
+                if far.is_none_or(|it| squared_chord(centre, points[it]) < squared) {
+                    let near = tree.within(centre, squared).into_iter().map(|it| it as u32);
+                    found.extend(near.filter(|it| !triangle.contains(it)).map(|it| (triangle, it)));
+                }
+            }
+        }
+        found
+    }
+
+    /// For each centre, the longest chord to a place whose nearest corner or nearest centre it is.
+    pub fn extents(&self, points: &[Vector], intruders: &[(Triangle, u32)]) -> Vec<f64> {
+        let mut extents = vec![0.0_f64; points.len()];
+        let mut extend = |triangle: Triangle, centres: &[u32]| {
             let side = sides(triangle).map(|(a, b)| squared_chord(points[a], points[b]));
             let side = side.into_iter().fold(0.0, f64::max);
             let extent = circle(points, triangle).1.min(side / 2.0).sqrt();
-            for corner in triangle.map(|it| it as usize) {
-                extents[corner] = extents[corner].max(extent + 3.0 * TOLERANCE * side.sqrt());
+            for centre in centres.iter().map(|&it| it as usize) {
+                extents[centre] = extents[centre].max(extent + 3.0 * TOLERANCE * side.sqrt());
             }
-        }
+        };
+        self.corners.iter().for_each(|it| extend(*it, it));
+        intruders.iter().for_each(|&(triangle, centre)| extend(triangle, &[centre]));
         extents
     }
 
     /// The corners round a place and their weights, nearest first, unless it is off the mesh.
+    /// `nearest` is the centre that is nearest to the place, and need not be one of them.
     ///
     /// The triangles whose circles hold a place are connected, and one has the nearest centre.
-    pub fn locate(&self, tree: &Tree, place: Vector) -> Option<[(u32, f64); 3]> {
-        let (mut visited, mut next) = (vec![tree.nearest::<1>(place)[0].1 as u32], 0);
+    pub fn locate(&self, tree: &Tree, place: Vector, nearest: u32) -> Option<[(u32, f64); 3]> {
+        let (mut visited, mut next) = (vec![nearest], 0);
         let mut best = (-TOLERANCE, None);
         while best.0 < 0.0 && next < visited.len() {
             for &number in self.around(visited[next] as usize) {
