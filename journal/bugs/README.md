@@ -450,6 +450,7 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [4733](4733-fork-counts-set-aside-batches-it-lacks.md) A fork counts set-aside batches that it does not have
 - [6713](6713-url-from-before-a-set-aside-of-the-release.md) After an upgrade, a URL from before a `set_aside` of 1fa55793 still calls its retained commit expired
 - [9901](9901-another-model-vouched-for-a-node.md) A pass with another model vouched for a faulty node
+- [11302](11302-a-forks-new-fields-were-not-placed-checked-or-hashed.md) A fork's new fields were not placed, checked or hashed
 
 ## The compiler
 
@@ -812,6 +813,9 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [7305](7305-radar-files-that-cannot-tell.md) ODIM's lost `undetect`, UF cut between sweeps, and rays in transition gave wrong rows
 - [7306](7306-azimuths-and-units-were-assumed.md) IODA's azimuths, and the units of observed values, were assumed
 - [7307](7307-a-wrong-old-filter-ran-on.md) `cluster.open` ran an old filter that is known to be wrong
+- [11300](11300-on-icons-grids-a-row-went-to-a-cell-that-was-not-its-nearest.md) On ICON's grids, a row went to a cell that was not its nearest
+- [11301](11301-a-full-disk-ruined-a-member-file-or-crashed-the-process-that-wrote-it.md) A full disk ruined a member file, or crashed the process that wrote it
+- [11303](11303-a-repeated-write-changed-the-winds-on-edges-again.md) A repeated write changed the winds on edges again
 
 ## The archive
 
