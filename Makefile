@@ -83,7 +83,7 @@ demo: setup
 bench: setup
 	$(BIN)/python -m bench $(ARGS)
 
-PROPERTY_TESTED = codec grid http kernel planner rpc
+PROPERTY_TESTED = codec grid http kernel ledger planner rpc
 ## The fault tests that run for minutes, new seeds for the property tests, and 2,000 random models. It needs minio or micromamba.
 soak: random-models .venv/bin/minio
 	cargo run --locked --profile soak -p stratus-simulator -- --seeds 10000

@@ -379,8 +379,7 @@ impl Ledger {
 
     /// Drops all of a draft but the shares that have been confirmed.
     pub(crate) fn lapse_draft(&mut self, sim: SimId, id: &str) {
-        self.abandon_draft(sim, id).expect("the leader saw this simulation");
-        let sim = self.simulations.get_mut(&sim).expect("it was just found");
+        let Ok(sim) = self.abandon_draft(sim, id).and(self.simulation_mut(sim)) else { return };
         let Some(draft) = sim.drafts.get_mut(id) else { return };
         let lapsed = Vec::from_iter(draft.pieces.extract_if(.., |_, it| !it.is_confirmed));
         sim.recount();

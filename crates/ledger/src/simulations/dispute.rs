@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use stratus_grid::Block;
 use stratus_planner::NodeId;
 
-use crate::{Format, Iteration, Ledger, Run, RunId, Summary};
+use crate::{Format, Iteration, Ledger, Run, RunId, SimId, Summary};
 
 /// A disagreement about the iteration after a simulation's newest commit, which cannot be committed
 /// until there is a verdict.
@@ -43,14 +43,25 @@ impl Ledger {
             return self.mark_faulty(faulty);
         }
         let shown_by = self.runs[&run].sim;
+        self.abandon_work_of(faulty, Some(run));
+        self.convict(faulty, shown_by);
+    }
+
+    /// Abandons the new iterations in which a node has a part, and those of the run `also`.
+    fn abandon_work_of(&mut self, faulty: NodeId, also: Option<RunId>) {
         let has_part = |it: &Run| {
             self.simulations[&it.sim].committed == Some(it.done)
                 && it.open.iter().any(|open| open.plan.nodes().any(|node| node == faulty))
         };
-        let runs = self.runs.iter().filter(|&(&id, it)| id == run || has_part(it));
+        let runs = self.runs.iter().filter(|&(&id, it)| Some(id) == also || has_part(it));
         for id in Vec::from_iter(runs.map(|(&id, _)| id)) {
             self.abandon_open_iterations(id);
         }
+    }
+
+    /// Lets no work of a node count, since it has computed wrongly in the simulation `shown_by`.
+    pub(crate) fn convict(&mut self, faulty: NodeId, shown_by: SimId) {
+        self.abandon_work_of(faulty, None);
         self.doubt_work_of(faulty, shown_by);
         if !self.member(faulty).is_faulty {
             self.mark_faulty(faulty);

@@ -131,7 +131,7 @@ impl Ledger {
 
     /// Puts a simulation at the back of its lane. The iterations that are open go on.
     pub(crate) fn end_turn(&mut self, id: SimId) {
-        let (sim, since) = (&self.simulations[&id], self.index);
+        let (Some(sim), since) = (self.simulations.get(&id), self.index) else { return };
         let opened = self.head(id).map(|(_, run)| run.opened());
         let (lane, last) = (sim.queue_lane(), opened.max(sim.committed).unwrap_or(0));
         self.queue.remove(id);

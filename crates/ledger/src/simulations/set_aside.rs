@@ -52,7 +52,7 @@ pub(crate) struct Acknowledged {
 impl SetAside {
     /// The acknowledgment with the lifetime that the batch has really had, which may be 0.
     pub fn apply(&self, ack: Ack) -> Ack {
-        let lifetime = self.0.get(&ack.sequence).map(|end| end - ack.first_iteration);
+        let lifetime = self.0.get(&ack.sequence).map(|end| end.saturating_sub(ack.first_iteration));
         Ack { lifetime: lifetime.or(ack.lifetime), ..ack }
     }
 

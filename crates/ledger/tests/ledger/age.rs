@@ -145,7 +145,7 @@ impl Forecast {
     }
 
     /// What a node would propose next. Each record counts as one byte.
-    fn due_change(&mut self) -> Option<LsmChange> {
+    pub fn due_change(&mut self) -> Option<LsmChange> {
         let config = LsmConfig::default();
         if let Some(sequences) = config.due_batches(self.simulation()) {
             let count = sequences.end - sequences.start;

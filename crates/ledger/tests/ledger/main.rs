@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod age;
+mod any_order;
 mod archive;
 mod assignments;
 mod calls;
@@ -21,3 +22,4 @@ mod quotas;
 mod racks;
 mod run_space;
 mod seats;
+mod verdicts;
