@@ -2,11 +2,14 @@
 
 import tarfile
 
+import pytest
+
 import stratus
 from cluster.cases import assert_same_bits
 from formats import contents, two_verdicts
 
 
+@pytest.mark.filterwarnings("ignore::stratus.DoubtfulCommitWarning")
 def test_a_folder_with_two_verdicts_in_one_entry_opens_with_every_commit(tmp_path):
     with tarfile.open(two_verdicts.PACKED) as file:
         file.extractall(tmp_path, filter="tar")

@@ -1,12 +1,9 @@
-//! Stops a simulation's work before it has finished: on request, or because it crashes nodes.
+//! Marks a simulation failed, because of its model or because it crashes nodes, and clears that.
 
 use serde::{Deserialize, Serialize};
 
 use crate::users::charges::FAILURE_BYTES;
-use crate::{
-    ADMIN, Applied, CommandResult, Error, Format, Iteration, Ledger, Role, RunId, SimId,
-    SimulationFailure, user_of,
-};
+use crate::{Error, Format, Iteration, Ledger, RunId, SimId, SimulationFailure};
 
 /// A simulation is marked failed at this many recent crashes.
 const MAX_CRASHES: usize = 3;
@@ -15,9 +12,6 @@ const MAX_CRASHES: usize = 3;
 const MAX_CRASHES_PER_MACHINE: usize = MAX_CRASHES - 1;
 /// A crash is recent until the simulation has made this many more commits.
 const CRASH_WINDOW: Iteration = 10;
-/// A wide window starts 48 iterations at once. A batch that is sent after a cancel must not miss them
-/// all. Up to this many keep what has been computed of them.
-const MAX_STARTED_AFTER_CANCEL: Iteration = 6;
 
 /// A node's process aborted or faulted, in a thread that was working for a simulation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,46 +25,6 @@ pub struct Crash {
 }
 
 impl Ledger {
-    /// Gives up the iterations after the newest commit. Those that had started keep their batches,
-    /// unless they are many and no input has joined them. They then start anew.
-    pub(crate) fn cancel(&mut self, id: SimId) -> Result<(), Error> {
-        let sim = self.simulation_mut(id)?;
-        if sim.restoring.is_some() {
-            return Ok(());
-        }
-        sim.until = sim.committed.unwrap_or(sim.base.iteration);
-        sim.stop_rule = None;
-        sim.release_unwanted_records();
-        let until = sim.until;
-        if sim.started > until + MAX_STARTED_AFTER_CANCEL
-            && sim.failure.is_none()
-            && !(until + 1..=sim.started + 1).any(|it| sim.has_input(it))
-            && self.format() >= Format::V11
-        {
-            self.simulation_mut(id)?.started = until;
-            self.abandon_blocks(id, until + 1);
-        }
-        let ahead = self.runs_of(id).filter(|(_, run)| run.opened() > until);
-        self.restart_runs(ahead.map(|(run, _)| run).collect());
-        Ok(())
-    }
-
-    /// Revokes a token. If that leaves its user without write access, also cancels the user's runs,
-    /// except those that an administrator gave a priority above 0.
-    pub(crate) fn revoke_and_cancel(&mut self, token: &str) -> CommandResult {
-        let user = user_of(token);
-        let could_write = self.may_write(user);
-        self.revoke(token)?;
-        if could_write && !self.may_write(user) {
-            let owned = self.simulations.values().filter(|sim| sim.definition.owner == user);
-            let ordinary = owned.filter(|sim| sim.definition.priority <= 0);
-            for sim in Vec::from_iter(ordinary.map(|sim| sim.id)) {
-                self.cancel(sim)?;
-            }
-        }
-        Ok(Applied::Done)
-    }
-
     /// Counts a crash, and marks its simulation failed after too many recent crashes.
     pub(crate) fn count_crash(&mut self, crash: Crash) -> Result<(), Error> {
         let id = crash.sim;
@@ -159,20 +113,5 @@ impl Ledger {
             self.restart_runs(replays.map(|(run, _)| run).collect());
         }
         Ok(())
-    }
-
-    /// Replaces each run with a new one that has nothing open. Nodes then drop the old run's
-    /// steps and blocks, and the leader drops its receipts, so none can count towards a commit.
-    pub(crate) fn restart_runs(&mut self, runs: Vec<RunId>) {
-        for id in runs {
-            let run = self.runs.remove(&id).expect("the run exists");
-            self.start_run(run.sim, run.done, run.replay_to);
-            self.set_overstays(self.last_run, run.overstays);
-        }
-    }
-
-    fn may_write(&self, user: &str) -> bool {
-        let mut tokens = self.tokens.iter().filter(|(name, _)| user_of(name) == user);
-        user == ADMIN || tokens.any(|(_, it)| it.role >= Role::Write)
     }
 }
