@@ -1047,3 +1047,4 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [6503](6503-a-test-depended-on-the-processor.md) A test of the cross-check depended on the processor
 - [10002](10002-a-test-killed-the-service-before-it-had-started.md) A test killed the service before it had started
 - [10600](10600-an-upgrade-test-raced-with-the-frontier.md) A test of an upgrade raced with the saving of the frontier
+- [11000](11000-two-verdicts-in-one-entry-stopped-every-node.md) Two verdicts in one entry stopped every node, at every start

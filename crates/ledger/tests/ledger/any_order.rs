@@ -133,7 +133,7 @@ fn commands(forecast: &mut Forecast, sim: SimId, node: NodeId, k: u64) -> Vec<Ve
         Command::FailSelfTest(from),
         Command::ClearFault(node),
         Command::SetDiskCapacity(from, 1 << (k % 2 * 40)),
-        Command::SetArchive((k % 4 > 0).then_some(archive)),
+        Command::SetArchive((k < 48).then_some(archive)),
         Command::Archive(ArchiveStep::Begin { sim, number }),
         Command::Archive(ArchiveStep::PartWritten { sim, begun_at, part: k as u32 % 2 }),
         Command::Archive(ArchiveStep::Finish { sim, begun_at }),
