@@ -185,3 +185,30 @@ def test_a_start_or_a_step_that_is_left_out_keeps_its_value(cluster, name, given
     options = {"start": "2026-05-01", "step": "2s"}
     first = cluster.simulation(name, model := still({"t": "f8"}), {"t": [0, 1]}, **options)
     assert cluster.simulation(name, model, **{given: options[given]}).time_axis == first.time_axis
+
+
+def test_text_in_a_list_is_a_tag_even_if_it_looks_like_a_date(cluster, name):
+    sim = cluster.simulation(name, still({"t": "f8"}), {"t": [0]}, start="2026-05-01", step="12h")
+    sim.run(4)
+    tags = {"2026-05-01": 1, "2026-05-02": 3, "best": 4}
+    for tag, commit in tags.items():
+        sim.tag(tag, commit)
+    for handle in sim, cluster.open(name):
+        for listed in list(tags), np.array(list(tags)):
+            assert handle.read(listed).iteration.values.tolist() == [1, 3, 4]
+        assert handle.read([2, "best", START]).iteration.values.tolist() == [2, 4, 0]
+        with pytest.raises(stratus.NotFoundError):
+            handle.read(["2026-05-03"])
+        with pytest.raises(stratus.InvalidError, match="is a tag"):
+            handle.read(slice("2026-05-01", None))
+
+
+@pytest.mark.parametrize("index", [-7, -8, -100, 6, [0, -7], [6]])
+def test_an_index_beyond_an_axis_gives_no_other_cell(cluster, name, index):
+    sim = cluster.simulation(name, still({"t": "f8"}), {"t": np.arange(6.0)})
+    for state in sim.read(0), sim.read([0]):
+        assert state.t.isel(x=[-6, -1, 5]).values.ravel().tolist() == [0, 5, 5]
+        with pytest.raises(IndexError, match="out of bounds"):
+            state.t.isel(x=index).load()
+    with pytest.raises(stratus.InvalidError, match="out of bounds"):
+        sim.window("t", x=index)

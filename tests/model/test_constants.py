@@ -47,3 +47,10 @@ def test_a_product_of_tables_is_added_from_left_to_right(product):
 def test_a_constant_that_only_the_client_could_compute_is_refused(function):
     with pytest.raises(ModelError, match="Compute the constant outside"):
         run(function, [(0.0, 0)])
+
+
+@pytest.mark.parametrize("measure", [np.linalg.norm, np.var, np.std])
+def test_a_complex_table_is_not_measured_by_its_real_parts(measure):
+    modes = np.array([3 + 4j, 12j])
+    with pytest.raises(ModelError, match="complex"):
+        run(lambda x, n: measure(modes), [(0.0, 0)])

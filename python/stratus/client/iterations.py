@@ -2,7 +2,7 @@
 
 import contextlib
 import operator
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from numbers import Integral
 from typing import Any
 
@@ -45,13 +45,16 @@ def first_iteration(at: Any, axis: TimeAxis | None) -> int:
     return iteration
 
 
-def selected(many: Any, status: Mapping[str, Any], axis: TimeAxis | None) -> Sequence[int]:
-    """The commits that a slice or a list selects. `status` is the simulation's."""
-    if not isinstance(many, slice):
-        return [commit_at(it, axis) for it in many]
+def sliced(many: slice, status: Mapping[str, Any], axis: TimeAxis | None) -> range:
+    """The commits that a slice selects. `status` is the simulation's."""
     step, end = positive("step", 1 if many.step is None else many.step), status["committed"] + 1
 
     def bound(given: Any, is_stop: bool) -> int:
+        if isinstance(given, str) and given in status["tags"]:
+            raise InvalidError(
+                f"{given!r} is a tag, but the bounds of a slice are numbers or times. Give its "
+                f"commit, {status['tags'][given]}, or a time that is not text."
+            )
         if is_time(given):
             # As in xarray, a slice of times includes its end.
             iteration, is_exact = locate(axis, given)

@@ -10,6 +10,7 @@ from xarray.backends import BackendArray
 from xarray.core import indexing
 
 from stratus.cached import cached_property
+from stratus.client.lazy_indexing import read_at
 from stratus.errors import ConflictError
 from stratus.mesh import Mesh, files, ugrid
 from stratus.mesh.definition import METADATA_KEY
@@ -61,7 +62,7 @@ class _Degrees(BackendArray):
 
     def __getitem__(self, key: Any) -> np.ndarray:
         support = indexing.IndexingSupport.OUTER
-        return indexing.explicit_indexing_adapter(key, self.shape, support, self._read)
+        return read_at(key, self.shape, support, self._read)
 
     def _read(self, key: tuple[Any, ...]) -> np.ndarray:
         return np.array(self._slots.layout.degrees[key[0], self._column])
@@ -77,7 +78,7 @@ class _Field(BackendArray):
 
     def __getitem__(self, key: Any) -> np.ndarray:
         support = indexing.IndexingSupport.OUTER
-        return indexing.explicit_indexing_adapter(key, self.shape, support, self._read)
+        return read_at(key, self.shape, support, self._read)
 
     def _read(self, key: tuple[Any, ...]) -> np.ndarray:
         kept = [it if isinstance(it, slice | np.ndarray) else [it] for it in key]

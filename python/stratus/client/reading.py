@@ -1,7 +1,7 @@
 """The calls that read a simulation's commits and its history."""
 
 import contextlib
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -10,7 +10,7 @@ import numpy as np
 from stratus import errors
 from stratus.client.doubt import doubt_attributes
 from stratus.client.history import DEFAULT_COMMITS, Ack, History, listed
-from stratus.client.iterations import commit_at, selected
+from stratus.client.iterations import commit_at, sliced
 from stratus.client.lease import DeferredLease, Lease, pin
 from stratus.client.simulation_base import SimulationBase
 from stratus.client.transport import segment
@@ -45,9 +45,11 @@ class Reading(SimulationBase):
 
             if (status := self._transport.json("GET", self._path))["committed"] is None:
                 raise errors.NotFoundError(f"The initial state of {self.name} is not all loaded.")
-            return Series(
-                self._transport, status, selected(iteration, status, self.time_axis)
-            ).dataset()
+            if isinstance(iteration, slice):
+                commits: Sequence[int] = sliced(iteration, status, self.time_axis)
+            else:
+                commits = [self._resolve(it, status["tags"]) for it in iteration]
+            return Series(self._transport, status, commits).dataset()
         return self._state(iteration).dataset()
 
     def window(self, field: str, /, **indexers: Any) -> "xr.DataArray":
@@ -180,10 +182,10 @@ class Reading(SimulationBase):
         own = self._own_tags.get(iteration) if isinstance(iteration, str) else None
         return iteration if own is None else own
 
-    def _resolve(self, iteration: Any) -> int:
+    def _resolve(self, iteration: Any, tags: Mapping[str, int] | None = None) -> int:
         if not isinstance(iteration := self._meant(iteration), str):
             return commit_at(iteration, self.time_axis)
-        if (tagged := self.status()["tags"].get(iteration)) is not None:
+        if (tagged := (tags or self.status()["tags"]).get(iteration)) is not None:
             return tagged
         return pin(self._transport, self._path, self._which(iteration))[2]["iteration"]
 

@@ -20,6 +20,7 @@ from stratus.bounded_map import bounded_map
 from stratus.boxes import extent
 from stratus.client.doubt import doubt_attributes
 from stratus.client.history import listed
+from stratus.client.lazy_indexing import read_at
 from stratus.client.lease import Lease, box_query
 from stratus.client.state import THREADS, FieldArray, State, as_dataset
 from stratus.client.transport import Request, Transport
@@ -203,7 +204,7 @@ class _SeriesArray(BackendArray):
         support = indexing.IndexingSupport.OUTER_1VECTOR
         if any(isinstance(it, np.ndarray) for it in key.tuple[1:]):
             support = indexing.IndexingSupport.BASIC
-        return indexing.explicit_indexing_adapter(key, self.shape, support, self._read)
+        return read_at(key, self.shape, support, self._read)
 
     def _read(self, key: Key) -> np.ndarray:
         iterations = np.array(self._series.iterations, "i8")[key[0]]

@@ -133,7 +133,7 @@ def _added_in_order(result: Any, function: Any, arguments: list[Any], named: dic
         return result
     if function is np.linalg.norm and (len(arguments) > 1 or named):
         return NotImplemented
-    if any(map(np.ma.is_masked, [*arguments, *named.values()])):
+    if any(np.ma.is_masked(it) or np.iscomplexobj(it) for it in [*arguments, *named.values()]):
         return NotImplemented
 
     def as_objects(value: Any) -> Any:
