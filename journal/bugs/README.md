@@ -529,6 +529,7 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [5751](5751-cross-check-refuses-sound-diagnostics.md) The cross-check now refuses sound models, for the last bits of a diagnostic or statistic (regression)
 - [7301](7301-a-stage-ran-twice.md) A stage that was defined again ran twice
 - [7850](7850-a-stale-translation.md) A model ran with an old translation, and large arrays stayed in memory
+- [11512](11512-a-complex-table-lost-its-imaginary-parts.md) The norm of a complex table lost its imaginary parts
 
 ## The client
 
@@ -744,6 +745,8 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [6734](6734-a-linked-file-loses-its-partition.md) A link in `day=4` to a file of `day=3` is left out if their parent is ingested
 - [7201](7201-equal-reading-is-dropped.md) A reading with no id that equals an earlier cycle's is acknowledged and never applied
 - [7202](7202-a-folder-is-not-its-files.md) `ingest` leaves out a CSV file beside a Parquet file, and counts the rows that a Delta table has overwritten
+- [11510](11510-a-list-of-tags-was-read-as-times.md) A list of tags was read as a list of times
+- [11511](11511-an-index-before-an-axis-gave-another-cell.md) An index before the start of an axis gave another cell
 
 ## Files and the filter
 
